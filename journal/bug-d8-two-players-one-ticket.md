@@ -12,7 +12,7 @@ second led player after the plan had expired.
 ## Fix
 
 The top playlist gives each player a random name, in its variant's folder (`granted_3f9a01c2`). So every later address has it, on the neighbouring links too. The link
-remembers a segment's rung for each name, and apart from what players pick for themselves (`internal/core/link/begun.go`).
+remembers a segment's rung for each name, and apart from what players pick for themselves (`internal/core/stock/begun.go`).
 
 A player that opens `granted/index.m3u8` directly has no name. If such players begin one segment at two rungs, the link refuses its later parts to all of them.
 It does the same for a segment that was filmed before it started or over 8 s ago, since it may have forgotten who began that. They are not steered.

@@ -47,7 +47,7 @@ parts are listed, sends the very requests of one that threw the other link's par
 The cause cannot be taken away at the origins. Two that cannot reach each other, but that the encoder and links can, must both sign, since each may be the only one left. No digest in an address helps, since on its
 return the player takes the first link's playlist again. So either links tell each other of every segment that a player begins, which fails just when the first link does, or only one link may send a player parts.
 
-A first try fixed that link for good. Shaka, which is redirected, then stood for 5.46 s at a drain. Now the right can be handed over (`internal/core/link/handover.go`):
+A first try fixed that link for good. Shaka, which is redirected, then stood for 5.46 s at a drain. Now the right can be handed over (`internal/core/stock/handover.go`):
 
 - A name has the id of a link, and only that link sends single parts under it. Steering keeps the name, since a steered player comes and goes unseen. Any other link sends it whole segments, which are joined to nothing.
 - A link that redirects a part or a playlist gives the player a name of the neighbour's, and sends no more of what the player may begin again there.

@@ -15,6 +15,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 )
 
@@ -24,7 +25,7 @@ const (
 	lobbyPerViewer, leastLobby = 3, 512
 	// maxHLSPerViewer bounds the HTTP connections that have shown one ticket. It allows as many again as may carry
 	// segments at once, for playlists.
-	maxHLSPerViewer = 2 * core.MaxStockPaths
+	maxHLSPerViewer = 2 * stock.MaxPaths
 	// A low-latency player loads a playlist of about 2 kB for every part. A viewer has an allowance for that, on top of its address's.
 	playlistBytesPerSecond, playlistBurstBytes = 24 << 10, 32 << 10
 

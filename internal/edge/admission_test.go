@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -204,7 +205,7 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	if _, err := l.Admit(r, ticket); err != nil || l.admission.lobby.Len() != 0 {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
-	if err := l.Serve(nil, r, 1, core.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.roster(), core.Roster{1: 0}) {
+	if err := l.Serve(nil, r, 1, stock.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.roster(), core.Roster{1: 0}) {
 		t.Errorf("after a request for video (%v), the controllers are not told of the viewer", err)
 	}
 }
@@ -281,7 +282,7 @@ func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
 		for range 3 {
 			r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, &socket{}), http.MethodGet, "/", nil)
 			err := l.Serve(httptest.NewRecorder(), r, 7, wholeSegment)
-			if !errors.Is(err, core.ErrWaiting) || l.admission.common.dials.Allow() {
+			if !errors.Is(err, stock.ErrWaiting) || l.admission.common.dials.Allow() {
 				t.Errorf("it earned a dial, or was not told to wait: %v", err)
 			}
 		}

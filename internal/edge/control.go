@@ -21,5 +21,12 @@ func (e *edge) Obey(orders *proto.Orders) {
 
 // Report implements uplink.Workers.
 func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Report(now, b, rosters) })
+	for _, w := range e.workers {
+		w.tell(func(now time.Duration) {
+			for _, l := range w.core.Links() {
+				w.links[l.ID].players.Report(now, l)
+			}
+			w.core.Report(now, b, rosters)
+		})
+	}
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -50,25 +50,25 @@ func (l *link) Vouch(jwt string, at plan.LinkID) (string, error) {
 func (l *link) LiveDelay() time.Duration { return l.node.Venue().LiveDelay() }
 
 // Standing implements hlsserver.Link.
-func (l *link) Standing(id plan.ViewerID) core.Standing {
-	return ask(l, func(now time.Duration) core.Standing { return l.core.Standing(now, id) })
+func (l *link) Standing(id plan.ViewerID) stock.Standing {
+	return ask(l, func(now time.Duration) stock.Standing { return l.players.Standing(now, l.core, id) })
 }
 
 // HandOver implements hlsserver.Link.
-func (l *link) HandOver(id plan.ViewerID, h core.Handover) core.Player {
-	return ask(l, func(now time.Duration) core.Player { return l.core.HandOver(now, id, h) })
+func (l *link) HandOver(id plan.ViewerID, h stock.Handover) stock.Player {
+	return ask(l, func(now time.Duration) stock.Player { return l.players.HandOver(now, id, h) })
 }
 
 // Serve implements hlsserver.Link.
-func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d core.Download) (err error) {
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d stock.Download) (err error) {
 	s := socketOf(r)
 	l.arrive(id, func(now time.Duration) {
 		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
 			l.closeStock(s)
 			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
-			s.stock.path = l.core.OpenStock(now, id, s.stock)
+			s.stock.path = l.players.Open(now, l.core, id, s.stock)
 		}
-		d.Ref.Rung, err = l.core.Download(now, s.stock.path, d)
+		d.Ref.Rung, err = s.stock.path.Download(now, d)
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -26,8 +27,9 @@ type link struct {
 	handler http.Handler
 
 	// The worker's lock guards these. The worker may drop a link that is idle, so core is good only within tell.
-	core   *core.Link
-	writes int // to phones' sockets in this slot
+	core    *core.Link
+	players *stock.Players
+	writes  int // to phones' sockets in this slot
 }
 
 // links has those of one edge.
@@ -41,7 +43,7 @@ type links struct {
 }
 
 func newLink(e *edge, id plan.LinkID, w *worker) *link {
-	l := &link{edge: e, id: id, admission: newAdmission(e.refusals)}
+	l := &link{edge: e, id: id, admission: newAdmission(e.refusals), players: stock.New(0)}
 	l.worker.Store(w)
 	l.pages = newPageAllowance(l.told())
 	l.settle()

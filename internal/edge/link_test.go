@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -65,7 +65,7 @@ func (*oneSegment) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, f
 	return parts, true
 }
 
-var wholeSegment = core.Download{Ref: media.Ref{Feed: "main", Take: 1}, Count: media.Parts}
+var wholeSegment = stock.Download{Ref: media.Ref{Feed: "main", Take: 1}, Count: media.Parts}
 
 // start runs a link's tick and serves mux, until the test ends or stop is called. It returns the link's address.
 func start(t *testing.T, l *link, mux *http.ServeMux) (address string, stop func()) {

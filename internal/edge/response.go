@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 )
 
@@ -27,7 +28,7 @@ var errCutShort = errors.New("the response was cut short")
 type stockConn struct {
 	socket *socket
 	viewer plan.ViewerID
-	path   *core.Path
+	path   *stock.Conn
 	wake   chan struct{} // holds a token when there may be news for the handler
 
 	// The link's lock guards these.
@@ -69,12 +70,12 @@ func (c *stockConn) close() {
 // closeStock ends the path of a connection, if it has one. It needs the lock.
 func (l *link) closeStock(s *socket) {
 	if c := s.stock; c != nil {
-		l.core.Closed(c.path)
+		l.core.Closed(c.path.Path)
 		c.close()
 	}
 }
 
-// respond writes the pieces of so many parts as they come. If it has written nothing, it fails with core.ErrNoSegment.
+// respond writes the pieces of so many parts as they come. If it has written nothing, it fails with stock.ErrNoSegment.
 func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn, parts int) error {
 	gap := time.NewTimer(longestGap)
 	defer gap.Stop()
@@ -98,7 +99,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		if over && begun {
 			return errCutShort
 		} else if over {
-			return core.ErrNoSegment
+			return stock.ErrNoSegment
 		}
 		l.tellBitrate(w, rung) // which may have been lowered since the request
 		for _, piece := range pieces {

@@ -18,6 +18,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 )
 
@@ -137,11 +138,11 @@ func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
 		l := newOwnLink(n, time.Now(), &oneSegment{})
-		for pieces, want := range []error{core.ErrNoSegment, errCutShort} {
+		for pieces, want := range []error{stock.ErrNoSegment, errCutShort} {
 			tcp := &net.TCPConn{}
 			s := &socket{Conn: &rawsock.Conn{Conn: tcp}, tcp: tcp, link: l, caller: &caller{}}
 			s.stock = &stockConn{socket: s, wake: make(chan struct{}, 1)}
-			s.stock.path = l.core.OpenStock(0, 1, s.stock)
+			s.stock.path = l.players.Open(0, l.core, 1, s.stock)
 			for range pieces {
 				s.stock.send(core.Send{Messages: []proto.Message{&proto.Piece{Slices: 1, Video: []byte{1}}}})
 			}

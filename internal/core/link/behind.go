@@ -18,7 +18,7 @@ func (l *Link) behind() plan.Behind {
 		}
 		p := v.paths[len(v.paths)-1]
 		ws := &p.wishes
-		if p.stock || ws.rewound || len(ws.list) == 0 || ws.take == 0 {
+		if !p.isPhone() || ws.rewound || len(ws.list) == 0 || ws.take == 0 {
 			continue
 		}
 		if feed, w := l.Store.Feed(ws.feed), &ws.list[0]; feed.Kind == media.Live && feed.Take == ws.take {

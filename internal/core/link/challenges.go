@@ -107,7 +107,7 @@ func (l *Link) reviewCameras(now time.Duration) {
 }
 
 func (p *Path) tellCameras(now time.Duration) {
-	if l := p.link; l.cameras != nil && !p.stock {
+	if l := p.link; l.cameras != nil && p.isPhone() {
 		l.Overhead(p.write(now, l.cameras))
 	}
 }

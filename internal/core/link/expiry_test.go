@@ -5,11 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 )
+
+// player opens a stock player's connection.
+func (b *bench) player(id plan.ViewerID, e *ear) *stock.Conn {
+	c := stock.New(0).Open(b.now, b.Link.Link, id, e)
+	e.path = c.Path
+	return c
+}
 
 // A player of index.m3u8 has one variant, so a refusal ends its viewing. The link picks its rung, and must pick one that it serves.
 func TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
@@ -25,8 +32,7 @@ func TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
 		}
 	}
 	// The plan in force was made before the controller could hear of that.
-	path := b.OpenStock(b.now, 7, &ear{bench: b})
-	rung, err := b.Download(b.now, path, link.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 3}, Count: media.Parts, Led: true})
+	rung, err := b.player(7, &ear{bench: b}).Download(b.now, stock.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 3}, Count: media.Parts, Led: true})
 	if err != nil || rung != 0 {
 		t.Errorf("the player's next segment is at rung %d, with the error: %v", rung, err)
 	}
@@ -63,10 +69,10 @@ func TestBugADownloadThatWasAcceptedOutlastsThePlan(t *testing.T) {
 			b.grants = nil
 			b.wait(plan.GrantLife - 200*ms)
 			e := &ear{bench: b}
-			e.path = b.OpenStock(b.now, 0, e)
-			d := link.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 31, Rung: 2}, Count: count, Led: led}
+			player := b.player(0, e)
+			d := stock.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 31, Rung: 2}, Count: count, Led: led}
 			for ; d.First < media.Parts; d.First += count {
-				if _, err := b.Download(b.now, e.path, d); err != nil {
+				if _, err := player.Download(b.now, d); err != nil {
 					t.Fatalf("%+v: %v", d, err)
 				}
 				b.wait(time.Duration(count)*media.PartTime + 400*ms)

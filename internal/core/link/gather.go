@@ -33,7 +33,7 @@ func (l *Link) Pace() plan.Kbps {
 	return l.wire.Pace()
 }
 
-// servesAllRungs is what stock players are held to. An overloaded link still sends what a phone goes on asking for, since it may have no other source.
+// servesAllRungs is what clients are held to. An overloaded link still sends what a phone goes on asking for, since it may have no other source.
 func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) && !l.supply.catchingUp }
 
 // isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
@@ -57,14 +57,14 @@ func (p *Path) quiet(now time.Duration) bool {
 
 // gathers tells whether a piece that is due at some time should wait for the path's next write.
 func (p *Path) gathers(now, due time.Duration) bool {
-	return p.link.Governor.Thrifty() && !p.stock && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
+	return p.link.Governor.Thrifty() && p.isPhone() && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
 }
 
 // unplaced tells whether the viewer is sent no video. At a thrifty link, an idle wire is no idle capacity.
 func (p *Path) unplaced() bool { return p.viewer.account.share == 0 && p.link.Governor.Thrifty() }
 
 // rests tells whether the phone is to keep quiet and expect silence. A fan who waits would otherwise cost as many writes as one who plays.
-func (p *Path) rests() bool { return p.unplaced() && !p.stock && p.wishes.feed != "" }
+func (p *Path) rests() bool { return p.unplaced() && p.isPhone() && p.wishes.feed != "" }
 
 // restsUntil is when a path that rests is next written to. Fans are turned away together, and their statuses would fill one long tick. So
 // each viewer has a beat of its own, which the golden ratio spreads evenly.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 )
 
 // crawl runs the link with every tick lasting 100 ms.
@@ -327,12 +327,12 @@ func TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
 	b.govern(8, 0)
 	b.grants[0] = plan.Grant{Waiting: true}
 	e := &ear{bench: b}
-	e.path = b.OpenStock(b.now, 0, e)
+	player := b.player(0, e)
 	b.crawl(4*time.Second, func() {})
 	b.grants = nil
 	b.crawl(2*plan.GrantLife, func() {})
-	_, err := b.Download(b.now, e.path, link.Download{Ref: media.Ref{Feed: "main", Take: take}, Count: media.Parts})
-	if b.crawl(plan.SegmentTime, func() {}); e.closed || !errors.Is(err, link.ErrWaiting) {
+	_, err := player.Download(b.now, stock.Download{Ref: media.Ref{Feed: "main", Take: take}, Count: media.Parts})
+	if b.crawl(plan.SegmentTime, func() {}); e.closed || !errors.Is(err, stock.ErrWaiting) {
 		t.Errorf("it was answered with %v, and got %d bytes in 2 s", err, e.video)
 	}
 }

@@ -27,21 +27,21 @@ func (r Roster) join(id plan.ViewerID) {
 }
 
 // Roster returns a map that the caller may keep. It goes by each phone's newest connection, since an older one may be dead.
-// A stock player may connect anew for each request, so its measurement stands until there is another.
+// A client's viewer may connect anew for each request, so its measurement stands until there is another.
 func (l *Link) Roster() Roster {
 	roster := l.control.roster
 	for id, listed := range roster {
 		v := l.viewers[id]
 		if v == nil || len(v.paths) == 0 {
-			// A stock player may have no connection between its requests. A phone's last report may still call the path up, and
+			// A client's viewer may have no connection between its requests. A phone's last report may still call the path up, and
 			// with no measurement the plan would go by its first guess.
-			if v == nil || l.tickedAt >= v.player.goneAt && (listed == 0 || l.tickedAt >= v.returnsBy-returnsWithin+2*plan.Slot) {
+			if v == nil || l.tickedAt >= v.expectedUntil && (listed == 0 || l.tickedAt >= v.returnsBy-returnsWithin+2*plan.Slot) {
 				delete(roster, id)
 			}
 			continue
 		}
 		newest := v.paths[len(v.paths)-1]
-		if kbps := newest.meter.Measured(); max(kbps-listed, listed-kbps) > listed/notableChange && (kbps > 0 || !newest.stock) {
+		if kbps := newest.meter.Measured(); max(kbps-listed, listed-kbps) > listed/notableChange && (kbps > 0 || newest.isPhone()) {
 			roster[id] = kbps
 		}
 	}

@@ -31,8 +31,8 @@ type viewer struct {
 	newest *Path // open or not
 	// returnsBy is until when a phone that has hung up may be dialling again, and so needs what was measured of its path.
 	returnsBy         time.Duration
+	expectedUntil     time.Duration // as a client has said
 	account           account
-	player            player
 	messages, fetches *rate.Limiter
 
 	// bitrate is that of the rung that the viewer is granted, and rate what the plan has set aside for it, which is less in slow motion.
@@ -125,5 +125,15 @@ func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 
 func (v *viewer) rested(now time.Duration) bool {
 	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
-	return len(v.paths) == 0 && now >= max(v.player.goneAt, v.player.keptUntil, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
+	return len(v.paths) == 0 && now >= max(v.expectedUntil, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
+}
+
+// phones counts the viewer's paths that are not a client's.
+func (v *viewer) phones() (count int) {
+	for _, p := range v.paths {
+		if p.isPhone() {
+			count++
+		}
+	}
+	return count
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 )
 
 func TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments(t *testing.T) {
@@ -41,14 +42,14 @@ func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 		{"2_30000000c/index.m3u8?as=10000000a&_HLS_msn=5", "2_30000000c/index.m3u8?as=20000000b&", true},
 		{"2_10000000c/5.m4s?as=30000000a", "2_10000000c/5.m4s?as=30000000a&", false},
 	} {
-		m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
+		m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: stock.ErrElsewhere}
 		get := m.open()
 		m.publish(1, 5)
 		if got := get("good/camera/" + c.path).Header().Get("Location"); got != "https://l2/hls/good/camera/"+c.want+"sent-on=1" {
 			t.Errorf("%s is sent to %s", c.path, got)
 		}
 		for _, h := range m.handovers {
-			if h.From != link.NewPlayer(1, 0xa) || h.Playlist != c.playlist {
+			if h.From != stock.NewPlayer(1, 0xa) || h.Playlist != c.playlist {
 				t.Errorf("%s is handed over as %+v", c.path, h)
 			}
 		}
@@ -56,7 +57,7 @@ func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 }
 
 func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
-	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
+	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: stock.ErrElsewhere}
 	get, public := m.open(), proto.PublicHalf("key")
 	m.publish(1, 5)
 	shown := func(file string) string {
@@ -73,7 +74,7 @@ func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
 }
 
 func TestBugALinkThatWasShownNoKeyPassesOnOnlyAVoucher(t *testing.T) {
-	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
+	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: stock.ErrElsewhere}
 	get := m.open()
 	m.publish(1, 5)
 	for _, shown := range []string{proto.Shown("a.b.c.key", 1), "a.b.c.guest.1"} {
@@ -117,7 +118,7 @@ func TestBugAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName(t *testing.T
 		t.Errorf("a segment was called %s, and is now %s", was, is)
 	}
 	for _, address := range after {
-		if get(path.Join(folder, address)); m.last.Player != link.NewPlayer(2, 0xb) {
+		if get(path.Join(folder, address)); m.last.Player != stock.NewPlayer(2, 0xb) {
 			t.Errorf("%s is asked for under the name %x", address, m.last.Player)
 		}
 	}

@@ -26,10 +26,10 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
@@ -42,7 +42,7 @@ const granted = "granted"
 
 // folderOf is where one player has a variant. Two players may share a ticket, and each must get the rest of a segment at the rung and of the
 // content with which that one began it. So a top playlist gives each a name, which all its later addresses then have.
-func folderOf(variant string, player link.Player) string {
+func folderOf(variant string, player stock.Player) string {
 	if player == 0 {
 		return variant
 	}
@@ -50,7 +50,7 @@ func folderOf(variant string, player link.Player) string {
 }
 
 // parseFolder is the reverse of folderOf.
-func parseFolder(folder string) (variant string, player link.Player) {
+func parseFolder(folder string) (variant string, player stock.Player) {
 	variant, name, _ := strings.Cut(folder, "_")
 	player = parsePlayer(name)
 	if folder != folderOf(variant, player) {
@@ -60,12 +60,12 @@ func parseFolder(folder string) (variant string, player link.Player) {
 }
 
 // parsePlayer returns zero for what is no name.
-func parsePlayer(name string) link.Player {
+func parsePlayer(name string) stock.Player {
 	number, err := strconv.ParseUint(name, 16, 48)
 	if err != nil {
 		return 0
 	}
-	return link.Player(number)
+	return stock.Player(number)
 }
 
 // renamed is the key in a query of the name that a redirect has given a player, which overrules its folder's. A playlist has it in the query
@@ -75,14 +75,14 @@ func parsePlayer(name string) link.Player {
 const renamed = "as"
 
 // named is the query that gives the call's player a name.
-func (c call) named(name link.Player) url.Values {
+func (c call) named(name stock.Player) url.Values {
 	if _, own := parseFolder(c.PathValue("rung")); name == own {
 		return url.Values{}
 	}
 	return url.Values{renamed: {fmt.Sprintf("%08x", name)}}
 }
 
-func newPlayer(of plan.LinkID) link.Player { return link.NewPlayer(of, rand.Uint32()) }
+func newPlayer(of plan.LinkID) stock.Player { return stock.NewPlayer(of, rand.Uint32()) }
 
 // Link is the link that serves the players.
 type Link interface {
@@ -91,11 +91,11 @@ type Link interface {
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
 	// Vouch returns a ticket with which a player is this link's guest at another.
 	Vouch(jwt string, at plan.LinkID) (string, error)
-	Standing(plan.ViewerID) link.Standing
-	HandOver(plan.ViewerID, link.Handover) link.Player
+	Standing(plan.ViewerID) stock.Standing
+	HandOver(plan.ViewerID, stock.Handover) stock.Player
 	LiveDelay() time.Duration
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
-	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d link.Download) error
+	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d stock.Download) error
 }
 
 // Catalogue is what the link knows of the feeds.
@@ -128,7 +128,7 @@ type call struct {
 	feed   media.Description
 	rung   plan.Rung // 0 if the address has none, or leaves it to the link
 	led    bool
-	player link.Player // 0 if the address has no name
+	player stock.Player // 0 if the address has no name
 }
 
 // New returns a server, which must then hear of all that is Published.
@@ -210,7 +210,7 @@ func switchable(feed media.Description) bool {
 }
 
 // variants has one for each rung.
-func (s *Server) variants(feed media.Description, player link.Player) (all []hls.Variant) {
+func (s *Server) variants(feed media.Description, player stock.Player) (all []hls.Variant) {
 	for rung, r := range feed.Renditions {
 		name := strconv.Itoa(rung)
 		all = append(all, hls.Variant{ID: name, Folder: folderOf(name, player), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
@@ -282,7 +282,7 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 const sentOn = "sent-on"
 
 // spare is the link to which a request may be sent on, or nil.
-func (s *Server) spare(c call, standing link.Standing) *discovery.Link {
+func (s *Server) spare(c call, standing stock.Standing) *discovery.Link {
 	if c.player == 0 || c.URL.Query().Has(sentOn) {
 		return nil
 	}
@@ -311,7 +311,7 @@ func (s *Server) ticketAt(other plan.LinkID, c call) (string, error) {
 }
 
 // sendOn redirects a request to a neighbour, where the player has the given name.
-func (s *Server) sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name link.Player) {
+func (s *Server) sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name stock.Player) {
 	ticket, err := s.ticketAt(spare.ID, c)
 	if err != nil {
 		tryLater(w, err.Error())
@@ -324,11 +324,11 @@ func (s *Server) sendOn(w http.ResponseWriter, c call, spare *discovery.Link, na
 }
 
 // handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.
-func (s *Server) handOver(c call, spare *discovery.Link, playlist bool) link.Player {
+func (s *Server) handOver(c call, spare *discovery.Link, playlist bool) stock.Player {
 	if c.player.Visits(s.id) {
 		return c.player
 	}
-	return s.link.HandOver(c.viewer, link.Handover{From: c.player, To: newPlayer(spare.ID), Playlist: playlist})
+	return s.link.HandOver(c.viewer, stock.Handover{From: c.player, To: newPlayer(spare.ID), Playlist: playlist})
 }
 
 // redirect keeps only CMCD of the request's query. A player may go on using the address, so it must not say which playlist to wait for.
@@ -419,9 +419,9 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		return
 	}
 	spare := s.spare(c, s.link.Standing(c.viewer))
-	download := link.Download{
+	download := stock.Download{
 		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
-		First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
+		First: int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)),
 	}
 	if isPart {
 		download.Count = 1
@@ -432,15 +432,15 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	switch err := s.link.Serve(w, c.Request, c.viewer, download); {
 	case err == nil:
-	case errors.Is(err, link.ErrElsewhere) && isPart:
+	case errors.Is(err, stock.ErrElsewhere) && isPart:
 		s.sendOn(w, c, spare, s.handOver(c, spare, false))
-	case errors.Is(err, link.ErrElsewhere):
+	case errors.Is(err, stock.ErrElsewhere):
 		s.sendOn(w, c, spare, c.player)
-	case errors.Is(err, link.ErrWaiting):
+	case errors.Is(err, stock.ErrWaiting):
 		tryLater(w, err.Error())
-	case errors.Is(err, link.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx
+	case errors.Is(err, stock.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx
 		http.Error(w, err.Error(), http.StatusForbidden)
-	case errors.Is(err, link.ErrNoSegment):
+	case errors.Is(err, stock.ErrNoSegment):
 		http.NotFound(w, c.Request)
 	default:
 		panic(http.ErrAbortHandler) // so that the player cannot take half a segment for a whole one

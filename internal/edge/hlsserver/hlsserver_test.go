@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
@@ -30,16 +31,17 @@ const keyedTicket = "secret~a.b.c.key"
 
 // model is link 1 of four, which knows two tickets and one feed.
 type model struct {
-	listing  media.Listing
-	refusal  error
-	server   *Server
-	served   []media.Ref
-	last     link.Download
-	standing link.Standing
-	init     []byte // of every rung
-	gone     bool
+	listing     media.Listing
+	refusal     error
+	server      *Server
+	served      []media.Ref
+	last        stock.Download
+	standing    link.Standing
+	downloading bool
+	init        []byte // of every rung
+	gone        bool
 
-	handovers []link.Handover
+	handovers []stock.Handover
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -61,19 +63,21 @@ func (*model) Vouch(jwt string, at plan.LinkID) (string, error) {
 	return fmt.Sprint(jwt, ".guest.", at), nil
 }
 
-func (m *model) Standing(plan.ViewerID) link.Standing { return m.standing }
+func (m *model) Standing(plan.ViewerID) stock.Standing {
+	return stock.Standing{Standing: m.standing, Downloading: m.downloading}
+}
 
 // HandOver gives every neighbour's name the number b.
-func (m *model) HandOver(_ plan.ViewerID, h link.Handover) link.Player {
+func (m *model) HandOver(_ plan.ViewerID, h stock.Handover) stock.Player {
 	m.handovers = append(m.handovers, h)
 	return h.To>>32<<32 | 0xb
 }
 
 func (*model) LiveDelay() time.Duration { return time.Second }
 
-func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d link.Download) error {
+func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d stock.Download) error {
 	m.last, m.served = d, append(m.served, d.Ref)
-	if errors.Is(m.refusal, link.ErrElsewhere) && !d.Movable {
+	if errors.Is(m.refusal, stock.ErrElsewhere) && !d.Movable {
 		return nil
 	}
 	return m.refusal
@@ -107,7 +111,7 @@ func TestWhatAPlayerSaysAndIsAdvised(t *testing.T) {
 	if advice := m.open()("good/camera/2/5.m4s?CMCD=bl%3D1500,tb%3D2400").Header().Get(hls.CMSDHeader); advice != `"link-1";mb=2400` {
 		t.Errorf("advised %s", advice)
 	}
-	if m.last.Said != (link.Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400}) {
+	if m.last.Said != (stock.Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400}) {
 		t.Errorf("the link heard %+v", m.last.Said)
 	}
 }
@@ -147,7 +151,7 @@ func TestBugEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
 	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
 	get := m.open()
 	m.publish(1, 5)
-	players := map[link.Player]bool{0: true}
+	players := map[stock.Player]bool{0: true}
 	for range 2 {
 		top := get("good/camera/index.m3u8").Body.String()
 		folder := granted + playerName.FindString(top)
@@ -182,7 +186,7 @@ func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) 
 	m := &model{init: cmaftest.Header()}
 	get := m.open()
 	m.publish(1, 5)
-	players := map[link.Player]bool{0: true}
+	players := map[stock.Player]bool{0: true}
 	for _, playlist := range []string{"ladder.m3u8", "ladder.m3u8", "index.m3u8"} {
 		top := get("good/camera/" + playlist).Body.String()
 		folder := "2" + playerName.FindString(top)
@@ -218,7 +222,7 @@ func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 		{folder + "index.m3u8?sent-on=1&_HLS_msn=5", false, ""},
 		{"good/camera/2/index.m3u8?_HLS_msn=5", false, ""},
 	} {
-		m := &model{standing: link.Standing{Draining: true, Downloading: c.downloading, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
+		m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, downloading: c.downloading, refusal: stock.ErrElsewhere}
 		get := m.open()
 		m.publish(1, 5)
 		if got := get(c.path).Header().Get("Location"); got != c.want {
@@ -266,7 +270,7 @@ func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) 
 
 // The link has not been told that link 2 is up. A player whose redirect fails asks again.
 func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing.T) {
-	m := &model{standing: link.Standing{Draining: true}, refusal: link.ErrElsewhere}
+	m := &model{standing: link.Standing{Draining: true}, refusal: stock.ErrElsewhere}
 	get := m.open()
 	m.publish(1, 5)
 	for range 10 {
@@ -279,7 +283,7 @@ func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing
 
 func TestBugADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt(t *testing.T) {
 	for want, spares := range map[string][]plan.LinkID{"307 l2": {2}, "307 l0": {0}, "200 ": nil} {
-		m := &model{standing: link.Standing{Draining: true, Spares: spares}, refusal: link.ErrElsewhere}
+		m := &model{standing: link.Standing{Draining: true, Spares: spares}, refusal: stock.ErrElsewhere}
 		get := m.open()
 		m.publish(1, 5)
 		for _, file := range []string{"5.m4s", "5.0.m4s", "index.m3u8?_HLS_msn=5"} {
@@ -302,10 +306,10 @@ func TestRefusals(t *testing.T) {
 		{"good/camera/4/5.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/-1.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/index.m3u8", &model{}, http.StatusServiceUnavailable},
-		{"good/camera/0/5.m4s", &model{refusal: link.ErrWaiting}, http.StatusServiceUnavailable},
-		{"good/camera/1/5.m4s", &model{refusal: link.ErrNoPlan}, http.StatusForbidden},
+		{"good/camera/0/5.m4s", &model{refusal: stock.ErrWaiting}, http.StatusServiceUnavailable},
+		{"good/camera/1/5.m4s", &model{refusal: stock.ErrNoPlan}, http.StatusForbidden},
 		{"good/camera/0/5.10.m4s", &model{}, http.StatusNotFound},
-		{"good/camera/0/5.m4s", &model{refusal: link.ErrNoSegment}, http.StatusNotFound},
+		{"good/camera/0/5.m4s", &model{refusal: stock.ErrNoSegment}, http.StatusNotFound},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if got := c.link.open()(c.path).Code; got != c.want {

@@ -1,4 +1,4 @@
-package link
+package stock
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // A player begins a segment on one link, begins it again on another that has another content, and returns to the first for the rest.
@@ -30,9 +31,9 @@ func TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing
 func (b *stockBench) accepts(d Download) bool { return b.answer(d) == nil }
 
 func (b *stockBench) answer(d Download) error {
-	p := b.OpenStock(b.now, 0, nil)
-	defer b.Closed(p)
-	_, err := b.Download(b.now, p, d)
+	p := b.connect()
+	defer b.Closed(p.Path)
+	_, err := p.Download(b.now, d)
 	return err
 }
 
@@ -49,7 +50,7 @@ func (r *roamer) restart(t *testing.T, id plan.LinkID) {
 
 func (r *roamer) handOver(from Player, to plan.LinkID, playlist bool) Player {
 	r.names++
-	return r.links[from.link()].HandOver(0, 0, Handover{From: from, To: NewPlayer(to, r.names), Playlist: playlist})
+	return r.links[from.link()].players.HandOver(0, 0, Handover{From: from, To: NewPlayer(to, r.names), Playlist: playlist})
 }
 
 // part follows a redirect to spare, and tells which link answers, if any does.
@@ -80,7 +81,8 @@ func TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart(t
 			case move == 0:
 				r.restart(t, other)
 			case move <= 2:
-				r.links[at].draining = !r.links[at].draining
+				l := r.links[at]
+				l.Follow(0, &proto.Orders{Tables: []proto.Table{{Link: at, Drain: !l.Standing(0, 0).Draining}}})
 			case move <= 4 && other != at:
 				held = append(held, r.handOver(name, other, true))
 			case move <= 6:
@@ -118,7 +120,7 @@ func TestBugAPlayerThatIsHandedOverLosesNoPart(t *testing.T) {
 		}
 	}
 	gets(0, 0, 0)
-	r.links[0].draining = true
+	r.links[0].Follow(0, &proto.Orders{Tables: []proto.Table{{Drain: true}}})
 	gets(1, 0, 1)
 	gets(0, 1, 0)
 	gets(1, 1, 1)

@@ -1,9 +1,10 @@
-package link
+package stock
 
 import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -17,7 +18,7 @@ import (
 
 const (
 	// mostBegun is how many segments a ticket's players may be in at once. Each asks for the next before it has all of the last.
-	mostBegun = 4 * MaxStockPaths
+	mostBegun = 4 * MaxPaths
 	// partsListedFor is more than the time from a segment's filming for which a playlist lists its parts.
 	partsListedFor = 4 * plan.SegmentTime
 	// unnamedKeptFor is how long a ticket is remembered after a player with no name has asked for video. The
@@ -78,9 +79,9 @@ func (b begunSegments) find(d Download) *begunSegment {
 
 // mayHaveForgotten tells whether a player with no name may have begun a download's segment without the link knowing: in the link's
 // last life, or so long ago that the ticket has been let go. No playlist lists a replay's parts.
-func (l *Link) mayHaveForgotten(now time.Duration, d Download) bool {
-	feed := l.Store.Feed(d.Ref.ID().String())
-	return d.unnamed() && feed.Kind == media.Live && feed.FilmedAt(media.PositionOf(d.Ref.Seq, 0)) < max(l.startedAt, now-partsListedFor)
+func (ps *Players) mayHaveForgotten(now time.Duration, store link.Store, d Download) bool {
+	feed := store.Feed(d.Ref.ID().String())
+	return d.unnamed() && feed.Kind == media.Live && feed.FilmedAt(media.PositionOf(d.Ref.Seq, 0)) < max(ps.startedAt, now-partsListedFor)
 }
 
 func (d Download) unnamed() bool { return d.Player == 0 }

@@ -1,4 +1,4 @@
-package link
+package stock
 
 import (
 	"errors"
@@ -8,52 +8,46 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/linktest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
-type oneCamera struct{}
-
-func (oneCamera) Informed() bool                                      { return true }
-func (oneCamera) Trouble() (deaf, slow bool)                          { return false, false }
-func (oneCamera) Knows(media.ID) bool                                 { return true }
-func (oneCamera) Expects(ref media.Ref) bool                          { return ref.Seq < 10 }
-func (oneCamera) Weight(media.ID, int) float64                        { return 1 }
-func (oneCamera) Fetch(time.Duration, media.Ref) bool                 { return true }
-func (oneCamera) Dissent(media.ID) []byte                             { return nil }
-func (oneCamera) Latest() []byte                                      { return nil }
-func (oneCamera) Cameras() []proto.Camera                             { return nil }
-func (oneCamera) Challenge(time.Duration, plan.LinkID, proto.Inquiry) {}
-func (oneCamera) Attestations(plan.LinkID) []*proto.Attestation       { return nil }
-func (oneCamera) Offer([]byte)                                        {}
-func (oneCamera) Statement(media.ID) []byte                           { return nil }
-func (oneCamera) Feed(string) proto.Feed                              { return proto.Feed{Take: 1, Kind: media.Live} }
-
-func (oneCamera) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
-	for index := range media.Parts {
-		h := media.Header{Ref: ref, Index: index, Bytes: 1000, Digest: (&media.Header{}).Before()} // so that each follows the last
-		parts = append(parts, &media.Part{Header: h, Video: make([]byte, 1000)})
-	}
-	return parts, true
-}
-
 // stockBench is a link with one stock player, which is viewer 0.
 type stockBench struct {
-	*Link
-	t    *testing.T
-	now  time.Duration
-	path *Path
+	*link.Link
+	players *Players
+	t       *testing.T
+	now     time.Duration
+	path    *Conn
 }
 
+var settings = link.Settings{Kbps: 100_000, BookPercent: 98}
+
 func newStockBench(t *testing.T, grants ...plan.Grant) *stockBench {
-	l := New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: oneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 98})
+	l := link.New(0, link.Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: linktest.OneCamera{}, Governor: overload.New(0)}, settings)
 	if grants != nil {
 		l.Follow(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{Grants: grants}}})
 	}
-	return &stockBench{Link: l, t: t, path: l.OpenStock(0, 0, nil)}
+	b := &stockBench{Link: l, players: New(0), t: t}
+	b.path = b.connect()
+	return b
+}
+
+func (b *stockBench) connect() *Conn { return b.players.Open(b.now, b.Link, 0, nil) }
+
+func (b *stockBench) restart() { b.Link, b.players = link.New(b.now, b.Config, settings), New(b.now) }
+
+func (b *stockBench) Batch(now time.Duration) proto.LinkBatch {
+	b.players.Report(now, b.Link)
+	return b.Link.Batch(now)
+}
+
+func (b *stockBench) Standing(now time.Duration, id plan.ViewerID) Standing {
+	return b.players.Standing(now, b.Link, id)
 }
 
 func wholeSegment(seq int, rung plan.Rung, said Hints) Download {
@@ -62,12 +56,11 @@ func wholeSegment(seq int, rung plan.Rung, said Hints) Download {
 
 // download gives a request 100 ms, and returns how soon it was due.
 func (b *stockBench) download(d Download) time.Duration {
-	if _, err := b.Download(b.now, b.path, d); err != nil {
+	if _, err := b.path.Download(b.now, d); err != nil {
 		b.t.Fatal(err)
 	}
-	ws, video := &b.path.wishes, 0
-	due := ws.plays(&ws.list[0], d.First+d.Count-1) - b.now
-	for end := b.now + 100*time.Millisecond; b.now < end; b.now += TickEvery {
+	due, video := b.path.due-b.now, 0
+	for end := b.now + 100*time.Millisecond; b.now < end; b.now += link.TickEvery {
 		for _, p := range b.Polls(b.now) {
 			b.Polled(b.now, p, meter.Reading{})
 		}
@@ -86,7 +79,7 @@ func (b *stockBench) download(d Download) time.Duration {
 func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 	b := newStockBench(t, plan.Grant{Rung: 2, Split: []plan.Share{{Kbps: 2400}}})
 	b.download(wholeSegment(0, 2, Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400, Starved: true}))
-	b.Closed(b.path)
+	b.Closed(b.path.Path)
 	var reports []plan.Report
 	for ; b.now < time.Minute; b.now += plan.Slot {
 		b.tick(b.now)
@@ -103,7 +96,7 @@ func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 
 func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
 	b := newStockBench(t)
-	b.settings.LiveDelay = 2 * time.Second
+	b.Set(link.Settings{Kbps: settings.Kbps, LiveDelay: 2 * time.Second})
 	var dues []time.Duration
 	for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * time.Millisecond, HasBuffer: true}} {
 		dues = append(dues, b.download(wholeSegment(0, 0, said)))
@@ -126,7 +119,7 @@ func TestWhyADownloadIsRefused(t *testing.T) {
 		{newStockBench(t), wholeSegment(10, 0, Hints{}), ErrNoSegment},
 		{newStockBench(t, plan.Grant{Waiting: true}), wholeSegment(0, 0, Hints{}), ErrWaiting},
 	} {
-		if _, err := c.bench.Download(0, c.bench.path, c.Download); !errors.Is(err, c.want) || len(c.bench.tick(TickEvery).Sends) > 0 {
+		if _, err := c.bench.path.Download(0, c.Download); !errors.Is(err, c.want) || len(c.bench.tick(link.TickEvery).Sends) > 0 {
 			t.Errorf("got %v, want %v and nothing sent", err, c.want)
 		}
 	}
@@ -143,7 +136,7 @@ func TestWithNoPlanAPlayerOnlyFinishesTheSegmentThatItIsIn(t *testing.T) {
 	b.download(part(3, 2, 0))
 	b.now = plan.GrantLife
 	for _, d := range []Download{part(4, 2, 0), part(4, 2, 1), part(3, 1, 1), part(3, 2, 0)} {
-		if _, err := b.Download(b.now, b.path, d); !errors.Is(err, ErrNoPlan) {
+		if _, err := b.path.Download(b.now, d); !errors.Is(err, ErrNoPlan) {
 			t.Errorf("part %d of %v: got %v", d.First, d.Ref, err)
 		}
 	}
@@ -180,9 +173,9 @@ func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing
 		}
 		d := wholeSegment(step.seq, 0, Hints{})
 		d.First, d.Count, d.Led, d.Player = step.index, 1, true, 1
-		rung, err := b.Download(b.now, b.path, d)
-		if got := fmt.Sprint(rung, " ", err); got != step.want || err == nil && b.path.wishes.list[0].Rung != rung {
-			t.Errorf("%+v: got %s, and the wishes %+v", step, got, b.path.wishes.list)
+		rung, err := b.path.Download(b.now, d)
+		if got := fmt.Sprint(rung, " ", err); got != step.want || err == nil && b.path.Rung() != rung {
+			t.Errorf("%+v: got %s, and a wish for rung %d", step, got, b.path.Rung())
 		}
 	}
 	if reports := b.Batch(b.now).Reports; reports[0].MaxRung != b.Ladder.Top() {
@@ -208,7 +201,7 @@ func TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment(t *testing.
 		b.now = plan.GrantLife
 		b.download(c.other)
 		c.one.First = 1
-		if rung, err := b.Download(b.now, b.path, c.one); fmt.Sprint(rung, " ", err) != c.want {
+		if rung, err := b.path.Download(b.now, c.one); fmt.Sprint(rung, " ", err) != c.want {
 			t.Errorf("%+v: got rung %d and %v", c, rung, err)
 		}
 	}
@@ -225,21 +218,21 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *test
 		part := func(seq, index int) string {
 			d := wholeSegment(seq, 0, Hints{})
 			d.First, d.Count, d.Led = index, 1, true
-			p := b.OpenStock(b.now, 0, nil)
-			defer b.Closed(p)
-			rung, err := b.Download(b.now, p, d)
+			p := b.connect()
+			defer b.Closed(p.Path)
+			rung, err := p.Download(b.now, d)
 			return fmt.Sprint(rung, " ", err)
 		}
 		b.now = filmed + media.PartTime
 		b.Follow(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now, Tables: []proto.Table{{Grants: []plan.Grant{{Rung: 2, Split: []plan.Share{{Kbps: 2400}}}}}}})
-		if b.Closed(b.path); part(3, 0) != "2 <nil>" || part(3, 1) != "2 <nil>" {
+		if b.Closed(b.path.Path); part(3, 0) != "2 <nil>" || part(3, 1) != "2 <nil>" {
 			t.Fatalf("%s: the first player did not get its granted rung", name)
 		}
 		for until := b.now + c.pause; b.now < until; b.now += media.PartTime {
 			b.tick(b.now)
 		}
 		if c.restarts {
-			b.Link = New(b.now, b.Config, b.settings)
+			b.restart()
 		}
 		if other, one := part(3, 0), part(3, 2); other != "0 <nil>" || one != "0 no such segment" {
 			t.Errorf("%s: the second player got part 0 at rung %s, and the first got part 2 at rung %s", name, other, one)
@@ -265,37 +258,9 @@ func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {
 	}
 }
 
-func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
-	b := newStockBench(t)
-	b.control.roster = Roster{0: 30_000}
-	for range 2 {
-		b.download(wholeSegment(0, 0, Hints{}))
-		during := b.Roster()[0]
-		if b.Closed(b.path); during != 30_000 || b.Roster()[0] != 30_000 {
-			t.Errorf("at %v it was %d during a download, and the roster after it is %v", b.now, during, b.Roster())
-		}
-		b.path = b.OpenStock(b.now, 0, nil)
-	}
-}
-
-// A phone that hangs up on a faded path needs a while for its next handshake, and the first guess would choke the path again.
-func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
-	l := New(0, Config{Ladder: plan.Ladder{800}, Store: oneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 100})
-	l.Closed(l.Open(0, 7, &proto.Hello{}, nil))
-	for now := time.Duration(0); now < returnsWithin+proto.HangUpAfter; now += reviewEvery {
-		l.tick(now)
-		if now < returnsWithin && !l.Knows(7) {
-			t.Fatalf("it is forgotten at %v", now)
-		}
-	}
-	if l.Knows(7) {
-		t.Error("it is never forgotten")
-	}
-}
-
 // twoContents is a store that has the first parts of one content, until it is told to have all of another.
 type twoContents struct {
-	oneCamera
+	linktest.OneCamera
 	second *bool
 }
 
@@ -314,13 +279,13 @@ func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T)
 	b, second := newStockBench(t), false
 	b.Store = twoContents{second: &second}
 	d := wholeSegment(0, 0, Hints{})
-	if _, err := b.Download(0, b.path, d); err != nil {
+	if _, err := b.path.Download(0, d); err != nil {
 		t.Fatal(err)
 	}
-	b.tick(TickEvery)
+	b.tick(link.TickEvery)
 	second = true
-	b.Grown(TickEvery, d.Ref)
-	if b.tick(2 * TickEvery); !b.path.Closed() {
+	b.Grown(link.TickEvery, d.Ref)
+	if b.tick(2 * link.TickEvery); !b.path.Closed() {
 		t.Error("the response goes on")
 	}
 }
@@ -328,12 +293,12 @@ func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T)
 // ask has a player ask for one part on a new connection, and tells whether any of it is sent.
 func (b *stockBench) ask(d Download, index int) (sent bool) {
 	d.First, d.Count = index, 1
-	p := b.OpenStock(b.now, 0, nil)
-	defer b.Closed(p)
-	if _, err := b.Download(b.now, p, d); err != nil {
+	p := b.connect()
+	defer b.Closed(p.Path)
+	if _, err := p.Download(b.now, d); err != nil {
 		return false
 	}
-	for end := b.now + 100*time.Millisecond; b.now < end; b.now += TickEvery {
+	for end := b.now + 100*time.Millisecond; b.now < end; b.now += link.TickEvery {
 		for _, p := range b.Polls(b.now) {
 			b.Polled(b.now, p, meter.Reading{})
 		}
@@ -356,7 +321,7 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 				t.Errorf("%+v is sent part %d of another content", d, index)
 			}
 		}
-		if _, err := b.Download(b.now, b.path, wholeSegment(0, 0, Hints{})); err != nil || len(b.tick(b.now).Sends) == 0 {
+		if _, err := b.path.Download(b.now, wholeSegment(0, 0, Hints{})); err != nil || len(b.tick(b.now).Sends) == 0 {
 			t.Errorf("it cannot have the other content whole: %v", err)
 		}
 		other := newStockBench(t)
@@ -375,11 +340,11 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *t
 			t.Fatal("the first player could not begin")
 		}
 		for until := b.now + pause; b.now < until; b.now += media.PartTime {
-			b.Closed(b.path)
+			b.Closed(b.path.Path)
 			b.tick(b.now)
 		}
 		if second = true; pause == 0 {
-			b.Link = New(b.now, b.Config, b.settings)
+			b.restart()
 		}
 		if b.ask(d, 0); b.ask(d, 1) {
 			t.Errorf("after a pause of %v the first player is sent part 1 of another content", pause)
@@ -399,7 +364,7 @@ func TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testin
 	}
 	refused := func(d Download, want error) {
 		t.Helper()
-		if _, err := b.Download(b.now, b.path, d); !errors.Is(err, want) {
+		if _, err := b.path.Download(b.now, d); !errors.Is(err, want) {
 			t.Errorf("%+v: got %v, want %v", d, err, want)
 		}
 	}
@@ -431,7 +396,7 @@ func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
 		b.Follow(0, table)
 		d := wholeSegment(step.seq, 0, Hints{})
 		d.Player, d.Movable = 1, true
-		if _, err := b.Download(0, b.path, d); !errors.Is(err, step.want) {
+		if _, err := b.path.Download(0, d); !errors.Is(err, step.want) {
 			t.Errorf("%+v: got %v", step, err)
 		}
 	}
@@ -445,7 +410,7 @@ func TestBugALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
 	}
 }
 
-func (l *Link) tick(now time.Duration) Work {
-	l.Governor.Carry(l.Pace())
-	return l.Advance(now, l.Governor.Woke(now))
+func (b *stockBench) tick(now time.Duration) link.Work {
+	b.Governor.Carry(b.Pace())
+	return b.Advance(now, b.Governor.Woke(now))
 }

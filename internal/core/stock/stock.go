@@ -1,29 +1,30 @@
-package link
+// Package stock stands in for stock HLS players, which know nothing of Kestrel, as a client of a link's scheduler. It is pure.
+//
+// Each of a player's connections is a path, each of its requests for video is a subscription, and it is reported for, so that it
+// has a grant. It may leave the rung to the link, and each segment then begins at the granted one, as a phone's would.
+// If it picks its own, it gets beyond its grant only what nobody else wants.
+package stock
 
 import (
 	"errors"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// A stock HLS player knows nothing of Kestrel, so the link stands in for it. Each of its connections is a path, each of its
-// requests for video is a subscription, and the link reports for it, so that it has a grant. So it is in the same queue and
-// budget as any phone. It may leave the rung to the link, which then begins each segment at the granted one, as a phone would.
-// If it picks its own, it gets beyond its grant only what nobody else wants.
-
 const (
-	// MaxStockPaths allows for ffmpeg, which opens two segments of every rung before it chooses one.
-	MaxStockPaths = 12
+	// MaxPaths allows for ffmpeg, which opens two segments of every rung before it chooses one.
+	MaxPaths = 12
 	// reportFor is how long after a request for video the link reports for a player: until its next segment is a second
 	// overdue. The player may then have moved, and its new link is heard only once this one is silent. One that is
 	// merely slow keeps its place, since the controller keeps a report for 3 s more.
 	reportFor = plan.SegmentTime + time.Second
-	// stockMargin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
+	// margin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
 	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
-	stockMargin = plan.SegmentTime / 2
+	margin = plan.SegmentTime / 2
 )
 
 // These are why a download is refused.
@@ -57,29 +58,36 @@ type Hints struct {
 	Starved bool
 }
 
-// Standing is how things stand for one viewer on the link.
+// Players are those of one link. They outlast it, since an edge drops a link that is idle, so each method is given the current one.
+// They are not safe for concurrent use, nor during that link's tick.
+type Players struct {
+	startedAt time.Duration
+	tickets   map[plan.ViewerID]*player
+}
+
+// New is for a link that has served no player since some time.
+func New(since time.Duration) *Players {
+	return &Players{startedAt: since, tickets: map[plan.ViewerID]*player{}}
+}
+
+func (ps *Players) of(id plan.ViewerID) *player {
+	if ps.tickets[id] == nil {
+		ps.tickets[id] = &player{}
+	}
+	return ps.tickets[id]
+}
+
+// Standing is how things stand for one viewer's players.
 type Standing struct {
-	Grant             plan.Grant // zero if it has none, but for Waiting
-	Planned, Draining bool
-	// Downloading says that a stock player of the viewer's gets its video from this link, and so may be in mid-segment.
+	link.Standing
+	// Downloading says that one of them gets its video from this link, and so may be in mid-segment.
 	Downloading bool
-	// Spares are the neighbours that can take a player. A link with no fresh plan knows of none.
-	Spares []plan.LinkID
 }
 
 // Standing tells how things stand for a viewer.
-func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
-	grant, _ := l.ledger.Grant(now, id)
-	v := l.viewers[id]
-	grant.Waiting = grant.Waiting || v != nil && v.waits
-	standing := Standing{
-		Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied(),
-		Downloading: v != nil && now < v.player.goneAt,
-	}
-	if l.ledger.Fresh(now) {
-		standing.Spares = l.control.spares
-	}
-	return standing
+func (ps *Players) Standing(now time.Duration, l *link.Link, id plan.ViewerID) Standing {
+	p := ps.tickets[id]
+	return Standing{l.Standing(now, id), p != nil && now < p.goneAt}
 }
 
 // player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.
@@ -112,17 +120,42 @@ func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.D
 	return max(p.runsDry, now)
 }
 
-// OpenStock starts a path for a stock player's connection, on which a ticket has been checked. It is sent only pieces.
-func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, conn any) *Path {
-	p := l.open(now, id, conn, MaxStockPaths)
-	p.stock = true
-	return p
+// Conn is one connection of a player. It implements link.Client.
+type Conn struct {
+	*link.Path
+
+	players *Players
+	link    *link.Link
+	viewer  plan.ViewerID
+	// The rest is of the last request. sent has the parts that the player will join to its own.
+	requests int
+	due      time.Duration
+	download *begunSegment
+	sent     *sentParts
 }
 
-// Download replaces a stock path's last request. The pieces that follow are the parts' bytes, in order, at the rung that it returns,
+// Open starts a path for a connection on which a ticket has been checked.
+func (ps *Players) Open(now time.Duration, l *link.Link, id plan.ViewerID, conn any) *Conn {
+	c := &Conn{players: ps, link: l, viewer: id}
+	c.Path = l.Attach(now, id, conn, c, MaxPaths)
+	return c
+}
+
+// MayLower is true if the rung is the link's to pick, and nothing depends on it yet. A player cannot take a request back.
+func (c *Conn) MayLower() bool { return c.download.led && !c.download.shared }
+
+// Lowered implements link.Client.
+func (c *Conn) Lowered() { c.download.ref.Rung = 0 }
+
+// Takes is false for a part of another content than the player has had.
+func (c *Conn) Takes(before []*media.Part, part *media.Part) bool { return c.sent.add(before, part) }
+
+// Download replaces the connection's last request. The pieces that follow are the parts' bytes, in order, at the rung that it returns,
 // unless the plan expires before a led segment's first byte is sent (see Rung). It fails with ErrFlood, or one of the reasons for a refusal.
-func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, error) {
-	player, standing := &p.viewer.player, l.Standing(now, p.viewer.id)
+func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
+	l, player := c.link, c.players.of(c.viewer)
+	defer func() { l.Expect(now, c.viewer, player.goneAt) }()
+	standing := l.Standing(now, c.viewer)
 	begun := player.begun.find(d)
 	whole := d.Count == media.Parts // it is joined to nothing, so any link may send it, whatever the player has had
 	if !whole && d.Player.Visits(l.ID) {
@@ -157,70 +190,57 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 	case !l.Store.Expects(d.Ref) || elsewhere:
 		return 0, ErrNoSegment
 	}
-	p.download = player.begun.note(d, l.mayHaveForgotten(now, d))
+	c.download = player.begun.note(d, c.players.mayHaveForgotten(now, l.Store, d))
 	if d.First == 0 {
 		player.away.take(d.Player)
 	}
 	if d.unnamed() {
 		player.keptUntil = now + unnamedKeptFor
 	}
-	p.sent = &p.download.sent
+	c.sent = &c.download.sent
 	if whole {
-		p.sent = &sentParts{}
+		c.sent = &sentParts{}
 	}
 	mostBuffer := proto.MostBuffer
 	if !whole { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
-		mostBuffer = l.settings.LiveDelay
+		mostBuffer = l.LiveDelay()
 	}
 	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+mostBuffer)
 	// Most players can use a response only once it is whole, so all its parts are due at once.
-	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: max(due-stockMargin, now)}
+	c.requests, c.due = c.requests+1, max(due-margin, now)
+	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: c.due}
 	for i := range d.Count {
 		wish.Slices[d.First+i] = media.AllSlices
 	}
-	return d.Ref.Rung, l.Receive(now, p, &proto.Subscription{
-		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Seen: p.wishes.numbered, Wishes: []proto.Wish{wish},
+	// Each request is a viewing of its own, so that the link takes nothing off it that it has sent before.
+	return d.Ref.Rung, l.Receive(now, c.Path, &proto.Subscription{
+		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Viewing: c.requests, Wishes: []proto.Wish{wish},
 	})
 }
 
-// Rung is that of a stock path's download. It is settled once a piece has been sent.
-func (p *Path) Rung() plan.Rung {
-	if len(p.wishes.list) == 0 {
-		return 0
-	}
-	return p.wishes.list[0].Rung
-}
-
-// reportForPlayers just stops for one that has gone, and does not report it idle, since the player may have been
-// steered to a link that now reports for it.
-func (l *Link) reportForPlayers(now time.Duration) {
-	for id, v := range l.viewers {
-		p := &v.player
+// Report is for just before each of the link's batches. It just stops for a player that has gone, and does not report it idle, since
+// the player may have been steered to a link that now reports for it.
+func (ps *Players) Report(now time.Duration, l *link.Link) {
+	for id, p := range ps.tickets {
 		if now >= p.goneAt {
+			if now >= p.keptUntil && !l.Knows(id) {
+				delete(ps.tickets, id)
+			}
 			continue
 		}
-		grant, granted := l.ledger.Grant(now, id)
+		standing := l.Standing(now, id)
+		grant := standing.Grant
 		r := plan.Report{
 			Viewer: id, Phase: plan.Starting, MaxRung: p.maxRung, Held: grant.Rung,
 			BufferMs: int(max(0, p.runsDry-now).Milliseconds()), Paths: []plan.Path{{Link: l.ID}},
 		}
-		p.admitted = p.admitted || granted && !grant.Waiting
+		p.admitted = p.admitted || standing.Granted && !grant.Waiting
 		if p.admitted {
 			r.Phase = plan.Playing
 		}
 		if p.starved { // the player says that it stalled, but not for how long
 			r.WaitedMs, p.starved = int(plan.Slot.Milliseconds()), false
 		}
-		l.control.passOn(v.vouchFor(now, r))
+		l.Report(now, r)
 	}
-}
-
-// phones counts the viewer's paths that are not a stock player's.
-func (v *viewer) phones() (count int) {
-	for _, p := range v.paths {
-		if !p.stock {
-			count++
-		}
-	}
-	return count
 }

@@ -1,4 +1,4 @@
-package link
+package stock
 
 import (
 	"slices"
@@ -40,15 +40,15 @@ type Handover struct {
 }
 
 // HandOver returns the name under which to redirect. That is h.To, unless the player is still with that neighbour under an earlier one.
-func (l *Link) HandOver(now time.Duration, id plan.ViewerID, h Handover) Player {
-	p := &l.viewer(now, id).player
+func (ps *Players) HandOver(now time.Duration, id plan.ViewerID, h Handover) Player {
+	p := ps.of(id)
 	for _, s := range p.begun {
 		s.elsewhere = s.elsewhere || h.Playlist && s.player == h.From
 	}
 	if last := p.away.take(h.From); last != 0 && last.link() == h.To.link() {
 		h.To = last
 	}
-	p.away = slices.Insert(p.away[:min(len(p.away), MaxStockPaths-1)], 0, h)
+	p.away = slices.Insert(p.away[:min(len(p.away), MaxPaths-1)], 0, h)
 	p.keptUntil = max(p.keptUntil, now+partsListedFor)
 	return h.To
 }

@@ -1,0 +1,71 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Client runs on the edge, and subscribes and reports for a viewer that does not speak the protocol. Its path is in the same queue
+// and budget as a phone's, but is sent only pieces. A phone would learn the rest from statuses; a client reads its Standing, and is
+// asked during a tick about what cannot wait.
+type Client interface {
+	// MayLower tells whether a wish of which nothing has been sent may fall to the lowest rung. Lowered says that it has.
+	MayLower() bool
+	Lowered()
+	// Takes tells whether the viewer may be sent a part, which follows those before it in the store. If not, the path is closed.
+	Takes(before []*media.Part, part *media.Part) bool
+}
+
+// Attach starts a client's path, for a viewer whose ticket has been checked. One that has mostPaths already loses its oldest.
+func (l *Link) Attach(now time.Duration, id plan.ViewerID, conn any, client Client, mostPaths int) *Path {
+	p := l.open(now, id, conn, mostPaths)
+	p.client = client
+	return p
+}
+
+func (p *Path) isPhone() bool { return p.client == nil }
+
+// Rung is that of the path's first wish. It is settled once a piece has been sent.
+func (p *Path) Rung() plan.Rung {
+	if len(p.wishes.list) == 0 {
+		return 0
+	}
+	return p.wishes.list[0].Rung
+}
+
+// Expect keeps a viewer in the roster until some time, whether or not it has a path.
+func (l *Link) Expect(now time.Duration, id plan.ViewerID, until time.Duration) {
+	l.viewer(now, id).expectedUntil = until
+}
+
+// Report puts a client's report in the next batch.
+func (l *Link) Report(now time.Duration, r plan.Report) {
+	l.control.passOn(l.viewer(now, r.Viewer).vouchFor(now, r))
+}
+
+// LiveDelay is the venue's.
+func (l *Link) LiveDelay() time.Duration { return l.settings.LiveDelay }
+
+// Standing is how things stand for one viewer on the link.
+type Standing struct {
+	Grant                      plan.Grant // zero unless Granted, but for Waiting
+	Granted, Planned, Draining bool
+	// Spares are the neighbours that can take a viewer. A link with no fresh plan knows of none.
+	Spares []plan.LinkID
+}
+
+// Standing tells how things stand for a viewer.
+func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
+	grant, granted := l.ledger.Grant(now, id)
+	v := l.viewers[id]
+	grant.Waiting = grant.Waiting || v != nil && v.waits
+	standing := Standing{
+		Grant: grant, Granted: granted, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied(),
+	}
+	if l.ledger.Fresh(now) {
+		standing.Spares = l.control.spares
+	}
+	return standing
+}
