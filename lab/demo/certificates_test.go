@@ -193,7 +193,7 @@ func (f *lapsing) outlivesOriginCertificate(t *testing.T) {
 func (f *lapsing) waitsForOrigins(t *testing.T) {
 	f.forget(t)
 	f.redate(t, -time.Minute, "node.pem", "node", f.Venue.Origins[1].Name)
-	f.awaitNotice(t, "No picture yet")
+	f.awaitNotice(t, "This camera is off the air")
 	stoppedAt := f.appPlays.Load()
 	if time.Sleep(2 * plan.SegmentTime); f.appPlays.Load() != stoppedAt {
 		t.Error("the app plays on")
