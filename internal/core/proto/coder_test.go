@@ -21,6 +21,9 @@ var phoneMessages = []Message{
 		Paths: []plan.Path{{Link: 665, State: plan.Corrupt, SignalKbps: 40_000}, {}},
 		Seal:  plan.Seal{DateMs: 1_900_000_000_000, MAC: [8]byte{1, 7: 8}},
 	}},
+	&Tally{plan.Tally{Session: 1<<32 - 1, First: 7, Links: []plan.LinkID{665, 1}, Viewings: []plan.Viewing{
+		{Feed: plan.KeyOf("goal"), Sought: true, Ended: true, WaitedMs: 90, StartMs: 40, PlayedMs: []int{0, 16_000}}, {},
+	}}},
 	&Welcome{Version: Version, Link: 59, Ladder: plan.Ladder{800, 1400}},
 	&Latest{Statement: []byte("signed")},
 	&Cameras{Takes: []Camera{{media.ID{Feed: "main", Take: 7}, 30}}},

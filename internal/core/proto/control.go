@@ -66,6 +66,7 @@ type Batch struct {
 type LinkBatch struct {
 	Status  plan.Status
 	Reports []plan.Report
+	Tallies []plan.Tally
 }
 
 func (*Batch) kind() byte { return 33 }
@@ -101,6 +102,10 @@ func (m *LinkBatch) code(c *coder) {
 	list(c, &m.Reports, MaxViewersPerLink, func(c *coder, r *plan.Report) {
 		upTo(c, &r.Viewer, math.MaxUint64)
 		report(c, r)
+	})
+	list(c, &m.Tallies, MaxViewersPerLink, func(c *coder, t *plan.Tally) {
+		upTo(c, &t.Viewer, math.MaxUint64)
+		tally(c, t)
 	})
 }
 

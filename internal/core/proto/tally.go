@@ -1,0 +1,33 @@
+package proto
+
+import (
+	"math"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+func init() { register[Tally]() }
+
+// TallyEvery is the longest that a phone which is watching waits before its next Report takes a Tally along.
+const TallyEvery = plan.SegmentTime
+
+// Tally goes in the frame of a Report, and so costs a radio no turn of its own. The link passes it on.
+type Tally struct{ Tally plan.Tally }
+
+func (*Tally) kind() byte      { return 11 }
+func (m *Tally) code(c *coder) { tally(c, &m.Tally) }
+
+// tally leaves out the viewer, whom the link knows from the ticket.
+func tally(c *coder, t *plan.Tally) {
+	upTo(c, &t.Session, math.MaxUint32)
+	count(c, &t.First)
+	list(c, &t.Links, plan.MaxPaths, linkID)
+	list(c, &t.Viewings, plan.MaxTallied, func(c *coder, v *plan.Viewing) {
+		upTo(c, &v.Feed, math.MaxUint32)
+		flag(c, &v.Sought)
+		flag(c, &v.Ended)
+		count(c, &v.WaitedMs)
+		count(c, &v.StartMs)
+		list(c, &v.PlayedMs, plan.MaxRungs, count)
+	})
+}
