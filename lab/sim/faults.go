@@ -83,6 +83,9 @@ func (w *world) inflict(e scenario.Event, p *process) (undo func()) {
 		return func() { l.corrupt = false }
 	default:
 		id, _ := w.scenario.LinkID(p.name)
+		if w.scenario.Links[id].IsRadio() {
+			return w.disturbRadio(id, e)
+		}
 		w.setRate(w.links[id], e.Kbps, e.Silent)
 		return func() { w.setRate(w.links[id], w.scenario.Links[id].Kbps, e.Silent) }
 	}

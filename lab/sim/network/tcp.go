@@ -35,6 +35,7 @@ type Socket struct {
 	path    *Path
 	clock   *vtime.Clock
 	peer    *Socket
+	address int // the phone's, when it dialled
 	atPhone bool
 	closed  bool
 	sender
@@ -111,7 +112,7 @@ type receiver struct {
 
 // Dial makes a connection. The caller sets the handlers, and writes the handshake as frames.
 func (p *Path) Dial() (phone, link *Socket) {
-	pair := &[2]Socket{{atPhone: true}, {}}
+	pair := &[2]Socket{{atPhone: true, address: p.address}, {address: p.address}}
 	for i := range pair {
 		s, clock := &pair[i], p.wire.clock
 		s.path, s.clock, s.peer, s.bbr = p, clock, &pair[1-i], newBBR(p.wire.random)
@@ -182,7 +183,7 @@ func (s *Socket) pump() {
 	if s.pumping || s.closed {
 		return
 	}
-	train, now := s.path.wire.train, s.clock.Now
+	train, now := s.path.train(), s.clock.Now
 	for s.pumping = true; (s.lost > 0 || s.sent < s.written) && s.inFlight < s.bbr.window; {
 		if s.queued >= max(2*train*packetBytes, s.bbr.bytesIn(time.Millisecond)) {
 			break
