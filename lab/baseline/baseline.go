@@ -41,8 +41,8 @@ const (
 // Rival sets a drill in dir to play the baseline. Its subcommands must call RunPackager and RunCrowd.
 func Rival(players, dir string) *drill.Rival {
 	return &drill.Rival{
-		Link: func(h *drill.Hall, link venue.Link) (*exec.Cmd, error) {
-			return nginx(h.Folder(link.Name), shelfIn(h.Dir), link.Public)
+		Edge: func(h *drill.Hall, edge venue.Edge, _ int) (*exec.Cmd, error) {
+			return nginx(h.Folder(edge.Name), shelfIn(h.Dir), edge.Public)
 		},
 		Studio: []string{"drill-packager", players, dir},
 		Crowd:  []string{"drill-players", players, dir},

@@ -25,9 +25,6 @@ type actor struct {
 	space      *emulate.Space
 	command    func() (*exec.Cmd, error)
 
-	// stricken is held for the length of a fault.
-	stricken sync.Mutex
-
 	mu      sync.Mutex
 	process *emulate.Process // nil while it is down
 	counted time.Duration    // the CPU time of this life that is already in the records
@@ -87,14 +84,23 @@ func (h *Hall) command(program string, threads int, args ...string) *exec.Cmd {
 
 func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
 	threads := 4 + len(h.Scenario.Viewers)/25_000
-	if link, ok := h.Venue.Link(m.name); ok {
-		if h.Rival != nil {
-			return h.Rival.Link(h, link)
+	subcommand := string(m.role)
+	if edge, ok := h.Venue.Edge(m.name); ok {
+		carried := h.Venue.Topology().Carried(edge.ID)
+		if link, own := h.Venue.Link(m.name); own {
+			carried = link.Kbps
+		} else {
+			subcommand = EdgeRole
 		}
-		threads = 1 + int(link.Kbps/1_000_000)
+		if threads = 1 + int(carried/kbpsPerThread); h.Rival != nil {
+			return h.Rival.Edge(h, edge, threads)
+		}
 	}
-	return h.command(Product, threads, string(m.role), "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
+	return h.command(Product, threads, subcommand, "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
 }
+
+// kbpsPerThread is well under what one core sends, with TLS and the shaping that is done in its system calls.
+const kbpsPerThread = 1_000_000
 
 func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }
 

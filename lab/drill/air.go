@@ -13,7 +13,10 @@ import (
 // notDelayed begins the note of a run without the scenario's delay, jitter and loss. The reason follows it.
 const notDelayed = "the links' delay, jitter and loss were not applied: "
 
-func airOf(l scenario.Link) emulate.Air {
+func (st *site) airOf(l scenario.Link) emulate.Air {
+	if !st.delayed {
+		return emulate.Air{}
+	}
 	duration := func(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
 	return emulate.Air{RoundTrip: duration(2 * l.DelayMs), Jitter: duration(l.JitterMs), LossPercent: l.LossPercent}
 }
@@ -33,8 +36,8 @@ func chooseDelayer(wanted bool) (delayer emulate.Delayer, notes []string) {
 // noteCongestionControl notes and returns what the links on this machine use for their connections to phones.
 func (h *Hall) noteCongestionControl() string {
 	var all []string
-	for _, link := range h.Scenario.Links {
-		if p := h.site.places[link.ID]; p.space != nil {
+	for _, name := range h.Scenario.EdgeNames() {
+		if p := h.site.places[name]; p.space != nil {
 			names, err := p.space.CongestionControls(p.ports.front)
 			if err != nil {
 				h.note("the links' congestion control is not known: " + err.Error())

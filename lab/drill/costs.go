@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -69,9 +70,11 @@ func (a *Account) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%-20s %6s %11s   %-14s %7s %6s\n", "Cost", "cores", "at the peak", "the largest: MB", "disk MB", "files")
 	sum := func(x, y float64) float64 { return x + y }
+	a.printCost(w, "edges", EdgeRole, sum)
+	a.printCost(w, "busiest edge", EdgeRole, math.Max)
 	a.printCost(w, "links", string(trust.Link), sum)
-	a.printCost(w, "busiest link", string(trust.Link), func(x, y float64) float64 { return max(x, y) })
-	a.printCost(w, "busiest controller", string(trust.Controller), func(x, y float64) float64 { return max(x, y) })
+	a.printCost(w, "busiest link", string(trust.Link), math.Max)
+	a.printCost(w, "busiest controller", string(trust.Controller), math.Max)
 	a.printCost(w, "all controllers", string(trust.Controller), sum)
 	a.printCost(w, "origins", string(trust.Origin), sum)
 	a.printCost(w, "crowd", crowdRole, sum)

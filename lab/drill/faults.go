@@ -24,6 +24,7 @@ import (
 func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 	var striking sync.WaitGroup
 	defer striking.Wait()
+	lastFault := map[string]chan struct{}{} // closed once it has been undone
 	strickenUntil, cameBackS := map[string]float64{}, time.Since(clock.Zero).Seconds()
 	for _, i := range h.Scenario.Faults() {
 		e := h.Scenario.Events[i]
@@ -45,9 +46,15 @@ func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 			continue
 		}
 		strickenUntil[name] = e.EndS()
-		if a := h.nodes[name]; a != nil {
+		if _, shared := h.site.subnets[name]; shared || h.nodes[name] != nil {
+			earlier, over := lastFault[name], make(chan struct{})
+			lastFault[name] = over
 			striking.Go(func() {
-				if err := h.strike(ctx, clock, i, a); err != nil {
+				defer close(over)
+				if earlier != nil {
+					<-earlier
+				}
+				if err := h.strike(ctx, clock, i, name); err != nil {
 					h.fail(fmt.Errorf("event %d, %s of %s: %w", i, e.Do, name, err))
 				}
 			})
@@ -82,25 +89,23 @@ func (h *Hall) resolve(ctx context.Context, name string, healthy func(string) bo
 	return "", false
 }
 
-func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, a *actor) error {
+func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, name string) error {
 	e := h.Scenario.Events[index]
-	a.stricken.Lock()
-	defer a.stricken.Unlock()
 	began := time.Now()
-	undo, err := h.apply(ctx, e, a)
+	undo, err := h.apply(ctx, e, name)
 	if err != nil {
 		return err
 	}
-	h.records.Write(record.Fault{T: h.records.Seconds(began), Event: index, Node: a.name})
-	fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, a.name)
+	h.records.Write(record.Fault{T: h.records.Seconds(began), Event: index, Node: name})
+	fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, name)
 	if e.EndS() >= h.Scenario.DurationS || !clock.Reach(ctx, e.EndS()) {
 		return nil
 	}
 	return undo()
 }
 
-func (h *Hall) apply(ctx context.Context, e scenario.Event, a *actor) (undo func() error, err error) {
-	switch e.Do {
+func (h *Hall) apply(ctx context.Context, e scenario.Event, name string) (undo func() error, err error) {
+	switch a := h.nodes[name]; e.Do {
 	case scenario.Kill:
 		a.kill()
 		return a.start, h.swapDisk(a.name, e.Disk)
@@ -110,14 +115,14 @@ func (h *Hall) apply(ctx context.Context, e scenario.Event, a *actor) (undo func
 	case scenario.Starve:
 		return starve(ctx, e.Percent, a.signal), nil
 	case scenario.Corrupt:
-		if h.Rival != nil { // its players would not notice; it is spared that, and only loses the link
-			return h.changeRate(a, scenario.Event{})
+		if h.Rival != nil { // its players would not notice; it is spared that, and only loses the edge
+			return h.cutFromPhones(name)
 		}
 		return func() error { return nil }, nil // the crowd does it: see corruptEvents
 	case scenario.Cut:
 		return h.cut(a.name, e.From)
 	default:
-		return h.changeRate(a, e)
+		return h.changeRate(name, e)
 	}
 }
 
@@ -147,12 +152,12 @@ func starve(ctx context.Context, percent float64, signal func(syscall.Signal)) (
 
 var errUnshaped = errors.New("a hall on loopback has no wires")
 
-func (h *Hall) changeRate(a *actor, e scenario.Event) (undo func() error, err error) {
-	wire := h.site.places[a.name].wire
+func (h *Hall) changeRate(name string, e scenario.Event) (undo func() error, err error) {
+	wire := h.site.wires[name]
 	if wire == nil {
 		return nil, errUnshaped
 	}
-	link, _ := h.Venue.Link(a.name)
+	link, _ := h.Venue.Link(name)
 	restore := func() error { return wire.SetRate(link.Kbps) }
 	if e.Kbps == 0 {
 		restore, err = wire.Silence()
@@ -162,18 +167,25 @@ func (h *Hall) changeRate(a *actor, e scenario.Event) (undo func() error, err er
 	if err != nil || e.Silent || h.Rival != nil {
 		return restore, err
 	}
-	return func() error { return errors.Join(restore(), h.tellRate(a, link.ID, link.Kbps)) }, h.tellRate(a, link.ID, e.Kbps)
+	return func() error { return errors.Join(restore(), h.tellRate(link.ID, link.Kbps)) }, h.tellRate(link.ID, e.Kbps)
 }
 
-// tellRate does what an operator would: it edits the link's venue file, and has it read again.
-func (h *Hall) tellRate(a *actor, link plan.LinkID, kbps plan.Kbps) error {
-	told := *h.Venue
-	told.Links = slices.Clone(told.Links)
-	told.Links[link].Kbps = kbps
-	if err := told.Save(filepath.Join(h.Folder(a.name), node.VenueFile)); err != nil {
-		return err
+// tellRate does what an operator would: it edits the venue file of each edge that may send on the link, and has it read again.
+func (h *Hall) tellRate(link plan.LinkID, kbps plan.Kbps) error {
+	h.telling.Lock()
+	defer h.telling.Unlock()
+	if h.told == nil {
+		h.told = slices.Clone(h.Venue.Links)
 	}
-	a.signal(syscall.SIGHUP)
+	told := *h.Venue
+	told.Links, h.told[link].Kbps = h.told, kbps
+	for _, edge := range told.Topology().Link(link).Edges {
+		name := h.Scenario.EdgeNames()[edge]
+		if err := told.Save(filepath.Join(h.Folder(name), node.VenueFile)); err != nil {
+			return err
+		}
+		h.nodes[name].signal(syscall.SIGHUP)
+	}
 	return nil
 }
 
@@ -183,11 +195,22 @@ func (h *Hall) cut(name, from string) (undo func() error, err error) {
 		return nil, errUnshaped
 	}
 	restore, err := p.uplink.Drop(h.trafficBetween(name, from))
-	if err != nil || p.wire == nil || from != scenario.FromAll {
+	if err != nil || from != scenario.FromAll {
 		return restore, err
 	}
-	restoreWire, err := p.wire.Cut()
+	restoreWire, err := h.cutFromPhones(name)
 	return func() error { return errors.Join(restore(), restoreWire()) }, err
+}
+
+// cutFromPhones does nothing to a node that has none.
+func (h *Hall) cutFromPhones(name string) (undo func() error, err error) {
+	switch p, wire := h.site.places[name], h.site.wires[name]; {
+	case wire != nil:
+		return wire.Cut()
+	case p.emulated != nil:
+		return p.emulated.CutFromPhones(p.ports.front)
+	}
+	return func() error { return nil }, nil
 }
 
 func (h *Hall) trafficBetween(name, from string) (t emulate.Traffic) {

@@ -78,8 +78,8 @@ type Setup struct {
 
 // Rival is another way to serve the same evening over the same wires.
 type Rival struct {
-	// Link makes the command for each life of a link. It must listen on the port of link.Public.
-	Link func(h *Hall, link venue.Link) (*exec.Cmd, error)
+	// Edge makes the command for each life of an edge, which may use so many cores. It must listen on the port of edge.Public.
+	Edge func(h *Hall, edge venue.Edge, cores int) (*exec.Cmd, error)
 	// Crowd is the arguments of a subcommand that calls crowd.Run. The part's file is added to them.
 	Crowd []string
 	// Studio is the arguments of a subcommand that calls studio.Play. The beat is added to them.
@@ -111,6 +111,9 @@ type Hall struct {
 	// broken ends, with the cause, when a process ends by itself.
 	broken context.Context
 	spoil  context.CancelCauseFunc
+
+	telling sync.Mutex   // guards told, and the venue files
+	told    []venue.Link // nil until a rate has changed
 
 	mu     sync.Mutex
 	actors []*actor // every process: nodes, studio and crowd
@@ -319,7 +322,12 @@ func (h *Hall) Leader() (name string, ok bool) {
 
 // Dial connects to a link as the viewer's phone would, over its shaped path.
 func (h *Hall) Dial(ctx context.Context, viewer int, link venue.Link) (net.Conn, error) {
-	return h.site.phones.Dial(ctx, h.site.phone(viewer).Address, link.Public)
+	return h.DialEdge(ctx, viewer, link.Name, link.Public)
+}
+
+// DialEdge connects to an edge's public address over the viewer's path to a link.
+func (h *Hall) DialEdge(ctx context.Context, viewer int, link, public string) (net.Conn, error) {
+	return h.site.phones.Dial(ctx, h.site.phoneOn(link, viewer).Address, public)
 }
 
 // Backhaul is the namespace from which encoders and operators reach the nodes.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -108,6 +107,9 @@ func (m *Machines) addresses() ([]netip.Addr, error) {
 
 // onMachines runs this machine's share on its own interface.
 func onMachines(s *scenario.Scenario, m *Machines) (*site, error) {
+	if s.Edges > 0 {
+		return nil, errors.New("a scenario with edges must be drilled on one machine, since one shaper has to see all that they send on a link")
+	}
 	seats, err := m.seat(s)
 	if err != nil {
 		return nil, err
@@ -174,9 +176,10 @@ func (st *site) placeNodes(s *scenario.Scenario, seats seating, here int, machin
 // shape puts the links that are here behind one shaper.
 func (st *site) shape(s *scenario.Scenario) (err error) {
 	var shaper *emulate.Shaper
-	for _, member := range members(s) {
-		p := st.places[member.name]
-		if member.role != trust.Link || p.space == nil {
+	st.wires = map[string]*emulate.Wire{}
+	for _, link := range s.Links {
+		p := st.places[link.ID]
+		if p.space == nil {
 			continue
 		}
 		if shaper == nil {
@@ -184,7 +187,7 @@ func (st *site) shape(s *scenario.Scenario) (err error) {
 				return errors.Join(err, errors.New("the interface must not have a root qdisc of somebody else's"))
 			}
 		}
-		if p.wire, err = shaper.AddWire(p.ports.front, member.link.Kbps); err != nil {
+		if st.wires[link.ID], err = shaper.AddWire(p.ports.front, link.Kbps); err != nil {
 			return err
 		}
 	}

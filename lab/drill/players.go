@@ -136,6 +136,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	}
 	for i, part := range parts {
 		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
+		part.Edges = h.Venue.Edges
 		if i >= honestParts {
 			role, args = hostileRole, []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
 		} else if h.Rival == nil {
@@ -189,12 +190,13 @@ func (h *Hall) lossyLinks() map[string]bool {
 	return lossy
 }
 
-// corruptEvents is for the crowd, which alters a corrupt link's video as it leaves the TLS at the phone's end.
-func (h *Hall) corruptEvents() map[plan.LinkID][]scenario.Event {
-	events := map[plan.LinkID][]scenario.Event{}
+// corruptEvents is for the crowd, which alters a corrupt edge's video as it leaves the TLS at the phone's end.
+func (h *Hall) corruptEvents() map[plan.EdgeID][]scenario.Event {
+	events := map[plan.EdgeID][]scenario.Event{}
 	for _, e := range h.Scenario.Events {
-		if link, ok := h.Scenario.LinkID(e.Node); ok && e.Do == scenario.Corrupt {
-			events[link] = append(events[link], e)
+		if e.Do == scenario.Corrupt {
+			edge := plan.EdgeID(slices.Index(h.Scenario.EdgeNames(), e.Node))
+			events[edge] = append(events[edge], e)
 		}
 	}
 	return events

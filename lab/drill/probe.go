@@ -52,8 +52,8 @@ func (h *Hall) probe(ctx context.Context, name, role string) error {
 		_, err := h.ask(ctx, name, "/readyz")
 		return err
 	}
-	link, _ := h.Venue.Link(name)
-	conn, err := h.site.places[name].space.Dial(ctx, netip.Addr{}, link.Public)
+	edge, _ := h.Venue.Edge(name)
+	conn, err := h.site.places[name].space.Dial(ctx, netip.Addr{}, edge.Public)
 	if err != nil {
 		return err
 	}

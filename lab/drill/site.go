@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
@@ -17,6 +18,8 @@ type site struct {
 	name    string            // of this machine
 	places  map[string]*place // of every node, wherever it runs
 	phone   func(viewer int) emulate.Phone
+	wires   map[string]*emulate.Wire // of the links that are shaped here
+	subnets map[string]netip.Prefix  // of the links that edges share
 	phones  *emulate.Space
 	viewers []int          // those that run here
 	studio  *emulate.Space // nil if it runs elsewhere
@@ -40,7 +43,7 @@ type place struct {
 	ports        ports
 	uplink       *emulate.Device // nil on loopback
 	downlink     *emulate.Device // nil but in namespaces
-	wire         *emulate.Wire   // nil but for a shaped link
+	emulated     *emulate.Host   // nil but in namespaces
 	shared       bool            // another node has the same host
 }
 
@@ -57,7 +60,6 @@ func (p *place) address(port uint16) string { return netip.AddrPortFrom(p.host, 
 type member struct {
 	name string
 	role trust.Role
-	link scenario.Link
 }
 
 func members(s *scenario.Scenario) (all []member) {
@@ -67,8 +69,8 @@ func members(s *scenario.Scenario) (all []member) {
 	for i := range s.Origins {
 		all = append(all, member{name: scenario.OriginName(i), role: trust.Origin})
 	}
-	for _, link := range s.Links {
-		all = append(all, member{name: link.ID, role: trust.Link, link: link})
+	for _, name := range s.EdgeNames() {
+		all = append(all, member{name: name, role: trust.Link})
 	}
 	return all
 }
@@ -92,29 +94,45 @@ func inNamespaces(s *scenario.Scenario, delay, paced bool) (*site, error) {
 	st := &site{
 		places: map[string]*place{}, phone: emulate.PhoneAt, phones: network.Phones, viewers: everyViewer(s),
 		studio: network.Backhaul, studioAddress: emulate.BackhaulAddress(), close: network.Close,
-		network: network, delayed: delayer != "", limits: limits,
+		network: network, delayed: delayer != "", limits: append(limits, fileLimits(s)...), wires: map[string]*emulate.Wire{},
 	}
-	for _, m := range members(s) {
-		host, err := network.AddHost()
-		if err != nil {
-			network.Close()
-			return nil, err
-		}
-		p := &place{space: host.Space, host: host.Address, public: host.Public(), ports: portsFrom(firstPort), uplink: host.Uplink, downlink: host.Downlink}
-		st.places[m.name] = p
-		if m.role != trust.Link {
-			continue
-		}
-		var air emulate.Air
-		if st.delayed {
-			air = airOf(m.link)
-		}
-		if p.wire, err = network.AddWire(host, p.ports.front, m.link.Kbps, air); err != nil {
-			network.Close()
-			return nil, err
-		}
+	if err := st.buildNetwork(s); err != nil {
+		network.Close()
+		return nil, err
 	}
 	return st, nil
+}
+
+func (st *site) buildNetwork(s *scenario.Scenario) error {
+	var edges []*emulate.Host
+	ports := portsFrom(firstPort)
+	for _, m := range members(s) {
+		host, err := st.network.AddHost()
+		if err != nil {
+			return err
+		}
+		st.places[m.name] = &place{
+			space: host.Space, host: host.Address, public: host.Public(), ports: ports, uplink: host.Uplink, downlink: host.Downlink, emulated: host,
+		}
+		if m.role == trust.Link {
+			edges = append(edges, host)
+		}
+	}
+	if err := st.giveSubnets(s, emulate.PhoneRange); err != nil {
+		return err
+	}
+	for i, link := range s.Links {
+		var err error
+		if subnet, shared := st.subnets[link.ID]; shared {
+			st.wires[link.ID], err = st.network.AddSharedWire(edges, subnet, ports.front, link.Kbps, st.airOf(link))
+		} else {
+			st.wires[link.ID], err = st.network.AddWire(edges[i], ports.front, link.Kbps, st.airOf(link))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // onLoopback puts every node on free ports of this machine.
@@ -128,6 +146,10 @@ func onLoopback(s *scenario.Scenario) (*site, error) {
 		places: map[string]*place{}, phone: func(int) emulate.Phone { return emulate.Phone{} }, phones: machine,
 		viewers: everyViewer(s), studio: machine, close: machine.Close,
 		limits: []string{"the hall ran on loopback: no link or path was shaped or delayed"},
+	}
+	if err := st.giveSubnets(s, netip.MustParsePrefix("127.128.0.0/9")); err != nil {
+		st.close()
+		return nil, err
 	}
 	for _, m := range members(s) {
 		p := &place{space: machine, host: here, public: here, shared: true}
@@ -148,8 +170,8 @@ func onLoopback(s *scenario.Scenario) (*site, error) {
 // setPaths changes a viewer's paths on the wires that are here.
 func (st *site) setPaths(viewer int, paths scenario.Paths) (err error) {
 	for link, ceiling := range paths {
-		if wire := st.places[link].wire; wire != nil {
-			err = errors.Join(err, wire.SetPath(st.phone(viewer), ceiling))
+		if wire := st.wires[link]; wire != nil {
+			err = errors.Join(err, wire.SetPath(st.phoneOn(link, viewer), ceiling))
 		}
 	}
 	if err != nil {
@@ -173,12 +195,21 @@ func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 		case trust.Origin:
 			v.Origins = append(v.Origins, venue.Origin{Name: m.name, Address: main, Ops: ops})
 		default:
-			id, _ := s.LinkID(m.name)
-			v.Links = append(v.Links, venue.Link{
-				Name: m.name, ID: id, Kbps: m.link.Kbps, Address: main, Ops: ops,
-				Public: netip.AddrPortFrom(p.public, p.ports.front).String(),
-			})
+			public := netip.AddrPortFrom(p.public, p.ports.front).String()
+			v.Edges = append(v.Edges, venue.Edge{Name: m.name, ID: plan.EdgeID(len(v.Edges)), Public: public, Address: main, Ops: ops})
 		}
+	}
+	for i, l := range s.Links {
+		link := venue.Link{Name: l.ID, ID: plan.LinkID(i), Kbps: l.Kbps}
+		if subnet, shared := st.subnets[l.ID]; shared {
+			link.Subnets = []string{subnet.String()}
+		} else {
+			link.Public, link.Address, link.Ops = v.Edges[i].Public, v.Edges[i].Address, v.Edges[i].Ops
+		}
+		v.Links = append(v.Links, link)
+	}
+	if s.Edges == 0 {
+		v.Edges = nil
 	}
 	for _, feed := range s.Feeds {
 		if feed.Kind == scenario.Live {

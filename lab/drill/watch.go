@@ -100,7 +100,7 @@ func (h *Hall) show(second int, crowd cue.Status, wireBytes int64, machine recor
 // countWires writes down what each wire here has sent, and returns the sum.
 func (h *Hall) countWires() (sum int64) {
 	for _, link := range h.Scenario.Links {
-		if wire := h.site.places[link.ID].wire; wire != nil {
+		if wire := h.site.wires[link.ID]; wire != nil {
 			bytes, err := wire.Bytes()
 			if err != nil {
 				h.fail(err)
@@ -125,8 +125,12 @@ func (h *Hall) writeUsage(t time.Time) (cpu time.Duration) {
 		})
 	}
 	for _, a := range h.everyActor() {
+		role := a.role
+		if h.Scenario.IsEdge(a.name) {
+			role = EdgeRole
+		}
 		if u, ok := a.usage(); ok {
-			write(a.name, a.role, u)
+			write(a.name, role, u)
 		}
 	}
 	write(runnerRole+h.site.name, runnerRole, h.ownUsage())

@@ -3,11 +3,9 @@ package judge
 import (
 	"cmp"
 	"fmt"
-	"sort"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 func idOf(p *record.Plan) plan.ID      { return plan.ID{Epoch: p.Epoch, Slot: p.Slot} }
@@ -40,53 +38,6 @@ func (v *Verdict) checkDurability() {
 			v.require(p.Epoch >= t.Epoch || !found.Before(idOf(p)), durability, "an acknowledged plan survives", say)
 			v.require(idOf(p) != found || p.Digest == t.FromDigest, durability, "a plan is read back as it was written", say)
 		}
-	}
-}
-
-func (v *Verdict) checkCapacity() {
-	v.slots = map[string][]record.Slot{}
-	for _, s := range v.run.slots {
-		v.slots[s.Link] = append(v.slots[s.Link], s)
-	}
-	for i, link := range v.s.Links {
-		var highest plan.Epoch
-		for _, s := range v.slots[link.ID] {
-			told := v.peakRate(link.ID, s.T-3*slotS, s.T+skewS, true)
-			say := func() string {
-				return fmt.Sprintf("%s at %.2f s, on plan %v after epoch %d: told %d, declared %d, granted %d kbit/s, sent %d bytes",
-					s.Link, s.T, acceptedIn(s), highest, told, s.DeclaredKbps, s.GrantedKbps, s.SentBytes)
-			}
-			v.require(s.Epoch == 0 || s.Epoch >= highest, capacity, "a link's epoch never goes back", say)
-			v.require(s.Epoch == 0 || v.acked[acceptedIn(s)] != nil, capacity, "a link accepts only acknowledged plans", say)
-			v.require(s.GrantedKbps <= s.DeclaredKbps, capacity, "a link is granted no more than it declares", say)
-			v.require(float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS), capacity, "a link sends no more than it declares", say)
-			v.require(s.DeclaredKbps <= told, capacity, "a link declares no more than its rate", say)
-			highest = max(highest, s.Epoch)
-		}
-		v.checkBooks(plan.LinkID(i), v.slots[link.ID])
-	}
-}
-
-// checkBooks catches a link that stays within its slots by leaving bytes out of them, or by having too many.
-func (v *Verdict) checkBooks(id plan.LinkID, slots []record.Slot) {
-	link, lives, sent := v.s.Links[id], 1.0, 0
-	for _, i := range v.s.FaultsOf(id) {
-		if e := v.s.Events[i]; e.Do == scenario.Kill || e.Do == scenario.Pause && e.ForS == 0 {
-			lives++
-		}
-	}
-	for _, s := range slots {
-		sent += s.SentBytes
-	}
-	unwritten := lives * bytesAt(link.Kbps, slotS) // a life's last slot
-	v.require(float64(v.keptBytes[link.ID]-sent) <= unwritten, capacity, "a link's slots account for every byte",
-		func() string {
-			return fmt.Sprintf("%s wrote down %d bytes, and viewers kept %d", link.ID, sent, v.keptBytes[link.ID])
-		})
-	if len(slots) > 0 {
-		tookS := slots[len(slots)-1].T - slots[0].T
-		v.require(float64(len(slots)) <= tookS/slotS+2*lives, capacity, "a slot lasts 500 ms",
-			func() string { return fmt.Sprintf("%s had %d slots in %.1f s", link.ID, len(slots), tookS) })
 	}
 }
 
@@ -130,12 +81,23 @@ func (v *Verdict) checkWholePlans() {
 	v.require(len(v.acked) > 0 && len(whole) >= len(v.acked)/20, fairPlay, "one plan in ten is written out whole",
 		func() string { return fmt.Sprintf("%d of %d were", len(whole), len(v.acked)) })
 
+	// Edges that share a link each count their own grants, so its load is owed once for them all: for as long as any stayed on the plan.
+	type booking struct {
+		plan       plan.ID
+		link, edge string
+	}
+	stayed, owed := map[booking]int{}, map[booking]int{}
 	var planned, counted plan.Kbps
 	for _, s := range v.run.slots {
 		// A link that no plan can reach goes on naming its last, and rightly counts none of its grants once they have expired.
 		acked := v.acked[acceptedIn(s)]
 		if p, ok := whole[acceptedIn(s)]; ok && (acked == nil || s.T <= acked.T+4*slotS || v.plansReach(s.Link, s.T)) {
-			planned, counted = planned+p.load[s.Link], counted+s.GrantedKbps
+			own, all := booking{acceptedIn(s), s.Link, s.Edge}, booking{acceptedIn(s), s.Link, ""}
+			if stayed[own]++; stayed[own] > owed[all] {
+				owed[all]++
+				planned += p.load[s.Link]
+			}
+			counted += s.GrantedKbps
 		}
 	}
 	v.require(counted*5 >= planned*4, capacity, "links count the grants of the plans that they accept",
@@ -174,16 +136,6 @@ func (v *Verdict) checkWholePlan(id plan.ID, grants []record.Grant) wholePlan {
 			func() string { return fmt.Sprintf("plan %v puts %d kbit/s on %s", id, kbps, link) })
 	}
 	return p
-}
-
-// latelyDeclared is the most that the link declared in its last eight slots, up to the one that was open at t.
-func (v *Verdict) latelyDeclared(link string, t float64) (most plan.Kbps) {
-	slots := v.slots[link]
-	later := sort.Search(len(slots), func(i int) bool { return slots[i].T > t+slotS+skewS })
-	for _, s := range slots[max(0, later-8):later] {
-		most = max(most, s.DeclaredKbps)
-	}
-	return most
 }
 
 func (v *Verdict) measurePlans() {

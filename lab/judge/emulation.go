@@ -23,7 +23,7 @@ const ceilingSlack = 1.1
 // checkEmulation looks for signs that the evening was easier than its scenario.
 func (v *Verdict) checkEmulation() {
 	for _, i := range v.s.Faults() {
-		if _, onLink := v.s.LinkID(v.s.Events[i].Node); onLink || v.Baseline == "" {
+		if _, onLink := v.s.LinkID(v.s.Events[i].Node); onLink || v.s.IsEdge(v.s.Events[i].Node) || v.Baseline == "" {
 			v.checkFault(i)
 		}
 	}
@@ -143,7 +143,7 @@ func (v *Verdict) checkFault(event int) {
 	if e.Do == scenario.Kill || e.Do == scenario.Pause {
 		stopped := func(node string, t float64) bool { return node == victim && spans(e, t-lagS, t+skewS) }
 		wrote := slices.ContainsFunc(v.run.plans, func(l record.Plan) bool { return stopped(l.Node, l.T) }) ||
-			slices.ContainsFunc(v.run.slots, func(l record.Slot) bool { return stopped(l.Link, l.T) }) ||
+			slices.ContainsFunc(v.run.slots, func(l record.Slot) bool { return stopped(l.Link, l.T) || stopped(l.Edge, l.T) }) ||
 			slices.ContainsFunc(v.run.published, func(l record.Published) bool { return stopped(l.Node, l.T) }) ||
 			slices.ContainsFunc(v.run.parts, func(l record.Part) bool { return stopped(l.Node, l.T) })
 		v.require(!wrote, fairPlay, "a stopped node writes nothing", say)
@@ -151,23 +151,23 @@ func (v *Verdict) checkFault(event int) {
 	const enoughS = 3
 	deposed := e.Node == scenario.Leader && e.Do != scenario.Starve // a starved leader may keep its lease
 	end := min(e.EndS(), v.s.DurationS)
-	if deposed && v.majorityThrough(e.AtS, end) && (gap{from: e.AtS, to: end}).longestWhile(v.someLinkIsHeard) > enoughS {
+	if deposed && v.majorityThrough(e.AtS, end) && (gap{from: e.AtS, to: end}).longestWhile(v.someEdgeIsHeard) > enoughS {
 		v.require(slices.ContainsFunc(v.run.takeovers, func(l record.Takeover) bool {
 			return l.Node != victim && l.T > e.AtS-skewS && l.T < end
 		}), fairPlay, "a stricken leader is replaced", say)
 	}
 }
 
-// someLinkIsHeard tells whether any link runs and reaches the controllers at t. With none, no controller claims the lead.
-func (v *Verdict) someLinkIsHeard(t float64) bool {
-	for link := range plan.LinkID(len(v.s.Links)) {
-		e, struck := v.s.FaultAt(link, t)
-		away := e.Do == scenario.Kill || e.Do == scenario.Pause || e.Do == scenario.Cut && e.From != scenario.FromLinks
-		if !struck || !away {
-			return true
+// someEdgeIsHeard tells whether any edge runs and reaches the controllers at t. With none, no controller claims the lead.
+func (v *Verdict) someEdgeIsHeard(t float64) bool {
+	heard := v.s.EdgeNames()
+	for _, i := range v.s.Faults() {
+		e := &v.s.Events[i]
+		if e.InForce(t) && (e.Do == scenario.Kill || e.Do == scenario.Pause || e.Do == scenario.Cut && e.From != scenario.FromLinks) {
+			heard = slices.DeleteFunc(heard, func(edge string) bool { return edge == e.Node })
 		}
 	}
-	return false
+	return len(heard) > 0
 }
 
 func (v *Verdict) checkWires() {

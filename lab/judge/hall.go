@@ -38,10 +38,23 @@ const unreachable = math.MaxInt
 // payload is the part of a rate on the wire that the optimum may use.
 func payload(wire plan.Kbps) plan.Kbps { return plan.Kbps(0.95 * float64(wire)) }
 
+// everyEdgeIsDown is the only way in which edges' faults change the optimum.
+func everyEdgeIsDown(s *scenario.Scenario, t float64) bool {
+	well := s.Edges
+	for _, i := range s.Faults() {
+		if e := &s.Events[i]; e.InForce(t) && s.IsEdge(e.Node) {
+			well--
+		}
+	}
+	return s.Edges > 0 && well == 0
+}
+
 func hallAt(s *scenario.Scenario, t float64, watching []int) *hall {
 	h := &hall{seats: make([]seat, len(watching)), links: make([]hallLink, len(s.Links))}
-	for l := range h.links {
-		h.links[l].room = payload(s.RateAt(plan.LinkID(l), t))
+	if !everyEdgeIsDown(s, t) {
+		for l := range h.links {
+			h.links[l].room = payload(s.RateAt(plan.LinkID(l), t))
+		}
 	}
 	for i, viewer := range watching {
 		for name, ceiling := range s.PathsAt(viewer, t) {

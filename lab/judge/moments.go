@@ -16,7 +16,15 @@ func disturbs(e *scenario.Event, t float64) bool {
 // spans tells whether a fault was in force from one time to another.
 func spans(e *scenario.Event, from, to float64) bool { return e.InForce(from) && to < e.EndS() }
 
-// steady tells whether the viewer and its own links have been left alone for a while.
+// serves tells whether a node is the link, or an edge that may send on it.
+func (v *Verdict) serves(node, link string) bool { return node == link || v.s.IsEdge(node) }
+
+// concerns tells whether a node is one of the viewer's links at t, or an edge.
+func (v *Verdict) concerns(node string, viewer int, t float64) bool {
+	return v.s.PathsAt(viewer, t)[node] > 0 || v.s.IsEdge(node)
+}
+
+// steady tells whether the viewer, its own links and the edges have been left alone for a while.
 func (v *Verdict) steady(viewer int, t float64) bool {
 	for _, i := range v.s.EventsOf(viewer) {
 		if disturbs(&v.s.Events[i], t) {
@@ -24,7 +32,7 @@ func (v *Verdict) steady(viewer int, t float64) bool {
 		}
 	}
 	for _, i := range v.s.Faults() {
-		if e := &v.s.Events[i]; disturbs(e, t) && v.s.PathsAt(viewer, t)[e.Node] > 0 {
+		if e := &v.s.Events[i]; disturbs(e, t) && v.concerns(e.Node, viewer, t) {
 			return false
 		}
 	}
@@ -65,7 +73,7 @@ func (v *Verdict) majorityThrough(from, to float64) bool {
 func (v *Verdict) plansReach(link string, t float64) bool {
 	for _, i := range v.s.Faults() {
 		e := &v.s.Events[i]
-		offline := e.Node == link && e.Do != scenario.Rate && e.Do != scenario.Corrupt && (e.InForce(t) || disturbs(e, t))
+		offline := v.serves(e.Node, link) && e.Do != scenario.Rate && e.Do != scenario.Corrupt && (e.InForce(t) || disturbs(e, t))
 		if offline || disturbs(e, t) && v.s.IsController(e.Node) && e.Node != scenario.Follower {
 			return false
 		}

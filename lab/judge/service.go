@@ -46,7 +46,28 @@ func (v *Verdict) measureWaits() {
 	v.Measures["long_starts"] = float64(longStarts)
 	v.Measures["long_stalls"] = float64(longStalls)
 	v.Measures["long_stalls_steady"] = float64(steadyWaits)
+	v.measureStruck()
 	v.measureFlow()
+}
+
+// measureStruck keeps a large hall from hiding a fault. It is the worst, over the faults of links and edges, of the slowest 1% of the
+// covered viewings that met the fault's first seconds.
+func (v *Verdict) measureStruck() {
+	const firstS = 5
+	worst := 0.0
+	for _, fault := range v.s.Faults() {
+		e := &v.s.Events[fault]
+		var waits []float64
+		for i := range v.viewings {
+			switch w := &v.viewings[i]; {
+			case w.EndS <= e.AtS || w.TapS >= e.AtS+firstS || !v.concerns(e.Node, w.Viewer, e.AtS):
+			case v.covered(w.Viewer, w.TapS, w.EndS):
+				waits = append(waits, w.waitS())
+			}
+		}
+		worst = max(worst, quantile(waits, 0.99))
+	}
+	v.Measures["struck_wait_p99_s"] = worst
 }
 
 // measureFlow measures how smooth and how late the viewings were.
@@ -134,17 +155,18 @@ func (v *Verdict) measureQuality() {
 	v.Measures["steady_share"] = over(float64(atFair.all), v.Measures["segments"])
 }
 
-// measureCost sums the links' processor time and finds the largest one's memory, if the runner wrote them down.
+// measureCost sums the edges' processor time and finds the largest one's memory, if the runner wrote them down.
 func (v *Verdict) measureCost() {
 	var cpuS, untilS float64
 	var peakBytes int64
 	for _, u := range v.run.usage {
-		if u.Role == "link" && u.T > 0 {
+		if (u.Role == "link" || u.Role == "edge") && u.T > 0 {
 			cpuS, untilS, peakBytes = cpuS+u.CPUSeconds, u.T, max(peakBytes, u.PeakBytes)
 		}
 	}
 	if untilS > 0 {
 		v.Measures["link_cores"], v.Measures["link_peak_mb"] = cpuS/untilS, float64(peakBytes)/(1<<20)
+		v.Measures["cores_per_gbit"] = over(cpuS/untilS, v.Measures["mean_gbit_s"])
 	}
 }
 

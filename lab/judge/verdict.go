@@ -53,8 +53,8 @@ type Verdict struct {
 	s          *scenario.Scenario
 	origin     map[content]*record.Published
 	appeared   map[feedSeq]appearance
-	filming    map[string]float64       // when each live feed's camera began on seq 0
-	slots      map[string][]record.Slot // by link
+	filming    map[string]float64  // when each live feed's camera began on seq 0
+	slots      map[string]slotList // by link
 	viewings   []viewing
 	viewingsOf map[plan.ViewerID][]scenario.Viewing
 	viewedS    float64   // their total length

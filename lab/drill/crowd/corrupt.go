@@ -24,9 +24,17 @@ type tappedPhone struct {
 
 func (p tappedPhone) Move(paths []viewer.Path) { p.Phone.Move(p.tap.Paths(paths)) }
 
-// corrupter alters all the video that comes from a link while it is corrupt. It is nil for a link that never is.
-func (c *crowd) corrupter(link viewer.LinkID) wiretap.Hook {
-	events := c.Corrupt[link]
+// ownCorrupter is that of a link which is an edge of its own.
+func (c *crowd) ownCorrupter(link viewer.LinkID) wiretap.Hook {
+	if c.Links[link].Shared() {
+		return nil
+	}
+	return c.corrupter(viewer.EdgeID(link))
+}
+
+// corrupter alters all the video that comes from an edge while it is corrupt. It is nil for an edge that never is.
+func (c *crowd) corrupter(edge viewer.EdgeID) wiretap.Hook {
+	events := c.Corrupt[edge]
 	if events == nil {
 		return nil
 	}
@@ -47,6 +55,9 @@ func (c *crowd) corrupter(link viewer.LinkID) wiretap.Hook {
 }
 
 func (c *crowd) reachesCorrupt(f Fan) bool {
+	if len(c.Edges) > 0 {
+		return len(c.Corrupt) > 0
+	}
 	for link := range c.Corrupt {
 		name := c.Links[link].Name
 		reaches := f.Paths[name] > 0

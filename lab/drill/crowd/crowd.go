@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"net/netip"
 	"os"
 	"runtime/pprof"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
+	"github.com/kestrel-fabric/kestrel/lab/drill/wiretap"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -33,8 +35,9 @@ type Part struct {
 	Name               string
 	Authority, Records string       // folders
 	Links              []venue.Link // by LinkID
-	// Corrupt has the events in which links alter their video.
-	Corrupt map[plan.LinkID][]scenario.Event
+	Edges              []venue.Edge // of the shared links
+	// Corrupt has the events in which edges alter their video.
+	Corrupt map[plan.EdgeID][]scenario.Event
 	// Emulation is nil for phones whose waits do not count: those of a hall that is not shaped, and hostile ones. They
 	// read their own sockets.
 	Emulation *Emulation
@@ -168,6 +171,10 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 		return err
 	}
 	secure := &tls.Config{RootCAs: authority.PhoneRoots(), MinVersion: tls.VersionTLS13}
+	var edges []viewer.Edge
+	for _, e := range c.Edges {
+		edges = append(edges, viewer.Edge{ID: e.ID, Address: e.Public})
+	}
 	began := time.Now()
 	for i, script := range c.Fans {
 		if !sleep.For(ctx, c.Arrival*time.Duration(i)/time.Duration(len(c.Fans))-time.Since(began)) {
@@ -180,10 +187,12 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 		f := &fan{Fan: script, crowd: c, reachesCorrupt: c.reachesCorrupt(script), viewings: map[int]*viewing{}}
 		f.ceilings.set(f.Paths)
 		f.launch = func() (err error) {
-			f.phone, err = Tapped(open, viewer.Config{
+			config := viewer.Config{
 				Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(), DialContext: f.dialer(),
-				Rungs: f.Rungs, Paths: f.paths(), OnPart: f.received,
-			}, c.corrupter)
+				Rungs: f.Rungs, Paths: f.paths(), Edges: edges, OnPart: f.received,
+			}
+			wiretap.Edges(&config, c.corrupter)
+			f.phone, err = Tapped(open, config, c.ownCorrupter)
 			return err
 		}
 		if !f.Cold {
@@ -200,7 +209,11 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 func (f *fan) paths() (paths []viewer.Path) {
 	for _, name := range slices.Sorted(maps.Keys(f.Paths)) {
 		link := f.crowd.links[name]
-		paths = append(paths, viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: f.Signal(f.Paths[name])})
+		path := viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: f.Signal(f.Paths[name])}
+		if link.Shared() {
+			path.LocalAddress = emulate.PhoneIn(netip.MustParsePrefix(link.Subnets[0]), f.ID).Address
+		}
+		paths = append(paths, path)
 	}
 	return paths
 }

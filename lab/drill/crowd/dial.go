@@ -19,16 +19,16 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // dialer makes the fan's connections, and has the crowd's receiver read them.
 func (f *fan) dialer() dialFunc {
-	c, dial := f.crowd, dialFrom(f.Phone)
-	if c.Emulation == nil {
-		return dial
-	}
+	c, dialOwn := f.crowd, dialFrom(f.Phone)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		tcp, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
+		link, dial := c.names[address], dialOwn
+		if path := viewer.PathOf(ctx); link == "" {
+			link, dial = c.Links[path.Link].Name, path.DialContext
 		}
-		link := c.names[address]
+		tcp, err := dial(ctx, network, address)
+		if err != nil || c.Emulation == nil {
+			return tcp, err
+		}
 		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{
 			Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link], Framed: c.Emulation.Framed, Writes: &f.writes.unsampled,
 		})

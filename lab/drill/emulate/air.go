@@ -59,8 +59,8 @@ func (by Delayer) try() error {
 	return err
 }
 
-// applyAir puts the air on a veth, given the link's end and the phones'.
-func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device) error {
+// applyAir puts the air on a veth, given the link's end and the phones', and the devices by which its senders receive.
+func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device, fronts []*Device) error {
 	if air.LossPercent > 0 {
 		if err := applyLoss(air.LossPercent/100, radio, far); err != nil {
 			return err
@@ -72,11 +72,16 @@ func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device) error {
 	case n.delayer == Netem:
 		return far.delayByNetem(air)
 	case n.delayer == NFQueue:
-		q, err := radio.delayByQueue(air)
-		if err == nil {
-			n.serve(q, rate, air)
+		var queues []*delayQueue
+		defer func() { n.serve(queues, rate, air) }()
+		for _, front := range fronts {
+			q, err := front.delayByQueue(air)
+			if err != nil {
+				return err
+			}
+			queues = append(queues, q)
 		}
-		return err
+		return nil
 	}
 	return errors.New("this network was made without a delayer")
 }

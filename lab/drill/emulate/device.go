@@ -100,6 +100,14 @@ func (d *Device) route(to netip.Prefix, from netip.Addr) error {
 	})
 }
 
+// meet tells the device a neighbour's hardware address, where that is not the device's own.
+func (d *Device) meet(neighbour net.IP, at net.HardwareAddr) error {
+	return d.space.netlink.NeighSet(&netlink.Neigh{LinkIndex: d.index, IP: neighbour, HardwareAddr: at, State: netlink.NUD_PERMANENT})
+}
+
+// table numbers a routing table of the device's own, above the kernel's.
+func (d *Device) table() int { return unix.RT_TABLE_LOCAL + d.index }
+
 func single(address netip.Addr) netip.Prefix { return netip.PrefixFrom(address, 32) }
 
 func ipNet(p netip.Prefix) *net.IPNet {

@@ -23,6 +23,8 @@ type Network struct {
 	hosts   []*Host
 	delayer Delayer
 	tickers []*ticker
+
+	sharedWires int
 }
 
 // Host is one node's place in a Network.
@@ -32,12 +34,14 @@ type Host struct {
 	Uplink   *Device    // to the backhaul
 	Downlink *Device    // its far end, which sends to the node
 	number   int
+	fronts   []*Device // one on each shared wire
 }
 
 var (
 	backhaulRange = netip.MustParsePrefix("10.1.0.0/16")
 	publicRange   = netip.MustParsePrefix("10.2.0.0/16")
-	phoneRange    = netip.MustParsePrefix("10.128.0.0/9")
+	// PhoneRange has every phone of a Network.
+	PhoneRange = netip.MustParsePrefix("10.128.0.0/9")
 )
 
 func nth(addresses netip.Prefix, n int) netip.Addr {
@@ -48,7 +52,7 @@ func nth(addresses netip.Prefix, n int) netip.Addr {
 func BackhaulAddress() netip.Addr { return nth(backhaulRange, 0) }
 
 // PhoneAt is a viewer's phone in a Network.
-func PhoneAt(viewer int) Phone { return Phone{Address: nth(phoneRange, viewer)} }
+func PhoneAt(viewer int) Phone { return Phone{Address: nth(PhoneRange, viewer)} }
 
 // Public is the address at which phones reach a link.
 func (h *Host) Public() netip.Addr { return nth(publicRange, h.number) }
@@ -66,7 +70,7 @@ func NewNetwork(delayer Delayer) (n *Network, err error) {
 	err = errors.Join(
 		n.Backhaul.Do(func() error { return sysctl("ipv4/ip_forward", "1") }),
 		n.Backhaul.own(BackhaulAddress()),
-		n.Phones.ownAll(phoneRange),
+		n.Phones.ownAll(PhoneRange),
 	)
 	if err != nil {
 		n.Close()
@@ -90,6 +94,7 @@ func (n *Network) AddHost() (*Host, error) {
 	}
 	return h, errors.Join(
 		space.own(h.Address),
+		space.own(h.Public()),
 		h.Uplink.route(backhaulRange, h.Address),
 		h.Downlink.route(single(h.Address), BackhaulAddress()),
 	)
@@ -121,15 +126,18 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 		return nil, err
 	}
 	err = errors.Join(
-		h.Space.own(h.Public()),
-		radio.route(phoneRange, h.Public()),
+		radio.route(PhoneRange, h.Public()),
 		far.route(single(h.Public()), netip.Addr{}),
-		n.applyAir(air, rate, radio, far),
+		n.applyAir(air, rate, radio, far, []*Device{radio}),
 	)
 	if err != nil {
 		return nil, err
 	}
-	shaper, err := radio.Shape(false)
+	return radio.shapeOneWire(port, rate)
+}
+
+func (d *Device) shapeOneWire(port uint16, rate plan.Kbps) (*Wire, error) {
+	shaper, err := d.Shape(false)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 // lets it go on. The libraries for this wake for each packet and make a system call for each verdict.
 type delayQueue struct {
 	socket int
+	number uint16 // among those of its namespace
 	held   *timetable
 	newest uint32 // the number of the last packet that came
 
@@ -49,7 +50,8 @@ const (
 )
 
 func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
-	q := &delayQueue{socket: -1, held: newTimetable(air)}
+	q := &delayQueue{socket: -1, number: d.space.queues, held: newTimetable(air)}
+	d.space.queues++
 	for i := range q.headers {
 		q.vectors[i].Base = &q.messages[i][0]
 		q.vectors[i].SetLen(len(q.messages[i]))
@@ -59,7 +61,7 @@ func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 		if err := q.bind(); err != nil {
 			return err
 		}
-		return d.sendToQueue()
+		return d.sendToQueue(q.number)
 	})
 	if err != nil {
 		_ = unix.Close(q.socket)
@@ -68,7 +70,7 @@ func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 	return q, nil
 }
 
-// bind opens a socket to queue 0 of the calling thread's namespace.
+// bind opens a socket to the queue, in the calling thread's namespace.
 func (q *delayQueue) bind() (err error) {
 	if q.socket, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER); err != nil {
 		return err
@@ -81,7 +83,7 @@ func (q *delayQueue) bind() (err error) {
 	_ = unix.SetsockoptInt(q.socket, unix.SOL_NETLINK, unix.NETLINK_NO_ENOBUFS, 1) // gaps in the numbers tell us more
 	_ = unix.SetsockoptInt(q.socket, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)        // has the kernel date the packets
 	config := nl.NewNetlinkRequest(msgConfig, unix.NLM_F_ACK)
-	config.AddData(&nl.Nfgenmsg{})
+	config.AddData(&nl.Nfgenmsg{ResId: nl.Swap16(q.number)})
 	config.AddData(nl.NewRtAttr(cfgCommand, []byte{commandBind, 0, 0, 0}))
 	config.AddData(nl.NewRtAttr(cfgParams, append(nl.BEUint32Attr(portsAt), copyPacket)))
 	config.AddData(nl.NewRtAttr(cfgMaxLength, nl.BEUint32Attr(maxHeldPackets)))
@@ -101,22 +103,31 @@ func (q *delayQueue) bind() (err error) {
 }
 
 // sendToQueue adds the rule, in the calling thread's namespace. Its target is the one that iptables uses, since some
-// kernels are built without nftables' own.
-func (d *Device) sendToQueue() error {
+// kernels are built without nftables' own. An edge has a device for every link, so a map leads from a packet's device to its rule.
+func (d *Device) sendToQueue(number uint16) error {
 	c, err := nftables.New()
 	if err != nil {
 		return err
 	}
 	table := c.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "air"})
-	chain := c.AddChain(&nftables.Chain{
-		Table: table, Name: "delay", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
-	})
-	queueZero := make(xt.Unknown, 8)
-	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyIIF, Register: 1},
-		&expr.Cmp{Register: 1, Data: nl.Uint32Attr(uint32(d.index))},
-		&expr.Target{Name: "NFQUEUE", Info: &queueZero},
-	}})
+	own := c.AddChain(&nftables.Chain{Table: table, Name: fmt.Sprint("queue", number)})
+	queue := make(xt.Unknown, 8)
+	binary.NativeEndian.PutUint16(queue, number)
+	c.AddRule(&nftables.Rule{Table: table, Chain: own, Exprs: []expr.Any{&expr.Target{Name: "NFQUEUE", Info: &queue}}})
+	devices := &nftables.Set{Table: table, Name: "devices", IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
+	entry := nftables.SetElement{Key: nl.Uint32Attr(uint32(d.index)), VerdictData: &expr.Verdict{Kind: expr.VerdictGoto, Chain: own.Name}}
+	if err := c.AddSet(devices, []nftables.SetElement{entry}); err != nil {
+		return err
+	}
+	if number == 0 {
+		chain := c.AddChain(&nftables.Chain{
+			Table: table, Name: "delay", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
+		})
+		c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+			&expr.Meta{Key: expr.MetaKeyIIF, Register: 1},
+			&expr.Lookup{SourceRegister: 1, IsDestRegSet: true, SetName: devices.Name, SetID: devices.ID},
+		}})
+	}
 	return c.Flush()
 }
 
@@ -135,6 +146,9 @@ func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
 			}
 		}
 	}
+	if len(q.came)+q.held.count == 0 {
+		return nil
+	}
 	wall := time.Now()
 	now := wall.Sub(began)
 	for _, p := range q.came {
@@ -146,9 +160,9 @@ func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
 	}
 	q.held.release(now, func(id uint32, late time.Duration) {
 		if q.held.inOrder() { // one verdict does for all
-			q.verdicts = appendVerdict(q.verdicts[:0], msgVerdictUpTo, id)
+			q.verdicts = q.appendVerdict(q.verdicts[:0], msgVerdictUpTo, id)
 		} else {
-			q.verdicts = appendVerdict(q.verdicts, msgVerdict, id)
+			q.verdicts = q.appendVerdict(q.verdicts, msgVerdict, id)
 		}
 		if stats.Packets++; late > LateAfter {
 			stats.Late++
@@ -197,10 +211,11 @@ func parsePacket(message []byte) (p packet, ok bool) {
 
 const verdictBytes = headersBytes + unix.SizeofNlAttr + 8
 
-func appendVerdict(b []byte, kind uint16, id uint32) []byte {
+func (q *delayQueue) appendVerdict(b []byte, kind uint16, id uint32) []byte {
 	host, network := binary.NativeEndian, binary.BigEndian
 	b = host.AppendUint16(host.AppendUint16(host.AppendUint32(b, verdictBytes), kind), unix.NLM_F_REQUEST)
-	b = append(b, make([]byte, 8+nl.SizeofNfgenmsg)...) // no sequence number, no port, and queue 0
+	b = append(b, make([]byte, 8+2)...) // no sequence number, port, family or version
+	b = network.AppendUint16(b, q.number)
 	b = host.AppendUint16(host.AppendUint16(b, verdictBytes-headersBytes), attrVerdict)
 	return network.AppendUint32(network.AppendUint32(b, verdictAccept), id)
 }

@@ -25,6 +25,7 @@ type Space struct {
 	file    *os.File // nil for the machine's own
 	netlink *netlink.Handle
 	raw     *nl.SocketHandle // for the requests that the library has no call for
+	queues  uint16           // how many netfilter queues it has
 }
 
 // Machine is the namespace that this process runs in.

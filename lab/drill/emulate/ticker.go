@@ -58,8 +58,8 @@ func (n *Network) DelayStats() (sum DelayStats) {
 	return sum
 }
 
-// serve gives a link's queue to the newest ticker, or to a new one if that has enough.
-func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
+// serve gives a link's queues to the newest ticker, or to a new one if that has enough.
+func (n *Network) serve(queues []*delayQueue, rate plan.Kbps, air Air) {
 	switch {
 	case air.LossPercent > 0:
 		rate *= lossyCost
@@ -74,7 +74,7 @@ func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
 	t := n.tickers[len(n.tickers)-1]
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.load, t.queues = t.load+rate, append(t.queues, q)
+	t.load, t.queues = t.load+rate, append(t.queues, queues...)
 }
 
 func (t *ticker) run() {

@@ -30,17 +30,50 @@ type Tap struct {
 
 // New edits a viewer's config, so that the frames of each link for which hookOf returns a hook pass through it. Paths
 // that the viewer is given later must go through Tap.Paths. Of several taps on one viewer, the first is nearest the link.
+// A viewer that starts with a hooked link of no address has all its edges tapped.
 func New(config *viewer.Config, hookOf func(viewer.LinkID) Hook) *Tap {
 	t := &Tap{hookOf: hookOf}
-	dial, secure := config.DialContext, cmp.Or(config.TLS, &tls.Config{MinVersion: tls.VersionTLS13})
-	if dial == nil {
-		dial = viewer.Path{}.DialContext
-	}
 	config.Paths = t.Paths(config.Paths)
+	shared := slices.ContainsFunc(config.Paths, func(p viewer.Path) bool { return p.Address == "" && hookOf(p.Link) != nil })
+	if shared {
+		Edges(config, func(viewer.EdgeID) Hook { return func([]byte) {} })
+	}
+	intercept(config, func(path viewer.Path, address string) Hook {
+		if hook, tapped := t.hooks.Load(address); tapped {
+			return hook.(Hook)
+		}
+		if shared && path.Address == "" {
+			return hookOf(path.Link)
+		}
+		return nil
+	})
+	return t
+}
+
+// Edges edits a viewer's config, so that the frames of each of its Edges for which hookOf returns a hook pass through it.
+func Edges(config *viewer.Config, hookOf func(viewer.EdgeID) Hook) {
+	hooks := map[string]Hook{}
+	config.Edges = slices.Clone(config.Edges)
+	for i, edge := range config.Edges {
+		if hook := hookOf(edge.ID); hook != nil {
+			address := strings.TrimPrefix(edge.Address, "http://")
+			hooks[address], config.Edges[i].Address = hook, "http://"+address
+		}
+	}
+	intercept(config, func(_ viewer.Path, address string) Hook { return hooks[address] })
+}
+
+// intercept adds the TLS to each connection for which hookAt returns a hook.
+func intercept(config *viewer.Config, hookAt func(path viewer.Path, address string) Hook) {
+	dial, secure := config.DialContext, cmp.Or(config.TLS, &tls.Config{MinVersion: tls.VersionTLS13})
 	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		path, dial := viewer.PathOf(ctx), dial
+		if dial == nil {
+			dial = path.DialContext
+		}
 		under, err := dial(ctx, network, address)
-		hook, tapped := t.hooks.Load(address)
-		if err != nil || !tapped {
+		hook := hookAt(path, address)
+		if err != nil || hook == nil {
 			return under, err
 		}
 		c, ok := under.(*conn)
@@ -49,17 +82,16 @@ func New(config *viewer.Config, hookOf func(viewer.LinkID) Hook) *Tap {
 				return nil, err
 			}
 		}
-		c.hooks = append(c.hooks, hook.(Hook))
+		c.hooks = append(c.hooks, hook)
 		return c, nil
 	}
-	return t
 }
 
 // Paths is what the viewer must be told of these paths.
 func (t *Tap) Paths(paths []viewer.Path) []viewer.Path {
 	paths = slices.Clone(paths)
 	for i, path := range paths {
-		if hook := t.hookOf(path.Link); hook != nil {
+		if hook := t.hookOf(path.Link); hook != nil && path.Address != "" {
 			address := strings.TrimPrefix(path.Address, "http://")
 			t.hooks.Store(address, hook)
 			paths[i].Address = "http://" + address

@@ -1,0 +1,167 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// slotList is in order of time.
+type slotList []record.Slot
+
+// until is those that had ended by t.
+func (l slotList) until(t float64) slotList {
+	return l[:sort.Search(len(l), func(i int) bool { return l[i].T > t })]
+}
+
+// after is those that ended after t.
+func (l slotList) after(t float64) slotList { return l[len(l.until(t)):] }
+
+func (l slotList) sentBytes() (sum int) {
+	for _, s := range l {
+		sum += s.SentBytes
+	}
+	return sum
+}
+
+func (l slotList) mostDeclared() (most plan.Kbps) {
+	for _, s := range l {
+		most = max(most, s.DeclaredKbps)
+	}
+	return most
+}
+
+// byEdge splits the list by who wrote it.
+func (l slotList) byEdge() (lists []slotList) {
+	own := map[string]slotList{}
+	for _, s := range l {
+		own[s.Edge] = append(own[s.Edge], s)
+	}
+	for _, edge := range slices.Sorted(maps.Keys(own)) {
+		lists = append(lists, own[edge])
+	}
+	return lists
+}
+
+func (v *Verdict) checkCapacity() {
+	v.slots = map[string]slotList{}
+	for _, s := range v.run.slots {
+		_, known := v.s.LinkID(s.Link)
+		v.require(known && (v.s.Edges == 0 || v.s.IsEdge(s.Edge)), fairPlay, "a slot is of one of the scenario's links and edges",
+			func() string { return fmt.Sprintf("%q wrote one for %q at %.2f s", s.Edge, s.Link, s.T) })
+		if v.s.Edges == 0 {
+			s.Edge = ""
+		}
+		v.slots[s.Link] = append(v.slots[s.Link], s)
+	}
+	for _, link := range v.s.Links {
+		senders := v.slots[link.ID].byEdge()
+		for _, own := range senders {
+			v.checkSender(link, own)
+		}
+		if len(senders) > 1 {
+			v.checkSharing(v.slots[link.ID], senders)
+		}
+		v.checkBooks(link)
+	}
+}
+
+// checkSender checks the slots of one edge on one link.
+func (v *Verdict) checkSender(link scenario.Link, slots slotList) {
+	var highest plan.Epoch
+	for _, s := range slots {
+		told := v.peakRate(link.ID, s.T-3*slotS, s.T+skewS, true)
+		say := func() string {
+			return fmt.Sprintf("%s at %.2f s, on plan %v after epoch %d: told %d, declared %d, granted %d kbit/s, sent %d bytes",
+				senderOf(s), s.T, acceptedIn(s), highest, told, s.DeclaredKbps, s.GrantedKbps, s.SentBytes)
+		}
+		v.require(s.Epoch == 0 || s.Epoch >= highest, capacity, "a link's epoch never goes back", say)
+		v.require(s.Epoch == 0 || v.acked[acceptedIn(s)] != nil, capacity, "a link accepts only acknowledged plans", say)
+		v.require(s.GrantedKbps <= s.DeclaredKbps, capacity, "a link is granted no more than it declares", say)
+		v.require(float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS), capacity, "a link sends no more than it declares", say)
+		v.require(s.DeclaredKbps <= told, capacity, "a link declares no more than its rate", say)
+		highest = max(highest, s.Epoch)
+	}
+	tookS := slots[len(slots)-1].T - slots[0].T
+	v.require(float64(len(slots)) <= tookS/slotS+2*v.lives(link.ID), capacity, "a slot lasts 500 ms",
+		func() string { return fmt.Sprintf("%s had %d slots in %.1f s", senderOf(slots[0]), len(slots), tookS) })
+}
+
+func senderOf(s record.Slot) string {
+	if s.Edge == "" {
+		return s.Link
+	}
+	return s.Edge + " on " + s.Link
+}
+
+// lives counts the processes that may have sent on the link, one after another. None writes down its last slot.
+func (v *Verdict) lives(link string) float64 {
+	lives := 1.0
+	for _, i := range v.s.Faults() {
+		if e := &v.s.Events[i]; v.serves(e.Node, link) && (e.Do == scenario.Kill || e.Do == scenario.Pause && e.ForS == 0) {
+			lives++
+		}
+	}
+	return lives
+}
+
+// checkBooks catches a link that stays within its slots by leaving bytes out of them.
+func (v *Verdict) checkBooks(link scenario.Link) {
+	sent, kept := v.slots[link.ID].sentBytes(), v.keptBytes[link.ID]
+	v.require(float64(kept-sent) <= v.lives(link.ID)*bytesAt(link.Kbps, slotS), capacity, "a link's slots account for every byte",
+		func() string { return fmt.Sprintf("%s wrote down %d bytes, and viewers kept %d", link.ID, sent, kept) })
+}
+
+// checkSharing holds all the edges that sent on a link to its one capacity.
+func (v *Verdict) checkSharing(all slotList, senders []slotList) {
+	for _, s := range all {
+		var together record.Slot
+		for _, own := range senders {
+			held := own.heldAt(s.T - slotS/2)
+			together.GrantedKbps, together.DeclaredKbps = together.GrantedKbps+held.GrantedKbps, max(together.DeclaredKbps, held.DeclaredKbps)
+		}
+		v.require(together.GrantedKbps <= together.DeclaredKbps, capacity, "no link is booked twice", func() string {
+			return fmt.Sprintf("%s at %.2f s: the edges held %d kbit/s of %d", s.Link, s.T, together.GrantedKbps, together.DeclaredKbps)
+		})
+		// The edges' slots are not in phase, so those that end within the time of four may cover that of five.
+		last := all.until(s.T).after(s.T - 4*slotS + skewS)
+		v.require(float64(last.sentBytes()) <= bytesAt(last.mostDeclared(), 5*slotS), capacity, "edges together send no more than a link declares",
+			func() string {
+				return fmt.Sprintf("%s in the 2 s to %.2f s: declared %d kbit/s, sent %d bytes", s.Link, s.T, last.mostDeclared(), last.sentBytes())
+			})
+	}
+}
+
+// heldAt is the grants that one edge surely held at t. A slot tells only the most that was in force during it, which may have ended
+// before t or begun after. So this is the least of the slot around t and its two neighbours, or nothing if one is missing.
+func (l slotList) heldAt(t float64) record.Slot {
+	i := len(l.until(t))
+	if i == 0 || i+1 >= len(l) || l[i+1].T-l[i-1].T > 2*slotS+2*skewS {
+		return record.Slot{}
+	}
+	held := l[i]
+	for _, s := range l[i-1 : i+2] {
+		held.GrantedKbps, held.DeclaredKbps = min(held.GrantedKbps, s.GrantedKbps), max(held.DeclaredKbps, s.DeclaredKbps)
+	}
+	return held
+}
+
+// latelyDeclared is the most that was declared for the link in its last eight slots, up to the one that was open at t. Edges write no
+// slots for an idle link, so the records set no limit to the first plans that use it again.
+func (v *Verdict) latelyDeclared(link string, t float64) plan.Kbps {
+	slots := v.slots[link].until(t + slotS + skewS)
+	most := slots[max(0, len(slots)-8):].mostDeclared()
+	if v.s.Edges == 0 {
+		return most
+	}
+	if len(slots.after(t-8*slotS)) == 0 {
+		return math.MaxInt32
+	}
+	return max(most, slots.after(slots[len(slots)-1].T-7*slotS-skewS).mostDeclared())
+}
