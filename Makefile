@@ -69,7 +69,7 @@ page: deps ## Work the fan page's controls in Chromium, before two cameras that 
 desk: deps ## Mark and cut a replay in the console while a fan watches, in Chromium; then time that with six cameras
 	go test ./lab/demo -count=1 -v -run TheDesk -desk -bench CutToScreen -benchtime 7x
 
-bench: build ## Play match night in the largest hall that this machine keeps up with, or with SEATS=N; BASELINE=1 plays nginx
+bench: build ## Play match night on three edges, in the largest hall that this machine keeps up with, or with SEATS=N; BASELINE=1 plays nginx
 	@$(if $(BASELINE),tools/install nginx)
 	bin/kestrel-lab bench --out runs/match-night$(if $(BASELINE),-baseline --baseline) $(if $(SEATS),--seats $(SEATS))
 
@@ -81,7 +81,7 @@ supply: build ## Drill 60 links whose origins stop or sag on narrow wires, also 
 
 restart: build ## Restart every node in turn under 900 fans at real rates, and fail on any stall
 	@mkdir -p runs
-	bin/kestrel-lab scenario full-house --seats 900 --links 6 --duration 60 --out runs/restart.json.gz
+	bin/kestrel-lab scenario full-house --seats 900 --links 6 --edges 3 --duration 60 --out runs/restart.json.gz
 	bin/kestrel-lab drill runs/restart.json.gz --out runs/restart --restart-from 15
 	bin/kestrel-lab check runs/restart | grep -x 'stall_max_s *0'
 

@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	lab.Add("bench", "", "Drill match night in the largest hall that this machine can keep up with.", &benchCmd{})
+	lab.Add("bench", "", "Drill match night on three edges, in the largest hall that this machine can keep up with.", &benchCmd{})
 }
 
 type benchCmd struct {
@@ -65,7 +65,7 @@ func largestHall(seats, cores int, play func(size drill.Size, giveUp bool) (*dri
 }
 
 func (c *benchCmd) play(ctx context.Context, size drill.Size, giveUp bool) (*drill.Overload, error) {
-	s, err := evening.Make("match-night", evening.Options{Seats: size.Seats, Links: size.Links, LinkKbps: size.LinkKbps, Seed: c.Seed})
+	s, err := evening.Make("edge-night", evening.Options{Seats: size.Seats, Links: size.Links, LinkKbps: size.LinkKbps, Seed: c.Seed})
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ type drillCmd struct {
 	Out      string `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
 	// Baseline gives this scenario's figures to compare with, and has no gain of its own. It is off because it tests nginx and not
 	// Kestrel. Turn it on before you claim that Kestrel does better (journal/drill-baseline.md).
-	Baseline bool   `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
+	Baseline bool   `xor:"baseline,disks,hostile" help:"Play it with nginx on each edge and players that choose for themselves, to compare."`
 	Players  string `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	// NoDelay saves the cores that delay packets. It is off because waits with no round trip flatter the system. Turn it on where only
 	// processor time is in question (journal/drill-delay.md has the cost of delay).

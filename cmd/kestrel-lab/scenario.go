@@ -20,6 +20,7 @@ type scenarioCmd struct {
 	LinkKbps    plan.Kbps `placeholder:"KBPS" help:"A typical link's rate."`
 	Duration    float64   `placeholder:"SECONDS" help:"How long the evening lasts."`
 	Controllers int       `help:"How many controllers."`
+	Edges       int       `help:"How many edges share the links. In most evenings the default is none, and each link is its own."`
 	// Thin divides the bytes by N. It is off because the waits and costs are then not a real hall's. Turn it on to test the controllers
 	// with more seats than the machine can feed (journal/real-machines.md).
 	Thin int `placeholder:"N" help:"Divide every rate and size by N, to fit a large hall on one machine."`
@@ -36,7 +37,7 @@ func (c *scenarioCmd) Run() error {
 	}
 	s, err := evening.Make(c.Evening, evening.Options{
 		Seats: c.Seats, Links: c.Links, LinkKbps: c.LinkKbps, DurationS: c.Duration, Controllers: c.Controllers,
-		Thin: c.Thin, RandomFaults: c.RandomFaults, Seed: c.Seed,
+		Edges: c.Edges, Thin: c.Thin, RandomFaults: c.RandomFaults, Seed: c.Seed,
 	})
 	if err != nil {
 		return err

@@ -1,8 +1,8 @@
-// Package baseline is what Kestrel is compared with: nginx on each link, and players that choose their own bitrate by
+// Package baseline is what Kestrel is compared with: nginx on each edge, and players that choose their own bitrate by
 // hls.js's rule. It plays the same scenario on the same wires.
 //
 // It has TLS, as Kestrel has, and its players start on a segment's first part. Wherever it differs from a real deployment, it
-// does so in the baseline's favour. There is no ticket. Every link has every segment the moment that it is made. Players know
+// does so in the baseline's favour. There is no ticket. Every edge has every segment the moment that it is made. Players know
 // of it at once, without asking for a playlist. And they stay as far behind the camera as the rules of play allow, so that
 // they have more in hand than Kestrel's, and fetch whole segments.
 package baseline
@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -41,8 +42,8 @@ const (
 // Rival sets a drill in dir to play the baseline. Its subcommands must call RunPackager and RunCrowd.
 func Rival(players, dir string) *drill.Rival {
 	return &drill.Rival{
-		Edge: func(h *drill.Hall, edge venue.Edge, _ int) (*exec.Cmd, error) {
-			return nginx(h.Folder(edge.Name), shelfIn(h.Dir), edge.Public)
+		Edge: func(h *drill.Hall, edge venue.Edge, cores int) (*exec.Cmd, error) {
+			return nginx(h.Folder(edge.Name), shelfIn(h.Dir), edge.Public, cores)
 		},
 		Studio: []string{"drill-packager", players, dir},
 		Crowd:  []string{"drill-players", players, dir},
@@ -82,9 +83,11 @@ func RunCrowd(ctx context.Context, players, dir, partFile string, line cue.Line)
 	return crowd.Run(ctx, partFile, func(config viewer.Config) (crowd.Phone, error) { return open(players, lists, config), nil }, line)
 }
 
-// One worker serves a link, which needs well under a core. Having no master leaves one process for faults to strike.
+// The workers stay the drill's user, who is root at least in a namespace.
 const nginxConfig = `daemon off;
-master_process off;
+user root;
+worker_processes %[4]d;
+worker_rlimit_nofile 16384;
 pid nginx.pid;
 events { worker_connections 16384; }
 http {
@@ -97,16 +100,16 @@ http {
 	keepalive_requests 1000000;
 	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
 	server {
-		listen %[1]s ssl backlog=4096;
+		listen %[1]s ssl backlog=4096 reuseport;
 		root %[2]q;
 		location = / { return 204; }
 	}
 }
 `
 
-// nginx makes the command for a link that serves the shelf on the port of its public address. It works in dir,
-// the link's folder, which has its certificate.
-func nginx(dir, shelf, public string) (*exec.Cmd, error) {
+// nginx makes the command for an edge that serves the shelf on the port of its public address. It works in dir,
+// the edge's folder, which has its certificate.
+func nginx(dir, shelf, public string, workers int) (*exec.Cmd, error) {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/nginx"); err != nil {
@@ -118,8 +121,10 @@ func nginx(dir, shelf, public string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	config := filepath.Join(dir, "nginx.conf")
-	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf, filepath.Join(dir, node.KeysFolder, "public.pem")), 0o600); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf, filepath.Join(dir, node.KeysFolder, "public.pem"), workers), 0o600); err != nil {
 		return nil, err
 	}
-	return exec.Command(program, "-p", dir, "-c", config, "-e", "stderr"), nil
+	cmd := exec.Command(program, "-p", dir, "-c", config, "-e", "stderr")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID} // since it forks
+	return cmd, nil
 }

@@ -82,17 +82,24 @@ func (p *player) fetch(ctx context.Context, d *download, giveUp func() bool) {
 	}
 }
 
-// fetchRange goes on over another link from where a failed one stopped.
+// fetchRange goes on over another edge or link from where a failed one stopped.
 func (p *player) fetchRange(ctx context.Context, d *download, over *path, from, to int) {
 	silence := patience
 	if p.kind == Tuned {
 		silence = tunedPatience
 	}
-	for from < to {
+	for refusals := 0; from < to; {
 		began := time.Now()
 		got := over.get(ctx, d, from, to, silence)
 		from += got
 		failed := from < to && ctx.Err() == nil
+		if failed {
+			over.turn.Add(1)
+			// An edge that closes or refuses a connection says nothing against the link.
+			if refusals++; refusals < len(over.edges) && time.Since(began) < silence {
+				continue
+			}
+		}
 
 		p.mu.Lock()
 		if got > 0 {

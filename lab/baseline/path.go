@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -18,20 +19,29 @@ type path struct {
 	life      context.Context
 	end       context.CancelFunc
 	answered  atomic.Bool
+	edges     []string     // the addresses that serve the link
+	turn      atomic.Int64 // among the edges; each failure goes on to the next
 
 	estimate estimator
 	failed   time.Time
 }
 
-// connect opens a connection at once, so that a tap finds it warm.
-func connect(reach viewer.Path, config viewer.Config) *path {
+// connect opens a connection at once, so that a tap finds it warm. A shared link's is to the edge whose turn it is.
+func connect(reach viewer.Path, config viewer.Config, turn int) *path {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return config.DialContext(ctx, network, address)
+		return config.DialContext(crowd.Over(ctx, reach), network, address)
 	}
 	p := &path{Path: reach, transport: &http.Transport{DialContext: dial, TLSClientConfig: config.TLS, TLSHandshakeTimeout: patience, DisableCompression: true}}
 	p.life, p.end = context.WithCancel(context.Background())
+	if p.turn.Store(int64(turn)); reach.Address != "" {
+		p.edges = []string{reach.Address}
+	} else {
+		for _, edge := range config.Edges {
+			p.edges = append(p.edges, edge.Address)
+		}
+	}
 	go func() {
 		if response, err := p.ask(p.life, "", ""); err == nil {
 			p.answered.Store(response.Body.Close() == nil)
@@ -54,7 +64,8 @@ func (p *path) speed() int {
 }
 
 func (p *path) ask(ctx context.Context, file, bytes string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+p.Address+"/"+file, nil)
+	edge := p.edges[int(p.turn.Load())%len(p.edges)]
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+edge+"/"+file, nil)
 	if err != nil {
 		return nil, err
 	}

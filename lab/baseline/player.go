@@ -2,6 +2,7 @@ package baseline
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,14 +23,15 @@ type player struct {
 
 	mu       sync.Mutex // guards the rest, and what may change in a path
 	paths    []*path
+	dialled  int // paths, from a random start, which spreads the players and each one's paths over the edges
 	viewings int
 	leave    context.CancelFunc
 	estimate estimator // kept from one viewing to the next
 }
 
-// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths, TLS, DialContext and OnPart.
+// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths, Edges, TLS, DialContext and OnPart.
 func open(kind string, lists *playlists, config viewer.Config) *player {
-	p := &player{kind: kind, config: config, playlists: lists, leave: func() {}}
+	p := &player{kind: kind, config: config, playlists: lists, leave: func() {}, dialled: rand.N(max(1, len(config.Edges)))}
 	p.Move(config.Paths)
 	return p
 }
@@ -69,7 +71,8 @@ func (p *player) Move(to []viewer.Path) {
 			old[i].SignalKbps = reach.SignalKbps
 			p.paths, old = append(p.paths, old[i]), slices.Delete(old, i, i+1)
 		} else {
-			p.paths = append(p.paths, connect(reach, p.config))
+			p.dialled++
+			p.paths = append(p.paths, connect(reach, p.config, p.dialled))
 		}
 	}
 	for _, gone := range old {

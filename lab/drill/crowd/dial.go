@@ -17,12 +17,26 @@ import (
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
+type pathKey struct{}
+
+// Over is how a Phone that is no viewer.Viewer tells Config.DialContext which path it dials.
+func Over(ctx context.Context, path viewer.Path) context.Context {
+	return context.WithValue(ctx, pathKey{}, path)
+}
+
+func pathOf(ctx context.Context) viewer.Path {
+	if path, ok := ctx.Value(pathKey{}).(viewer.Path); ok {
+		return path
+	}
+	return viewer.PathOf(ctx)
+}
+
 // dialer makes the fan's connections, and has the crowd's receiver read them.
 func (f *fan) dialer() dialFunc {
 	c, dialOwn := f.crowd, dialFrom(f.Phone)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		link, dial := c.names[address], dialOwn
-		if path := viewer.PathOf(ctx); link == "" {
+		if path := pathOf(ctx); link == "" {
 			link, dial = c.Links[path.Link].Name, path.DialContext
 		}
 		tcp, err := dial(ctx, network, address)

@@ -71,8 +71,21 @@ type Usage struct {
 	Files                  int
 }
 
-// Usage reads what the process costs now. It fails once the process has ended.
-func (p *Process) Usage() (Usage, error) { return UsageOf(p.cmd.Process.Pid) }
+// Usage reads what the process costs now, with its children if it forks. It fails once the process has ended.
+func (p *Process) Usage() (Usage, error) {
+	sum, err := UsageOf(p.cmd.Process.Pid)
+	if err != nil || p.cmd.SysProcAttr.Cloneflags&syscall.CLONE_NEWPID == 0 {
+		return sum, err
+	}
+	all, err := procfs.AllProcs()
+	for _, other := range all {
+		if stat, err := other.Stat(); err == nil && stat.PPID == p.cmd.Process.Pid {
+			u, _ := UsageOf(other.PID) // one that has just ended costs nothing
+			sum = Usage{sum.CPU + u.CPU, sum.MemoryBytes + u.MemoryBytes, sum.PeakBytes + u.PeakBytes, sum.Files + u.Files}
+		}
+	}
+	return sum, err
+}
 
 // UsageOf reads what any process costs now.
 func UsageOf(pid int) (Usage, error) {

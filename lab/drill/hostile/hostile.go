@@ -110,6 +110,9 @@ func (p *phone) Connected() int                     { return len(p.config.Paths)
 
 func (p *phone) begin(ctx context.Context, t tactic) {
 	for _, path := range p.config.Paths {
+		if path.Address == "" { // it pays no heed to which edge is the link's sender
+			path.Address = p.config.Edges[rand.N(len(p.config.Edges))].Address
+		}
 		for range t.connections {
 			go func() {
 				for ok := true; ok; ok = sleep.For(ctx, t.pause) {

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -29,7 +30,7 @@ type target struct {
 func (t target) dialTCP(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := t.config.DialContext(ctx, "tcp", t.path.Address)
+	conn, err := t.config.DialContext(crowd.Over(ctx, t.path), "tcp", t.path.Address)
 	if err != nil {
 		return nil, err
 	}

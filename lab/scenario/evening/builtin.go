@@ -19,6 +19,10 @@ func All() []Evening {
 	ring := func(seats int, seconds float64) Options {
 		return Options{Seats: seats, Links: 6, LinkKbps: plan.Kbps(seats * 4500 / 6), DurationS: seconds}
 	}
+	onEdges := func(o Options) Options {
+		o.Edges = 3
+		return o
+	}
 	stormy, five, quiet := small(90), full(120), full(90)
 	stormy.RandomFaults, five.Controllers, quiet.Seats = true, 5, 1500
 	return []Evening{
@@ -31,6 +35,8 @@ func All() []Evening {
 		{"full-house", "every seat watches, and nothing fails", full(120), (*script).fill},
 		{"quiet-night", "one seat in six watches, and nothing fails", quiet, (*script).fill},
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
+		{"edge-night", "match night from three edges, of which one dies at a goal", onEdges(full(180)), (*script).matchNight},
+		{"edge-faults", "edges fail in every way, and at a goal a whole rack goes silent", onEdges(Options{Seats: 1800, Links: 12, LinkKbps: 300_000, DurationS: 200}), (*script).edgeFaults},
 		{"near-live", "match night with the screens 1 s behind the camera", full(180), (*script).nearLive},
 		{"rewind-night", "match night, with a house that rewinds, changes angle and slows down after each goal", full(180), (*script).rewindNight},
 		{"lossy-night", "match night with a 30 ms round trip, 0.5% loss and imperfect phones", part(1800), lossyNight(lossy)},
@@ -85,6 +91,18 @@ func (s *script) match(goal func(at float64)) {
 	s.strike(s.part(0.47), s.part(0.08), sag(s.link(0.72), 0.2))
 	s.strike(second+1.1, s.part(0.08), kill(s.link(0.27).ID, scenario.DiskKept))
 	s.strike(second+2.4, s.part(0.022), pause(scenario.Leader))
+}
+
+func (s *script) edgeFaults() {
+	goal := s.part(0.8)
+	s.useRadio(good)
+	s.fill()
+	s.goal(goal, 0.8, 3)
+	s.inTurn(s.part(0.15), s.part(0.75), 0.35, pause(s.edge(0)), cut(s.edge(1), scenario.FromControllers), kill(s.edge(2), scenario.DiskEmpty),
+		corrupt(s.edge(0)), starve(s.edge(1), 5), kill(s.edge(2), scenario.DiskOld))
+	for _, node := range []string{s.edge(0), scenario.Leader, scenario.OriginName(0)} {
+		s.strike(goal+1.3, s.part(0.075), cut(node, scenario.FromAll))
+	}
 }
 
 func (s *script) nearLive() {

@@ -20,6 +20,8 @@ type Options struct {
 	LinkKbps     plan.Kbps
 	DurationS    float64
 	Controllers  int
+	// Edges is how many servers share the links. What would befall a link's own process then befalls one of them.
+	Edges int
 	// Thin divides every rate and size, so that one machine can carry a hall with every viewer and message real.
 	Thin int
 	// RandomFaults puts faults drawn from the seed in place of the evening's own.
@@ -57,12 +59,13 @@ func Make(name string, o Options) (*scenario.Scenario, error) {
 	e.own = cmp.Or(e.own, drawHall(o.Seed))
 	o.Seats, o.Links, o.LinkKbps = cmp.Or(o.Seats, e.own.Seats), cmp.Or(o.Links, e.own.Links), cmp.Or(o.LinkKbps, e.own.LinkKbps)
 	o.DurationS, o.Controllers, o.Thin = cmp.Or(o.DurationS, e.own.DurationS), cmp.Or(o.Controllers, e.own.Controllers, 3), cmp.Or(o.Thin, 1)
+	o.Edges = cmp.Or(o.Edges, e.own.Edges)
 	if err := o.check(); err != nil {
 		return nil, err
 	}
 	s := &script{
 		Scenario: &scenario.Scenario{
-			Name: name, DurationS: o.DurationS, Controllers: o.Controllers, Origins: 2,
+			Name: name, DurationS: o.DurationS, Controllers: o.Controllers, Origins: 2, Edges: o.Edges,
 			Ladder: plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		},
 		random: rand.New(rand.NewPCG(o.Seed, 0)), thin: plan.Kbps(o.Thin), linkKbps: o.LinkKbps,
@@ -87,6 +90,7 @@ func (o Options) check() error {
 	}{
 		{"seats", float64(o.Seats), 1, 1e7}, {"links", float64(o.Links), 1, math.MaxUint16}, {"duration", o.DurationS, 5, 86400},
 		{"link-kbps", float64(o.LinkKbps), 1000, 1e8}, {"controllers", float64(o.Controllers), 1, 9}, {"thin", float64(o.Thin), 1, 200},
+		{"edges", float64(o.Edges), 0, 64},
 	} {
 		if !(option.least <= option.value && option.value <= option.most) {
 			return fmt.Errorf("%s: %v is not between %.0f and %.0f", option.name, option.value, option.least, option.most)

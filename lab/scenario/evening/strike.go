@@ -1,16 +1,28 @@
 package evening
 
-import "github.com/kestrel-fabric/kestrel/lab/scenario"
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
 
 // link is the one a share of the way round the hall.
 func (s *script) link(share float64) scenario.Link { return s.Links[int(share*float64(len(s.Links)))] }
 
+// edge counts round the edges.
+func (s *script) edge(n int) string { return s.EdgeNames()[n%s.Edges] }
+
 // strike adds a fault that lasts some seconds. In a hall too small or an evening too short to keep a node's faults
-// apart, the later one is left out.
+// apart, the later one is left out. So is one that would strike a second edge at once.
 func (s *script) strike(at, seconds float64, e scenario.Event) {
 	const restS = 0.5
+	link := slices.IndexFunc(s.Links, func(l scenario.Link) bool { return l.ID == e.Node })
+	if link >= 0 && s.Edges > 0 && e.Do != scenario.Rate && e.Do != scenario.Busy {
+		e.Node = s.edge(link)
+	}
 	for _, other := range s.Events {
-		if other.Node == e.Node && e.Node != scenario.Leader && e.Node != scenario.Follower && at < other.EndS()+restS && other.AtS < at+seconds+restS {
+		same := other.Node == e.Node && e.Node != scenario.Leader && e.Node != scenario.Follower
+		if (same || other.IsFault() && s.IsEdge(other.Node) && s.IsEdge(e.Node)) && at < other.EndS()+restS && other.AtS < at+seconds+restS {
 			return
 		}
 	}
