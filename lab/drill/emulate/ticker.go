@@ -34,6 +34,8 @@ const (
 	LateAfter = 5 * time.Millisecond
 	// A ticker takes on links up to maxTickerLoad, which keeps its core under half busy.
 	maxTickerLoad = 4_000_000
+	// Phones report and acknowledge on a thin link too, so each counts for at least leastLoad.
+	leastLoad = 200_000
 	// A link with short trains, or with loss, costs up to so many times what one with long trains does.
 	shortTrainsCost, lossyCost = 4, 8
 )
@@ -66,7 +68,7 @@ func (n *Network) serve(queues []*delayQueue, rate plan.Kbps, air Air) {
 	case !n.LongTrains:
 		rate *= shortTrainsCost
 	}
-	if len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
+	if rate = max(rate, leastLoad); len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
 		t := &ticker{ended: make(chan struct{})}
 		n.tickers = append(n.tickers, t)
 		go t.run()
