@@ -42,7 +42,7 @@ func newCrowd(links, viewers int) *crowd {
 		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
 			if id := plan.LinkID((home + step) % links); step < 2 || int(id) != home && id != r.Paths[1].Link {
 				r.Paths = append(r.Paths, plan.Path{Link: id, SignalKbps: randomSignal(random.IntN)})
-				c.rosters[id][r.Viewer] = 0
+				c.rosters[id][r.Viewer] = plan.Rates{}
 			}
 		}
 		c.seats[home] = append(c.seats[home], r)

@@ -205,7 +205,7 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	if _, err := l.Admit(r, ticket); err != nil || l.admission.lobby.Len() != 0 {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
-	if err := l.Serve(nil, r, 1, stock.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.roster(), core.Roster{1: 0}) {
+	if err := l.Serve(nil, r, 1, stock.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.roster(), core.Roster{1: {}}) {
 		t.Errorf("after a request for video (%v), the controllers are not told of the viewer", err)
 	}
 }

@@ -133,6 +133,10 @@ type Slot struct {
 	DeclaredKbps plan.Kbps  `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps  `json:"granted_kbps"`
 	SentBytes    int        `json:"sent_bytes"`
+	// These are shares of all time, and only a radio has them.
+	DeclaredAir float64 `json:"declared_air,omitempty"`
+	GrantedAir  float64 `json:"granted_air,omitempty"`
+	UsedAir     float64 `json:"used_air,omitempty"`
 	// Writes counts the system calls that wrote to phones' sockets.
 	Writes int `json:"writes,omitempty"`
 	// ShrunkToKbps is the least that the link shrank a plan's shares to, if it did.
@@ -141,7 +145,11 @@ type Slot struct {
 
 // SlotOf describes a slot that ended at a time.
 func SlotOf(edge, link string, end float64, s ledger.Slot) Slot {
-	return Slot{end, edge, link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0, s.ShrunkToKbps}
+	return Slot{
+		T: end, Edge: edge, Link: link, Epoch: s.Accepted.Epoch, Slot: s.Accepted.Slot,
+		DeclaredKbps: s.DeclaredKbps, GrantedKbps: s.GrantedKbps, SentBytes: s.SentBytes, ShrunkToKbps: s.ShrunkToKbps,
+		DeclaredAir: s.DeclaredAir.Share(), GrantedAir: s.GrantedAir.Share(), UsedAir: plan.AirIn(s.Airtime, plan.Slot).Share(),
+	}
 }
 
 // Ev implements Line.

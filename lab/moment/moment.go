@@ -33,7 +33,11 @@ func Solve(s *scenario.Scenario, atS float64) (*Moment, error) {
 	m := &Moment{scenario: s, atS: atS}
 	for l := range s.Links {
 		link := plan.LinkID(l)
-		m.links = append(m.links, plan.Status{Link: link, BookableKbps: s.RateAt(link, atS).Payload()})
+		status := plan.Status{Link: link, BookableKbps: s.RateAt(link, atS).Payload()}
+		if given := s.Links[l]; given.IsRadio() {
+			status.Radio = plan.Radio{Declared: plan.AirFrom(given.Air), Bookable: plan.AirFrom(max(0, s.AirAt(link, atS)-given.BusyPercent/100))}
+		}
+		m.links = append(m.links, status)
 	}
 	for _, viewer := range watching(s, atS) {
 		m.reports = append(m.reports, report(s, viewer, atS))
@@ -62,7 +66,7 @@ func report(s *scenario.Scenario, viewer int, atS float64) plan.Report {
 	r := plan.Report{Viewer: plan.ViewerID(viewer), Phase: plan.Starting, MaxRung: s.MaxRung(viewer)}
 	for name, signal := range s.PathsAt(viewer, atS) {
 		link, _ := s.LinkID(name)
-		path := plan.Path{Link: link, SignalKbps: signal}
+		path := plan.Path{Link: link, SignalKbps: signal, SoloKbps: signal.Payload()}
 		if signal == 0 {
 			path.State = plan.Down // in a report, zero would mean unknown
 		}

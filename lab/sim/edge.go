@@ -36,6 +36,7 @@ type edgeMemory struct {
 	worker      *edge.Worker
 	relay       *relay.Relay
 	lag         lag.Meter
+	slots       *record.Slots
 	tick, batch *alarm
 	conns       map[*edgeConn]int // with the order in which they were accepted
 	accepted    int
@@ -58,7 +59,7 @@ func (l *edgeNode) settings() edge.Settings {
 func (l *edgeNode) begin() {
 	ladder := l.scenario.Ladder
 	l.edgeMemory = edgeMemory{
-		session: edge.NewSession(0), conns: map[*edgeConn]int{}, lines: make([]*line, len(l.controllers)),
+		session: edge.NewSession(0), slots: &record.Slots{}, conns: map[*edgeConn]int{}, lines: make([]*line, len(l.controllers)),
 		tick: l.newAlarm(func() { l.later(0, l.work) }), batch: l.newAlarm(l.sendBatch),
 	}
 	l.relay = relay.New(relay.Config{
@@ -131,9 +132,9 @@ func (l *edgeNode) serve(now time.Duration, core *link.Link, ticks meter.Ticks) 
 		p.Conn.(*edgeConn).close()
 	}
 	for _, slot := range work.Slots {
-		line := record.SlotOf(l.name, l.links[core.ID].name, l.seconds(l.trueTime(slot.End)), slot)
+		line := record.SlotOf(l.name, l.linkName(core.ID), l.seconds(l.trueTime(slot.End)), slot)
 		line.Writes, l.writes[core.ID] = l.writes[core.ID], 0
-		l.log.Write(line)
+		l.slots.Write(l.log, line)
 	}
 }
 
@@ -144,8 +145,7 @@ type edgeConn struct {
 	socket *network.Socket
 	viewer plan.ViewerID
 	link   plan.LinkID // that the phone's address is of
-	core   *link.Link
-	path   *link.Path // nil until the Hello
+	path   *link.Path  // nil until the Hello
 }
 
 // Received implements network.Handler. The kernel answers a SYN whether or not the process is paused.
@@ -166,6 +166,10 @@ func (c *edgeConn) Received(frame any) {
 
 func (c *edgeConn) read(frame any) {
 	l, now := c.node, c.node.clock()
+	wifi := l.fans[c.viewer].wifi
+	if wifi != nil {
+		c.link = c.located()
+	}
 	answer := func(step handshake) {
 		step.write(c.socket)
 		l.worker.Link(now, c.link).Overhead(meter.Cost(handshakeBytes[step]))
@@ -178,11 +182,13 @@ func (c *edgeConn) read(frame any) {
 	case []string:
 		answer(switching)
 		greeting := decode(proto.Greeting(frame))
-		c.core = l.worker.Link(now, c.link)
-		c.path = c.core.Open(now, c.viewer, greeting[0].(*proto.Hello), c, greeting[1:]...)
+		if c.path = l.worker.Link(now, c.link).Open(now, c.viewer, greeting[0].(*proto.Hello), c, greeting[1:]...); wifi != nil {
+			wifi.conns = append(wifi.conns, c)
+			c.follow()
+		}
 	case []byte:
 		l.spend(readCost)
-		_ = c.core.Receive(now, c.path, decode(frame)...) // a flood is among the Closes
+		_ = c.path.Link().Receive(now, c.path, decode(frame)...) // a flood is among the Closes
 	}
 	l.fetch()
 }
@@ -192,7 +198,7 @@ func (c *edgeConn) Reset() {
 	l := c.node
 	l.run(c.life, func() {
 		if c.close(); c.path != nil {
-			c.core.Closed(c.path)
+			c.path.Link().Closed(c.path)
 		}
 	})
 }

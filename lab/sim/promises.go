@@ -195,7 +195,7 @@ func (p *promises) checkSoleSender(e *edgeNode, l *link.Link) {
 		other := p.world.edges[id]
 		holds := func(theirs *link.Link) bool { return theirs.ID == l.ID && theirs.State(other.clock()).Fresh }
 		if other != e && other.alive() && slices.ContainsFunc(other.worker.Links(), holds) {
-			p.fail("promise 1: booked twice: %s and %s both hold grants for %s", e.name, other.name, p.world.links[l.ID].name)
+			p.fail("promise 1: booked twice: %s and %s both hold grants for %s", e.name, other.name, p.world.linkName(l.ID))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
@@ -13,6 +14,7 @@ type association struct {
 	// told is what the locator last said, and roams counts the moves that it has told of.
 	told  location
 	roams int
+	conns []*edgeConn // that have a path
 }
 
 // location is what the locator says of one phone.
@@ -73,5 +75,31 @@ func (f *fan) locate(roam int, radio plan.LinkID, ceiling plan.Kbps) {
 	if l := f.scenario.Locator; l.RateEveryS > 0 {
 		f.wifi.told.kbps = plan.Kbps(float64(ceiling) * math.Exp(l.RateError*f.random.NormFloat64()))
 		f.After(scenario.Duration(l.RateEveryS), func() { f.locate(roam, radio, ceiling) })
+	}
+	f.wifi.conns = slices.DeleteFunc(f.wifi.conns, func(c *edgeConn) bool { return c.path.Closed() || c.life != c.node.life })
+	for _, c := range f.wifi.conns {
+		c.node.run(c.life, c.follow)
+	}
+}
+
+// located is the link that the edge takes a connection from the Wi-Fi to cross.
+func (c *edgeConn) located() plan.LinkID {
+	if told := c.node.fans[c.viewer].wifi.told; told.known {
+		return told.radio
+	}
+	return c.node.venue.Topology.Unlocated(c.viewer)
+}
+
+// follow has an edge act on what the locator last said.
+func (c *edgeConn) follow() {
+	if c.path.Closed() {
+		return
+	}
+	if now, from := c.node.clock(), c.path.Link(); from.ID != c.located() {
+		from.Release(c.path)
+		c.node.worker.Link(now, c.located()).Adopt(now, c.path)
+	}
+	if told := c.node.fans[c.viewer].wifi.told; told.kbps > 0 {
+		c.path.TellSolo(told.kbps)
 	}
 }

@@ -79,3 +79,9 @@ func (a *account) charge(now time.Duration, bitrate plan.Kbps, playTime time.Dur
 func (a *account) rested(now time.Duration) bool {
 	return (a.share == 0 || a.owing(now) == 0) && max(a.playedAt, a.urgentAt) <= now
 }
+
+// join takes over the debts of the same viewer's account on another link.
+func (a *account) join(now time.Duration, other account) {
+	a.owed, a.owedAt = max(a.owing(now), other.owing(now)), now
+	a.playedAt, a.urgentAt = max(a.playedAt, other.playedAt), max(a.urgentAt, other.urgentAt)
+}

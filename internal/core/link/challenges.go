@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ type challenges struct {
 
 type challenge struct {
 	proto.Challenge
-	from *Path
+	from *Path // nil once it has left for another link
 }
 
 type challengeBatch struct {
@@ -39,6 +40,22 @@ func (cs *challenges) add(from *Path, m *proto.Challenge) {
 		cs.waiting = append(cs.waiting, from)
 	}
 	from.challenge = &proto.Challenge{Stamp: m.Stamp, Nonce: bytes.Clone(m.Nonce)}
+}
+
+// release takes back a path's challenges, and leaves it the newest. adopt has another link pass that on.
+func (cs *challenges) release(p *Path) {
+	cs.waiting = slices.DeleteFunc(cs.waiting, func(other *Path) bool { return other == p })
+	for _, b := range slices.Backward(cs.batches) {
+		if i := slices.IndexFunc(b.all, func(c challenge) bool { return c.from == p }); i >= 0 {
+			p.challenge, b.all[i].from = cmp.Or(p.challenge, new(b.all[i].Challenge)), nil
+		}
+	}
+}
+
+func (cs *challenges) adopt(p *Path) {
+	if p.challenge != nil {
+		cs.waiting = append(cs.waiting, p)
+	}
 }
 
 // send makes a batch of the challenges whose turn it is, if there are any. It names the replays that their phones watch, if those have expired here.
@@ -85,7 +102,7 @@ func (cs *challenges) advance(now time.Duration, l *Link) {
 
 func (b *challengeBatch) answer(now time.Duration, m *proto.Attestation) {
 	for place, c := range b.all {
-		if p := c.from; !p.closed {
+		if p := c.from; p != nil && !p.closed {
 			siblings := append(b.tree.Siblings(place), m.Siblings...)
 			p.link.Overhead(p.write(now, &proto.Attestation{Challenge: c.Challenge, Siblings: siblings, List: m.List, Signed: m.Signed}))
 		}
@@ -99,10 +116,12 @@ func (l *Link) reviewCameras(now time.Duration) {
 	}
 	told := l.cameras
 	l.cameras = &proto.Cameras{Takes: l.Store.Cameras()}
-	if told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool { return a.ID == b.ID }) {
-		for _, p := range l.paths {
+	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool { return a.ID == b.ID })
+	for _, p := range l.paths {
+		if changed || p.roamed {
 			p.tellCameras(now)
 		}
+		p.roamed = false
 	}
 }
 

@@ -18,7 +18,7 @@ func (anyPart) Takes([]*media.Part, *media.Part) bool { return true }
 
 func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 	l := New(0, Config{Ladder: plan.Ladder{800}, Store: linktest.OneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 98})
-	l.control.roster = Roster{0: 30_000}
+	l.control.roster = Roster{0: {Kbps: 30_000}}
 	var now time.Duration
 	for range 2 {
 		p, wish := l.Attach(now, 0, nil, anyPart{}, 1), proto.Wish{}
@@ -36,8 +36,8 @@ func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 			}
 			sends += len(l.tick(now).Sends)
 		}
-		during := l.Roster()[0]
-		if l.Closed(p); sends == 0 || during != 30_000 || l.Roster()[0] != 30_000 {
+		during := l.Roster()[0].Kbps
+		if l.Closed(p); sends == 0 || during != 30_000 || l.Roster()[0].Kbps != 30_000 {
 			t.Errorf("at %v it was %d during a download of %d frames, and the roster after it is %v", now, during, sends, l.Roster())
 		}
 	}

@@ -99,16 +99,16 @@ func TestTheRosterHasAViewerWhileItIsThereWithWhatWasMeasuredAndNoGuess(t *testi
 	e := b.open(0)
 	e.manual, e.wants.SignalKbps = true, 10_000
 	e.subscribe()
-	if kbps, listed := b.Roster()[0]; !listed || kbps != 0 {
+	if kbps, listed := b.Roster()[0]; !listed || kbps != (plan.Rates{}) {
 		t.Errorf("after a signal the roster is %v", b.Roster())
 	}
 	e.ask(1, 3, 0).ask(2, 3, 0).ask(3, 3, 0).ask(4, 3, 0)
 	row{e}.carry(benchKbps, 11*time.Second)
-	if got, want := b.Roster()[0], plan.Kbps(rowPathKbps).Payload(); got < want*9/10 || got > want*11/10 {
+	if got, want := b.Roster()[0].Kbps, plan.Kbps(rowPathKbps).Payload(); got < want*9/10 || got > want*11/10 {
 		t.Errorf("a path of %d kbit/s is listed with %d", want, got)
 	}
 	e.wants.SignalKbps = 2000
-	if e.subscribe(); b.Roster()[0] != 0 {
+	if e.subscribe(); b.Roster()[0].Kbps != 0 {
 		t.Errorf("after another signal the roster is %v", b.Roster())
 	}
 	if e.leave(); len(b.Roster()) != 0 {
@@ -226,9 +226,9 @@ func TestBugAPathsMeasurementOutlastsAHangUpByAReport(t *testing.T) {
 	e.manual, e.wants.SignalKbps = true, 10_000
 	e.ask(1, 3, 0).ask(2, 3, 0).ask(3, 3, 0).ask(4, 3, 0)
 	row{e}.carry(benchKbps, 11*time.Second)
-	measured := b.Roster()[0]
+	measured := b.Roster()[0].Kbps
 	e.leave()
-	if b.wait(plan.Slot); measured == 0 || b.Roster()[0] != measured {
+	if b.wait(plan.Slot); measured == 0 || b.Roster()[0].Kbps != measured {
 		t.Errorf("a slot after a path of %d kbit/s hung up, the roster is %v", measured, b.Roster())
 	}
 	if b.wait(2 * plan.Slot); len(b.Roster()) != 0 {

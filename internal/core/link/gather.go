@@ -19,16 +19,28 @@ const (
 // bookable is the most that a plan may grant, by the wire and by the processor. At the lowest rung, places go by the processor alone.
 func (l *Link) bookable() plan.Kbps {
 	pace, percent := l.wire.Pace(), l.settings.BookPercent
-	if l.Governor.LowestOnly() {
-		return min(pace.Payload()*plan.Kbps(percent)/100, l.wire.Declarable(), l.Governor.Limit(pace))
+	limit := l.Governor.Limit(l.mostWork())
+	if limit == l.mostWork() {
+		limit = pace
 	}
-	return min(l.wire.Bookable(percent), l.Governor.Limit(pace))
+	if l.Governor.LowestOnly() {
+		return min(pace.Payload()*plan.Kbps(percent)/100, l.wire.Declarable(), limit)
+	}
+	return min(l.wire.Bookable(percent), limit)
 }
 
 // Pace is what the link adds to its worker's work when it is full.
 func (l *Link) Pace() plan.Kbps {
 	if l.Guest() {
 		return 0
+	}
+	return l.mostWork()
+}
+
+// mostWork goes by the grants on the Wi-Fi, where a wire's rate says little of what crosses it.
+func (l *Link) mostWork() plan.Kbps {
+	if l.settings.onWiFi() {
+		return min(l.wire.Pace(), 2*max(l.lastSlot.GrantedKbps, l.Ladder[0]*plan.Kbps(1+len(l.viewers))))
 	}
 	return l.wire.Pace()
 }

@@ -17,12 +17,12 @@ import (
 // estimate moves a little with every part, and neighbouring rungs are far further apart than this.
 const notableChange = 16
 
-// Roster has every viewer that uses a link, with the payload that its path was measured to carry, or zero.
-type Roster map[plan.ViewerID]plan.Kbps
+// Roster has every viewer that uses a link, with what is known of its path.
+type Roster map[plan.ViewerID]plan.Rates
 
 func (r Roster) join(id plan.ViewerID) {
 	if _, listed := r[id]; !listed {
-		r[id] = 0
+		r[id] = plan.Rates{}
 	}
 }
 
@@ -35,18 +35,24 @@ func (l *Link) Roster() Roster {
 		if v == nil || len(v.paths) == 0 {
 			// A client's viewer may have no connection between its requests. A phone's last report may still call the path up, and
 			// with no measurement the plan would go by its first guess.
-			if v == nil || l.tickedAt >= v.expectedUntil && (listed == 0 || l.tickedAt >= v.returnsBy-returnsWithin+2*plan.Slot) {
+			if v == nil || l.tickedAt >= v.expectedUntil && (listed.Kbps == 0 || l.tickedAt >= v.returnsBy-returnsWithin+2*plan.Slot) {
 				delete(roster, id)
 			}
 			continue
 		}
 		newest := v.paths[len(v.paths)-1]
-		if kbps := newest.meter.Measured(); max(kbps-listed, listed-kbps) > listed/notableChange && (kbps > 0 || newest.isPhone()) {
-			roster[id] = kbps
+		if kbps := newest.meter.Measured(); notable(listed.Kbps, kbps) && (kbps > 0 || newest.isPhone()) {
+			listed.Kbps = kbps
 		}
+		if kbps := newest.soloKbps().Payload(); l.settings.onWiFi() && notable(listed.SoloKbps, kbps) {
+			listed.SoloKbps = kbps
+		}
+		roster[id] = listed
 	}
 	return maps.Clone(roster)
 }
+
+func notable(was, is plan.Kbps) bool { return max(is-was, was-is) > was/notableChange }
 
 // Since is what a controller that has an earlier roster lacks of this one, or nil.
 func (r Roster) Since(before Roster) *proto.Roster {
@@ -56,13 +62,13 @@ func (r Roster) Since(before Roster) *proto.Roster {
 			changes.Left = append(changes.Left, viewer)
 		}
 	}
-	for viewer, kbps := range r {
+	for viewer, rates := range r {
 		told, known := before[viewer]
 		if !known {
 			changes.Joined = append(changes.Joined, viewer)
 		}
-		if told != kbps {
-			changes.Measurements = append(changes.Measurements, proto.Measurement{Viewer: viewer, Kbps: kbps})
+		if told != rates {
+			changes.Measurements = append(changes.Measurements, proto.Measurement{Viewer: viewer, Kbps: rates.Kbps, SoloKbps: rates.SoloKbps})
 		}
 	}
 	if len(changes.Left)+len(changes.Joined)+len(changes.Measurements) == 0 {

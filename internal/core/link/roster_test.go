@@ -11,8 +11,8 @@ import (
 )
 
 func TestAControllerIsSentOnlyWhatItLacksOfTheRoster(t *testing.T) {
-	before := Roster{1: 900, 3: 900, 4: 900, 5: 900, 7: 0}
-	after := Roster{1: 900, 2: 900, 4: 500, 5: 0, 6: 0}
+	before := Roster{1: {Kbps: 900}, 3: {Kbps: 900}, 4: {Kbps: 900}, 5: {Kbps: 900}, 7: {Kbps: 0}}
+	after := Roster{1: {Kbps: 900}, 2: {Kbps: 900}, 4: {Kbps: 500}, 5: {Kbps: 0}, 6: {Kbps: 0}}
 	want := &proto.Roster{
 		Left: []plan.ViewerID{3, 7}, Joined: []plan.ViewerID{2, 6},
 		Measurements: []proto.Measurement{{Viewer: 2, Kbps: 900}, {Viewer: 4, Kbps: 500}, {Viewer: 5}},

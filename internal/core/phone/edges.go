@@ -92,7 +92,8 @@ func (a *path) welcome(now time.Duration, l *leg, m *proto.Welcome) {
 
 func (a *path) hearPlacement(now time.Duration, told *proto.Placement) {
 	if told != nil && (a.placement == nil || told.Born >= a.placement.Born) {
-		a.placement = &proto.Placement{Edge: told.Edge, Backup: told.Backup, Born: min(told.Born, now)}
+		a.crosses = told.Link
+		a.placement = &proto.Placement{Link: told.Link, Edge: told.Edge, Backup: told.Backup, Born: min(told.Born, now)}
 	}
 }
 

@@ -57,6 +57,8 @@ type Path struct {
 	// MeasuredKbps is the payload that the path was measured to carry. Zero means not measured. It is the word of the
 	// path's own link, and not of the phone: the controller fills it in.
 	MeasuredKbps Kbps
+	// SoloKbps is likewise its solo rate, as payload, if the link is a radio.
+	SoloKbps Kbps
 }
 
 // Unlimited is more than any path or rung is taken to carry.
@@ -96,7 +98,13 @@ type Status struct {
 	// Guest says that the edge which speaks is not, as far as it knows, the one to send on the link.
 	Guest  bool
 	Behind Behind
+	Radio  Radio
+	// Unlocated says that the link is no bottleneck, but stands for some of the phones on the Wi-Fi whose radio is not known.
+	Unlocated bool
 }
+
+// OnWiFi tells whether the link's viewers are planned by airtime.
+func (s Status) OnWiFi() bool { return s.Radio.Declared > 0 || s.Unlocated }
 
 // EdgeStatus is what an edge says of itself every slot.
 type EdgeStatus struct {

@@ -99,6 +99,12 @@ func (m *LinkBatch) code(c *coder) {
 	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
 	count(c, &m.Status.Behind.MedianMs)
 	count(c, &m.Status.Behind.P95Ms)
+	r := &m.Status.Radio
+	for _, air := range [...]*plan.Air{&r.Declared, &r.Free, &r.Bookable, &r.Granted, &r.Used} {
+		upTo(c, air, plan.AllAir)
+	}
+	count(c, &r.QueueMs)
+	flag(c, &m.Status.Unlocated)
 	list(c, &m.Reports, MaxViewersPerLink, func(c *coder, r *plan.Report) {
 		upTo(c, &r.Viewer, math.MaxUint64)
 		report(c, r)
@@ -127,10 +133,10 @@ type Roster struct {
 	Measurements []Measurement
 }
 
-// Measurement is the payload that the link's own path to a viewer carries, and zero if that is no longer known.
+// Measurement is a viewer's plan.Rates on the link. It replaces the last.
 type Measurement struct {
-	Viewer plan.ViewerID
-	Kbps   plan.Kbps
+	Viewer         plan.ViewerID
+	Kbps, SoloKbps plan.Kbps
 }
 
 func (m *Roster) code(c *coder) {
@@ -140,6 +146,7 @@ func (m *Roster) code(c *coder) {
 	list(c, &m.Measurements, MaxViewersPerLink, func(c *coder, p *Measurement) {
 		upTo(c, &p.Viewer, math.MaxUint64)
 		count(c, &p.Kbps)
+		count(c, &p.SoloKbps)
 	})
 }
 

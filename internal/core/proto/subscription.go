@@ -129,6 +129,8 @@ type Status struct {
 
 // Placement tells a phone which edge sends on a path's link, and which will if that one fails. They are the same if no other would.
 type Placement struct {
+	// Link is the one that the connection crosses now. It changes when the phone roams.
+	Link         plan.LinkID
 	Edge, Backup plan.EdgeID
 	// Born is a time on the phone's own clock at which the plan that says so had not yet been made.
 	Born time.Duration
@@ -203,6 +205,7 @@ func (m *Status) code(c *coder) {
 	upTo(c, &m.Feed.Oldest, media.MaxSeq)
 	list(c, &m.Statements, MaxStatements, func(c *coder, signed *[]byte) { blob(c, signed, media.MaxSignedBytes) })
 	trailing(c, &m.Placement, func(c *coder, p *Placement) {
+		linkID(c, &p.Link)
 		edgeID(c, &p.Edge)
 		edgeID(c, &p.Backup)
 		millis(c, &p.Born)

@@ -1,6 +1,10 @@
 package solver
 
-import "github.com/kestrel-fabric/kestrel/internal/core/plan"
+import (
+	"sort"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
 
 const (
 	// lowBufferMs is the buffer under which a viewer keeps its rung but does not climb. It is two parts, which is
@@ -102,4 +106,36 @@ func (n *sector) climbed(v *viewer, before split) {
 	for p := range v.paths {
 		n.links[v.link[p]].climbKbps -= int64(v.share[p] - before[p])
 	}
+}
+
+// past walks the history and the last plan, both sorted by viewer, beside the reports.
+type past struct {
+	remembered []memory
+	last       []plan.Grant
+}
+
+func pastFrom(first plan.ViewerID, remembered []memory, last []plan.Grant) past {
+	return past{
+		remembered[sort.Search(len(remembered), func(i int) bool { return remembered[i].viewer >= first }):],
+		last[sort.Search(len(last), func(i int) bool { return last[i].Viewer >= first }):],
+	}
+}
+
+// of fills in a viewer's memory, and returns its last rung and split. Viewers must come in order.
+func (p *past) of(viewer plan.ViewerID, m *memory, ladder plan.Ladder) (rung, []plan.Share) {
+	for len(p.remembered) > 0 && p.remembered[0].viewer < viewer {
+		p.remembered = p.remembered[1:]
+	}
+	if len(p.remembered) > 0 && p.remembered[0].viewer == viewer {
+		*m = p.remembered[0]
+	} else {
+		*m = memory{viewer: viewer}
+	}
+	for len(p.last) > 0 && p.last[0].Viewer < viewer {
+		p.last = p.last[1:]
+	}
+	if len(p.last) == 0 || p.last[0].Viewer != viewer || p.last[0].Waiting {
+		return none, nil
+	}
+	return rung(min(max(p.last[0].Rung, 0), ladder.Top())), p.last[0].Split
 }

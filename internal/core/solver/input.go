@@ -2,7 +2,6 @@ package solver
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -39,27 +38,10 @@ func (s *Solver) readViewers(slot uint64, reports []plan.Report, last []plan.Gra
 
 // readPart walks the reports from first on, the last plan and the history side by side. All are sorted by viewer.
 func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []plan.Grant) {
-	remembered := s.history.before
-	remembered = remembered[sort.Search(len(remembered), func(i int) bool { return remembered[i].viewer >= reports[0].Viewer }):]
-	last = last[sort.Search(len(last), func(i int) bool { return last[i].Viewer >= reports[0].Viewer }):]
+	past := pastFrom(reports[0].Viewer, s.history.before, last)
 	for i := range reports {
 		r, m := &reports[i], &s.history.viewers[first+i]
-		for len(remembered) > 0 && remembered[0].viewer < r.Viewer {
-			remembered = remembered[1:]
-		}
-		if len(remembered) > 0 && remembered[0].viewer == r.Viewer {
-			*m = remembered[0]
-		} else {
-			*m = memory{viewer: r.Viewer}
-		}
-		for len(last) > 0 && last[0].Viewer < r.Viewer {
-			last = last[1:]
-		}
-		held, shares := none, []plan.Share(nil)
-		if len(last) > 0 && last[0].Viewer == r.Viewer && !last[0].Waiting {
-			held, shares = s.onLadder(last[0].Rung), last[0].Split
-		}
-
+		held, shares := past.of(r.Viewer, m, s.ladder)
 		v := &s.viewers[s.places[first+i]]
 		*v = viewer{rung: none, speed: min(r.Speed, plan.QuarterSpeed), due: held == none || (uint64(r.Viewer)+slot)%spreadSlots == 0}
 		if r.Phase == plan.Playing {

@@ -20,10 +20,13 @@
 //
 // All of that holds for a plan from cold, and for any plan of up to 25,000 viewers, which takes one core. The later
 // plans of a larger venue are made in sectors, side by side, and are as fair only up to their borders (sectors.go).
+//
+// Viewers on the Wi-Fi are planned apart, by airtime (wifi.go).
 package solver
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -41,6 +44,7 @@ type Solver struct {
 	rate       rates
 	sectorSize int
 	history    history
+	wifi       wifi
 
 	// The rest is one solve's, and is kept only to save allocations.
 	links   []link         // those that have capacity
@@ -68,6 +72,21 @@ func New(ladder plan.Ladder) *Solver {
 // The reports are sorted by viewer, one for each viewer that is watching. A link that is not among links has no
 // capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
 func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
+	if !slices.ContainsFunc(links, plan.Status.OnWiFi) {
+		return s.overWires(id, reports, links, last)
+	}
+	grants, others := s.overWiFi(reports, links, last.Grants)
+	rest := make([]plan.Report, len(others))
+	for i, place := range others {
+		rest[i] = reports[place]
+	}
+	for i, g := range s.overWires(id, rest, slices.DeleteFunc(slices.Clone(links), plan.Status.OnWiFi), last).Grants {
+		grants[others[i]] = g
+	}
+	return plan.Plan{ID: id, Grants: grants}
+}
+
+func (s *Solver) overWires(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
 	cold := len(last.Grants) == 0
 	s.readLinks(links)
 	s.seat(id.Slot, reports, cold)

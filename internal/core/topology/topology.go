@@ -18,6 +18,10 @@ type Link struct {
 	Edges []plan.EdgeID
 	// Shared is false for a link that has an edge of its own.
 	Shared bool
+	// Air makes the link a radio, and is the time in which that can send. Kbps is then the wire behind it.
+	Air plan.Air
+	// Unlocated links are added by New (unlocated.go).
+	Unlocated bool
 }
 
 // Own is a link with a public address of its own, and so an edge of its own.
@@ -30,14 +34,17 @@ func (l Link) AllEdges() []plan.EdgeID { return slices.Clone(l.Edges) }
 
 // Topology does not change, and is safe for concurrent use.
 type Topology struct {
-	links  []Link
-	edges  []plan.EdgeID
-	shared map[plan.EdgeID][]plan.LinkID
+	links     []Link
+	edges     []plan.EdgeID
+	shared    map[plan.EdgeID][]plan.LinkID
+	unlocated int // how many of the links are
 }
 
 // New takes links with distinct IDs, in any order.
 func New(links ...Link) *Topology {
-	t := &Topology{links: slices.SortedFunc(slices.Values(links), func(a, b Link) int { return cmp.Compare(a.ID, b.ID) })}
+	unlocated := unlocatedLinks(links)
+	t := &Topology{links: slices.Concat(links, unlocated), unlocated: len(unlocated)}
+	slices.SortFunc(t.links, func(a, b Link) int { return cmp.Compare(a.ID, b.ID) })
 	t.shared = map[plan.EdgeID][]plan.LinkID{}
 	for _, l := range t.links {
 		t.edges = append(t.edges, l.Edges...)
@@ -64,7 +71,10 @@ func (t *Topology) SharedBy(edge plan.EdgeID) []plan.LinkID { return t.shared[ed
 // Carried is about the most that an edge has to send: its own link, or an even part of those that it shares once another edge has failed.
 func (t *Topology) Carried(edge plan.EdgeID) (kbps plan.Kbps) {
 	for _, l := range t.links {
-		if slices.Contains(l.Edges, edge) {
+		if l.Air > 0 {
+			l.Kbps = min(l.Kbps, 2*plan.GuessSolo)
+		}
+		if slices.Contains(l.Edges, edge) && !l.Unlocated {
 			kbps += l.Kbps / plan.Kbps(max(1, len(l.Edges)-1))
 		}
 	}

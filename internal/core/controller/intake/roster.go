@@ -13,7 +13,7 @@ import (
 // before, and a new measurement is written into the report that is held.
 
 // roster has the viewers of one link at one edge, and what the path to each was measured to carry, or zero.
-type roster map[plan.ViewerID]plan.Kbps
+type roster map[plan.ViewerID]plan.Rates
 
 // TakeRosters takes in the changes among the viewers of an edge's links.
 func (in *Intake) TakeRosters(edge plan.EdgeID, m *proto.Rosters, v Venue) {
@@ -28,23 +28,23 @@ func (in *Intake) TakeRosters(edge plan.EdgeID, m *proto.Rosters, v Venue) {
 func (in *Intake) takeRoster(edge plan.EdgeID, changes proto.Roster, quota int) {
 	roster, remeasure := in.roster(edge, changes.Link), in.remeasure
 	if in.sender(changes.Link).Edge != edge {
-		remeasure = func(plan.LinkID, plan.ViewerID, plan.Kbps) {}
+		remeasure = func(plan.LinkID, plan.ViewerID, plan.Rates) {}
 	}
 	for _, viewer := range changes.Left[:min(len(changes.Left), quota)] {
 		delete(roster, viewer)
-		remeasure(changes.Link, viewer, 0)
+		remeasure(changes.Link, viewer, plan.Rates{})
 	}
 	for _, viewer := range changes.Joined[:min(len(changes.Joined), quota)] {
 		delete(roster, viewer)
 		if len(roster) < quota {
-			roster[viewer] = 0
+			roster[viewer] = plan.Rates{}
 		}
-		remeasure(changes.Link, viewer, 0)
+		remeasure(changes.Link, viewer, plan.Rates{})
 	}
 	for _, m := range changes.Measurements[:min(len(changes.Measurements), quota)] {
 		if _, listed := roster[m.Viewer]; listed {
-			roster[m.Viewer] = m.Kbps
-			remeasure(changes.Link, m.Viewer, m.Kbps)
+			roster[m.Viewer] = plan.Rates{Kbps: m.Kbps, SoloKbps: m.SoloKbps}
+			remeasure(changes.Link, m.Viewer, roster[m.Viewer])
 		}
 	}
 }
@@ -81,15 +81,15 @@ func (in *Intake) sendersRoster(link plan.LinkID) roster {
 }
 
 // remeasure changes a copy of the report's paths, since a solve may be reading them.
-func (in *Intake) remeasure(link plan.LinkID, viewer plan.ViewerID, kbps plan.Kbps) {
+func (in *Intake) remeasure(link plan.LinkID, viewer plan.ViewerID, rates plan.Rates) {
 	e := in.viewers[viewer]
 	if e == nil {
 		return
 	}
 	for i, p := range e.report.Paths {
-		if p.Link == link && p.MeasuredKbps != kbps {
+		if p.Link == link && (p.MeasuredKbps != rates.Kbps || p.SoloKbps != rates.SoloKbps) {
 			e.report.Paths = slices.Clone(e.report.Paths)
-			e.report.Paths[i].MeasuredKbps = kbps
+			e.report.Paths[i].MeasuredKbps, e.report.Paths[i].SoloKbps = rates.Kbps, rates.SoloKbps
 		}
 	}
 }
@@ -109,9 +109,10 @@ func (in *Intake) remeasureAll(moved map[plan.LinkID]bool) {
 func (in *Intake) fillMeasured(r plan.Report, held []plan.Path) {
 	for i := range r.Paths {
 		if p := &r.Paths[i]; i < len(held) && held[i].Link == p.Link {
-			p.MeasuredKbps = held[i].MeasuredKbps
+			p.MeasuredKbps, p.SoloKbps = held[i].MeasuredKbps, held[i].SoloKbps
 		} else {
-			p.MeasuredKbps = in.sendersRoster(p.Link)[r.Viewer]
+			rates := in.sendersRoster(p.Link)[r.Viewer]
+			p.MeasuredKbps, p.SoloKbps = rates.Kbps, rates.SoloKbps
 		}
 	}
 }

@@ -1,0 +1,43 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// estimate is the share of all time in which a link delivers. Each tick is one sample. A full link's is what it delivered. Any other's
+// is a little over the estimate, up to what was declared, so a plan that spares the link is soon told that there may be more.
+type estimate struct {
+	declared      float64
+	quick, steady float64
+	queue         time.Duration
+
+	arrived            time.Duration // in this tick
+	tickedAt, fullFrom time.Duration
+	late               time.Duration
+}
+
+func (e *estimate) follow(now, queue time.Duration) {
+	passed := now - e.tickedAt
+	if passed <= 0 {
+		return
+	}
+	towards := func(mean float64, memory time.Duration) float64 {
+		sample := max(mean, min(mean*params.probe, e.declared))
+		if e.tickedAt >= e.fullFrom {
+			sample = float64(e.arrived) / float64(passed)
+		}
+		return max(mean+(sample-mean)*float64(passed)/float64(memory+passed), e.declared*params.least)
+	}
+	e.quick = towards(e.quick, params.quick)
+	e.steady = min(max(towards(e.steady, params.steady), e.quick/params.apart), e.quick*params.apart)
+	e.queue += time.Duration(float64(queue-e.queue) * float64(passed) / float64(params.quick+passed))
+	e.arrived, e.tickedAt = 0, now
+}
+
+// Free is the time that a plan can count on. It is never more than was declared.
+func (e *estimate) Free() plan.Air { return plan.AirFrom(min(e.steady, e.declared)) }
+
+// Queue is how long a write has lately waited at the bottleneck.
+func (e *estimate) Queue() time.Duration { return e.queue }

@@ -1,0 +1,151 @@
+package solver
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// On a radio the sum of log(rate) is greatest when all viewers have equal time, so neighbours get different rungs. The lowest
+// rung for everybody comes first. A viewer's base is then the highest rung that fits the equal time. What the ladder's steps
+// leave over buys one rung more for those who gain the most by it.
+
+// holdersEdge is by how much a viewer must outbid one that holds an odd rung, in order to take it.
+const holdersEdge = 1.25
+
+// station is a viewer on a radio.
+type station struct {
+	rate  *[plan.MaxRungs]kbps // at its speed
+	solo  plan.Kbps
+	radio int32
+	// screen is the most that it wants, top what its path carries of that, and most how far it may climb in this plan.
+	screen, top, most rung
+	rung, base, kept  rung // as in viewer
+	stage             stage
+	bid               float64
+}
+
+// load is a part of a radio, and of the wire and the processor behind it.
+type load struct {
+	air  plan.Air
+	kbps plan.Kbps
+}
+
+func (a load) plus(b load) load   { return load{a.air + b.air, a.kbps + b.kbps} }
+func (a load) minus(b load) load  { return load{a.air - b.air, a.kbps - b.kbps} }
+func (a load) within(b load) bool { return a.air <= b.air && a.kbps <= b.kbps }
+
+func (v *station) at(r rung) load {
+	if r == none {
+		return load{}
+	}
+	return load{plan.AirOf(plan.Kbps(v.rate[r]), v.solo), plan.Kbps(v.rate[r])}
+}
+
+type radio struct {
+	id                    plan.LinkID
+	room                  load
+	lowestOnly, unlocated bool
+	stations              []*station
+	// climbs is how much more may go to climbing viewers in this plan.
+	climbs plan.Air
+}
+
+func (r *radio) share() {
+	whole := r.room
+	if r.climbs = whole.air/climbSlots + 1; r.unlocated {
+		r.room.air = math.MaxInt // nothing shows that its viewers' radios are full
+	}
+	if !r.admit() {
+		return
+	}
+	level := r.level(whole)
+	for _, v := range r.stations {
+		for v.rung < v.most && v.at(v.rung+1).air <= level && r.raise(v) {
+			v.base = v.rung
+		}
+	}
+	for !r.unlocated && r.auction() {
+	}
+}
+
+// admit gives out the lowest rung, and tells whether all have it who ever could. If it does not fit, those go first who
+// need no more than an equal share of the time, then those who are playing, and then the cheapest.
+func (r *radio) admit() (all bool) {
+	r.stations = slices.DeleteFunc(r.stations, func(v *station) bool { return !v.at(0).within(r.room) })
+	var lowest load
+	for _, v := range r.stations {
+		lowest = lowest.plus(v.at(0))
+	}
+	if all = lowest.within(r.room); !all {
+		equal := r.room.air / plan.Air(len(r.stations))
+		claim := func(v *station) int {
+			switch {
+			case v.at(0).air <= equal && lowest.kbps <= r.room.kbps:
+				return 0
+			case v.stage != starting && v.kept != none:
+				return 1
+			case v.stage != starting:
+				return 2
+			}
+			return 3
+		}
+		slices.SortStableFunc(r.stations, func(a, b *station) int { return cmp.Or(claim(a)-claim(b), int(a.at(0).air-b.at(0).air)) })
+	}
+	for _, v := range r.stations {
+		r.raise(v)
+	}
+	return all
+}
+
+// level is the equal time that fills some room, if nobody has less than its lowest rung or more than its top.
+func (r *radio) level(room load) plan.Air {
+	type span struct {
+		least, most plan.Air
+		solo        int
+	}
+	spans := make([]span, len(r.stations))
+	for i, v := range r.stations {
+		spans[i] = span{v.at(0).air, v.at(v.top).air, int(v.solo)}
+	}
+	return plan.Air(sort.Search(int(plan.AllAir), func(level int) bool {
+		var air, bits int
+		for _, s := range spans {
+			own := int(min(max(plan.Air(level+1), s.least), s.most))
+			air, bits = air+own, bits+own*s.solo
+		}
+		return !load{plan.Air(air), plan.Kbps(bits / int(plan.AllAir))}.within(room)
+	}))
+}
+
+// auction offers everybody one more rung, and tells whether anybody got it.
+func (r *radio) auction() (sold bool) {
+	r.stations = slices.DeleteFunc(r.stations, func(v *station) bool {
+		return v.rung >= v.most || !v.at(v.rung+1).minus(v.at(v.rung)).within(r.room)
+	})
+	for _, v := range r.stations {
+		if v.bid = math.Log(float64(v.rate[v.rung+1])/float64(v.rate[v.rung])) / float64(1+v.at(v.rung+1).air-v.at(v.rung).air); v.kept > v.rung {
+			v.bid *= holdersEdge
+		}
+	}
+	slices.SortStableFunc(r.stations, func(a, b *station) int { return cmp.Compare(b.bid, a.bid) })
+	for _, v := range r.stations {
+		sold = r.raise(v) || sold
+	}
+	return sold
+}
+
+// raise gives a viewer its next rung, if there is room for that.
+func (r *radio) raise(v *station) bool {
+	step, climbs := v.at(v.rung+1).minus(v.at(v.rung)), v.stage == paced && v.rung >= max(v.kept, 0)
+	if !step.within(r.room) || climbs && r.climbs <= 0 {
+		return false
+	}
+	if r.room, v.rung = r.room.minus(step), v.rung+1; climbs {
+		r.climbs -= step.air
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package solver
+
+import (
+	"cmp"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A phone is on one radio, so radios are independent of each other, and each is solved by itself (radio.go). No grant is split
+// between a radio and another link. A viewer whom its radio cannot serve is planned over its other links, if it has any.
+//
+// A viewer whose radio is not known takes time from some radio, which sees that as other traffic. It is given no more than
+// an even share of all the radios' time.
+
+// wifi is the solver's state for the viewers on the Wi-Fi. All but the history is one solve's.
+type wifi struct {
+	gauges           map[plan.LinkID]gauge
+	memories, before []memory // by report
+
+	radios   []radio
+	index    map[plan.LinkID]int32
+	stations []station // by report
+}
+
+// overWiFi returns a grant for each report, and the places of those that are yet to be planned.
+func (s *Solver) overWiFi(reports []plan.Report, links []plan.Status, last []plan.Grant) (grants []plan.Grant, others []int) {
+	w := &s.wifi
+	w.readRadios(links)
+	w.memories, w.before, w.stations = resize(w.before, len(reports)), w.memories, resize(w.stations, len(reports))
+	s.inParts(len(reports), func(first, end int) {
+		past := pastFrom(reports[first].Viewer, w.before, last)
+		for i := first; i < end; i++ {
+			held, _ := past.of(reports[i].Viewer, &w.memories[i], s.ladder)
+			w.stations[i] = s.readStation(&reports[i], &w.memories[i], held)
+		}
+	})
+	w.associate()
+	s.inParts(len(reports), func(first, end int) {
+		for i := first * len(w.radios) / len(reports); i < end*len(w.radios)/len(reports); i++ {
+			w.radios[i].share()
+		}
+	})
+	grants, shares := make([]plan.Grant, len(reports)), make([]plan.Share, len(reports))
+	s.inParts(len(reports), func(first, end int) {
+		for i := first; i < end; i++ {
+			if v := &w.stations[i]; v.rung != none {
+				shares[i] = plan.Share{Link: w.radios[v.radio].id, Kbps: plan.Kbps(v.rate[v.rung])}
+				// Rates and free time are too rough to say that the base has not spent promise 5's allowance.
+				grants[i] = plan.Grant{Viewer: reports[i].Viewer, Rung: plan.Rung(v.rung), Base: plan.Rung(v.base), Tight: 0 < v.base && v.base < v.screen, Split: shares[i : i+1 : i+1]}
+			}
+		}
+	})
+	for i := range w.stations {
+		if w.stations[i].rung == none {
+			others = append(others, i)
+		}
+	}
+	return grants, others
+}
+
+func (w *wifi) readRadios(statuses []plan.Status) {
+	gauges := make(map[plan.LinkID]gauge, len(statuses))
+	w.radios, w.index = w.radios[:0], make(map[plan.LinkID]int32, len(statuses))
+	for _, status := range statuses {
+		if _, repeated := gauges[status.Link]; repeated || !status.OnWiFi() || status.BookableKbps <= 0 {
+			continue
+		}
+		g := w.gauges[status.Link]
+		air := plan.Air(g.read(kbps(min(max(status.Radio.Bookable, 0), plan.AllAir))))
+		gauges[status.Link], w.index[status.Link] = g, int32(len(w.radios))
+		w.radios = append(w.radios, radio{id: status.Link, room: load{air, status.BookableKbps}, lowestOnly: status.LowestOnly, unlocated: status.Unlocated})
+	}
+}
+
+// readStation goes by the viewer's first usable path to the Wi-Fi.
+func (s *Solver) readStation(r *plan.Report, m *memory, held rung) station {
+	for i := range r.Paths {
+		path := &r.Paths[i]
+		place, found := s.wifi.index[path.Link]
+		if !found || path.Ceiling() == 0 {
+			continue
+		}
+		st := station{radio: place, rate: &s.rate[min(r.Speed, plan.QuarterSpeed)], solo: cmp.Or(path.SoloKbps, plan.GuessSolo), rung: none, screen: s.onLadder(r.MaxRung)}
+		reach := m.ceilings[0].read(kbps(path.Ceiling()))
+		for st.top = st.screen; st.top > 0 && (st.rate[st.top] > reach || s.wifi.radios[place].lowestOnly); {
+			st.top--
+		}
+		v := viewer{top: st.top}
+		if r.Phase == plan.Playing {
+			v.stage = playing
+		}
+		m.pace(&v, r, held)
+		st.kept, st.most, st.stage = v.kept, max(v.top, 0), v.stage
+		return st
+	}
+	return station{radio: -1, rung: none}
+}
+
+// associate gives each radio its stations, and each unlocated link its time.
+func (w *wifi) associate() {
+	counts, all := make([]int, len(w.radios)), make([]*station, len(w.stations))
+	for i := range w.stations {
+		if place := w.stations[i].radio; place >= 0 {
+			counts[place]++
+		}
+	}
+	var air, stations plan.Air
+	for i, count := range counts {
+		w.radios[i].stations, all = all[:0:count], all[count:]
+		air, stations = air+w.radios[i].room.air, stations+plan.Air(count)
+	}
+	for i := range w.stations {
+		if v := &w.stations[i]; v.radio >= 0 {
+			r := &w.radios[v.radio]
+			if r.stations = append(r.stations, v); r.unlocated {
+				r.room.air += air / max(stations, plan.Air(len(w.radios)))
+			}
+		}
+	}
+}
