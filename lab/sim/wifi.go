@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -11,10 +13,29 @@ import (
 // association is a fan's place on the Wi-Fi. Its phone has one route, whatever the radio, and is told of no roam.
 type association struct {
 	radio plan.LinkID // the last that it was really on
+	// crossed has the radio that brought each piece which is yet to play. The phone may have been told of another.
+	crossed map[pieceName]plan.LinkID
 	// told is what the locator last said, and roams counts the moves that it has told of.
 	told  location
 	roams int
 	conns []*edgeConn // that have a path
+}
+
+type pieceName struct {
+	ref    media.Ref
+	index  int
+	slices media.Slices
+}
+
+func (a *association) nameRadios(part phone.Part) {
+	for i, piece := range part.Pieces {
+		name := pieceName{part.Ref, part.Index, piece.Slices}
+		radio, whole := a.crossed[name]
+		if delete(a.crossed, name); !whole { // the phone kept only some of it
+			radio = a.radio
+		}
+		part.Pieces[i].Link = radio
+	}
 }
 
 // location is what the locator says of one phone.
@@ -41,7 +62,7 @@ func (f *fan) joinWiFi() {
 		id++
 	}
 	first := f.links[id%len(f.links)]
-	f.wifi, f.routes = &association{}, []*route{{link: first, path: first.wire.NewPath(0), conns: map[plan.EdgeID]*phoneConn{}}}
+	f.wifi, f.routes = &association{crossed: map[pieceName]plan.LinkID{}}, []*route{{link: first, path: first.wire.NewPath(0), conns: map[plan.EdgeID]*phoneConn{}}}
 	f.roam(scenario.Event{Paths: f.Paths})
 	f.Paths = scenario.Paths{first.name: 0}
 }

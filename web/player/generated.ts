@@ -225,7 +225,9 @@ export const Status = c.message(
       oldest: c.upTo(1073741824),
     }),
     statements: c.list(2, c.blob(2048)),
-    placement: c.trailing(c.record({ edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis })),
+    placement: c.trailing(
+      c.record({ link: c.upTo(65535), edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis }),
+    ),
   }),
 );
 export type Status = c.Value<typeof Status>;
