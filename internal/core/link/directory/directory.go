@@ -250,6 +250,9 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	if len(desc.Renditions) > 0 && len(desc.Renditions) != d.rungs { // it was saved with an earlier ladder
 		return false, false
 	}
+	if desc.IsAngle() && d.withdrawn(desc.Shot.Lead) {
+		desc = unproven(desc.ID())
+	}
 	t, known := media.Resolve(d.feeds[desc.Feed], desc.ID())
 	if known && t.Removal == media.Expired && desc.Removal == media.Kept {
 		// An origin that crashes may forget that a replay expired, and keep it. It does no harm if the replay is shown again.
@@ -276,6 +279,9 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		if desc.Removal == media.Withdrawn && len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
+		if changed && t.Removal == media.Withdrawn {
+			d.removeAngles(t.ID())
+		}
 		return changed, false
 	}
 	fits = t.SameMedia(desc)
@@ -284,6 +290,23 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		d.State(t, desc.Proof)
 	}
 	return changed, fits
+}
+
+func (d *Directory) withdrawn(id media.ID) bool {
+	t, known := media.Resolve(d.feeds[id.Feed], id)
+	return known && t.Removal == media.Withdrawn
+}
+
+// removeAngles follows a withdrawal. An origin that never had the replay cannot name its angles.
+func (d *Directory) removeAngles(lead media.ID) {
+	for _, angle := range d.forget(func(t *Take) bool { return t.Shot.Lead == lead }) {
+		d.unlisted[angle.Feed] = true
+	}
+}
+
+// unproven describes a replay that the link no longer serves, though no origin has signed its removal.
+func unproven(id media.ID) media.Description {
+	return media.Description{Feed: id.Feed, Take: id.Take, Kind: media.Replay, Removal: media.Expired}
 }
 
 // calledBroken tells whether an origin calls the replay broken, and none that this link can reach says otherwise. One that is cut off
@@ -371,7 +394,7 @@ func (d *Directory) forget(over func(*Take) bool) (gone []media.ID) {
 	for _, id := range gone {
 		if t := d.kept[id]; t.Kind == media.Replay {
 			// It may be safe on an origin that this link has not heard, so it keeps its name, as one that expired does.
-			d.Describe(time.Time{}, "", media.Description{Feed: id.Feed, Take: id.Take, Removal: media.Expired})
+			d.Describe(time.Time{}, "", unproven(id))
 		} else {
 			d.drop(id)
 		}
