@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/deploy"
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
@@ -65,6 +66,7 @@ func (c *initCmd) Run() error {
 	if err := c.checkLosses(last, v); err != nil {
 		return err
 	}
+	v.DateBounds(time.Now(), last)
 	for i, link := range v.Links {
 		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
 			fmt.Printf("Warning: links[%d].kbps is 0, so %s will carry nothing.\n", i, link.Name)

@@ -58,7 +58,7 @@ func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	v.Edges, v.Links = []venue.Edge{self}, nil
 	v.Brand = venue.Brand{}
 	v.Name, v.Revoked, v.LiveDelaySeconds, v.BookPercent, v.Profiling = "", nil, 0, 0, false
-	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB = 0, 0, 0, 0
+	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB, v.BoundsSetAt = 0, 0, 0, 0, 0
 	if id.Role != trust.Link {
 		v.CacheMB, v.CongestionControl = 0, ""
 	}

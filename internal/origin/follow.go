@@ -32,8 +32,15 @@ func (o *origin) follow(ctx context.Context, index int, other venue.Origin) {
 		Name: other.Name, Address: other.Address, TLS: config,
 		Connected: func(conn *relay.Conn) func(proto.Message) error {
 			o.update(func(time.Time) { o.catalog.Connected(index) })
-			news := conn.Subscribe(&follower{o, index, other.Name, map[media.ID]bool{}})
-			return func(m proto.Message) error { news.Hear(m); return nil }
+			f := &follower{o, index, other.Name, map[media.ID]bool{}}
+			news := conn.Subscribe(f)
+			return func(m proto.Message) error {
+				if m, ok := m.(*proto.Bounded); ok {
+					f.bounded(m.Bounds)
+				}
+				news.Hear(m)
+				return nil
+			}
 		},
 		Lost: func() { o.update(func(now time.Time) { o.catalog.Lost(now, index) }) },
 	}
@@ -80,6 +87,14 @@ func (f *follower) Announce(a media.Announcement) {
 	if f.origin.look(func(now time.Time) { err = f.origin.catalog.Announced(now, f.index, a) }); err != nil {
 		slog.Error("the origins were sent different bytes: do two encoders share one take?", "origin", f.name, "error", err)
 	}
+}
+
+func (f *follower) bounded(theirs media.Bounds) {
+	if ours := f.origin.limits().Bounds(); ours.Newer(theirs) != ours {
+		slog.Warn("another origin has a newer venue file, whose bounds apply: give this one the file too",
+			"origin", f.name, "max_replays", theirs.Replays, "replays_mb", theirs.Bytes>>20)
+	}
+	f.origin.look(func(time.Time) { f.origin.catalog.Bounded(f.index, theirs) })
 }
 
 func (f *follower) CaughtUp(whole bool) {

@@ -105,6 +105,7 @@ func (o *origin) limits() catalog.Limits {
 	v := o.node.Venue()
 	limits := v.Window()
 	limits.Ladder, limits.Replays, limits.ReplayBytes, limits.MemoryBytes = o.ladder, v.MaxReplays, v.ReplaysMB<<20, memoryBytes
+	limits.BoundsSetAt = v.BoundsSetAt
 	return limits
 }
 

@@ -144,7 +144,7 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 func TestTheWindowAndTheReplaysAreBounded(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { v.WindowSeconds, v.MaxReplays = 8, 2 })
-	r.Start("o0", origin.Run)
+	r.StartOrigins()
 	encoder := r.Client(node.EncoderFolder, "o0")
 	for seq := range 10 {
 		rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))
@@ -195,7 +195,7 @@ func TestACutIsMadeHoweverManyUploadsAreUnfinished(t *testing.T) {
 func TestMemoryAndDiskAreBoundedInBytes(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { v.WindowMB, v.ReplaysMB = 1, 1 }) // eight seqs of 130 kB
-	r.Start("o0", origin.Run)
+	r.StartOrigins()
 	encoder := r.Client(node.EncoderFolder, "o0")
 	for seq := range 10 {
 		rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))

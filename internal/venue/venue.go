@@ -41,6 +41,9 @@ type Venue struct {
 	// MaxReplays and ReplaysMB bound the replays that an origin keeps on disk. Past either, the oldest expires.
 	MaxReplays int `yaml:"max_replays,omitempty"`
 	ReplaysMB  int `yaml:"replays_mb,omitempty"`
+	// BoundsSetAt is when kestrel init last changed either, in milliseconds of Unix time, and rises even if its clock goes back.
+	// Init writes it into the nodes' files, so that origins can tell whose bounds are the newer.
+	BoundsSetAt int64 `yaml:"bounds_set_at,omitempty"`
 	// CacheMB bounds the segments that a link holds in memory. Zero leaves that to CacheBytes.
 	CacheMB int `yaml:"cache_mb,omitempty"`
 
@@ -72,6 +75,15 @@ func Default() *Venue {
 		WindowMB:          1024,
 		MaxReplays:        200,
 		ReplaysMB:         12_000,
+	}
+}
+
+// DateBounds sets BoundsSetAt. last is the venue as the nodes were last given it, or nil.
+func (v *Venue) DateBounds(now time.Time, last *Venue) {
+	last = cmp.Or(last, &Venue{})
+	v.BoundsSetAt = last.BoundsSetAt
+	if last.BoundsSetAt <= 0 || v.MaxReplays != last.MaxReplays || v.ReplaysMB != last.ReplaysMB {
+		v.BoundsSetAt = max(now.UnixMilli(), last.BoundsSetAt+1)
 	}
 }
 

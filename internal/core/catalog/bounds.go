@@ -28,6 +28,8 @@ type Limits struct {
 	WindowSeqs, WindowBytes int
 	// Replays and ReplayBytes bound the whole replays on the disk and, separately, the unfinished ones.
 	Replays, ReplayBytes int
+	// BoundsSetAt orders those two among venue files (expiry.go).
+	BoundsSetAt int64
 	// MemoryBytes bounds the replays in memory: those being watched, and those that the disk has yet to take.
 	MemoryBytes int
 }
@@ -42,6 +44,7 @@ func (l Limits) seqBytes() (bytes int) {
 
 // Tick does what falls due with time. It is called several times a second, with the limits as they now are.
 func (c *Catalog) Tick(now time.Time, limits Limits) {
+	c.newBounds = c.newBounds || limits.BoundsSetAt > c.config.Limits.BoundsSetAt
 	c.config.Limits = limits
 	c.putForward(now, media.InstantOf(now))
 	c.inform(now)
@@ -178,37 +181,6 @@ func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 	}
 }
 
-// expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.
-//
-// A replay is newer than another only if all its stamps are higher. The stamps of replays that origins made while apart
-// overlap, so those do not push each other out, and the limits are exceeded until later ones do. A pending replay may
-// have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
-// that are whole on this disk count, so nothing saved gives way to what may never be. A replay and its angles count
-// as one, and go together. Angles whose lead is not known, as when its file is damaged, push nothing out.
-func (c *Catalog) expire() {
-	replays, angleBytes := c.plays()
-	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() || t.IsAngle() })
-	slices.SortFunc(replays, byOrder)
-	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
-	type tally struct{ replays, bytes int }
-	var all, pending tally
-	for _, t := range slices.Backward(replays) {
-		for ; len(uncounted) > 0 && uncounted[0].Stamps.Low > t.Stamps.High; uncounted = uncounted[1:] {
-			bytes := uncounted[0].bytes() + angleBytes[uncounted[0]]
-			if all = (tally{all.replays + 1, all.bytes + bytes}); uncounted[0].Claim == media.Pending {
-				pending = tally{pending.replays + 1, pending.bytes + bytes}
-			}
-		}
-		newer, limits := all, c.config.Limits
-		if t.Claim == media.Pending {
-			newer = pending
-		}
-		if newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+t.bytes()+angleBytes[t] > limits.ReplayBytes {
-			c.raise(t, media.Description{Removal: media.Expired})
-		}
-	}
-}
-
 // Room comes before an encoder declares a replay, and refuses a new one while the unfinished ones are over the limits.
 // None is removed to make room: however long it has been silent here, another origin may just have confirmed the rest.
 // Each counts at the nominal size of its whole length, so an upload that has been let in can always be finished.
@@ -223,7 +195,7 @@ func (c *Catalog) Room(id media.ID) error {
 	for _, t := range unfinished {
 		seqs += t.Length
 	}
-	if limits := c.config.Limits; len(unfinished) > limits.Replays || seqs*limits.seqBytes() > limits.ReplayBytes {
+	if limits := c.newestBounds(); len(unfinished) > limits.Replays || seqs*c.config.Limits.seqBytes() > limits.Bytes {
 		oldest := slices.MinFunc(unfinished, byOrder)
 		return refuse(ErrNotSaved, "unfinished replays are over max_replays or replays_mb: finish or withdraw some, such as %v", oldest.ID())
 	}

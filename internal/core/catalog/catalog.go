@@ -6,7 +6,7 @@
 //   - A content's name is its take, which its maker draws. No restart, clock or rival can give it to other bytes.
 //   - What changes about a take only grows (see media.Description), so origins that were apart just merge.
 //   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
-//   - Replays expire in the order of a logical clock (bounds.go).
+//   - Replays expire in the order of a logical clock, and never by bounds that may be old (expiry.go).
 //
 // Times are readings of a monotonic clock, and their wall clock is only a floor for statements (statement.go). A Catalog is not safe for concurrent use.
 package catalog
@@ -82,6 +82,7 @@ type Catalog struct {
 	sync       write     // of what an earlier process left
 	writing    time.Time // when the write that is under way began; zero if there is none
 	early      []*take   // pending replays that were stamped before all of the disk was known
+	newBounds  bool      // a reload has brought them since replays last expired
 	expireAt   time.Time
 	probe      probe
 }

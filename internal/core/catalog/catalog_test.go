@@ -99,6 +99,8 @@ func TestAReplayMadeOnAnEmptyDiskOutlastsTheOlderOnesThatItThenCopies(t *testing
 			d := media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: 1, Stamps: stamps, Claim: claim}
 			err = errors.Join(err, c.Described(now, 0, d, true), put(c, name, 1, now, nil))
 		}
+		c.CaughtUp(now, 0, true)
+		c.expire()
 		if got := fmt.Sprint(held(c)); err != nil || !strings.Contains(got, "goal[0]") {
 			t.Errorf("with claim %d it holds %s: %v", claim, got, err)
 		}
@@ -193,6 +195,7 @@ type slowLink struct {
 	queued    int
 	described int
 	heard     []string
+	bounds    media.Bounds
 }
 
 func (l *slowLink) Describe(media.Description, bool) {
@@ -200,6 +203,7 @@ func (l *slowLink) Describe(media.Description, bool) {
 }
 func (l *slowLink) Announce(a media.Announcement) { l.heard = append(l.heard, a.Feed) }
 func (l *slowLink) CaughtUp(bool)                 { l.heard = append(l.heard, "all") }
+func (l *slowLink) Bound(b media.Bounds)          { l.bounds = b }
 func (l *slowLink) Busy() bool                    { return l.queued >= 10 }
 
 func TestALongListGoesAsFastAsItIsTakenAndLiveVideoPassesIt(t *testing.T) {

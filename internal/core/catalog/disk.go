@@ -101,6 +101,7 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 		c.mark, c.complete = outcome, err == nil
 	case w.Description != nil:
 		t := c.find(w.Description.ID())
+		c.probe.outdated = c.probe.outdated || !isKept(t)
 		if t.write = outcome; err == nil {
 			c.found(t, *w.Description)
 		}

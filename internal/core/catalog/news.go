@@ -12,6 +12,8 @@ type Subscriber interface {
 	media.Subscriber
 	// Busy tells whether it has much news queued.
 	Busy() bool
+	// Bound tells another origin this one's bounds.
+	Bound(media.Bounds)
 }
 
 // subscription tells one subscriber of each feed in full, and of its changes from then on. The list of ten thousand
@@ -23,6 +25,7 @@ type subscription struct {
 	untold map[string]bool // the same
 	// caughtUp says that it has been told so, and whole is what it was told with that.
 	caughtUp, whole bool
+	bounds          media.Bounds // the last that it was told of
 }
 
 // Subscribe adds a subscriber. A link hears of nothing until the catalog is Open, and of no replay until it is Informed.
@@ -77,6 +80,10 @@ func (c *Catalog) tellAll() {
 
 // tell goes on with a subscriber's queue.
 func (c *Catalog) tell(s *subscription) {
+	if bounds := c.config.Limits.Bounds(); !s.link && s.bounds != bounds {
+		s.bounds = bounds
+		s.Bound(bounds)
+	}
 	for range len(s.queue) {
 		if s.Busy() || s.link && !c.open {
 			return

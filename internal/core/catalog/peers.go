@@ -30,12 +30,13 @@ const (
 
 type peer struct {
 	name       string
-	connection int  // counts them
-	listing    bool // it is telling all that it holds
-	inTouch    bool // it has done so, and tells each change
-	heard      bool // it has been in touch in this life
-	whole      bool // and could then read all of its disk
-	tried      bool // a connection, or an attempt at one, has ended
+	connection int          // counts them
+	listing    bool         // it is telling all that it holds
+	inTouch    bool         // it has done so, and tells each change
+	heard      bool         // it has been in touch in this life
+	whole      bool         // and could then read all of its disk
+	tried      bool         // a connection, or an attempt at one, has ended
+	bounds     media.Bounds // the last that it told of
 }
 
 // Connected says that a new subscription to a peer, given by its index in Config.Peers, has begun.

@@ -20,6 +20,7 @@ type probe struct {
 	began     time.Time // of the one that is under way; zero if there is none
 	done      bool
 	freeBytes int64
+	outdated  bool // files have been deleted since
 	err       error
 }
 
@@ -34,7 +35,7 @@ func (c *Catalog) Probed(freeBytes int64, err error) {
 // cannotSave says why a usual cut from every camera would not be saved, and is nil if it would.
 func (c *Catalog) cannotSave() error {
 	p := c.probe
-	needed := int64(UsualCutSeqs*max(1, len(c.Cameras()))) * int64(c.config.Limits.seqBytes())
+	needed := c.usualCutBytes()
 	switch {
 	case p.err != nil:
 		return fmt.Errorf("cannot write to disk, so no replay can be saved: %w", p.err)
@@ -44,6 +45,10 @@ func (c *Catalog) cannotSave() error {
 		return fmt.Errorf("the disk has not finished a write for %v, so no replay can be saved", c.time.now.Sub(p.began).Truncate(time.Second))
 	}
 	return nil
+}
+
+func (c *Catalog) usualCutBytes() int64 {
+	return int64(UsualCutSeqs*max(1, len(c.Cameras()))) * int64(c.config.Limits.seqBytes())
 }
 
 func megabytes(bytes int64) float64 { return float64(bytes) / (1 << 20) }

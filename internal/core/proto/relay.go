@@ -22,6 +22,7 @@ func init() {
 	register[Described]()
 	register[Announced]()
 	register[CaughtUp]()
+	register[Bounded]()
 	register[Supplied]()
 	register[Missing]()
 	register[Probe]()
@@ -156,6 +157,16 @@ func array(c *coder, all []byte) {
 	if blob(c, &b, len(all)); c.reading {
 		copy(all, b)
 	}
+}
+
+// Bounded tells another origin the bounds in this one's venue file.
+type Bounded struct{ media.Bounds }
+
+func (*Bounded) kind() byte { return 95 }
+func (m *Bounded) code(c *coder) {
+	upTo(c, &m.SetAt, math.MaxInt64)
+	count(c, &m.Replays)
+	upTo(c, &m.Bytes, math.MaxInt)
 }
 
 // CaughtUp says that the origin has told of all that it holds. Unless Whole, its disk may have more that it cannot read.

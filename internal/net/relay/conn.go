@@ -103,6 +103,9 @@ func (c *Conn) Announce(a media.Announcement) {
 	c.Send(&proto.Announced{Announcement: a, At: a.Born.Sub(c.start)})
 }
 
+// Bound implements catalog.Subscriber.
+func (c *Conn) Bound(b media.Bounds) { c.Send(&proto.Bounded{Bounds: b}) }
+
 // CaughtUp implements media.Subscriber.
 func (c *Conn) CaughtUp(whole bool) { c.Send(&proto.CaughtUp{Whole: whole}) }
 

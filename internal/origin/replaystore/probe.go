@@ -8,18 +8,21 @@ import (
 // probeFile is a partial file, so Load clears it away after a crash.
 const probeFile = ".probe" + partial
 
-// Probe writes, syncs and removes a small file, and returns the room that is left. A Disk that cannot tell has room without end.
+// Probe writes, syncs and removes a small file. It returns the room that is left even if that fails, as it does on a full disk.
+// A Disk that cannot tell has room without end.
 func (s *Store) Probe() (freeBytes int64, err error) {
 	f, err := s.disk.Create(s.path(probeFile))
-	if err != nil {
-		return 0, err
+	if err == nil {
+		_, err = f.Write([]byte{0})
+		err = errors.Join(err, syncAndClose(f), s.disk.Remove(s.path(probeFile)))
 	}
-	_, err = f.Write([]byte{0})
-	if err = errors.Join(err, syncAndClose(f), s.disk.Remove(s.path(probeFile))); err != nil {
-		return 0, err
+	disk, ok := s.disk.(interface{ FreeBytes(string) (int64, error) })
+	if !ok {
+		return math.MaxInt64, err
 	}
-	if disk, ok := s.disk.(interface{ FreeBytes(string) (int64, error) }); ok {
-		return disk.FreeBytes(s.dir)
+	freeBytes, unknown := disk.FreeBytes(s.dir)
+	if unknown != nil {
+		return math.MaxInt64, errors.Join(err, unknown)
 	}
-	return math.MaxInt64, nil
+	return freeBytes, err
 }

@@ -311,6 +311,10 @@ func (j *judge) watch() {
 		if o.catalog.Ready() == nil && !o.disk.complete {
 			j.breach("lost: %s is ready on a disk that was never filled", o.name)
 		}
+		o.foundDamaged = slices.DeleteFunc(o.foundDamaged, func(f file) bool { return !o.disk.sets[f].damaged || j.removed(f.id) })
+		if len(o.foundDamaged) > 0 && o.catalog.Ready() == nil {
+			j.breach("lost: %s is ready, though it started with %v damaged", o.name, o.foundDamaged)
+		}
 		if !j.chance(0.05) {
 			continue
 		}

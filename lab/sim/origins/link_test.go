@@ -35,6 +35,11 @@ func (l *line) Describe(d media.Description, saved bool) {
 func (l *line) Announce(a media.Announcement) {
 	l.queue = append(l.queue, func() { l.to.Announce(a) })
 }
+func (l *line) Bound(b media.Bounds) {
+	if f, ok := l.to.(follower); ok {
+		l.queue = append(l.queue, func() { f.catalog.Bounded(f.index, b) })
+	}
+}
 func (l *line) CaughtUp(whole bool) { l.queue = append(l.queue, func() { l.to.CaughtUp(whole) }) }
 func (l *line) Busy() bool          { return len(l.queue) > 12 }
 

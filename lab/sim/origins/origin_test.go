@@ -65,7 +65,9 @@ type origin struct {
 	// Each of these faults lasts until then.
 	downUntil, fullUntil, hungUntil, unreadableUntil time.Time
 
-	badSector file // cannot be read when the origin starts, nor later
+	oldBounds    bool   // its venue file is from before the bounds were raised
+	foundDamaged []file // those that were damaged when it started
+	badSector    file   // cannot be read when the origin starts, nor later
 
 	catalog *catalog.Catalog // nil while it is down
 	started time.Time
@@ -77,9 +79,17 @@ type origin struct {
 	lines   []*line              // from its peers, by their index
 }
 
+func (o *origin) ownLimits() catalog.Limits {
+	limits := o.limits
+	if o.oldBounds {
+		limits.BoundsSetAt, limits.Replays = limits.BoundsSetAt-1, 1
+	}
+	return limits
+}
+
 func (o *origin) start() {
 	config := catalog.Config{
-		Limits:    o.limits,
+		Limits:    o.ownLimits(),
 		Sign:      func(*media.Statement) []byte { return []byte("proof") },
 		Published: func(_ media.Kind, rungs []*media.Segment, _ int) { o.judge.sawDigests(o.name, media.Announce(rungs)) },
 	}
@@ -89,6 +99,7 @@ func (o *origin) start() {
 		o.lines = append(o.lines, &line{world: o.world, from: peer, to: follower{o, i}})
 	}
 	o.catalog, o.started = catalog.New(o.now, config), o.now
+	o.foundDamaged = slices.DeleteFunc(o.disk.files(), func(f file) bool { return !o.disk.sets[f].damaged })
 	o.unread = o.disk.files()
 	for _, d := range slices.SortedFunc(maps.Values(o.disk.takes), media.Description.Compare) {
 		o.unread = append(o.unread, file{d.ID(), described})
@@ -139,7 +150,7 @@ func (o *origin) step() {
 		}
 		return
 	}
-	o.catalog.Tick(o.now, o.limits)
+	o.catalog.Tick(o.now, o.ownLimits())
 	o.judge.noteRemovals(o)
 	for i, l := range o.lines {
 		l.step(o.now.Before(o.cutUntil[[2]*origin{l.from, o}]))

@@ -25,6 +25,10 @@ func TestTheSameHoldsWithAnglesInAnyOrder(t *testing.T) {
 	simulate(t, mode{angles: true}, (*count+1)/2)
 }
 
+func TestTheSameHoldsWithBadBackupsInAnyOrder(t *testing.T) {
+	simulate(t, mode{badBackups: true}, (*count+2)/3)
+}
+
 func simulate(t *testing.T, m mode, count int) {
 	sum := seeds.Run(t, *first, count, func(seed uint64, story seeds.Story) (tally, error) {
 		j := run(seed, m, story)
@@ -66,10 +70,13 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a pending replay keeps the name beside a rival", segment + "take.go", "d.Claim == Pending && len(takes) == 1", "d.Claim == Pending", "two contents"},
 		{"replays are ordered by the wall clock", catalog + "calls.go", "{Low: c.clock + 1, High: c.clock + 1}", "{Low: uint64(d.Created.UnixMilli()), High: uint64(d.Created.UnixMilli())}", "lost"},
 		{"replays made apart keep their order", catalog + "peers.go", "d.Stamps.High = max(d.Stamps.High, c.clock+1)", "_ = d", "lost"},
-		{"overlapping stamps count as newer", catalog + "bounds.go", "uncounted[0].Stamps.Low > t.Stamps.High", "uncounted[0].Stamps.High > t.Stamps.High", "lost"},
+		{"overlapping stamps count as newer", catalog + "expiry.go", "uncounted[0].Stamps.Low > t.Stamps.High", "uncounted[0].Stamps.High > t.Stamps.High", "lost"},
 		{"confirmed before it is saved", catalog + "calls.go", "done = false", "done = true", "lost"},
 		{"ready before it has copied", catalog + "peers.go", "s.heldBy[i] != 0 && (", "s.heldBy[i] < 0 && (", "lost"},
 		{"ready before it has saved", catalog + "peers.go", "if s.state == inMemory {", "if s == nil {", "lost"},
+		{"a backup's files are taken on trust", catalog + "peers.go", "seqs > 0 {", "seqs < 0 {", "lost"},
+		{"a backup's bounds apply while it is alone", catalog + "expiry.go", "c.inTouch() || c.newBounds", "true", "lost"},
+		{"a backup's bounds overrule newer ones", catalog + "expiry.go", "newest = newest.Newer(p.bounds)", "_ = p", "lost"},
 		{"ready on a new disk", catalog + "peers.go", "if !c.complete {", "if false {", "lost"},
 		{"an unread file is no reason for doubt", catalog + "disk.go", "c.complete || complete, unread", "c.complete || complete, nil", "(lost|two contents)"},
 		{"a late file leaves stamps as they are", catalog + "disk.go", "range c.early {", "range c.early[:0] {", "lost"},
@@ -81,7 +88,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
-		{"unfinished replays push others out", catalog + "bounds.go", "return !t.whole()", "return false", "lost"},
+		{"unfinished replays push others out", catalog + "expiry.go", "return !t.whole()", "return false", "lost"},
 		{"uploads always have room", catalog + "bounds.go", "len(unfinished) > limits.Replays", "false", "unbounded"},
 		{"an encoder's stamp is ignored", catalog + "calls.go", "else if d.Stamps.High == 0 {", "else {", "the wrong encoder"},
 		{"a new encoder's stamp has no floor", catalog + "calls.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
@@ -97,6 +104,8 @@ func TestEveryMutantIsCaught(t *testing.T) {
 			tests := "(Mixed|Parts)InAnyOrder"
 			if strings.HasPrefix(m.name, "an angle") {
 				tests = "AnglesInAnyOrder"
+			} else if strings.HasPrefix(m.name, "a backup") {
+				tests = "BackupsInAnyOrder"
 			}
 			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, tests, 3000)
 		})

@@ -42,8 +42,9 @@ type world struct {
 	judge    *judge
 }
 
-// mode says whether cameras send part by part or whole seqs, and whether a cut has the other camera's angle.
-type mode struct{ inParts, angles bool }
+// mode says whether cameras send part by part or whole seqs, and whether a cut has the other camera's angle. With badBackups,
+// an origin may also return with an older venue file, or with a file that was damaged while it was down.
+type mode struct{ inParts, angles, badBackups bool }
 
 type camera struct {
 	id  media.ID
@@ -95,7 +96,7 @@ func run(seed uint64, m mode, story func(string, ...any)) *judge {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), mode: m, story: story, cutUntil: map[[2]*origin]time.Time{}}
 	w.now, w.judge, w.stamps = w.began, newJudge(w), map[media.ID]uint64{}
 	w.limits = catalog.Limits{
-		Ladder: ladder, WindowSeqs: 6, WindowBytes: 1 << 20,
+		Ladder: ladder, WindowSeqs: 6, WindowBytes: 1 << 20, BoundsSetAt: 2,
 		Replays: pick(w, []int{3, 6, 100}), ReplayBytes: 1 << 20, MemoryBytes: pick(w, []int{6, 40}) * len(ladder) * segmentBytes,
 	}
 	for i := range pick(w, []int{2, 2, 2, 3}) {
@@ -115,6 +116,9 @@ func run(seed uint64, m mode, story func(string, ...any)) *judge {
 	w.pass(stormTime, true, func() {
 		if w.chance(faults) {
 			w.strike()
+		}
+		if w.badBackups && w.chance(0.01) {
+			w.restoreBadly(pick(w, w.origins))
 		}
 		if w.chance(0.04) {
 			w.call()
@@ -372,6 +376,16 @@ func (w *world) replaceDisk(o *origin, downFor time.Duration) {
 		o.disk = o.backup.clone()
 	}
 	w.tell("%s crashes for %v, and its disk is replaced by one with %v", o.name, downFor, slices.SortedFunc(maps.Keys(o.disk.takes), compareIDs))
+}
+
+// restoreBadly restarts an origin with a damaged file, or with lower bounds if another origin has the true ones.
+func (w *world) restoreBadly(o *origin) {
+	o.crash(w.between(0, 5*time.Second))
+	o.oldBounds = w.chance(0.6) && slices.ContainsFunc(o.peers, func(p *origin) bool { return !p.oldBounds })
+	w.tell("%s is restored; with an older venue file: %v", o.name, o.oldBounds)
+	if w.chance(0.5) {
+		w.damage(o)
+	}
 }
 
 func compareIDs(a, b media.ID) int { return file{id: a}.compare(file{id: b}) }

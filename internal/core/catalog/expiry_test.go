@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// overBounds has made six replays while its peer was away, with a venue file that allows three.
+func overBounds(t *testing.T) *Catalog {
+	t.Helper()
+	config := paired()
+	config.Limits.BoundsSetAt = 2
+	c := loaded(config)
+	for _, name := range "abcdef" {
+		if err := put(c, string(name), 1, now, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c
+}
+
+func wantKept(t *testing.T, c *Catalog, want string) {
+	t.Helper()
+	c.expire()
+	got := ""
+	for _, s := range c.Statuses() {
+		got += s.Feed
+	}
+	if got != want {
+		t.Errorf("it keeps %s, want %s", got, want)
+	}
+}
+
+func TestBugReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin(t *testing.T) {
+	for name, test := range map[string]struct {
+		peer media.Bounds
+		kept string
+	}{
+		"raised there":      {media.Bounds{SetAt: 3, Replays: 200, Bytes: 1 << 20}, "abcdef"},
+		"lowered there":     {media.Bounds{SetAt: 3, Replays: 3, Bytes: 2 * seqBytes}, "ef"},
+		"older and lower":   {media.Bounds{SetAt: 1, Replays: 1, Bytes: 1}, "def"},
+		"older and higher":  {media.Bounds{SetAt: 1, Replays: 200, Bytes: 1 << 20}, "def"},
+		"in no known order": {media.Bounds{SetAt: 2, Replays: 5, Bytes: 1}, "bcdef"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := overBounds(t)
+			wantKept(t, c, "abcdef")
+			c.Bounded(0, test.peer)
+			meet(t, c)
+			wantKept(t, c, test.kept)
+		})
+	}
+}
+
+func TestBugAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard(t *testing.T) {
+	c := overBounds(t)
+	c.Bounded(0, c.config.Limits.Bounds())
+	meet(t, c)
+	c.Lost(now, 0)
+	wantKept(t, c, "abcdef")
+}
+
+func TestOnlyNewerBoundsApplyAtAReloadWhileThePeerIsAway(t *testing.T) {
+	for setAt, kept := range map[int64]string{1: "abcdef", 3: "ef"} {
+		c, peer := overBounds(t), &slowLink{}
+		c.Subscribe(peer, false)
+		limits := c.config.Limits
+		limits.BoundsSetAt, limits.Replays = setAt, 2
+		c.Tick(now.Add(time.Second), limits)
+		if wantKept(t, c, kept); peer.bounds != limits.Bounds() {
+			t.Errorf("a peer was last told %+v", peer.bounds)
+		}
+	}
+}
+
+func TestADiskDoesNotFillWhileThePeerIsAway(t *testing.T) {
+	c := overBounds(t)
+	enough := spareCuts * c.usualCutBytes()
+	c.Probed(enough, nil)
+	wantKept(t, c, "abcdef")
+	c.Probed(enough-1, nil)
+	wantKept(t, c, "bcdef")
+	c.Probed(enough-1, nil) // the files are not yet deleted
+	wantKept(t, c, "bcdef")
+	flush(c)
+	wantKept(t, c, "bcdef")
+	c.Probed(0, errors.New("no space left"))
+	wantKept(t, c, "def")
+}
+
+func TestAFullDiskExpiresNothingThatNewerBoundsKeep(t *testing.T) {
+	c := overBounds(t)
+	c.Bounded(0, media.Bounds{SetAt: 3, Replays: 200, Bytes: 1 << 20})
+	c.Probed(0, errors.New("no space left"))
+	wantKept(t, c, "abcdef")
+}
