@@ -5,7 +5,7 @@
 // synced. Origins are equals, and each copies from the others whatever it lacks.
 //
 // Package catalog makes the decisions. This one gives it calls (api.go), a disk (disk.go), its peers (follow.go) and
-// the links (supply.go).
+// the links (supply.go, attest.go).
 package origin
 
 import (
@@ -47,6 +47,8 @@ type origin struct {
 	server    relay.Server
 	published *prometheus.CounterVec
 	refused   prometheus.Counter
+	// Challenges that ask about expired replays make short rounds, so they wait apart, as inquiries.
+	challenges, inquiries *challengeQueue
 
 	mu      sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
 	catalog *catalog.Catalog
@@ -62,6 +64,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
+	o.challenges, o.inquiries = newChallengeQueue(), newChallengeQueue()
 	config := catalog.Config{
 		Limits: o.limits(), Published: o.record,
 		Sign: func(s *media.Statement) []byte { return s.Sign(n.Keys.ManifestKey()) },
@@ -94,6 +97,8 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	work.Go(func() { o.tick(ctx) })
 	work.Go(func() { o.keepDisk(ctx) })
 	work.Go(func() { o.checkDisk(ctx) })
+	work.Go(func() { o.attest(ctx, o.challenges) })
+	work.Go(func() { o.attest(ctx, o.inquiries) })
 	n.ReadyWhen(func() (err error) {
 		o.look(func(time.Time) { err = o.catalog.Ready() })
 		return err

@@ -20,9 +20,6 @@ import (
 // maxOpen bounds the fetches of one link that wait for a camera and, separately, those that wait for the disk.
 const maxOpen = 1024
 
-// challengeBurst is how many of an honest link's challenges may come together, after a second's delay on the way.
-const challengeBurst = int(time.Second / proto.ChallengeEvery)
-
 // client is a link, or another origin, that is connected to this one.
 type client struct {
 	conn    *relay.Conn
@@ -38,7 +35,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 	var reads sync.WaitGroup
 	reading := make(chan struct{}, maxOpen)
 	var subscribe sync.Once // since it has all that is held listed, under the lock
-	challenges := rate.NewLimiter(rate.Every(proto.ChallengeEvery), challengeBurst)
+	challenges := rate.NewLimiter(rate.Every(proto.ChallengeEvery), catalog.ChallengeBurst)
 	hear = func(m proto.Message) {
 		switch m := m.(type) {
 		case *proto.Subscribe:
@@ -51,11 +48,11 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			o.shown(m.Statement)
 		case *proto.Challenge:
 			if challenges.Allow() {
-				conn.Send(o.attest(m))
+				o.challenged(conn, *m, nil)
 			}
 		case *proto.Inquiry:
 			if challenges.Allow() {
-				conn.Send(o.attest(&m.Challenge, m.Replays...))
+				o.challenged(conn, m.Challenge, m.Replays)
 			}
 		case *proto.Fetch:
 			if o.fetch(c, *m) != catalog.OnDisk {
@@ -170,15 +167,6 @@ func (o *origin) shown(signed []byte) {
 	if _, err := media.OpenHeader(signed, o.node.Keys.ManifestKeys()); err == nil {
 		o.look(func(now time.Time) { o.catalog.Shown(now, s) })
 	}
-}
-
-// attest answers a challenge. It signs with no lock held.
-func (o *origin) attest(m *proto.Challenge, replays ...media.ID) *proto.Attestation {
-	var takes []media.Filming
-	o.look(func(now time.Time) { takes = append(o.catalog.Filming(now), o.catalog.Expired(replays)...) })
-	answer := &proto.Attestation{Challenge: *m}
-	answer.List, answer.Signed = media.Attest(o.node.Keys.ManifestKey(), m.Nonce, takes)
-	return answer
 }
 
 // recall takes a link's word for a withdrawal, if an origin has signed it.

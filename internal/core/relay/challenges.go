@@ -68,7 +68,8 @@ func (r *Relay) Attested(m *proto.Attestation) {
 		return
 	}
 	for place, root := range cs.rounds[i].roots {
-		answer := &proto.Attestation{Challenge: root.Challenge, Siblings: cs.rounds[i].tree.Siblings(place), List: m.List, Signed: m.Signed}
+		siblings := append(cs.rounds[i].tree.Siblings(place), m.Siblings...) // the origin gathers its edges' roots in turn
+		answer := &proto.Attestation{Challenge: root.Challenge, Siblings: siblings, List: m.List, Signed: m.Signed}
 		cs.answers[root.link] = append(cs.answers[root.link], answer)
 	}
 }

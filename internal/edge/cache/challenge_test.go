@@ -99,3 +99,31 @@ func TestAStolenLinkGetsFewSignaturesOfAnOrigin(t *testing.T) {
 		t.Errorf("it signed %d, where %d are allowed", done.Load(), most)
 	}
 }
+
+func TestBugOneSignatureAnswersSeveralEdges(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 3, nil)
+	r.StartOrigins()
+	keys, began := media.Keys(r.Keys("L0").ManifestKeys()), time.Now()
+	var edges []func() (shared bool)
+	for i := range byte(3) {
+		l, root := r.StartLink(int(i), nil), media.Nonce([]byte{i})
+		edges = append(edges, func() (shared bool) {
+			l.Challenge(time.Since(began), 0, proto.Inquiry{Challenge: proto.Challenge{Nonce: root}})
+			for _, m := range l.Attestations(0) {
+				if !media.Attested(keys, media.RootOf(root, m.Siblings...), m.List, m.Signed) {
+					t.Errorf("the answer to edge %d does not lead to what was signed", i)
+				}
+				shared = shared || len(m.Siblings) > 0 && slices.Equal(m.Siblings[0], media.Nonce([]byte{(i + 1) % 3}))
+			}
+			return shared
+		})
+	}
+	rig.Eventually(t, func() error {
+		time.Sleep(2 * proto.ChallengeEvery) // so that an edge's round has only that root
+		if !slices.ContainsFunc(edges, func(ask func() bool) bool { return ask() }) {
+			return errors.New("no answer has had another edge's root as its sibling")
+		}
+		return nil
+	})
+}
