@@ -30,8 +30,12 @@ func ReadInit(init []byte) (parsed fmp4.Init, err error) {
 
 // ReadFragments is the same for some of a segment.
 func ReadFragments(video []byte) (fragments fmp4.Parts, err error) {
-	if err = new(census).walk("", video); err == nil {
+	c := census{video: video}
+	if err = c.walk("", video); err == nil {
 		err = fragments.Unmarshal(video)
+	}
+	for i := 0; err == nil && i < min(len(fragments), len(c.layouts)); i++ {
+		err = c.layouts[i].locate(video, fragments[i])
 	}
 	return fragments, err
 }
@@ -62,7 +66,11 @@ func safeHeader(init []byte) (_ []byte, err error) {
 }
 
 // census counts what the fragments of a segment hold.
-type census struct{ boxes, frames uint64 }
+type census struct {
+	video         []byte
+	boxes, frames uint64
+	layouts       []layout
+}
 
 // walk tells why the library must not read the boxes inside a parent, which is empty for the segment itself.
 func (c *census) walk(parent string, b []byte) error {
@@ -71,7 +79,10 @@ func (c *census) walk(parent string, b []byte) error {
 		switch {
 		case err != nil:
 		case name == "moof" && parent == "", name == "traf" && parent == "moof":
+			c.place(parent, name, b, body)
 			err = c.walk(name, body)
+		case name == "tfhd", name == "mdat":
+			c.place(parent, name, b, body)
 		case name == "moof", name == "traf":
 			err = fmt.Errorf("a box %q is out of place", name)
 		case name == "trun" && len(body) < 8:

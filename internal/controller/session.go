@@ -123,6 +123,9 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 			if joined || m.Version != proto.Version {
 				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, proto.Version)
 			}
+			if err := c.node.Venue().Ladder.Match(m.Ladder); err != nil {
+				return err
+			}
 			joined = true
 			helpers.Go(func() { s.write(ctx) })
 			helpers.Go(func() { c.takeReports(ctx, s) })

@@ -75,7 +75,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	e := newEdge(n, started, store, workers)
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
-	n.ReadyWhen(e.ready)
+	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready()) })
 	e.checkFiles()
 	siteOf := func(l *link) *http.ServeMux {
 		site := l.site(programme.Mount, programme.ServePicture)

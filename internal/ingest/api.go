@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Feed declares a take of a feed: PUT /v1/feeds/NAME. A short name starts a new take. With a full name, declaring the
@@ -21,6 +22,8 @@ type Feed struct {
 	Length int `json:"length,omitempty"`
 	// Inits holds each rung's CMAF header. Without them the segments are opaque bytes.
 	Inits [][]byte `json:"inits,omitempty"`
+	// Ladder, unless it is empty, is the one that the encoder works to. An origin with another refuses the take. A Client fills it in.
+	Ladder plan.Ladder `json:"ladder_kbps,omitempty"`
 	// Stamp is the highest that any origin has Declared for this live take. A Client fills it in.
 	Stamp uint64 `json:"stamp,omitempty"`
 	// Dates says when it is filmed. They may grow from one declaration to the next. A camera with none is no replay's angle.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -46,6 +47,7 @@ const MaxAnswerBytes = 16 << 20
 // for one seq. An encoder that starts to number again needs a new Client.
 type Client struct {
 	origins []venue.Origin
+	ladder  plan.Ladder
 	delay   time.Duration // of the venue's slowest camera
 	http    *http.Client
 	life    context.Context // bounds the calls that go on after their caller has its answer
@@ -60,7 +62,7 @@ type Client struct {
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, delay: LongestDelay(v), runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, ladder: v.Ladder, delay: LongestDelay(v), runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -159,7 +161,7 @@ func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration,
 
 func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) error {
 	c.mu.Lock()
-	f.Stamp = c.stamps[id]
+	f.Stamp, f.Ladder = c.stamps[id], c.ladder
 	c.mu.Unlock()
 	var declared Declared
 	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, &declared)

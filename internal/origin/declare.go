@@ -30,6 +30,8 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
 		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", id.Feed, plan.NameRule)
+	case o.ladder.Match(f.Ladder) != nil:
+		return d, ingest.Refuse(http.StatusConflict, "%v", o.ladder.Match(f.Ladder))
 	case len(f.Title) > venue.MaxTitleBytes:
 		return d, ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), venue.MaxTitleBytes)
 	case f.Length < 0 || f.Length > maxReplayLength:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
@@ -23,13 +22,10 @@ import (
 // copyTime bounds the copy of one segment.
 const copyTime = 5 * time.Second
 
-// follow hears a peer's news, and copies from it whatever this origin lacks, until ctx ends.
-func (o *origin) follow(ctx context.Context, index int, other venue.Origin) {
-	config := o.node.Keys.ClientTLS(trust.Origin)
-	copier := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: plan.MaxRungs}, Timeout: copyTime}
-	defer copier.CloseIdleConnections()
-	peer := &relay.Peer{
-		Name: other.Name, Address: other.Address, TLS: config,
+// lineTo is the connection on which a peer's news is heard.
+func (o *origin) lineTo(index int, other venue.Origin) *relay.Peer {
+	return &relay.Peer{
+		Name: other.Name, Address: other.Address, TLS: o.node.Keys.ClientTLS(trust.Origin), Ladder: o.ladder,
 		Connected: func(conn *relay.Conn) func(proto.Message) error {
 			o.update(func(time.Time) { o.catalog.Connected(index) })
 			f := &follower{o, index, other.Name, map[media.ID]bool{}}
@@ -44,9 +40,13 @@ func (o *origin) follow(ctx context.Context, index int, other venue.Origin) {
 		},
 		Lost: func() { o.update(func(now time.Time) { o.catalog.Lost(now, index) }) },
 	}
-	var running sync.WaitGroup
-	defer running.Wait()
-	running.Go(func() { peer.Run(ctx) })
+}
+
+// copyFrom copies from a peer whatever this origin lacks, until ctx ends.
+func (o *origin) copyFrom(ctx context.Context, index int, other venue.Origin) {
+	config := o.node.Keys.ClientTLS(trust.Origin)
+	copier := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: plan.MaxRungs}, Timeout: copyTime}
+	defer copier.CloseIdleConnections()
 	var a media.Announcement
 	for o.await(ctx, func(now time.Time) (ok bool, _ error) { a, ok = o.catalog.NextCopy(now, index); return ok, nil }) == nil {
 		o.copy(ctx, index, copier, other, a)

@@ -9,6 +9,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"sync"
@@ -83,7 +84,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 		return err
 	}
 	listener.Follow(n.Keys)
-	o.server.TakesTurns = true
+	o.server.TakesTurns, o.server.Ladder = true, o.ladder
 	o.server.Accept = func(conn *relay.Conn) (func(proto.Message), func()) { return o.accept(ctx, conn) }
 	o.register(n.Metrics)
 
@@ -91,8 +92,12 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	defer work.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	var lines []*relay.Peer
 	for i, other := range peers {
-		work.Go(func() { o.follow(ctx, i, other) })
+		line := o.lineTo(i, other)
+		lines = append(lines, line)
+		work.Go(func() { line.Run(ctx) })
+		work.Go(func() { o.copyFrom(ctx, i, other) })
 	}
 	work.Go(func() { o.tick(ctx) })
 	work.Go(func() { o.keepDisk(ctx) })
@@ -101,6 +106,9 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	work.Go(func() { o.attest(ctx, o.inquiries) })
 	n.ReadyWhen(func() (err error) {
 		o.look(func(time.Time) { err = o.catalog.Ready() })
+		for _, line := range lines {
+			err = cmp.Or(line.Mismatch(), err)
+		}
 		return err
 	})
 	return relay.Serve(ctx, listener, o.handler())

@@ -127,6 +127,9 @@ func (o *origin) checkParts(d media.Description, parts []*media.Part, first int)
 		case header != nil:
 			start, err = header.Check(part.Video, part.Position(), 1)
 		}
+		if err == nil && header != nil {
+			err = cmaf.CheckOffsets(part.Video)
+		}
 		if err != nil {
 			return 0, ingest.Refuse(http.StatusUnprocessableEntity, "%v, part %d: %v", ref, part.Index, err)
 		}

@@ -94,3 +94,27 @@ func TestBugAWithdrawalOutlastsTheFileThatHoldsIt(t *testing.T) {
 		})
 	}
 }
+
+// The origins are never up together, so only the link can tell one what the other has withdrawn.
+func TestBugALinkPassesOnACamerasWithdrawalForATakeThatItsOriginNeverKnew(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.Launch("o1", origin.Run)
+	unknown, camera := r.Client(node.EncoderFolder, "o1"), ingest.Feed{Name: "main"}
+	rig.Must(t, unknown.Put(t.Context(), camera, 0, r.Rungs(0, 1)))
+	l := r.StartLink(0, nil)
+	wantServed(t, l, "main", 0, r.Rungs(0, 1))
+	missed := l.Ref("main", 0, 0).ID()
+	r.Stop("o1")
+
+	r.Launch("o0", origin.Run)
+	film(t, r, "main", 0, 0, "o0")
+	withdraw(t, r.Client(node.OperatorFolder, "o0"), "main")
+	waitFor(t, "the link has dropped the take", func() bool { return !l.Knows(missed) })
+	r.Stop("o0")
+
+	r.Launch("o1", origin.Run)
+	waitFor(t, "the take is refused", func() bool { return ingest.Gone(unknown.Put(t.Context(), camera, 0, r.Rungs(0, 1))) })
+	rig.Must(t, unknown.Put(t.Context(), camera, 1, r.Rungs(1, 1)))
+	wantServed(t, l, "main", 1, r.Rungs(1, 1))
+}

@@ -47,7 +47,7 @@ func (c *Catalog) checkDeclaration(d media.Description) error {
 		return d.Kind == media.Replay || t.Kind == media.Replay && t.Claim != media.Rivalled
 	})
 	switch t := c.find(d.ID()); {
-	case t != nil && !isKept(t):
+	case t != nil && !isKept(t), t == nil && d.Stamps.High != 0 && c.covered(d):
 		return refuse(ErrRemoved, "%v has been withdrawn", d.ID())
 	case t != nil && !t.SameMedia(d):
 		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
@@ -81,10 +81,7 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 	if d.Kind == media.Replay {
 		d.Stamps = media.Stamps{Low: c.clock + 1, High: c.clock + 1}
 	} else if d.Stamps.High == 0 {
-		d.Stamps.High = uint64(max(1, d.Created.UnixMilli()))
-		for _, t := range c.feeds[d.Feed] {
-			d.Stamps.High = max(d.Stamps.High, t.Stamps.High+1)
-		}
+		d.Stamps.High = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1)
 	}
 	c.own = append(c.ownPending(), c.add(now, d))
 }
@@ -211,7 +208,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
-	takes := slices.Clone(c.feeds[name.Feed])
+	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
 		takes = slices.DeleteFunc(takes, func(other *take) bool { return other != t && !t.SameCut(other.Description) })
 	} else if t != nil {
@@ -225,6 +222,9 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	for _, t := range slices.Concat(takes, c.anglesOf(takes)) {
 		c.raise(t, media.Description{Removal: media.Withdrawn})
 		removed = append(removed, t.ID())
+	}
+	if name.Take == 0 && slices.ContainsFunc(takes, isLive) {
+		c.cutOff(now, name.Feed)
 	}
 	c.tellAll()
 	return removed, nil
@@ -253,8 +253,10 @@ func (c *Catalog) Doubt(name media.ID) string {
 // Removed is Saved for a withdrawal.
 func (c *Catalog) Removed(takes []media.ID) (bool, error) {
 	for _, id := range takes {
-		if t := c.find(id); t.write.due {
-			return false, t.write.failure()
+		for _, t := range c.feeds[id.Feed] {
+			if t.write.due && (t.Take == id.Take || isCutoff(t)) {
+				return false, t.write.failure()
+			}
 		}
 	}
 	return c.sync.err == nil, c.sync.failure()

@@ -213,6 +213,7 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 			c.early = append(c.early, t)
 		}
 	}
+	c.applyCutoffs(d.Feed)
 	c.changed(t)
 	return t
 }

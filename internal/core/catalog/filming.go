@@ -51,7 +51,7 @@ func (c *Catalog) Find(now time.Time, ref media.Ref) (*media.Segment, Whereabout
 	if begun := t.begun[ref.Seq]; begun != nil {
 		segment = begun.rungs[ref.Rung]
 	}
-	if s == nil && (isLive(t) && ref.Seq >= t.front || ref.Seq < t.Length) {
+	if s == nil && (isLive(t) && ref.Seq >= t.front || ref.Seq < t.Length && !t.Broken) {
 		return segment, Coming
 	}
 	return segment, Nowhere

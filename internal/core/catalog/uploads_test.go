@@ -28,3 +28,16 @@ func TestBugAnAbandonedUploadIsDescribedAsBrokenUntilItIsFinished(t *testing.T) 
 	upload(1)
 	want(time.Hour, false)
 }
+
+func TestBugNobodyWaitsForTheRestOfAnAbandonedReplay(t *testing.T) {
+	c, d := alone(), media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2}
+	if err := c.Declare(now, d); err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range []Whereabouts{Coming, Nowhere} {
+		c.Tick(now.Add(media.Abandoned+time.Duration(i)*time.Second), c.config.Limits)
+		if _, where := c.Find(now, d.ID().Ref(1, 0)); where != want {
+			t.Errorf("at step %d its seq is %d, want %d", i, where, want)
+		}
+	}
+}

@@ -80,6 +80,11 @@ func (d Description) SameCut(other Description) bool {
 	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed
 }
 
+// CutsOff tells whether this is a Cutoff that withdraws a take of its feed.
+func (d Description) CutsOff(take Description) bool {
+	return d.Kind == Cutoff && take.Kind == Live && take.Feed == d.Feed && take.Stamps.High < uint64(d.Take)
+}
+
 // End is the position at which a replay ends.
 func (d Description) End() Position { return cmp.Or(d.Shot.End, PositionOf(d.Length, 0)) }
 

@@ -3,6 +3,7 @@ package plan
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -165,4 +166,15 @@ func (p Plan) Grant(viewer ViewerID) (Grant, bool) {
 		return Grant{}, false
 	}
 	return p.Grants[i], true
+}
+
+// ErrOtherLadder means that two nodes' venue files have different ladders. A rung would mean another bitrate to each, so they do not work together.
+var ErrOtherLadder = errors.New("the venue files differ in ladder_kbps")
+
+// Match compares the ladder of a node with that of one which calls it. A caller that states none is not checked.
+func (l Ladder) Match(callers Ladder) error {
+	if len(callers) == 0 || slices.Equal(l, callers) {
+		return nil
+	}
+	return fmt.Errorf("%w: the caller has %v, and the node that it called has %v", ErrOtherLadder, callers, l)
 }

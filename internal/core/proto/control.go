@@ -37,6 +37,8 @@ type Join struct {
 	Clock time.Duration
 	// WantsFence asks for a Fence.
 	WantsFence bool
+	// Ladder is the edge's. A controller with another refuses it.
+	Ladder plan.Ladder
 }
 
 func (*Join) kind() byte { return 32 }
@@ -44,6 +46,7 @@ func (m *Join) code(c *coder) {
 	count(c, &m.Version)
 	millis(c, &m.Clock)
 	flag(c, &m.WantsFence)
+	list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
 }
 
 // Batch is what an edge tells every controller every slot.

@@ -68,7 +68,7 @@ func (m *Recall) code(c *coder) {
 	d := &m.Withdrawn
 	text(c, &d.Feed, maxNameBytes)
 	take(c, &d.Take)
-	upTo(c, &d.Kind, media.Replay)
+	upTo(c, &d.Kind, media.Cutoff)
 	if blob(c, &d.Proof, media.MaxSignedBytes); c.reading {
 		d.Removal = media.Withdrawn
 	}
@@ -93,7 +93,7 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Feed, maxNameBytes)
 	take(c, &d.Take)
 	text(c, &d.Title, 1024)
-	upTo(c, &d.Kind, media.Replay)
+	upTo(c, &d.Kind, media.Cutoff)
 	upTo(c, &d.Length, maxEntries)
 	created := d.Created.UnixMilli()
 	if upTo(c, &created, 1<<48); c.reading {

@@ -8,9 +8,9 @@ import (
 )
 
 // Announced takes in an origin's announcement, which was made so long ago.
-func (f *feeds) Announced(now, age time.Duration, a media.Announcement) {
+func (f *feeds) Announced(now, age time.Duration, origin string, a media.Announcement) {
 	a.Born = dated(now - age)
-	news := News{ID: a.ID, Seq: a.Seq, Index: a.Parts() - 1, Age: age, Sizes: a.Sizes, Statement: a.Statement}
+	news := News{Origin: origin, ID: a.ID, Seq: a.Seq, Index: a.Parts() - 1, Age: age, Sizes: a.Sizes, Statement: a.Statement}
 	a.Statement = nil
 	f.Announce(dated(now), a)
 	f.Hear(now, news)

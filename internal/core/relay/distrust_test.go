@@ -40,7 +40,7 @@ func TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused(t *testing.T) {
 	r := relay.New(relay.Config{Links: 1, Origins: origins, Ladder: ladder[:1], MaxBytes: 1 << 30})
 	announced := goal.Parts(ladder, 0, 0)
 	r.Describe(0, "o0", goal.Description())
-	r.Announced(0, 0, media.Announcement{
+	r.Announced(0, 0, "origin", media.Announcement{
 		ID: goal.ID, Sizes: []int{ladder[0].Bytes(plan.SegmentTime)}, Digests: []media.Digest{announced[media.Parts-1].Digest}, Cuts: [][]int{make([]int, media.Parts)},
 	})
 	fetch := func(parts []*media.Part) (from relay.Source, held []*media.Part) {

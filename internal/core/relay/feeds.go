@@ -12,6 +12,7 @@ import (
 
 // News is an origin's word that a segment is published, at every rung, up to and including one part.
 type News struct {
+	Origin     string
 	ID         media.ID
 	Seq, Index int
 	// Age is how long ago that part reached the origin.
@@ -36,7 +37,8 @@ type feeds struct {
 
 // edge is how far a take has got.
 type edge struct {
-	end media.Position // after the newest part
+	end     media.Position // after the newest part
+	holders holders
 	// filmedFrom is when a live take's camera began, as the promptest news has it. It is taken afresh when it is a
 	// segment old, since a camera may pause and clocks drift.
 	filmedFrom, datedAt time.Duration
@@ -79,6 +81,7 @@ func (f *feeds) Hear(now time.Duration, n News) {
 		e = &edge{filmedFrom: at, weights: map[int]float64{}}
 		f.edges[n.ID] = e
 	}
+	e.holders.add(n, take.Kind)
 	if end <= e.end && take.Kind == media.Live {
 		return
 	}
@@ -155,11 +158,6 @@ func (f *feeds) Expects(ref media.Ref) bool {
 		return take.Oldest() <= ref.Seq && ref.Seq <= e.end.Seq()+1
 	}
 	return ref.Seq < take.Length
-}
-
-func (f *feeds) published(ref media.Ref, index int) bool {
-	e := f.edges[ref.ID()]
-	return e != nil && media.PositionOf(ref.Seq, index) < e.end
 }
 
 // tidy forgets takes that are gone, once a slot.

@@ -51,7 +51,7 @@ func (r *Relay) reviewHealth(now time.Duration) {
 	}
 	coming, behind := 0, 0
 	for _, s := range r.held {
-		if !s.whole() && r.published(s.ref, 0) {
+		if !s.whole() && r.owed(s.ref, 0) {
 			if coming++; s.behind(now) > plan.Slot {
 				behind++
 			}

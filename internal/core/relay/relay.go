@@ -371,7 +371,7 @@ func (r *Relay) Advance(now time.Duration) {
 	for _, s := range r.held {
 		switch {
 		case s.whole():
-		case !r.published(s.ref, len(s.parts)):
+		case !r.owed(s.ref, len(s.parts)):
 			s.waiting, s.lag, s.owed, s.owedAt = now, 0, 0, now
 		case r.sources.probes(now, s.source, s.waiting):
 			r.work.Probes = append(r.work.Probes, s.source)

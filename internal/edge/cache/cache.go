@@ -67,6 +67,7 @@ func New(n *node.Node, started time.Time, workers int, changed func(feed string)
 	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
 	c.grown = make([][]media.Ref, workers)
 	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
+	c.server.Ladder = n.Venue().Ladder
 	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
 	c.loadWithdrawals()
 	c.loadLatest()

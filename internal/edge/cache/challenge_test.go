@@ -61,17 +61,17 @@ func TestAnOriginAttestsTheExpiryThatALinkAsksAbout(t *testing.T) {
 	})
 }
 
-// The Missing shows that the origin has read all the challenges before it.
+// The Missing shows that the origin has read all the challenges before it. Their answers are counted until a whole pulse brings no more.
 func TestAStolenLinkGetsFewSignaturesOfAnOrigin(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()
-	var answers, done atomic.Int64
+	var done, readAfter atomic.Int64
 	began := time.Now()
 	thief := &relay.Peer{
 		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L0").ClientTLS(trust.Origin),
 		Connected: func(conn *relay.Conn) func(proto.Message) error {
-			answers.Store(0)
+			var answers, atLastPulse int64
 			for range 1500 {
 				conn.Send(&proto.Challenge{})
 			}
@@ -79,9 +79,14 @@ func TestAStolenLinkGetsFewSignaturesOfAnOrigin(t *testing.T) {
 			return func(m proto.Message) error {
 				switch m.(type) {
 				case *proto.Attestation:
-					answers.Add(1)
+					answers++
 				case *proto.Missing:
-					done.Store(answers.Load())
+					readAfter.Store(int64(time.Since(began)))
+				case *proto.Pulse:
+					if readAfter.Load() > 0 && answers == atLastPulse {
+						done.Store(answers)
+					}
+					atLastPulse = answers
 				}
 				return nil
 			}
@@ -95,7 +100,7 @@ func TestAStolenLinkGetsFewSignaturesOfAnOrigin(t *testing.T) {
 		}
 		return nil
 	})
-	if most := (time.Since(began) + time.Second) / proto.ChallengeEvery; done.Load() > int64(most) {
+	if most := (time.Duration(readAfter.Load()) + time.Second) / proto.ChallengeEvery; done.Load() > int64(most) {
 		t.Errorf("it signed %d, where %d are allowed", done.Load(), most)
 	}
 }

@@ -24,12 +24,15 @@ type target struct {
 type source struct {
 	target
 	stop context.CancelFunc
+	peer *relay.Peer
 
 	// These are guarded by the cache's lock.
 	place core.Source // it has none any more unless Cache.sources agrees
 	conn  *relay.Conn // nil while there is none
 	// owed has the index of the next part that conn will bring, of each segment that it has been asked for.
 	owed map[media.Ref]int
+	// listed says that it is an origin which has told of all that it holds, in this life of the link.
+	listed bool
 }
 
 // ask subscribes to a segment. A source that is only slow may be asked again, and must not then send everything twice.
@@ -108,8 +111,8 @@ func (c *Cache) origins() (all []*relay.Conn) {
 func (c *Cache) dial(ctx context.Context, t target) *source {
 	ctx, stop := context.WithCancel(ctx)
 	s := &source{target: t, stop: stop}
-	peer := &relay.Peer{
-		Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role),
+	s.peer = &relay.Peer{
+		Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), Ladder: c.server.Ladder,
 		Connected: func(conn *relay.Conn) func(proto.Message) error { return c.connected(s, conn) },
 		Lost: func() {
 			c.updateFor(s, func(now time.Duration) {
@@ -123,8 +126,29 @@ func (c *Cache) dial(ctx context.Context, t target) *source {
 			})
 		},
 	}
-	c.work.Go(func() { peer.Run(ctx) })
+	c.work.Go(func() { s.peer.Run(ctx) })
 	return s
+}
+
+// Mismatch is nil unless the link has no origin, and one refuses it for its ladder.
+func (c *Cache) Mismatch() (err error) {
+	defer c.lock()()
+	for place, s := range c.sources {
+		if place.Origin && len(c.origins()) == 0 {
+			err = cmp.Or(err, s.peer.Mismatch())
+		}
+	}
+	return err
+}
+
+// Unsure tells whether a name that the link does not know may be that of a feed all the same, since some origin has yet to tell what it holds.
+func (c *Cache) Unsure(name string) bool {
+	defer c.lock()()
+	unheard := len(c.sources) == 0
+	for place, s := range c.sources {
+		unheard = unheard || place.Origin && !s.listed
+	}
+	return unheard && !c.core.HeardOf(media.ParseID(name))
 }
 
 // updateFor is update, unless the source has left the venue.
@@ -158,7 +182,7 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 			conn.Send(&proto.Recall{Withdrawn: d})
 		}
 		conn.Send(&proto.Latest{Statement: c.Latest()})
-		news = conn.Subscribe(&subscription{cache: c, origin: s.name, fits: map[media.ID]bool{}})
+		news = conn.Subscribe(&subscription{cache: c, source: s, fits: map[media.ID]bool{}})
 	}
 	fetched := c.fetched.WithLabelValues(string(s.role))
 	return func(m proto.Message) error {

@@ -16,7 +16,7 @@ import (
 // subscription hears one connection to an origin.
 type subscription struct {
 	cache  *Cache
-	origin string
+	source *source
 	// fits has the takes that the origin has described as this link knows them.
 	fits map[media.ID]bool
 }
@@ -24,7 +24,7 @@ type subscription struct {
 func (s *subscription) Describe(d media.Description, _ bool) {
 	c := s.cache
 	c.mu.Lock()
-	changed, fits := c.core.Describe(time.Since(c.started), s.origin, d)
+	changed, fits := c.core.Describe(time.Since(c.started), s.source.name, d)
 	if changed && d.Removal == media.Withdrawn {
 		for _, origin := range c.origins() { // one of them may be cut off from the others
 			origin.Send(&proto.Recall{Withdrawn: d})
@@ -52,7 +52,7 @@ func (s *subscription) Announce(a media.Announcement) {
 				c.live.Add(a.Fingerprints)
 			}
 			a.Fingerprints = nil
-			c.core.Announced(now, time.Since(a.Born), a)
+			c.core.Announced(now, time.Since(a.Born), s.source.name, a)
 		})
 		c.changed(a.Feed)
 	}
@@ -64,7 +64,7 @@ func (s *subscription) CaughtUp(whole bool) {
 	var gone []media.ID
 	c.update(func(time.Duration) {
 		if c.core.CaughtUp(); whole {
-			gone = c.core.Sweep(s.origin, s.fits)
+			gone, s.source.listed = c.core.Sweep(s.source.name, s.fits), true
 		}
 	})
 	c.heard.Store(new(time.Now()))

@@ -100,6 +100,7 @@ func (u *uplink) batch() batch {
 
 func (u *uplink) join() (m *proto.Join) {
 	u.with(func(now time.Duration) { m = u.session.Join(now) })
+	m.Ladder = u.node.Venue().Ladder
 	return m
 }
 

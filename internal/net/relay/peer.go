@@ -12,9 +12,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound/greeting"
@@ -34,10 +36,21 @@ const (
 type Peer struct {
 	Name, Address string
 	TLS           *tls.Config
+	Ladder        plan.Ladder
 	// Connected is called for each new connection, and returns who hears its messages. An error ends the connection.
 	Connected func(*Conn) (hear func(proto.Message) error)
 	// Lost is called when a connection, or an attempt at one, has ended.
 	Lost func()
+
+	mismatch atomic.Pointer[error]
+}
+
+// Mismatch is nil unless the last attempt to connect found that the node has another ladder.
+func (p *Peer) Mismatch() error {
+	if err := p.mismatch.Load(); err != nil && errors.Is(*err, plan.ErrOtherLadder) {
+		return fmt.Errorf("%s refuses it: %w", p.Name, *err)
+	}
+	return nil
 }
 
 // Run keeps the peer connected until ctx ends.
@@ -45,6 +58,10 @@ func (p *Peer) Run(ctx context.Context) {
 	for logged := false; ; {
 		began := time.Now()
 		conn, in, err := p.connect(ctx)
+		known := p.Mismatch() != nil
+		if p.mismatch.Store(new(err)); !known && p.Mismatch() != nil {
+			slog.Error("a peer has another ladder: give both the same venue file, and restart the one that was wrong", "peer", p.Name, "error", err)
+		}
 		if err == nil {
 			logged, err = false, p.use(ctx, conn, in)
 		}
@@ -103,7 +120,7 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
 	conn := tls.Client(socket, p.TLS)
 	answer := &greeting.Conn{Conn: conn}
 	in := bufio.NewReaderSize(answer, 1024)
-	if err := upgrade(conn, in); err != nil {
+	if err := upgrade(conn, in, p.Ladder); err != nil {
 		tcp.Close()
 		return nil, nil, err
 	}
@@ -111,9 +128,9 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
 	return conn, in, nil
 }
 
-func upgrade(w io.Writer, in *bufio.Reader) error {
-	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
-	if _, err := fmt.Fprintf(w, request, URL, protocol); err != nil {
+func upgrade(w io.Writer, in *bufio.Reader, ladder plan.Ladder) error {
+	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n"
+	if _, err := fmt.Fprintf(w, request, URL, protocol, ladderHeader, ladderText(ladder)); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(in, nil)
@@ -121,6 +138,9 @@ func upgrade(w io.Writer, in *bufio.Reader) error {
 		return err
 	}
 	defer response.Body.Close()
+	if theirs := ladderIn(response.Header); response.StatusCode == http.StatusConflict && theirs.Match(ladder) != nil {
+		return theirs.Match(ladder)
+	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		why, _ := io.ReadAll(io.LimitReader(response.Body, 256))
 		return errors.New(response.Status + ": " + string(why))

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -30,6 +31,8 @@ const (
 type Server struct {
 	// Accept is called for each connection. It returns who hears its messages, one at a time, and who hears of its end.
 	Accept func(*Conn) (hear func(proto.Message), ended func())
+	// Ladder is this node's.
+	Ladder plan.Ladder
 	// TakesTurns is for an origin, whose connections can then carry detours.
 	TakesTurns bool
 	// SentBytes counts the video that has left.
@@ -42,6 +45,11 @@ type Server struct {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if got := r.Header.Get("Upgrade"); got != protocol {
 		http.Error(w, fmt.Sprintf("this node speaks %s, not %q", protocol, got), http.StatusUpgradeRequired)
+		return
+	}
+	if err := s.Ladder.Match(ladderIn(r.Header)); err != nil && s.Ladder != nil {
+		w.Header().Set(ladderHeader, ladderText(s.Ladder))
+		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()

@@ -181,6 +181,11 @@ func (d *Directory) Removed(id media.ID) bool {
 	return d.kept[id] == nil && slices.ContainsFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
 }
 
+// HeardOf tells whether a short or a full name is that of any take, removed or not.
+func (d *Directory) HeardOf(name media.ID) bool {
+	return slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool { return name.Take == 0 || t.Take == name.Take })
+}
+
 // Name is a take's short name if that stands for it, and otherwise its full name.
 func (d *Directory) Name(t *Take) string {
 	if d.Find(t.Feed) == t {
@@ -280,7 +285,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
 		if changed && t.Removal == media.Withdrawn {
-			d.removeAngles(t.ID())
+			d.removeWith(t)
 		}
 		return changed, false
 	}
@@ -297,10 +302,10 @@ func (d *Directory) withdrawn(id media.ID) bool {
 	return known && t.Removal == media.Withdrawn
 }
 
-// removeAngles follows a withdrawal. An origin that never had the replay cannot name its angles.
-func (d *Directory) removeAngles(lead media.ID) {
-	for _, angle := range d.forget(func(t *Take) bool { return t.Shot.Lead == lead }) {
-		d.unlisted[angle.Feed] = true
+// removeWith removes what goes with a withdrawal, and what its origin may not have known: a replay's angles, or the takes before a cutoff.
+func (d *Directory) removeWith(withdrawn *Take) {
+	for _, id := range d.forget(func(t *Take) bool { return t.Shot.Lead == withdrawn.ID() || withdrawn.CutsOff(t.Description) }) {
+		d.unlisted[id.Feed] = true
 	}
 }
 
