@@ -88,6 +88,7 @@ func (l link) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) { yield("main", l.Find("main").Current()) }
 }
 
+func (link) Unsure(string) bool                                { return false }
 func (link) Describe(string) (_ media.Description, found bool) { return }
 
 // listed takes in a part and the dates that go with it, and returns the camera as a fan's page is told of it.

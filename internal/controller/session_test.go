@@ -103,6 +103,17 @@ func TestBugALinkIsToldWhichNeighboursAreUpAndNotDraining(t *testing.T) {
 	told("nor is the one that drains")
 }
 
+func TestBugAnEdgeWithAnotherLadderIsNotHeard(t *testing.T) {
+	h := smallHall(t, 1).open()
+	for _, ladder := range []plan.Ladder{{1, 2}, h.venue.Ladder} {
+		conn := h.dialAs(trust.Identity{Role: trust.Link, Name: "unlisted", Edge: 9}, "c0")
+		_, _ = conn.Write(proto.AppendFramed(proto.AppendFramed(nil, &proto.Join{Version: proto.Version, Ladder: ladder}), &proto.Batch{}))
+		if answer, _ := io.ReadAll(io.LimitReader(conn, 1)); len(answer) > 0 != slices.Equal(ladder, h.venue.Ladder) {
+			t.Errorf("with %v it was answered: %v", ladder, len(answer) > 0)
+		}
+	}
+}
+
 func TestOnlyLinksOfThisVersionAreHeard(t *testing.T) {
 	h := smallHall(t, 1).open()
 	for _, c := range []struct {

@@ -39,6 +39,8 @@ func (c *catalogue) Feeds() iter.Seq2[string, media.Description] {
 	}
 }
 
+func (*catalogue) Unsure(feed string) bool { return feed == "unheard" }
+
 func (c *catalogue) Describe(feed string) (media.Description, bool) {
 	found, _ := c.Load(feed)
 	d, ok := found.(media.Description)
@@ -161,6 +163,8 @@ func (a *archive) Feeds() iter.Seq2[string, media.Description] {
 	}
 }
 
+func (*archive) Unsure(string) bool { return false }
+
 func (a *archive) Describe(name string) (media.Description, bool) {
 	id := media.ParseID(name)
 	d := media.Description{Feed: id.Feed, Take: id.Take, Length: min(8, int(id.Take)), Created: time.Unix(1e9-int64(id.Take), 0)}
@@ -247,6 +251,8 @@ func (p *plays) Feeds() iter.Seq2[string, media.Description] {
 	}
 }
 
+func (*plays) Unsure(string) bool { return false }
+
 func (p *plays) Describe(name string) (media.Description, bool) {
 	i := slices.IndexFunc(*p, func(d media.Description) bool { return d.ID().String() == name })
 	return (*p)[max(i, 0)], i >= 0
@@ -305,4 +311,16 @@ func TestAReplayIsListedOnceWithItsAnglesAndItsPicture(t *testing.T) {
 			t.Errorf("its picture is %q, with %v", w.Body, w.Header())
 		}
 	})
+}
+
+func TestBugAFeedThatIsNotKnownYetIsNotCalledMissing(t *testing.T) {
+	link := mount(&catalogue{})
+	for path, want := range map[string]int{"unheard/0": 503, "unheard/picture": 503, "none/0": 404, "none/picture": 404} {
+		w, mux := httptest.NewRecorder(), http.NewServeMux()
+		link.Mount(mux)
+		mux.HandleFunc(PicturePattern, link.ServePicture)
+		if mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/v1/feeds/"+path, nil)); w.Code != want {
+			t.Errorf("%s: got %d, want %d", path, w.Code, want)
+		}
+	}
 }

@@ -34,6 +34,8 @@ type Catalogue interface {
 	// newest first, each just after its other angles. A camera has a FinalAt only until that seq has begun.
 	Feeds() iter.Seq2[string, media.Description]
 	Describe(feed string) (media.Description, bool)
+	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
+	Unsure(feed string) bool
 }
 
 // Server serves one link's descriptions of the venue and its feeds. It reads the catalogue only after a change, and then only as far as a programme
@@ -235,7 +237,18 @@ func partsOf(feeds, old []Feed) []Part {
 	return parts
 }
 
+// NotKnownYet answers for a feed of which the catalogue is Unsure.
+func NotKnownYet(w http.ResponseWriter) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, "that feed is not known here, but this edge has yet to hear from every origin", http.StatusServiceUnavailable)
+}
+
 func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
+	if s.catalogue.Unsure(r.PathValue("feed")) {
+		NotKnownYet(w)
+		return
+	}
 	d, _ := s.catalogue.Describe(r.PathValue("feed"))
 	rung, err := strconv.Atoi(r.PathValue("rung"))
 	if err != nil || rung < 0 || rung >= len(d.Renditions) {
@@ -251,6 +264,10 @@ const PicturePattern = "GET /v1/feeds/{feed}/picture"
 // ServePicture gives a replay's small picture. Under a full name that never changes, so a phone asks only once.
 func (s *Server) ServePicture(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("feed")
+	if s.catalogue.Unsure(name) {
+		NotKnownYet(w)
+		return
+	}
 	d, _ := s.catalogue.Describe(name)
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if len(d.Shot.Picture) == 0 {

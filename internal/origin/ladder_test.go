@@ -1,13 +1,17 @@
 package origin_test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -59,4 +63,22 @@ func TestBugAReplayOfAnotherLadderOutlastsBothDisks(t *testing.T) {
 		waitForSaved(t, r, step.wiped, "goal")
 	}
 	waitForSeqs(t, r, "o1", "goal", 0)
+}
+
+func TestBugNodesWithDifferentLaddersRefuseEachOtherAndSayWhy(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	o0, _ := r.StartOrigins()
+	r.Stop("o1")
+	r.Venue.Ladder = plan.Ladder{40, 160, 400}
+	o1, l := r.Launch("o1", origin.Run), r.StartLink(0, nil)
+	waitFor(t, "both origins tell of it", func() bool {
+		return errors.Is(o0.Ready(), plan.ErrOtherLadder) && errors.Is(o1.Ready(), plan.ErrOtherLadder)
+	})
+	r.Stop("o1")
+	waitFor(t, "the link tells of it", func() bool { return errors.Is(l.Mismatch(), plan.ErrOtherLadder) })
+	rig.Eventually(t, o0.Ready)
+	encoder := ingest.New(r.Venue, r.Keys(node.EncoderFolder).ClientTLS(trust.Origin))
+	defer encoder.Close()
+	wantRefusal(t, encoder.Put(t.Context(), ingest.Feed{Name: "main"}, 0, r.Rungs(0, 0)), http.StatusConflict, "[40 160 400], and the node that it called has [40 80 400]")
 }

@@ -46,7 +46,9 @@ func (m *Join) code(c *coder) {
 	count(c, &m.Version)
 	millis(c, &m.Clock)
 	flag(c, &m.WantsFence)
-	list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
+	if !c.reading || len(c.b) > 0 { // so that an earlier version is refused by its number
+		list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
+	}
 }
 
 // Batch is what an edge tells every controller every slot.

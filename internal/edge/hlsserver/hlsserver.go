@@ -102,6 +102,8 @@ type Link interface {
 type Catalogue interface {
 	Listing(feed string) media.Listing
 	Describe(feed string) (media.Description, bool)
+	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
+	Unsure(feed string) bool
 }
 
 // Server serves one link's stock players.
@@ -180,6 +182,10 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		feed, known := s.catalogue.Describe(r.PathValue("feed"))
 		if !known && strings.HasSuffix(r.Pattern, mediaRoute) {
 			feed = s.standIn(r.PathValue("feed"))
+		}
+		if feed.Take == 0 && s.catalogue.Unsure(r.PathValue("feed")) {
+			discovery.NotKnownYet(w)
+			return
 		}
 		variant, player := parseFolder(r.PathValue("rung"))
 		player = cmp.Or(parsePlayer(r.URL.Query().Get(renamed)), player)

@@ -31,15 +31,15 @@ const keyedTicket = "secret~a.b.c.key"
 
 // model is link 1 of four, which knows two tickets and one feed.
 type model struct {
-	listing     media.Listing
-	refusal     error
-	server      *Server
-	served      []media.Ref
-	last        stock.Download
-	standing    link.Standing
-	downloading bool
-	init        []byte // of every rung
-	gone        bool
+	listing      media.Listing
+	refusal      error
+	server       *Server
+	served       []media.Ref
+	last         stock.Download
+	standing     link.Standing
+	downloading  bool
+	init         []byte // of every rung
+	gone, unsure bool
 
 	handovers []stock.Handover
 }
@@ -84,6 +84,8 @@ func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d
 }
 
 func (m *model) Listing(string) media.Listing { return m.listing }
+
+func (m *model) Unsure(string) bool { return m.unsure }
 
 func (m *model) Describe(feed string) (media.Description, bool) {
 	id := media.ParseID(feed)
@@ -303,6 +305,7 @@ func TestRefusals(t *testing.T) {
 	}{
 		{"bad/camera/0/5.m4s", &model{}, http.StatusUnauthorized},
 		{"good/other/0/5.m4s", &model{}, http.StatusNotFound},
+		{"good/other/0/5.m4s", &model{unsure: true}, http.StatusServiceUnavailable},
 		{"good/camera/4/5.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/-1.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/index.m3u8", &model{}, http.StatusServiceUnavailable},
