@@ -49,6 +49,14 @@ func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed
 	return r.Init, err
 }
 
+// ErrUnknown is among the reasons for a failure if a link that has heard from the origins has no such replay.
+var ErrUnknown = errors.New("no such replay")
+
+// Segments asks for those of a replay.
+func (c Client) Segments(ctx context.Context, replay string) (Segments, error) {
+	return first(ctx, c, "/v1/feeds/"+url.PathEscape(replay)+"/segments", func(Segments) error { return nil })
+}
+
 func first[T any](ctx context.Context, c Client, path string, check func(T) error) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -56,7 +64,12 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 	for _, base := range c.URLs {
 		go func() {
 			var document T
-			err := httpcall.Get(ctx, c.HTTP, base+path, maxDocumentBytes, &document)
+			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, base+path, nil, maxDocumentBytes)
+			if err == nil && answer.StatusCode == http.StatusGone {
+				err = ErrUnknown
+			} else if err == nil {
+				err = answer.Decode(&document)
+			}
 			if err == nil {
 				err = check(document)
 			}

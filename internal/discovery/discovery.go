@@ -140,3 +140,10 @@ type Rendition struct {
 	// Signed is the origin's manifest of Init, for media.InitRef.
 	Signed []byte `json:"signed"`
 }
+
+// Segments is the answer to GET /v1/feeds/REPLAY/segments.
+type Segments struct {
+	// Parts has, by seq, how many have pictures. The very last is shorter than the others by ShortfallMs.
+	Parts       []int `json:"parts"`
+	ShortfallMs int   `json:"shortfallMs"`
+}

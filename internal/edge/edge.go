@@ -77,8 +77,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
 	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready()) })
 	e.checkFiles()
+	mountLists := func(mux *http.ServeMux) {
+		programme.Mount(mux)
+		discovery.MountSegments(mux, store)
+	}
 	siteOf := func(l *link) *http.ServeMux {
-		site := l.site(programme.Mount, programme.ServePicture)
+		site := l.site(mountLists, programme.ServePicture)
 		players.For(l).Mount(site)
 		return site
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -50,9 +51,10 @@ type gateway struct {
 	links  discovery.Client
 	keys   []ed25519.PublicKey
 
-	mu      sync.Mutex // guards the rest, and keeps it in step with the viewer
-	current *viewing   // nil when no player is watching
-	last    *viewing   // the newest, watched or not
+	mu      sync.Mutex        // guards the rest, and keeps it in step with the viewer
+	current *viewing          // nil when no player is watching
+	last    *viewing          // the newest, watched or not
+	wanted  map[media.Ref]int // counts the open requests for each segment of a replay
 }
 
 // Serve answers players on listener until ctx ends. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
@@ -67,7 +69,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return err
 	}
-	g := &gateway{links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys}
+	g := &gateway{links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
 	for _, path := range paths {
 		g.links.URLs = append(g.links.URLs, path.Address)
 	}
@@ -90,6 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	mux.HandleFunc("GET /{$}", g.serveIndex)
 	mux.HandleFunc("GET /{feed}/index.m3u8", g.servePlaylist)
 	mux.HandleFunc("GET /{feed}/{segment}", g.serveSegment)
+	mux.HandleFunc(replayRoute, g.serveReplay)
 	server := &http.Server{Handler: onlyFor(config.Host, mux), ReadHeaderTimeout: patience}
 	defer server.Close()
 	stopped := make(chan error, 1)
@@ -99,7 +102,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		select {
 		case part := <-arrivals:
 			if err := g.receive(ctx, part); err != nil {
-				slog.Warn("skipped the rest of a segment", "segment", part.Ref, "error", err)
+				slog.Warn("cannot pass a segment on", "segment", part.Ref, "error", err)
 			}
 		case <-check:
 			g.leaveIfAbandoned()
@@ -148,6 +151,9 @@ func (g *gateway) receive(ctx context.Context, part arrival) error {
 	if v == nil || v.id != part.viewing || part.Index > 0 && (part.Ref != v.last.Ref || part.Index != v.last.Index+1) {
 		return nil
 	}
+	if part.Index == 0 {
+		v.reach(part.Header)
+	}
 	if part.Ref.Take != v.last.Ref.Take {
 		v.inits = map[plan.Rung][]byte{}
 	}
@@ -155,8 +161,12 @@ func (g *gateway) receive(ctx context.Context, part arrival) error {
 	if v.inits[rung] == nil {
 		ctx, cancel := context.WithTimeout(ctx, initWithin)
 		defer cancel()
-		init, err := g.links.Init(ctx, media.ID{Feed: part.Ref.Feed, Take: part.Ref.Take}.String(), rung, g.keys)
+		init, err := g.servers().Init(ctx, part.Ref.ID().String(), rung, g.keys)
 		if err != nil {
+			if part.Length > 0 { // a camera goes on with its next segment, but nothing of a replay may be left out
+				v.failed.Store(true)
+				g.leaveIf(func(current *viewing) bool { return current == v })
+			}
 			return err
 		}
 		v.inits[rung] = init
@@ -192,22 +202,29 @@ func (g *gateway) viewingOf(feed string) *viewing {
 
 var errNoFeed = errors.New("no such feed")
 
-// find looks for a feed. Any one link's word is enough, since another may be behind, or lie.
-func (g *gateway) find(ctx context.Context, feed string) error {
+// servers are those that the viewer may use.
+func (g *gateway) servers() discovery.Client { return g.links }
+
+// find looks for a feed that goes by all of some names. Any one link's word is enough, since another may be behind, or lie.
+func (g *gateway) find(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan error, len(g.links.URLs))
-	for _, url := range g.links.URLs {
+	is := func(f discovery.Feed) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !f.Has(name) })
+	}
+	urls := g.servers().URLs
+	answers := make(chan error, len(urls))
+	for _, url := range urls {
 		go func() {
 			programme, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
-			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f discovery.Feed) bool { return f.Has(feed) }) {
+			if err == nil && !slices.ContainsFunc(programme.Feeds, is) {
 				err = errNoFeed
 			}
 			answers <- err
 		}()
 	}
 	var failures []error
-	for range g.links.URLs {
+	for range urls {
 		err := <-answers
 		if err == nil {
 			return nil
@@ -219,29 +236,50 @@ func (g *gateway) find(ctx context.Context, feed string) error {
 
 // watch changes to a feed, unless the gateway is watching it already. One ticket is one viewer, so the last player wins.
 func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
-	if v := g.viewingOf(feed); v != nil {
-		return v, nil
+	was := g.viewingOf(feed)
+	if was != nil && !g.outdated(ctx, was) {
+		return was, nil
 	}
 	if err := g.find(ctx, feed); err != nil {
 		return nil, err
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.current != nil && g.current.feed == feed { // another request got here first, and waits on that viewing
+	if g.current != nil && g.current != was && g.current.feed == feed { // another request got here first, and waits on that viewing
 		return g.current, nil
 	}
-	g.current = newViewing(g.viewer.Watch(feed), feed)
-	if g.last != nil {
-		g.current.follow(g.last)
+	// A player ignores a number that it has passed. So a camera's numbers go by the clock, and on from those of any gateway before this one.
+	v, first := newViewing(g.viewer.Watch(feed), feed), int(time.Now().Unix()/int64(plan.SegmentTime/time.Second))
+	if g.last != nil && g.last.feed == feed {
+		first = max(first, g.last.stop())
 	}
-	g.last = g.current
-	return g.current, nil
+	v.startAt(first, first*media.Parts)
+	g.replace(v)
+	return v, nil
 }
 
-func (g *gateway) leaveIfAbandoned() {
+// outdated tells whether a replay has been withdrawn, or cut again under its name.
+func (g *gateway) outdated(ctx context.Context, v *viewing) bool {
+	ctx, cancel := context.WithTimeout(ctx, initWithin)
+	defer cancel()
+	take, replay, _ := v.state()
+	return replay && errors.Is(g.find(ctx, v.feed, take.String()), errNoFeed)
+}
+
+// replace needs the lock.
+func (g *gateway) replace(v *viewing) {
+	if g.last != nil {
+		g.last.stop()
+	}
+	g.current, g.last = v, v
+}
+
+func (g *gateway) leaveIfAbandoned() { g.leaveIf((*viewing).abandoned) }
+
+func (g *gateway) leaveIf(over func(*viewing) bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.current != nil && g.current.abandoned() {
+	if g.current != nil && over(g.current) {
 		g.viewer.Leave()
 		g.current.stop()
 		g.current = nil
@@ -249,7 +287,7 @@ func (g *gateway) leaveIfAbandoned() {
 }
 
 func (g *gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
-	programme, err := g.links.Programme(r.Context())
+	programme, err := g.servers().Programme(r.Context())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return
@@ -279,6 +317,10 @@ func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, g.whyNoVideo(), http.StatusServiceUnavailable)
 		return
 	}
+	if take, replay, _ := v.state(); replay {
+		listed, _ := g.segmentsOf(ctx, take) // without them each segment is said to last 2 s
+		playlist.Filled, playlist.Shortfall = listed.Parts, time.Duration(listed.ShortfallMs)*time.Millisecond
+	}
 	w.Header().Set("Content-Type", hls.ContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	fmt.Fprint(w, playlist)
@@ -295,22 +337,41 @@ func (g *gateway) whyNoVideo() string {
 	}
 }
 
-// serveSegment passes on each of a segment's parts as it comes.
+// serveSegment is for a camera.
 func (g *gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
-	number, err := strconv.Atoi(strings.TrimSuffix(r.PathValue("segment"), ".ts"))
 	g.mu.Lock()
 	v := g.last // a player that was paused goes on with the segments that it knows of
 	g.mu.Unlock()
-	if v == nil || v.feed != r.PathValue("feed") || err != nil || !v.lists(number) {
+	var s *segment
+	if number, ok := segmentOf(r); ok && v != nil && v.feed == r.PathValue("feed") {
+		if take, replay, running := v.state(); !replay && (running || g.find(r.Context(), take.String()) == nil) {
+			s = v.segment(number)
+		}
+	}
+	if s == nil {
 		http.NotFound(w, r)
 		return
 	}
+	_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
+}
+
+func segmentOf(r *http.Request) (number int, ok bool) {
+	number, err := strconv.Atoi(strings.TrimSuffix(r.PathValue("segment"), ".ts"))
+	return number, err == nil && number >= 0
+}
+
+// send passes on each of a segment's parts as it comes, and tells whether any has.
+func send(w http.ResponseWriter, parts iter.Seq2[[]byte, error]) (sent bool, _ error) {
 	w.Header().Set("Content-Type", "video/mp2t")
-	w.Header().Set("Cache-Control", "no-store") // each run of the gateway numbers its segments from 0
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
-	defer cancel()
-	for stream := range v.parts(ctx, number) {
-		_, _ = w.Write(stream) // these fail only if the player has gone, which ends ctx
+	w.Header().Set("Cache-Control", "no-store") // the next answer may be at another rung
+	_ = http.NewResponseController(w).Flush()   // these fail only if the player has gone, which ends parts
+	for stream, err := range parts {
+		if err != nil {
+			return sent, err
+		}
+		_, _ = w.Write(stream)
 		_ = http.NewResponseController(w).Flush()
+		sent = true
 	}
+	return sent, nil
 }

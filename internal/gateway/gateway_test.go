@@ -75,7 +75,10 @@ func TestASegmentIsPassedOnPartByPartUntilTheNextBegins(t *testing.T) {
 		v.add(0, []byte("a"))
 		got := make(chan string, 9)
 		go func() {
-			for stream := range v.parts(t.Context(), 0) {
+			for stream, err := range v.parts(t.Context(), v.segment(0)) {
+				if err != nil {
+					t.Error(err)
+				}
 				got <- string(stream)
 			}
 			got <- "end"
@@ -122,13 +125,14 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 		}}
 		g := &gateway{viewer: v, links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}}}
-		for first := 0; first < 9; first += 3 {
+		const count = 20 // more than the clock adds meanwhile
+		for first, round := int(time.Now().Unix()/2), 0; round < 3; first, round = first+count, round+1 {
 			watched, _ := g.watch(t.Context(), "main")
-			for range 3 {
+			for range count {
 				watched.add(0, []byte("video"))
 			}
 			watched.describe(false, false)
-			if playlist, _ := watched.playlist(t.Context()); playlist.First != first || watched.remuxer.parts != first*media.Parts {
+			if playlist, _ := watched.playlist(t.Context()); playlist.First != first+count-window || watched.remuxer.parts != first*media.Parts {
 				t.Errorf("after %d segments the playlist is %+v, and its time starts at part %d", first, playlist, watched.remuxer.parts)
 			}
 			time.Sleep(patience + time.Second)
@@ -136,7 +140,7 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 
 			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
 			r.SetPathValue("feed", "main")
-			r.SetPathValue("segment", fmt.Sprint(first+2, ".ts"))
+			r.SetPathValue("segment", fmt.Sprint(first+count-1, ".ts"))
 			if g.serveSegment(w, r); w.Body.String() != "video" {
 				t.Errorf("a player that wakes gets %d %q for a segment that was listed", w.Code, w.Body)
 			}

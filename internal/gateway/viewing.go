@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -11,93 +13,149 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
-// window is how many segments the playlist keeps. A player starts three from its end.
-const window = 8
+const (
+	// window is how many segments a viewing keeps. A camera's player starts three from their end.
+	window = 8
+	// ahead is how many segments of a replay may be asked for before they have begun. ffmpeg asks for the next before it reads the last.
+	ahead = 2
+)
 
-// viewing is the stream that the gateway has made of one feed since a player asked for it. A segment is in the playlist
-// from its first part on.
+var errCutShort = errors.New("the viewing stopped before the segment was whole")
+
+// viewing is the stream that the gateway has made of one feed since one tap or seek. A camera's segments are numbered by the gateway,
+// and are in the playlist from their first part on. A replay's go by their seqs.
 type viewing struct {
 	id   int // the viewer's count of viewings
 	feed string
+	// failed says that it was stopped for want of an init segment, and not for another viewing. A new seek can then make up for it.
+	failed atomic.Bool
 
 	// Only the goroutine that receives parts uses these three.
 	remuxer remuxer
 	last    media.Header         // of the last part that was added
 	inits   map[plan.Rung][]byte // of its take
 
-	mu                   sync.Mutex // guards the fields below
-	changed              sync.Cond
-	first                int        // the number of segments[0]
-	segments             [][][]byte // the parts of each
+	mu       sync.Mutex // guards the fields below, and the segments
+	changed  sync.Cond
+	first    int        // the number of segments[0]
+	segments []*segment // of which so many have begun
+	begun    int
+	// take is the newest, and length is a replay's number of segments. Both are an origin's word.
+	take                 media.ID
+	length               int
 	ready, replay, ended bool
 	missing              bool      // no link has its replay any more
 	stopped              bool      // it gets no more parts, though its feed may go on
 	asked                time.Time // when a player last asked for anything
+	readers              int       // the responses that wait for a part
+}
+
+// segment stays with the responses that have it, after it has left the window.
+type segment struct {
+	parts [][]byte
+	whole bool
 }
 
 func newViewing(id int, feed string) *viewing {
-	v := &viewing{id: id, feed: feed, asked: time.Now()}
+	v := &viewing{id: id, feed: feed, take: media.ParseID(feed), asked: time.Now()}
 	v.changed.L = &v.mu
 	return v
 }
 
-// follow makes a new viewing's numbers and time stamps go on from those of the one before. Its player may be one that was paused,
-// and a player ignores a number that it has passed.
-func (v *viewing) follow(before *viewing) {
-	v.first = before.stop()
-	v.remuxer.parts = v.first * media.Parts
+// startAt gives a new viewing its first number, and the time stamp of so many parts.
+func (v *viewing) startAt(number, parts int) { v.first, v.remuxer.parts = number, parts }
+
+// change calls edit under the lock, and wakes all who wait.
+func (v *viewing) change(edit func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	edit()
+	v.changed.Broadcast()
 }
 
 // stop returns the number after the last segment's.
-func (v *viewing) stop() int {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.stopped = true
-	v.changed.Broadcast()
-	return v.first + len(v.segments)
+func (v *viewing) stop() (next int) {
+	v.change(func() { v.stopped, next = true, v.first+v.begun })
+	return next
+}
+
+// reach is for a segment's first part, before that is added.
+func (v *viewing) reach(h media.Header) {
+	v.change(func() {
+		if v.stopped {
+			return
+		}
+		if h.Length > 0 && v.length == 0 {
+			v.startAt(0, 0)
+		}
+		v.take, v.length = h.Ref.ID(), h.Length
+		for v.finish(); h.Length > 0 && v.first+v.begun < h.Ref.Seq; v.finish() { // these have no pictures
+			v.begun++
+		}
+		if h.Length > 0 {
+			v.ready, v.replay = true, true
+		}
+	})
+}
+
+// at is the segment so many after the first. It needs the lock.
+func (v *viewing) at(i int) *segment {
+	for len(v.segments) <= i {
+		v.segments = append(v.segments, &segment{})
+	}
+	return v.segments[i]
+}
+
+// finish needs the lock.
+func (v *viewing) finish() {
+	if v.begun > 0 {
+		v.at(v.begun - 1).whole = true
+	}
 }
 
 func (v *viewing) add(index int, stream []byte) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.stopped {
-		return
-	}
-	if index == 0 {
-		v.segments = append(v.segments, nil)
-	}
-	newest := &v.segments[len(v.segments)-1]
-	*newest = append(*newest, stream)
-	if len(v.segments) > window {
-		v.segments[0] = nil
-		v.segments, v.first = v.segments[1:], v.first+1
-	}
-	v.changed.Broadcast()
+	v.change(func() {
+		if v.stopped {
+			return
+		}
+		if index == 0 {
+			v.finish()
+			v.begun++
+		}
+		s := v.at(v.begun - 1)
+		s.parts, s.whole = append(s.parts, stream), index == media.Parts-1
+		for v.begun > window {
+			v.segments[0] = nil
+			v.segments, v.first, v.begun = v.segments[1:], v.first+1, v.begun-1
+		}
+	})
 }
 
-// describe also lets the first playlist out, which must already say whether to play from the start.
+// describe also lets the first playlist out. A replay that ends before its last segment has been withdrawn.
 func (v *viewing) describe(replay, ended bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.ready, v.replay, v.ended = len(v.segments) > 0, replay, ended
-	v.changed.Broadcast()
+	v.change(func() {
+		v.ready, v.replay, v.ended = v.ready || v.begun > 0, v.replay || replay, ended
+		if ended && v.first+v.begun >= v.length {
+			v.finish()
+		}
+	})
 }
 
 // setMissing follows describe. A tap that no link has answered may be for a camera that is about to return, and a player quits at a 404.
-func (v *viewing) setMissing(missing bool) {
+func (v *viewing) setMissing(missing bool) { v.change(func() { v.missing = missing && v.replay }) }
+
+// state tells the newest take, whether that is a replay, and whether the viewer would still hear of its withdrawal.
+func (v *viewing) state() (take media.ID, replay, running bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.missing = missing && v.replay
-	v.changed.Broadcast()
+	return v.take, v.replay, v.running()
 }
+
+func (v *viewing) running() bool { return !v.ended && !v.stopped && !v.missing }
 
 // await calls done under the lock, until it is true or ctx ends.
 func (v *viewing) await(ctx context.Context, done func() bool) error {
-	defer context.AfterFunc(ctx, func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.changed.Broadcast()
-	})()
+	defer context.AfterFunc(ctx, func() { v.change(func() {}) })()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for ctx.Err() == nil && !done() {
@@ -110,14 +168,17 @@ func (v *viewing) await(ctx context.Context, done func() bool) error {
 func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) {
 	var missing bool
 	err = v.await(ctx, func() bool {
-		if missing = v.missing; !missing { // or a player that tries again would keep the gateway from the name's next take
+		if missing = v.missing || v.ended && !v.ready; !missing { // or a player that tries again would keep the gateway from the name's next take
 			v.asked = time.Now()
 		}
-		playlist = hls.Media{First: v.first, Count: len(v.segments), Suffix: ".ts", FromStart: v.replay, Ended: v.ended}
-		for i, parts := range v.segments {
-			if v.ended || i < len(v.segments)-1 {
-				playlist.Filled = append(playlist.Filled, len(parts))
+		playlist = hls.Media{First: v.first, Count: v.begun, Suffix: ".ts", Ended: v.ended}
+		for _, s := range v.segments {
+			if s.whole {
+				playlist.Filled = append(playlist.Filled, len(s.parts))
 			}
+		}
+		if v.replay {
+			playlist = hls.Media{Count: v.length, Suffix: ".ts", Folder: replayFolder(v.take), Ended: true}
 		}
 		return v.ready || missing
 	})
@@ -127,33 +188,49 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 	return playlist, err
 }
 
-func (v *viewing) lists(number int) bool {
+// segment is nil unless the viewing has it, or is about to.
+func (v *viewing) segment(number int) *segment {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.asked = time.Now()
-	return number >= v.first && number < v.first+len(v.segments)
+	switch i := number - v.first; {
+	case i < 0:
+	case v.replay && v.running() && i < v.begun+ahead, i < v.begun && (!v.replay || v.at(i).whole):
+		return v.at(i)
+	}
+	return nil
 }
 
-// parts yields the parts of a listed segment as they come, until it is over or ctx ends.
-func (v *viewing) parts(ctx context.Context, number int) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for index := range media.Parts {
-			var parts [][]byte
-			err := v.await(ctx, func() bool {
-				if number >= v.first {
-					parts = v.segments[number-v.first]
-				}
-				return index < len(parts) || v.ended || v.stopped || number < v.first+len(v.segments)-1
-			})
-			if err != nil || index >= len(parts) || !yield(parts[index]) {
+// parts yields those of a segment as they come. It ends with an error if ctx does, or if a replay's segment will not be whole.
+func (v *viewing) parts(ctx context.Context, s *segment) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for index := 0; ; index++ {
+			stream, over, err := v.part(ctx, s, index)
+			if over && err == nil || !yield(stream, err) || err != nil {
 				return
 			}
 		}
 	}
 }
 
+func (v *viewing) part(ctx context.Context, s *segment, index int) (stream []byte, over bool, err error) {
+	v.change(func() { v.readers++ })
+	err = v.await(ctx, func() bool { return index < len(s.parts) || s.whole || !v.running() })
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.readers, v.asked = v.readers-1, time.Now()
+	switch {
+	case err != nil:
+	case index < len(s.parts):
+		return s.parts[index], false, nil
+	case v.replay && !s.whole:
+		err = errCutShort
+	}
+	return nil, true, err
+}
+
 func (v *viewing) abandoned() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return time.Since(v.asked) > patience
+	return v.readers == 0 && time.Since(v.asked) > patience
 }

@@ -1,0 +1,99 @@
+package fans
+
+import (
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// playReplay plays one through a gateway as ffmpeg does: it goes by the numbers, and leaves out a segment that fails. It calls
+// before ahead of each segment, and returns the parts that came whole.
+func (h *fansHall) playReplay(gateway, name string, before func(count int)) []fansPlayed {
+	p, v, address := &fansPhone{h: h}, &fansViewing{}, gateway+"/"+name+"/index.m3u8"
+	var l fansPlaylist
+	for next, count := 0, 0; next < l.first+len(l.segments) || !l.ended; {
+		if next = max(next, l.first); next < l.first+len(l.segments) {
+			before(count)
+			p.readStream(v, l.segments[next-l.first])
+			next, count = next+1, count+1
+		} else if status, text, _ := fansGet(h.ctx, http.DefaultClient, address); status == http.StatusOK && h.wait(0.05) {
+			l = fansParsePlaylist(address, text)
+		} else {
+			break
+		}
+	}
+	return v.parts
+}
+
+func (h *fansHall) wantWhole(when, name string, parts []fansPlayed) {
+	h.t.Helper()
+	feeds, err := h.feeds(h.web(nil), h.servers()...)
+	rig.Must(h.t, err)
+	want := -1
+	for _, f := range feeds {
+		if f.Name == name {
+			want = f.EndMs / 200
+		}
+	}
+	if len(parts) != want || parts[want-1].source.at-parts[0].source.at != media.Position(want-1) {
+		h.t.Errorf("%s, the player got %d of the %d parts of %s", when, len(parts), want, name)
+	}
+}
+
+func TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(23)
+	rig.Must(t, h.cutReplay("main", "goal", 20))
+	_, gateway := h.startGateway("L0", "L1")
+	h.wantWhole("after a pause", "goal", h.playReplay(gateway, "goal", func(count int) {
+		if count == 1 {
+			h.wait(17)
+		}
+	}))
+	h.wantWhole("the second time", "goal", h.playReplay(gateway, "goal", func(int) {}))
+	h.verdict()
+}
+
+func TestBugTheGatewayServesNoWithdrawnReplay(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(5)
+	rig.Must(t, h.cutReplay("main", "goal", 2))
+	_, gateway := h.startGateway("L0", "L1")
+	h.wantWhole("at first", "goal", h.playReplay(gateway, "goal", func(int) {}))
+	address := gateway + "/goal/index.m3u8"
+	_, text, _ := fansGet(h.ctx, http.DefaultClient, address)
+	rig.Must(t, h.withdraw("goal"))
+	h.wait(2)
+	for _, asked := range []string{fansParsePlaylist(address, text).segments[0], address} {
+		if status, _, _ := fansGet(h.ctx, http.DefaultClient, asked); status != http.StatusNotFound {
+			t.Errorf("%s is answered with %d", asked, status)
+		}
+	}
+}
+
+func TestBugARestartedGatewaysNumbersGoOn(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(5)
+	end := func(gateway string) int {
+		_, text, _ := fansGet(h.ctx, http.DefaultClient, gateway+"/main/index.m3u8")
+		return fansParsePlaylist(gateway, text).first + strings.Count(text, ".ts")
+	}
+	name, gateway := h.startGateway("L0", "L1")
+	end(gateway)
+	h.wait(9)
+	before := end(gateway)
+	h.end(syscall.SIGKILL, name)
+	_, gateway = h.startGateway("L0", "L1")
+	end(gateway)
+	h.wait(4.5)
+	if after := end(gateway); after <= before {
+		t.Errorf("the playlist had reached number %d, and two segments after the restart it is at %d", before, after)
+	}
+}
