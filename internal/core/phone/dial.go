@@ -43,13 +43,11 @@ type dialer struct {
 	// misses counts the dials that TCP did not answer in time. An answer leaves it alone, so a path that needed patience has it at once the next time.
 	misses int
 	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
+	// hurried says that this dial's turn to be patient has been put off.
+	hurried bool
 }
 
-func (d *dialer) lost(now time.Duration, rejected bool) {
-	pause := redialPause
-	if rejected {
-		pause = rejectedPause
-	}
+func (d *dialer) lost(now, pause time.Duration) {
 	d.seed = d.seed*1664525 + 1013904223 // a generator that a browser can follow, in 32 bits
 	d.stage, d.failed, d.dialAt = idle, true, now+d.spread(pause)
 }
@@ -62,7 +60,7 @@ func (d *dialer) spread(pause time.Duration) time.Duration {
 // giveUp tells whether to hang up now, on a dial that has taken too long or a connection that is dead. That wait was pause enough.
 func (d *dialer) giveUp(c *clock, dead bool) bool {
 	over := dead || (d.stage == connecting || d.stage == handshaking) && c.reached(d.giveUpAt())
-	if over && d.stage == connecting {
+	if over && d.stage == connecting && !d.hurried {
 		d.misses++
 	}
 	if over {
@@ -71,14 +69,19 @@ func (d *dialer) giveUp(c *clock, dead bool) bool {
 	return over
 }
 
-// dial tells whether to dial now.
-func (d *dialer) dial(c *clock) bool {
+// dial tells whether to dial now. Only one of a path's two dials is patient at a time, so that the other soon finds a network that has returned.
+func (d *dialer) dial(c *clock, other *leg) bool {
 	due := d.stage == idle && c.reached(d.dialAt)
 	if due {
-		d.stage, d.dialAt = connecting, c.now
+		d.stage, d.dialAt, d.hurried = connecting, c.now, false
+		d.hurried = d.patient() && other != nil && other.patient()
 		c.reached(d.giveUpAt())
 	}
 	return due
+}
+
+func (d *dialer) patient() bool {
+	return d.stage == connecting && !d.hurried && d.misses%patientEvery == patientEvery-1
 }
 
 // far tells whether TCP has answered, but not before a patient dial.
@@ -88,9 +91,9 @@ func (d *dialer) giveUpAt() time.Duration {
 	switch {
 	case d.blind:
 		return d.dialAt + greetWithin/2
-	case d.stage == connecting && d.misses%longestEvery == longestEvery-1:
+	case d.patient() && d.misses%longestEvery == longestEvery-1:
 		return d.dialAt + time.Second + patientWithin
-	case d.stage == connecting && d.misses%patientEvery == patientEvery-1:
+	case d.patient():
 		return d.dialAt + patientWithin
 	case d.stage == connecting:
 		return d.dialAt + connectWithin

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 // sender, and leaves it for the backup if it fails. Every move is made in the same way: the path opens a second connection, its
 // standby, and changes over once that has been welcomed. Until then it keeps what it has, so no word of an edge can cost it a
 // connection that works. A standby subscribes to nothing, and is told only of changes of the sender.
+//
+// Silence alone shows a failed edge only after proto.SilentAfter, which is too long for a fan who has just tapped. So a path also dials when
+// a part is overdue, its edge is silent and no other path is good. It changes over if the silence outlasts TCP's repair of a lost packet.
+// A path that is well keeps no standby (journal/standby-connection.md).
 
 const (
 	// answerWithin is how long a first dial has to itself.
@@ -19,17 +24,9 @@ const (
 	// shunFor is how long a path stays away from an edge that has sent it wrong bytes. The plan moves the link sooner, if most phones agree.
 	shunFor = 5 * plan.SegmentTime
 	// unhurried is the mean delay of a dial that can wait. It outlasts the slot by which edges may hear of one plan apart.
-	unhurried = 3 * plan.Slot
-)
-
-// Standing says when a path that is well keeps a standby nonetheless.
-type Standing int
-
-// The choices.
-const (
-	StandNever Standing = iota
-	StandWhenAlone
-	StandAlways
+	unhurried = 2 * plan.Slot
+	// waryFor is how long a path keeps a standby after its edge has missed a part, and the least time between two changes for that alone.
+	waryFor = 5 * plan.SegmentTime
 )
 
 // Route names one connection: the path, by its Reach's Link, and the edge that it leads to.
@@ -57,6 +54,9 @@ type steering struct {
 	wantedAt time.Duration
 	wanted   bool
 	turn     int
+
+	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
+	waryUntil, hastyAt time.Duration
 
 	shunned      plan.EdgeID
 	shunnedUntil time.Duration
@@ -114,24 +114,32 @@ func (a *path) hearStandby(now time.Duration, message proto.Message) {
 
 // steer sees to the standby of a path to a shared link. The paths must have been graded, and are again if it changes over.
 func (p *Phone) steer(c *clock, a *path, watching bool) {
-	failing := a.failing(c, watching)
-	if !failing {
-		a.turn = 0
+	failing, missed := a.failing(c, watching), a.missedAt != 0 && p.paths.best != good
+	if missed {
+		a.waryUntil = a.missedAt + waryFor
 	}
-	if s := a.standby; s != nil && s.stage == connected && (failing || a.belongsAt(c.now, s.edge)) {
+	ready := a.standby != nil && a.standby.stage == connected
+	if ready && (failing || a.belongsAt(c.now, a.standby.edge) || missed && c.reached(max(a.hastyAt, a.missedAt+proto.RepairTime))) {
 		p.changeOver(c.now, a)
 		p.paths.grade(c, watching)
 		failing = false
+	}
+	if !failing {
+		a.turn = 0
 	}
 	delay, wanted := p.standbyDelay(c, a, failing)
 	if wanted && !a.wanted {
 		a.wantedAt = c.now
 	}
-	a.wanted = wanted
-	if !wanted && a.standby == nil {
-		return
+	if a.wanted = wanted; wanted || a.standby != nil {
+		p.dialStandby(c, a, failing, delay)
 	}
+}
+
+// dialStandby keeps to the best other edge, or tries each in turn if the path's own is failing.
+func (p *Phone) dialStandby(c *clock, a *path, failing bool, delay time.Duration) {
 	others := a.otherEdges(c.now, p.config.Edges)
+	wanted := a.wanted && len(others) > 0
 	if s := a.standby; s != nil && (!wanted || !failing && s.edge != others[0]) {
 		p.work.Hangups, a.standby = append(p.work.Hangups, Route{a.Link, s.edge}), nil
 	}
@@ -139,10 +147,16 @@ func (p *Phone) steer(c *clock, a *path, watching bool) {
 		a.standby = &leg{edge: others[0], dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
 	}
 	s := a.standby
-	if s != nil && s.giveUp(c, false) {
+	if s == nil {
+		return
+	}
+	if failing && s.stage == idle { // it may have been pausing for long, while the path was well
+		s.dialAt = min(s.dialAt, c.now+s.spread(redialPause))
+	}
+	if s.giveUp(c, false) {
 		p.work.Hangups = append(p.work.Hangups, Route{a.Link, s.edge})
 	}
-	if s != nil && s.dial(c) {
+	if s.dial(c, &a.leg) {
 		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
 		p.work.Dials = append(p.work.Dials, Route{a.Link, s.edge})
 	}
@@ -154,6 +168,21 @@ func (a *path) failing(c *clock, watching bool) bool {
 		return a.failed || c.reached(a.dialAt+answerWithin)
 	}
 	return a.blamed || watching && c.reached(a.silentAt())
+}
+
+// miss follows a part that is overdue for no known reason. If nothing has come from its edge either, on any link, that edge may have failed.
+func (ps *paths) miss(c *clock, late *path) {
+	lives := func(a *path) bool { return a.edge == late.edge && c.now < a.heard+2*a.status.RoundTrip+grace }
+	if !late.Shared || late.status.Overloaded || late.status.Granted.Grant.Waiting || slices.ContainsFunc(ps.all, lives) {
+		return
+	}
+	for _, a := range ps.all {
+		if a.edge == late.edge && a.stage == connected {
+			a.missedAt = cmp.Or(a.missedAt, c.now)
+		}
+	}
+	ps.grade(c, true)
+	c.reached(c.now + time.Millisecond) // to steer
 }
 
 // belongsAt tells whether the plan has an edge send on the path's link, and the path is willing.
@@ -173,14 +202,10 @@ func (p *Phone) standbyDelay(c *clock, a *path, failing bool) (_ time.Duration, 
 	switch {
 	case (failing || astray) && p.paths.best == good:
 		return redialPause, true
-	case failing || astray:
+	case failing || astray || !c.reached(a.waryUntil):
 		return 0, true
 	}
 	alone := !slices.ContainsFunc(p.paths.all, func(other *path) bool { return other.edge != a.edge })
-	stands := p.config.Standing == StandAlways || p.config.Standing == StandWhenAlone && alone && a == p.paths.all[0]
-	if stands && a.placement != nil && a.placement.Backup != a.edge {
-		return unhurried, true
-	}
 	return unhurried, a.missesPlans() && (alone || slices.ContainsFunc(p.paths.all, (*path).hearsPlans))
 }
 
@@ -205,7 +230,7 @@ func (a *path) otherEdges(now time.Duration, all []plan.EdgeID) []plan.EdgeID {
 		return 2
 	}
 	own := slices.Index(all, a.edge)
-	others := slices.Concat(all[own+1:], all[:own])
+	others := slices.Concat(all[own+1:], all[:max(own, 0)])
 	slices.SortStableFunc(others, func(x, y plan.EdgeID) int { return rank(x) - rank(y) })
 	return others
 }
@@ -216,8 +241,18 @@ func (p *Phone) changeOver(now time.Duration, a *path) {
 		a.shunned, a.shunnedUntil, a.probe, a.blamed = a.edge, now+shunFor, nil, false
 		p.wasted += p.viewing.disown(a) // or the new edge would be blamed for them
 	}
+	if a.missedAt != 0 {
+		a.hastyAt = now + waryFor
+	}
+	a.waryUntil = 0
 	p.hangUp(a)
 	a.leg, a.standby, a.wanted, a.benchedUntil = *a.standby, nil, false, 0
 	a.heard, a.hadAt, a.outdated = now, now, true
 	a.forgetViewing()
+}
+
+func (ps *paths) unknownEdge(known []plan.EdgeID) bool {
+	return slices.ContainsFunc(ps.all, func(a *path) bool {
+		return a.placement != nil && (!slices.Contains(known, a.placement.Edge) || !slices.Contains(known, a.placement.Backup))
+	})
 }

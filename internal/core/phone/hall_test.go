@@ -60,7 +60,8 @@ type hall struct {
 
 	epoch    plan.Epoch // 0 while there is no controller
 	grant    plan.Grant
-	others   plan.Kbps // of link 0, granted to other fans at the lowest rung
+	senders  plan.Senders // of the links that are shared
+	others   plan.Kbps    // of link 0, granted to other fans at the lowest rung
 	plans    map[plan.ID]solved
 	planAt   time.Duration
 	reports  []plan.Report
@@ -94,9 +95,10 @@ type solved struct {
 	rung plan.Rung
 }
 
-// node is one link, and the phone's path to it.
+// node is one link at one edge, and the phone's path to it.
 type node struct {
 	id     plan.LinkID
+	edge   plan.EdgeID
 	core   *edgetest.Link
 	shown  string // of the ticket, in the last greeting
 	origin *relaytest.Origin
@@ -106,6 +108,8 @@ type node struct {
 	handshake time.Duration
 	// A dead link refuses connections, and a paused one does nothing at all. An unplanned one is cut off from the controller.
 	dead, paused, unplanned, draining bool
+	// No packet passes between the phone and one that is cut.
+	cut bool
 	// lie, if set, alters each message, and swallows keeps the reports from the controller.
 	lie      lie
 	swallows bool
@@ -114,7 +118,14 @@ type node struct {
 	reports int   // that it has been sent
 }
 
+func (n *node) route() phone.Route { return phone.Route{Link: n.id, Edge: n.edge} }
+
+func (h *hall) at(r phone.Route) *node {
+	return h.links[slices.IndexFunc(h.links, func(n *node) bool { return n.route() == r })]
+}
+
 type conn struct {
+	mute     bool // none of its packets will ever pass
 	dialled  time.Duration
 	path     *link.Path // nil until the greeting has come
 	unsent   []frame    // in the link's socket
@@ -135,7 +146,7 @@ func newHall(t *testing.T, links int, takes ...*relaytest.Take) *hall {
 	h.phone = phone.New(phone.Config{Checker: countingChecker{opened: &h.opened}})
 	var signals []plan.Kbps
 	for id := range plan.LinkID(links) {
-		h.links, signals = append(h.links, &node{id: id, delay: 8 * ms}), append(signals, 2000-300*plan.Kbps(id))
+		h.links, signals = append(h.links, &node{id: id, edge: plan.EdgeID(id), delay: 8 * ms}), append(signals, 2000-300*plan.Kbps(id))
 		h.start(h.links[id], takes...)
 		h.grant.Split = append(h.grant.Split, plan.Share{Link: id, Kbps: 240 / plan.Kbps(links)})
 	}
@@ -147,11 +158,11 @@ func newHall(t *testing.T, links int, takes ...*relaytest.Take) *hall {
 func (h *hall) start(n *node, takes ...*relaytest.Take) {
 	h.disconnect(n)
 	n.dead, n.origin = false, relaytest.NewOrigin(ladder, takes...)
-	n.core = edgetest.New(h.now, link.Config{ID: n.id, Ladder: ladder, Store: n.origin.Relay}, h.settings())
+	n.core = edgetest.New(h.now, link.Config{ID: n.id, Edge: n.edge, Ladder: ladder, Store: n.origin.Relay}, h.settings())
 }
 
 func (h *hall) settings() link.Settings {
-	return link.Settings{Kbps: 100_000, BookPercent: 98, LiveDelay: h.liveDelay}
+	return link.Settings{Kbps: 100_000, Shared: h.senders != nil, BookPercent: 98, LiveDelay: h.liveDelay}
 }
 
 // move gives the paths these rates, and tells the phone so.
@@ -177,7 +188,7 @@ func (h *hall) work() {
 		h.watch(work)
 	}
 	for _, send := range work.Sends {
-		if n := h.links[send.Link]; n.conn != nil {
+		if n := h.at(send.Route); n.conn != nil {
 			n.conn.up = append(n.conn.up, frame{bytes: encode(send.Messages), arrives: h.now + n.delay})
 		}
 	}
@@ -187,11 +198,11 @@ func (h *hall) work() {
 		}
 		h.played = append(h.played, part)
 	}
-	for _, id := range work.Hangups {
-		h.links[id.Link].hangUp()
+	for _, r := range work.Hangups {
+		h.at(r).hangUp()
 	}
-	for _, id := range work.Dials {
-		h.links[id.Link].conn = &conn{dialled: h.now}
+	for _, r := range work.Dials {
+		h.at(r).conn = &conn{dialled: h.now, mute: h.at(r).cut}
 	}
 	h.wake = work.Wake
 }
@@ -281,7 +292,11 @@ func (h *hall) plan() {
 	}
 	for _, n := range reached {
 		_ = n.core.Control(h.now, &proto.Fence{Epoch: h.epoch})
-		_ = n.core.Control(h.now, &proto.Orders{ID: id, Born: h.now, Tables: []proto.Table{{Link: n.id, Grants: grants, Drain: n.draining}}})
+		orders := &proto.Orders{ID: id, Born: h.now, Senders: slices.Clone(h.senders)}
+		if s, shared := h.senders.Of(n.id); !shared || s.Edge == n.edge {
+			orders.Tables = []proto.Table{{Link: n.id, Grants: grants, Drain: n.draining}}
+		}
+		_ = n.core.Control(h.now, orders)
 	}
 }
 
@@ -296,7 +311,7 @@ func (h *hall) serve(n *node) {
 		h.tick(n)
 	}
 	c := n.conn
-	if c == nil {
+	if !n.passes() {
 		return
 	}
 	for left := n.kbps.Bytes(link.TickEvery); len(c.unsent) > 0 && left > 0; {
@@ -312,7 +327,7 @@ func (h *hall) serve(n *node) {
 			if h.overhear != nil {
 				h.overhear(n.id, m)
 			}
-			h.phone.Receive(h.now, phone.OwnRoute(n.id), m)
+			h.phone.Receive(h.now, n.route(), m)
 		}
 		h.work()
 	}
@@ -321,14 +336,14 @@ func (h *hall) serve(n *node) {
 // read gives a link what the phone has sent. TCP's handshake takes no time.
 func (h *hall) read(n *node) {
 	c := n.conn
-	if c == nil {
+	if !n.passes() {
 		return
 	}
 	if c.path == nil {
-		if h.phone.Accepted(phone.OwnRoute(n.id)); h.now < c.dialled+n.handshake {
+		if h.phone.Accepted(n.route()); h.now < c.dialled+n.handshake {
 			return
 		}
-		greeting := h.decode(encode(h.phone.Greeting(h.now, phone.OwnRoute(n.id))))
+		greeting := h.decode(encode(h.phone.Greeting(h.now, n.route())))
 		n.shown = greeting[0].(*proto.Hello).Ticket
 		c.path = n.core.Open(h.now, 0, greeting[0].(*proto.Hello), c, greeting[1:]...)
 	}
@@ -373,6 +388,8 @@ func (h *hall) tick(n *node) {
 	}
 }
 
+func (n *node) passes() bool { return n.conn != nil && !n.cut && !n.conn.mute }
+
 func (n *node) hangUp() {
 	if n.conn != nil && n.conn.path != nil {
 		n.core.Closed(n.conn.path)
@@ -384,7 +401,7 @@ func (n *node) hangUp() {
 func (h *hall) disconnect(n *node) {
 	if n.conn != nil {
 		n.hangUp()
-		h.phone.Lost(h.now, phone.OwnRoute(n.id), false)
+		h.phone.Lost(h.now, n.route(), false)
 		h.work()
 	}
 }

@@ -5,8 +5,6 @@ import {
   LONGEST_EVERY,
   PATIENT_EVERY,
   PATIENT_WITHIN,
-  REDIAL_PAUSE,
-  REJECTED_PAUSE,
   Stage,
 } from "../generated";
 import { type Duration, SECOND, div } from "../plan";
@@ -14,13 +12,24 @@ import type { Clock } from "./clock";
 
 export class Dialer {
   stage = Stage.Idle;
-  private misses = 0;
-  private dialAt: Duration = 0;
+  failed = false;
+  dialAt: Duration = 0;
+  private hurried = false;
 
   constructor(
     private readonly blind: boolean,
     private seed: number,
+    private misses = 0,
   ) {}
+
+  /** The dialer of a second connection over the same path. */
+  another(): Dialer {
+    return new Dialer(this.blind, this.seed + 1, this.misses);
+  }
+
+  private get patient(): boolean {
+    return this.stage === Stage.Connecting && !this.hurried && this.misses % PATIENT_EVERY === PATIENT_EVERY - 1;
+  }
 
   get dialling(): boolean {
     return this.stage === Stage.Connecting || this.stage === Stage.Handshaking;
@@ -30,22 +39,26 @@ export class Dialer {
     return this.stage >= Stage.Handshaking && this.misses >= PATIENT_EVERY - 1;
   }
 
-  lost(now: Duration, rejected: boolean): void {
-    const pause = rejected ? REJECTED_PAUSE : REDIAL_PAUSE;
+  lost(now: Duration, pause: Duration): void {
     this.seed = (Math.imul(this.seed, 1664525) + 1013904223) >>> 0;
-    [this.stage, this.dialAt] = [Stage.Idle, now + pause / 2 + div(pause * (this.seed >>> 22), 1 << 10)];
+    [this.stage, this.failed, this.dialAt] = [Stage.Idle, true, now + this.spread(pause)];
+  }
+
+  spread(pause: Duration): Duration {
+    return pause / 2 + div(pause * (this.seed >>> 22), 1 << 10);
   }
 
   giveUp(c: Clock, dead: boolean): boolean {
     const over = dead || (this.dialling && c.reached(this.giveUpAt()));
-    if (over && this.stage === Stage.Connecting) this.misses++;
-    if (over) [this.stage, this.dialAt] = [Stage.Idle, c.now];
+    if (over && this.stage === Stage.Connecting && !this.hurried) this.misses++;
+    if (over) [this.stage, this.failed, this.dialAt] = [Stage.Idle, true, c.now];
     return over;
   }
 
-  dial(c: Clock): boolean {
+  dial(c: Clock, other?: Dialer): boolean {
     if (this.stage !== Stage.Idle || !c.reached(this.dialAt)) return false;
-    [this.stage, this.dialAt] = [Stage.Connecting, c.now];
+    [this.stage, this.dialAt, this.hurried] = [Stage.Connecting, c.now, false];
+    this.hurried = this.patient && Boolean(other?.patient);
     c.reached(this.giveUpAt());
     return true;
   }
@@ -53,7 +66,7 @@ export class Dialer {
   private giveUpAt(): Duration {
     if (this.blind) return this.dialAt + GREET_WITHIN / 2;
     if (this.stage !== Stage.Connecting) return this.dialAt + GREET_WITHIN;
-    if (this.misses % LONGEST_EVERY === LONGEST_EVERY - 1) return this.dialAt + SECOND + PATIENT_WITHIN;
-    return this.dialAt + (this.misses % PATIENT_EVERY === PATIENT_EVERY - 1 ? PATIENT_WITHIN : CONNECT_WITHIN);
+    if (!this.patient) return this.dialAt + CONNECT_WITHIN;
+    return this.dialAt + PATIENT_WITHIN + (this.misses % LONGEST_EVERY === LONGEST_EVERY - 1 ? SECOND : 0);
   }
 }
