@@ -1,7 +1,7 @@
 // Builds player/generated.ts from the Go, and then dist/. Both are committed, so that `go build` needs no Node. With
 // --check it only says whether they are fresh.
 //
-// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, and the folder's HTML, CSS and SVG files.
+// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, any worker.js, and the folder's HTML, CSS and SVG files.
 import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, relative } from "node:path";
@@ -19,7 +19,7 @@ async function generate() {
 }
 
 function bundle(folder) {
-  const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$/.test(name));
+  const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$|^worker\.ts$/.test(name));
   const { outputFiles } = buildSync({
     entryPoints: ["main.ts", ...assets].map((name) => join(folder, name)),
     outdir: join("dist", folder),

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -48,14 +47,16 @@ const (
 // link is a rough model of a link, as one phone sees it. It has the phone's clock.
 type link struct {
 	*evening
-	id      plan.LinkID
-	reached bool
-	fault   fault
-	delay   time.Duration
-	kbps    plan.Kbps
-	status  proto.Status // what it says of itself
-	dial    dial
-	call    *call // nil while not connected
+	id        plan.LinkID
+	edge      plan.EdgeID
+	placement *proto.Placement // by the last plan that it has heard
+	reached   bool
+	fault     fault
+	delay     time.Duration
+	kbps      plan.Kbps
+	status    proto.Status // what it says of itself
+	dial      dial
+	call      *call // nil while not connected
 
 	// A far link's dial takes a roundTrip for each step, of which the last was at steppedAt.
 	roundTrip, steppedAt time.Duration
@@ -248,7 +249,7 @@ func (l *link) sayStatus() {
 		g.Plan.Epoch, g.Grant.Rung, g.Grant.Waiting = plan.Epoch(l.IntN(9)), plan.Rung(l.IntN(len(ladder)+1)), l.IntN(4) == 0
 		g.Born += l.between(-time.Second, time.Second)
 	}
-	c.toldAt = l.now
+	c.toldAt, s.Placement = l.now, l.place()
 	l.say(&s)
 }
 
@@ -301,17 +302,17 @@ func (l *link) welcome() {
 // tell gives the phone news of its connection.
 func (l *link) tell(do string, d dial) {
 	if l.dial, l.call, l.steppedAt = d, nil, l.now; do == "accepted" {
-		l.phone.Accepted(phone.OwnRoute(l.id))
+		l.phone.Accepted(l.route())
 	} else {
-		l.phone.Lost(l.now, phone.OwnRoute(l.id), do == "rejected")
+		l.phone.Lost(l.now, l.route(), do == "rejected")
 	}
-	l.record(step{Do: do, Link: l.id})
+	l.record(step{Do: do, Link: l.id, Edge: l.edge})
 }
 
 func (l *link) greet() {
 	l.dial, l.call = open, &call{}
-	s := step{Do: "greet", Link: l.id}
-	for _, m := range l.phone.Greeting(l.now, phone.OwnRoute(l.id)) {
+	s := step{Do: "greet", Link: l.id, Edge: l.edge}
+	for _, m := range l.phone.Greeting(l.now, l.route()) {
 		s.Want = append(s.Want, fmt.Sprintf("greet %x", proto.Append(nil, m)))
 		l.hear(m)
 	}
@@ -339,7 +340,7 @@ func (l *link) move() {
 		if l.about(100 * time.Millisecond) {
 			l.sayCameras()
 		}
-		if l.now > l.call.toldAt+proto.MostQuiet-2*stride && l.call.subscription.Feed != "" {
+		if l.now > l.call.toldAt+proto.MostQuiet-2*stride && (l.call.subscription.Feed != "" || l.senders != nil && l.about(time.Second)) {
 			l.sayStatus()
 		}
 		if l.now >= l.call.busyUntil && l.fault != withholdsVideo && !l.status.Lacks {
@@ -348,7 +349,7 @@ func (l *link) move() {
 		for l.call != nil && len(l.call.frames) > 0 && l.call.frames[0].arrives <= l.now {
 			f := l.call.frames[0]
 			l.call.frames = l.call.frames[1:]
-			l.deliver(l.id, f.bytes)
+			l.deliver(l.route(), f.bytes)
 		}
 	}
 }

@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -28,8 +29,10 @@ const (
 	evenings, calmEvenings = 80, 20
 	// Thin evenings follow those. Their paths carry about a bitrate, and their links hear an origin that has restarted.
 	thinEvenings = 30
-	// The last are thin too, and the phone reaches more links than it can use. In the last of those, half of the links are far.
+	// The next are thin too, and the phone reaches more links than it can use. In the last of those, half of the links are far.
 	spareEvenings, farEvenings = 26, 6
+	// After all those, three edges share the links.
+	sharedEvenings, firstShared = 40, evenings + thinEvenings + spareEvenings
 
 	eveningLength = 60 * time.Second
 	zeroMs        = 1_900_000_000_000
@@ -41,7 +44,7 @@ var opened = map[string]*media.Header{}
 
 func main() {
 	out := bufio.NewWriter(os.Stdout)
-	for seed := range uint64(evenings + thinEvenings + spareEvenings) {
+	for seed := range uint64(firstShared + sharedEvenings) {
 		newEvening(seed, json.NewEncoder(out)).run()
 	}
 	if err := out.Flush(); err != nil {
@@ -53,6 +56,8 @@ type step struct {
 	Now    time.Duration `json:"now"`
 	Do     string        `json:"do"`
 	Link   plan.LinkID   `json:"link"`
+	Edge   plan.EdgeID   `json:"edge"`
+	Edges  []plan.EdgeID `json:"edges,omitempty"`
 	Feed   string        `json:"feed"`
 	Cue    *cue          `json:"cue,omitempty"`
 	Reach  []reach       `json:"reach,omitempty"`
@@ -75,16 +80,18 @@ type cue struct {
 type reach struct {
 	Link       plan.LinkID `json:"link"`
 	SignalKbps plan.Kbps   `json:"signalKbps"`
+	Shared     bool        `json:"shared"`
 }
 
 type evening struct {
 	*rand.Rand
-	out   *json.Encoder
-	phone *phone.Phone
-	links []*link // by ID
-	grant proto.Granted
-	now   time.Duration
-	wake  time.Duration
+	out     *json.Encoder
+	phone   *phone.Phone
+	links   []*link       // by ID, and then again for each other edge that shares them
+	senders []plan.Sender // by link, if they are shared
+	grant   proto.Granted
+	now     time.Duration
+	wake    time.Duration
 
 	liveDelay, faultEvery time.Duration
 	// lag is how long after its filming a part is sent. It is 0 unless the evening is calm.
@@ -98,7 +105,7 @@ type evening struct {
 func newEvening(seed uint64, out *json.Encoder) *evening {
 	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
 	e.liveDelay, e.faultEvery = e.between(0, 4*time.Second), e.between(2*time.Second, 20*time.Second)
-	if e.thin = seed >= evenings; e.thin {
+	if e.thin = seed >= evenings && seed < firstShared; e.thin {
 		e.faultEvery = time.Duration(2+seed%3*3) * time.Second
 	} else if seed >= evenings-calmEvenings {
 		e.lag, e.faultEvery = e.liveDelay+e.between(500*time.Millisecond, 2*time.Second), eveningLength
@@ -106,21 +113,25 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
 	config := phone.Config{
 		Ticket: []string{"token", "secret~a.b.c.key", "a.b.c.key", "a.b.c", "secret~token", "token"}[seed%6], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
-		Rungs: rungs, Seed: e.Uint32(), Entropy: "entropy", BlindDial: seed%4 == 0,
+		Rungs: rungs, Seed: e.Uint32(), Entropy: "entropy", BlindDial: seed%4 == 0, Edges: edges[:min(3, 1+seed%5)],
 	}
 	e.phone = phone.New(config)
 	links := plan.LinkID(plan.MaxPaths + 1)
-	if e.spares = seed >= evenings+thinEvenings; e.spares {
+	if e.spares = e.thin && seed >= evenings+thinEvenings; e.spares {
 		links += 3
 	}
+	if seed >= firstShared {
+		e.share(1 + plan.LinkID(seed%3))
+		links = 0
+	}
 	for id := range links {
-		e.links = append(e.links, &link{evening: e, id: id})
+		e.links = append(e.links, &link{evening: e, id: id, edge: plan.EdgeID(id)})
 		e.links[id].changeFault()
 		if seed >= evenings+thinEvenings+spareEvenings-farEvenings && id%2 == 1 {
 			e.links[id].roundTrip = e.between(200*time.Millisecond, time.Second)
 		}
 	}
-	e.print(step{Do: "new", Ticket: config.Ticket, Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
+	e.print(step{Do: "new", Ticket: config.Ticket, Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial, Edges: config.Edges})
 	return e
 }
 
@@ -157,6 +168,7 @@ func (e *evening) run() {
 			e.stuck, e.stuckUntil = min(e.IntN(2*media.Parts), media.Parts-1), e.now+e.between(0, 6*time.Second)
 		}
 		e.replan()
+		e.handOver()
 		for _, l := range e.links {
 			l.move()
 		}
@@ -197,13 +209,14 @@ func (e *evening) seek(name string) {
 func (e *evening) walk() {
 	var to []phone.Reach
 	s := step{Do: "move"}
-	ids, n := e.Perm(len(e.links)), 1+e.IntN(len(e.links))
+	links := cmp.Or(len(e.senders), len(e.links))
+	ids, n := e.Perm(links), 1+e.IntN(links)
 	if e.spares {
 		n = max(n, plan.MaxPaths+2)
 	}
 	for _, id := range ids[:n] {
-		r := phone.Reach{Link: plan.LinkID(id), SignalKbps: plan.Kbps(e.IntN(2) * e.IntN(6000))}
-		to, s.Reach = append(to, r), append(s.Reach, reach{r.Link, r.SignalKbps})
+		r := phone.Reach{Link: plan.LinkID(id), SignalKbps: plan.Kbps(e.IntN(2) * e.IntN(6000)), Shared: e.senders != nil}
+		to, s.Reach = append(to, r), append(s.Reach, reach{r.Link, r.SignalKbps, r.Shared})
 	}
 	for _, l := range e.links {
 		i := slices.IndexFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
@@ -235,12 +248,12 @@ func (e *evening) replan() {
 	}
 }
 
-func (e *evening) deliver(from plan.LinkID, frame []byte) {
+func (e *evening) deliver(from phone.Route, frame []byte) {
 	must(proto.Each(frame, func(m proto.Message) error {
-		e.phone.Receive(e.now, phone.OwnRoute(from), m)
+		e.phone.Receive(e.now, from, m)
 		return nil
 	}))
-	e.record(step{Do: "receive", Link: from, Bytes: frame})
+	e.record(step{Do: "receive", Link: from.Link, Edge: from.Edge, Bytes: frame})
 }
 
 // record follows every input. It prints that with the phone's work, and carries this out.
@@ -252,9 +265,9 @@ func (e *evening) record(s step) {
 		var frame []byte
 		for _, m := range send.Messages {
 			frame = proto.Append(frame, m)
-			e.links[send.Link].hear(m)
+			e.at(send.Route).hear(m)
 		}
-		want("send %d %x", send.Link, frame)
+		want("send %d %d %x", send.Link, send.Edge, frame)
 	}
 	for _, part := range out.Parts {
 		want("part %v %d %d %d %d %d", part.Ref, part.Index, part.Done, part.Plays, part.PartTime, part.Skip)
@@ -263,21 +276,19 @@ func (e *evening) record(s step) {
 		}
 	}
 	for _, route := range out.Hangups {
-		link := route.Link
-		want("hangup %d", link)
-		e.links[link].dial, e.links[link].call = none, nil
+		want("hangup %d %d", route.Link, route.Edge)
+		e.at(route).dial, e.at(route).call = none, nil
 	}
 	for _, route := range out.Dials {
-		link := route.Link
-		want("dial %d", link)
-		e.links[link].dial, e.links[link].steppedAt = ringing, e.now
+		want("dial %d %d", route.Link, route.Edge)
+		e.at(route).dial, e.at(route).steppedAt = ringing, e.now
 	}
 	if e.wake = out.Wake; e.wake > 24*time.Hour {
 		want("wake never")
 	} else {
 		want("wake %d", e.wake)
 	}
-	want("status %v %d %d %t %d %t", status.Plan, status.Grant.Rung, status.Buffer, status.Waiting, status.Kind, status.Ended)
+	want("status %v %d %d %t %d %t %t", status.Plan, status.Grant.Rung, status.Buffer, status.Waiting, status.Kind, status.Ended, status.UnknownEdge)
 	e.print(s)
 }
 

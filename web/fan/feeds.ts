@@ -1,16 +1,14 @@
 // The buttons for the cameras, the replays and a replay's angles.
 import type { Angle, Feed } from "../player/main";
-import { SEGMENT_MS } from "../player/playback";
 import { identity } from "../player/programme";
 import { byID, element } from "./dom";
 import { remark } from "./notice";
 import { Pictures } from "./pictures";
+import { lengthMs } from "./timeline";
 
 /** By the feed's identity. A button outlives a change of the list, so that a new replay cannot swallow a tap. */
 let buttons = new Map<string, HTMLButtonElement>();
 const pictures = new Pictures();
-
-export const lengthMs = (replay: Feed | Angle) => replay.endMs || replay.length * SEGMENT_MS;
 
 function newButton(feed: Feed): HTMLButtonElement {
   if (feed.length === 0) return element("button", feed.title);

@@ -5,14 +5,14 @@ import { showBrand } from "./brand";
 import { CameraChoice, awaitsDate, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
-import { lengthMs, markWatched, showAngles, showFeeds } from "./feeds";
+import { markWatched, showAngles, showFeeds } from "./feeds";
 import { wireFullScreen } from "./fullscreen";
 import { NO_TICKET, OFFLINE, QUIET_MS, remark, showNotice } from "./notice";
 import { type Screen, openScreen } from "./screen";
 import { holdPictures } from "./still";
 import { forGood, forThisTab } from "./storage";
 import { Tickets } from "./ticket";
-import { type Span, angleSpan, inside } from "./timeline";
+import { type Span, inside, spanOf } from "./timeline";
 
 const RETRY_MS = 1000;
 /** How much longer a replay that has begun is waited for. One that the origins have lost does not end, since none signs that. */
@@ -80,11 +80,6 @@ function windowOf(playback: Playback | undefined): Span | undefined {
   return window && window.take === playback!.showing()?.take
     ? { ...window, camera: true, liveMs: playback!.liveWithinMs() }
     : undefined;
-}
-
-/** The part of an angle that shows the same play as its replay. */
-function spanOf(replay: Feed, angle: Feed | Angle): Span {
-  return angleSpan(across({ take: replay.take, atMs: 0 }, replay, angle)?.atMs ?? 0, lengthMs(angle));
 }
 
 function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
@@ -235,6 +230,9 @@ function wireVideo(): void {
   wireFullScreen(video);
 }
 
+/** Only a secure page has service workers, and the fan may forbid them. A reload then needs the server that the page came from. */
+const keepForReload = () => navigator.serviceWorker?.register("worker.js").catch(() => {});
+
 async function start(ticket: string): Promise<void> {
   const url = new URL(".", location.href).href.slice(0, -1);
   const failed = () => setTimeout(restart, RETRY_MS);
@@ -250,6 +248,7 @@ async function start(ticket: string): Promise<void> {
   holdPictures(video, byID("still"));
   document.onvisibilitychange = () => (restWhileHidden(), refreshControls(viewing));
   setInterval(refresh, 100);
+  setTimeout(keepForReload, RETRY_MS); // the first picture goes first
 }
 
 window.onhashchange = () => location.reload(); // the fan has scanned another ticket

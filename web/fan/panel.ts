@@ -50,9 +50,14 @@ export function runPanel(kestrel: Kestrel): void {
     byID("links").replaceChildren(
       ...status.paths.map(({ link, state }) => {
         const share = status.grant.split.find((s) => s.link === link);
-        const name = kestrel.venue.links.find((l) => l.id === link)!.name;
+        const name = kestrel.venue.links.find((l) => l.id === link)?.name;
         const detail = state === PathState.Up && share ? mbit(share.kbps) : STATES[state as PathState];
-        return element("li", swatch(link), name, element("small", detail));
+        return element(
+          "li",
+          swatch(name ? link : kestrel.venue.link),
+          name ?? `Through ${status.server}`,
+          element("small", detail),
+        );
       }),
     );
     byID("segments").replaceChildren(...recent.map((parts) => row(parts, status.ladder)));

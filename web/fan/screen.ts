@@ -56,16 +56,19 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
   };
 }
 
-/** For an iPhone before iOS 17.1, which has no Media Source: its own player, on one link. */
+/** For an iPhone before iOS 17.1, which has no Media Source: its own player, on one link. If an edge fails it, it goes to the next. */
 async function native(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
   const venue = await getVenue(options.url);
-  const link = venue.links.find(({ id }) => id === venue.link)!;
+  const own = venue.links.filter(({ id }) => id === venue.link);
+  const servers = own.length > 0 ? own : [...venue.edges];
   const programme = new Programme(on.feeds);
-  programme.follow([link]);
+  programme.follow(servers);
   byID("panel").hidden = true;
   let ticket: Answer;
   video.addEventListener("loadeddata", () => (ticket = "taken"));
   video.onerror = async () => {
+    servers.push(servers.shift()!);
+    programme.follow(servers);
     on.failed();
     const response = await fetch(video.src).catch(() => undefined); // the element does not say why
     if (response?.status === 401 || response?.status === 403) ticket = "refused";
@@ -73,8 +76,8 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   return {
     venue,
     play: (feed) =>
-      void (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
-    picture: (feed) => pictureURL(link, feed),
+      void (video.src = `${servers[0].url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
+    picture: (feed) => pictureURL(servers[0], feed),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain(waitedMs, offAir) {
       if (ticket === "refused") return REFUSED;

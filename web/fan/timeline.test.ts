@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { across } from "../player/playback";
-import { angleSpan, keyFrameFor } from "./timeline";
+import { angleSpan, inside, keyFrameFor, spanOf } from "./timeline";
 
 test("a scrub goes to a key frame, always the way that it was moved, and stays inside", () => {
   const angle = { fromMs: 700, toMs: 12_700, camera: false };
@@ -28,4 +28,15 @@ test("another angle has the same instant only if both are dated, and the take is
 test("a fan can reach all of an angle that has more of the play than its lead", () => {
   assert.deepEqual(angleSpan(700, 16_700), { fromMs: 700, toMs: 16_700, camera: false });
   assert.deepEqual(angleSpan(13_000, 16_700), { fromMs: 0, toMs: 16_700, camera: false });
+});
+
+test("a change of angle keeps the instant, though the lead camera dropped out for 6 s of the play", () => {
+  const angle = { name: "b", title: "", take: 2, length: 9, endMs: 16_700, dates: [{ seq: 0, filmed: 99_300 }] };
+  const dates = [
+    { seq: 0, filmed: 100_000 },
+    { seq: 2, filmed: 110_000 },
+  ];
+  const lead = { ...angle, take: 1, length: 5, endMs: 10_000, dates, created: "" };
+  const there = (atMs: number) => inside(spanOf(lead, angle), across({ take: 1, atMs }, lead, angle)!.atMs);
+  assert.deepEqual([1000, 4000, 9000].map(there), [1700, 10_700, 15_700]);
 });

@@ -1,5 +1,6 @@
 // What the scrubber stands for, and where letting go of it leads. All times are media times of the take on the screen.
-import { SEGMENT_MS } from "../player/playback";
+import type { Angle, Feed } from "../player/main";
+import { SEGMENT_MS, across } from "../player/playback";
 
 /** The origins' window of a camera, or a replay. */
 export interface Span {
@@ -19,6 +20,13 @@ export const angleSpan = (leadStartMs: number, lengthMs: number): Span => ({
   toMs: lengthMs,
   camera: false,
 });
+
+export const lengthMs = (replay: Feed | Angle) => replay.endMs || replay.length * SEGMENT_MS;
+
+/** The part of an angle that shows the same play as its replay. */
+export function spanOf(replay: Feed, angle: Feed | Angle): Span {
+  return angleSpan(across({ take: replay.take, atMs: 0 }, replay, angle)?.atMs ?? 0, lengthMs(angle));
+}
 
 const clamp = (n: number, least: number, most: number) => Math.max(least, Math.min(n, most));
 

@@ -4,6 +4,7 @@ import { type Keys, matches } from "./header";
 import { type Rendition, fullName, parseID, renditionName } from "./media";
 import type { LinkID } from "./plan";
 
+/** A link with an address of its own. */
 export interface Link {
   id: LinkID;
   name: string;
@@ -11,15 +12,19 @@ export interface Link {
   url: string;
 }
 
+/** A server that sends on the other links. Its id is no such link's, and it answers as one does. */
+export type Edge = Link;
+
 export interface Venue {
   name: string;
   /** Its colours, as #rrggbb, and whether a link's /v1/logo gives a picture. */
   background?: string;
   accent?: string;
   logo?: boolean;
-  /** The link that answered. */
+  /** The asker's link. Unless that is among `links`, it is reached at `edges`, of which its sender is the first. */
   link: LinkID;
   links: Link[];
+  edges: Edge[];
   manifestKeys: string[];
 }
 

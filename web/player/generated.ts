@@ -42,6 +42,7 @@ export const MAX_SEQ = 1073741824;
 export enum Kind {
   Live = 1,
   Replay = 2,
+  Cutoff = 3,
 }
 export const MAX_GAPS = 5;
 export const MAX_ORDER = 9007199254740991;
@@ -83,6 +84,10 @@ export enum Stage {
   Handshaking = 2,
   Connected = 3,
 }
+export const ANSWER_WITHIN = 500000000;
+export const SHUN_FOR = 10000000000;
+export const UNHURRIED = 1000000000;
+export const WARY_FOR = 10000000000;
 export const LEAVE_AFTER = 500000000;
 export const DISPUTE_TIME = 1000000000;
 export const MOST_LAG = 2000000000;

@@ -1,31 +1,25 @@
-// Joins the viewer, the finder and discovery into the one object that a page uses.
+// Joins the viewer, its servers and discovery into the one object that a page uses.
 import type { HlsConfig } from "hls.js";
-import { type Feed, type Link, type Venue, fromBase64, getVenue, pictureURL, reaches } from "./discovery";
+import { type Feed, type Venue, fromBase64, getVenue, pictureURL } from "./discovery";
 import { Feeder, type Player } from "./feeder";
-import { Finder } from "./finder";
-import { Grade } from "./generated";
 import { Keys } from "./header";
 import { Inits } from "./inits";
 import { hlsConfig } from "./loader";
 import { parseID } from "./media";
 import type { Part, PhoneStatus } from "./phone/phone";
 import type { Cue as PhoneCue } from "./phone/seek";
-import type { LinkID } from "./plan";
 import { type Cue, Playback } from "./playback";
 import { Playlist } from "./playlist";
 import { Programme } from "./programme";
+import { Edges, OwnLinks, type Servers } from "./servers";
 import { Viewer } from "./viewer";
 
-/** How long a link must have been of no use before another is looked for. */
-const LOST_AFTER_MS = 2000;
-const SEARCH_EVERY_MS = 1000;
-/** The pause after a search that found nothing, while some link still works. */
-const REST_MS = 10_000;
+const REVIEW_EVERY_MS = 1000;
 /** How many of the first cameras' init segments are fetched before any tap on them. */
 const READY_CAMERAS = 8;
 
 export interface Options {
-  /** Any link, as https://HOST:PORT. */
+  /** Any edge or link, as https://HOST:PORT. */
   url: string;
   ticket: string;
   /** How many of the lowest rungs the screen wants. The default is all. */
@@ -37,6 +31,8 @@ export interface Status extends PhoneStatus {
   refusal: string;
   /** Whether a link that has taken the ticket is connected. */
   admitted: boolean;
+  /** The name of the edge or link that serves it best. */
+  server: string;
 }
 
 const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, ms));
@@ -55,9 +51,7 @@ export class Kestrel {
 
   private readonly inits: Inits;
   private readonly viewer: Viewer;
-  private readonly finder: Finder;
-  /** When each link was last of use, or was taken on. */
-  private readonly useful = new Map<LinkID, number>();
+  private readonly servers: Servers;
   /** Undefined while the fan is not watching. */
   private feeder?: Feeder;
   private playback?: Playback;
@@ -79,22 +73,17 @@ export class Kestrel {
     options: Options,
   ) {
     const keys = new Keys(venue.manifestKeys.map(fromBase64));
-    const fittestFirst = () => [...this.finder.held].sort((a, b) => Number(this.works(b)) - Number(this.works(a)));
-    this.inits = new Inits(keys, fittestFirst, (failed) => this.feeder?.release(failed));
+    this.inits = new Inits(
+      keys,
+      () => this.servers.fittestFirst(),
+      (failed) => this.feeder?.release(failed),
+    );
     this.viewer = new Viewer({ ticket: options.ticket, keys, rungs: options.rungs ?? 0 }, (parts) =>
       this.advanced(parts),
     );
-    this.finder = new Finder(
-      venue.links,
-      venue.links.find((link) => link.id === venue.link)!,
-      {
-        reaches,
-        lost: (link) => this.lost(link),
-        move: (links) => this.move(links),
-      },
-    );
-    for (const { id } of this.finder.held) this.useful.set(id, performance.now());
-    void this.followFan();
+    const own = venue.links.find((link) => link.id === venue.link);
+    this.servers = own ? new OwnLinks(venue.links, own, this.viewer) : new Edges(venue, this.viewer);
+    void this.keepUp();
     this.followProgramme();
   }
 
@@ -126,13 +115,15 @@ export class Kestrel {
 
   close(): void {
     this.leave();
+    this.servers.close();
     this.viewer.move([]);
     this.programme.follow([]);
     this.closed = true;
   }
 
   status(): Status {
-    return { ...this.viewer.status(), refusal: this.viewer.refusal(), admitted: this.viewer.admitted() };
+    const [{ viewer }, [{ name }]] = [this, this.servers.fittestFirst()];
+    return { ...viewer.status(), refusal: viewer.refusal(), admitted: viewer.admitted(), server: name };
   }
 
   private watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Playback): void {
@@ -148,7 +139,7 @@ export class Kestrel {
    * the list of feeds, on which a page makes its own. The first part then comes with the handshake.
    */
   private dial(): void {
-    if (this.viewer.phone.paths.all.length === 0) this.move(this.finder.held);
+    if (!this.closed && this.viewer.phone.paths.all.length === 0) this.servers.dial();
   }
 
   private advanced(parts: Part[]): void {
@@ -188,40 +179,15 @@ export class Kestrel {
     return playlist.file(file.join("/"));
   }
 
-  private move(links: Link[]): void {
-    if (this.closed) return;
-    for (const link of links) {
-      if (!this.viewer.phone.paths.to(link.id)) this.useful.set(link.id, performance.now());
-    }
-    this.viewer.move(links);
-  }
-
-  private works(link: Link): boolean {
-    const path = this.viewer.phone.paths.to(link.id);
-    return path !== undefined && (path.grade !== Grade.Down || path.rests) && !path.status.draining;
-  }
-
-  private lost(link: Link): boolean {
-    if (this.works(link)) this.useful.set(link.id, performance.now());
-    return performance.now() - this.useful.get(link.id)! > LOST_AFTER_MS;
-  }
-
-  private async followFan(): Promise<void> {
-    let rest = { until: 0, working: 0 };
+  private async keepUp(): Promise<void> {
     while (!this.closed) {
-      await sleep(SEARCH_EVERY_MS);
+      await sleep(REVIEW_EVERY_MS);
       this.followProgramme();
-      const working = this.finder.held.filter((link) => !this.lost(link)).length;
-      if (working === this.finder.held.length || this.viewer.refusedByAll()) continue;
-      if (working > 0 && working >= rest.working && performance.now() < rest.until) continue;
-      await this.finder.search();
-      rest = { until: performance.now() + REST_MS, working };
+      await this.servers.review();
     }
   }
 
   private followProgramme(): void {
-    if (this.closed) return;
-    const useful = this.finder.held.filter((link) => !this.lost(link));
-    this.programme.follow(useful.length > 0 ? useful : this.finder.held);
+    if (!this.closed) this.programme.follow(this.servers.useful());
   }
 }

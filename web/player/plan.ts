@@ -8,6 +8,7 @@ export type Kbps = number;
 /** An index into the ladder. Rung 0 is the lowest. */
 export type Rung = number;
 export type LinkID = number;
+export type EdgeID = number;
 
 export type Granted = Status["granted"];
 export type Grant = Granted["grant"];

@@ -1,40 +1,41 @@
 // Gives the phone's logic its sockets and its clock, as the Go package viewer does.
-import type { Link } from "./discovery";
+import type { Edge, Link } from "./discovery";
 import { now } from "./clock";
 import { Malformed } from "./coder";
 import { PATH_URL } from "./generated";
+import type { Route } from "./phone/leg";
 import { type Config, type Part, Phone, type PhoneStatus } from "./phone/phone";
 import type { Cue } from "./phone/seek";
-import { type LinkID, MILLISECOND } from "./plan";
+import { type EdgeID, type LinkID, MILLISECOND } from "./plan";
 import { decode, encode, subprotocols } from "./proto";
 
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
 
-/** A link in use, and its present connection. */
-interface Route {
-  readonly link: Link;
+/** The last dial to one server, which is an edge or a link with an address of its own. */
+interface Call {
   socket?: WebSocket;
-  /** Why the link last turned the ticket away, until a later try ends otherwise. */
+  /** Why the server last turned the ticket away, until a later try ends otherwise. */
   refusal: string;
 }
 
-function hangUp(route: Route): void {
-  const { socket } = route;
+function hangUp(call: Call | undefined): void {
+  const socket = call?.socket;
   if (!socket) return;
   socket.onmessage = socket.onclose = null;
   socket.close();
-  route.socket = undefined;
+  call.socket = undefined;
 }
 
 export class Viewer {
   readonly phone: Phone;
-  private readonly routes = new Map<LinkID, Route>();
+  private readonly urls = new Map<EdgeID, string>();
+  private readonly calls = new Map<EdgeID, Call>();
   private timer = 0;
 
   /** `advanced` is called after each step of the phone's, with the parts that have come up to play. */
   constructor(
-    config: Omit<Config, "entropy" | "zeroMs" | "seed" | "blindDial">,
+    config: Omit<Config, "entropy" | "zeroMs" | "seed" | "blindDial" | "edges">,
     private readonly advanced: (parts: Part[]) => void,
   ) {
     this.phone = new Phone({
@@ -43,6 +44,7 @@ export class Viewer {
       entropy: crypto.getRandomValues(new Uint32Array(4)).join(),
       seed: Math.floor(Math.random() * 2 ** 32),
       blindDial: true,
+      edges: [],
     });
   }
 
@@ -55,14 +57,20 @@ export class Viewer {
 
   /** Replaces the links in use. With none, the viewer holds no socket. */
   move(links: Link[]): void {
-    for (const [id, route] of this.routes) {
-      if (links.some((link) => link.id === id)) continue;
-      hangUp(route);
-      this.routes.delete(id);
-    }
-    for (const link of links) if (!this.routes.has(link.id)) this.routes.set(link.id, { link, refusal: "" });
-    const reach = links.map(({ id }) => ({ link: id, signalKbps: 0 }));
-    this.phone.move(now(), reach);
+    for (const { id, url } of links) this.urls.set(id, url);
+    this.phone.move(
+      now(),
+      links.map(({ id }) => ({ link: id, signalKbps: 0 })),
+    );
+    this.advance();
+  }
+
+  /** Uses a shared link, at any of these edges. It begins with the first. */
+  share(link: LinkID, edges: Edge[]): void {
+    for (const { id, url } of edges) this.urls.set(id, url);
+    const first = link % edges.length; // the place at which the phone begins
+    this.phone.setEdges(edges.map((_, i) => edges.at(i - first)!.id));
+    if (!this.phone.paths.to(link)) this.phone.move(now(), [{ link, signalKbps: 0, shared: true }]);
     this.advance();
   }
 
@@ -76,37 +84,46 @@ export class Viewer {
 
   /** Why a link has turned the ticket away, if one has and none has taken it. */
   refusal(): string {
-    if (this.admitted()) return "";
-    return [...this.routes.values()].find((route) => route.refusal)?.refusal ?? "";
+    return this.admitted() ? "" : (this.refusals().find(Boolean) ?? "");
   }
 
   /** Whether there is no point in looking for other links. One link's refusal may be a lie. */
   refusedByAll(): boolean {
-    return this.routes.size > 0 && [...this.routes.values()].every((route) => route.refusal);
+    return this.refusals().length > 0 && this.refusals().every(Boolean);
+  }
+
+  /** For each path, that of its edge or else of its standby's. */
+  private refusals(): string[] {
+    const at = (edge = -1) => this.calls.get(edge)?.refusal ?? "";
+    return this.phone.paths.all.map(({ edge, standby }) => at(edge) || at(standby?.edge));
   }
 
   private dial(route: Route): void {
-    const greeting = subprotocols(this.phone.greeting(now(), route.link.id));
-    const socket = (route.socket = new WebSocket(route.link.url.replace(/^http/, "ws") + PATH_URL, greeting));
+    const greeting = subprotocols(this.phone.greeting(now(), route));
+    const socket = new WebSocket(this.urls.get(route.edge)!.replace(/^http/, "ws") + PATH_URL, greeting);
+    const call: Call = { refusal: "", ...this.calls.get(route.edge), socket };
+    this.calls.set(route.edge, call);
     socket.binaryType = "arraybuffer";
-    socket.onmessage = ({ data }) => this.receive(route, new Uint8Array(data));
+    socket.onmessage = ({ data }) => {
+      call.refusal = "";
+      this.receive(route, new Uint8Array(data));
+    };
     socket.onclose = ({ code, reason }) => {
-      route.refusal = code === POLICY_VIOLATION ? reason : "";
+      call.refusal = code === POLICY_VIOLATION ? reason : "";
       this.lose(route, code === POLICY_VIOLATION);
     };
   }
 
   private lose(route: Route, rejected: boolean): void {
-    hangUp(route);
-    this.phone.lost(now(), route.link.id, rejected);
+    hangUp(this.calls.get(route.edge));
+    this.phone.lost(now(), route, rejected);
     this.advance();
   }
 
   private receive(route: Route, frame: Uint8Array): void {
-    route.refusal = "";
     const arrived = now();
     try {
-      for (const message of decode(frame)) this.phone.receive(arrived, route.link.id, message);
+      for (const message of decode(frame)) this.phone.receive(arrived, route, message);
     } catch (error) {
       if (error instanceof Malformed) return this.lose(route, false);
       throw error;
@@ -116,11 +133,9 @@ export class Viewer {
 
   private advance(): void {
     const { sends, hangups, dials, parts, wake } = this.phone.advance(now());
-    for (const { link, messages } of sends) this.routes.get(link)?.socket?.send(encode(messages));
-    for (const [link, route] of this.routes) {
-      if (hangups.includes(link)) hangUp(route);
-      if (dials.includes(link)) this.dial(route);
-    }
+    for (const { edge, messages } of sends) this.calls.get(edge)?.socket?.send(encode(messages));
+    for (const { edge } of hangups) hangUp(this.calls.get(edge));
+    for (const route of dials) this.dial(route);
     clearTimeout(this.timer);
     if (wake < Infinity) this.timer = window.setTimeout(() => this.advance(), Math.ceil((wake - now()) / MILLISECOND));
     this.advanced(parts);

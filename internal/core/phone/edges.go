@@ -41,6 +41,8 @@ func OwnRoute(link plan.LinkID) Route { return Route{link, plan.EdgeID(link)} }
 // leg is a path's connection to one edge, from its dial on.
 type leg struct {
 	edge plan.EdgeID
+	// crosses is the link as plans name it, by the edge's last word. It changes when the phone roams.
+	crosses plan.LinkID
 	dialer
 	connection
 }
@@ -48,7 +50,7 @@ type leg struct {
 // steering is what a path keeps in order to choose its edge.
 type steering struct {
 	standby *leg
-	// placement is the youngest that any edge has told, or nil.
+	// placement is the one that it goes by, or nil.
 	placement *proto.Placement
 	// wantedAt is since when a standby has been wanted, if one is, and turn counts its dials since the path's own edge last answered.
 	wantedAt time.Duration
@@ -86,14 +88,20 @@ func (ps *paths) find(r Route) (*path, *leg) {
 // welcome takes in a leg's first message. An edge knows a shared link by the phone's address, so its word on which one counts.
 func (a *path) welcome(now time.Duration, l *leg, m *proto.Welcome) {
 	if (a.Shared || m.Link == a.Link) && len(m.Ladder) > 0 && l.stage != idle && l.stage != connected {
-		l.stage, l.failed, l.ladder, l.status.RoundTrip, a.crosses = connected, false, m.Ladder, now-l.heard, m.Link
+		l.stage, l.failed, l.ladder, l.status.RoundTrip, l.crosses = connected, false, m.Ladder, now-l.heard, m.Link
 	}
 }
 
-func (a *path) hearPlacement(now time.Duration, told *proto.Placement) {
-	if told != nil && (a.placement == nil || told.Born >= a.placement.Born) {
-		a.crosses = told.Link
-		a.placement = &proto.Placement{Link: told.Link, Edge: told.Edge, Backup: told.Backup, Born: min(told.Born, now)}
+// hearPlacement follows a leg's status. For a moment after a roam, two edges may each name the other. So the path goes by its own edge's
+// word, unless that is of a clearly older plan.
+func (a *path) hearPlacement(l *leg) {
+	told := l.status.Placement
+	if told == nil || !a.Shared {
+		return
+	}
+	l.crosses = told.Link
+	if a.placement == nil || told.Born > a.placement.Born+unhurried || l != a.standby && told.Born >= a.placement.Born-unhurried {
+		a.placement = told
 	}
 }
 
@@ -108,7 +116,7 @@ func (a *path) hearStandby(now time.Duration, message proto.Message) {
 		s.latest = slices.Clone(m.Statement)
 	case *proto.Status:
 		s.hearStatus(now, m)
-		a.hearPlacement(now, m.Placement)
+		a.hearPlacement(s)
 	}
 }
 
@@ -119,7 +127,7 @@ func (p *Phone) steer(c *clock, a *path, watching bool) {
 		a.waryUntil = a.missedAt + waryFor
 	}
 	ready := a.standby != nil && a.standby.stage == connected
-	if ready && (failing || a.belongsAt(c.now, a.standby.edge) || missed && c.reached(max(a.hastyAt, a.missedAt+proto.RepairTime))) {
+	if ready && (failing || a.belongsAt(c.now, a.standby.edge) && a.standby.sends() || missed && c.reached(max(a.hastyAt, a.missedAt+proto.RepairTime))) {
 		p.changeOver(c.now, a)
 		p.paths.grade(c, watching)
 		failing = false
@@ -190,6 +198,9 @@ func (a *path) belongsAt(now time.Duration, edge plan.EdgeID) bool {
 	return a.placement != nil && a.placement.Edge == edge && !a.shuns(now, edge)
 }
 
+// sends tells whether the leg's edge takes itself for the sender.
+func (l *leg) sends() bool { return l.status.Placement != nil && l.status.Placement.Edge == l.edge }
+
 func (a *path) shuns(now time.Duration, edge plan.EdgeID) bool {
 	return edge == a.shunned && now < a.shunnedUntil
 }
@@ -249,6 +260,15 @@ func (p *Phone) changeOver(now time.Duration, a *path) {
 	a.leg, a.standby, a.wanted, a.benchedUntil = *a.standby, nil, false, 0
 	a.heard, a.hadAt, a.outdated = now, now, true
 	a.forgetViewing()
+	a.hearPlacement(&a.leg)
+}
+
+// isTwin tells whether an earlier path crosses the same link, as when a phone has two addresses on one radio. The two would carry no more
+// than one. Only one edge's word on its own connections counts, so that no edge can take another's out of use.
+func (ps *paths) isTwin(a *path) bool {
+	return slices.ContainsFunc(ps.all[:slices.Index(ps.all, a)], func(first *path) bool {
+		return first.edge == a.edge && first.crosses == a.crosses && (first.grade != down || first.rests)
+	})
 }
 
 func (ps *paths) unknownEdge(known []plan.EdgeID) bool {

@@ -278,3 +278,50 @@ func TestATapCountsOnlyOnPathsThatWillServeItsKeyFrame(t *testing.T) {
 		t.Error(v.story())
 	}
 }
+
+// renamed has an edge call a link by another number.
+func renamed(from, to plan.LinkID) lie {
+	return says(func(s *proto.Status) {
+		s.Placement.Link = to
+		for i, share := range s.Granted.Grant.Split {
+			if share.Link == from {
+				s.Granted.Grant.Split[i].Link = to
+			}
+		}
+	})
+}
+
+func TestARoamNeedsNoDial(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 1, 20*time.Second)
+	v.links[0].lie = renamed(0, 700)
+	v.run(10 * time.Second)
+	if v.wantSettled(); len(v.dials) > 0 || v.longestStall() > 0 || v.status().Paths[0].Link != 700 {
+		t.Errorf("it dialled %v, reports %v, and had %s", v.dials, v.status().Paths, v.story())
+	}
+}
+
+// One edge has heard of a roam, and the other has not.
+func TestEdgesThatEachNameTheOtherCauseOneDial(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 1, 20*time.Second)
+	v.links[0].lie = says(func(s *proto.Status) { s.Placement.Edge = 11 })
+	if v.run(5 * time.Second); len(v.dials) != 1 || v.longestStall() > 0 {
+		t.Errorf("it dialled %v, and had %s", v.dials, v.story())
+	}
+}
+
+func TestTwoAddressesOnOneLinkAreOnePath(t *testing.T) {
+	t.Parallel()
+	v := newVenue(t, 2, live(1, 0, 0))
+	v.senders[1].Edge, v.grant.Split = 10, []plan.Share{{Kbps: 240}}
+	second := v.at(phone.Route{Link: 1, Edge: 10})
+	second.lie = renamed(1, 0)
+	v.run(2 * time.Second)
+	v.tap("main")
+	v.run(10 * time.Second)
+	v.links[0].kbps, second.kbps = 150, 150
+	if v.run(10 * time.Second); bytesBy(v.played)[1] > 0 || len(v.status().Paths) != 1 {
+		t.Errorf("the paths brought %v, and it reports %v", bytesBy(v.played), v.status().Paths)
+	}
+}

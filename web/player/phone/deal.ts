@@ -31,7 +31,7 @@ const inTurn = (h: Hand, bytes: number) => Math.max(h.free, h.turn) + timeFor(h.
 
 function handsOf(now: Duration, paths: Paths, started: boolean): Hand[] {
   const [{ all, best }, newest] = [paths, paths.granted(now)];
-  const granted = (path: Path) => shareOn(newest.grant, path.link);
+  const granted = (path: Path) => shareOn(newest.grant, path.crosses);
   const queue = ({ status: { granted: told, overloaded } }: Path) =>
     told.plan.epoch === 0 || overloaded ? 0 : Math.max(0, newest.born - told.born - SLOT);
   const sum = (some: Path[]) => some.reduce((kbps, path) => kbps + granted(path), 0);

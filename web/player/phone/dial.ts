@@ -1,12 +1,5 @@
 // When to dial and when to give up, as in dial.go.
-import {
-  CONNECT_WITHIN,
-  GREET_WITHIN,
-  LONGEST_EVERY,
-  PATIENT_EVERY,
-  PATIENT_WITHIN,
-  Stage,
-} from "../generated";
+import { CONNECT_WITHIN, GREET_WITHIN, LONGEST_EVERY, PATIENT_EVERY, PATIENT_WITHIN, Stage } from "../generated";
 import { type Duration, SECOND, div } from "../plan";
 import type { Clock } from "./clock";
 

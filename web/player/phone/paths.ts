@@ -1,8 +1,6 @@
 // The ways to the links, and how fit each is, as in paths.go.
 import {
   ALL_SLICES,
-  type Cameras,
-  type Challenge,
   GRANT_LIFE,
   Grade,
   HANG_UP_AFTER,
@@ -19,11 +17,13 @@ import {
   SILENT_AFTER,
   Stage,
   type Status,
+  UNHURRIED,
 } from "../generated";
 import type { Header, Keys } from "../header";
 import { Joiner, type Piece } from "../joiner";
 import {
   type Duration,
+  type EdgeID,
   type Grant,
   type Granted,
   type Kbps,
@@ -39,43 +39,20 @@ import type { FromLink } from "../proto";
 import type { Clock } from "./clock";
 import { Dialer } from "./dial";
 import { NO_FEED } from "./feed";
+import { Leg, NO_GRANT } from "./leg";
 import type { Weight } from "./weight";
 
 /** A signalKbps of zero means that the phone cannot read the signal. */
 export interface Reach {
   link: LinkID;
   signalKbps: Kbps;
+  shared?: boolean;
 }
 
 /** A link's ceiling is in hundredths of a rung. */
 export const ONE_RUNG = NO_CEILING / MAX_RUNGS;
 
-const NO_GRANT: Granted = {
-  plan: { epoch: 0, slot: 0 },
-  born: 0,
-  grant: { rung: 0, base: 0, tight: false, waiting: false, split: [] },
-};
-
-const noStatus = (): Status => ({
-  type: "status",
-  planned: false,
-  draining: false,
-  overloaded: false,
-  resting: false,
-  granted: NO_GRANT,
-  pathKbps: 0,
-  roundTrip: 0,
-  slack: 0,
-  ceiling: 0,
-  liveDelay: 0,
-  viewing: 0,
-  lacks: false,
-  feed: NO_FEED,
-  statements: [],
-  placement: undefined,
-});
-
-export class Path {
+export class Path extends Leg {
   grade = Grade.Down;
   rests = false;
   benchedUntil: Duration = 0;
@@ -89,30 +66,32 @@ export class Path {
   brought = 0;
   toBring = 0;
 
-  // These end with the connection.
-  ladder: Kbps[] = [];
-  status = noStatus();
-  seen = 0;
-  statements: Uint8Array[] = [];
-  latest?: Uint8Array;
-  greeted = false;
-  cameras?: Cameras;
-  challenge?: Challenge;
-  heard: Duration = 0;
-  leastRoundTrip: Duration = 0;
-  high: Kbps = 0;
-  private highAt: Duration = 0;
-  outdated = false;
+  blamed = false;
+
+  // These are for edges.ts.
+  standby?: Leg;
+  placement?: Status["placement"];
+  wantedAt: Duration = 0;
+  wanted = false;
+  turn = 0;
+  waryUntil: Duration = 0;
+  hastyAt: Duration = 0;
+  shunned: EdgeID = 0;
+  shunnedUntil: Duration = 0;
 
   constructor(
     readonly link: LinkID,
     public signalKbps: Kbps,
+    readonly shared: boolean,
     readonly slot: number,
-    readonly dialer: Dialer,
-  ) {}
+    edge: EdgeID,
+    dialer: Dialer,
+  ) {
+    super(edge, link, dialer);
+  }
 
-  get connected(): boolean {
-    return this.dialer.stage === Stage.Connected;
+  legTo(edge: EdgeID): Leg | undefined {
+    return [this, this.standby].find((leg) => leg?.edge === edge);
   }
 
   get proven(): boolean {
@@ -139,40 +118,20 @@ export class Path {
     return this.status.slack < div(this.status.liveDelay, 8);
   }
 
-  forgetConnection(): void {
-    [this.high, this.challenge] = [0, undefined];
-    [this.leastRoundTrip, this.latest, this.greeted, this.cameras] = [0, undefined, false, undefined];
-    [this.ladder, this.status, this.seen, this.statements, this.heard, this.outdated] = [
-      [],
-      noStatus(),
-      0,
-      [],
-      0,
-      false,
-    ];
-  }
-
   forgetViewing(): void {
     [this.status.lacks, this.status.feed, this.statements] = [false, NO_FEED, []];
   }
 
   hear(now: Duration, m: FromLink, viewing: number): boolean {
-    if (m.type === "welcome" && m.link === this.link && m.ladder.length > 0 && this.dialer.dialling) {
-      [this.dialer.stage, this.ladder, this.status.roundTrip] = [Stage.Connected, m.ladder, now - this.heard];
-    }
+    if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
     if (!this.connected) return false;
-    this.heard = now;
+    [this.heard, this.missedAt] = [now, 0];
     if (m.type === "piece") [this.seen, this.brought] = [m.number, this.brought + m.video.length];
     if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {
-      this.status = {
-        ...m,
-        roundTrip: Math.min(Math.abs(m.roundTrip || this.status.roundTrip), MOST_QUIET),
-        granted: { ...m.granted, born: Math.min(m.granted.born, now) },
-        feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
-      };
-      this.leastRoundTrip = Math.min(this.leastRoundTrip || this.status.roundTrip, this.status.roundTrip);
+      this.hearStatus(now, m);
+      this.hearPlacement(this);
       if (this.kbps >= div(7 * this.high, 8) || now > this.highAt + PEAK_TIME)
         [this.high, this.highAt] = [this.kbps, now];
       if (m.viewing !== viewing) this.forgetViewing();
@@ -183,8 +142,16 @@ export class Path {
     return true;
   }
 
+  hearPlacement(leg: Leg): void {
+    const told = leg.status.placement;
+    if (!told || !this.shared) return;
+    leg.crosses = told.link;
+    const newer = told.born - (this.placement?.born ?? -Infinity);
+    if (newer > UNHURRIED || (leg === this && newer >= -UNHURRIED)) this.placement = told;
+  }
+
   wrong(now: Duration): void {
-    [this.probe, this.probeAt, this.outdated] = [new Joiner(), now + MOST_QUIET, true];
+    [this.probe, this.probeAt, this.outdated, this.blamed] = [new Joiner(), now + MOST_QUIET, true, true];
   }
 
   /** False if the path is still wrong. */
@@ -195,13 +162,19 @@ export class Path {
     probe.put(header, piece);
     if (probe.have !== ALL_SLICES) return true;
     if (probe.check().length > 0) return false;
-    this.probe = undefined;
+    [this.probe, this.blamed] = [undefined, false];
     return true;
   }
 
   serves(rung: Rung, index: number): boolean {
     return !this.status.resting && (this.status.planned || rung === 0 || index > 0);
   }
+}
+
+export interface Dialling {
+  blindDial: boolean;
+  seed: number;
+  edges: EdgeID[];
 }
 
 export class Paths {
@@ -221,25 +194,32 @@ export class Paths {
   }
 
   /** Returns the paths that are no longer in reach. */
-  replace(reach: Reach[], blind: boolean, seed: number): Path[] {
-    const left = this.all.filter((a) => !reach.some(({ link }) => link === a.link));
+  replace(reach: Reach[], config: Dialling): Path[] {
+    const left = this.all.filter(
+      (a) => !reach.some(({ link, shared = false }) => link === a.link && shared === a.shared),
+    );
     this.all = this.all.filter((a) => !left.includes(a));
-    for (const { link, signalKbps } of reach) {
-      const a = this.to(link);
-      if (!a) this.add({ link, signalKbps }, blind, seed);
-      else if (a.signalKbps !== signalKbps) {
-        [a.signalKbps, a.status.pathKbps, a.once, a.outdated] = [signalKbps, 0, 0, true];
-      }
+    for (const r of reach) {
+      const a = this.to(r.link) ?? this.add(r, config);
+      if (a.signalKbps !== r.signalKbps)
+        [a.signalKbps, a.status.pathKbps, a.once, a.outdated] = [r.signalKbps, 0, 0, true];
     }
     return left;
   }
 
-  add({ link, signalKbps }: Reach, blind: boolean, seed: number): Path {
+  add({ link, signalKbps, shared = false }: Reach, { blindDial, seed, edges }: Dialling): Path {
     let slot = 0;
     while (this.all.some((a) => a.slot === slot)) slot++;
-    const a = new Path(link, signalKbps, slot, new Dialer(blind, seed + link));
+    const edge = shared ? edges[link % edges.length] : link;
+    const a = new Path(link, signalKbps, shared, slot, edge, new Dialer(blindDial, seed + link));
     this.all.push(a);
     return a;
+  }
+
+  isTwin(a: Path): boolean {
+    const same = (first: Path) =>
+      first.edge === a.edge && first.crosses === a.crosses && (first.grade !== Grade.Down || first.rests);
+    return this.all.slice(0, this.all.indexOf(a)).some(same);
   }
 
   outdate(): void {
@@ -251,10 +231,19 @@ export class Paths {
       if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
       const { lacks, resting, planned, draining } = a.status;
       const failed =
-        !a.connected || a === this.candidate || a.probe !== undefined || lacks || (watching && c.reached(a.silentAt));
+        !a.connected ||
+        a === this.candidate ||
+        a.probe !== undefined ||
+        lacks ||
+        this.isTwin(a) ||
+        (watching && c.reached(a.silentAt));
       a.rests = !failed && resting;
       if (failed || a.rests) a.grade = Grade.Down;
-      else a.grade = !c.reached(a.benchedUntil) || !planned || draining || a.jammed ? Grade.Benched : Grade.Good;
+      else
+        a.grade =
+          !c.reached(a.benchedUntil) || a.missedAt !== 0 || !planned || draining || a.jammed
+            ? Grade.Benched
+            : Grade.Good;
     }
     this.best = Math.min(Grade.Down, ...this.all.map((a) => a.grade));
   }
@@ -285,14 +274,14 @@ export class Paths {
     let kbps = 0;
     for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {
       const short = a.jammed || a.status.ceiling < ONE_RUNG * grant.rung;
-      kbps += short ? Math.min(a.kbps, div(3 * weight.of(shareOn(grant, a.link)), 2)) : a.kbps;
+      kbps += short ? Math.min(a.kbps, div(3 * weight.of(shareOn(grant, a.crosses)), 2)) : a.kbps;
     }
     return Math.max(1, kbps);
   }
 
   bring(within: Duration): number {
     return this.all
-      .filter((a) => a.grade !== Grade.Down && !a.jammed)
+      .filter((a) => a.grade !== Grade.Down && !a.jammed && a.status.planned)
       .map((a) => bytesIn(a.kbps, Math.max(within - a.status.roundTrip + a.leastRoundTrip, div(within, 4))))
       .reduce((sum, bytes) => sum + bytes, 0);
   }
@@ -313,7 +302,7 @@ export class Paths {
     for (const { granted: g } of this.all.map((a) => a.status)) {
       if (g.plan.epoch !== 0 && now < g.born + GRANT_LIFE && (best === NO_GRANT || g.born > best.born)) best = g;
     }
-    for (const { link, status } of this.all) {
+    for (const { crosses: link, status } of this.all) {
       const { plan, grant } = status.granted;
       const own = grant.split.find((share) => share.link === link)?.kbps ?? 0;
       const i = best.grant.split.findIndex((share) => share.link === link);
@@ -339,12 +328,13 @@ export class Paths {
   }
 
   describe(): PathReport[] {
-    return this.used.map(({ link, signalKbps, assumed, proven, probe, grade, rests }) => {
-      return {
-        link,
-        signalKbps: signalKbps || (proven ? 0 : assumed),
-        state: probe ? PathState.Corrupt : grade === Grade.Down && !rests ? PathState.Down : PathState.Up,
-      };
-    });
+    const stateOf = ({ probe, grade, rests, placement, edge }: Path) => {
+      if (probe) return PathState.Corrupt;
+      if (grade === Grade.Down && !rests) return PathState.Down;
+      return placement && placement.edge !== edge ? PathState.Elsewhere : PathState.Up;
+    };
+    return this.used
+      .filter((a) => !this.isTwin(a))
+      .map((a) => ({ link: a.crosses, signalKbps: a.signalKbps || (a.proven ? 0 : a.assumed), state: stateOf(a) }));
   }
 }

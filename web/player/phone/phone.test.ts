@@ -16,8 +16,10 @@ import type { Cue } from "./seek";
 /** One line from lab/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
-  do: "new" | "move" | "greet" | "accepted" | "lost" | "rejected" | "watch" | "seek" | "receive" | "advance";
+  do: "new" | "move" | "greet" | "accepted" | "lost" | "rejected" | "watch" | "seek" | "edges" | "receive" | "advance";
   link: number;
+  edge: number;
+  edges: number[];
   feed: string;
   cue: Cue;
   reach: Reach[];
@@ -45,15 +47,17 @@ class RememberingKeys extends Keys {
 
 const hex = (messages: FromPhone[]) => Buffer.from(encode(messages)).toString("hex");
 
-function apply(p: Phone, { do: input, now, link, ...step }: Step): string[] {
-  if (input === "greet") return p.greeting(now, link).map((message) => `greet ${hex([message])}`);
+function apply(p: Phone, { do: input, now, link, edge, ...step }: Step): string[] {
+  const route = { link, edge };
+  if (input === "edges") p.setEdges(step.edges);
+  if (input === "greet") return p.greeting(now, route).map((message) => `greet ${hex([message])}`);
   if (input === "move") p.move(now, step.reach);
   if (input === "watch") p.watch(now, step.feed);
   if (input === "seek") p.seek(now, step.feed, step.cue);
-  if (input === "accepted") p.accepted(link);
-  if (input === "lost" || input === "rejected") p.lost(now, link, input === "rejected");
+  if (input === "accepted") p.accepted(route);
+  if (input === "lost" || input === "rejected") p.lost(now, route, input === "rejected");
   if (input === "receive")
-    for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(now, link, message);
+    for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(now, route, message);
   return [];
 }
 
@@ -66,12 +70,12 @@ function outcome(p: Phone, now: number): string[] {
   const out = p.advance(now);
   const s = p.status(now);
   return [
-    ...out.sends.map(({ link, messages }) => `send ${link} ${hex(messages)}`),
+    ...out.sends.map(({ link, edge, messages }) => `send ${link} ${edge} ${hex(messages)}`),
     ...out.parts.flatMap(describe),
-    ...out.hangups.map((link) => `hangup ${link}`),
-    ...out.dials.map((link) => `dial ${link}`),
+    ...out.hangups.map(({ link, edge }) => `hangup ${link} ${edge}`),
+    ...out.dials.map(({ link, edge }) => `dial ${link} ${edge}`),
     `wake ${out.wake > A_DAY ? "never" : out.wake}`,
-    `status ${s.plan.epoch}.${s.plan.slot} ${s.grant.rung} ${s.buffer} ${s.waiting} ${s.kind} ${s.ended}`,
+    `status ${s.plan.epoch}.${s.plan.slot} ${s.grant.rung} ${s.buffer} ${s.waiting} ${s.kind} ${s.ended} ${s.unknownEdge}`,
   ];
 }
 
@@ -93,6 +97,7 @@ test("the phone decides as the Go phone does", async (t) => {
         seed: step.seed,
         entropy: "entropy",
         blindDial: step.blind,
+        edges: step.edges,
       });
       evening++;
       continue;

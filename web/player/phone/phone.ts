@@ -6,7 +6,10 @@ import {
   type Kind,
   LEAVE_AFTER,
   PART_TIME,
+  REDIAL_PAUSE,
+  REJECTED_PAUSE,
   Stage,
+  UNHURRIED,
   type Piece as PieceMessage,
   type Subscription,
   UNLIMITED,
@@ -15,13 +18,15 @@ import {
 import { type Header, type Keys, continues, readHeader } from "../header";
 import { type Piece, fits } from "../joiner";
 import { type Position, indexOf, positionOf, seqOf } from "../media";
-import { type Duration, type Grant, type Kbps, type LinkID, type PathReport, type PlanID, div } from "../plan";
+import { type Duration, type Grant, type Kbps, type EdgeID, type PathReport, type PlanID, div } from "../plan";
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
 import { readStatement } from "../statement";
 import { Challenger, withholds } from "./challenge";
 import { Clock } from "./clock";
 import { Dealer } from "./deal";
+import { Steerer, hearStandby, unknownEdge } from "./edges";
+import type { Route } from "./leg";
 import { follow, identify, skip } from "./follow";
 import { Latest } from "./latest";
 import { type Path, Paths, type Reach } from "./paths";
@@ -45,6 +50,8 @@ export interface Config {
   /** New for each Phone, and beyond any link's guessing. */
   entropy: string;
   blindDial: boolean;
+  /** Those that serve the shared links. */
+  edges: EdgeID[];
 }
 
 /** A whole, checked part. It was whole at `done`, plays at `plays`, and takes `partTime`. */
@@ -61,10 +68,10 @@ export interface Part {
 
 /** What a phone asks of its caller. */
 export class Work {
-  readonly sends: { link: LinkID; messages: FromPhone[] }[] = [];
+  readonly sends: (Route & { messages: FromPhone[] })[] = [];
   readonly parts: Part[] = [];
-  readonly hangups: LinkID[] = [];
-  readonly dials: LinkID[] = [];
+  readonly hangups: Route[] = [];
+  readonly dials: Route[] = [];
 
   constructor(public wake: Duration) {}
 }
@@ -85,6 +92,8 @@ export interface PhoneStatus {
   end: Position;
   /** A replay's last part has been handed over, or an origin has signed the removal of the rest. */
   ended: boolean;
+  /** The plan names an edge that the phone has not been told of. */
+  unknownEdge: boolean;
 }
 
 export class Phone {
@@ -101,7 +110,7 @@ export class Phone {
 
   constructor(private readonly config: Config) {
     this.chooser = new Chooser(config.rungs, config.seed);
-    this.spares = new Spares(config.blindDial, config.seed);
+    this.spares = new Spares(config);
     this.reporter = new Reporter(config.ticket, config.zeroMs);
     this.challenger = new Challenger(config.entropy, config.keys, this.paths, this.latest);
     this.viewing.partTime = 0;
@@ -109,8 +118,8 @@ export class Phone {
 
   move(now: Duration, reach: Reach[]): void {
     const { paths, spares, config } = this;
-    if (paths.candidate) this.hangUp(spares.giveUp(now, paths, paths.candidate));
-    for (const left of paths.replace(spares.sort(now, reach, paths), config.blindDial, config.seed)) this.hangUp(left);
+    if (paths.candidate) this.leave(spares.giveUp(now, paths, paths.candidate));
+    for (const left of paths.replace(spares.sort(now, reach, paths), config)) this.leave(left);
     this.chooser.disturb(now);
   }
 
@@ -118,15 +127,24 @@ export class Phone {
     const { paths, spares } = this;
     if (paths.candidate) {
       const loser = spares.settle(c, paths, paths.candidate);
-      if (loser) this.hangUp(loser);
+      if (loser) this.leave(loser);
     } else if (this.viewing.active) {
       const ladder = paths.ladder();
       spares.begin(c.now, paths, ladder.length > 0 ? ladder[this.chooser.top(ladder)] : UNLIMITED, ladder[0] ?? 0);
     }
   }
 
+  setEdges(edges: EdgeID[]): void {
+    this.config.edges = edges;
+  }
+
+  private leave(a: Path): void {
+    this.hangUp(a);
+    if (a.standby) this.work.hangups.push({ link: a.link, edge: a.standby.edge });
+  }
+
   private hangUp(a: Path): void {
-    this.work.hangups.push(a.link);
+    this.work.hangups.push({ link: a.link, edge: a.edge });
     this.disconnected(a);
   }
 
@@ -146,30 +164,34 @@ export class Phone {
     cueUp(this.viewing, now, cue);
   }
 
-  accepted(link: LinkID): void {
-    const dialer = this.paths.to(link)?.dialer;
+  accepted({ link, edge }: Route): void {
+    const dialer = this.paths.to(link)?.legTo(edge)?.dialer;
     if (dialer?.stage === Stage.Connecting) dialer.stage = Stage.Handshaking;
   }
 
-  greeting(now: Duration, link: LinkID): FromPhone[] {
+  greeting(now: Duration, { link, edge }: Route): FromPhone[] {
     const a = this.paths.to(link);
-    if (a) a.heard = now;
+    const leg = a?.legTo(edge);
+    if (leg) leg.heard = now;
     return [
-      { type: "hello", version: VERSION, ticket: shown(this.config.ticket, link), stamp: now },
-      ...(a ? [this.subscription(now, a)] : []),
+      { type: "hello", version: VERSION, ticket: shown(this.config.ticket, edge), stamp: now },
+      ...(a && leg === a ? [this.subscription(now, a)] : []),
     ];
   }
 
-  lost(now: Duration, link: LinkID, rejected: boolean): void {
+  lost(now: Duration, { link, edge }: Route, rejected: boolean): void {
     const a = this.paths.to(link);
-    if (!a || a.dialer.stage === Stage.Idle) return;
-    a.dialer.lost(now, rejected);
-    this.disconnected(a);
+    const leg = a?.legTo(edge);
+    if (!a || !leg || leg.dialer.stage === Stage.Idle) return;
+    const canWait = leg !== a && a.grade !== Grade.Down && a.missedAt === 0;
+    leg.dialer.lost(now, rejected ? REJECTED_PAUSE : canWait ? UNHURRIED : REDIAL_PAUSE);
+    if (leg === a) this.disconnected(a);
   }
 
-  receive(now: Duration, link: LinkID, m: FromLink): void {
+  receive(now: Duration, { link, edge }: Route, m: FromLink): void {
     const a = this.paths.to(link);
-    if (!a?.hear(now, m, this.viewing.number)) return;
+    if (a?.standby?.edge === edge) return hearStandby(a, a.standby, now, m);
+    if (a?.edge !== edge || !a.hear(now, m, this.viewing.number)) return;
     if (m.type === "status") this.takeStatements(new Clock(now), a);
     if (m.type === "attestation") this.challenger.hear(now, this.viewing, a, m);
     if (m.type === "piece" && m.viewing === this.viewing.number) this.takePiece(now, a, m);
@@ -182,11 +204,13 @@ export class Phone {
     for (const a of paths.all) {
       a.heard = Math.min(now, a.heard + Math.max(0, now - work.wake));
       if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) this.hangUp(a);
-      if (a.dialer.dial(c)) work.dials.push(a.link);
+      if (a.dialer.dial(c, a.standby?.dialer)) work.dials.push({ link: a.link, edge: a.edge });
       if (a.statements.length > 0) this.takeStatements(c, a);
       if (a.latest) this.latest.read(now, v, a, this.config.keys);
     }
     paths.grade(c, watching);
+    const steerer = new Steerer(c, paths, this.config.edges, work, (a) => (a.blamed && v.disown(a), this.hangUp(a)));
+    for (const a of paths.all) if (a.shared) steerer.steer(a, watching);
     if (v.active) {
       this.follow(c);
       this.play(c);
@@ -224,6 +248,7 @@ export class Phone {
       oldest: positionOf(v.feed.oldest),
       end: v.feed.end,
       ended: v.ended,
+      unknownEdge: unknownEdge(paths, this.config.edges),
     };
   }
 
@@ -372,7 +397,7 @@ export class Phone {
       if (a.subscribes) messages.push(this.subscription(c.now, a));
       messages.push(...this.latest.offer(c.now, v, a), ...this.challenger.ask(c.now, v, a));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
-      if (messages.length > 0) this.work.sends.push({ link: a.link, messages });
+      if (messages.length > 0) this.work.sends.push({ link: a.link, edge: a.edge, messages });
     }
   }
 }

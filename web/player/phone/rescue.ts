@@ -13,6 +13,7 @@ import {
 import { type Position, type Slices, indexOf, union, without } from "../media";
 import { type Duration, MILLISECOND, type Rung, div, shareOn, timeFor } from "../plan";
 import type { Clock } from "./clock";
+import { miss } from "./edges";
 import { filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
 import type { Fetch } from "./segment";
@@ -50,6 +51,7 @@ export class Rescuer {
       if (!d || clock.now < d.overdue) continue;
       const lead = v.plays(clock.now, d.at) - clock.now;
       const busy = a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
+      if (a.status.viewing !== v.number || (!busy && d.at < a.status.feed.end)) miss(clock, paths, a);
       const helper = this.helperFor(a, d, lead, busy);
       if (helper) {
         [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];
@@ -94,10 +96,17 @@ export class Rescuer {
     const sooner = ({ status }: Path) =>
       status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2);
     const entitled = (a: Path) =>
-      shareOn(grant, a.link) > STRAYED * shareOn(grant, late.link) && !a.status.overloaded && !this.debtOf(a);
+      shareOn(grant, a.crosses) > STRAYED * shareOn(grant, late.crosses) && !a.status.overloaded && !this.debtOf(a);
     return this.paths.all
       .filter((a) => sooner(a) || entitled(a))
-      .filter((a) => a !== late && a.grade !== Grade.Down && a.serves(d.rung, indexOf(d.at)) && this.overdue(a) > now)
+      .filter(
+        (a) =>
+          a !== late &&
+          a.grade !== Grade.Down &&
+          a.missedAt === 0 &&
+          a.serves(d.rung, indexOf(d.at)) &&
+          this.overdue(a) > now,
+      )
       .sort((a, b) => a.grade - b.grade || b.kbps - a.kbps)[0];
   }
 }

@@ -65,7 +65,7 @@ export class Chooser {
     for (const a of paths.all) {
       let ceiling = Math.min(a.status.ceiling, ONE_RUNG * grant.rung);
       if (a.grade === Grade.Down) ceiling = ONE_RUNG * (roomy ? grant.rung : Math.max(0, grant.rung - 2));
-      [sum, shares] = [sum + shareOn(grant, a.link) * ceiling, shares + shareOn(grant, a.link)];
+      [sum, shares] = [sum + shareOn(grant, a.crosses) * ceiling, shares + shareOn(grant, a.crosses)];
     }
     return div(div(sum, Math.max(shares, 1)) + ((this.seed + div(now, MOST_BUFFER)) % ONE_RUNG), ONE_RUNG);
   }

@@ -3,7 +3,7 @@ import { ANSWER_TIME, Grade, HEAL_TIME, MAX_PATHS, PROVEN_BYTES } from "../gener
 import { Joiner } from "../joiner";
 import { type Duration, type Kbps, bytesIn, ceiling, div } from "../plan";
 import type { Clock } from "./clock";
-import type { Path, Paths, Reach } from "./paths";
+import type { Dialling, Path, Paths, Reach } from "./paths";
 
 interface Spare extends Reach {
   last: Kbps;
@@ -25,10 +25,7 @@ export class Spares {
   private all: Spare[] = [];
   private tryAt: Duration = 0;
 
-  constructor(
-    private readonly blind: boolean,
-    private readonly seed: number,
-  ) {}
+  constructor(private readonly config: Dialling) {}
 
   /** Returns the links to hold, and keeps the others. */
   sort(now: Duration, reach: Reach[], paths: Paths): Reach[] {
@@ -57,7 +54,7 @@ export class Spares {
     const best = this.all.reduce((a, b) => (promise(b) > promise(a) ? b : a));
     if (promise(best) < Math.max(1, 2 * least)) return;
     [this.all, this.tryAt] = [this.all.filter((other) => other !== best), now + ANSWER_TIME];
-    const a = paths.add(best, this.blind, this.seed);
+    const a = paths.add(best, this.config);
     [a.once, a.assumed] = [best.once, Math.max(div(lowest * 9, 8), 2 * least)];
     const fellShort = best.healsAt !== 0 && promise(best) > 2 * best.last;
     if (least > 0 && (fellShort || paths.used.some(onTrial))) {
@@ -77,7 +74,14 @@ export class Spares {
 
   giveUp(now: Duration, paths: Paths, a: Path): Path {
     paths.all = paths.all.filter((other) => other !== a);
-    this.all.push({ link: a.link, signalKbps: a.signalKbps, last: carries(a), once: a.once, healsAt: now + HEAL_TIME });
+    this.all.push({
+      link: a.link,
+      signalKbps: a.signalKbps,
+      shared: a.shared,
+      last: carries(a),
+      once: a.once,
+      healsAt: now + HEAL_TIME,
+    });
     return a;
   }
 }

@@ -166,7 +166,7 @@ export class Viewing extends Playhead {
     return paths.all.some(
       (a) =>
         a.grade !== Grade.Down &&
-        3 * shareOn(grant, a.link) > choice.bitrate &&
+        3 * shareOn(grant, a.crosses) > choice.bitrate &&
         parts.every((part) => part.owed[a.slot] === 0),
     );
   }
@@ -195,6 +195,13 @@ export class Viewing extends Playhead {
   withdraw(a: Path, from: Position): void {
     for (const { at, part } of this.pending()) {
       if (at >= from && part.owed[a.slot] !== 0) [part.owed[a.slot], a.outdated, this.undealt] = [0, true, true];
+    }
+  }
+
+  disown(a: Path): void {
+    for (const { part } of this.pending()) {
+      if (part.whole || ![...part.pieces, ...(part.doubted ?? [])].some(({ link }) => link === a.link)) continue;
+      [part.header, part.pieces, part.have, part.doubted, this.undealt] = [undefined, [], 0, undefined, true];
     }
   }
 
