@@ -88,7 +88,7 @@ func (h *hall) reload(t *testing.T, name string) {
 }
 
 func (h *hall) drain(t *testing.T) {
-	await := func(state operator.LinkState, sending bool) {
+	await := func(state operator.State, sending bool) {
 		rig.Eventually(t, func() error {
 			if l := h.status().Links[1]; l.State != state || (l.GrantedKbps > 0) != sending || (l.SentKbps > 0) != sending {
 				return fmt.Errorf("the link is %+v", l)

@@ -12,8 +12,8 @@ import (
 
 func init() {
 	program.Add("status", "Operate", "Show how the night is going, or explain one viewer's rung.", &statusCmd{})
-	program.Add("drain", "Operate", "Move the viewers off a link, or let them back.", &drainCmd{})
-	program.Add("can-stop", "Operate", "Fail, and say why, unless the venue can spare a node now.", &canStopCmd{})
+	program.Add("drain", "Operate", "Move the viewers off a link or an edge, or let them back.", &drainCmd{})
+	program.Add("can-stop", "Operate", "Fail, and say why, unless the venue can spare a node now, or all those of one machine.", &canStopCmd{})
 }
 
 // operatorFlags are the flags of every subcommand that acts as the operator.
@@ -63,26 +63,26 @@ func (c *statusCmd) Run(ctx context.Context) error {
 
 type drainCmd struct {
 	operatorFlags
-	Link string `arg:"" help:"The link's name."`
+	Name string `arg:"" help:"The name of a link or an edge."`
 	Undo bool   `help:"Let the viewers back."`
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
 	client, err := c.client()
 	if err == nil {
-		err = client.Drain(ctx, c.Link, !c.Undo)
+		err = client.Drain(ctx, c.Name, !c.Undo)
 	}
 	if err == nil && c.Undo {
-		fmt.Println("Done. Viewers may use the link again.")
+		fmt.Printf("Done. Viewers may use %s again.\n", c.Name)
 	} else if err == nil {
-		fmt.Println("Done. kestrel status says when the link is safe to stop.")
+		fmt.Printf("Done. kestrel status says when %s is safe to stop.\n", c.Name)
 	}
 	return err
 }
 
 type canStopCmd struct {
 	operatorFlags
-	Node    string   `arg:"" help:"The name of a controller, an origin or a link."`
+	Nodes   []string `arg:"" name:"node" help:"The name of an edge, a controller, an origin or a link, and at most one of each kind."`
 	Without []string `placeholder:"NAME" help:"Nodes that are known to be away. They count as lost."`
 }
 
@@ -91,5 +91,5 @@ func (c *canStopCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return client.CanStop(ctx, c.Node, c.Without)
+	return client.CanStopAll(ctx, c.Nodes, c.Without)
 }

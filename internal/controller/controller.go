@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,8 @@ type Controller struct {
 	loss    *lossNote
 	started time.Time // the zero of the controller's monotonic clock
 
-	inbox inbox
+	stopping atomic.Bool
+	inbox    inbox
 	// reportTurns has a place for each core, which a connection holds while its reports are taken in.
 	reportTurns chan struct{}
 
@@ -42,10 +44,11 @@ type Controller struct {
 	sessions map[plan.EdgeID]*session // the connections that are open
 	callers  map[plan.EdgeID]caller   // all edges that ever connected
 	leading  bool
-	slot     Slot      // the last that this controller led
-	plan     plan.Plan // the newest that it made or read
-	others   []Replica // what the other controllers last said of themselves
-	askedAt  time.Time // when they were asked for that
+	slot     Slot          // the last that this controller led
+	plan     plan.Plan     // the newest that it made or read
+	deserted []plan.EdgeID // as of slot
+	others   []Replica     // what the other controllers last said of themselves
+	askedAt  time.Time     // when they were asked for that
 }
 
 // New makes a controller that does nothing until Run.
@@ -56,6 +59,7 @@ func New(n *node.Node) (*Controller, error) {
 	}
 	c.intake.SealKey = n.Keys.SealKey
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
+	peer.HandleLarge(c.peers, contactsPath, c.contacts)
 	var err error
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err
@@ -88,6 +92,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	storing, stopStore := context.WithCancel(lasting)
 	defer stopStore()
 	parts, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { c.stopping.Store(true) })
 	parts.Go(func() error { return c.peers.Serve(lasting) })
 	parts.Go(func() error { defer stopPeers(); return c.store.Run(storing) })
 	parts.Go(func() error { defer stopStore(); c.lead(ctx); return nil })
@@ -126,12 +131,23 @@ func (c storeHost) Links() rejoin.Links {
 // keepHouse does what a standby needs done too, once a second.
 func (c *Controller) keepHouse(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
-		asked := time.Now()
-		others, _ := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+		c.askOthers(ctx)
 		c.mu.Lock()
-		if c.others, c.askedAt = others, asked; !c.leading {
+		if !c.leading {
 			c.intake.Sweep(c.now())
 		}
 		c.mu.Unlock()
 	}
+}
+
+// askOthers returns the word of those that answer, and keeps it unless a later round has ended first.
+func (c *Controller) askOthers(ctx context.Context) []Replica {
+	asked := time.Now()
+	others, _ := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if asked.After(c.askedAt) && ctx.Err() == nil {
+		c.others, c.askedAt = others, asked
+	}
+	return others
 }

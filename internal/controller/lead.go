@@ -172,6 +172,8 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 }
 
 func (l *leader) solve(id plan.ID) {
+	state, _ := l.store.State()
+	l.placer.Drained = state.DrainedEdges
 	unlock := l.lockCaughtUp() // so that the plan has every batch that came in time
 	began := l.now()
 	venue := l.node.Topology()
@@ -230,7 +232,7 @@ func (l *leader) send(born, dated time.Duration) {
 		s.offer(part{of: divided, venue: d.venue, signature: signature, born: s.clock.OnPeer(dated), notes: notes})
 	}
 	slot.Whole = l.now() - born
-	l.slot, l.plan = slot, d.plan
+	l.slot, l.plan, l.deserted = slot, d.plan, l.placer.Deserted()
 	l.mu.Unlock()
 
 	l.metrics.observe(slot, d.plan)

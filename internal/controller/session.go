@@ -157,9 +157,10 @@ func (s *session) identify() (err error) {
 
 // caller is what outlasts one edge's connections, so that dialling again earns it nothing.
 type caller struct {
-	name   string
-	newest *session
-	pace   *rate.Limiter
+	name    string
+	newest  *session
+	pace    *rate.Limiter
+	traffic traffic
 }
 
 // admit ends the edge's earlier connection before a byte is read from this one, since each may hold a frame of megabytes.
@@ -230,6 +231,7 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 		}
 		if c.sessions[s.peer.Edge] == s {
 			c.intake.TakeBatch(arrived, s.clock.Observe(arrived, b.Clock), s.peer.Edge, b, venue)
+			c.noteTraffic(s.peer.Edge, b, len(reports) > 0)
 		}
 	})
 	s.offerReports(reports)

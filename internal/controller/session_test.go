@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -69,9 +70,9 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	}
 
 	drain := func(on bool) bool {
-		wish, err := c.Wish(context.Background(), 1)
+		wish, err := c.Wish(context.Background(), store.OfLink(1))
 		wish.Drain = on
-		return err == nil && c.StoreWish(context.Background(), 1, wish) == nil
+		return err == nil && c.StoreWish(context.Background(), store.OfLink(1), wish) == nil
 	}
 	h.await("the wish is stored", func() bool { return drain(true) })
 	h.links[1].stop()

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
 const (
@@ -30,6 +31,7 @@ type Snapshot struct {
 	Replicas []Replica
 	// Links has all that are in the venue file or have ever connected, sorted by ID.
 	Links []Link
+	Edges []Edge
 	// Reports is sorted by viewer, with one for each viewer that is watching.
 	Reports []plan.Report
 	// CutOff counts the viewers that were watching when they lost their last link. They have no report.
@@ -66,6 +68,8 @@ type Replica struct {
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
 	Loss string
 	Slot Slot
+	// Deserted is as of Slot. See Edge.
+	Deserted []plan.EdgeID
 }
 
 // Link is one link as the controller sees it.
@@ -73,16 +77,20 @@ type Link struct {
 	Name string
 	// Status is its last word, which has only Link set if it has never spoken.
 	Status plan.Status
+	// Edge is its sender, whose word that is.
+	Edge plan.EdgeID
 	// Alive says that plans may use it.
 	Alive bool
-	// Lapsed is its own word that one of its certificates is outside its dates.
-	Lapsed bool
 	// Drain is the operators' wish as this replica has it, which may be behind: see Drains. Status.Draining says that the link has heard it.
 	Drain bool
 }
 
 // Snapshot copies the reports, and on a standby reads the plan from its replica if there is a newer one.
 func (c *Controller) Snapshot(ctx context.Context) Snapshot {
+	return c.snapshot(ctx, c.now()-phonesHeardWithin)
+}
+
+func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Snapshot {
 	state, _ := c.store.State()
 	self := c.replica()
 	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Plan: c.newestPlan(ctx, state.Head.Plan)}
@@ -93,11 +101,11 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 
 	c.mu.Lock()
 	now := c.now()
-	s.Reports = c.intake.Reports(now)
+	s.Reports, s.Edges = c.intake.Reports(now), c.edges(now, phonesSince, state.DrainedEdges)
 	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
 	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
 	for _, l := range c.intake.Links() {
-		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Alive: l.Alive(now), Lapsed: l.Lapsed, Drain: state.Draining[l.Link]}
+		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Edge: l.Edge, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
 	}
 	missedLinks := len(links) > len(c.intake.Links())
 	answers := []Replica{self}
@@ -122,6 +130,9 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 		}
 		if s.Replicas = append(s.Replicas, r); name == s.Leader {
 			s.Slot = r.Slot
+			for i, e := range s.Edges {
+				s.Edges[i].Deserted = r.Leading && slices.Contains(r.Deserted, e.ID)
+			}
 		}
 	}
 	return s
@@ -141,36 +152,41 @@ func mostArePlanned(now time.Duration, links []intake.Link) bool {
 	return lead > 0
 }
 
-// Drains is the links that operators have drained. It fails unless the store and the witnesses confirm them, since this replica alone may be behind.
-func (c *Controller) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
+// Drains is the links and edges that operators have drained. It fails unless the store and the witnesses confirm them, since this replica alone may be behind.
+func (c *Controller) Drains(ctx context.Context) (map[store.Target]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
 	return c.store.Drains(ctx)
 }
 
-// Wish is the same for one link, with the version that the next wish about it must have.
-func (c *Controller) Wish(ctx context.Context, link plan.LinkID) (store.Wish, error) {
+// Register is the way to the other records that are as durable as drains.
+func (c *Controller) Register() register.Client { return c.store.Register() }
+
+// Wish is the same for one of them, with the version that the next wish about it must have.
+func (c *Controller) Wish(ctx context.Context, target store.Target) (store.Wish, error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
-	wish, err := c.store.Wish(ctx, link)
+	wish, err := c.store.Wish(ctx, target)
 	return wish, c.nameWitnesses(err)
 }
 
-// StoreWish asks a link to shed its viewers, or to take them again. A nil error means that the store and the witnesses have the wish.
-func (c *Controller) StoreWish(ctx context.Context, link plan.LinkID, wish store.Wish) error {
+// StoreWish asks a link or an edge to shed its viewers, or to take them again. A nil error means that the store and the witnesses have the wish.
+func (c *Controller) StoreWish(ctx context.Context, target store.Target, wish store.Wish) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
-	return c.nameWitnesses(c.store.Drain(ctx, link, wish))
+	return c.nameWitnesses(c.store.Drain(ctx, target, wish))
 }
 
 func (c *Controller) replica() Replica {
 	err := c.waiting()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot}
+	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot, Deserted: c.deserted}
 	r.Deaf, r.CutOff = !c.intake.Summary(c.now(), 0).Settled, c.intake.CutOff()
 	if err != nil {
 		r.Waiting = err.Error()
+	} else if c.stopping.Load() {
+		r.Waiting = "stopping"
 	} else if r.Deaf {
 		r.Waiting = "waiting to hear from the links"
 	}

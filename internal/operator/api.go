@@ -20,12 +20,13 @@ type Status struct {
 	Leader string `json:"leader"`
 	// LeaderUnknown says that there may be one all the same.
 	LeaderUnknown bool `json:"leader_unknown,omitempty"`
-	// HallUnknown, unless empty, is why Via cannot vouch for Viewers and Links.
+	// HallUnknown, unless empty, is why Via cannot vouch for Viewers, Edges and Links.
 	HallUnknown string `json:"hall_unknown,omitempty"`
 	// Verdict is what Judge makes of the rest.
 	Verdict     Verdict   `json:"verdict"`
 	Slot        Slot      `json:"slot"`
 	Viewers     Viewers   `json:"viewers"`
+	Edges       []Edge    `json:"edges"`
 	Links       []Link    `json:"links"`
 	Controllers []Replica `json:"controllers"`
 	Origins     []Origin  `json:"origins"`
@@ -68,61 +69,6 @@ type Viewers struct {
 	BehindMs   int `json:"behind_ms"`
 	FurthestMs int `json:"furthest_ms"`
 }
-
-// LinkState is a link's health in one word.
-type LinkState string
-
-// The states of a link.
-const (
-	Up       LinkState = "up"
-	Degraded LinkState = "degraded" // it declares much less than the venue file says
-	NoPlan   LinkState = "no plan"  // it serves only the lowest rung
-	Draining LinkState = "draining"
-	Down     LinkState = "down"
-)
-
-// LinkStates lists them.
-var LinkStates = []LinkState{Up, Degraded, NoPlan, Draining, Down}
-
-// Link is one link. Its rates are payload, but for WireKbps, which is the venue file's.
-type Link struct {
-	Name         string    `json:"name"`
-	State        LinkState `json:"state"`
-	Drain        *bool     `json:"drain,omitempty"` // the operators' wish; nil unless a majority has just confirmed it
-	WireKbps     plan.Kbps `json:"wire_kbps"`
-	DeclaredKbps plan.Kbps `json:"declared_kbps"`
-	GrantedKbps  plan.Kbps `json:"granted_kbps"`
-	SentKbps     plan.Kbps `json:"sent_kbps"`
-	Phones       int       `json:"phones"`
-	// Unsupplied says that it hears no origin, or gets video too slowly. LowestOnly says that it has the supply or the
-	// processor time for no more than the lowest rung.
-	Unsupplied bool `json:"unsupplied,omitempty"`
-	LowestOnly bool `json:"lowest_only,omitempty"`
-	// Dependents counts the viewers that a link which is Draining still has to serve, since no other does.
-	Dependents int `json:"dependents,omitempty"`
-	// SafeToStop says that an operator's drain has finished: the link has heard of it, and has no Dependents.
-	SafeToStop bool `json:"safe_to_stop,omitempty"`
-}
-
-const drained = "drained, safe to stop"
-
-// Condition is the State, but tells a drain that has finished from one that has not.
-func (l Link) Condition() string {
-	if l.SafeToStop {
-		return drained
-	}
-	return string(l.State)
-}
-
-// SetDrain adds the operators' wish to what the link has said of itself.
-func (l *Link) SetDrain(on bool) {
-	if l.Drain = &on; on && l.State != Down {
-		l.State = Draining
-	}
-}
-
-// knowsDrains tells whether a majority has confirmed the drains.
-func (s Status) knowsDrains() bool { return len(s.Links) == 0 || s.Links[0].Drain != nil }
 
 // Replica is one controller.
 type Replica struct {

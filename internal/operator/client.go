@@ -7,16 +7,20 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 const (
 	// callTime is how long one controller has to answer before the next is asked.
-	callTime       = 3 * time.Second
+	callTime = 3 * time.Second
+	// handoverTime allows for a node that takes all of its time not to answer.
+	handoverTime   = 8 * time.Second
 	maxAnswerBytes = 16 << 20
 )
 
@@ -30,7 +34,7 @@ type Client struct {
 func NewClient(n *node.Node) *Client {
 	config := n.Keys.ClientTLS(trust.Controller)
 	config.ServerName = ServerName
-	return &Client{n, &http.Client{Timeout: callTime, Transport: &http.Transport{
+	return &Client{n, &http.Client{Transport: &http.Transport{
 		TLSClientConfig: config, TLSHandshakeTimeout: callTime, IdleConnTimeout: 30 * time.Second, MaxConnsPerHost: 8,
 	}}}
 }
@@ -79,10 +83,14 @@ func (c *Client) Viewer(ctx context.Context, subject string) (viewer Viewer, err
 	return viewer, err
 }
 
-// Drain moves the viewers off a link, or lets them back. Every try names the version that it follows, so one that was given up
+// Drain moves the viewers off a link or an edge, or lets them back. Every try names the version that it follows, so one that was given up
 // cannot overwrite a later wish.
-func (c *Client) Drain(ctx context.Context, link string, on bool) error {
-	path := "/api/v1/links/" + url.PathEscape(link) + "/drain"
+func (c *Client) Drain(ctx context.Context, name string, on bool) error {
+	kind := "links"
+	if slices.ContainsFunc(c.node.Venue().Edges, func(e venue.Edge) bool { return e.Name == name }) {
+		kind = "edges"
+	}
+	path := "/api/v1/" + kind + "/" + url.PathEscape(name) + "/drain"
 	return c.any(func(console string) error {
 		for {
 			var wish Drain
@@ -116,6 +124,12 @@ func (c *Client) any(try func(console string) error) error {
 
 // call asks one console. A refusal is a *Problem.
 func (c *Client) call(ctx context.Context, console, method, path string, question, answer any) error {
+	return c.callWithin(ctx, callTime, console, method, path, question, answer)
+}
+
+func (c *Client) callWithin(ctx context.Context, limit time.Duration, console, method, path string, question, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	var body []byte
 	if question != nil {
 		body, _ = json.Marshal(question) // one of this package's messages

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -11,10 +10,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// shownLinks is how many healthy links a summary lists. It lists every other.
-const shownLinks = 8
+// A summary lists at most so many links that are up, and so many others.
+const shownLinks, shownTroubles = 8, 24
 
-// Print writes the status for a terminal. Unless allLinks is set it leaves out the quieter of the healthy links.
+// Print writes the status for a terminal. Unless allLinks is set it lists only the worst links.
 func (s Status) Print(out io.Writer, allLinks bool) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	verdict := s.Judge()
@@ -48,7 +47,13 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 	}
 	if s.HallUnknown == "" {
 		s.printViewers(w)
+		s.printEdges(w)
 		s.printLinks(w, allLinks)
+		for _, service := range s.services() {
+			if service.Dependents > 0 {
+				fmt.Fprintf(w, "%s.\n", service.stillNeeded())
+			}
+		}
 	}
 	return w.Flush()
 }
@@ -67,6 +72,15 @@ func (s Status) printViewers(w io.Writer) {
 	}
 }
 
+func (s Status) printEdges(w io.Writer) {
+	if len(s.Edges) > 0 {
+		fmt.Fprintln(w, "\nEDGE\tSTATE\tLINKS\tPHONES\tSENT (Mbit/s)")
+	}
+	for _, e := range s.Edges {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", e.Name, e.Condition(), e.Links, e.Phones, mbps(e.SentKbps))
+	}
+}
+
 func (s Status) printLinks(w io.Writer, all bool) {
 	var total Link
 	healthy := 0
@@ -79,25 +93,22 @@ func (s Status) printLinks(w io.Writer, all bool) {
 			healthy++
 		}
 	}
-	total.Name, total.State = "all", LinkState(fmt.Sprintf("%d of %d up", healthy, len(s.Links)))
+	total.Name, total.State = "all", State(fmt.Sprintf("%d of %d up", healthy, len(s.Links)))
 	shown := s.Links
 	if !all {
-		shown = slices.SortedStableFunc(slices.Values(s.Links), func(a, b Link) int {
-			return cmp.Or(slices.Index(LinkStates, b.State)-slices.Index(LinkStates, a.State), cmp.Compare(b.SentKbps, a.SentKbps))
-		})
-		shown = shown[:len(shown)-max(healthy-shownLinks, 0)]
+		shown = slices.SortedStableFunc(slices.Values(s.Links), worstFirst)
+		shown = shown[:min(len(shown)-max(healthy-shownLinks, 0), shownLinks+shownTroubles)]
 	}
-	fmt.Fprintln(w, "\nLINK\tSTATE\tPHONES\tDECLARED\tGRANTED\tSENT (Mbit/s)")
+	heading := "\nLINK\tSTATE\tPHONES\tDECLARED\tGRANTED\tSENT (Mbit/s)\t"
+	if len(s.Edges) > 0 {
+		heading += "EDGE"
+	}
+	fmt.Fprintln(w, heading)
 	for _, l := range append([]Link{total}, shown...) {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", l.Name, l.Condition(), l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps))
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", l.Name, l.Condition(), l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps), l.Edge)
 	}
 	if hidden := len(s.Links) - len(shown); hidden > 0 {
-		fmt.Fprintf(w, "and %d more that are up; --links shows all\n", hidden)
-	}
-	for _, l := range s.Links {
-		if l.Dependents > 0 {
-			fmt.Fprintf(w, "%s.\n", l.stillNeeded())
-		}
+		fmt.Fprintf(w, "and %d more that are no worse; --links shows all\n", hidden)
 	}
 }
 

@@ -1,29 +1,80 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
+// Handover is what would follow if a node stopped. Nothing in it is older than the question.
+type Handover struct {
+	Status Status  `json:"status"`
+	Doubts []Doubt `json:"doubts"`
+}
+
+// Doubt is a part of a node's work that no other has shown it can do.
+type Doubt struct {
+	// Nodes are those that it is about. It falls away if any is known to be lost.
+	Nodes []string `json:"nodes"`
+	Why   string   `json:"why"`
+}
+
 // CanStop is nil if the venue can spare the named node now. Every other node must be in service, but for those that
 // are known to be away. However many are, there must remain a majority of the controllers, an origin that is ready and has every replay,
-// and a link. That majority is also what lets a controller return by itself when its machine has restarted.
+// and an edge. That majority is also what lets a controller return by itself when its machine has restarted.
+//
+// A node's word that it is well is not enough. Those that would take over must have been heard doing the work since the call began.
 func (c *Client) CanStop(ctx context.Context, name string, away []string) error {
-	status, err := c.Status(ctx)
+	var h Handover
+	err := c.any(func(console string) error {
+		h = Handover{}
+		if err := c.callWithin(ctx, handoverTime, console, http.MethodGet, "/api/v1/nodes/"+url.PathEscape(name)+"/handover", nil, &h); err != nil {
+			return err
+		} else if h.Status.HallUnknown != "" {
+			return errors.New(h.Status.HallUnknown)
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	return status.canStop(c.node.Venue(), name, away)
+	if err := h.Status.canStop(c.node.Venue(), name, away); err != nil {
+		return err
+	}
+	for _, doubt := range h.Doubts {
+		if !slices.ContainsFunc(doubt.Nodes, func(node string) bool { return slices.Contains(away, node) }) {
+			err = errors.Join(err, errors.New(doubt.Why))
+		}
+	}
+	return err
 }
 
-func (l Link) isDrained() bool { return l.Drain != nil && *l.Drain }
-
-func (l Link) stillNeeded() string {
-	return fmt.Sprintf("%s is not safe to stop: no other link serves %d of its viewers", l.Name, l.Dependents)
+// CanStopAll is CanStop for the nodes of one machine. Two of a kind are refused, since each might be spared only thanks to the other.
+func (c *Client) CanStopAll(ctx context.Context, names, away []string) error {
+	byKind := map[[2]bool]string{}
+	for _, name := range names {
+		_, isController := c.node.Venue().Controller(name)
+		_, isOrigin := c.node.Venue().Origin(name)
+		kind := [2]bool{isController, isOrigin}
+		if other, taken := byKind[kind]; taken {
+			return fmt.Errorf("ask about %s and %s one at a time: only a controller, an origin and an edge can be spared together", other, name)
+		}
+		byKind[kind] = name
+	}
+	refusals := make([]error, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		asking.Go(func() { refusals[i] = c.CanStop(ctx, name, slices.Concat(away, names[:i], names[i+1:])) })
+	}
+	asking.Wait()
+	return errors.Join(slices.CompactFunc(refusals, func(a, b error) bool { return fmt.Sprint(a) == fmt.Sprint(b) })...)
 }
 
 func (s Status) canStop(v *venue.Venue, name string, away []string) error {
@@ -41,7 +92,7 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 		return 1
 	}
 	_, isOrigin := v.Origin(name)
-	var controllers, origins, links int
+	var controllers, origins, edges, links int
 	for _, c := range s.Controllers {
 		controllers += remains(c.Name, c.Healthy, c.State)
 	}
@@ -55,27 +106,41 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 			refuse("%s has the only copy of %d of the replays", name, o.SoleCopies)
 		}
 	}
-	for _, l := range s.Links {
-		if _, listed := v.Link(l.Name); listed { // controllers remember a link that has left the venue
-			links += remains(l.Name, l.State == Up || l.State == Degraded, string(l.State))
+	states := map[string]State{}
+	for _, service := range s.services() {
+		if states[service.Name] = service.State; service.Name == name && service.isDrained() && service.Dependents > 0 {
+			refuse("%s", service.stillNeeded())
 		}
-		if l.Name == name && l.isDrained() && l.Dependents > 0 {
-			refuse("%s", l.stillNeeded())
+	}
+	// These go by the operator's venue file. Controllers remember a node that has left it, and may not know of one that is new.
+	serving := func(other string) int {
+		state := cmp.Or(states[other], "the controllers do not know it by that name")
+		return remains(other, state == Up || state == Degraded, string(state))
+	}
+	for _, e := range v.Edges {
+		edges += serving(e.Name)
+	}
+	for _, l := range v.Links {
+		if !l.Shared() && l.Kbps > 0 {
+			links += serving(l.Name)
 		}
 	}
 
 	_, isController := v.Controller(name)
+	_, isEdge := v.Edge(name)
 	_, isLink := v.Link(name)
 	switch {
-	case !isController && !isOrigin && !isLink:
-		return fmt.Errorf("the venue has no controller, origin or link %q", name)
+	case !isController && !isOrigin && !isEdge && !isLink:
+		return fmt.Errorf("the venue has no edge, controller, origin or link %q", name)
 	case isController && controllers <= len(s.Controllers)/2:
 		refuse("without %s, %d of %d controllers would be left, which is no majority; and if %[1]s's machine restarted, "+
 			"plans would not resume until every controller is back or an operator runs `kestrel resume`", name, controllers, len(s.Controllers))
 	case isOrigin && origins == 0:
 		refuse("%s is the last origin", name)
-	case isLink && links == 0:
+	case isEdge && isLink && links == 0:
 		refuse("%s is the last link", name)
+	case isEdge && !isLink && edges == 0:
+		refuse("%s is the last edge", name)
 	}
 	return errors.Join(reasons...)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
+func link(name string, state State) Link { return Link{Service: Service{Name: name, State: state}} }
+
 // inService is a venue with the given number of controllers, two origins and two links, and its status while all is well.
 func inService(controllers int) (v *venue.Venue, s Status) {
 	v = venue.Default()
@@ -16,7 +18,7 @@ func inService(controllers int) (v *venue.Venue, s Status) {
 		v.Controllers, s.Controllers = append(v.Controllers, venue.Controller{Name: name}), append(s.Controllers, Replica{Name: name, Healthy: true})
 	}
 	v.Origins, s.Origins = []venue.Origin{{Name: "o0"}, {Name: "o1"}}, []Origin{{Name: "o0", Healthy: true}, {Name: "o1", Healthy: true}}
-	v.Links, s.Links = []venue.Link{{Name: "L0"}, {Name: "L1"}}, []Link{{Name: "L0", State: Up}, {Name: "L1", State: Degraded}}
+	v.Links, s.Links = []venue.Link{{Name: "L0", Kbps: 9000}, {Name: "L1", Kbps: 9000}}, []Link{link("L0", Up), link("L1", Degraded)}
 	return v, s
 }
 
@@ -32,7 +34,7 @@ func TestCanStop(t *testing.T) {
 		{controllers: 3, stop: "c0"},
 		{controllers: 3, stop: "o0"},
 		{controllers: 3, stop: "L0"},
-		{controllers: 3, stop: "L9", refusal: `no controller, origin or link "L9"`},
+		{controllers: 3, stop: "L9", refusal: `no edge, controller, origin or link "L9"`},
 		{controllers: 1, stop: "c0", refusal: "0 of 1 controllers"},
 		{controllers: 3, trouble: c1Down, stop: "c1"},
 		{controllers: 3, trouble: c1Down, stop: "L0", refusal: "c1 is out of service"},
@@ -49,8 +51,9 @@ func TestCanStop(t *testing.T) {
 		{controllers: 3, trouble: o1Copies, stop: "o1"},
 		{controllers: 3, trouble: o1Copies, stop: "L0"},
 		{controllers: 3, trouble: func(s *Status) { s.Links[1].State = Draining }, stop: "L0", refusal: "L1 is out of service: draining"},
+		{controllers: 3, trouble: func(s *Status) { s.Links[1] = link("old-name", Down) }, stop: "c0", refusal: "L1 is out of service: the controllers do not know"},
 		{controllers: 3, stop: "L0", away: "L1", refusal: "the last link"},
-		{controllers: 3, trouble: func(s *Status) { s.Links = append(s.Links, Link{Name: "removed", State: Down}) }, stop: "L0"},
+		{controllers: 3, trouble: func(s *Status) { s.Links = append(s.Links, link("removed", Down)) }, stop: "L0"},
 	} {
 		v, status := inService(c.controllers)
 		if c.trouble != nil {
@@ -59,6 +62,30 @@ func TestCanStop(t *testing.T) {
 		err := status.canStop(v, c.stop, strings.Fields(c.away))
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("stopping %s without %q in %+v: got %v, want %q", c.stop, c.away, status, err, c.refusal)
+		}
+	}
+}
+
+func TestCanStopOnEdges(t *testing.T) {
+	for _, c := range []struct {
+		e0, e1              Service
+		stop, away, refusal string
+	}{
+		{e0: Service{State: Up}, e1: Service{State: Up}, stop: "e0"},
+		{e0: Service{State: Up}, e1: Service{State: Down}, stop: "e1"},
+		{e0: Service{State: Up}, e1: Service{State: Down}, stop: "c0", refusal: "e1 is out of service: down"},
+		{e0: Service{State: Up}, e1: Service{State: Overloaded}, stop: "e0", refusal: "e1 is out of service: overloaded"},
+		{e0: Service{State: Up}, e1: Service{State: Up}, stop: "e0", away: "e1", refusal: "the last edge"},
+		{e0: Service{State: Draining, Drain: new(true)}, e1: Service{State: Up}, stop: "e0"},
+		{e0: Service{State: Draining, Drain: new(true), Dependents: 2}, e1: Service{State: Up}, stop: "e0", refusal: "2 of its viewers"},
+	} {
+		v, status := inService(3)
+		v.Edges, v.Links = []venue.Edge{{Name: "e0"}, {Name: "e1"}}, []venue.Link{{Name: "L0", Subnets: []string{"::/0"}}}
+		c.e0.Name, c.e1.Name = "e0", "e1"
+		status.Edges, status.Links = []Edge{{Service: c.e0}, {Service: c.e1}}, []Link{link("L0", Unreachable)} // a dead wire holds up no node
+		err := status.canStop(v, c.stop, strings.Fields(c.away))
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
 }

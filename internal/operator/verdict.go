@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +38,7 @@ func (s Status) Judge() Verdict {
 		v.add(Unknown, "viewers and links are not known yet: %s", s.HallUnknown)
 	} else {
 		v.judgeViewers(s.Viewers)
+		v.judgeEdges(s.Edges)
 		v.judgeLinks(s.Links)
 	}
 	v.judgeCameras(s.Cameras)
@@ -88,6 +90,19 @@ func (v *Verdict) judgeViewers(viewers Viewers) {
 	count(Warn, viewers.Ungranted, "playing without a grant")
 }
 
+func (v *Verdict) judgeEdges(edges []Edge) {
+	level, names := Bad, map[string][]string{}
+	for _, e := range edges {
+		if names[e.Condition()] = append(names[e.Condition()], e.Name); e.State != Down {
+			level = Warn
+		}
+	}
+	for _, state := range slices.Backward(EdgeStates[1:]) {
+		v.addAll(level, "edge "+string(state), "edges", names[string(state)])
+	}
+	v.addAll(level, "edge "+drained, "edges", names[drained])
+}
+
 func (v *Verdict) judgeLinks(links []Link) {
 	const unsupplied, lowestOnly = "short of video", "lowest rung only"
 	names := map[string][]string{}
@@ -99,7 +114,7 @@ func (v *Verdict) judgeLinks(links []Link) {
 			names[lowestOnly] = append(names[lowestOnly], l.Name)
 		}
 	}
-	for _, condition := range []string{string(Down), string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(Draining), drained} {
+	for _, condition := range []string{string(Down), string(Unreachable), string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(Draining), drained} {
 		v.addAll(Warn, condition, "links", names[condition])
 	}
 }

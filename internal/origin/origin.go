@@ -46,6 +46,7 @@ type origin struct {
 	readers   chan struct{}      // holds a token for each read under way
 	partials  partials
 	server    relay.Server
+	contacts  contacts
 	published *prometheus.CounterVec
 	refused   prometheus.Counter
 	// Challenges that ask about expired replays make short rounds, so they wait apart, as inquiries.

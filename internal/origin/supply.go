@@ -37,6 +37,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 	var subscribe sync.Once // since it has all that is held listed, under the lock
 	challenges := rate.NewLimiter(rate.Every(proto.ChallengeEvery), catalog.ChallengeBurst)
 	hear = func(m proto.Message) {
+		o.contacts.hear(conn.Peer.Name)
 		switch m := m.(type) {
 		case *proto.Subscribe:
 			subscribe.Do(func() { o.look(func(time.Time) { o.catalog.Subscribe(conn, conn.Peer.Role == trust.Link) }) })

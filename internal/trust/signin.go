@@ -53,16 +53,26 @@ func (k *Keys) CheckPassword(password string) bool {
 
 // Session makes a token that stands for a sign-in, on every controller and across restarts.
 func (k *Keys) Session(until time.Time) (string, error) {
-	claims := jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(until)}
+	claims := jwt.RegisteredClaims{ID: rand.Text(), ExpiresAt: jwt.NewNumericDate(until)}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.current.Load().sessionKey())
 }
 
-// CheckSession tells whether Session made the token, and it has not run out.
-func (k *Keys) CheckSession(token string, now time.Time) bool {
+// SignIn is what a session's token stands for.
+type SignIn struct {
+	ID    string
+	Until time.Time
+}
+
+// CheckSession is nil unless Session made the token, and it has not run out.
+func (k *Keys) CheckSession(token string, now time.Time) *SignIn {
+	var claims jwt.RegisteredClaims
 	key := k.current.Load().sessionKey()
-	_, err := jwt.Parse(token, func(*jwt.Token) (any, error) { return key, nil },
+	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return key, nil },
 		jwt.WithValidMethods([]string{"HS256"}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
-	return err == nil && len(key) > 0
+	if err != nil || len(key) == 0 || claims.ID == "" {
+		return nil
+	}
+	return &SignIn{claims.ID, claims.ExpiresAt.Time}
 }
 
 // Cameras cannot hold a certificate either, so they show a key of the same kind.

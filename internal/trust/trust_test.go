@@ -313,11 +313,11 @@ func TestSessionsHoldOnEveryControllerUntilThePasswordChanges(t *testing.T) {
 	}
 	now := time.Now()
 	session := must(one.Session(now.Add(time.Hour)))
-	if !other.CheckSession(session, now) || other.CheckSession(session, now.Add(2*time.Hour)) || other.CheckSession(must(a.Ticket("1", time.Hour)), now) {
+	if other.CheckSession(session, now) == nil || other.CheckSession(session, now.Add(2*time.Hour)) != nil || other.CheckSession(must(a.Ticket("1", time.Hour)), now) != nil {
 		t.Error("only a session that has not run out must pass")
 	}
 	check(RotatePassword(dir))
-	if reissue(dir, other); other.CheckSession(session, now) || other.CheckPassword(a.Password()) {
+	if reissue(dir, other); other.CheckSession(session, now) != nil || other.CheckPassword(a.Password()) {
 		t.Error("the old password outlived the new")
 	}
 }

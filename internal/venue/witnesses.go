@@ -13,6 +13,9 @@ import (
 // EncoderName is the name that all encoders have in their certificate.
 const EncoderName = "encoder"
 
+// EncoderOf is what operators call one feed's encoder.
+func EncoderOf(feed string) string { return "camera@" + feed }
+
 // Witness is the node that votes for its machine on the records of package register.
 type Witness struct {
 	Node, Address string

@@ -1,9 +1,16 @@
 package fans
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 )
 
 // senders has, for each link, the edges that sent granted video on it between two times.
@@ -47,5 +54,84 @@ func TestTheLinksOfAKilledEdgeMoveAndReturn(t *testing.T) {
 	h.AwaitReady("e1")
 	h.wait(12)
 	h.wantSenders("e0", "e1", "e2")
+	h.judge()
+}
+
+func (h *fansHall) wantNoStall(fans []*fansPhone, from float64) {
+	h.t.Helper()
+	if longest, who := fansLongestStall(fans, from, h.now()); longest > 0 {
+		h.t.Errorf("a stall of %.3f s: %s", longest, who)
+	}
+}
+
+// says tells whether one of the operator's commands prints something.
+func (h *fansHall) says(text string, arguments ...string) func() bool {
+	return func() bool {
+		said, _ := h.command(node.OperatorFolder, arguments...)
+		return strings.Contains(strings.Join(strings.Fields(said), " "), text)
+	}
+}
+
+func (h *fansHall) mustRun(arguments ...string) {
+	h.t.Helper()
+	if said, err := h.command(node.OperatorFolder, arguments...); err != nil {
+		h.t.Fatalf("at %.1f s, kestrel %v: %v: %s", h.now(), arguments, err, said)
+	}
+}
+
+func TestAnEdgesDrainCostsNoStallAndOutlastsRestarts(t *testing.T) {
+	h, fans := fansOpenOnEdges(t)
+	from := h.now()
+	h.mustRun("drain", "e0")
+	h.within(10, "P71", "e0 is safe to stop", h.says("e0 drained, safe to stop 0", "status"))
+	h.mustRun("can-stop", "e0")
+	leader := h.leader()
+	h.kill("e0", leader)
+	h.start("e0", leader)
+	h.AwaitReady("e0", leader)
+	h.wait(7)
+	h.wantSenders("e1", "e2")
+
+	h.mustRun("drain", "e0", "--undo")
+	h.wait(9)
+	h.wantSenders("e0", "e1", "e2")
+	h.wantNoStall(fans, from)
+	h.judge()
+}
+
+func TestEachMachineStopsInTurnWithNoStall(t *testing.T) {
+	h, fans := fansOpenOnEdges(t)
+	from := h.now()
+	for _, machine := range [][]string{{"e0", "c0", "o0"}, {"e1", "c1", "o1"}, {"e2", "c2"}} {
+		h.within(20, "P74", fmt.Sprint(machine, " may stop"), func() bool {
+			_, err := h.command(node.OperatorFolder, append([]string{"can-stop"}, machine...)...)
+			return err == nil
+		})
+		h.end(syscall.SIGTERM, machine...)
+		h.wait(1)
+		h.start(machine...)
+	}
+	h.wait(10)
+	h.wantNoStall(fans, from)
+	h.judge()
+}
+
+// The fans who were already watching have never heard of the new edge.
+func TestAddingAnEdgeCostsNoStall(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 2, links: 6, linkKbps: 6000})
+	h.film("main")
+	h.until(3)
+	fans := h.seat(24, "main")
+	h.until(9)
+
+	cluster.AddEdge(t, h.venue)
+	h.edges++
+	_, err := node.Refresh(h.venue, h.path())
+	rig.Must(t, err)
+	h.saveVenues()
+	h.signal(syscall.SIGHUP, h.Running()...)
+	h.start("e2")
+	h.until(30)
+	h.wantNoStall(fans, 9)
 	h.judge()
 }

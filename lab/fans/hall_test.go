@@ -113,9 +113,7 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	var stop context.CancelFunc
 	h.ctx, stop = context.WithCancel(context.Background())
 	t.Cleanup(func() { h.close(stop) })
-	for _, name := range slices.Concat(h.names('o'), h.servers(), []string{node.EncoderFolder}) {
-		rig.Must(t, h.venueOf(name).Save(h.path(name, node.VenueFile)))
-	}
+	h.saveVenues()
 	if !s.dark {
 		h.Open()
 	}
@@ -166,6 +164,13 @@ func (h *fansHall) servers() []string {
 		return h.names('e')
 	}
 	return h.names('L')
+}
+
+// saveVenues gives each node that dials through hops its own venue file.
+func (h *fansHall) saveVenues() {
+	for _, name := range slices.Concat(h.names('o'), h.servers(), []string{node.EncoderFolder}) {
+		rig.Must(h.t, h.venueOf(name).Save(h.path(name, node.VenueFile)))
+	}
 }
 
 // venueOf is the venue as one node sees it: with a hop before each of the others.

@@ -3,18 +3,41 @@ import type { SeqDate } from "../player/dates";
 
 export const NOT_KNOWN = "not known yet";
 
-export interface Link {
+/** With the worst last. */
+export const STATES = [
+  "up",
+  "moving",
+  "degraded",
+  "overloaded",
+  "no origin",
+  "no plan",
+  "draining",
+  "unreachable",
+  "down",
+] as const;
+
+/** What links and edges have in common. */
+export interface Service {
   name: string;
-  state: "up" | "degraded" | "no plan" | "draining" | "down";
+  state: (typeof STATES)[number];
   /** Left out unless a majority of the controllers has just confirmed it. */
   drain?: boolean;
-  wire_kbps: number;
-  declared_kbps: number;
-  granted_kbps: number;
   sent_kbps: number;
   phones: number;
   dependents?: number;
   safe_to_stop?: boolean;
+}
+
+export interface Link extends Service {
+  /** Its sender. A link that is an edge of its own has none. */
+  edge?: string;
+  wire_kbps: number;
+  declared_kbps: number;
+  granted_kbps: number;
+}
+
+export interface Edge extends Service {
+  links: number;
 }
 
 export interface Health {
@@ -46,6 +69,7 @@ export interface Status {
     behind_ms: number;
     furthest_ms: number;
   };
+  edges: Edge[];
   links: Link[];
   controllers: (Health & { console: string })[];
   origins: Health[];

@@ -1,5 +1,5 @@
 // Uses the console in Chromium as an operator would: node browse.mjs URL PASSWORD PICTURES.
-// TestThePageInABrowser in internal/controller/console runs it against a stadium of 666 links.
+// TestThePageInABrowser in internal/controller/console runs it against a stadium of 12 edges and 2,500 links.
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { createServer } from "node:http";
@@ -22,11 +22,20 @@ await page.getByLabel("Password").fill(password);
 await press("Sign in");
 await sees("c0 leads epoch 3");
 await sees("down: L1 · degraded: L2");
-await sees("L9 has a certificate that is outside its dates");
-assert.equal(await page.locator("#map button").count(), 666);
+await sees("e9 has a certificate that is outside its dates");
+await sees("1 down, 1 degraded, 2,498 up. These are the worst 72.");
+const shown = await page.locator("#map button").allInnerTexts();
+assert.deepEqual([shown.length, ...shown.slice(0, 2).map((text) => text.trim())], [72, "L1 down", "L2 degraded"]);
 assert.equal(await page.evaluate(() => document.cookie), "", "scripts can read the session");
 
+await press("e3: up");
+await sees("e3 (up): 209 links");
+await press("Drain");
+await page.locator('[data-name="e3"][data-state="draining"]').waitFor();
+
+await page.getByLabel("Find links").fill(" l5 ");
 await press("L5: up");
+await page.getByLabel("Find links").fill("");
 await press("Drain");
 await page.locator('[data-name="L5"][data-state="draining"]').waitFor();
 await sees("Use again");

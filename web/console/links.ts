@@ -1,84 +1,70 @@
-// The map of the links, and the one that the operator has chosen. Tiles are made once and only their bars move, which
-// keeps a stadium's worth cheap.
-import { type Link, NOT_KNOWN, type Status, call } from "./api";
-import { count, find, make, rate, report, say, stretch } from "./dom";
+// The map of the links. A hall's are all shown, each in its place. Of a stadium's only the worst are, and a search finds the rest.
+import { type Link, STATES, type Status } from "./api";
+import { tile } from "./chosen";
+import { count, find, make, say, stretch } from "./dom";
+import { Tiles } from "./tiles";
+
+const MOST_SHOWN = 72;
+/** How long the worst keep their places, unless a state changes. */
+const ORDER_MS = 5000;
 
 const map = find("#map");
-const output = find("#chosen output");
-let tiles = new Map<string, (link: Link) => void>();
+const search = find<HTMLInputElement>("#find-link");
 let latest: Status;
-let chosen = "";
+let order = { key: "", madeAt: 0 };
 
-function condition(link: Link): string {
-  if (latest.hall_unknown) return NOT_KNOWN;
-  if (link.safe_to_stop) return "drained, safe to stop";
-  return link.dependents ? `draining, still needed by ${count(link.dependents)}` : link.state;
+const tiles = new Tiles<Link>(map, (name) => {
+  const [declared, granted, sent] = ["declared", "granted", "sent"].map((kind) => make("i", kind));
+  const { button, show } = tile(name, make("span", "bars", declared, granted, sent));
+  return {
+    button,
+    show(link, status) {
+      show(link, status);
+      const widestKbps = Math.max(link.wire_kbps, link.declared_kbps);
+      stretch(declared, link.declared_kbps / widestKbps);
+      stretch(granted, link.granted_kbps / widestKbps);
+      stretch(sent, link.sent_kbps / widestKbps);
+    },
+  };
+});
+
+function worstFirst(a: Link, b: Link): number {
+  const full = (link: Link) => link.sent_kbps / (link.declared_kbps || 1);
+  return STATES.indexOf(b.state) - STATES.indexOf(a.state) || full(b) - full(a);
 }
 
-function tile(name: string) {
-  const [declared, granted, sent] = ["declared", "granted", "sent"].map((kind) => make("i", kind));
-  const label = make("span", "name", name);
-  const button = make("button", "", label, make("span", "bars", declared, granted, sent));
-  button.dataset.name = name;
-  button.onclick = () => {
-    map.querySelector("[aria-pressed]")?.removeAttribute("aria-pressed");
-    button.setAttribute("aria-pressed", "true");
-    chosen = name;
-    say(output, "");
-    showChosen();
-  };
-  map.append(button);
-  return (link: Link) => {
-    const words = condition(link);
-    if (button.title !== `${name}: ${words}`) {
-      button.dataset.state = latest.hall_unknown ? "unknown" : link.state;
-      button.title = button.ariaLabel = `${name}: ${words}`;
-      say(label, words === "up" ? name : `${name} ${words}`);
-    }
-    const widestKbps = Math.max(link.wire_kbps, link.declared_kbps);
-    stretch(declared, link.declared_kbps / widestKbps);
-    stretch(granted, link.granted_kbps / widestKbps);
-    stretch(sent, link.sent_kbps / widestKbps);
-  };
+/** The order stands while the pointer is on the map, so that a press lands on the link that it was aimed at. */
+function worst(links: Link[], wanted: string): Link[] {
+  const key = [wanted, ...links.filter((l) => l.state !== "up").map((l) => l.name + l.state)].join();
+  const held = map.matches(":hover") && matchMedia("(hover)").matches && order.key.split(",")[0] === wanted;
+  if (held || (key === order.key && performance.now() < order.madeAt + ORDER_MS)) {
+    const byName = new Map(links.map((link) => [link.name, link]));
+    const kept = tiles.names.flatMap((name) => byName.get(name) ?? []);
+    if (kept.length === MOST_SHOWN) return kept;
+  }
+  order = { key, madeAt: performance.now() };
+  const named = (link: Link) => Number(link.name.toLowerCase() === wanted);
+  return links.sort((a, b) => named(b) - named(a) || worstFirst(a, b)).slice(0, MOST_SHOWN);
+}
+
+function summary(links: Link[]): string {
+  const counts = STATES.map((state) => [links.filter((link) => link.state === state).length, state] as const);
+  const words = counts.flatMap(([n, state]) => (n ? `${count(n)} ${state}` : [])).reverse();
+  return (
+    (words.join(", ") || "No link matches") + (links.length > MOST_SHOWN ? `. These are the worst ${MOST_SHOWN}.` : ".")
+  );
 }
 
 export function showLinks(status: Status) {
   latest = status;
-  const { links } = status;
-  if (links.length !== tiles.size || links.some((link) => !tiles.has(link.name))) {
-    map.replaceChildren();
-    map.className = links.length > 120 ? "many" : links.length > 16 ? "" : "few";
-    tiles = new Map(links.map((link) => [link.name, tile(link.name)]));
-  }
-  for (const link of links) tiles.get(link.name)!(link);
-  showChosen();
+  const wanted = search.value.trim().toLowerCase();
+  const links = status.links.filter(
+    (link) => link.name.toLowerCase().includes(wanted) || link.state === wanted || link.edge?.toLowerCase() === wanted,
+  );
+  find("#many").hidden = status.links.length <= MOST_SHOWN && !wanted;
+  say(find("#many p"), status.hall_unknown ? "" : summary(links));
+  map.classList.toggle("few", status.links.length <= 16);
+  tiles.show(links.length > MOST_SHOWN ? worst(links, wanted) : links, status);
 }
 
-function showChosen() {
-  const link = latest.links.find((link) => link.name === chosen);
-  const [text, drain] = [find("#chosen p"), find("#drain")];
-  drain.hidden = link?.drain === undefined;
-  if (!link) return say(text, "Choose a link for its figures, or to drain it.", "dim");
-  const rates = `declared ${rate(link.declared_kbps)}, granted ${rate(link.granted_kbps)}, sent ${rate(link.sent_kbps)}`;
-  say(text, `${link.name} (${condition(link)}): ${count(link.phones)} phones, ${rates}`, "");
-  const draining = link.drain;
-  say(drain, draining ? "Use again" : "Drain");
-  drain.onclick = () => {
-    if (!draining && isLast(link) && !confirm(`${link.name} is the last link in service. Drain it all the same?`))
-      return;
-    void report(output, async () => {
-      // With the version, a call that is held up on its way cannot overwrite a later wish.
-      const path = `links/${link.name}/drain`;
-      const { version } = await call<{ version: number }>("GET", path);
-      await call("PUT", path, { drain: !draining, version });
-      return draining
-        ? `${link.name} is in use again.`
-        : `The drain is stored. ${link.name} will say when it is safe to stop.`;
-    });
-  };
-}
-
-function isLast(link: Link): boolean {
-  const inService = latest.links.filter(({ state }) => state !== "down" && state !== "draining");
-  return inService.length === 1 && inService[0].name === link.name;
-}
+search.oninput = () => showLinks(latest);

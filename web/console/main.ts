@@ -1,6 +1,8 @@
 // The operator's console. It signs in, then asks its controller for the status every slot.
 import { Refusal, type Status, call } from "./api";
 import { find, report } from "./dom";
+import { showChosen } from "./chosen";
+import { showEdges } from "./edges";
 import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
 import { showLinks } from "./links";
@@ -20,7 +22,8 @@ function showSignIn(shown: boolean) {
 let recentlySent: Map<string, number>[] = [];
 
 /** A link sends each segment in a burst, so its rate is shown as the mean of the last four slots. */
-function smooth({ links }: Status) {
+function smooth(status: Status) {
+  const links = [...status.edges, ...status.links];
   recentlySent = [...recentlySent.slice(-3), new Map(links.map((link) => [link.name, link.sent_kbps]))];
   for (const link of links) {
     if (link.state === "down") continue;
@@ -40,7 +43,7 @@ async function refresh() {
   showSignIn(false);
   smooth(last);
   page.classList.remove("stale");
-  for (const show of [showHealth, showFigures, showLinks, showFeeds, showViewers]) show(last);
+  for (const show of [showHealth, showFigures, showEdges, showLinks, showChosen, showFeeds, showViewers]) show(last);
   await followViewer();
 }
 
@@ -54,7 +57,8 @@ signInForm.onsubmit = (event) => {
   });
 };
 
-find("#sign-out").onclick = () => call("DELETE", "session").then(refresh);
+find("#sign-out").onclick = () =>
+  report(find("#sign-in output"), () => call("DELETE", "session").then(() => "")).then(refresh);
 
 void runDesk();
 for (;;) {

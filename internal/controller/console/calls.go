@@ -5,16 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 var errNoLeader = errors.New("no controller is leading, so every viewer is on the lowest rung")
@@ -26,17 +23,7 @@ func (c *console) status(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if time.Since(found.at) > plan.Slot { // the process has stood still since that survey was made
 		found = c.survey(r.Context())
 	}
-	status := found.status
-	status.Links = slices.Clone(status.Links)
-	for i, id := range found.links {
-		link := &status.Links[i]
-		if err == nil {
-			link.SetDrain(drains[id])
-		}
-		link.SafeToStop = link.SafeToStop && drains[id] // otherwise viewers may be on their way to it
-	}
-	status.Verdict = status.Judge()
-	return status, nil
+	return found.withDrains(drains, err == nil), nil
 }
 
 func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -58,58 +45,6 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching", r.PathValue("subject"))
 	}
 	return viewer, nil
-}
-
-func (c *console) namedLink(r *http.Request) (venue.Link, error) {
-	link, ok := c.node.Venue().Link(r.PathValue("name"))
-	if !ok {
-		return link, refuse(http.StatusNotFound, "the venue has no link %q", r.PathValue("name"))
-	}
-	return link, nil
-}
-
-func (c *console) wish(_ http.ResponseWriter, r *http.Request) (any, error) {
-	link, err := c.namedLink(r)
-	if err != nil {
-		return nil, err
-	}
-	wish, err := c.controller.Wish(r.Context(), link.ID)
-	return operator.Drain{Drain: wish.Drain, Version: &wish.Version}, err
-}
-
-func (c *console) drain(w http.ResponseWriter, r *http.Request) (any, error) {
-	link, err := c.namedLink(r)
-	if err != nil {
-		return nil, err
-	}
-	var asked operator.Drain
-	if err := decode(w, r, &asked); err != nil {
-		return nil, err
-	}
-	if asked.Version == nil {
-		version, err := strconv.ParseInt(r.URL.Query().Get("version"), 10, 64)
-		if err != nil {
-			return nil, c.redirectToVersion(w, r, link)
-		}
-		asked.Version = &version
-	}
-	slog.Info("an operator drains a link", "link", link.Name, "drain", asked.Drain, "from", r.RemoteAddr)
-	err = c.controller.StoreWish(r.Context(), link.ID, store.Wish{Drain: asked.Drain, Version: *asked.Version})
-	if errors.Is(err, store.ErrOvertaken) {
-		return nil, refuse(http.StatusConflict, "%v", err)
-	}
-	return nil, err
-}
-
-// redirectToVersion answers a wish that has none. Nothing in such a call says how long it was on its way, but only a caller that
-// still waits for it will follow.
-func (c *console) redirectToVersion(w http.ResponseWriter, r *http.Request, link venue.Link) error {
-	wish, err := c.controller.Wish(r.Context(), link.ID)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Location", fmt.Sprintf("%s?version=%d", r.URL.EscapedPath(), wish.Version))
-	return refuse(http.StatusTemporaryRedirect, `nothing is stored yet: follow this redirect, as curl -L does, or repeat the call with "version": %d`, wish.Version)
 }
 
 func (c *console) cut(w http.ResponseWriter, r *http.Request) (any, error) {

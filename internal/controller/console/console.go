@@ -17,7 +17,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
@@ -35,9 +35,12 @@ const (
 // Controller is what the console needs of the controller that it runs in.
 type Controller interface {
 	Snapshot(context.Context) controller.Snapshot
-	Drains(context.Context) (map[plan.LinkID]bool, error)
-	Wish(context.Context, plan.LinkID) (store.Wish, error)
-	StoreWish(context.Context, plan.LinkID, store.Wish) error
+	FreshSnapshot(ctx context.Context, phones bool) controller.Snapshot
+	Contacts(ctx context.Context, controller string) ([]string, error)
+	Drains(context.Context) (map[store.Target]bool, error)
+	Wish(context.Context, store.Target) (store.Wish, error)
+	StoreWish(context.Context, store.Target, store.Wish) error
+	Register() register.Client
 }
 
 type console struct {
@@ -45,7 +48,8 @@ type console struct {
 	controller Controller
 	origins    *http.Client
 	flights    singleflight.Group
-	recent     recentSurvey // only the one survey in flight touches it
+	sessions   sessions
+	recent     survey // only the one survey in flight touches it
 }
 
 // Run runs a controller with its console.
@@ -101,15 +105,18 @@ func (c *console) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", web.Bundle("console"))
 	mux.Handle("POST /api/v1/session", call(c.signIn))
-	mux.Handle("DELETE /api/v1/session", call(signOut))
+	mux.Handle("DELETE /api/v1/session", call(c.signOut))
 	for pattern, answer := range map[string]call{
-		"GET /api/v1/status":               c.status,
-		"GET /api/v1/viewers/{subject}":    c.viewer,
-		"GET /api/v1/links/{name}/drain":   c.wish,
-		"PUT /api/v1/links/{name}/drain":   c.drain,
-		"POST /api/v1/replays":             c.cut,
-		"GET /api/v1/cameras":              c.cameras,
-		"GET /api/v1/cameras/{feed}/{seq}": c.preview,
+		"GET /api/v1/status":                c.status,
+		"GET /api/v1/viewers/{subject}":     c.viewer,
+		"GET /api/v1/links/{name}/drain":    c.about(namedLink, c.wish),
+		"PUT /api/v1/links/{name}/drain":    c.about(namedLink, c.drain),
+		"GET /api/v1/edges/{name}/drain":    c.about(namedEdge, c.wish),
+		"PUT /api/v1/edges/{name}/drain":    c.about(namedEdge, c.drain),
+		"GET /api/v1/nodes/{name}/handover": c.handover,
+		"POST /api/v1/replays":              c.cut,
+		"GET /api/v1/cameras":               c.cameras,
+		"GET /api/v1/cameras/{feed}/{seq}":  c.preview,
 	} {
 		mux.Handle(pattern, c.signedIn(answer))
 	}

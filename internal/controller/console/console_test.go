@@ -1,6 +1,7 @@
 package console
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"os/exec"
@@ -25,7 +26,7 @@ func (s served) operator(t *testing.T) *operator.Client {
 }
 
 func TestTheTerminalShowsWhatTheControllerKnows(t *testing.T) {
-	s := serveStadium(t, 60, 2000)
+	s := serveStadium(t, 0, 60, 2000)
 	s.Stop("o1")
 	s.stadium.snapshot.Links[4].Status.Accepted = plan.ID{Epoch: 2, Slot: 4000}
 	client := s.operator(t)
@@ -66,7 +67,7 @@ func TestTheTerminalShowsWhatTheControllerKnows(t *testing.T) {
 }
 
 func TestALeaderThatHasDiedIsNoLeader(t *testing.T) {
-	s := serveStadium(t, 6, 20)
+	s := serveStadium(t, 0, 6, 20)
 	s.stadium.snapshot.Leader = "c2"
 	status, err := s.operator(t).Status(t.Context())
 	if err != nil || status.Leader != "" || status.Links[0].State != operator.NoPlan {
@@ -79,7 +80,7 @@ func TestALeaderThatHasDiedIsNoLeader(t *testing.T) {
 
 // An origin lists what it has before it has taken stock of the other. Here it cannot finish that until the other is back.
 func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
-	s := serveStadium(t, 6, 20)
+	s := serveStadium(t, 0, 6, 20)
 	s.Stop("o0")
 	s.Stop("o1")
 	s.Wipe("o1")
@@ -100,8 +101,8 @@ func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
 }
 
 func TestThePageInABrowser(t *testing.T) {
-	s := serveStadium(t, 666, 20_000)
-	s.stadium.snapshot.Links[9].Lapsed = true
+	s := serveStadium(t, 12, 2500, 100_000)
+	s.stadium.snapshot.Edges[9].Lapsed = true
 	authority, err := trust.OpenAuthority(s.Dir(node.AuthorityFolder))
 	rig.Must(t, err)
 	pictures := t.ArtifactDir()
@@ -111,5 +112,35 @@ func TestThePageInABrowser(t *testing.T) {
 	}
 	if links := s.stadium.Snapshot(t.Context()).Links; !links[5].Drain || links[6].Drain {
 		t.Errorf("the operator's drain is %v, and the other site's %v", links[5].Drain, links[6].Drain)
+	}
+	if hall := s.stadium.Snapshot(t.Context()); !hall.Edges[3].Drain || hall.Links[3].Drain {
+		t.Errorf("e3's drain is %v, and that of the link with its number %v", hall.Edges[3].Drain, hall.Links[3].Drain)
+	}
+}
+
+func TestTheTerminalListsOnlyAStadiumsWorstLinks(t *testing.T) {
+	s := serveStadium(t, 3, 2500, 20)
+	hall := &s.stadium.snapshot
+	for i := range hall.Links[:900] {
+		hall.Links[i].Status.DeclaredKbps = 1000
+	}
+	hall.Links[2400].Alive, hall.Edges[1].Status.Overloaded = false, true
+	status, err := s.operator(t).Status(t.Context())
+	rig.Must(t, err)
+	var printed strings.Builder
+	rig.Must(t, status.Print(&printed, false))
+	for _, want := range []string{"edge overloaded: e1", "e0 up 834", "L2400 down 0 - - - e0", "and 2468 more"} {
+		if !strings.Contains(strings.Join(strings.Fields(printed.String()), " "), want) {
+			t.Errorf("no %q in:\n%s", want, &printed)
+		}
+	}
+}
+
+func BenchmarkAStadiumsStatus(b *testing.B) {
+	s := serveStadium(b, 12, 2500, 100_000)
+	hall := snapshot{s.stadium.Snapshot(b.Context()), s.Venue}
+	for b.Loop() {
+		text, _ := json.Marshal(hall.status())
+		b.ReportMetric(float64(len(text)), "bytes")
 	}
 }

@@ -13,15 +13,18 @@ import (
 // These are the console's figures, for Prometheus. Only the leader exports them, so a sum over controllers counts
 // nothing twice. No label names a viewer or a feed: the ladder and the links bound them all.
 var (
-	viewersDesc = prometheus.NewDesc("kestrel_hall_viewers", "Viewers by the bitrate of their grant.", []string{"kbps"}, nil)
-	linksDesc   = prometheus.NewDesc("kestrel_hall_links", "Links by state.", []string{"state"}, nil)
-	troubleDesc = prometheus.NewDesc("kestrel_hall_link_trouble", "1 for each link that is not up.", []string{"link", "state"}, nil)
-	ratesDesc   = prometheus.NewDesc("kestrel_hall_link_bytes_per_second", "A link's payload: declared, granted and sent.", []string{"link", "rate"}, nil)
+	viewersDesc   = prometheus.NewDesc("kestrel_hall_viewers", "Viewers by the bitrate of their grant.", []string{"kbps"}, nil)
+	linksDesc     = prometheus.NewDesc("kestrel_hall_links", "Links by state.", []string{"state"}, nil)
+	troubleDesc   = prometheus.NewDesc("kestrel_hall_link_trouble", "1 for each link that is not up.", []string{"link", "state"}, nil)
+	edgeDesc      = prometheus.NewDesc("kestrel_hall_edge_state", "1 for the state of each edge of the shared links.", []string{"edge", "state"}, nil)
+	edgeLinksDesc = prometheus.NewDesc("kestrel_hall_edge_links", "Links that the plan has an edge send on.", []string{"edge"}, nil)
+	edgeSentDesc  = prometheus.NewDesc("kestrel_hall_edge_bytes_per_second", "The payload that an edge sends.", []string{"edge"}, nil)
+	ratesDesc     = prometheus.NewDesc("kestrel_hall_link_bytes_per_second", "A link's payload: declared, granted and sent.", []string{"link", "rate"}, nil)
 )
 
 // Describe implements prometheus.Collector.
 func (c *console) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{viewersDesc, linksDesc, troubleDesc, ratesDesc} {
+	for _, desc := range []*prometheus.Desc{viewersDesc, linksDesc, troubleDesc, edgeDesc, edgeLinksDesc, edgeSentDesc, ratesDesc} {
 		out <- desc
 	}
 }
@@ -38,7 +41,12 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 	for rung, count := range s.viewers().ByRung {
 		gauge(viewersDesc, count, strconv.Itoa(int(s.venue.Ladder[rung])))
 	}
-	states := map[operator.LinkState]int{}
+	for _, e := range s.edges() {
+		gauge(edgeDesc, 1, e.Name, string(e.State))
+		gauge(edgeLinksDesc, e.Links, e.Name)
+		gauge(edgeSentDesc, e.SentKbps.Bytes(time.Second), e.Name)
+	}
+	states := map[operator.State]int{}
 	for i, l := range s.links() {
 		l.SetDrain(s.Links[i].Drain) // the leader's replica is not behind
 		if states[l.State]++; l.State != operator.Up {

@@ -44,8 +44,17 @@ func (c *console) admits(r *http.Request) bool {
 	if password, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
 		return c.node.Keys.CheckPassword(password)
 	}
+	session := c.session(r)
+	return session != nil && c.sessions.stands(r.Context(), c.controller.Register(), *session)
+}
+
+// session is nil unless the request has a genuine cookie.
+func (c *console) session(r *http.Request) *trust.SignIn {
 	cookie, err := r.Cookie(cookieName)
-	return err == nil && c.node.Keys.CheckSession(cookie.Value, time.Now())
+	if err != nil {
+		return nil
+	}
+	return c.node.Keys.CheckSession(cookie.Value, time.Now())
 }
 
 func (c *console) signIn(w http.ResponseWriter, r *http.Request) (any, error) {
@@ -59,14 +68,18 @@ func (c *console) signIn(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refuse(http.StatusUnauthorized, "That is not the password.")
 	}
 	session, err := c.node.Keys.Session(time.Now().Add(sessionLife))
-	if err == nil {
+	if made := c.node.Keys.CheckSession(session, time.Now()); made != nil {
+		c.sessions.note(*made, false)
 		setCookie(w, session, int(sessionLife.Seconds()))
 	}
 	return nil, err
 }
 
-func signOut(w http.ResponseWriter, _ *http.Request) (any, error) {
+func (c *console) signOut(w http.ResponseWriter, r *http.Request) (any, error) {
 	setCookie(w, "", -1)
+	if session := c.session(r); session != nil {
+		return nil, c.sessions.end(r.Context(), c.controller.Register(), *session)
+	}
 	return nil, nil
 }
 

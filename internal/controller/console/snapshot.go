@@ -35,7 +35,7 @@ func (s snapshot) status() operator.Status {
 			Epoch: s.Epoch, Number: max(s.Plan.ID.Slot, s.Slot.Plan.Slot),
 			SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
 		},
-		Viewers: s.viewers(), Links: s.links(), Controllers: s.replicas(),
+		Viewers: s.viewers(), Edges: s.edges(), Links: s.links(), Controllers: s.replicas(),
 	}
 }
 
@@ -107,57 +107,6 @@ func (s snapshot) viewers() operator.Viewers {
 // plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare, such as a drained
 // one, still sends it the lowest rung.
 func plays(r plan.Report) bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
-
-// dependents counts, for each link that is draining, the viewers that it would take video from if it stopped: those that reach
-// it, and to which the plan has not given all that they need on links in service.
-func (s snapshot) dependents() map[plan.LinkID]int {
-	draining, inService := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
-	for _, l := range s.Links {
-		draining[l.Status.Link], inService[l.Status.Link] = l.Alive && l.Status.Draining, l.Alive && !l.Status.Draining
-	}
-	moved := func(viewer plan.ViewerID) bool {
-		grant, _ := s.Plan.Grant(viewer)
-		return len(grant.Split) > 0 && !slices.ContainsFunc(grant.Split, func(share plan.Share) bool { return !inService[share.Link] })
-	}
-	counts := map[plan.LinkID]int{}
-	for _, r := range s.Reports {
-		for _, p := range r.Paths {
-			if draining[p.Link] && p.State == plan.Up && !moved(r.Viewer) {
-				counts[p.Link]++
-			}
-		}
-	}
-	return counts
-}
-
-func (s snapshot) links() []operator.Link {
-	wires := make(map[plan.LinkID]plan.Kbps, len(s.venue.Links))
-	for _, l := range s.venue.Links {
-		wires[l.ID] = l.Kbps
-	}
-	led, known, dependents := s.leader() != "" || s.leaderUnknown(), s.hallUnknown() == "", s.dependents()
-	links := make([]operator.Link, len(s.Links))
-	for i, l := range s.Links {
-		link := operator.Link{Name: l.Name, State: operator.Up, WireKbps: wires[l.Status.Link]}
-		if l.Alive {
-			link.DeclaredKbps, link.GrantedKbps, link.SentKbps = l.Status.DeclaredKbps, l.Status.GrantedKbps, l.Status.SentKbps
-			link.Phones, link.Unsupplied, link.LowestOnly = l.Status.Phones, l.Status.Unsupplied, l.Status.LowestOnly
-		}
-		switch {
-		case !l.Alive:
-			link.State = operator.Down
-		case l.Status.Draining:
-			link.State, link.Dependents = operator.Draining, dependents[l.Status.Link]
-			link.SafeToStop = known && link.Dependents == 0
-		case !led || l.Status.Accepted.Slot+uint64(plan.GrantLife/plan.Slot) < s.Plan.ID.Slot:
-			link.State = operator.NoPlan
-		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5:
-			link.State = operator.Degraded
-		}
-		links[i] = link
-	}
-	return links
-}
 
 var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt", plan.Elsewhere: "elsewhere"}
 

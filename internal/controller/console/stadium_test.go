@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -17,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -28,9 +31,11 @@ import (
 // stadium stands in for a controller, so that the console can be tried at any size. The plan is a real one. L1 is
 // down, L2 is degraded, and viewer 7 has a weak signal.
 type stadium struct {
-	mu       sync.Mutex
-	snapshot controller.Snapshot
-	wishes   int64
+	mu         sync.Mutex
+	snapshot   controller.Snapshot
+	wishes     int64
+	records    map[string]register.Record
+	noMajority bool
 }
 
 func newStadium(v *venue.Venue, viewers int) *stadium {
@@ -38,6 +43,10 @@ func newStadium(v *venue.Venue, viewers int) *stadium {
 	s := controller.Snapshot{
 		Epoch: id.Epoch, Leader: "c0", Slot: controller.Slot{Plan: id, Solve: 4 * time.Millisecond, Commit: 2 * time.Millisecond, Whole: 7 * time.Millisecond},
 		Replicas: []controller.Replica{{Name: "c0", Answers: true, Leading: true}, {Name: "c1", Answers: true}, {Name: "c2"}},
+	}
+	for i, e := range v.AllEdges() {
+		own := i >= len(v.Edges)
+		s.Edges = append(s.Edges, controller.Edge{Name: e.Name, ID: e.ID, Own: own, Alive: !own || e.ID != 1, Status: plan.EdgeStatus{Accepted: id}})
 	}
 	var alive []plan.Status
 	for _, l := range v.Links {
@@ -65,18 +74,22 @@ func newStadium(v *venue.Venue, viewers int) *stadium {
 	for i, g := range s.Plan.Grants {
 		s.Reports[i].Held = g.Rung
 	}
+	for i := 0; i < len(v.Links) && len(v.Edges) > 0; i++ {
+		s.Links[i].Edge = v.Edges[i%len(v.Edges)].ID
+		s.Plan.Senders = append(s.Plan.Senders, plan.Sender{Link: v.Links[i].ID, Edge: s.Links[i].Edge})
+	}
 	s.Reports[0].WaitedMs, s.Reports[1].WaitedMs = 80, 1<<30
 	for link, load := range solver.Loads(s.Plan) {
 		s.Links[link].Status.GrantedKbps, s.Links[link].Status.Phones = load, 2*viewers/len(v.Links)
 	}
-	return &stadium{snapshot: s}
+	return &stadium{snapshot: s, records: map[string]register.Record{}}
 }
 
 func (s *stadium) Snapshot(context.Context) controller.Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	snapshot := s.snapshot
-	snapshot.Links = slices.Clone(snapshot.Links)
+	snapshot.Edges, snapshot.Links = slices.Clone(snapshot.Edges), slices.Clone(snapshot.Links)
 	for i := range snapshot.Links {
 		status := &snapshot.Links[i].Status
 		status.SentKbps = status.GrantedKbps * (70 + rand.N[plan.Kbps](30)) / 100
@@ -84,37 +97,72 @@ func (s *stadium) Snapshot(context.Context) controller.Snapshot {
 	return snapshot
 }
 
-func (s *stadium) drain(link plan.LinkID, on bool) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.snapshot.Links[link].Drain = on
-	s.wishes++
-	return nil
+func (s *stadium) FreshSnapshot(ctx context.Context, _ bool) controller.Snapshot {
+	return s.Snapshot(ctx)
 }
 
-func (s *stadium) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
-	drains := map[plan.LinkID]bool{}
-	for _, l := range s.Snapshot(ctx).Links {
-		drains[l.Status.Link] = l.Drain
+func (s *stadium) Contacts(context.Context, string) ([]string, error) { return nil, nil }
+
+// drains needs the lock.
+func (s *stadium) drains() map[store.Target]*bool {
+	all := map[store.Target]*bool{}
+	for i, e := range s.snapshot.Edges {
+		all[store.OfEdge(e.ID)] = &s.snapshot.Edges[i].Drain
+	}
+	for i, l := range s.snapshot.Links {
+		all[store.OfLink(l.Status.Link)] = &s.snapshot.Links[i].Drain
+	}
+	return all
+}
+
+func (s *stadium) Drains(context.Context) (map[store.Target]bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	drains := map[store.Target]bool{}
+	for target, drained := range s.drains() {
+		drains[target] = *drained
 	}
 	return drains, nil
 }
 
-func (s *stadium) Wish(_ context.Context, link plan.LinkID) (store.Wish, error) {
+func (s *stadium) Wish(_ context.Context, target store.Target) (store.Wish, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return store.Wish{Drain: s.snapshot.Links[link].Drain, Version: s.wishes}, nil
+	return store.Wish{Drain: *s.drains()[target], Version: s.wishes}, nil
 }
 
-func (s *stadium) StoreWish(ctx context.Context, link plan.LinkID, wish store.Wish) error {
-	if now, _ := s.Wish(ctx, link); now.Version != wish.Version {
+func (s *stadium) StoreWish(_ context.Context, target store.Target, wish store.Wish) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.wishes != wish.Version {
 		return store.ErrOvertaken
 	}
-	return s.drain(link, wish.Drain)
+	*s.drains()[target], s.wishes = wish.Drain, s.wishes+1
+	return nil
+}
+
+func (s *stadium) Register() register.Client { return register.Client{Store: s} }
+
+func (s *stadium) Records(context.Context) (map[string]register.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.noMajority {
+		return nil, errors.New("no majority")
+	}
+	return maps.Clone(s.records), nil
+}
+
+func (s *stadium) Advance(_ context.Context, key string, r register.Record) (register.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.records[key].Version < r.Version {
+		s.records[key] = r
+	}
+	return s.records[key], nil
 }
 
 // wantVersions fails the test at a drain that names no version. The console would redirect that, and so hide it.
-func wantVersions(t *testing.T, next http.Handler) http.Handler {
+func wantVersions(t testing.TB, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			body, _ := io.ReadAll(r.Body)
@@ -136,7 +184,7 @@ type served struct {
 	url     string
 }
 
-func serveStadium(t *testing.T, links, viewers int) served {
+func serveStadium(t testing.TB, edges, links, viewers int) served {
 	var s served
 	address := freeport.Address(t)
 	s.Rig, s.url = rig.New(t, 0, func(v *venue.Venue) {
@@ -144,8 +192,15 @@ func serveStadium(t *testing.T, links, viewers int) served {
 		v.Controllers = []venue.Controller{
 			{Name: "c0", Address: "c0:1", Console: address}, {Name: "c1", Address: "c1:1", Console: freeport.Address(t)}, {Name: "c2", Address: "c2:1"},
 		}
+		for i := range edges {
+			v.Edges = append(v.Edges, venue.Edge{Name: fmt.Sprint("e", i), ID: plan.EdgeID(i), Public: fmt.Sprintf("e%d:1", i)})
+		}
 		for i := range links {
-			v.Links = append(v.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: 300_000, Public: fmt.Sprintf("l%d:1", i)})
+			link := venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: 300_000, Public: fmt.Sprintf("l%d:1", i)}
+			if edges > 0 {
+				link.Public, link.Subnets = "", []string{fmt.Sprintf("2001:db8:%x::/64", i)}
+			}
+			v.Links = append(v.Links, link)
 		}
 	}), "https://"+address
 	s.StartOrigins()

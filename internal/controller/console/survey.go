@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
 
@@ -22,39 +24,64 @@ const (
 
 const silent = "does not answer"
 
-type recentSurvey struct {
+type survey struct {
 	at     time.Time
 	status operator.Status // but for the drains
-	links  []plan.LinkID   // of status.Links
+	// targets has those of the status's edges and links, by name.
+	targets map[string]store.Target
 }
 
 // survey asks the controller and the origins, unless that has just been done.
-func (c *console) survey(ctx context.Context) recentSurvey {
-	return shared(&c.flights, "survey", func() recentSurvey {
-		if time.Since(c.recent.at) < surveyLife {
-			return c.recent
+func (c *console) survey(ctx context.Context) survey {
+	return shared(&c.flights, "survey", func() survey {
+		if time.Since(c.recent.at) >= surveyLife {
+			ctx = context.WithoutCancel(ctx)
+			origins, lists := c.askOrigins(ctx, c.node.Venue().Origins)
+			c.recent = c.surveyOf(time.Now(), c.snapshot(ctx), origins, lists)
 		}
-		ctx = context.WithoutCancel(ctx)
-		origins, lists := c.askOrigins(ctx, c.node.Venue().Origins)
-		at, snapshot := time.Now(), c.snapshot(ctx)
-		status := snapshot.status()
-		status.Via, status.Origins, status.Feeds = c.node.Name, origins, feedsOf(lists)
-		if slices.ContainsFunc(origins, operator.Origin.Answers) {
-			status.Cameras = camerasOf(snapshot.venue, lists)
-		}
-		if lapses := errors.Join(c.node.Keys.Valid(time.Now()), c.node.Keys.Refused()); lapses != nil {
-			status.Certificates = strings.Split(lapses.Error(), "\n")
-		}
-		var links []plan.LinkID
-		for _, l := range snapshot.Links {
-			links = append(links, l.Status.Link)
-			if l.Alive && l.Lapsed {
-				status.Certificates = append(status.Certificates, l.Name+" has a certificate that is outside its dates, and its /readyz says which")
-			}
-		}
-		c.recent = recentSurvey{at, status, links}
 		return c.recent
 	})
+}
+
+func (c *console) surveyOf(at time.Time, s snapshot, origins []operator.Origin, lists [][]ingest.Status) survey {
+	status, targets := s.status(), map[string]store.Target{}
+	status.Via, status.Origins, status.Feeds = c.node.Name, origins, feedsOf(lists)
+	if slices.ContainsFunc(origins, operator.Origin.Answers) {
+		status.Cameras = camerasOf(s.venue, lists)
+	}
+	if lapses := errors.Join(c.node.Keys.Valid(time.Now()), c.node.Keys.Refused()); lapses != nil {
+		status.Certificates = strings.Split(lapses.Error(), "\n")
+	}
+	for _, e := range s.Edges {
+		if targets[e.Name] = store.OfEdge(e.ID); e.Lapsed {
+			status.Certificates = append(status.Certificates, e.Name+" has a certificate that is outside its dates, and its /readyz says which")
+		}
+	}
+	for _, l := range s.Links { // last, since an edge of one link is drained as that link
+		targets[l.Name] = store.OfLink(l.Status.Link)
+	}
+	return survey{at, status, targets}
+}
+
+// withDrains completes a copy of the status.
+func (s survey) withDrains(drains map[store.Target]bool, confirmed bool) operator.Status {
+	complete := func(service *operator.Service) {
+		drained := drains[s.targets[service.Name]]
+		if confirmed {
+			service.SetDrain(drained)
+		}
+		service.SafeToStop = service.SafeToStop && drained // otherwise viewers may be on their way to it
+	}
+	status := s.status
+	status.Edges, status.Links = slices.Clone(status.Edges), slices.Clone(status.Links)
+	for i := range status.Edges {
+		complete(&status.Edges[i].Service)
+	}
+	for i := range status.Links {
+		complete(&status.Links[i].Service)
+	}
+	status.Verdict = status.Judge()
+	return status
 }
 
 // shared has callers that come while get runs take its result too.

@@ -14,19 +14,47 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
-// A link's record has the key drain/LINK, and the value drained or none.
+// A drain's record has the key drain/TARGET, and the value drained or none.
 const drainKeys, drained = "drain/", "drained"
 
-// ErrOvertaken means that another wish about a link has been stored since the one that the call followed.
+// ErrOvertaken means that another wish about a target has been stored since the one that the call followed.
 var ErrOvertaken = register.ErrOvertaken
 
-// Wish is an operator's word on one link. Version counts the wishes about that link that were stored before.
+// Wish is an operator's word on one target. Version counts the wishes about it that were stored before.
 type Wish struct {
 	Drain   bool
 	Version int64
 }
 
-func drainKey(link plan.LinkID) string { return fmt.Sprint(drainKeys, link) }
+// Target is a link or an edge that can be drained.
+type Target struct {
+	edge bool
+	id   uint16
+}
+
+// OfLink is a link as a Target.
+func OfLink(id plan.LinkID) Target { return Target{false, uint16(id)} }
+
+// OfEdge is an edge as a Target.
+func OfEdge(id plan.EdgeID) Target { return Target{true, uint16(id)} }
+
+// In keys, a link is its number, and an edge is edgeTargets and its number.
+const edgeTargets = "edge-"
+
+func drainKey(t Target) string {
+	if t.edge {
+		return fmt.Sprint(drainKeys+edgeTargets, t.id)
+	}
+	return fmt.Sprint(drainKeys, t.id)
+}
+
+// targetAfter reads the one that follows a prefix in a key.
+func targetAfter(prefix, key string) (Target, bool) {
+	text, prefixed := strings.CutPrefix(key, prefix)
+	number, edge := strings.CutPrefix(text, edgeTargets)
+	id, err := strconv.ParseUint(number, 10, 16)
+	return Target{edge, uint16(id)}, prefixed && err == nil
+}
 
 // Register reads and writes records, on the witnesses and in this store.
 func (s *Store) Register() register.Client {
@@ -36,37 +64,36 @@ func (s *Store) Register() register.Client {
 	return s.Witnesses.Client(records{s})
 }
 
-// Drains is the links that are drained, as confirmed after the call began.
-func (s *Store) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
+// Drains is the targets that are drained, as confirmed after the call began.
+func (s *Store) Drains(ctx context.Context) (map[Target]bool, error) {
 	if err := s.etcd.waiting(); err != nil {
 		return nil, err
 	}
 	all, err := s.Register().Read(ctx)
-	drains := map[plan.LinkID]bool{}
+	drains := map[Target]bool{}
 	for key, r := range all {
-		id, isDrain := strings.CutPrefix(key, drainKeys)
-		if link, err := strconv.ParseUint(id, 10, 16); isDrain && err == nil && r.Value == drained {
-			drains[plan.LinkID(link)] = true
+		if target, isDrain := targetAfter(drainKeys, key); isDrain && r.Value == drained {
+			drains[target] = true
 		}
 	}
 	return drains, err
 }
 
-// Wish is what stands for a link, as confirmed after the call began, with the version for the next.
-func (s *Store) Wish(ctx context.Context, link plan.LinkID) (Wish, error) {
+// Wish is what stands for a target, as confirmed after the call began, with the version for the next.
+func (s *Store) Wish(ctx context.Context, target Target) (Wish, error) {
 	all, err := s.Register().Read(ctx)
-	r := all[drainKey(link)]
+	r := all[drainKey(target)]
 	return Wish{r.Value == drained, r.Version}, err
 }
 
-// Drain records a wish, which outlives any leader and any restart of the link. A try that timed out may land at any time. So each
+// Drain records a wish, which outlives any leader and any restart. A try that timed out may land at any time. So each
 // wish uses its version up, even if it changes nothing, and no try that began before it was stored can overwrite it.
-func (s *Store) Drain(ctx context.Context, link plan.LinkID, wish Wish) error {
+func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	value := ""
 	if wish.Drain {
 		value = drained
 	}
-	return s.Register().Write(ctx, drainKey(link), wish.Version, value)
+	return s.Register().Write(ctx, drainKey(target), wish.Version, value)
 }
 
 // records is the store's own copy of them, as a register.Store.
@@ -90,7 +117,7 @@ func (s records) read(ctx context.Context) (map[string]register.Record, map[stri
 		all[drainKeys+strings.TrimPrefix(string(kv.Key), wishPrefix)] = register.Record{Version: kv.Version}
 	}
 	for link := range answer.state.Draining {
-		all[drainKey(link)] = register.Record{Version: max(all[drainKey(link)].Version, 1), Value: drained}
+		all[drainKey(OfLink(link))] = register.Record{Version: max(all[drainKey(OfLink(link))].Version, 1), Value: drained}
 	}
 	for _, kv := range answer.results[0].GetResponseRange().GetKvs() {
 		var r register.Record
@@ -107,10 +134,10 @@ func (s records) Advance(ctx context.Context, key string, r register.Record) (re
 	name := s.prefix + "records/" + key
 	text, _ := json.Marshal(r) // a string and an integer
 	ops := []clientv3.Op{clientv3.OpPut(name, string(text))}
-	if link, isDrain := strings.CutPrefix(key, drainKeys); isDrain && r.Value == drained {
-		ops = append(ops, clientv3.OpPut(s.drainPrefix()+link, ""))
+	if target, isDrain := strings.CutPrefix(key, drainKeys); isDrain && r.Value == drained {
+		ops = append(ops, clientv3.OpPut(s.drainPrefix()+target, ""))
 	} else if isDrain {
-		ops = append(ops, clientv3.OpDelete(s.drainPrefix()+link))
+		ops = append(ops, clientv3.OpDelete(s.drainPrefix()+target))
 	}
 	for {
 		all, revisions, err := s.read(ctx)

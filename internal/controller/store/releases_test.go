@@ -15,7 +15,7 @@ func TestBugAStoreWhoseLogAddsMembersIsRead(t *testing.T) {
 			files := must(zip.OpenReader("testdata/" + release + ".zip"))
 			defer files.Close()
 			s, _, _ := openStoreOn(t, files)
-			if got := must(s.Drains(t.Context())); !maps.Equal(got, map[plan.LinkID]bool{1: true}) {
+			if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true}) {
 				t.Errorf("the drains are %v", got)
 			}
 			if reign, epoch := claim(t, s); reign.Last().ID.Before(last) || epoch <= last.Epoch {

@@ -4,8 +4,8 @@
 //
 //	state/head                    the leadership.Head; every write of a leader is conditional on it
 //	state/pulse                   empty; a leader that is at work for long writes it again and again
-//	state/drain/LINK              one for each link that an operator is draining
-//	records/KEY                   a register.Record; state/drain follows those of the links
+//	state/drain/TARGET            one for each link or edge that an operator is draining
+//	records/KEY                   a register.Record; state/drain follows those of the drains
 //	wishes/LINK                   only read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request
 //	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
@@ -19,8 +19,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -56,9 +54,10 @@ type backend interface {
 
 // State is the small part of the store. It is shared, and must not be changed.
 type State struct {
-	Head     leadership.Head
-	Pulse    int64 // see leadership.View
-	Draining map[plan.LinkID]bool
+	Head         leadership.Head
+	Pulse        int64 // see leadership.View
+	Draining     map[plan.LinkID]bool
+	DrainedEdges []plan.EdgeID
 }
 
 // Store is safe for concurrent use.
@@ -220,11 +219,13 @@ func (s *Store) parseState(keys *pb.RangeResponse) (state State, err error) {
 			}
 		} else if string(kv.Key) == s.pulseKey() {
 			state.Pulse = kv.ModRevision
-		} else if link, err := strconv.ParseUint(strings.TrimPrefix(string(kv.Key), s.drainPrefix()), 10, 16); err == nil {
+		} else if target, isDrain := targetAfter(s.drainPrefix(), string(kv.Key)); isDrain && target.edge {
+			state.DrainedEdges = append(state.DrainedEdges, plan.EdgeID(target.id))
+		} else if isDrain {
 			if state.Draining == nil {
 				state.Draining = map[plan.LinkID]bool{}
 			}
-			state.Draining[plan.LinkID(link)] = true
+			state.Draining[plan.LinkID(target.id)] = true
 		}
 	}
 	return state, nil

@@ -167,16 +167,16 @@ func TestTheStoreOfVersion030IsRead(t *testing.T) {
 	files := must(zip.OpenReader("testdata/v0.3.0.zip"))
 	defer files.Close()
 	s, etcd, _ := openStoreOn(t, files)
-	if got := must(s.Drains(t.Context())); !reflect.DeepEqual(got, map[plan.LinkID]bool{1: true, 3: true}) {
+	if got := must(s.Drains(t.Context())); !reflect.DeepEqual(got, map[Target]bool{OfLink(1): true, OfLink(3): true}) {
 		t.Errorf("the drains are %v", got)
 	}
 	reign, epoch := claim(t, s)
 	if !reflect.DeepEqual(reign.Last(), makePlan(1, 130, 5)) || epoch != 2 {
 		t.Errorf("epoch %d finds %+v", epoch, reign.Last())
 	}
-	wish := must(s.Wish(t.Context(), 1))
+	wish := must(s.Wish(t.Context(), OfLink(1)))
 	wish.Drain = false
-	if err := s.Drain(t.Context(), 1, wish); err != nil || must(s.Wish(t.Context(), 1)).Drain {
+	if err := s.Drain(t.Context(), OfLink(1), wish); err != nil || must(s.Wish(t.Context(), OfLink(1))).Drain {
 		t.Errorf("undoing a drain: %v", err)
 	}
 	if err := pair.write(t.TempDir(), must(etcd.member().image()), 0, "lineage"); err != nil {
@@ -242,10 +242,10 @@ func TestTheWishesOfVersion040KeepTheirVersions(t *testing.T) {
 		must(s.transact(t.Context(), nil, clientv3.OpPut(s.prefix+key, "")))
 	}
 	for link, old := range map[plan.LinkID]Wish{1: {true, 3}, 2: {false, 2}} {
-		if got := must(s.Wish(t.Context(), link)); got != old {
+		if got := must(s.Wish(t.Context(), OfLink(link))); got != old {
 			t.Errorf("link %d has %+v, want %+v", link, got, old)
 		}
-		late, next := s.Drain(t.Context(), link, Wish{!old.Drain, old.Version - 1}), s.Drain(t.Context(), link, Wish{!old.Drain, old.Version})
+		late, next := s.Drain(t.Context(), OfLink(link), Wish{!old.Drain, old.Version - 1}), s.Drain(t.Context(), OfLink(link), Wish{!old.Drain, old.Version})
 		state, _ := s.State()
 		if !errors.Is(late, ErrOvertaken) || next != nil || state.Draining[link] == old.Drain {
 			t.Errorf("link %d: a late try gives %v, the next wish %v, and the drains are %v", link, late, next, state.Draining)

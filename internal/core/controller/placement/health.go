@@ -35,6 +35,7 @@ type history struct {
 	// It last seemed well at wellAt, and was last unfit at unfitAt.
 	wellAt, unfitAt time.Duration
 	rest            time.Duration // 0 if it has never been unfit
+	deserted        bool          // since it was last fit
 }
 
 // review judges every edge. settled tells whether a link's phones should by now be with its sender.
@@ -60,6 +61,7 @@ func (h health) review(now time.Duration, in Input, settled func(plan.LinkID) bo
 		default:
 			h[id].seems(now, fit)
 		}
+		h[id].deserted = h[id].fitness != fit && h[id].fitness < leaving && (h[id].deserted || deserted[id])
 	}
 }
 

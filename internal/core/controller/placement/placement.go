@@ -10,6 +10,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
@@ -37,6 +38,9 @@ type Input struct {
 
 // Placer serves one epoch.
 type Placer struct {
+	// Drained has the edges that operators want emptied. They count as leaving. The caller may change it between plans.
+	Drained []plan.EdgeID
+
 	survey    topology.Survey
 	health    health
 	handovers handovers
@@ -66,6 +70,16 @@ func (p *Placer) Sending(dated time.Duration) { p.handovers.datedBy = max(p.hand
 // Crowd is where the viewers were when they were last counted.
 func (p *Placer) Crowd() *topology.Crowd { return &p.survey.Crowd }
 
+// Deserted lists the edges that have lost their links because most of their phones left them, and have not been tried again since.
+func (p *Placer) Deserted() (edges []plan.EdgeID) {
+	for id, h := range p.health {
+		if h.deserted {
+			edges = append(edges, id)
+		}
+	}
+	return edges
+}
+
 // Problem is what the solver is given, and the senders that its plan is to have.
 type Problem struct {
 	Reports []plan.Report
@@ -77,6 +91,7 @@ type Problem struct {
 func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Senders) Problem {
 	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Last: last}
 	for id, e := range in.Edges() {
+		e.Leaving = e.Leaving || slices.Contains(p.Drained, id)
 		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now)}
 	}
 	senders := p.Next(now, input)

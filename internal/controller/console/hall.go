@@ -1,0 +1,134 @@
+package console
+
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// leastWitnesses is how many phones must fail to reach a link before that is taken for its fault and not theirs.
+const leastWitnesses = 3
+
+// dependents counts, for each link that is draining, the viewers that it would take video from if it stopped: those that reach
+// it, and to which the plan has not given all that they need on links in service.
+func (s snapshot) dependents() map[plan.LinkID]int {
+	draining, inService := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
+	for _, l := range s.Links {
+		draining[l.Status.Link], inService[l.Status.Link] = l.Alive && l.Status.Draining, l.Alive && !l.Status.Draining
+	}
+	moved := func(viewer plan.ViewerID) bool {
+		grant, _ := s.Plan.Grant(viewer)
+		return len(grant.Split) > 0 && !slices.ContainsFunc(grant.Split, func(share plan.Share) bool { return !inService[share.Link] })
+	}
+	counts := map[plan.LinkID]int{}
+	for _, r := range s.Reports {
+		for _, p := range r.Paths {
+			if draining[p.Link] && p.State == plan.Up && !moved(r.Viewer) {
+				counts[p.Link]++
+			}
+		}
+	}
+	return counts
+}
+
+// unreachable finds the links that several phones try, and none reaches.
+func (s snapshot) unreachable() map[plan.LinkID]bool {
+	failed, found := map[plan.LinkID]int{}, map[plan.LinkID]bool{}
+	var reached [1 << 16]bool // by link; a map would cost more than all the rest of a stadium's status
+	for _, r := range s.Reports {
+		for _, p := range r.Paths {
+			if p.State == plan.Down {
+				failed[p.Link]++
+			} else {
+				reached[p.Link] = true
+			}
+		}
+	}
+	for link, phones := range failed {
+		found[link] = phones >= leastWitnesses && !reached[link]
+	}
+	return found
+}
+
+// led tells whether plans may be being made.
+func (s snapshot) led() bool { return s.leader() != "" || s.leaderUnknown() }
+
+func (s snapshot) links() []operator.Link {
+	listed, edgeNames := make(map[plan.LinkID]*venue.Link, len(s.venue.Links)), map[plan.EdgeID]string{}
+	for i, l := range s.venue.Links {
+		listed[l.ID] = &s.venue.Links[i]
+	}
+	for _, e := range s.Edges {
+		edgeNames[e.ID] = e.Name
+	}
+	led, known, dependents, unreachable := s.led(), s.hallUnknown() == "", s.dependents(), s.unreachable()
+	links := make([]operator.Link, len(s.Links))
+	for i, l := range s.Links {
+		id, link := l.Status.Link, operator.Link{Service: operator.Service{Name: l.Name, State: operator.Up}}
+		sender, placed := s.Plan.Senders.Of(id)
+		if entry := listed[id]; entry != nil {
+			if link.WireKbps = entry.Kbps; entry.Shared() && placed {
+				link.Edge = edgeNames[sender.Edge]
+			}
+		}
+		if l.Alive {
+			link.DeclaredKbps, link.GrantedKbps, link.SentKbps = l.Status.DeclaredKbps, l.Status.GrantedKbps, l.Status.SentKbps
+			link.Phones, link.Unsupplied, link.LowestOnly = l.Status.Phones, l.Status.Unsupplied, l.Status.LowestOnly
+		}
+		switch {
+		case led && link.Edge != "" && (sender.Pending || sender.Edge != l.Edge):
+			link.State = operator.Moving
+		case !l.Alive:
+			link.State = operator.Down
+		case l.Status.Draining:
+			link.State, link.Dependents = operator.Draining, dependents[id]
+			link.SafeToStop = known && link.Dependents == 0
+		case unreachable[id]:
+			link.State = operator.Unreachable
+		case !led || s.expired(l.Status.Accepted):
+			link.State = operator.NoPlan
+		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5:
+			link.State = operator.Degraded
+		}
+		links[i] = link
+	}
+	return links
+}
+
+func (s snapshot) expired(accepted plan.ID) bool {
+	return accepted.Slot+uint64(plan.GrantLife/plan.Slot) < s.Plan.ID.Slot
+}
+
+// edges leaves out those that are links.
+func (s snapshot) edges() []operator.Edge {
+	links, edges := map[plan.EdgeID]int{}, []operator.Edge{}
+	for _, sender := range s.Plan.Senders {
+		links[sender.Edge]++
+	}
+	for _, e := range s.Edges {
+		edge := operator.Edge{Service: operator.Service{Name: e.Name, State: operator.Up, Phones: e.Phones, SentKbps: e.SentKbps}, Links: links[e.ID]}
+		switch {
+		case e.Own:
+			continue
+		case !e.Alive:
+			edge.State = operator.Down
+		case e.Drain || e.Status.Leaving:
+			if edge.State = operator.Draining; e.HearsPhones {
+				edge.Dependents = e.Phones
+			}
+			edge.SafeToStop = s.hallUnknown() == "" && edge.Links == 0 && edge.Dependents == 0
+		case e.Deserted:
+			edge.State = operator.Unreachable
+		case !s.led() || s.expired(e.Status.Accepted):
+			edge.State = operator.NoPlan
+		case e.Status.Deaf:
+			edge.State = operator.NoOrigin
+		case e.Status.Overloaded:
+			edge.State = operator.Overloaded
+		}
+		edges = append(edges, edge)
+	}
+	return edges
+}

@@ -1,0 +1,172 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// A node that is cut off from those it serves takes itself for healthy, and nobody notices while another does its work. So one rule
+// decides whether that other can stop: whomever it serves, those that would take over must have heard them since the question was put.
+//
+//	A controller  the edges, and the other controllers
+//	An origin     the edges, and the cameras' encoders
+//	An edge       phones
+//	A link        phones, at the other links of its fans, which must also have room for those
+//
+// What has not been shown is a doubt. Silence, a cached answer or a misspelt name can therefore only ever say no.
+
+func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) {
+	ctx, v, name := r.Context(), c.node.Venue(), r.PathValue("name")
+	var peers []string
+	ask := c.controller.Contacts
+	if _, isController := v.Controller(name); isController {
+		for _, other := range v.Controllers {
+			peers = append(peers, other.Name)
+		}
+	} else if _, isOrigin := v.Origin(name); isOrigin {
+		ask = c.originContacts
+		for _, other := range v.Origins {
+			peers = append(peers, other.Name)
+		}
+	}
+	var contacts map[string][]string
+	var asking sync.WaitGroup
+	asking.Go(func() { contacts = askEach(ctx, peers, ask) })
+	s := snapshot{c.controller.FreshSnapshot(ctx, peers == nil), v}
+	asking.Wait()
+	origins, lists := c.askOrigins(ctx, v.Origins)
+	drains, err := c.controller.Drains(ctx)
+	h := operator.Handover{Status: c.surveyOf(time.Now(), s, origins, lists).withDrains(drains, err == nil), Doubts: []operator.Doubt{}}
+
+	link := slices.IndexFunc(s.Links, func(l controller.Link) bool { return l.Name == name })
+	edge := slices.IndexFunc(s.Edges, func(e controller.Edge) bool { return e.Name == name })
+	switch {
+	case peers != nil:
+		if _, answers := contacts[name]; !answers { // it may serve anyone
+			contacts[name] = s.served(h.Status.Cameras, name)
+		}
+		h.Doubts = append(h.Doubts, unheard(name, peers, contacts)...)
+	case link >= 0:
+		h.Doubts = append(h.Doubts, s.doubtsWithoutLink(s.Links[link])...)
+	case edge >= 0:
+		h.Doubts = append(h.Doubts, s.doubtsWithoutEdge(s.Edges[edge])...)
+	default:
+		return nil, refuse(http.StatusNotFound, "the controllers know of no edge, controller, origin or link %q", name)
+	}
+	return h, nil
+}
+
+// askEach leaves out the nodes that do not answer.
+func askEach(ctx context.Context, nodes []string, ask func(context.Context, string) ([]string, error)) map[string][]string {
+	answers := map[string][]string{}
+	var asking sync.WaitGroup
+	var mu sync.Mutex // guards answers
+	for _, node := range nodes {
+		asking.Go(func() {
+			if answer, err := ask(ctx, node); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[node] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (c *console) originContacts(ctx context.Context, name string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, catalog.OffAirAfter+surveyTime)
+	defer cancel()
+	origin, _ := c.node.Venue().Origin(name)
+	err = httpcall.Get(ctx, c.origins, "https://"+origin.Address+"/v1/contacts", ingest.MaxAnswerBytes, &names)
+	return names, err
+}
+
+// served names all that a controller or an origin could be serving.
+func (s snapshot) served(cameras []operator.Camera, node string) (names []string) {
+	for _, e := range s.Edges {
+		if e.Alive {
+			names = append(names, e.Name)
+		}
+	}
+	for _, camera := range cameras {
+		if _, isOrigin := s.venue.Origin(node); isOrigin && camera.OnAir {
+			names = append(names, venue.EncoderOf(camera.Name))
+		}
+	}
+	return names
+}
+
+// unheard finds the contacts of one node that any of its peers lacks.
+func unheard(stopping string, peers []string, contacts map[string][]string) (doubts []operator.Doubt) {
+	needed := slices.Compact(slices.Sorted(slices.Values(contacts[stopping])))
+	for _, peer := range peers {
+		for _, contact := range needed {
+			if contact != peer && !slices.Contains(contacts[peer], contact) {
+				doubts = append(doubts, operator.Doubt{Nodes: []string{peer, contact}, Why: fmt.Sprintf("%s could not take over: it does not hear %s", peer, contact)})
+			}
+		}
+	}
+	return doubts
+}
+
+// doubtsWithoutEdge has none for an edge that no fan uses. A drain is the only way to try an edge that has no phones yet. It is a safe
+// one, since a phone keeps its connection until the next has been welcomed.
+func (s snapshot) doubtsWithoutEdge(stopping controller.Edge) (doubts []operator.Doubt) {
+	for _, e := range s.Edges {
+		if stopping.HearsPhones && !e.Own && !e.HearsPhones {
+			doubts = append(doubts, operator.Doubt{Nodes: []string{e.Name}, Why: fmt.Sprintf(
+				"nothing shows that phones can reach %s: run `kestrel drain %s`, which moves them only if they can, and ask again", e.Name, stopping.Name)})
+		}
+	}
+	return doubts
+}
+
+// doubtsWithoutLink shares each fan evenly among its other links that work. It passes over those who reach no other at all, and those
+// who alone fail to reach one, or a full house could never spare any link. A drain counts them.
+func (s snapshot) doubtsWithoutLink(stopping controller.Link) (doubts []operator.Doubt) {
+	hears, room, unreachable := map[plan.EdgeID]bool{}, map[plan.LinkID]float64{}, s.unreachable()
+	for _, e := range s.Edges {
+		hears[e.ID] = e.HearsPhones
+	}
+	works := func(l controller.Link) bool { return l.Alive && hears[l.Edge] && !unreachable[l.Status.Link] }
+	for _, l := range s.Links {
+		if works(l) && l.Status.Link != stopping.Status.Link {
+			room[l.Status.Link] = float64(l.Status.BookableKbps / s.venue.Ladder[0])
+		}
+	}
+	fans, needed := map[plan.LinkID]float64{}, map[plan.LinkID]bool{}
+	for _, r := range s.Reports {
+		moves := slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return p.Link == stopping.Status.Link && p.State == plan.Up })
+		others := slices.DeleteFunc(slices.Clone(r.Paths), func(p plan.Path) bool { return room[p.Link] == 0 })
+		if len(others) == 0 {
+			others = r.Paths
+		}
+		for _, p := range others {
+			fans[p.Link], needed[p.Link] = fans[p.Link]+1/float64(len(others)), needed[p.Link] || moves
+		}
+	}
+	for _, l := range s.Links {
+		id, why := l.Status.Link, "no phone has been heard there"
+		if works(l) {
+			why = fmt.Sprintf("it has room for %.0f at the lowest rung, and would have %.0f", room[id], math.Ceil(fans[id]))
+		}
+		if needed[id] && fans[id] > room[id] && id != stopping.Status.Link {
+			doubts = append(doubts, operator.Doubt{Nodes: []string{l.Name}, Why: fmt.Sprintf("%s could not take the fans of %s: %s", l.Name, stopping.Name, why)})
+		}
+	}
+	return doubts
+}

@@ -1,0 +1,107 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// A session's cookie is good on every controller, so its end is a record, as durable as a drain. The console is needed most when no
+// majority can confirm that record. A controller then takes only the sessions that it has itself made or confirmed since it started.
+// For any other it asks for the password.
+
+const (
+	// signedOutKey has JSON: for each session that was ended early, when it would have run out.
+	signedOutKey = "signed-out"
+	// confirmTime is how long a call waits for a majority, and signOutTime how long a sign-out does.
+	confirmTime, signOutTime = plan.Slot / 2, 2 * time.Second
+)
+
+// sessions is what one controller knows of them.
+type sessions struct {
+	mu    sync.Mutex // guards the rest
+	known map[string]knownSession
+	// Until unconfirmedUntil the majority is taken to be away, so that the desk's video does not wait for it at every part.
+	unconfirmedUntil time.Time
+}
+
+type knownSession struct {
+	until time.Time
+	ended bool
+}
+
+// note returns whether the session has ended, which is never undone.
+func (s *sessions) note(session trust.SignIn, ended bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.known == nil {
+		s.known = map[string]knownSession{}
+	} else if _, known := s.known[session.ID]; !known {
+		maps.DeleteFunc(s.known, func(_ string, k knownSession) bool { return time.Now().After(k.until) })
+	}
+	s.known[session.ID] = knownSession{session.Until, ended || s.known[session.ID].ended}
+	return s.known[session.ID].ended
+}
+
+// stands tells whether a genuine session has not been ended.
+func (s *sessions) stands(ctx context.Context, records register.Client, session trust.SignIn) bool {
+	s.mu.Lock()
+	last, known := s.known[session.ID]
+	away := time.Now().Before(s.unconfirmedUntil)
+	s.mu.Unlock()
+	if known && (away || last.ended) {
+		return !last.ended
+	}
+	limit := signOutTime
+	if known {
+		limit = confirmTime
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+	defer cancel()
+	ended, _, err := signedOut(ctx, records)
+	if err == nil {
+		return !s.note(session, !ended[session.ID].IsZero())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unconfirmedUntil = time.Now().Add(signOutTime)
+	return known
+}
+
+func (s *sessions) end(ctx context.Context, records register.Client, session trust.SignIn) error {
+	s.note(session, true)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
+	defer cancel()
+	for {
+		ended, version, err := signedOut(ctx, records)
+		if err == nil && ended[session.ID].IsZero() {
+			maps.DeleteFunc(ended, func(_ string, until time.Time) bool { return time.Now().After(until) })
+			ended[session.ID] = session.Until
+			text, _ := json.Marshal(ended) // strings and times
+			err = records.Write(ctx, signedOutKey, version, string(text))
+		}
+		if err == nil {
+			return nil
+		} else if !errors.Is(err, register.ErrOvertaken) {
+			return fmt.Errorf("you are signed out here, but the other controllers would still take a copy of your cookie: %w", err)
+		}
+	}
+}
+
+func signedOut(ctx context.Context, records register.Client) (ended map[string]time.Time, version int64, err error) {
+	all, err := records.Read(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	err = json.Unmarshal([]byte(cmp.Or(all[signedOutKey].Value, "{}")), &ended)
+	return ended, all[signedOutKey].Version, err
+}

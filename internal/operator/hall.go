@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// State is the health of a link or an edge.
+type State string
+
+// The states.
+const (
+	Up          State = "up"
+	Moving      State = "moving"     // a link gets no grants until its last sender has let go of it
+	Degraded    State = "degraded"   // a link declares much less than the venue file says
+	Overloaded  State = "overloaded" // an edge is short of processor time
+	NoOrigin    State = "no origin"  // an edge hears none
+	NoPlan      State = "no plan"    // it serves only the lowest rung
+	Draining    State = "draining"
+	Unreachable State = "unreachable" // it runs, but phones get nothing from it
+	Down        State = "down"
+)
+
+// These list the states of each kind, with the worst last.
+var (
+	LinkStates = []State{Up, Moving, Degraded, NoPlan, Draining, Unreachable, Down}
+	EdgeStates = []State{Up, Overloaded, NoOrigin, NoPlan, Draining, Unreachable, Down}
+)
+
+// Service is what links and edges have in common.
+type Service struct {
+	Name     string    `json:"name"`
+	State    State     `json:"state"`
+	Drain    *bool     `json:"drain,omitempty"` // the operators' wish; nil unless a majority has just confirmed it
+	SentKbps plan.Kbps `json:"sent_kbps"`
+	Phones   int       `json:"phones"`
+	// Dependents counts the viewers that one which is Draining still has to serve, since no other does.
+	Dependents int `json:"dependents,omitempty"`
+	// SafeToStop says that an operator's drain has finished: it has taken effect, and there are no Dependents.
+	SafeToStop bool `json:"safe_to_stop,omitempty"`
+}
+
+// Link is one link. Its rates are payload, but for WireKbps, which is the venue file's.
+type Link struct {
+	Service
+	// Edge sends on it. It is empty for a link that is an edge of its own.
+	Edge         string    `json:"edge,omitempty"`
+	WireKbps     plan.Kbps `json:"wire_kbps"`
+	DeclaredKbps plan.Kbps `json:"declared_kbps"`
+	GrantedKbps  plan.Kbps `json:"granted_kbps"`
+	// Unsupplied says that it hears no origin, or gets video too slowly. LowestOnly says that it has the supply or the
+	// processor time for no more than the lowest rung.
+	Unsupplied bool `json:"unsupplied,omitempty"`
+	LowestOnly bool `json:"lowest_only,omitempty"`
+}
+
+// Edge is a server of the shared links.
+type Edge struct {
+	Service
+	// Links counts those that the plan has it send on.
+	Links int `json:"links"`
+}
+
+const drained = "drained, safe to stop"
+
+// Condition is the State, but tells a drain that has finished from one that has not.
+func (s Service) Condition() string {
+	if s.SafeToStop {
+		return drained
+	}
+	return string(s.State)
+}
+
+// SetDrain adds the operators' wish to what the link or edge has said of itself.
+func (s *Service) SetDrain(on bool) {
+	if s.Drain = &on; on && s.State != Down {
+		s.State = Draining
+	}
+}
+
+func (s Service) isDrained() bool { return s.Drain != nil && *s.Drain }
+
+func (s Service) stillNeeded() string {
+	return fmt.Sprintf("%s is not safe to stop: no other serves %d of its viewers", s.Name, s.Dependents)
+}
+
+// knowsDrains tells whether a majority has confirmed the drains.
+func (s Status) knowsDrains() bool { return len(s.Links) == 0 || s.Links[0].Drain != nil }
+
+// services lists the edges, and then the links.
+func (s Status) services() (all []Service) {
+	for _, e := range s.Edges {
+		all = append(all, e.Service)
+	}
+	for _, l := range s.Links {
+		all = append(all, l.Service)
+	}
+	return all
+}
+
+// worstFirst orders links by their states, and then by how full they are.
+func worstFirst(a, b Link) int {
+	full := func(l Link) float64 { return float64(l.SentKbps) / float64(max(l.DeclaredKbps, 1)) }
+	return cmp.Or(slices.Index(LinkStates, b.State)-slices.Index(LinkStates, a.State), cmp.Compare(full(b), full(a)))
+}

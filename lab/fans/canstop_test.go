@@ -1,0 +1,94 @@
+package fans
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
+)
+
+// wantRefusal asks once whether a node can stop.
+func (h *fansHall) wantRefusal(name, why string) {
+	h.t.Helper()
+	if said, err := h.command(node.OperatorFolder, "can-stop", name); err == nil || !strings.Contains(said, why) {
+		h.t.Errorf("at %.1f s can-stop %s gives %v: %s, want %q", h.now(), name, err, said, why)
+	}
+}
+
+func (h *fansHall) awaitLeave(name string) {
+	h.t.Helper()
+	rig.Eventually(h.t, func() error { return h.console().CanStop(h.ctx, name, nil) })
+}
+
+func TestBugCanStopWantsTheOtherLinkToCarryTheFans(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 3})
+	h.film("main")
+	h.until(3)
+	fan := h.phone("L0", "L1")
+	fan.tap("main")
+	h.wait(2)
+	h.awaitLeave("L0")
+
+	idle := h.venueOf("L1")
+	idle.Links[1].Kbps = 0
+	rig.Must(t, idle.Save(h.path("L1", node.VenueFile)))
+	h.signal(syscall.SIGHUP, "L1")
+	h.wait(1)
+	h.wantRefusal("L0", "L1 could not take the fans of L0")
+	h.saveVenues()
+	h.signal(syscall.SIGHUP, "L1")
+	h.awaitLeave("L0")
+
+	fan.Close()
+	h.detours["L1"] = freeport.Address(t)
+	h.phone("L0", "L1").tap("main")
+	h.wait(2)
+	h.wantRefusal("L0", "L1 could not take the fans of L0: no phone has been heard there")
+
+	h.kill("L1")
+	h.venue.Links[1].Name = "renamed"
+	rig.Must(t, h.venue.Save(h.path(node.OperatorFolder, node.VenueFile)))
+	h.wantRefusal("L0", "renamed is out of service")
+}
+
+func TestBugCanStopWantsPhonesToReachTheOtherEdge(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 2, links: 2})
+	h.film("main")
+	h.until(3)
+	h.awaitLeave("e0")
+	h.detours["e1"] = freeport.Address(t)
+	fans := h.seat(2, "main")
+	h.wait(3)
+	from := h.now()
+	h.wantRefusal("e0", "nothing shows that phones can reach e1")
+	h.mustRun("drain", "e0")
+	h.wait(5)
+	h.wantRefusal("e0", "e0 is not safe to stop")
+	h.wantNoStall(fans, from)
+}
+
+func TestBugCanStopWantsTheOthersToHearWhatTheNodeHears(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 2, links: 2})
+	h.film("main")
+	h.until(3)
+	for _, c := range []struct{ stop, dialling, dialled, why string }{
+		{"o0", node.EncoderFolder, "o1", "o1 could not take over: it does not hear camera@main"},
+		{"o0", "e1", "o1", "o1 could not take over: it does not hear e1"},
+		{"c0", "e1", "c2", "c2 could not take over: it does not hear e1"},
+	} {
+		h.awaitLeave(c.stop)
+		mend := h.cut([]string{c.dialling}, []string{c.dialled})
+		h.wantRefusal(c.stop, c.why)
+		h.wantRefusal(c.stop, c.why) // by now its connection has been given up
+		mend()
+	}
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		h.awaitLeave("c1")
+		h.end(signal, "c2")
+		h.wantRefusal("c1", "c2 is out of service")
+		h.start("c2")
+	}
+}

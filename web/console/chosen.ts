@@ -1,0 +1,67 @@
+// The link or the edge that the operator has chosen: its figures, and its drain.
+import { type Edge, type Link, NOT_KNOWN, type Service, type Status, call } from "./api";
+import { count, find, make, rate, report, say } from "./dom";
+
+const output = find("#chosen output");
+let latest: Status;
+let chosen = "";
+
+export function condition(service: Service, status: Status): string {
+  if (status.hall_unknown) return NOT_KNOWN;
+  if (service.safe_to_stop) return "drained, safe to stop";
+  return service.dependents ? `draining, still needed by ${count(service.dependents)}` : service.state;
+}
+
+/** Makes the button that chooses one, and what keeps its state up to date. */
+export function tile(name: string, detail: HTMLElement) {
+  const label = make("span", "name", name);
+  const button = make("button", "", label, detail);
+  button.dataset.name = name;
+  button.ariaPressed = name === chosen ? "true" : null;
+  button.onclick = () => {
+    document.querySelector(".tiles [aria-pressed]")?.removeAttribute("aria-pressed");
+    button.ariaPressed = "true";
+    chosen = name;
+    say(output, "");
+    showChosen(latest);
+  };
+  function show(service: Service, status: Status) {
+    const words = condition(service, status);
+    if (button.title === `${name}: ${words}`) return;
+    button.dataset.state = status.hall_unknown ? "unknown" : service.state;
+    button.title = button.ariaLabel = `${name}: ${words}`;
+    say(label, words === "up" ? name : `${name} ${words}`);
+  }
+  return { button, show };
+}
+
+function figures(service: Link | Edge): string {
+  const [phones, sent] = [`${count(service.phones)} phones`, `sent ${rate(service.sent_kbps)}`];
+  if ("links" in service) return `${count(service.links)} links, ${phones}, ${sent}`;
+  const sender = service.edge ? ` by ${service.edge}` : "";
+  return `${phones}, declared ${rate(service.declared_kbps)}, granted ${rate(service.granted_kbps)}, ${sent}${sender}`;
+}
+
+export function showChosen(status: Status) {
+  latest = status;
+  const service = [...status.edges, ...status.links].find(({ name }) => name === chosen);
+  const [text, drain] = [find("#chosen p"), find("#drain")];
+  drain.hidden = service?.drain === undefined;
+  if (!service) return say(text, "Choose one for its figures, or to drain it.", "dim");
+  say(text, `${service.name} (${condition(service, status)}): ${figures(service)}`, "");
+  say(drain, service.drain ? "Use again" : "Drain");
+  drain.onclick = () => toggleDrain(service, "links" in service ? "edge" : "link");
+}
+
+function toggleDrain({ name, drain }: Service, kind: "edge" | "link") {
+  const inService = latest[`${kind}s`].filter(({ state }) => !["down", "unreachable", "draining"].includes(state));
+  const isLast = inService.length === 1 && inService[0].name === name;
+  if (!drain && isLast && !confirm(`${name} is the last ${kind} in service. Drain it all the same?`)) return;
+  void report(output, async () => {
+    // With the version, a call that is held up on its way cannot overwrite a later wish.
+    const path = `${kind}s/${name}/drain`;
+    const { version } = await call<{ version: number }>("GET", path);
+    await call("PUT", path, { drain: !drain, version });
+    return drain ? `${name} is in use again.` : `The drain is stored. ${name} will say when it is safe to stop.`;
+  });
+}
