@@ -72,6 +72,13 @@ feeds:
     # How long its pictures take to reach the encoder. Only the differences between cameras matter: they keep the angles of
     # a play on the same instant. The console shows all cameras at one instant, so a wrong value can be seen there.
     delay_ms: 0
+    sound_track: 1 # of those that the picture's programme has
+    # That track's left and right channel, such as [3, 4], or one for both. With none, all are mixed down to stereo.
+    sound_channels: []
+
+# Of every camera and published clip: 25, 30, 50 or 60. Use the cameras' own rate, or half of it; 30 and 60 suit 29.97 and 59.94.
+# Any other source judders. 50 and 60 take twice the encoder's processor time.
+frame_rate: 30
 
 # How much of each live feed an origin holds, and so the longest replay that can be cut. It is held in memory: with
 # this ladder, 3.5 MB a second for each feed.

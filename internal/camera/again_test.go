@@ -15,7 +15,7 @@ func shortSource(t *testing.T, parts media.Position) *sender {
 	t.Helper()
 	began, s := time.UnixMilli(1e12), &sender{queue: make(chan parcel, queueLength)}
 	for at := range parts {
-		f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+		f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 		if err := s.sendLive(f, began.Add(max(2500*time.Millisecond, media.Position(0).Until(at+1)))); err != nil {
 			t.Fatal(err)
 		}

@@ -5,7 +5,7 @@
 // ffmpeg speaks the protocols, decodes, converts and encodes, in a process for each. Every decision lies between those: which
 // tracks to take, what a stamp means, and what a picture's shape and colours are. So the encoder gets one unbroken format
 // whatever the source does, and its stream is cut into parts by counting frames. The rungs are aligned, the headers stay
-// the same, and each seq has its own media time. A drop in the middle of a segment ends that one short.
+// the same, and each seq has its own media time. A drop or an outage in the middle of a segment ends that one short.
 package camera
 
 import (
@@ -20,6 +20,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -38,14 +39,18 @@ const (
 // Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
 // 0.0.0.0 waits for the camera to push, and to show the key.
-func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed venue.Feed, key func() string, loop *node.Loop) error {
+func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop) error {
 	loop.Rest()
 	log := slog.With("feed", feed.Name)
-	take, err := open(ctx, feed.Source, ladder, key, log)
+	rate := fps(v.FrameRate)
+	take, err := open(ctx, feed.Source, v.Ladder, rate, key, log)
 	if err != nil {
 		return err
 	}
-	t := transcoder{ladder: ladder, preset: cmp.Or(feed.Preset, presetFor(1)), log: log}
+	t := transcoder{
+		ladder: v.Ladder, fps: rate, preset: cmp.Or(feed.Preset, presetFor(1, rate)), log: log,
+		sound: decode.Choice{Track: feed.SoundTrack, Channels: feed.SoundChannels},
+	}
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
@@ -56,7 +61,9 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 		err := take(ctx, func(in input) error {
 			defer loop.Rest()
 			defer s.endShort()
-			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, send) })
+			t.outages = new(outages)
+			use := t.outages.around(s, send)
+			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, rate, use) })
 		})
 		if ctx.Err() != nil {
 			return nil
@@ -82,11 +89,14 @@ func (r resting) Read(b []byte) (int, error) {
 	return r.Reader.Read(b)
 }
 
+// clipRate is that of the clips that Encode makes.
+const clipRate = 30
+
 func clipPath(dir string) string { return filepath.Join(dir, "ladder.mp4") }
 
 // Encode writes the first seconds of a source into dir, at every rung, for Loop. The clip appears whole or not at all.
 func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder, dir string) error {
-	in, err := inputOf(source, ladder)
+	in, err := inputOf(source, ladder, clipRate)
 	if err != nil {
 		return err
 	}
@@ -99,7 +109,7 @@ func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder,
 	}
 	defer os.Remove(file.Name())
 	var seqs int
-	t := transcoder{ladder: ladder, preset: presetFor(1), log: slog.Default(), frames: max(1, seconds*frameRate)}
+	t := transcoder{ladder: ladder, fps: clipRate, preset: presetFor(1, clipRate), log: slog.Default(), frames: max(1, seconds*clipRate)}
 	err = t.run(ctx, in, func(stream io.Reader) (err error) {
 		seqs, err = wholeSegments(io.TeeReader(stream, file))
 		return err
@@ -115,7 +125,7 @@ func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder,
 
 func wholeSegments(clip io.Reader) (int, error) {
 	var end media.Position
-	err := cut(clip, func(f *footage) error {
+	err := cut(clip, clipRate, func(f *footage) error {
 		_, err := f.take(end)
 		end++
 		return err
@@ -146,7 +156,7 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 	s.dater.punctual = true
 	for first := s.next; err == nil; {
 		end := s.next + media.PositionOf(seqs, 0)
-		err = cut(io.NewSectionReader(file, 0, 1<<62), func(f *footage) error {
+		err = cut(io.NewSectionReader(file, 0, 1<<62), clipRate, func(f *footage) error {
 			if s.next == end { // the rest is less than a segment
 				_, err := f.take(end)
 				return err

@@ -60,7 +60,7 @@ func (h hall) film(source string) {
 	encoder := h.Client(node.EncoderFolder)
 	key := h.Keys(node.EncoderFolder).CameraKey
 	h.background(func(ctx context.Context) error {
-		return camera.Run(ctx, encoder, h.Venue.Ladder, venue.Feed{Name: feed.Name, Source: source}, key, new(node.Loop))
+		return camera.Run(ctx, encoder, h.Venue, venue.Feed{Name: feed.Name, Source: source}, key, new(node.Loop))
 	})
 }
 

@@ -23,15 +23,12 @@ import (
 )
 
 const (
-	frameRate     = 30
-	segmentFrames = 2 * frameRate
-	partFrames    = segmentFrames / media.Parts
-	videoScale    = 90_000
-	soundRate     = 48_000
-	soundFrame    = mpeg4audio.SamplesPerAccessUnit
-	// soundWait is how many frames of video may pass while a part waits for its sound, before silence stands in. The timeline
+	videoScale = 90_000
+	soundRate  = 48_000
+	soundFrame = mpeg4audio.SamplesPerAccessUnit
+	// soundWait is how much video may pass while a part waits for its sound, before silence stands in. The timeline
 	// gives every frame its sound a second sooner, so this bounds only what the encoder itself holds back.
-	soundWait = int((timeline.MaxWait + time.Second) * frameRate / time.Second)
+	soundWait = timeline.MaxWait + time.Second
 	// maxSoundFrames bounds the sound that is held while no picture comes: about 20 s.
 	maxSoundFrames = 1000
 	maxBoxBytes    = 64 << 20
@@ -39,16 +36,29 @@ const (
 	soundTrack     = 2
 )
 
+// fps is a feed's frames a second. A part has a whole number of them.
+type fps int
+
+func (r fps) framesIn(d time.Duration) int { return int(d * time.Duration(r) / time.Second) }
+
+func (r fps) partFrames() int { return r.framesIn(media.PartTime) }
+
+func (r fps) timeOf(frames int) time.Duration {
+	return time.Duration(frames) * time.Second / time.Duration(r)
+}
+
 // silence is one frame of stereo AAC-LC.
 var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
 
 // firstSoundFrame is the first frame of sound in a part. 200 ms are 9.375 frames, so parts have 9 or 10.
 func firstSoundFrame(at media.Position) int {
-	return (int(at)*partFrames*(soundRate/frameRate) + soundFrame - 1) / soundFrame
+	const partSamples = int(soundRate * media.PartTime / time.Second)
+	return (int(at)*partSamples + soundFrame - 1) / soundFrame
 }
 
 // footage is what ffmpeg has encoded and no part has yet taken.
 type footage struct {
+	fps
 	inits      [][]byte    // by rung
 	parameters [][]byte    // by rung: the SPS and the PPS, as they go before a key frame
 	rungOf     map[int]int // by ffmpeg's track ID
@@ -61,13 +71,13 @@ type footage struct {
 
 // cut reads ffmpeg's stream to its end, and calls use whenever a part can be taken. Use must take it. The first part
 // must go to the start of a segment, since it has a key frame.
-func cut(stream io.Reader, use func(*footage) error) error {
+func cut(stream io.Reader, rate fps, use func(*footage) error) error {
 	in := bufio.NewReader(stream)
 	header, err := readThrough(in, "moov")
 	if err != nil {
 		return err
 	}
-	f, err := newFootage(header)
+	f, err := newFootage(header, rate)
 	if err != nil {
 		return err
 	}
@@ -106,13 +116,13 @@ func readThrough(in *bufio.Reader, boxType string) (boxes []byte, err error) {
 	}
 }
 
-func newFootage(header []byte) (*footage, error) {
+func newFootage(header []byte, rate fps) (*footage, error) {
 	var all fmp4.Init
 	if err := all.Unmarshal(bytes.NewReader(header)); err != nil {
 		return nil, err
 	}
 	// The encoder opens the sound with one frame of its own.
-	f := &footage{rungOf: map[int]int{}, skip: 1}
+	f := &footage{fps: rate, rungOf: map[int]int{}, skip: 1}
 	sound := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: soundRate, ChannelConfig: 2}}
 	for _, track := range all.Tracks {
 		video, ok := track.Codec.(*codecs.H264)
@@ -173,7 +183,7 @@ func (f *footage) held() int {
 func (f *footage) ready(ended bool) bool {
 	frames := f.held()
 	hasSound := f.soundID == 0 || len(f.sound) >= firstSoundFrame(1)
-	return frames >= partFrames+soundWait || frames >= partFrames && (hasSound || ended)
+	return frames >= f.framesIn(media.PartTime+soundWait) || frames >= f.partFrames() && (hasSound || ended)
 }
 
 // take makes the oldest 200 ms into the part at a position.
@@ -188,13 +198,14 @@ func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 		}
 		sound.Samples = append(sound.Samples, &fmp4.Sample{Duration: soundFrame, Payload: frame})
 	}
+	partFrames, ticks := f.partFrames(), videoScale/int(f.fps)
 	for rung, frames := range f.frames {
-		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(at) * partFrames * (videoScale / frameRate)}
+		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(at) * uint64(partFrames*ticks)}
 		if at.Index() == 0 { // so that the take is switchable
 			frames[0] = slices.Concat(f.parameters[rung], frames[0])
 		}
 		for i, frame := range frames[:partFrames] {
-			video.Samples = append(video.Samples, &fmp4.Sample{Duration: videoScale / frameRate, IsNonSyncSample: at.Index()+i > 0, Payload: frame})
+			video.Samples = append(video.Samples, &fmp4.Sample{Duration: uint32(ticks), IsNonSyncSample: at.Index()+i > 0, Payload: frame})
 		}
 		f.frames[rung] = frames[partFrames:]
 		chunk, err := cmaf.Chunk(at, video, sound)

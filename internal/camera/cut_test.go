@@ -9,11 +9,11 @@ import (
 )
 
 func TestSoundThatComesLateStaysInStep(t *testing.T) {
-	f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}, soundID: 2, sound: [][]byte{{2}}}
+	f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}, soundID: 2, sound: [][]byte{{2}}}
 	if f.ready(false) {
 		t.Fatal("it did not wait for the sound")
 	}
-	f.frames[0] = slices.Repeat([][]byte{{1}}, partFrames+soundWait)
+	f.frames[0] = slices.Repeat([][]byte{{1}}, partFrames+f.framesIn(soundWait))
 	if !f.ready(false) {
 		t.Fatal("it waits for the sound for ever")
 	}
@@ -26,7 +26,7 @@ func TestSoundThatComesLateStaysInStep(t *testing.T) {
 func FuzzCut(f *testing.F) {
 	f.Add(slices.Concat(cmaftest.Header(), cmaftest.Segment{}.Bytes()))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		_ = cut(bytes.NewReader(stream), func(f *footage) error { // it must neither panic nor hang
+		_ = cut(bytes.NewReader(stream), frameRate, func(f *footage) error { // it must neither panic nor hang
 			_, err := f.take(0)
 			return err
 		})

@@ -72,3 +72,13 @@ func (d *dater) drop() {
 	}
 	d.zeros, d.moving = nil, false
 }
+
+// shift says that the seqs from the next on are filmed so much later. Only the newest date can be provisional, so one that still is ends as at a drop.
+func (d *dater) shift(later time.Duration) {
+	if d.moving {
+		d.drop()
+	}
+	for i, zero := range d.zeros {
+		d.zeros[i] = zero.Add(later)
+	}
+}

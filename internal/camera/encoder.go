@@ -38,17 +38,17 @@ func sizeAt(kbps plan.Kbps) size {
 }
 
 // presetFor picks x264's preset by the cores that each of so many cameras has. The standard ladder takes about 6 with
-// the better one, and 3 with the other.
-func presetFor(cameras int) string {
-	if runtime.GOMAXPROCS(0) < 12*cameras {
+// the better one, and 3 with the other, at 30 frames a second.
+func presetFor(cameras int, rate fps) string {
+	if 30*runtime.GOMAXPROCS(0) < 12*cameras*int(rate) {
 		return "ultrafast"
 	}
 	return "veryfast"
 }
 
 // encoderArgs has ffmpeg encode what a matroska writes. They fix all that the headers depend on.
-func encoderArgs(ladder plan.Ladder, preset string) []string {
-	graph := fmt.Sprintf("[0:v]settb=1/%d,setpts=N,%s,split=%d", frameRate, decode.Tags, len(ladder))
+func encoderArgs(ladder plan.Ladder, rate fps, preset string) []string {
+	graph := fmt.Sprintf("[0:v]settb=1/%d,setpts=N,%s,split=%d", rate, decode.Tags, len(ladder))
 	soundKbps := min(max(ladder[0]/8, 16), 128)
 	var scales, maps string
 	for rung, kbps := range ladder {
@@ -65,5 +65,5 @@ func encoderArgs(ladder plan.Ladder, preset string) []string {
 		" -map 0:a -af asettb=1/%[6]d,asetpts=N -c:a aac -b:a %[7]dk"+
 		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 1 -max_muxing_queue_size 4096 -flush_packets 1"+
 		" -f mp4 -movflags empty_moov+default_base_moof+frag_every_frame "+ffmpeg.Out,
-		graph, scales, maps, preset, segmentFrames, soundRate, soundKbps))
+		graph, scales, maps, preset, rate.framesIn(plan.SegmentTime), soundRate, soundKbps))
 }

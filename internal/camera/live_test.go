@@ -55,7 +55,7 @@ func film(t *testing.T, source, camera string, seconds int) (<-chan movie, *logb
 	fill := strings.NewReplacer("PORT", port, "KEY", testKey).Replace
 	book, filmed := new(logbook), make(chan movie, 1)
 	log := slog.New(slog.NewTextHandler(book, nil))
-	take, err := open(t.Context(), fill(source), oneRung, func() string { return testKey }, log)
+	take, err := open(t.Context(), fill(source), oneRung, frameRate, func() string { return testKey }, log)
 	rig.Must(t, err)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -74,7 +74,7 @@ func film(t *testing.T, source, camera string, seconds int) (<-chan movie, *logb
 	again(func(ctx context.Context) bool {
 		var m movie
 		err := take(ctx, func(in input) error {
-			return transcoder{ladder: oneRung, preset: "ultrafast", log: log}.run(ctx, in, m.record(seconds))
+			return transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: log}.run(ctx, in, m.record(seconds))
 		})
 		if log.Info("a take ended", "why", err); errors.Is(err, errEnough) {
 			filmed <- m
@@ -157,7 +157,7 @@ func TestBugAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	source := "srt://" + strings.Replace(freeport.Address(t), "127.0.0.1", "0.0.0.0", 1)
-	take, err := open(ctx, source, oneRung, func() string { return testKey }, slog.Default())
+	take, err := open(ctx, source, oneRung, frameRate, func() string { return testKey }, slog.Default())
 	rig.Must(t, err)
 	if err := take(ctx, func(input) error { return errors.New("it is read, though nobody has called") }); !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)

@@ -42,6 +42,7 @@ const (
 // unread while it waited for sound.
 type matroska struct {
 	to              io.Writer
+	rate            fps
 	frames, samples int // written so far
 }
 
@@ -53,7 +54,7 @@ func (m *matroska) begin(size decode.Size) error {
 		element(idInfo, number(idTimestampScale, time.Microsecond)),
 		element(idTracks,
 			element(idTrackEntry, number(idTrackNumber, videoTrack), number(idTrackType, videoType), element(idCodecID, []byte("V_UNCOMPRESSED")),
-				number(idDefaultDuration, time.Second/frameRate),
+				number(idDefaultDuration, m.rate.timeOf(1)),
 				element(idVideo, number(idPixelWidth, size.Width), number(idPixelHeight, size.Height), element(idFourCC, []byte("I420")))),
 			element(idTrackEntry, number(idTrackNumber, soundTrack), number(idTrackType, audioType), element(idCodecID, []byte("A_PCM/INT/LIT")),
 				element(idAudio, number(idSamplingFrequency, math.Float64bits(soundRate)), number(idChannels, 2), number(idBitDepth, 16))))))
@@ -62,7 +63,7 @@ func (m *matroska) begin(size decode.Size) error {
 
 func (m *matroska) picture(raw []byte) error {
 	m.frames++
-	return m.block(videoTrack, (m.frames-1)*1e6/frameRate, raw)
+	return m.block(videoTrack, (m.frames-1)*1e6/int(m.rate), raw)
 }
 
 func (m *matroska) sound(raw []byte) error {

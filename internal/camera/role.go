@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -31,8 +32,8 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 			return feeds
 		}
 		return runFeeds(ctx, wanted, func(ctx context.Context, f venue.Feed) error {
-			f.Preset = cmp.Or(f.Preset, presetFor(len(wanted())))
-			return Run(ctx, client, v.Ladder, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name))
+			f.Preset = cmp.Or(f.Preset, presetFor(len(wanted()), fps(v.FrameRate)))
+			return Run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name))
 		})
 	}
 }
@@ -67,7 +68,7 @@ func runFeeds(ctx context.Context, wanted func() []venue.Feed, run func(context.
 			if old, ok := feeds[f.Name]; !ok {
 				slog.Info("starting a feed", "feed", f.Name)
 				feeds[f.Name] = startFeed(all, f, run, func(err error) { slog.Error("cannot start a feed", "feed", f.Name, "error", err) })
-			} else if old.Feed != f {
+			} else if !reflect.DeepEqual(old.Feed, f) {
 				slog.Warn("a feed keeps its old settings until the encoder is restarted", "feed", f.Name)
 				feeds[f.Name] = running{f, old.stop}
 			}

@@ -107,12 +107,22 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 
 // sendLive is send for a source whose newest picture had been filmed by a given time. The part may be older, having waited for its sound.
 func (s *sender) sendLive(f *footage, filmed time.Time) error {
-	return s.send(f, filmed.Add(-time.Duration(f.held()-partFrames)*time.Second/frameRate))
+	return s.send(f, filmed.Add(-f.timeOf(f.held()-f.partFrames())))
 }
 
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
 	s.dater.drop()
+	s.endSegment()
+}
+
+// pause is endShort for a source that stays, and whose next seq was filmed so much later than its number says.
+func (s *sender) pause(later time.Duration) {
+	s.dater.shift(later)
+	s.endSegment()
+}
+
+func (s *sender) endSegment() {
 	moved := !slices.Equal(s.feed.Dates, s.dater.dates)
 	s.feed.Dates = s.dater.dates
 	if len(s.parts) > 0 {

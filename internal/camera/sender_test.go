@@ -37,7 +37,7 @@ func TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
 func TestBugAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
 	began := time.UnixMilli(1e12)
 	s := &sender{queue: make(chan parcel, queueLength)}
-	f := &footage{frames: [][][]byte{nil}, parameters: [][]byte{nil}, soundID: 2}
+	f := &footage{fps: frameRate, frames: [][][]byte{nil}, parameters: [][]byte{nil}, soundID: 2}
 	for frame := range 20 * frameRate {
 		for f.frames[0] = append(f.frames[0], []byte{1}); f.ready(false); {
 			if err := s.sendLive(f, began.Add(time.Duration(frame+1)*time.Second/frameRate)); err != nil {
@@ -60,7 +60,7 @@ func TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testi
 			time.Sleep(delay)
 			for range 7 * media.Parts {
 				time.Sleep(media.PartTime)
-				f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+				f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 				if err := s.sendLive(f, time.Now().Add(-delay)); err != nil {
 					t.Error(err)
 				}
@@ -89,7 +89,7 @@ func TestBugASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
 	for parts := media.Position(13); parts < 2*media.Parts; parts++ {
 		s := &sender{queue: make(chan parcel, queueLength)}
 		for at := range parts {
-			f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+			f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 			if err := s.sendLive(f, began.Add(max(2500*time.Millisecond, media.Position(0).Until(at+1)))); err != nil {
 				t.Fatal(err)
 			}
@@ -118,7 +118,7 @@ func wantNoLateDate(t *testing.T, parts media.Position, each, stall time.Duratio
 		if left = left.Add(each); at == parts-1 {
 			left = left.Add(stall)
 		}
-		f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+		f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 		if err := s.sendLive(f, left); err != nil {
 			t.Fatal(err)
 		}
@@ -161,7 +161,7 @@ func TestBugPicturesThatAStallHeldUpOverAWithdrawalAreDropped(t *testing.T) {
 					leaves = max(leaves, healed)
 				}
 				time.Sleep(max(10*time.Millisecond, time.Until(began.Add(leaves+transit))))
-				f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+				f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 				if err := s.sendLive(f, time.Now()); err != nil {
 					t.Error(err)
 				}

@@ -28,16 +28,17 @@ var queueArgs = []string{"-thread_queue_size", "512"}
 
 // input is a source from when it comes until it drops.
 type input struct {
-	live   bool // it sends at its own pace
-	decode func(context.Context, *decode.Decoder) error
+	live    bool // it sends at its own pace
+	decode  func(context.Context, *decode.Decoder) error
+	indexed bool // see timeline.Timeline
 }
 
 // A take waits for a source to come, and gives it to read.
 type take func(ctx context.Context, read func(input) error) error
 
 // open prepares a source for any number of takes, until ctx ends. A camera that pushes must show the key.
-func open(ctx context.Context, source string, ladder plan.Ladder, key func() string, log *slog.Logger) (take, error) {
-	in, err := inputOf(source, ladder)
+func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, key func() string, log *slog.Logger) (take, error) {
+	in, err := inputOf(source, ladder, rate)
 	if err != nil {
 		return nil, err
 	}
@@ -61,18 +62,18 @@ func open(ctx context.Context, source string, ladder plan.Ladder, key func() str
 }
 
 // inputOf says how to fetch a source.
-func inputOf(source string, ladder plan.Ladder) (input, error) {
+func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		return input{}, fmt.Errorf("cameras need ffmpeg: %w", err)
 	}
 	if source == Pattern {
 		top := topSize(ladder)
-		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.Width, top.Height, frameRate, soundRate)
+		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.Width, top.Height, rate, soundRate)
 		return ffmpegInput(false, "-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
 	}
 	if !strings.Contains(source, "://") {
 		_, err := os.Stat(source)
-		return fileInput(source), err
+		return fileInput(source, true), err
 	}
 	u, err := url.Parse(source)
 	switch {
@@ -90,7 +91,7 @@ func inputOf(source string, ladder plan.Ladder) (input, error) {
 
 // ffmpegInput is for a source whose tracks are fixed at its start, and which ffmpeg opens with some options.
 func ffmpegInput(live bool, args ...string) input {
-	return input{live, func(ctx context.Context, d *decode.Decoder) error { return d.Input(ctx, args) }}
+	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error { return d.Input(ctx, args) }}
 }
 
 func rtspInput(args ...string) input {
@@ -99,7 +100,7 @@ func rtspInput(args ...string) input {
 
 // streamInput is for a protocol that carries a stream of bytes.
 func streamInput(live bool, args ...string) input {
-	return input{live, func(ctx context.Context, d *decode.Decoder) error {
+	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error {
 		return receive(ctx, args, nil, func(receiver *ffmpeg.Process) error { return d.Stream(ctx, receiver.Out) })
 	}}
 }
@@ -120,8 +121,8 @@ func receive(ctx context.Context, args []string, log func(string), read func(*ff
 	return receiver.Wait()
 }
 
-// fileInput plays a file on a loop.
-func fileInput(name string) input {
+// fileInput plays a file, once or on a loop.
+func fileInput(name string, loop bool) input {
 	return input{decode: func(ctx context.Context, d *decode.Decoder) error {
 		if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
 			file, err := os.Open(name)
@@ -131,10 +132,16 @@ func fileInput(name string) input {
 			defer file.Close()
 			start := make([]byte, tracks.SniffBytes)
 			if _, err := file.ReadAt(start, 0); err == nil && tracks.Splits(start) {
-				return d.Loop(ctx, file)
+				if loop {
+					return d.Loop(ctx, file)
+				}
+				return d.Stream(ctx, file)
 			}
 		}
-		return d.Input(ctx, []string{"-stream_loop", "-1", "-i", "file:" + name})
+		if loop {
+			return d.LoopInput(ctx, []string{"-i", "file:" + name})
+		}
+		return d.Input(ctx, []string{"-i", "file:" + name})
 	}}
 }
 

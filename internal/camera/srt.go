@@ -81,7 +81,7 @@ func (p *srtPort) listen(ctx context.Context, address string, read func(input) e
 			return context.Cause(ctx)
 		}
 		called = true
-		return read(input{true, func(ctx context.Context, d *decode.Decoder) error {
+		return read(input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
 			defer context.AfterFunc(ctx, receiver.Close)()
 			return d.Stream(ctx, receiver.Out)
 		}})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -31,11 +33,15 @@ const (
 
 // transcoder makes an input into the stream that cut reads.
 type transcoder struct {
+	fps
 	ladder plan.Ladder
+	sound  decode.Choice
 	preset string
 	log    *slog.Logger
 	// frames, unless 0, is how many to encode, as fast as can be. Otherwise a recording is played at its own pace.
 	frames int
+	// outages, unless nil, hears of each that is left out.
+	outages *outages
 }
 
 // run gives read the encoded stream, until the input ends or anything fails.
@@ -48,19 +54,20 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	defer watchdog.Stop()
 
 	size := topSize(t.ladder)
-	encoder, err := ffmpeg.Start(ctx, encoderArgs(t.ladder, t.preset), nil)
+	encoder, err := ffmpeg.Start(ctx, encoderArgs(t.ladder, t.fps, t.preset), nil)
 	if err != nil {
 		return err
 	}
 	defer encoder.Close()
 	ffmpeg.Fit(encoder.In, size.Bytes())
 	f := &feeder{
-		transcoder: t, watchdog: watchdog, out: matroska{to: encoder.In},
+		transcoder: t, watchdog: watchdog, out: matroska{to: encoder.In, rate: t.fps}, began: time.Now(),
 		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
-		timeline: timeline.Timeline{FrameRate: frameRate, Live: in.live},
+		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
 	}
 	defer f.converter.Close()
+	f.decoder.Choice = t.sound
 
 	// However the input ends, all that came before goes through the encoder.
 	decoded, encoded := make(chan error, 1), make(chan error, 1)
@@ -95,20 +102,23 @@ type feeder struct {
 
 	shown           decode.Frame // the picture of the last frame
 	field           decode.Field // of the last picture
-	began           time.Time    // when the first frame was written
+	began           time.Time    // when the source was opened. One that is live after all has been filming since then.
+	skipped         int          // the timeline's frames, less those that were written
+	editor          soundEditor
+	heard           bool
 	jumps, refusals rate.Sometimes
 }
 
 // feed runs until the decoder has ended, and then returns what that did.
 func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
-	defer func() { err = cmp.Or(err, f.out.sound(f.timeline.Finish())) }()
+	defer func() { err = cmp.Or(err, f.out.sound(f.editor.edit(f.timeline.Finish()))) }()
 	for err = f.out.begin(f.converter.Size); err == nil && (f.frames == 0 || f.out.frames < f.frames); {
 		select {
 		case sound := <-f.decoder.Sound:
 			err = f.hear(sound)
 		case picture, more := <-f.decoder.Pictures:
 			if f.hearTheRest(); !more {
-				return <-decoded
+				return cmp.Or(<-decoded, f.fillPart())
 			}
 			err = f.see(ctx, picture)
 		}
@@ -123,20 +133,71 @@ func (f *feeder) hear(sound decode.Frame) error {
 	if f.out.frames > 0 && f.timeline.Live && sound.Arrived.Sub(f.shown.Arrived) > pictureTime {
 		return errors.New("sound, but no picture")
 	}
-	if f.timeline.Sound(sound.Stamp, sound.Bytes, sound.Arrived); f.timeline.SoundRefused() {
+	if f.takeSound(sound); f.timeline.SoundRefused() {
 		f.refusals.Do(func() {
 			f.log.Warn("the camera's sound is left out, since its time stamps are too far from the picture's", "limit", timeline.MaxSkew)
 		})
 	}
-	return f.out.sound(f.timeline.Play(f.out.frames))
+	return f.playSound()
 }
 
 // hearTheRest takes in all the sound that has come, so that no silence stands in for it.
 func (f *feeder) hearTheRest() {
 	for range len(f.decoder.Sound) {
-		sound := <-f.decoder.Sound
-		f.timeline.Sound(sound.Stamp, sound.Bytes, sound.Arrived)
+		f.takeSound(<-f.decoder.Sound)
 	}
+}
+
+func (f *feeder) takeSound(sound decode.Frame) {
+	if !f.heard && slices.ContainsFunc(f.sound.Channels, func(c int) bool { return c > sound.Channels }) {
+		f.log.Warn("the camera's sound lacks a channel of sound_channels, so silence stands in", "sound_channels", f.sound.Channels, "has", sound.Channels)
+	}
+	f.heard = true
+	f.timeline.Sound(sound.Stamp, sound.Bytes, sound.Arrived)
+}
+
+func (f *feeder) playSound() error {
+	return f.out.sound(f.editor.edit(f.timeline.Play(f.out.frames + f.skipped)))
+}
+
+// repeat fills a gap with the last picture.
+func (f *feeder) repeat(ctx context.Context, p timeline.Placing) (err error) {
+	if !p.Outage || f.outages == nil {
+		for i := 0; i < p.Repeats && err == nil; i++ {
+			err = f.show(ctx)
+		}
+		return err
+	}
+	from, filler := f.out.frames+f.skipped, f.framesToFill(plan.SegmentTime)
+	f.editor.edits = append(f.editor.edits, soundEdit{f.soundBytes(from), f.soundBytes(from + p.Repeats), f.soundBytes(filler)})
+	f.skipped += p.Repeats - filler
+	f.outages.add(outage{
+		from: (f.out.frames + f.framesToFill(media.PartTime)) / f.partFrames(), to: (f.out.frames + filler) / f.partFrames(),
+		later: f.timeOf(p.Repeats - filler),
+	})
+	return f.fill(filler)
+}
+
+// framesToFill is how many frames are lacking up to a multiple of some time.
+func (f *feeder) framesToFill(unit time.Duration) int {
+	frames := f.framesIn(unit)
+	return (frames - f.out.frames%frames) % frames
+}
+
+// fillPart completes a recording's last part, whose pictures would otherwise be lost.
+func (f *feeder) fillPart() error {
+	if f.timeline.Live {
+		return nil
+	}
+	return f.fill(f.framesToFill(media.PartTime))
+}
+
+func (f *feeder) fill(frames int) (err error) {
+	for i := 0; i < frames && err == nil; i++ {
+		f.watchdog.Reset(stallTime)
+		err = f.out.picture(f.shown.Bytes)
+	}
+	return err
 }
 
 func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
@@ -150,10 +211,8 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 			f.log.Info("the camera's time stamps jumped, and the feed goes on by the clock", "by", placing.Jump)
 		})
 	}
-	for range placing.Repeats {
-		if err := f.show(ctx); err != nil {
-			return err
-		}
+	if err := f.repeat(ctx, placing); err != nil {
+		return err
 	}
 	if !placing.Shown {
 		f.decoder.Recycle(picture.Bytes)
@@ -174,16 +233,16 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 
 // show writes the next frame, and the sound that is known up to its end.
 func (f *feeder) show(ctx context.Context) error {
-	if f.out.frames == 0 {
-		f.began = time.Now()
+	if f.sound.Track > 1 && !f.heard && f.out.frames == f.framesIn(timeline.MaxSkew) {
+		f.log.Warn("the camera has sent no sound on its sound_track, so silence stands in", "sound_track", f.sound.Track)
 	}
 	if !f.timeline.Live && f.frames == 0 {
-		sleep.For(ctx, time.Until(f.began.Add(time.Duration(f.out.frames)*time.Second/frameRate)))
+		sleep.For(ctx, time.Until(f.began.Add(f.timeOf(f.out.frames))))
 	}
 	f.watchdog.Reset(stallTime)
 	if err := f.out.picture(f.shown.Bytes); err != nil {
 		return err
 	}
 	f.hearTheRest()
-	return f.out.sound(f.timeline.Play(f.out.frames))
+	return f.playSound()
 }

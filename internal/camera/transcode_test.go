@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -31,6 +32,11 @@ const (
 	beeps   = " -f lavfi -i aevalsrc='0.5*sin(2*PI*1000*t)*" + pulse + "':s=48000 "
 	x264    = " -c:v libx264 -preset ultrafast -g 30 "
 	x265    = " -c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:lossless=1"
+)
+
+const (
+	frameRate  = 30
+	partFrames = frameRate / 5
 )
 
 var oneRung = plan.Ladder{500} // of 416 by 234
@@ -72,7 +78,7 @@ var errEnough = errors.New("enough")
 func (m *movie) record(seconds int) func(io.Reader) error {
 	var at media.Position
 	return func(stream io.Reader) error {
-		return cut(stream, func(f *footage) error {
+		return cut(stream, frameRate, func(f *footage) error {
 			if at == 0 {
 				*m = slices.Clone(f.inits[0])
 			}
@@ -80,7 +86,7 @@ func (m *movie) record(seconds int) func(io.Reader) error {
 			if err != nil {
 				return err
 			}
-			if *m, at = append(*m, part[0]...), at+1; int(at)*partFrames == seconds*frameRate {
+			if *m, at = append(*m, part[0]...), at+1; media.Position(0).Until(at) == time.Duration(seconds)*time.Second {
 				return errEnough
 			}
 			return nil
@@ -89,8 +95,8 @@ func (m *movie) record(seconds int) func(io.Reader) error {
 }
 
 func transcodeFile(ctx context.Context, name string, seconds int) (m movie, err error) {
-	t := transcoder{ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: (seconds + 1) * frameRate}
-	err = t.run(ctx, fileInput(name), m.record(seconds))
+	t := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: (seconds + 1) * frameRate}
+	err = t.run(ctx, fileInput(name, true), m.record(seconds))
 	return m, err
 }
 
@@ -144,26 +150,27 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 		pieces []string
 		silent int
 	}{
-		"a jump ahead":        {suffix: "ts", pieces: []string{first, then + "162"}},
-		"a short jump ahead":  {suffix: "ts", pieces: []string{first, then + "105"}},
-		"a jump back":         {suffix: "ts", pieces: []string{first, then + "40"}},
-		"a short jump back":   {suffix: "ts", pieces: []string{first, then + "101"}},
-		"a wrap":              {suffix: "ts", pieces: []string{then + "95440"}},
-		"a jump in FLV":       {suffix: "flv", pieces: []string{both + "-t 8" + jump}},
-		"a jump in Matroska":  {suffix: "mkv", pieces: []string{both + "-t 8" + jump}},
-		"a loop of MPEG-TS":   {suffix: "ts", pieces: []string{first}},
-		"a loop of FLV":       {suffix: "flv", pieces: []string{first}},
-		"a loop of MP4":       {suffix: "mp4", pieces: []string{both + "-t 2"}},
-		"a short gap":         {suffix: "flv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,80,83)'"}},
-		"a long gap":          {suffix: "mkv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,20,200)'"}, silent: 2},
-		"more channels":       {suffix: "ts", pieces: []string{first, then + "102.021 -ac 6"}},
-		"another sample rate": {suffix: "ts", pieces: []string{first, then + "102.021 -ar 32000"}},
-		"other codecs":        {suffix: "ts", pieces: []string{first, then + "102 -c:a ac3 -c:v mpeg2video"}},
-		"other PIDs":          {suffix: "ts", pieces: []string{first, then + "102 -mpegts_start_pid 600 -mpegts_service_id 7"}},
-		"Opus":                {suffix: "ts", pieces: []string{then + "0 -c:a libopus"}},
-		"SMPTE 302M":          {suffix: "ts", pieces: []string{then + "0 -ac 2 -c:a s302m -strict -2"}},
-		"a late track":        {suffix: "ts", pieces: []string{first + " -an", then + "102"}, silent: 1},
-		"one after a wrap":    {suffix: "ts", pieces: []string{both + "-t 2 -an -output_ts_offset 95441", then + "95443"}, silent: 1},
+		"a jump ahead":         {suffix: "ts", pieces: []string{first, then + "162"}},
+		"a short jump ahead":   {suffix: "ts", pieces: []string{first, then + "105"}},
+		"a jump back":          {suffix: "ts", pieces: []string{first, then + "40"}},
+		"a short jump back":    {suffix: "ts", pieces: []string{first, then + "101"}},
+		"a wrap":               {suffix: "ts", pieces: []string{then + "95440"}},
+		"a jump in FLV":        {suffix: "flv", pieces: []string{both + "-t 8" + jump}},
+		"a jump in Matroska":   {suffix: "mkv", pieces: []string{both + "-t 8" + jump}},
+		"a loop of MPEG-TS":    {suffix: "ts", pieces: []string{first}},
+		"a loop of FLV":        {suffix: "flv", pieces: []string{first}},
+		"a loop of MP4":        {suffix: "mp4", pieces: []string{both + "-t 2"}},
+		"a loop of less sound": {suffix: "mp4", pieces: []string{both + "-t 2 -af atrim=end=1.5"}},
+		"a short gap":          {suffix: "flv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,80,83)'"}},
+		"a long gap":           {suffix: "mkv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,20,200)'"}, silent: 2},
+		"more channels":        {suffix: "ts", pieces: []string{first, then + "102.021 -ac 6"}},
+		"another sample rate":  {suffix: "ts", pieces: []string{first, then + "102.021 -ar 32000"}},
+		"other codecs":         {suffix: "ts", pieces: []string{first, then + "102 -c:a ac3 -c:v mpeg2video"}},
+		"other PIDs":           {suffix: "ts", pieces: []string{first, then + "102 -mpegts_start_pid 600 -mpegts_service_id 7"}},
+		"Opus":                 {suffix: "ts", pieces: []string{then + "0 -c:a libopus"}},
+		"SMPTE 302M":           {suffix: "ts", pieces: []string{then + "0 -ac 2 -c:a s302m -strict -2"}},
+		"a late track":         {suffix: "ts", pieces: []string{first + " -an", then + "102"}, silent: 1},
+		"one after a wrap":     {suffix: "ts", pieces: []string{both + "-t 2 -an -output_ts_offset 95441", then + "95443"}, silent: 1},
 		"two programmes": {suffix: "ts", pieces: []string{flashes + beeps + "-f lavfi -i sine" + x264 +
 			"-t 8 -map 2 -map 0 -map 1 -program st=0 -program st=1:st=2"}},
 		"another's sound": {suffix: "ts", pieces: []string{both + "-t 8 -program st=0 -program st=1"}, silent: 3},
@@ -173,6 +180,17 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 			movieOf(t, fileOf(t, c.suffix, c.pieces...), 6).wantInStep(t, 6, c.silent)
 		})
 	}
+}
+
+func TestBugSoundIsKeptIfTheStampsOfFLVBeginHigh(t *testing.T) {
+	name := fileOf(t, "flv", flashes+beeps+x264+"-c:a aac -t 8")
+	flv, err := os.ReadFile(name)
+	rig.Must(t, err)
+	for tag := flv[13:]; len(tag) > 0; tag = tag[15+binary.BigEndian.Uint32(tag)&0xffffff:] {
+		tag[7] = 0x90
+	}
+	rig.Must(t, os.WriteFile(name, flv, 0o600))
+	movieOf(t, name, 6).wantInStep(t, 6, 0)
 }
 
 var barColours = [][3]int{{200, 30, 30}, {40, 160, 50}, {30, 60, 200}, {224, 172, 140}, {235, 235, 235}}
@@ -198,17 +216,19 @@ func TestBugColoursComeOutAsTheyWereFilmed(t *testing.T) {
 		pieces []string
 		within int
 	}{
-		"untagged HD":        {"ts", []string{hd}, 5},
-		"untagged SD":        {"ts", []string{sd + "-aspect 16:9"}, 5},
-		"HD that is BT.601":  {"mp4", []string{bars(1280, 720, from+"m=170m:r=tv,format=yuv420p") + x264}, 5},
-		"full range":         {"ts", []string{bars(640, 360, from+"m=bt709:r=pc,format=yuv420p") + x264}, 5},
-		"10 bits of it":      {"ts", []string{bars(640, 360, from+"m=bt709:r=pc,format=yuv422p10le") + x265}, 5},
-		"JPEG":               {"avi", []string{bars(1280, 720, "format=yuvj422p") + "-c:v mjpeg"}, 5},
-		"RGB":                {"mov", []string{bars(1280, 720, "format=rgb24") + "-c:v qtrle"}, 5},
-		"BT.2020":            {"ts", []string{bars(640, 360, from+"t=2020_10"+wide) + x265}, 8},
-		"PQ":                 {"ts", []string{pq}, 14},
-		"HLG":                {"mkv", []string{bars(640, 360, from+"t=arib-std-b67"+wide) + x265}, 14},
-		"SD, HD and then PQ": {"ts", []string{sd + "-aspect 16:9", hd, pq}, 14},
+		"untagged HD":           {"ts", []string{hd}, 5},
+		"untagged SD":           {"ts", []string{sd + "-aspect 16:9"}, 5},
+		"HD that is BT.601":     {"mp4", []string{bars(1280, 720, from+"m=170m:r=tv,format=yuv420p") + x264}, 5},
+		"full range":            {"ts", []string{bars(640, 360, from+"m=bt709:r=pc,format=yuv420p") + x264}, 5},
+		"10 bits of it":         {"ts", []string{bars(640, 360, from+"m=bt709:r=pc,format=yuv422p10le") + x265}, 5},
+		"JPEG":                  {"avi", []string{bars(1280, 720, "format=yuvj422p") + "-c:v mjpeg"}, 5},
+		"RGB":                   {"mov", []string{bars(1280, 720, "format=rgb24") + "-c:v qtrle"}, 5},
+		"BT.2020":               {"ts", []string{bars(640, 360, from+"t=2020_10"+wide) + x265}, 8},
+		"PQ":                    {"ts", []string{pq}, 14},
+		"HLG":                   {"mkv", []string{bars(640, 360, from+"t=arib-std-b67"+wide) + x265}, 14},
+		"SD, HD and then PQ":    {"ts", []string{sd + "-aspect 16:9", hd, pq}, 14},
+		"BT.601, then untagged": {"ts", []string{bars(1280, 720, from+"m=170m:r=tv,format=yuv420p") + x264, hd}, 5},
+		"PQ, then untagged":     {"ts", []string{pq, bars(1280, 720, from+"m=bt709:r=tv"+untagged) + x265}, 14},
 		"only the tags change": {"ts", []string{
 			bars(640, 360, from+"m=bt709:r=tv,format=yuv420p10le") + x265, pq, bars(640, 360, from+"m=170m:r=pc,format=yuv420p10le") + x265,
 		}, 14},

@@ -63,7 +63,7 @@ func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 		v.CacheMB, v.CongestionControl = 0, ""
 	}
 	if id.Role != trust.Encoder {
-		v.Feeds = nil
+		v.Feeds, v.FrameRate = nil, 0
 	}
 	return &v
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
@@ -46,7 +47,8 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/replays", only(o.answer(informed, o.serveRecall), anyone...))
 	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
-	mux.Handle(witness.Route, only(witness.Open(o.node.DataDir), trust.Controller))
+	votes := sync.OnceValue(func() http.Handler { return witness.Open(o.node.DataDir) }) // live video must not wait for the disk
+	mux.Handle(witness.Route, only(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { votes().ServeHTTP(w, r) }), trust.Controller))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
 }
 

@@ -215,3 +215,13 @@ func TestBugAnOriginThatCanSaveNothingSaysSoBeforeACutHasFailed(t *testing.T) {
 	full.Store(false)
 	rig.Eventually(t, o0.Ready)
 }
+
+func TestBugAnOriginCarriesLiveVideoThoughReadingItsVotesHangs(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	data := filepath.Join(r.Dir("o0"), node.DataFolder)
+	rig.Must(t, errors.Join(os.MkdirAll(data, 0o700), syscall.Mkfifo(filepath.Join(data, "votes.json"), 0o600)))
+	r.Launch("o0", origin.Run)
+	film(t, r, "main", 0, 0)
+	wantServed(t, r.StartLink(0, nil), "main", 0, r.Rungs(0, 0))
+}

@@ -21,6 +21,9 @@ func (v *Venue) Validate() error {
 	if delay := v.LiveDelay(); delay < proto.LeastLiveDelay || delay > proto.MostBuffer {
 		m.add("live_delay_s", "is %v, want %v to %v", v.LiveDelaySeconds, proto.LeastLiveDelay.Seconds(), proto.MostBuffer.Seconds())
 	}
+	if !slices.Contains([]int{25, 30, 50, 60}, v.FrameRate) {
+		m.add("frame_rate", "is %d, want 25, 30, 50 or 60", v.FrameRate)
+	}
 	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
 		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
 	}
@@ -106,6 +109,12 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 		}
 		if f.DelayMs < 0 || f.DelayMs > 10_000 {
 			m.add(fmt.Sprintf("feeds[%d].delay_ms", i), "is %d, want 0 to 10000", f.DelayMs)
+		}
+		if f.SoundTrack < 0 || f.SoundTrack > 64 {
+			m.add(fmt.Sprintf("feeds[%d].sound_track", i), "is %d, want 1 to 64", f.SoundTrack)
+		}
+		if len(f.SoundChannels) > 2 || slices.ContainsFunc(f.SoundChannels, func(c int) bool { return c < 1 || c > 64 }) {
+			m.add(fmt.Sprintf("feeds[%d].sound_channels", i), "is %v, want one channel or two, each from 1 to 64", f.SoundChannels)
 		}
 	}
 }

@@ -26,6 +26,8 @@ type Venue struct {
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
+	// FrameRate is that of every camera and published clip, in frames a second.
+	FrameRate int `yaml:"frame_rate,omitempty"`
 	// WitnessPort is where controllers reach a witness that has no other port for them. See Witnesses.
 	WitnessPort int `yaml:"witness_port,omitempty"`
 	// LiveDelaySeconds is how far behind the camera screens aim to be.
@@ -67,6 +69,7 @@ func Default() *Venue {
 		Brand:             Brand{Background: "#101317", Accent: "#f5a341"},
 		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		Etcd:              Etcd{Prefix: "/kestrel/"},
+		FrameRate:         30,
 		LiveDelaySeconds:  2.5,
 		WitnessPort:       7400,
 		BookPercent:       100,
@@ -139,6 +142,10 @@ type Feed struct {
 	Preset string `yaml:"preset,omitempty"`              // x264's; empty picks one by the machine's cores
 	// DelayMs is how long its pictures take to reach the encoder, which dates them that much earlier.
 	DelayMs int `yaml:"delay_ms,omitempty"`
+	// SoundTrack picks one of the source's tracks of sound, counted from 1. Zero is the first.
+	SoundTrack int `yaml:"sound_track,omitempty"`
+	// SoundChannels picks that track's left and right channel, or one for both, counted from 1. With none, all are mixed down.
+	SoundChannels []int `yaml:"sound_channels,omitempty,flow"`
 }
 
 // Feed finds a feed by name.

@@ -182,7 +182,7 @@ func (d *Demo) film(c Camera, began time.Time) {
 		if c.Clip != "" {
 			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip, began)
 		}
-		return camera.Run(ctx, d.Encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
+		return camera.Run(ctx, d.Encoder, d.Venue, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
 	})
 }
 

@@ -102,7 +102,7 @@ func (c *unsteadyCamera) run() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		_ = camera.Run(ctx, client, c.h.Venue.Ladder, venue.Feed{Name: c.name, Title: c.name, Preset: "ultrafast", Source: strings.Replace(c.url, "127.0.0.1", "0.0.0.0", 1)}, c.h.CameraKey, new(node.Loop))
+		_ = camera.Run(ctx, client, c.h.Venue, venue.Feed{Name: c.name, Title: c.name, Preset: "ultrafast", Source: strings.Replace(c.url, "127.0.0.1", "0.0.0.0", 1)}, c.h.CameraKey, new(node.Loop))
 	})
 	c.stopRun = func() { cancel(); client.Close(); wg.Wait(); c.stopRun = nil }
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
@@ -36,16 +37,26 @@ func (s Size) Bytes() int { return s.Width * s.Height * 3 / 2 }
 
 // Frame is a picture, or some sound as package timeline takes it.
 type Frame struct {
-	Stamp   time.Duration
-	Arrived time.Time
-	Format  Format // of a picture
-	Bytes   []byte
+	Stamp    time.Duration
+	Arrived  time.Time
+	Format   Format // of a picture
+	Channels int    // that sound had in the source
+	Bytes    []byte
+}
+
+// Choice says which sound to take, as a venue.Feed does. The zero value is the first track, mixed down to stereo.
+type Choice struct {
+	Track    int
+	Channels []int
 }
 
 // Decoder decodes one source. Its user must take from both channels.
 type Decoder struct {
 	Pictures, Sound chan Frame
+	// Choice may be set before the first use.
+	Choice Choice
 
+	heard  atomic.Bool
 	size   Size
 	live   bool
 	log    *slog.Logger
@@ -83,17 +94,31 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	if !tracks.Splits(start) {
 		return d.whole(ctx, []string{"-i", ffmpeg.In}, in)
 	}
-	return tracks.Split(in, d.opener(ctx))
+	return tracks.Split(in, d.Choice.Track, d.opener(ctx))
 }
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
 func (d *Decoder) Loop(ctx context.Context, file io.ReadSeeker) error {
-	return tracks.Loop(ctx, file, d.opener(ctx))
+	return tracks.Loop(ctx, file, d.Choice.Track, d.opener(ctx))
+}
+
+// LoopInput is Input over and over, until ctx ends. ffmpeg's own loop is quicker, but starts a round when the sound has ended.
+func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
+	for ctx.Err() == nil {
+		if err := d.Input(ctx, input); err != nil {
+			return err
+		}
+		if !d.heard.Load() {
+			return d.Input(ctx, append([]string{"-stream_loop", "-1"}, input...))
+		}
+	}
+	return nil
 }
 
 func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) error {
 	// ffmpeg refuses an output with no track. So that of the sound also gets a copy of the picture, of which every packet is dropped.
-	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), soundArgs("-map 0:a:0? -map 0:V:0 -c:v copy -bsf:v noise=dropamount=1")))
+	maps := fmt.Sprintf("-map 0:a:%d? -map 0:V:0 -c:v copy -bsf:v noise=dropamount=1", max(0, d.Choice.Track-1))
+	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), d.soundArgs(maps)))
 	if err != nil {
 		return err
 	}
@@ -112,9 +137,13 @@ func (d *Decoder) pictureArgs() []string {
 }
 
 // soundArgs uses the muxer rawvideo, which writes any packet as it is. Here as for pictures, setts hides the jumps from the muxer.
-func soundArgs(maps string) []string {
-	return strings.Fields(fmt.Sprintf("%s -af aresample=%[2]d,aformat=s16:%[2]d:stereo,asettb=AVTB,ashowinfo -c:a pcm_s16le"+
-		" -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo %s", maps, timeline.SampleRate, ffmpeg.Extra))
+func (d *Decoder) soundArgs(maps string) []string {
+	layout, pick := ":stereo", ""
+	if c := d.Choice.Channels; len(c) > 0 {
+		layout, pick = "", fmt.Sprintf(",pan=stereo|c0=c%d|c1=c%d", c[0]-1, c[len(c)-1]-1)
+	}
+	return strings.Fields(fmt.Sprintf("%s -af aresample=%[2]d,aformat=s16:%[2]d%s,asettb=AVTB,ashowinfo%s -c:a pcm_s16le"+
+		" -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo %s", maps, timeline.SampleRate, layout, pick, ffmpeg.Extra))
 }
 
 // process is an ffmpeg whose frames are being passed to a Decoder's channels.
@@ -129,7 +158,10 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		args = append(args, "-thread_type", "slice")
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
-	log := frameLog{picture: func(e entry) { send(ctx, pictures, e) }, sound: func(e entry) { send(ctx, sound, e) }}
+	log := frameLog{picture: func(e entry) { send(ctx, pictures, e) }, sound: func(e entry) {
+		d.heard.Store(true)
+		send(ctx, sound, e)
+	}}
 	running, err := ffmpeg.Start(ctx, slices.Concat(args, input, output), log.read)
 	if err != nil {
 		return nil, err
@@ -165,7 +197,7 @@ func pass(ctx context.Context, entries <-chan entry, raw io.Reader, to chan<- Fr
 	for e := range entries {
 		bytes := bytesFor(e)
 		if _, err := io.ReadFull(raw, bytes); err == nil {
-			send(ctx, to, Frame{e.stamp, time.Now(), e.format, bytes})
+			send(ctx, to, Frame{e.stamp, time.Now(), e.format, e.channels, bytes})
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // since another thread's words may come directly before and after it.
 var (
 	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) `)
-	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 .*? nb_samples:(\d{1,7}) `)
+	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
 	hevcWords    = regexp.MustCompile(` -> #0:0 \(hevc `)
 )
 
@@ -24,9 +24,9 @@ var tags = slices.Concat(matrices, sdrTransfers, sdrPrimaries, hdrTransfers, wid
 
 // entry is what the log says of a frame.
 type entry struct {
-	stamp   time.Duration
-	format  Format // of a picture
-	samples int    // of sound
+	stamp             time.Duration
+	format            Format // of a picture
+	samples, channels int    // of sound
 }
 
 // frameLog reads ffmpeg's log, and reports each frame in the order in which its bytes are written.
@@ -53,7 +53,7 @@ func (l *frameLog) read(line string) {
 	}
 	if m := soundWords.FindStringSubmatch(line); m != nil {
 		end := l.lastSound.stamp + time.Duration(l.lastSound.samples)*time.Second/timeline.SampleRate
-		l.lastSound = entry{stamp: stampOr(m[1], end), samples: number(m[2])}
+		l.lastSound = entry{stamp: stampOr(m[1], end), channels: number(m[2]), samples: number(m[3])}
 		l.sound(l.lastSound)
 	}
 	l.hevc = l.hevc || hevcWords.MatchString(line)

@@ -33,7 +33,7 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		input, output := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f "+opened.Format+" -i "+ffmpeg.In), d.pictureArgs()
 		if opened.Kind == tracks.Sound {
 			// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
-			input, output = append([]string{"-fflags", "nofillin"}, input...), soundArgs("-map 0:a:0")
+			input, output = append([]string{"-fflags", "nofillin"}, input...), d.soundArgs("-map 0:a:0")
 		}
 		t := &track{Track: opened, log: d.log, start: func() (*process, error) { return d.start(ctx, input, output) }}
 		return t, t.restart()

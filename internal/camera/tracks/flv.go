@@ -13,6 +13,7 @@ const (
 	flvHeaderBytes  = 13
 	tagHeaderBytes  = 11
 	tagTrailerBytes = 4
+	topOfStamp      = 7 // in a tag's header
 	soundTag        = 8
 	pictureTag      = 9
 )
@@ -36,6 +37,7 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 		return err
 	}
 	var codecs [kinds]string
+	var parameters string
 	for tag := []byte(nil); ; {
 		head, err := in.Peek(tagHeaderBytes)
 		if err != nil {
@@ -48,12 +50,19 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			return err
 		}
 		kind, ok := kindOfTag(tag[0])
-		if !ok || size == 0 {
+		if !ok || size == 0 || kind == Sound && out.sound > 1 {
 			continue
 		}
 		codec := FLVCodec(kind, tag[tagHeaderBytes:])
 		if codec == "" {
 			continue
+		}
+		tag[topOfStamp] &= 0x7f // ffmpeg may take a stamp with its top bit set for a negative one. This way it reports a jump.
+		if body := tag[tagHeaderBytes:][:size]; kind == Picture && hasParameters(body) {
+			if parameters != "" && parameters != string(body) { // see colourWatch
+				codecs[kind] = ""
+			}
+			parameters = string(body)
 		}
 		if codec != codecs[kind] {
 			if err := out.start(Track{kind, "flv", codec, nil}, []byte(flvHeaders[kind])); err != nil {
@@ -65,6 +74,15 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			return err
 		}
 	}
+}
+
+// hasParameters tells whether the body of a picture's tag is a sequence header.
+func hasParameters(body []byte) bool {
+	const h264, hevc = 7, 12
+	if id := body[0] & 0x0f; body[0]&0x80 == 0 {
+		return (id == h264 || id == hevc) && len(body) > 1 && body[1] == 0
+	}
+	return body[0]&0x0f == 0
 }
 
 func kindOfTag(tag byte) (Kind, bool) {

@@ -76,12 +76,13 @@ func readPacket(in *bufio.Reader, p packet) error {
 func splitTS(in *bufio.Reader, out *outputs) error {
 	var tables tables
 	var playing [kinds]stream
+	var colours colourWatch
 	for p := make(packet, packetBytes); ; {
 		if err := readPacket(in, p); err != nil {
 			return err
 		}
 		if tables.read(p) {
-			chosen, err := tables.choose(playing)
+			chosen, err := tables.choose(playing, out.sound)
 			if err != nil {
 				return err
 			}
@@ -89,6 +90,9 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 				if err := out.follow(Kind(kind), playing[kind], s); err != nil {
 					return err
 				}
+			}
+			if !chosen[Picture].is(playing[Picture]) {
+				colours = colourWatch{}
 			}
 			playing = chosen
 		}
@@ -98,12 +102,23 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 			}
 			p.hideWrap()
 			p.setPID(trackPID)
-			if _, err := out.buffers[kind].Write(p); err != nil {
+			if err := out.pass(Kind(kind), s, &colours, p); err != nil {
 				return err
 			}
 			break
 		}
 	}
+}
+
+func (o *outputs) pass(kind Kind, s stream, colours *colourWatch, p packet) error {
+	packets, changed := colours.take(s.StreamType, p)
+	if changed {
+		if err := o.follow(kind, stream{}, s); err != nil {
+			return err
+		}
+	}
+	_, err := o.buffers[kind].Write(packets)
+	return err
 }
 
 // follow moves a kind of track from one stream to another. The new track opens with tables that list it alone.

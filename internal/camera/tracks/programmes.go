@@ -100,15 +100,22 @@ func (t *tables) known() bool {
 // patience is how many PMTs may come without a picture before the stream is refused: 5 s at the usual rate.
 const patience = 50
 
-// choose picks the first programme with a picture, and its first track of each kind. What is playing stays while it is listed.
-func (t *tables) choose(playing [kinds]stream) (chosen [kinds]stream, err error) {
+// choose picks the first programme with a picture, and its first track of each kind, or the sound with a number.
+// What is playing stays while it is listed.
+func (t *tables) choose(playing [kinds]stream, sound int) (chosen [kinds]stream, err error) {
 	var others []string
 	number := t.playing
 	for _, g := range t.programmes {
 		var tracks [kinds]stream
+		sounds := 0
 		for _, es := range g.streams {
 			kind, s := identify(es)
-			if s.codec != "" && (tracks[kind].codec == "" || s.is(playing[kind])) {
+			wanted := s.codec != ""
+			if wanted && kind == Sound {
+				sounds++
+				wanted = sound == 0 || sound == sounds
+			}
+			if wanted && (tracks[kind].codec == "" || s.is(playing[kind])) {
 				tracks[kind] = s
 			}
 			if g.told > patience {

@@ -44,15 +44,16 @@ func Splits(start []byte) bool { return isFLV(start) || isTS(start) }
 
 func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
 
-// Split reads a stream to its end, and closes every track that it has opened.
-func Split(stream io.Reader, open Open) error {
-	out := &outputs{open: open}
+// Split reads a stream to its end, and closes every track that it has opened. It takes the programme's sound that has a number,
+// counted from 1, or with 0 the first.
+func Split(stream io.Reader, sound int, open Open) error {
+	out := &outputs{open: open, sound: sound}
 	return out.finish(split(stream, out))
 }
 
 // Loop is Split for a file that is read over and over until ctx ends. Its tracks stay open from one round to the next.
-func Loop(ctx context.Context, file io.ReadSeeker, open Open) (err error) {
-	out := &outputs{open: open}
+func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open) (err error) {
+	out := &outputs{open: open, sound: sound}
 	for err == nil && ctx.Err() == nil {
 		if _, err = file.Seek(0, io.SeekStart); err == nil {
 			err = split(file, out)
@@ -79,6 +80,7 @@ func split(stream io.Reader, out *outputs) error {
 // outputs is the open track of each kind.
 type outputs struct {
 	open    Open
+	sound   int // the number of the one that is wanted
 	tracks  [kinds]io.WriteCloser
 	buffers [kinds]bufio.Writer
 }

@@ -53,7 +53,7 @@ func (k *kept) Close() error { k.closed = true; return nil }
 // story tells each track's codec, and what its packets said.
 func story(t *testing.T, stream io.Reader) (string, error) {
 	var all []*kept
-	err := Split(stream, func(track Track) (io.WriteCloser, error) {
+	err := Split(stream, 0, func(track Track) (io.WriteCloser, error) {
 		all = append(all, &kept{Track: track})
 		return all[len(all)-1], nil
 	})

@@ -6,7 +6,8 @@
 //
 //   - The pictures set the feed's time. They form runs, in each of which a stamp plus one offset is that time. A jump
 //     starts a new run where the last one ended. So a jump of any size takes no time, and loses no picture.
-//   - Time that really passed is kept: the last picture and silence fill a gap. So the feed keeps to the clock.
+//   - Time that really passed is kept: the last picture and silence fill a gap. So the feed keeps to the clock. A
+//     live source's long gap is marked as an outage, since nothing in it was filmed.
 //   - Sound takes the offset of its picture's run. Only where its stamps have lost all relation to the pictures' does it go
 //     on by the clock instead.
 //   - Sound is given out once and in order, never ahead of the pictures, and never more than MaxWait behind them.
@@ -30,6 +31,8 @@ const (
 	rounding = 2 * time.Millisecond
 	// stuckTime is for how much of the picture stamps may stand still. A camera that stamps in batches catches up within it.
 	stuckTime = 2 * maxJitter
+	// maxHeld is how many pictures a decoder may hold back until later ones come: for its parser, B-frames and deinterlacing.
+	maxHeld = 8
 	// maxRuns is how many runs are kept for sound that trails: one for each picture of MaxWait, at 60 a second.
 	maxRuns = int(MaxWait * 60 / time.Second)
 )
@@ -40,6 +43,8 @@ type Timeline struct {
 	// Live says that the source sends at its own pace, so that when something arrives tells when it was made. A recording
 	// is read at the feed's pace.
 	Live bool
+	// Indexed says that it is a file such as MP4, whose stamps a player follows whatever they are. So every step ahead is a still.
+	Indexed bool
 
 	runs   []run // the oldest first; empty until the first picture
 	frames int   // how many of the feed's frames have a picture
@@ -51,8 +56,9 @@ type Timeline struct {
 
 	usual   time.Duration // the source's time for one picture
 	stuck   time.Duration // how much of the picture has come since the stamps last moved
+	resumed int           // how many more pictures may have been held back over a pause
 	began   time.Time     // when the first picture arrived
-	prompts []prompt      // of the last clockMemory, those that no later one beats: the promptest first
+	prompts []prompt      // of the feed's last clockMemory, those that no later one beats: the promptest first
 
 	sound sound
 }
@@ -64,12 +70,16 @@ type run struct {
 	offset time.Duration // from a stamp to the feed's time
 }
 
-// prompt tells when the feed's time 0 was, if a picture that arrived at some time had no delay.
-type prompt struct{ arrived, zero time.Time }
+// prompt tells when the feed's time 0 was, if the picture at some time of the feed had no delay.
+type prompt struct {
+	at   time.Duration
+	zero time.Time
+}
 
 // Placing says what becomes of a picture.
 type Placing struct {
 	Repeats int           // so many frames repeat the picture that was shown last
+	Outage  bool          // those stand for a time when a live source was off the air
 	Shown   bool          // then one frame has this picture
 	Jump    time.Duration // by how much its stamp was found to have jumped, if at all
 }
@@ -83,7 +93,7 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	}
 	t.stamp, t.arrived = stamp, arrived
 	at := t.newest()
-	t.remember(prompt{arrived, arrived.Add(-at)})
+	t.remember(prompt{at, arrived.Add(-at)})
 
 	// A picture gets the nearest frame. The margins keep a source at 29.97 from wavering between two.
 	frame := t.timeOf(1)
@@ -91,6 +101,7 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 		p.Repeats++
 		t.frames++
 	}
+	p.Outage = t.Live && t.timeOf(p.Repeats) > t.usual+hiccup
 	if p.Shown = at >= t.timeOf(t.frames)-min(frame, t.usual)/2-rounding; p.Shown {
 		t.frames++
 	}
@@ -100,7 +111,9 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 // follow judges the step to a picture's stamp, and starts a new run if that has jumped.
 func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Duration) {
 	step, before := stamp-t.stamp, t.step
-	t.step = step
+	if t.step, t.resumed = step, max(0, t.resumed-1); t.pause(t.arrived, arrived) > 0 {
+		t.resumed = maxHeld
+	}
 	regular, passed := (step-before).Abs() <= rounding, t.usual
 	switch {
 	case step.Abs() <= rounding: // as when a muxer has hidden a step back
@@ -118,7 +131,9 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 		}
 		return 0
 	default:
-		t.stuck, passed = 0, max(passed, t.pause(t.arrived, arrived).Round(t.timeOf(1)))
+		if t.stuck = 0; t.resumed > 0 { // the stamps jumped in the pause, so only the clock tells its length
+			passed = max(passed, (arrived.Sub(t.prompts[0].zero) - t.newest()).Round(t.timeOf(1)))
+		}
 	}
 	from := t.newest() + passed
 	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp})
@@ -130,7 +145,7 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 	switch {
 	case step < 0:
 		return false
-	case step <= t.usual+t.timeOf(1):
+	case step <= t.usual+t.timeOf(1), t.Indexed:
 		return true
 	case t.Live && arrived.Sub(t.began) >= burstTime:
 		// A picture can be late, but never early.
@@ -151,7 +166,7 @@ func (t *Timeline) pause(from, to time.Time) time.Duration {
 
 func (t *Timeline) remember(p prompt) {
 	t.prompts = append(slices.DeleteFunc(t.prompts, func(old prompt) bool {
-		return !old.zero.Before(p.zero) || p.arrived.Sub(old.arrived) > clockMemory
+		return !old.zero.Before(p.zero) || p.at-old.at > clockMemory
 	}), p)
 }
 

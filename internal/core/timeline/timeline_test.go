@@ -50,6 +50,7 @@ type source struct {
 	jitter         time.Duration // of the sound's stamps
 	stall          span          // what would arrive in it comes at its end
 	recording      bool
+	held           int // how many pictures the decoder holds back until later ones come
 }
 
 func both(jumps ...jump) source {
@@ -80,6 +81,9 @@ func (c source) events() (events []event) {
 	for i := range int(length.Seconds() * rate) {
 		made := time.Duration(float64(i) / rate * float64(s))
 		add(c.picture, made, made, 0, nil)
+	}
+	for i := range events {
+		events[i].arrives = events[min(i+c.held, len(events)-1)].arrives
 	}
 	const chunk = 1024
 	random := rand.New(rand.NewPCG(1, 1))
@@ -221,6 +225,23 @@ func TestBugSoundStaysWithItsPicture(t *testing.T) {
 			t.Parallel()
 			c.play(t).want(t, ms, c.missing+70*ms) // a picture at either end of a gap may lack its sound
 		})
+	}
+}
+
+func TestBugAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack(t *testing.T) {
+	short, long := span{10 * s, 14 * s}, span{10 * s, 25 * s}
+	for held := range 6 {
+		for name, c := range map[string]source{
+			"a jump in a gap":            both(jump{11 * s, -time.Minute}).with(func(c *source) { c.picture.lost, c.sound.lost = short, short }),
+			"a jump in a stall":          both(jump{11 * s, time.Minute}).with(func(c *source) { c.stall = short }),
+			"a long gap in the pictures": {picture: track{lost: long}},
+		} {
+			t.Run(fmt.Sprint(name, " with ", held), func(t *testing.T) {
+				t.Parallel()
+				c.held = held
+				c.play(t).want(t, ms, 250*ms)
+			})
+		}
 	}
 }
 
