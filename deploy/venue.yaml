@@ -90,6 +90,8 @@ window_mb: 1024
 # Unfinished uploads have the same bounds again, to themselves.
 max_replays: 200
 replays_mb: 12000
+# Leave this as it is. In the nodes' copies it says when those two last changed, so that an origin with an older file deletes nothing.
+bounds_set_at: 0
 
 # The most video that a link holds in memory. It uses three fifths of this while its fans watch 12 feeds or fewer. The whole
 # process takes about 65 MB more, or 100 MB with many feeds, and an eighth of any video over 270 MB.
