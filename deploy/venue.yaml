@@ -99,6 +99,12 @@ bounds_set_at: 0
 # With less, a full link whose fans watch many feeds drops segments that it is still sending, and they stall.
 cache_mb: 0
 
+# How fans get in (docs/doors.md).
+doors:
+  # One name for all the edges, such as watch.hall.example: give it every edge's address in DNS. Pages and stock players that are
+  # opened there outlast any one edge. With none, the QR code has the first edge's address.
+  address: ""
+
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +27,8 @@ var errHungUp = errors.New("no good answer in time")
 type route struct {
 	Path
 	conns map[EdgeID]*conn
-	err   error // why the last connection ended, until the next brings a frame
+	askAt time.Duration // the earliest that it may next ask for the edges
+	err   error         // why the last connection ended, until the next brings a frame
 }
 
 // conn is one connection, from its dial on. The phone decides when it begins and ends. The Viewer's lock guards ws and caughtUp.
@@ -51,15 +51,16 @@ func (v *Viewer) dial(r *route, name phone.Route) {
 	r.hangUp(name.Edge, net.ErrClosed)
 	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), pathKey{}, r.Path))
 	c := &conn{viewer: v, path: r.Path, name: name, route: r, cancel: cancel}
-	if i := slices.IndexFunc(v.config.Edges, func(e Edge) bool { return e.ID == name.Edge }); i >= 0 && r.Address == "" {
-		c.path.Address = v.config.Edges[i].Address
-	}
+	c.path.Address = cmp.Or(r.Address, v.edgeAddress(name.Edge))
 	r.conns[name.Edge] = c
 	go func() {
 		err := c.serve(ctx)
 		c.report(func(now time.Duration) {
 			r.hangUp(name.Edge, err)
-			v.phone.Lost(now, name, websocket.IsCloseError(err, websocket.ClosePolicyViolation))
+			rejected := websocket.IsCloseError(err, websocket.ClosePolicyViolation)
+			if v.phone.Lost(now, name, rejected); rejected && r.Address != "" { // an edge refuses the proof for a link
+				c.askForEdges(now)
+			}
 		})
 	}()
 }
@@ -114,12 +115,15 @@ func (p Path) DialContext(ctx context.Context, network, address string) (net.Con
 	return dialer.DialContext(ctx, network, address)
 }
 
-func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dial := c.viewer.config.DialContext
-	if dial == nil {
-		dial = c.path.DialContext
+func (c *conn) dialer() func(ctx context.Context, network, address string) (net.Conn, error) {
+	if dial := c.viewer.config.DialContext; dial != nil {
+		return dial
 	}
-	dialled, err := dial(ctx, network, address)
+	return c.path.DialContext
+}
+
+func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialled, err := c.dialer()(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -213,8 +217,11 @@ func (c *conn) receive(now time.Duration) error {
 	for _, message := range c.frame {
 		videoBytes := 0
 		err := proto.Each(message.bytes, func(m proto.Message) error {
-			if piece, ok := m.(*proto.Piece); ok {
-				videoBytes = len(piece.Video)
+			switch m := m.(type) {
+			case *proto.Piece:
+				videoBytes = len(m.Video)
+			case *proto.Status:
+				c.hearPlacement(now, m.Placement)
 			}
 			c.viewer.phone.Receive(now, c.name, m)
 			return nil

@@ -63,6 +63,7 @@ type Path struct {
 	// Link is that of Address, which is shown a ticket that is good there alone. With no Address, it need only differ from the other paths'.
 	Link LinkID
 	// Address is the link's own, as host:port or as the URL that /v1/venue gives. If it is empty, the link is reached at Config.Edges.
+	// It may also be any one edge's, and the viewer then finds the others.
 	Address string
 	// SignalKbps is the rate that the radio's signal allows. Zero means that it cannot be read.
 	SignalKbps Kbps
@@ -103,18 +104,22 @@ type Config struct {
 type Viewer struct {
 	config Config
 
-	mu      sync.Mutex // guards everything below, and the connections' sockets for writing
-	clock   clock
-	phone   *phone.Phone
-	routes  []*route
-	timer   *time.Timer
-	timerAt time.Duration // 0 while the timer is not set
-	wake    time.Duration // when the phone next has something due
-	taps    int
-	closed  bool
-	lent    loans
-	frame   []byte // scratch
-	part    Part   // scratch
+	mu    sync.Mutex // guards everything below, and the connections' sockets for writing
+	clock clock
+	phone *phone.Phone
+	paths []Path // as they were given
+	edges []Edge
+	// leadsToEdge has the paths' addresses at which the venue has been asked for.
+	leadsToEdge map[string]bool
+	routes      []*route
+	timer       *time.Timer
+	timerAt     time.Duration // 0 while the timer is not set
+	wake        time.Duration // when the phone next has something due
+	taps        int
+	closed      bool
+	lent        loans
+	frame       []byte // scratch
+	part        Part   // scratch
 }
 
 // Open starts a viewer. It connects in the background, and goes on trying for as long as it is open.
@@ -141,7 +146,7 @@ func Open(config Config) (*Viewer, error) {
 	}
 	clock := newClock()
 	v := &Viewer{
-		config: config, clock: clock,
+		config: config, clock: clock, edges: slices.Clone(config.Edges), leadsToEdge: map[string]bool{},
 		phone: phone.New(phone.Config{
 			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: clock.zero.UnixMilli(),
 			Entropy: cryptorand.Text(), Edges: edges,
@@ -201,33 +206,40 @@ func (v *Viewer) Leave() { v.Watch("") }
 // Move replaces the paths, as when the fan walks. It takes one for each link. It holds four at most, and begins with the first.
 func (v *Viewer) Move(paths []Path) {
 	v.do(func(now time.Duration) {
-		var routes []*route
-		var reach []phone.Reach
-		for _, p := range paths {
-			if slices.ContainsFunc(routes, func(r *route) bool { return r.Link == p.Link }) {
-				continue
-			}
-			reach = append(reach, phone.Reach{Link: p.Link, SignalKbps: p.SignalKbps, Shared: p.Address == "" && len(v.config.Edges) > 0})
-			p.SignalKbps = 0
-			r := v.route(p.Link)
-			if r == nil {
-				r = &route{conns: map[EdgeID]*conn{}}
-			} else if r.Path != p { // the link has another address
-				for _, c := range r.conns {
-					v.phone.Lost(now, c.name, false)
-				}
-				r.close()
-			}
-			r.Path, routes = p, append(routes, r)
-		}
-		for _, r := range v.routes {
-			if !slices.Contains(routes, r) {
-				r.close()
-			}
-		}
-		v.routes = routes
-		v.phone.Move(now, reach)
+		v.paths = slices.Clone(paths)
+		v.move(now)
 	})
+}
+
+func (v *Viewer) move(now time.Duration) {
+	var routes []*route
+	var reach, kept []phone.Reach
+	for _, p := range v.resolve() {
+		reach = append(reach, phone.Reach{Link: p.Link, SignalKbps: p.SignalKbps, Shared: p.Address == "" && len(v.edges) > 0})
+		p.SignalKbps = 0
+		r := v.route(p.Link)
+		if r == nil || (r.Address == "") == (p.Address == "") {
+			kept = append(kept, reach[len(reach)-1])
+		}
+		if r == nil {
+			r = &route{conns: map[EdgeID]*conn{}}
+		} else if r.Path != p { // the link has another address
+			for _, c := range r.conns {
+				v.phone.Lost(now, c.name, false)
+			}
+			r.close()
+		}
+		r.Path, routes = p, append(routes, r)
+	}
+	for _, r := range v.routes {
+		if !slices.Contains(routes, r) {
+			r.close()
+		}
+	}
+	if v.routes = routes; len(kept) < len(reach) { // a path that has come to be shared, or ceased to be, begins afresh
+		v.phone.Move(now, kept)
+	}
+	v.phone.Move(now, reach)
 }
 
 // Status is what a viewer can tell its fan.

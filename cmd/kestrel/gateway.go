@@ -18,10 +18,10 @@ func init() {
 }
 
 type gatewayCmd struct {
-	URL    string   `arg:"" help:"Any link, as https://HOST:PORT."`
+	URL    string   `arg:"" help:"Any edge, as https://HOST:PORT."`
 	Ticket ticket   `required:"" help:"A fan's ticket."`
 	Roots  []byte   `type:"filecontent" placeholder:"FILE" help:"Trust these certificates instead of the system's."`
-	Links  []string `placeholder:"NAME[%INTERFACE]" help:"The links to use. The default is URL's link and its two neighbours."`
+	Links  []string `placeholder:"[NAME][%RADIO]" help:"The links to use, each with its interface or local address. A shared link needs no name. The default is URL's link and its neighbours."`
 	Listen string   `default:"127.0.0.1:8000" help:"Where players connect."`
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/placement"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/spares"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
@@ -31,9 +33,10 @@ type leader struct {
 	machine *leadership.Machine
 
 	// These are set by a claim, and last as long as its epoch.
-	reign  *store.Reign
-	placer *placement.Placer
-	solver *solver.Solver
+	reign      *store.Reign
+	placer     *placement.Placer
+	neighbours spares.Learned
+	solver     *solver.Solver
 
 	draft      draft
 	counted    int // the intake's count of reports at the last plan
@@ -154,6 +157,7 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.counted = l.intake.Taken() - l.intake.Viewers() // the earlier ones were the last leader's to count
 	l.mu.Unlock()
 	found := reign.Last()
+	l.neighbours = spares.Learned{}
 	l.placer = placement.New(l.now(), reign.Unreadable != nil || found.ID.Before(acknowledged))
 	if reign.Unreadable != nil {
 		l.loss.write(reign.Unreadable.Error())
@@ -186,28 +190,23 @@ func (l *leader) solve(id plan.ID) {
 	go l.draft.parts()
 }
 
-// spares has each link's proto.Table.Spares. The caller holds mu.
-func (l *leader) spares(now time.Duration, drained map[plan.LinkID]bool) map[plan.LinkID][]plan.LinkID {
-	open := map[plan.LinkID]bool{}
-	for _, link := range l.intake.Links() {
-		open[link.Link] = link.Alive(now) && !link.Draining && !drained[link.Link] && !l.intake.SetAside(now, link.Link)
-	}
-	ring, spares := l.node.Venue().Links, map[plan.LinkID][]plan.LinkID{}
-	for i, link := range ring {
-		for _, step := range []int{1, len(ring) - 1}[:min(2, len(ring)-1)] {
-			if neighbour := ring[(i+step)%len(ring)].ID; open[neighbour] {
-				spares[link.ID] = append(spares[link.ID], neighbour)
-			}
-		}
-	}
-	return spares
-}
-
 // notes has each link's. The caller holds mu.
 func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan.LinkID]note {
-	notes, spares := map[plan.LinkID]note{}, l.spares(now, drained)
+	notes, open := map[plan.LinkID]note{}, map[plan.LinkID]bool{}
+	var own []plan.LinkID
 	for _, link := range l.node.Venue().Links {
-		notes[link.ID] = note{drain: drained[link.ID], setAside: l.intake.SetAside(now, link.ID), spares: spares[link.ID]}
+		if notes[link.ID] = (note{drain: drained[link.ID], setAside: l.intake.SetAside(now, link.ID)}); !link.Shared() {
+			own = append(own, link.ID)
+		}
+	}
+	for _, link := range l.intake.Links() {
+		open[link.Link] = link.Alive(now) && !link.Draining && !drained[link.Link] && !notes[link.Link].setAside
+	}
+	for id, around := range l.neighbours.Follow(own, l.placer.Crowd()) {
+		n := notes[id]
+		n.neighbours, n.sponsors = around.Neighbours, around.Sponsors
+		n.spares = slices.DeleteFunc(slices.Clone(n.neighbours), func(other plan.LinkID) bool { return !open[other] })
+		notes[id] = n
 	}
 	return notes
 }

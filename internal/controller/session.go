@@ -61,8 +61,8 @@ type part struct {
 
 // note is as in proto.Table.
 type note struct {
-	drain, setAside bool
-	spares          []plan.LinkID
+	drain, setAside              bool
+	neighbours, sponsors, spares []plan.LinkID
 }
 
 // orders uses the memory of spent ones again.
@@ -71,7 +71,8 @@ func (p part) orders(edge plan.EdgeID, spent *proto.Orders) *proto.Orders {
 	orders.Signature, orders.Born = p.signature, p.born
 	for i := range orders.Tables {
 		t := &orders.Tables[i]
-		t.Drain, t.SetAside, t.Spares = p.notes[t.Link].drain, p.notes[t.Link].setAside, p.notes[t.Link].spares
+		n := p.notes[t.Link]
+		t.Drain, t.SetAside, t.Neighbours, t.Sponsors, t.Spares = n.drain, n.setAside, n.neighbours, n.sponsors, n.spares
 	}
 	return orders
 }

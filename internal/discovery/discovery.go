@@ -8,8 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/spares"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Venue is the answer to GET /v1/venue.
@@ -22,8 +24,10 @@ type Venue struct {
 	// Link is the asker's, and Edge is the server that answered.
 	Link plan.LinkID `json:"link"`
 	Edge plan.EdgeID `json:"edge"`
-	// Links are those with an address of their own. The shared ones may be thousands, and no phone is told of them.
+	// Links are those with an address of their own. The shared ones may be thousands, so a phone on one is told only of that one.
 	Links []Link `json:"links"`
+	// Near are the asker's link's neighbours among them, the nearest first. With none, their order is the best guess.
+	Near []plan.LinkID `json:"near,omitempty"`
 	// Edges serve the shared links. The sender of the asker's link is first, and then its backup.
 	Edges        []Edge              `json:"edges"`
 	ManifestKeys []ed25519.PublicKey `json:"manifestKeys"`
@@ -34,24 +38,42 @@ type Edge struct {
 	ID   plan.EdgeID `json:"id"`
 	Name string      `json:"name"`
 	URL  string      `json:"url"` // without a slash at the end
+	// Signature is a manifest key's, of proto.EdgeAddress.
+	Signature []byte `json:"signature"`
 }
 
-// Link is where phones find a link that has an address of its own.
+// SignedBy tells whether the venue has signed the edge's URL.
+func (e Edge) SignedBy(keys []ed25519.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool {
+		return ed25519.Verify(key, proto.EdgeAddress(e.ID, e.URL), e.Signature)
+	})
+}
+
+// Link is where phones find one.
 type Link struct {
 	ID   plan.LinkID `json:"id"`
 	Name string      `json:"name"`
 	URL  string      `json:"url"` // without a slash at the end
+	// Shared says that the link has no address of its own, and that URL is that of the edge which answered.
+	Shared bool `json:"shared,omitempty"`
 }
 
-// Nearby is the link that answered, then its neighbours: the best guess at what a phone reaches, since a venue
-// lists its links in their order round the hall. It is empty for a phone on a shared link.
-func (v Venue) Nearby() []Link {
-	here := slices.IndexFunc(v.Links, func(l Link) bool { return l.ID == v.Link })
-	if here < 0 {
-		return nil
+// Nearby is the asker's link, and then two neighbours at most.
+func (v Venue) Nearby() (nearby []Link) {
+	ids := make([]plan.LinkID, len(v.Links))
+	for i, l := range v.Links {
+		ids[i] = l.ID
 	}
-	n := len(v.Links)
-	return []Link{v.Links[here], v.Links[(here+1)%n], v.Links[(here+n-1)%n]}[:min(n, 3)]
+	near := v.Near
+	if len(near) == 0 {
+		near = spares.Guess(ids, slices.Index(ids, v.Link))
+	}
+	for _, id := range append([]plan.LinkID{v.Link}, near[:min(len(near), spares.Count)]...) {
+		if i := slices.Index(ids, id); i >= 0 {
+			nearby = append(nearby, v.Links[i])
+		}
+	}
+	return nearby
 }
 
 // NewestReplays is how many replays a programme has. A page has room for no more, and what it is sent must not grow

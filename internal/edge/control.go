@@ -4,6 +4,7 @@ import (
 	"time"
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -15,6 +16,9 @@ func (e *edge) Obey(orders *proto.Orders) {
 		l := e.link(id)
 		l.moveTo(e.workers[worker])
 		l.wake()
+	}
+	for _, sponsor := range orders.Table(plan.LinkID(e.id)).Sponsors {
+		e.sponsors.Store(plan.EdgeID(sponsor), true)
 	}
 	e.orders.Store(orders)
 }

@@ -60,8 +60,9 @@ type edge struct {
 	metrics    metrics
 	links      links
 
-	orders atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
-	deal   coreedge.Deal                // only Obey uses it
+	sponsors sync.Map                     // has each plan.EdgeID that a plan has named as one
+	orders   atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
+	deal     coreedge.Deal                // only Obey uses it
 }
 
 // Run runs an edge until ctx ends and it has drained.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -37,13 +39,22 @@ func (l *link) verify(token string) (trust.Pass, error) {
 	return pass, err
 }
 
+// hasNeighbour stays true once the plan has said so, since a guest shows its voucher for as long as it watches.
 func (l *link) hasNeighbour(id plan.EdgeID) bool {
-	return slices.ContainsFunc(l.Venue().Nearby(), func(near discovery.Link) bool { return plan.EdgeID(near.ID) == id })
+	if _, named := l.sponsors.Load(id); named {
+		return true
+	}
+	if l.node.Topology().Link(l.id).Shared {
+		return l.node.Topology().MayServe(id, l.id)
+	}
+	told := l.Venue()
+	told.Near = nil // the first guess
+	return slices.ContainsFunc(told.Nearby(), func(near discovery.Link) bool { return plan.EdgeID(near.ID) == id })
 }
 
 // Vouch implements hlsserver.Link.
-func (l *link) Vouch(jwt string, at plan.LinkID) (string, error) {
-	return l.node.Keys.Vouch(jwt, plan.EdgeID(at))
+func (l *link) Vouch(jwt string, at plan.EdgeID) (string, error) {
+	return l.node.Keys.Vouch(jwt, at)
 }
 
 // LiveDelay implements hlsserver.Link.
@@ -60,29 +71,40 @@ func (l *link) HandOver(id plan.ViewerID, h stock.Handover) stock.Player {
 }
 
 // Serve implements hlsserver.Link.
-func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d stock.Download) (err error) {
-	s := socketOf(r)
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d stock.Download) error {
+	s, asked := socketOf(r), time.Now()
+	rung, err := l.download(s, id, d)
+	switch {
+	case errors.Is(err, stock.ErrEarly):
+	case err != nil:
+		return err
+	case d.Count < media.Parts:
+		return l.respond(r.Context(), w, s.stock, d.Count)
+	default:
+		l.tellBitrate(w, rung)
+	}
+	// ffmpeg asks for the next segment before it reads the last, and reads nothing until it has the headers. So those do not wait their turn.
+	_ = http.NewResponseController(w).Flush() // a failure ends the request's context
+	for errors.Is(err, stock.ErrEarly) && sleep.For(r.Context(), plan.Slot/10) {
+		d.Movable, d.Waited = false, time.Since(asked)
+		_, err = l.download(s, id, d)
+	}
+	if err != nil || l.respond(r.Context(), w, s.stock, d.Count) != nil {
+		return errCutShort
+	}
+	return nil
+}
+
+func (l *link) download(s *socket, id plan.ViewerID, d stock.Download) (rung plan.Rung, err error) {
 	l.arrive(id, func(now time.Duration) {
 		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
 			l.closeStock(s)
 			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
 			s.stock.path = l.players.Open(now, l.core, id, s.stock)
 		}
-		d.Ref.Rung, err = s.stock.path.Download(now, d)
+		rung, err = s.stock.path.Download(now, d)
 	})
-	if err != nil {
-		return err
-	}
-	if d.Count < media.Parts {
-		return l.respond(r.Context(), w, s.stock, d.Count)
-	}
-	// ffmpeg asks for the next segment before it reads the last, and reads nothing until it has the headers. So those do not wait their turn.
-	l.tellBitrate(w, d.Ref.Rung)
-	_ = http.NewResponseController(w).Flush() // a failure ends the request's context
-	if l.respond(r.Context(), w, s.stock, d.Count) != nil {
-		return errCutShort
-	}
-	return nil
+	return rung, err
 }
 
 // tellBitrate does nothing once a response's headers have gone.

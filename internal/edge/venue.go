@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -14,19 +15,19 @@ func venueFor(asker *http.Request) discovery.Venue { return socketOf(asker).link
 
 // Venue is what a phone on this link is told.
 func (l *link) Venue() discovery.Venue {
-	var senders plan.Senders
-	if orders := l.orders.Load(); orders != nil {
-		senders = orders.Senders
+	orders := cmp.Or(l.orders.Load(), &proto.Orders{})
+	told := describe(l.node.Venue(), l.id, l.edge.id, orders.Senders)
+	told.ManifestKeys, told.Near = l.node.Keys.ManifestKeys(), orders.Table(l.id).Neighbours
+	for i, e := range told.Edges {
+		told.Edges[i].Signature = l.node.Keys.EdgeSignature(e.ID)
 	}
-	told := describe(l.node.Venue(), l.id, senders)
-	told.Edge, told.ManifestKeys = l.edge.id, l.node.Keys.ManifestKeys()
 	return told
 }
 
-func describe(v *venue.Venue, asker plan.LinkID, senders plan.Senders) discovery.Venue {
+func describe(v *venue.Venue, asker plan.LinkID, self plan.EdgeID, senders plan.Senders) discovery.Venue {
 	told := discovery.Venue{
 		Name: v.Name, Background: v.Brand.Background, Accent: v.Brand.Accent, Logo: v.Brand.Logo != "",
-		Link: asker, Links: []discovery.Link{}, Edges: []discovery.Edge{},
+		Link: asker, Edge: self, Links: []discovery.Link{}, Edges: []discovery.Edge{},
 	}
 	for _, l := range v.Links {
 		if !l.Shared() {
@@ -34,7 +35,10 @@ func describe(v *venue.Venue, asker plan.LinkID, senders plan.Senders) discovery
 		}
 	}
 	for _, e := range v.Edges {
-		told.Edges = append(told.Edges, discovery.Edge{ID: e.ID, Name: e.Name, URL: "https://" + e.Public})
+		told.Edges = append(told.Edges, discovery.Edge{ID: e.ID, Name: e.Name, URL: e.URL()})
+		if e.ID == self {
+			told.Links = []discovery.Link{{ID: asker, Name: v.LinkName(asker), URL: e.URL(), Shared: true}}
+		}
 	}
 	if sender, named := senders.Of(asker); named {
 		merit := func(e discovery.Edge) int { return slices.Index([]plan.EdgeID{sender.Backup, sender.Edge}, e.ID) }

@@ -36,20 +36,21 @@ const (
 
 // Config says how to reach a venue.
 type Config struct {
-	// URL is that of any link.
+	// URL is that of any edge.
 	URL    string
 	Ticket string
 	TLS    *tls.Config
-	// Links names the links to use, each as NAME or NAME%INTERFACE. Empty means URL's link and its neighbours.
+	// Links names the links to use, each as parseLink takes it. Empty means URL's link and its neighbours.
 	Links []string
 	// Host is a name by which players may reach the gateway, besides localhost and its addresses.
 	Host string
 }
 
 type gateway struct {
-	viewer *viewer.Viewer
-	links  discovery.Client
-	keys   []ed25519.PublicKey
+	viewer  *viewer.Viewer
+	links   discovery.Client // those with addresses of their own
+	onEdges bool
+	keys    []ed25519.PublicKey
 
 	mu      sync.Mutex        // guards the rest, and keeps it in step with the viewer
 	current *viewing          // nil when no player is watching
@@ -59,7 +60,8 @@ type gateway struct {
 
 // Serve answers players on listener until ctx ends. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}, Timeout: patience}
+	transport := &http.Transport{DialContext: dialOver(config.Links), TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}
+	client := &http.Client{Transport: transport, Timeout: patience}
 	defer client.CloseIdleConnections()
 	venue, err := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}.Venue(ctx)
 	if err != nil {
@@ -71,11 +73,19 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	g := &gateway{links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
 	for _, path := range paths {
-		g.links.URLs = append(g.links.URLs, path.Address)
+		if path.Address == "" {
+			g.onEdges = true
+		} else {
+			g.links.URLs = append(g.links.URLs, path.Address)
+		}
+	}
+	var edges []viewer.Edge
+	for _, e := range venue.Edges {
+		edges = append(edges, viewer.Edge{ID: e.ID, Address: e.URL})
 	}
 	arrivals := make(chan arrival, window*media.Parts)
 	g.viewer, err = viewer.Open(viewer.Config{
-		Ticket: config.Ticket, TLS: config.TLS, ManifestKeys: g.keys, Paths: paths,
+		Ticket: config.Ticket, TLS: config.TLS, ManifestKeys: g.keys, Paths: paths, Edges: edges,
 		OnPart: func(p *viewer.Part) {
 			select {
 			case arrivals <- arrival{p.Viewing, p.Header, p.AppendTo(nil)}:
@@ -113,28 +123,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		}
 		g.describe(arrivals)
 	}
-}
-
-func choosePaths(venue discovery.Venue, names []string) ([]viewer.Path, error) {
-	if len(names) == 0 {
-		for _, link := range venue.Nearby() {
-			names = append(names, link.Name)
-		}
-	}
-	if len(names) == 0 || len(names) > plan.MaxPaths {
-		return nil, fmt.Errorf("a viewer uses 1 to %d links, not %d", plan.MaxPaths, len(names))
-	}
-	var paths []viewer.Path
-	for _, name := range names {
-		name, radio, _ := strings.Cut(name, "%")
-		i := slices.IndexFunc(venue.Links, func(l discovery.Link) bool { return l.Name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("%s has no link called %q", venue.Name, name)
-		}
-		link := venue.Links[i]
-		paths = append(paths, viewer.Path{Link: link.ID, Address: link.URL, Interface: radio})
-	}
-	return paths, nil
 }
 
 // arrival is a copy of a part that the viewer has handed over.
@@ -201,9 +189,6 @@ func (g *gateway) viewingOf(feed string) *viewing {
 }
 
 var errNoFeed = errors.New("no such feed")
-
-// servers are those that the viewer may use.
-func (g *gateway) servers() discovery.Client { return g.links }
 
 // find looks for a feed that goes by all of some names. Any one link's word is enough, since another may be behind, or lie.
 func (g *gateway) find(ctx context.Context, names ...string) error {

@@ -43,10 +43,11 @@ func (m Multivariant) String() string {
 
 // Steering is the JSON document that tells a player which pathways there are, and which to prefer.
 type Steering struct {
-	Version  int      `json:"VERSION"`
-	TTL      int      `json:"TTL"` // in seconds
-	Priority []string `json:"PATHWAY-PRIORITY"`
-	Clones   []Clone  `json:"PATHWAY-CLONES,omitempty"`
+	Version   int      `json:"VERSION"`
+	TTL       int      `json:"TTL"` // in seconds
+	ReloadURI string   `json:"RELOAD-URI,omitempty"`
+	Priority  []string `json:"PATHWAY-PRIORITY"`
+	Clones    []Clone  `json:"PATHWAY-CLONES,omitempty"`
 }
 
 // Clone is a pathway that has the variants of another, elsewhere.

@@ -56,7 +56,7 @@ func (n *Node) fingerprintAtStart() Fingerprint {
 func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	self, _ := v.Edge(id.Name)
 	v.Edges, v.Links = []venue.Edge{self}, nil
-	v.Brand = venue.Brand{}
+	v.Brand, v.Doors = venue.Brand{}, venue.Doors{}
 	v.Name, v.Revoked, v.LiveDelaySeconds, v.BookPercent, v.Profiling = "", nil, 0, 0, false
 	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB, v.BoundsSetAt = 0, 0, 0, 0, 0
 	if id.Role != trust.Link {

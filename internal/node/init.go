@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -89,7 +90,7 @@ func Founded(out string) bool {
 
 // BrowserHosts is the hosts of the links' public addresses, and of the consoles.
 func BrowserHosts(v *venue.Venue) trust.Hosts {
-	var links, consoles member
+	links, consoles := member{addresses: []string{v.Doors.Public()}}, member{}
 	for _, e := range v.AllEdges() {
 		links.addresses = append(links.addresses, e.Public)
 	}
@@ -114,6 +115,7 @@ type member struct {
 	trust.Identity
 	addresses []string
 	ops       string
+	edgeURLs  map[plan.EdgeID]string // nil unless it shares links with those
 }
 
 func members(v *venue.Venue) []member {
@@ -122,13 +124,21 @@ func members(v *venue.Venue) []member {
 		{Identity: trust.Identity{Role: trust.Encoder, Name: EncoderFolder}},
 	}
 	for _, c := range v.Controllers {
-		all = append(all, member{trust.Identity{Role: trust.Controller, Name: c.Name}, []string{c.Address, c.Peer, c.Console}, c.Ops})
+		all = append(all, member{trust.Identity{Role: trust.Controller, Name: c.Name}, []string{c.Address, c.Peer, c.Console}, c.Ops, nil})
 	}
 	for _, o := range v.Origins {
-		all = append(all, member{trust.Identity{Role: trust.Origin, Name: o.Name}, []string{o.Address}, o.Ops})
+		all = append(all, member{trust.Identity{Role: trust.Origin, Name: o.Name}, []string{o.Address}, o.Ops, nil})
 	}
-	for _, e := range v.AllEdges() {
-		all = append(all, member{trust.Identity{Role: trust.Link, Name: e.Name, Edge: e.ID}, []string{e.Public, e.Address}, e.Ops})
+	urls := map[plan.EdgeID]string{}
+	for _, e := range v.Edges {
+		urls[e.ID] = e.URL()
+	}
+	for i, e := range v.AllEdges() {
+		m := member{Identity: trust.Identity{Role: trust.Link, Name: e.Name, Edge: e.ID}, addresses: []string{e.Public, e.Address, v.Doors.Public()}, ops: e.Ops}
+		if i < len(v.Edges) {
+			m.edgeURLs = urls
+		}
+		all = append(all, m)
 	}
 	return all
 }

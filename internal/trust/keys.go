@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Keys is one node's folder of keys. It is safe for concurrent use, and the TLS configurations that it hands out
@@ -35,20 +36,21 @@ type Keys struct {
 
 // keyring is one reading of the folder. It is never changed. Digest must cover all that is in it.
 type keyring struct {
-	identity     Identity
-	node, public *tls.Certificate // public is nil for roles that no browser meets
-	roots        *x509.CertPool
-	rootList     []*x509.Certificate // what is in roots
-	root         *x509.Certificate   // the one that signed node, or nil
-	manifestKey  ed25519.PrivateKey
-	manifestKeys []ed25519.PublicKey
-	planKey      ed25519.PrivateKey
-	planKeys     []crypto.PublicKey
-	ticketKeys   []crypto.PublicKey
-	signInKey    []byte
-	cameraKey    []byte
-	sealKey      string
-	storeFiles   map[string][]byte // a controller's files for etcd, by name
+	identity       Identity
+	node, public   *tls.Certificate // public is nil for roles that no browser meets
+	roots          *x509.CertPool
+	rootList       []*x509.Certificate // what is in roots
+	root           *x509.Certificate   // the one that signed node, or nil
+	manifestKey    ed25519.PrivateKey
+	manifestKeys   []ed25519.PublicKey
+	planKey        ed25519.PrivateKey
+	planKeys       []crypto.PublicKey
+	ticketKeys     []crypto.PublicKey
+	signInKey      []byte
+	cameraKey      []byte
+	sealKey        string
+	edgeSignatures map[plan.EdgeID][]byte
+	storeFiles     map[string][]byte // a controller's files for etcd, by name
 }
 
 // Load reads a folder that Authority.Issue has filled.
@@ -121,6 +123,9 @@ func readKeyring(dir string) (*keyring, error) {
 		if ring.planKeys, err = readPublicKeys(filepath.Join(dir, planKeysFile)); err != nil {
 			return nil, err
 		}
+		if ring.edgeSignatures, err = readEdgeSignatures(dir); err != nil {
+			return nil, err
+		}
 	}
 	switch ring.identity.Role {
 	case Controller:
@@ -177,7 +182,7 @@ func (k *Keys) Digest() []byte {
 	for _, key := range slices.Concat(r.ticketKeys, r.planKeys) {
 		hash.Write(encodePublic(key))
 	}
-	fmt.Fprintln(hash, r.manifestKey, r.manifestKeys, r.planKey, r.signInKey, r.cameraKey, r.sealKey, r.storeFiles)
+	fmt.Fprintln(hash, r.manifestKey, r.manifestKeys, r.planKey, r.signInKey, r.cameraKey, r.sealKey, r.storeFiles, r.edgeSignatures)
 	return hash.Sum(nil)
 }
 

@@ -17,6 +17,7 @@ func (v *Venue) Validate() error {
 	m.checkBrand(v.Brand)
 	m.checkLadder(v.Ladder)
 	m.checkNodes(v)
+	m.checkDoors(v.Doors)
 	m.checkFeeds(v.Feeds)
 	if delay := v.LiveDelay(); delay < proto.LeastLiveDelay || delay > proto.MostBuffer {
 		m.add("live_delay_s", "is %v, want %v to %v", v.LiveDelaySeconds, proto.LeastLiveDelay.Seconds(), proto.MostBuffer.Seconds())

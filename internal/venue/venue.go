@@ -24,6 +24,7 @@ type Venue struct {
 	Origins     []Origin     `yaml:"origins"`
 	Edges       []Edge       `yaml:"edges,omitempty"`
 	Links       []Link       `yaml:"links"`
+	Doors       Doors        `yaml:"doors,omitempty"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
 	// FrameRate is that of every camera and published clip, in frames a second.

@@ -54,6 +54,8 @@ type Standing struct {
 	Granted, Planned, Draining bool
 	// Spares are the neighbours that can take a viewer. A link with no fresh plan knows of none.
 	Spares []plan.LinkID
+	// Sender is the other edge that a fresh plan has send on the link, or nil.
+	Sender *plan.EdgeID
 }
 
 // Standing tells how things stand for a viewer.
@@ -66,6 +68,9 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	}
 	if l.ledger.Fresh(now) {
 		standing.Spares = l.control.spares
+	}
+	if at := l.control.placement; at != nil && at.Edge != l.Edge && now < at.Born+plan.GrantLife {
+		standing.Sender = &at.Edge
 	}
 	return standing
 }

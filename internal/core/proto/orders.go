@@ -47,6 +47,9 @@ func (m *Orders) Table(link plan.LinkID) Table {
 	return m.Tables[i]
 }
 
+// These bound a Table's lists.
+const MaxNeighbours, MaxSponsors = 2, 16
+
 // Table is one link's part of a plan.
 type Table struct {
 	Link plan.LinkID
@@ -55,7 +58,9 @@ type Table struct {
 	Drain    bool
 	// SetAside says that the link gets no video while most do, and is given only the viewers who have no other link.
 	SetAside bool
-	// Spares are those of the link's two neighbours that are up, and neither draining nor set aside.
+	// Neighbours are those of a link with an edge of its own, the nearest first. Sponsors have it among theirs.
+	Neighbours, Sponsors []plan.LinkID
+	// Spares are the Neighbours that are up, and neither draining nor set aside.
 	Spares []plan.LinkID
 	Grants []plan.Grant // sorted by viewer
 }
@@ -65,7 +70,9 @@ func (t *Table) code(c *coder) {
 	flag(c, &t.Withheld)
 	flag(c, &t.Drain)
 	flag(c, &t.SetAside)
-	list(c, &t.Spares, 2, linkID)
+	list(c, &t.Neighbours, MaxNeighbours, linkID)
+	list(c, &t.Sponsors, MaxSponsors, linkID)
+	list(c, &t.Spares, MaxNeighbours, linkID)
 	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

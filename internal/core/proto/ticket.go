@@ -88,3 +88,8 @@ func signerOf(key string) ed25519.PrivateKey {
 }
 
 func proven(edge plan.EdgeID) []byte { return fmt.Appendf(nil, "kestrel link %d", edge) }
+
+// EdgeAddress is what a manifest key signs of an edge. A phone shows an edge's proof to that URL, so it must not take a stolen edge's word for it.
+func EdgeAddress(edge plan.EdgeID, url string) []byte {
+	return fmt.Appendf(nil, "kestrel edge %d at %s", edge, url)
+}

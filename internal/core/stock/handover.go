@@ -21,15 +21,26 @@ import (
 // Player tells apart the stock players of one ticket, such as two tabs. Zero may be any number of them, and they are never sent to another link.
 type Player uint64
 
-// NewPlayer makes a name under which a link sends single parts.
-func NewPlayer(link plan.LinkID, random uint32) Player {
-	return Player(link)<<32 | Player(max(1, random))
-}
+// Home is one link at one edge. Each keeps its own record of what players have begun.
+type Home uint32
 
-func (p Player) link() plan.LinkID { return plan.LinkID(p >> 32) }
+// HomeOf is just the edge's number for a link that is an edge of its own.
+func HomeOf(edge plan.EdgeID, link plan.LinkID) Home { return (Home(link)^Home(edge))<<16 | Home(edge) }
 
-// Visits tells whether the name is another link's, so that this one sends only whole segments under it.
-func (p Player) Visits(link plan.LinkID) bool { return p != 0 && p.link() != link }
+// Edge is the one given to HomeOf.
+func (h Home) Edge() plan.EdgeID { return plan.EdgeID(h & 0xffff) }
+
+// NewPlayer makes a name under which one home sends single parts.
+func NewPlayer(home Home, random uint32) Player { return Player(home)<<32 | Player(max(1, random)) }
+
+// Next is the name that follows this one, at some home. None comes twice in any run of them.
+func (p Player) Next(home Home) Player { return NewPlayer(home, uint32(p)+1) }
+
+// Home is the name's.
+func (p Player) Home() Home { return Home(p >> 32) }
+
+// Visits tells whether the name is another home's, so that this one sends only whole segments under it.
+func (p Player) Visits(home Home) bool { return p != 0 && p.Home() != home }
 
 // Handover sends one of this link's players to a neighbour.
 type Handover struct {
@@ -45,7 +56,7 @@ func (ps *Players) HandOver(now time.Duration, id plan.ViewerID, h Handover) Pla
 	for _, s := range p.begun {
 		s.elsewhere = s.elsewhere || h.Playlist && s.player == h.From
 	}
-	if last := p.away.take(h.From); last != 0 && last.link() == h.To.link() {
+	if last := p.away.take(h.From); last != 0 && last.Home() == h.To.Home() {
 		h.To = last
 	}
 	p.away = slices.Insert(p.away[:min(len(p.away), MaxPaths-1)], 0, h)

@@ -16,7 +16,7 @@ func TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing
 	d, no, yes := Download{Ref: media.Ref{Feed: "main", Take: 1}, Player: 1}, false, true
 	left, right := newStockBench(t), newStockBench(t)
 	left.Store, right.Store = twoContents{second: &no}, twoContents{second: &yes}
-	right.ID = 1
+	right.ID, right.Edge = 1, 1
 	if !left.ask(d, 0) {
 		t.Fatal("the player could not begin")
 	}
@@ -45,12 +45,12 @@ type roamer struct {
 
 func (r *roamer) restart(t *testing.T, id plan.LinkID) {
 	r.links[id] = newStockBench(t)
-	r.links[id].ID = id
+	r.links[id].ID, r.links[id].Edge = id, plan.EdgeID(id)
 }
 
 func (r *roamer) handOver(from Player, to plan.LinkID, playlist bool) Player {
 	r.names++
-	return r.links[from.link()].players.HandOver(0, 0, Handover{From: from, To: NewPlayer(to, r.names), Playlist: playlist})
+	return r.links[from.link()].players.HandOver(0, 0, Handover{From: from, To: NewPlayer(Home(to), r.names), Playlist: playlist})
 }
 
 // part follows a redirect to spare, and tells which link answers, if any does.
@@ -128,3 +128,5 @@ func TestBugAPlayerThatIsHandedOverLosesNoPart(t *testing.T) {
 	gets(1, 2, 1)
 	gets(2, 0, 1)
 }
+
+func (p Player) link() plan.LinkID { return plan.LinkID(p.Home()) }

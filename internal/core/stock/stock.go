@@ -33,6 +33,8 @@ var (
 	ErrNoPlan    = errors.New("this link has no plan or is overloaded, and serves only the lowest rung")
 	ErrNoSegment = errors.New("no such segment")
 	ErrElsewhere = errors.New("this segment is to come from a neighbour")
+	// ErrEarly is no refusal: the caller is to ask again shortly, and say for how long it has Waited.
+	ErrEarly = errors.New("the segment can wait for a better grant")
 )
 
 // Download is a stock player's request for a run of a segment's parts, which need not have been filmed yet.
@@ -45,6 +47,7 @@ type Download struct {
 	Player Player
 	// Movable says that the player can be sent to a neighbour for it.
 	Movable bool
+	Waited  time.Duration
 }
 
 // Hints are what a player says of itself with a request.
@@ -105,7 +108,7 @@ type player struct {
 // asked notes a request, and returns when the player needs the first of its parts.
 func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.Duration {
 	p.admitted = p.admitted && now < p.goneAt+reportFor
-	p.goneAt, p.starved = now+reportFor, p.starved || d.Said.Starved
+	p.goneAt, p.starved = now+reportFor, p.starved || d.Said.Starved && d.Waited == 0
 	// A grant that the player would not use is taken from others. One rung of room lets it climb.
 	p.maxRung = min(d.Ref.Rung+1, ladder.Top())
 	if d.Led {
@@ -114,10 +117,21 @@ func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.D
 	for d.Said.TopKbps > 0 && p.maxRung > 0 && ladder[p.maxRung] > d.Said.TopKbps {
 		p.maxRung--
 	}
-	if d.Said.HasBuffer {
+	if d.Said.HasBuffer && d.Waited == 0 {
 		p.runsDry = now + d.Said.Buffer
 	}
 	return max(p.runsDry, now)
+}
+
+// waitsForGrant tells whether a replay's segment should wait, if it is to play in some time. A player fetches a replay as fast as
+// it can, and would have all of it at the lowest rung before the plan had heard of it. So one that is below its top rung is served no
+// faster than it plays, once it has a segment in hand. For its first grant it waits as long as it can.
+func (p *player) waitsForGrant(d Download, standing link.Standing, playsIn time.Duration) bool {
+	inHand := margin
+	if standing.Granted {
+		inHand += plan.SegmentTime
+	}
+	return d.Led && standing.Planned && d.Ref.Rung < p.maxRung && playsIn > inHand && d.Waited < plan.SegmentTime
 }
 
 // Conn is one connection of a player. It implements link.Client.
@@ -158,7 +172,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	standing := l.Standing(now, c.viewer)
 	begun := player.begun.find(d)
 	whole := d.Count == media.Parts // it is joined to nothing, so any link may send it, whatever the player has had
-	if !whole && d.Player.Visits(l.ID) {
+	if !whole && d.Player.Visits(HomeOf(l.Edge, l.ID)) {
 		return 0, ErrNoSegment
 	}
 	elsewhere := !whole && begun != nil && begun.elsewhere
@@ -189,6 +203,8 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		return 0, ErrNoSegment
 	case !l.Store.Expects(d.Ref) || elsewhere:
 		return 0, ErrNoSegment
+	case whole && begun == nil && player.waitsForGrant(d, standing, due-now) && l.Store.Feed(d.Ref.ID().String()).Kind == media.Replay:
+		return 0, ErrEarly
 	}
 	c.download = player.begun.note(d, c.players.mayHaveForgotten(now, l.Store, d))
 	if d.First == 0 {

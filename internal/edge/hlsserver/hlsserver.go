@@ -13,7 +13,6 @@ package hlsserver
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +27,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
@@ -61,7 +59,7 @@ func parseFolder(folder string) (variant string, player stock.Player) {
 
 // parsePlayer returns zero for what is no name.
 func parsePlayer(name string) stock.Player {
-	number, err := strconv.ParseUint(name, 16, 48)
+	number, err := strconv.ParseUint(name, 16, 64)
 	if err != nil {
 		return 0
 	}
@@ -82,7 +80,7 @@ func (c call) named(name stock.Player) url.Values {
 	return url.Values{renamed: {fmt.Sprintf("%08x", name)}}
 }
 
-func newPlayer(of plan.LinkID) stock.Player { return stock.NewPlayer(of, rand.Uint32()) }
+func newPlayer(of stock.Home) stock.Player { return stock.NewPlayer(of, rand.Uint32()) }
 
 // Link is the link that serves the players.
 type Link interface {
@@ -90,7 +88,7 @@ type Link interface {
 	// Admit checks the ticket that a request has shown.
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
 	// Vouch returns a ticket with which a player is this link's guest at another.
-	Vouch(jwt string, at plan.LinkID) (string, error)
+	Vouch(jwt string, at plan.EdgeID) (string, error)
 	Standing(plan.ViewerID) stock.Standing
 	HandOver(plan.ViewerID, stock.Handover) stock.Player
 	LiveDelay() time.Duration
@@ -110,7 +108,8 @@ type Catalogue interface {
 type Server struct {
 	link      Link
 	catalogue Catalogue
-	id        plan.LinkID
+	id        stock.Home
+	shared    bool // other edges may send on the link
 	ladder    plan.Ladder
 
 	*feeds
@@ -135,16 +134,14 @@ type call struct {
 
 // New returns a server, which must then hear of all that is Published.
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
-	return &Server{
-		link: link, catalogue: catalogue, id: plan.LinkID(link.Venue().Edge), ladder: ladder,
-		feeds: &feeds{timelines: map[string]timeline{}, awaited: map[string]chan struct{}{}},
-	}
+	s := &Server{catalogue: catalogue, ladder: ladder, feeds: &feeds{timelines: map[string]timeline{}, awaited: map[string]chan struct{}{}}}
+	return s.For(link)
 }
 
 // For returns the server of another link of the same edge, which hears all that this one does.
 func (s *Server) For(link Link) *Server {
-	other := *s
-	other.link = link
+	other, venue := *s, link.Venue()
+	other.link, other.id, other.shared = link, stock.HomeOf(venue.Edge, venue.Link), len(venue.Links) > 0 && venue.Links[0].Shared
 	return &other
 }
 
@@ -205,11 +202,14 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 // advise tells its grant to a player that picks its own rung. Shaka fails if that is less than its only variant.
 func (s *Server) advise(w http.ResponseWriter, viewer plan.ViewerID) {
 	standing := s.link.Standing(viewer)
+	if standing.Sender != nil { // that edge knows the grant
+		return
+	}
 	duress := !standing.Planned || standing.Draining || standing.Grant.Waiting
 	w.Header().Set(hls.CMSDHeader, hls.CMSD(pathway(s.id), s.ladder[min(standing.Grant.Rung, s.ladder.Top())], duress))
 }
 
-func pathway(link plan.LinkID) string { return fmt.Sprint("link-", link) }
+func pathway(home stock.Home) string { return fmt.Sprint("link-", home.Edge()) }
 
 func switchable(feed media.Description) bool {
 	return !slices.ContainsFunc(feed.Renditions, func(r media.Rendition) bool { return !cmaf.Switchable(r.Init) })
@@ -243,124 +243,6 @@ func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 	w.Header().Set("Content-Type", hls.ContentType)
 	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder})
-}
-
-// serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player. The player may then come
-// and go unseen, so it keeps its name, under which they send it only whole segments.
-func (s *Server) serveSteering(w http.ResponseWriter, c call) {
-	steering := hls.Steering{Version: 1, TTL: 1}
-	_, player := parseFolder(c.URL.Query().Get("folder"))
-	var variants []hls.Variant
-	if player != 0 { // another link could take one with no name for another
-		variants = append(s.variants(c.feed, player), hls.Variant{ID: granted, Folder: folderOf(granted, player)})
-	}
-	standing, nearby := s.link.Standing(c.viewer), s.link.Venue().Nearby()
-	if !c.hasKey() && !standing.Draining { // a guest is one more viewer, so a fan cannot have one for the asking
-		nearby = nearby[:min(1, len(nearby))]
-	}
-	for _, link := range nearby {
-		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
-			continue
-		}
-		ticket, err := s.ticketAt(link.ID, c)
-		if err != nil {
-			tryLater(w, err.Error())
-			return
-		}
-		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
-		clone.Replacement.URIs = map[string]string{}
-		for _, v := range variants {
-			clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, ticket, c.PathValue("feed"), v.Folder)
-		}
-		steering.Clones = append(steering.Clones, clone)
-	}
-	if standing.Draining || standing.Grant.Waiting {
-		steering.Priority = slices.Concat(steering.Priority[min(1, len(steering.Priority)):], []string{pathway(s.id)})
-	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
-}
-
-// Only some players follow steering, and a draining link soon has no capacity for the rest. So it redirects a player to a neighbour that
-// the controller says can take it: each segment that the player has not begun here, and then its playlist too. With none, it serves the player as it can.
-
-// sentOn is in the query of a redirected request, so that draining links do not pass it round the hall.
-const sentOn = "sent-on"
-
-// spare is the link to which a request may be sent on, or nil.
-func (s *Server) spare(c call, standing stock.Standing) *discovery.Link {
-	if c.player == 0 || c.URL.Query().Has(sentOn) {
-		return nil
-	}
-	for _, neighbour := range s.link.Venue().Nearby() {
-		if slices.Contains(standing.Spares, neighbour.ID) {
-			return &neighbour
-		}
-	}
-	return nil
-}
-
-func (c call) hasKey() bool {
-	_, token := proto.SplitTicket(c.PathValue("ticket"))
-	_, ending := proto.SplitToken(token)
-	return proto.IsKey(ending)
-}
-
-// ticketAt is what the call's player is to show another link. That may be stolen, so it is good there alone, and has no secret.
-func (s *Server) ticketAt(other plan.LinkID, c call) (string, error) {
-	_, token := proto.SplitTicket(c.PathValue("ticket"))
-	if c.hasKey() {
-		return proto.Shown(token, plan.EdgeID(other)), nil
-	}
-	jwt, _ := proto.SplitToken(token)
-	return s.link.Vouch(jwt, other)
-}
-
-// sendOn redirects a request to a neighbour, where the player has the given name.
-func (s *Server) sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name stock.Player) {
-	ticket, err := s.ticketAt(spare.ID, c)
-	if err != nil {
-		tryLater(w, err.Error())
-		return
-	}
-	query := c.named(name)
-	query.Set(sentOn, "1")
-	_, rest, _ := strings.Cut(strings.TrimPrefix(c.URL.EscapedPath(), "/hls/"), "/")
-	redirect(w, c, spare.URL+"/hls/"+ticket+"/"+rest, query)
-}
-
-// handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.
-func (s *Server) handOver(c call, spare *discovery.Link, playlist bool) stock.Player {
-	if c.player.Visits(s.id) {
-		return c.player
-	}
-	return s.link.HandOver(c.viewer, stock.Handover{From: c.player, To: newPlayer(spare.ID), Playlist: playlist})
-}
-
-// redirect keeps only CMCD of the request's query. A player may go on using the address, so it must not say which playlist to wait for.
-func redirect(w http.ResponseWriter, c call, address string, query url.Values) {
-	query["CMCD"] = c.URL.Query()["CMCD"]
-	w.Header().Del(hls.CMSDHeader)
-	w.Header().Set("Location", strings.TrimSuffix(address+"?"+query.Encode(), "?")) // a relative one stays so, for a proxy's sake
-	w.WriteHeader(http.StatusTemporaryRedirect)
-}
-
-// movePlaylist redirects a request for a playlist if that is due, and tells whether it has.
-//
-// Only a low-latency player's playlist is sent on. Shaka then stays with the neighbour, but ffmpeg would come back for each reload, and stop
-// for good if the neighbour failed one. Nor is a playlist sent on whose numbers are shifted, since a neighbour that started later has lower ones.
-// A link that takes a player in has it drop sentOn, or the player would keep that in its address and could not be sent on again.
-func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
-	standing, query := s.link.Standing(c.viewer), c.URL.Query()
-	switch spare := s.spare(c, standing); {
-	case !standing.Draining && query.Has(sentOn):
-		redirect(w, c, "index.m3u8", c.named(c.player))
-	case standing.Draining && !standing.Downloading && spare != nil && query.Has("_HLS_msn") && s.media(c).Shift == 0:
-		s.sendOn(w, c, spare, s.handOver(c, spare, true))
-	default:
-		return false
-	}
-	return true
 }
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
@@ -424,7 +306,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		http.NotFound(w, c.Request)
 		return
 	}
-	spare := s.spare(c, s.link.Standing(c.viewer))
+	spare := s.spare(c, s.link.Standing(c.viewer), !isPart)
 	download := stock.Download{
 		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
 		First: int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)),

@@ -59,7 +59,7 @@ func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 	return 7, nil
 }
 
-func (*model) Vouch(jwt string, at plan.LinkID) (string, error) {
+func (*model) Vouch(jwt string, at plan.EdgeID) (string, error) {
 	return fmt.Sprint(jwt, ".guest.", at), nil
 }
 

@@ -108,7 +108,7 @@ func (s *Server) media(c call) hls.Media {
 	}
 	if m.Count > 0 && l.Kind != media.Replay {
 		m.HoldBack = s.link.LiveDelay()
-		if c.player.Visits(s.id) {
+		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
 		}
 	}

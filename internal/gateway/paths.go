@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// parseLink reads NAME, NAME%RADIO or %RADIO. A radio is an interface or a local address.
+func parseLink(text string) (name string, radio viewer.Path) {
+	name, radio.Interface, _ = strings.Cut(strings.TrimSpace(text), "%")
+	if address, err := netip.ParseAddr(radio.Interface); err == nil {
+		radio = viewer.Path{LocalAddress: address}
+	}
+	return name, radio
+}
+
+func choosePaths(venue discovery.Venue, links []string) ([]viewer.Path, error) {
+	if len(links) == 0 {
+		for _, link := range venue.Nearby() {
+			links = append(links, link.Name)
+		}
+	}
+	if len(links) == 0 || len(links) > plan.MaxPaths {
+		return nil, fmt.Errorf("a viewer uses 1 to %d links, not %d", plan.MaxPaths, len(links))
+	}
+	var paths []viewer.Path
+	for _, text := range links {
+		name, path := parseLink(text)
+		i := slices.IndexFunc(venue.Links, func(l discovery.Link) bool { return l.Name == name })
+		switch {
+		case i >= 0 && !venue.Links[i].Shared:
+			path.Link, path.Address = venue.Links[i].ID, venue.Links[i].URL
+		case len(venue.Edges) == 0:
+			return nil, fmt.Errorf("%s has no link called %q", venue.Name, name)
+		case i < 0 && path == viewer.Path{}:
+			return nil, fmt.Errorf("%q is not this machine's link: at %s that follows from its address, so leave --links out, or give it radios, as %%wlan0,%%wlan1", name, venue.Name)
+		default:
+			path.Link = unusedID(venue, paths)
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}
+
+// unusedID names a path to a shared link. The edge tells which link that is.
+func unusedID(venue discovery.Venue, paths []viewer.Path) (id plan.LinkID) {
+	for slices.ContainsFunc(venue.Links, func(l discovery.Link) bool { return l.ID == id && !l.Shared }) ||
+		slices.ContainsFunc(paths, func(p viewer.Path) bool { return p.Link == id }) {
+		id++
+	}
+	return id
+}
+
+// dialOver connects over whichever of some links' radios does so first. An edge refuses an address that is on none of its links.
+func dialOver(links []string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	var radios []viewer.Path
+	for _, text := range links {
+		if _, radio := parseLink(text); !slices.Contains(radios, radio) {
+			radios = append(radios, radio)
+		}
+	}
+	if len(radios) < 2 {
+		return append(radios, viewer.Path{})[0].DialContext
+	}
+	return func(ctx context.Context, network, address string) (first net.Conn, err error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		type dialled struct {
+			net.Conn
+			err error
+		}
+		results := make(chan dialled)
+		for _, radio := range radios {
+			go func() {
+				conn, err := radio.DialContext(ctx, network, address)
+				results <- dialled{conn, err}
+			}()
+		}
+		for range radios {
+			if r := <-results; first == nil {
+				if first, err = r.Conn, r.err; err == nil {
+					cancel()
+				}
+			} else if r.err == nil {
+				_ = r.Close()
+			}
+		}
+		return first, err
+	}
+}
+
+// servers are those that the viewer may use.
+func (g *gateway) servers() discovery.Client {
+	servers := g.links
+	if g.onEdges {
+		for _, e := range g.viewer.Edges() {
+			servers.URLs = append(slices.Clip(servers.URLs), e.Address)
+		}
+	}
+	return servers
+}
