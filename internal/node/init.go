@@ -147,6 +147,11 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 	if err := issue(authority, filepath.Join(dir, KeysFolder), m.Identity, m.hosts()...); err != nil {
 		return err
 	}
+	if m.edgeURLs != nil {
+		if err := authority.SignEdges(filepath.Join(dir, KeysFolder), m.edgeURLs); err != nil {
+			return err
+		}
+	}
 	if err := atomicfile.WriteDurably(filepath.Join(dir, VenueFile), venueText); err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ type fansSetup struct {
 	realVideo bool
 	// dark leaves it to the test to start the nodes.
 	dark bool
+	// edit, unless it is nil, changes the venue first.
+	edit func(*venue.Venue)
 }
 
 // fansHall is a running venue. Its times are seconds since all its nodes were first ready.
@@ -98,6 +100,9 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	}
 	v.Ladder, v.LiveDelaySeconds = s.ladder, cmp.Or(s.liveDelay, v.LiveDelaySeconds)
 	v.WindowSeconds, v.MaxReplays = cmp.Or(s.window, v.WindowSeconds), cmp.Or(s.maxReplays, v.MaxReplays)
+	if s.edit != nil {
+		s.edit(v)
+	}
 	c := cluster.New(t, cluster.Config{Venue: v, Records: true})
 	h := &fansHall{
 		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, hops: map[[2]string]*fansHop{}, zero: time.Now(),

@@ -80,7 +80,7 @@ func (s *Server) sendOn(w http.ResponseWriter, c call, spare *neighbour, name st
 	query := c.named(name)
 	query.Set(sentOn, "1")
 	_, rest, _ := strings.Cut(strings.TrimPrefix(c.URL.EscapedPath(), "/hls/"), "/")
-	redirect(w, c, spare.URL+"/hls/"+ticket+"/"+rest, query)
+	redirect(w, c, spare.url+"/hls/"+ticket+"/"+rest, query)
 }
 
 // handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.

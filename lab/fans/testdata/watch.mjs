@@ -1,0 +1,31 @@
+// Opens an address in Chromium, and prints a line for each frame that is shown. A playlist is played by hls.js.
+import { execSync } from "node:child_process";
+import { createRequire } from "node:module";
+
+const [address] = process.argv.slice(2);
+const web = createRequire(new URL("../../../web/", import.meta.url));
+const browser = await web("playwright-core").chromium.launch({
+  executablePath: execSync("command -v chromium").toString().trim(),
+  args: ["--ignore-certificate-errors", "--no-proxy-server"],
+});
+const page = await browser.newPage();
+page.on("console", (message) => console.log(message.text()));
+await page.addInitScript(() => {
+  const count = (video) =>
+    video.requestVideoFrameCallback((_, { mediaTime }) => {
+      console.log(`0, ${Math.round(mediaTime * 30)}`);
+      count(video);
+    });
+  addEventListener("loadeddata", ({ target }) => count(target), { capture: true, once: true });
+});
+if (address.endsWith(".m3u8")) {
+  await page.goto(new URL("/v1/venue", address).href);
+  await page.addScriptTag({ path: web.resolve("hls.js/dist/hls.min.js") });
+  await page.evaluate((address) => {
+    const [hls, video] = [new Hls(), document.body.appendChild(document.createElement("video"))];
+    hls.on(Hls.Events.ERROR, (_, { details, fatal }) => console.log("error", details, fatal));
+    hls.on(Hls.Events.LEVEL_SWITCHING, (_, { attrs }) => console.log("pathway", attrs["PATHWAY-ID"]));
+    hls.attachMedia(Object.assign(video, { muted: true, autoplay: true }));
+    hls.loadSource(address);
+  }, address);
+} else await page.goto(address);
