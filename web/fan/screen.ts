@@ -59,7 +59,7 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
 /** For an iPhone before iOS 17.1, which has no Media Source: its own player, on one link. If an edge fails it, it goes to the next. */
 async function native(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
   const venue = await getVenue(options.url);
-  const own = venue.links.filter(({ id }) => id === venue.link);
+  const own = venue.links.filter(({ id, shared }) => id === venue.link && !shared);
   const servers = own.length > 0 ? own : [...venue.edges];
   const programme = new Programme(on.feeds);
   programme.follow(servers);

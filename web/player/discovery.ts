@@ -10,6 +10,8 @@ export interface Link {
   name: string;
   /** Without a slash at the end. */
   url: string;
+  /** The link has no address of its own, and url is one edge's. */
+  shared?: boolean;
 }
 
 /** A server that sends on the other links. Its id is no such link's, and it answers as one does. */

@@ -81,7 +81,7 @@ export class Kestrel {
     this.viewer = new Viewer({ ticket: options.ticket, keys, rungs: options.rungs ?? 0 }, (parts) =>
       this.advanced(parts),
     );
-    const own = venue.links.find((link) => link.id === venue.link);
+    const own = venue.links.find((link) => link.id === venue.link && !link.shared);
     this.servers = own ? new OwnLinks(venue.links, own, this.viewer) : new Edges(venue, this.viewer);
     void this.keepUp();
     this.followProgramme();
