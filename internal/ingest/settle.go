@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -61,7 +62,9 @@ func CamerasOf(lacks []Lack) (names []string) {
 }
 
 func (c Cut) cutter(delay time.Duration) *cut.Cutter {
-	return &cut.Cutter{Request: cut.Request{Feed: c.Feed, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, Delay: delay}}
+	return &cut.Cutter{Request: cut.Request{
+		Feed: c.Feed, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, Delay: delay, Asked: media.InstantOf(time.Now()),
+	}}
 }
 
 func (c Cut) settledBy(d cut.Decision) (Cut, error) {

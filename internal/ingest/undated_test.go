@@ -49,7 +49,8 @@ func TestACutKeepsFootageThatLosesItsDate(t *testing.T) {
 				camera.End, camera.Seqs = media.PositionOf(6, 0), []int{0, 1, 2, 3, 4, 5}
 				return [][]Camera{{view}}, nil
 			})
-			if want := (Span{"main@1", 5 - seconds/2, seconds / 2 * media.Parts}); err != nil || cut.Lead() != want {
+			seqs := min(seconds/2, 2) // those before were filmed 14 s earlier
+			if want := (Span{"main@1", 5 - seqs, seqs * media.Parts}); err != nil || cut.Lead() != want || len(cut.Lacks) != seconds/2-seqs {
 				t.Errorf("the last %d s are %+v: %v", seconds, cut, err)
 			}
 		})
@@ -74,7 +75,7 @@ func TestBugACutNamesTheAnglesThatItLacksForWantOfDates(t *testing.T) {
 		{Cut{Feed: "main", From: t0 + 6000, To: t0 + 10_000, Angles: []string{}}, dropped, nil},
 		{Cut{Feed: "main", From: t0, To: t0 + 4000}, dropped, nil},
 		{Cut{Feed: "main", From: t0 + 12_000, To: t0 + 14_000}, dropped, nil},
-		{Cut{Feed: "goal", Seconds: 4}, gone, []string{"main"}},
+		{Cut{Feed: "goal", Seconds: 4}, gone, []string{"goal"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cut, short, err := c.cut.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) { return [][]Camera{{dated, c.other}}, nil })

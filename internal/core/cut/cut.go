@@ -64,6 +64,8 @@ type Request struct {
 	Seconds  int
 	// Delay is how long the pictures of the venue's slowest camera take to reach their encoder.
 	Delay time.Duration
+	// Asked is when the request was made, by the clock of whoever settles it, or zero.
+	Asked media.Instant
 }
 
 func (r Request) check() error {

@@ -95,3 +95,46 @@ func TestACutWaitsForOriginsToCopyWhatEachLacks(t *testing.T) {
 		t.Errorf("at first %v, and at last %v", first, last)
 	}
 }
+
+// The lead died 14 s after kickOff and returned at 56 s. It drops again while the cut waits for its date, or just before the cut.
+func TestBugALeadThatLosesItsDateGivesNoOldFootageAndCostsNoAngle(t *testing.T) {
+	side := take("side1", 25, 26, 27, 28, 29)
+	lead := func(returned media.Instant) Take {
+		return take("main1", 3, 4, 5, 6, 7, 8).but(func(t *Take) {
+			t.Silence, t.FinalAt, t.Dates = 0, 11, append(t.Dates, media.Date{Seq: 7, Filmed: returned})
+		})
+	}
+	for _, first := range []media.Instant{kickOff + 56_000, media.Undated} {
+		c := &Cutter{Request: Request{Feed: "main", Seconds: 8}}
+		c.Look([]Origin{{lead(first), side}}, 0)
+		const want = "main1:7+20 side1:26+40 [main 52-60: " + string(Undated) + "]"
+		if got := c.Look([]Origin{{lead(media.Undated), side}}, time.Second).String(); got != want {
+			t.Errorf("got %s", got)
+		}
+	}
+}
+
+// The lead's newest picture has only just arrived, and is 4 s old.
+func TestBugALatePictureIsNotTakenForNow(t *testing.T) {
+	const now = kickOff + 60_000
+	late := func(name string) Take { return take(name, 24, 25, 26, 27).but(func(t *Take) { t.Silence = 0 }) }
+	prompt := func(name string) Take { return take(name, 24, 25, 26, 27, 28, 29) }
+	for name, c := range map[string]struct {
+		Request
+		side Take
+		want string
+	}{
+		"another camera shows it":      {Request{From: now - 8000}, prompt("side1"), "main1:26+40 side1:26+40"},
+		"so too by seconds":            {Request{Seconds: 8}, prompt("side1"), "main1:26+40 side1:26+40"},
+		"only the clock shows it":      {Request{From: now - 8000, Asked: now}, late("side1"), "main1:26+40 side1:26+40"},
+		"which cannot cost the start":  {Request{Seconds: 8, Asked: now}, late("side1"), "main1:24+60 side1:24+60"},
+		"nor count if it is far ahead": {Request{Seconds: 8, Asked: now + 3_600_000}, late("side1"), "main1:24+40 side1:24+40"},
+	} {
+		c.Feed = "main"
+		cutter := &Cutter{Request: c.Request}
+		cutter.Look([]Origin{{late("main1"), c.side}}, 0)
+		if got := cutter.Look([]Origin{{prompt("main1"), prompt("side1")}}, time.Second).String(); got != c.want {
+			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
+		}
+	}
+}

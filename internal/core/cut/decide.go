@@ -53,7 +53,7 @@ func (l look) choose(e end) (choice, error) {
 	case marked && !l.all.of(l.lead).hasDates():
 		return choice{}, refuse(ErrNoFootage, "the encoder of %s does not say when it films, so give only seconds", l.Feed)
 	case !marked && play.empty():
-		return l.byCount(e.counted)
+		return l.byCount(e)
 	}
 	lead := l.lead
 	covers := func(camera string) time.Duration { return l.all.of(camera).footage().covers(play) }
@@ -73,24 +73,34 @@ func (l look) choose(e end) (choice, error) {
 	return l.complete(best), nil
 }
 
-// byCount is choose for a lead whose newest footage has no date. The other angles show as much of it as is dated.
-func (l look) byCount(counted footage) (choice, error) {
+// byCount is choose for a lead whose newest footage has no date. The other angles show the last seconds of the cameras that are on the air,
+// or else as much of the lead's footage as is dated.
+func (l look) byCount(e end) (choice, error) {
+	var play interval
+	counted, takes := e.counted, l.all.of(l.lead)
+	if takes.hasDates() && e.filmed != 0 && len(l.cameras) > 1 {
+		play = interval{max(1, e.filmed.Add(-l.length())), e.filmed}
+	}
 	var offers []choice
 	for _, o := range l.origins {
 		var own footage
 		for _, c := range counted { // with their dates as they now are
 			own = append(own, filter(o.take(c.take).footage(), func(held clip) bool { return held.finished && held.seq == c.seq })...)
 		}
-		offers = append(offers, l.offer(o, own.extent(), l.lead, own))
+		offers = append(offers, l.offer(o, cmp.Or(play, own.extent()), l.lead, own))
 	}
 	best := slices.MaxFunc(offers, func(a, b choice) int {
 		return cmp.Or(len(a.angles[l.lead])-len(b.angles[l.lead]), cmp.Compare(a.covers(), b.covers()))
 	})
-	own, takes := best.angles[l.lead], l.all.of(l.lead)
-	if len(own) == 0 {
+	own := best.angles[l.lead]
+	if len(own) == 0 && play.empty() {
 		return choice{}, l.nothingFilmed()
+	} else if len(own) == 0 {
+		return l.choose(end{instant: play.to})
 	}
-	best = l.complete(best)
+	if best = l.complete(best); !play.empty() {
+		return best, nil
+	}
 	if why := l.whyFewer(own, counted); why != "" {
 		best.lacks = append(best.lacks, Lack{Camera: l.lead, Why: why})
 	}
@@ -113,6 +123,8 @@ func (l look) whyFewer(own, counted footage) Reason {
 		return ""
 	case len(own) < len(counted):
 		return Apart
+	case len(own.spans()) == 1 && slices.Contains(l.all.take(own[0].take).Seqs, own[0].seq-1): // which is from before a drop
+		return OffAir
 	case len(own.spans()) > 1, l.all.take(own[0].take).Seqs[0] < own[0].seq:
 		return Lost
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // A request with no end runs up to now. Only the encoders' clocks tell the venue's time, so now is the lead's newest picture while its
-// pictures keep coming. If they have stopped, it is later by as long as they have.
+// pictures keep coming. If they have stopped, it is later by as long as they have. And they may be late, as other cameras or the clock
+// can show. A clock may be wrong, so it only ever adds footage.
 //
 // The end is fixed at the first look, or the play would move on while the cut waits. A picture is remembered by its position, since its
 // date may still move.
@@ -25,6 +26,10 @@ type end struct {
 	last    clip
 	// counted is the lead's newest seqs, as many as the request's seconds. They are the play if last has no date.
 	counted footage
+	// filmed is when the newest picture of the cameras on the air ends, or zero.
+	filmed media.Instant
+	// ahead is by how much a clock has put the instant after that.
+	ahead time.Duration
 }
 
 // bound leaves out what was filmed after the end. Where a later date steps back, the same instant comes twice.
@@ -37,15 +42,18 @@ func (l look) findNow() end {
 	takes := l.all.of(l.lead)
 	t := takes.filming()
 	e := end{last: t.footage().last()}
-	if l.Seconds > 0 {
-		e.counted = l.count(t, takes)
-	}
 	newest, others := e.last.time().to, l.newestOnAir()
+	if e.filmed = others; l.Seconds > 0 { // seqs run on across a drop of any length
+		e.counted = filter(l.count(t, takes), func(c clip) bool { return !c.dated() || c.time().to > others.Add(-l.length()) })
+	}
+	now := l.later(newest.Add(t.Silence), others)
 	switch sendsParts := t.End.Index() > 0 || others.Sub(newest) >= stalledAfter; {
 	case !t.onAir() && e.last.dated():
 		e.instant = max(newest.Add(t.Silence), others)
 	case !t.onAir(), !e.last.dated() && l.Seconds == 0:
 		e.instant = others
+	case e.last.dated() && now != 0:
+		e.instant, e.ahead = now, max(0, now.Sub(others))
 	case e.last.dated() && sendsParts && t.Silence >= stalledAfter:
 		e.instant = newest.Add(t.Silence)
 	case l.Seconds > 0:
@@ -55,6 +63,17 @@ func (l look) findNow() end {
 		}
 	}
 	return e
+}
+
+// later is now, if another camera's newest picture or the clock puts that well after the lead does. Otherwise it is zero. An encoder dates
+// its pictures anew once they have been late for DatingTime, so any greater difference is one between clocks.
+func (l look) later(byLead, byOthers media.Instant) (now media.Instant) {
+	for _, witness := range []media.Instant{byOthers, l.Asked} {
+		if late := witness.Sub(byLead); stalledAfter <= late && late <= l.Delay+DatingTime {
+			now = max(now, witness)
+		}
+	}
+	return now
 }
 
 // filming picks the take that has a camera's newest pictures. One that has just begun is not yet the first.
@@ -79,6 +98,10 @@ func (l look) newestOnAir() (newest media.Instant) {
 	return newest
 }
 
+func (r Request) length() time.Duration {
+	return time.Duration(min(r.Seconds, media.MaxSeq)) * time.Second
+}
+
 // seqs is the request's seconds in whole segments.
 func (r Request) seqs() int { return min(r.Seconds/2+r.Seconds%2, media.MaxSeq) }
 
@@ -97,7 +120,7 @@ func (l look) count(filming Take, takes Origin) (counted footage) {
 
 // play is the interval that is asked for, by the dates as they now are. It is empty if they do not tell.
 func (l look) play(e end) interval {
-	to, length := e.instant, time.Duration(min(l.Seconds, media.MaxSeq))*time.Second
+	to, length := e.instant, l.length()+e.ahead
 	if to == 0 {
 		held := filter(l.all.take(e.last.take).footage(), func(c clip) bool { return c.seq <= e.last.seq })
 		if held.has(e.last) {
