@@ -30,7 +30,11 @@ func (v *Venue) Witnesses() (all []Witness) {
 	add := func(node, host, address string) {
 		if machine := strings.ToLower(host); !hosts[machine] && !slices.Contains(v.Revoked, node) {
 			hosts[machine] = true
-			all = append(all, Witness{node, cmp.Or(address, net.JoinHostPort(host, strconv.Itoa(v.WitnessPort))), address == ""})
+			w := Witness{node, address, address == ""}
+			if w.OwnPort {
+				w.Address = net.JoinHostPort(host, v.witnessPortOf(node))
+			}
+			all = append(all, w)
 		}
 	}
 	host := func(address string) string { name, _, _ := net.SplitHostPort(address); return name }
@@ -59,4 +63,16 @@ func (v *Venue) Witnesses() (all []Witness) {
 		return nil
 	}
 	return all
+}
+
+// witnessPortOf is WitnessPort or, if the node uses that for something else, the next that it does not.
+func (v *Venue) witnessPortOf(node string) string {
+	c, _ := v.Controller(node)
+	e, _ := v.Edge(node)
+	own := []string{c.Address, c.Console, c.Ops, e.Public, e.Address, e.Ops}
+	for number := v.WitnessPort; ; number++ {
+		if port := strconv.Itoa(number); !slices.ContainsFunc(own, func(address string) bool { return ListenOn(address) == ":"+port }) {
+			return port
+		}
+	}
 }

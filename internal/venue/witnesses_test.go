@@ -51,3 +51,14 @@ func TestEachMachineHasOneWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAWitnessDoesNotTakeAPortOfItsOwnNode(t *testing.T) {
+	v := Default()
+	for _, host := range []string{"a", "b", "c"} {
+		v.Controllers = append(v.Controllers, Controller{Name: host, Address: host + ":1", Peer: host + ":2"})
+	}
+	v.Links = []Link{{Name: "L0", Public: "d:443", Address: "d:7400", Ops: "d:7401"}}
+	if got := v.Witnesses()[3]; got != (Witness{"L0", "d:7402", true}) {
+		t.Errorf("the fourth witness is %+v", got)
+	}
+}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -61,7 +62,7 @@ func (p *Panel) Client(store register.Store) register.Client {
 	}
 }
 
-// Failures has every witness by its node's name, with the error of the last call to it or nil.
+// Failures has every witness by its node's name, with the error of the last call to it, or of its last write, or nil.
 func (p *Panel) Failures() map[string]error {
 	failures, remotes := map[string]error{}, p.current()
 	p.mu.Lock()
@@ -137,7 +138,7 @@ func (p *Panel) ask(ctx context.Context, r *remote, body []byte) register.Votes 
 	said, err := p.call(ctx, r, body, known)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r.failure = err; err != nil {
+	if r.failure = cmp.Or(err, said.trouble); err != nil {
 		return nil
 	}
 	r.last = said
@@ -151,6 +152,9 @@ func (p *Panel) call(ctx context.Context, r *remote, body []byte, known state) (
 	}
 	if from, err := trust.PeerOf(*answer.TLS); err != nil || from.Name != r.Node {
 		return state{}, fmt.Errorf("%q answers at %s", from.Name, r.Address)
+	}
+	if known.trouble = nil; answer.Header.Get(troubleHeader) != "" {
+		known.trouble = errors.New(answer.Header.Get(troubleHeader))
 	}
 	if answer.StatusCode == http.StatusNoContent {
 		return known, nil
@@ -168,7 +172,7 @@ func (p *Panel) call(ctx context.Context, r *remote, body []byte, known state) (
 		}
 		votes[key] = register.Vote{Promised: p.genuine(key, vote.Promised), Accepted: p.genuine(key, vote.Accepted)}
 	}
-	return state{votes: votes, tag: tagOf(answer.Bytes)}, nil
+	return state{votes: votes, tag: tagOf(answer.Bytes), trouble: known.trouble}, nil
 }
 
 // genuine is the zero Proposal in place of one that no controller has signed.

@@ -1,4 +1,4 @@
-// Package witness gives the witnesses of package register a disk and a port (witness.go), and controllers a way to them (panel.go).
+// Package witness gives the witnesses of package register a disk (disk.go) and a port (witness.go), and controllers a way to them (panel.go).
 package witness
 
 import (
@@ -6,19 +6,14 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -30,8 +25,9 @@ import (
 const (
 	path = "/v1/votes"
 	// Route is where a Witness is to be served, to controllers only.
-	Route    = "POST " + path
-	fileName = "votes.json"
+	Route = "POST " + path
+	// troubleHeader comes with the answers of a witness whose last write has failed, and says why.
+	troubleHeader = "Kestrel-Trouble"
 	// maxBytes holds the votes on about 20,000 keys.
 	maxBytes = 8 << 20
 	// strangers is how many handshakes may be under way on a witness's own port.
@@ -40,9 +36,10 @@ const (
 
 // Witness answers a message of register.Votes with all of its own, or with no content if the query's "known" is still their tag.
 type Witness struct {
-	file    string
-	writing chan struct{} // holds a token while the file is written; a caller can give up waiting for a disk that hangs
-	synced  atomic.Pointer[state]
+	writing chan struct{} // holds a token while disk is in use; a caller can give up waiting for a disk that hangs
+	disk    disk
+	synced  atomic.Pointer[state] // nil until the disk has been read
+	trouble atomic.Pointer[error] // nil unless the last write has failed
 }
 
 // state never changes.
@@ -50,11 +47,13 @@ type state struct {
 	votes register.Votes
 	text  []byte
 	tag   string
+	// trouble is set only in a Panel. It is what came in troubleHeader.
+	trouble error
 }
 
 func stateOf(votes register.Votes) *state {
 	text, _ := json.Marshal(votes) // strings and integers
-	return &state{votes, text, tagOf(text)}
+	return &state{votes: votes, text: text, tag: tagOf(text)}
 }
 
 func tagOf(text []byte) string {
@@ -62,18 +61,10 @@ func tagOf(text []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// Open reads a node's votes. If they cannot be read it has forgotten them, and the leader gives them back.
+// Open does not touch the disk before the first call, so one that hangs holds up nothing else of the node. Votes that cannot be read are
+// forgotten, and the leader gives them back.
 func Open(dataDir string) *Witness {
-	w, votes := &Witness{file: filepath.Join(dataDir, fileName), writing: make(chan struct{}, 1)}, register.Votes{}
-	text, err := os.ReadFile(w.file)
-	if err == nil {
-		err = json.Unmarshal(text, &votes)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("cannot read this witness's votes, so the controllers will send them again", "error", err)
-	}
-	w.synced.Store(stateOf(votes))
-	return w
+	return &Witness{disk: disk{dir: dataDir}, writing: make(chan struct{}, 1)}
 }
 
 func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
@@ -86,6 +77,9 @@ func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 		http.Error(answer, err.Error(), http.StatusInsufficientStorage)
 		return
 	}
+	if trouble := w.trouble.Load(); trouble != nil {
+		answer.Header().Set(troubleHeader, (*trouble).Error())
+	}
 	if now := w.synced.Load(); now.tag == r.URL.Query().Get("known") {
 		answer.WriteHeader(http.StatusNoContent)
 	} else {
@@ -94,7 +88,7 @@ func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 }
 
 func (w *Witness) take(ctx context.Context, message register.Votes) error {
-	if len(message) == 0 {
+	if len(message) == 0 && w.synced.Load() != nil && w.trouble.Load() == nil {
 		return nil
 	}
 	select {
@@ -103,14 +97,33 @@ func (w *Witness) take(ctx context.Context, message register.Votes) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	votes := register.Votes{}
-	if maps.Copy(votes, w.synced.Load().votes); !votes.Take(message) {
-		return nil
+	if w.synced.Load() == nil {
+		w.load()
 	}
-	next := stateOf(votes)
-	if err := atomicfile.WriteDurably(w.file, next.text); err != nil {
+	votes := maps.Clone(w.synced.Load().votes)
+	if votes.Take(message) {
+		return w.save(stateOf(votes))
+	} else if w.trouble.Load() != nil {
+		_ = w.save(w.synced.Load()) // only to see whether that has passed
+	}
+	return nil
+}
+
+func (w *Witness) load() {
+	votes := register.Votes{}
+	_ = json.Unmarshal(w.disk.read(), &votes) // it is whole, or there is none
+	found := stateOf(votes)
+	w.synced.Store(found)
+	for w.disk.writes < 2 && w.save(found) == nil { // which takes the room for both copies
+	}
+}
+
+func (w *Witness) save(next *state) error {
+	if err := w.disk.write(next.text); err != nil {
+		w.trouble.Store(&err)
 		return err
 	}
+	w.trouble.Store(nil)
 	w.synced.Store(next)
 	return nil
 }

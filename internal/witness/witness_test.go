@@ -3,12 +3,15 @@ package witness
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
@@ -43,14 +46,18 @@ func TestAWitnessAnswersOnlyWithWhatIsOnItsDisk(t *testing.T) {
 	if os.Mkdir(dir, 0o700) != nil || ask(w, message).Code != http.StatusOK || !holds(Open(dir)) {
 		t.Error("a vote does not outlast a restart")
 	}
-	if os.Truncate(w.file, 30) != nil || ask(Open(dir), message).Code != http.StatusOK || !holds(Open(dir)) {
+	if os.Truncate(w.disk.path(w.disk.writes+1), headBytes+1) != nil || !holds(Open(dir)) {
+		t.Error("a write that is cut short loses the vote before it")
+	}
+	if os.Truncate(w.disk.path(w.disk.writes), 30) != nil || ask(Open(dir), message).Code != http.StatusOK || !holds(Open(dir)) {
 		t.Error("a damaged file is not replaced")
 	}
 }
 
-func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
-	server := httptest.NewUnstartedServer(Open(t.TempDir()))
-	defer server.Close()
+// panelOf has one witness that runs, as o0.
+func panelOf(t *testing.T, w *Witness) *Panel {
+	server := httptest.NewUnstartedServer(w)
+	t.Cleanup(server.Close)
 	dir, v := t.TempDir(), venue.Default()
 	for name, host := range map[string]string{"c0": "127.0.0.2", "c1": "127.0.0.3", "c2": "127.0.0.4"} {
 		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: host + ":1", Peer: host + venue.ListenOn(freeport.Address(t))})
@@ -60,7 +67,51 @@ func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
 	server.Listener = tls.NewListener(server.Listener, must(node.Open(filepath.Join(dir, "o0"), "")).Keys.ServerTLS(trust.Controller))
 	server.Start()
 	panel := NewPanel(must(node.Open(filepath.Join(dir, "c0"), "")))
-	defer panel.Close()
+	t.Cleanup(panel.Close)
+	return panel
+}
+
+func TestBugAWitnessThatCannotWriteCountsAsFailingThoughItAnswers(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	panel := panelOf(t, Open(dir))
+	for _, writable := range []bool{false, false, true} {
+		if writable && os.Mkdir(dir, 0o700) != nil {
+			t.Fatal("no folder")
+		}
+		answers := slices.Collect(panel.Client(nil).Ask(t.Context(), nil))
+		if failure := panel.Failures()["o0"]; len(answers) != 1 || (failure == nil) != writable {
+			t.Errorf("with a disk that is writable (%v), a read gets %d answers, and the failure is %v", writable, len(answers), failure)
+		}
+	}
+}
+
+func TestBugAVoteNeedsNoMoreRoomOnTheDisk(t *testing.T) {
+	w := Open(t.TempDir())
+	if err := w.take(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	before := []os.FileInfo{must(os.Stat(w.disk.path(0))), must(os.Stat(w.disk.path(1)))}
+	// No file may now grow, as on a full disk.
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit) != nil || syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: uint64(before[0].Size()), Max: limit.Max}) != nil {
+		t.Fatal("cannot limit the files' size")
+	}
+	var err error
+	for link := range 20 {
+		err = errors.Join(err, w.take(t.Context(), register.Votes{fmt.Sprint("drain/", link): {Promised: register.Proposal{Round: 1}}}))
+	}
+	if err = errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)); err != nil {
+		t.Fatal(err)
+	}
+	for i, file := range before {
+		if !os.SameFile(file, must(os.Stat(w.disk.path(uint64(i))))) {
+			t.Errorf("%s is a new file", file.Name())
+		}
+	}
+}
+
+func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
+	panel := panelOf(t, Open(t.TempDir()))
 	client := panel.Client(nil)
 
 	sent := register.Votes{}

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"strconv"
 	"strings"
 
@@ -106,46 +108,78 @@ func (s records) Records(ctx context.Context) (map[string]register.Record, error
 
 // read also has the revision at which etcd last wrote each record.
 func (s records) read(ctx context.Context) (map[string]register.Record, map[string]int64, error) {
-	recordPrefix, wishPrefix := s.prefix+"records/", s.prefix+"wishes/"
-	answer, err := s.transact(ctx, nil, clientv3.OpGet(recordPrefix, clientv3.WithPrefix()), clientv3.OpGet(wishPrefix, clientv3.WithPrefix()))
-	if err != nil {
-		return nil, nil, err
-	}
-	all, revisions := map[string]register.Record{}, map[string]int64{}
-	// A wish of v0.4.0 or before has no record, and stands until the link's next.
-	for _, kv := range answer.results[1].GetResponseRange().GetKvs() {
-		all[drainKeys+strings.TrimPrefix(string(kv.Key), wishPrefix)] = register.Record{Version: kv.Version}
-	}
-	for link := range answer.state.Draining {
-		all[drainKey(OfLink(link))] = register.Record{Version: max(all[drainKey(OfLink(link))].Version, 1), Value: drained}
-	}
-	for _, kv := range answer.results[0].GetResponseRange().GetKvs() {
-		var r register.Record
-		if err := json.Unmarshal(kv.Value, &r); err != nil {
-			return nil, nil, fmt.Errorf("the store's %s is malformed: %w", kv.Key, err)
+	recordPrefix := s.prefix + "records/"
+	for {
+		answer, err := s.transact(ctx, nil, clientv3.OpGet(recordPrefix, clientv3.WithPrefix()), clientv3.OpGet(s.wishPrefix(), clientv3.WithPrefix()))
+		if err != nil {
+			return nil, nil, err
 		}
-		key := strings.TrimPrefix(string(kv.Key), recordPrefix)
-		all[key], revisions[key] = r, kv.ModRevision
+		all, revisions := map[string]register.Record{}, map[string]int64{}
+		for _, kv := range answer.results[0].GetResponseRange().GetKvs() {
+			var r register.Record
+			if err := json.Unmarshal(kv.Value, &r); err != nil {
+				return nil, nil, fmt.Errorf("the store's %s is malformed: %w", kv.Key, err)
+			}
+			key := strings.TrimPrefix(string(kv.Key), recordPrefix)
+			all[key], revisions[key] = r, kv.ModRevision
+		}
+		unrecorded := s.unrecorded(all, answer)
+		if len(unrecorded) == 0 {
+			return all, revisions, nil
+		}
+		for key, r := range unrecorded {
+			if err := s.write(ctx, key, r, revisions[key]); err != nil && !errors.Is(err, ErrRefused) {
+				return nil, nil, err
+			}
+		}
 	}
-	return all, revisions, nil
 }
 
-func (s records) Advance(ctx context.Context, key string, r register.Record) (register.Record, error) {
+func (s records) wishPrefix() string { return s.prefix + "wishes/" }
+
+// unrecorded makes records of the wishes of v0.4.0 and before, which write only state/drain and perhaps wishes. A record's own
+// write makes the first agree with it, and deletes the second. So any other state of those keys is newer than the record, as after a rollback.
+func (s records) unrecorded(all map[string]register.Record, read answer) map[string]register.Record {
+	wishes, values, found := map[string]int64{}, map[string]string{}, map[string]register.Record{}
+	for _, kv := range read.results[1].GetResponseRange().GetKvs() {
+		wishes[drainKeys+strings.TrimPrefix(string(kv.Key), s.wishPrefix())] = kv.Version
+	}
+	for link := range read.state.Draining {
+		values[drainKey(OfLink(link))] = drained
+	}
+	for _, keys := range []iter.Seq[string]{maps.Keys(all), maps.Keys(wishes), maps.Keys(values)} {
+		for key := range keys {
+			if target, isDrain := targetAfter(drainKeys, key); isDrain && !target.edge && (wishes[key] > 0 || values[key] != all[key].Value) {
+				found[key] = register.Record{Version: all[key].Version + max(wishes[key], 1), Value: values[key]}
+			}
+		}
+	}
+	return found
+}
+
+// write is refused unless the key's record is still of that revision.
+func (s records) write(ctx context.Context, key string, r register.Record, revision int64) error {
 	name := s.prefix + "records/" + key
 	text, _ := json.Marshal(r) // a string and an integer
 	ops := []clientv3.Op{clientv3.OpPut(name, string(text))}
-	if target, isDrain := strings.CutPrefix(key, drainKeys); isDrain && r.Value == drained {
-		ops = append(ops, clientv3.OpPut(s.drainPrefix()+target, ""))
-	} else if isDrain {
-		ops = append(ops, clientv3.OpDelete(s.drainPrefix()+target))
+	if target, isDrain := strings.CutPrefix(key, drainKeys); isDrain {
+		state := clientv3.OpDelete(s.drainPrefix() + target)
+		if r.Value == drained {
+			state = clientv3.OpPut(s.drainPrefix()+target, "")
+		}
+		ops = append(ops, state, clientv3.OpDelete(s.wishPrefix()+target))
 	}
+	_, err := s.transact(ctx, []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(name), "=", revision)}, ops...)
+	return err
+}
+
+func (s records) Advance(ctx context.Context, key string, r register.Record) (register.Record, error) {
 	for {
 		all, revisions, err := s.read(ctx)
 		if err != nil || all[key].Version >= r.Version {
 			return all[key], err
 		}
-		unchanged := clientv3.Compare(clientv3.ModRevision(name), "=", revisions[key])
-		if _, err := s.transact(ctx, []clientv3.Cmp{unchanged}, ops...); !errors.Is(err, ErrRefused) {
+		if err := s.write(ctx, key, r, revisions[key]); !errors.Is(err, ErrRefused) {
 			return r, err
 		}
 	}

@@ -6,7 +6,7 @@
 //	state/pulse                   empty; a leader that is at work for long writes it again and again
 //	state/drain/TARGET            one for each link or edge that an operator is draining
 //	records/KEY                   a register.Record; state/drain follows those of the drains
-//	wishes/LINK                   only read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
+//	wishes/LINK                   until it is read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request
 //	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
 //

@@ -252,3 +252,24 @@ func TestTheWishesOfVersion040KeepTheirVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestBugWishesThatWereMadeAfterARollbackStand(t *testing.T) {
+	s, _, _ := openStore(t)
+	for link, drain := range []bool{false, true, true} {
+		if err := s.Drain(t.Context(), OfLink(plan.LinkID(link)), Wish{Drain: drain}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// v0.4.0 drains link 0 and repeats the drain of link 2, and v0.3.0 undoes that of link 1.
+	for _, key := range []string{"state/drain/0", "wishes/0", "wishes/2"} {
+		must(s.transact(t.Context(), nil, clientv3.OpPut(s.prefix+key, "")))
+	}
+	must(s.transact(t.Context(), nil, clientv3.OpDelete(s.prefix+"state/drain/1")))
+	for range 2 {
+		for link, want := range []Wish{{true, 2}, {false, 2}, {true, 2}} {
+			if got := must(s.Wish(t.Context(), OfLink(plan.LinkID(link)))); got != want {
+				t.Errorf("link %d has %+v, want %+v", link, got, want)
+			}
+		}
+	}
+}
