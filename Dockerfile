@@ -1,5 +1,5 @@
 # docker build -t kestrel .
-# docker run --network host --user "$(id -u)" --stop-timeout 30 -v "$PWD/hall/north-1:/node" kestrel link --dir /node
+# docker run --network host --user "$(id -u)" --stop-timeout 30 -v "$PWD/hall/e0:/node" kestrel edge --dir /node
 #
 # That user cannot listen on port 443 until the host has sysctl net.ipv4.ip_unprivileged_port_start=443.
 #

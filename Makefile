@@ -14,6 +14,8 @@ SEED ?= 1
 RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-faults restless nights page
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
+# The source of v0.4.0, from which test-install upgrades.
+RELEASED ?= f23da6c
 
 PLAYER_MODULES = lab/demo/testdata/players/node_modules
 
@@ -88,6 +90,8 @@ restart: build ## Restart every node in turn under 900 fans at real rates, and f
 test-install: bin/nfpm ## Install, change and upgrade a venue of containers with the playbook while fans watch; needs root
 	@tools/install ansible-playbook systemd-nspawn mmdebstrap ssh ip
 	for version in 1.0.0 1.1.0; do tools/dist bin/test-install/dist $$version $$(dpkg --print-architecture) || exit; done
+	rm -rf bin/test-install/released && mkdir bin/test-install/released && git archive $(RELEASED) | tar -xC bin/test-install/released
+	cd bin/test-install/released && ln -s ../.. bin && tools/dist ../dist 0.4.0 $$(dpkg --print-architecture) && rm -r "$$PWD"
 	go test -c -o bin/test-install/install.test ./lab/install
 	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
 

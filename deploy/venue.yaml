@@ -3,7 +3,8 @@
 # Outside the lists of nodes and feeds, every value shown is the default.
 #
 # An address is host:port. Others dial the host, and the node listens on the port on all its interfaces.
-# Only a link's `public` port should be open to fans. `ops` has no sign-in; leave it out to turn it off.
+# This one is three servers, each with an edge and a controller and two with an origin, and a machine for the cameras' encoders.
+# Only an edge's `public` port should be open to fans. `ops` has no sign-in; leave it out to turn it off.
 
 # What fans and operators see.
 name: Kestrel Hall
@@ -21,43 +22,42 @@ ladder_kbps: [800, 1400, 2400, 4000, 7000, 12000]
 # lower setting costs picture quality, and a failed link shows for longer. A reload applies a change.
 live_delay_s: 2.5
 
-# Three survive the loss of one, and five the loss of two. Give each its own machine and disk.
+# Three survive the loss of one, and five the loss of two. No two may share a machine.
 controllers:
   - name: c0
-    address: c0.hall.example:7100 # links dial it
-    peer: c0.hall.example:7101 # the other controllers dial it
-    console: c0.hall.example:7102 # the console and the operator's API, by HTTPS; leave it out to turn it off
-    ops: c0.hall.example:7109 # /metrics, /healthz and /readyz, by HTTP
-  - { name: c1, address: c1.hall.example:7100, peer: c1.hall.example:7101, console: c1.hall.example:7102, ops: c1.hall.example:7109 }
-  - { name: c2, address: c2.hall.example:7100, peer: c2.hall.example:7101, console: c2.hall.example:7102, ops: c2.hall.example:7109 }
+    address: server0.hall.example:7100 # edges dial it
+    peer: server0.hall.example:7101 # the other controllers dial it
+    console: server0.hall.example:7102 # the console and the operator's API, by HTTPS; leave it out to turn it off
+    ops: server0.hall.example:7109 # /metrics, /healthz and /readyz, by HTTP
+  - { name: c1, address: server1.hall.example:7100, peer: server1.hall.example:7101, console: server1.hall.example:7102, ops: server1.hall.example:7109 }
+  - { name: c2, address: server2.hall.example:7100, peer: server2.hall.example:7101, console: server2.hall.example:7102, ops: server2.hall.example:7109 }
 
 # Each holds every segment. Two survive the loss of one.
 origins:
   - name: o0
-    address: o0.hall.example:7200 # links, encoders and the other origins dial it
-    ops: o0.hall.example:7209
-  - { name: o1, address: o1.hall.example:7200, ops: o1.hall.example:7209 }
+    address: server0.hall.example:7200 # edges, encoders and the other origins dial it
+    ops: server0.hall.example:7209
+  - { name: o1, address: server1.hall.example:7200, ops: server1.hall.example:7209 }
 
 # The servers that phones dial. The plan spreads the links over them, and moves the links of one that fails to the others.
 edges:
   - name: e0
-    id: 100 # 0 to 65535; its certificate has it, so it never changes
-    public: e0.hall.example:443 # phones dial it, and the certificate that they see must name this host
-    address: e0.hall.example:7300 # other edges fetch segments from it
-    ops: e0.hall.example:7309
-  - { name: e1, id: 101, public: e1.hall.example:443, address: e1.hall.example:7300, ops: e1.hall.example:7309 }
+    id: 10000 # 0 to 65535; its certificate has it, so it never changes
+    public: e0.watch.hall.example:443 # phones dial it, and the certificate that they see must name this host
+    address: server0.hall.example:7300 # other edges fetch segments from it
+    ops: server0.hall.example:7309
+  - { name: e1, id: 10001, public: e1.watch.hall.example:443, address: server1.hall.example:7300, ops: server1.hall.example:7309 }
+  - { name: e2, id: 10002, public: e2.watch.hall.example:443, address: server2.hall.example:7300, ops: server2.hall.example:7309 }
 
-# One for each bottleneck on the way to the phones. A link has either the subnets of its phones, and is served by the edges, or
-# addresses of its own, which make it an edge of that one link.
+# One for each bottleneck on the way to the phones.
 links:
   - name: north-1
-    id: 0 # 0 to 65535; plans name the link by it, so it never changes
+    id: 0 # 0 to 65535; plans and drains name the link by it, so it never changes
     kbps: 300000 # the rate on the wire towards the phones; a reload applies a change
-    public: north-1.hall.example:443 # phones dial it, and the certificate that they see must name this host
-    address: north-1.hall.example:7300 # other links fetch segments from it
-    ops: north-1.hall.example:7309
-  - { name: north-2, id: 1, kbps: 300000, public: north-2.hall.example:443, address: north-2.hall.example:7300, ops: north-2.hall.example:7309 }
-  - { name: south-1, id: 2, kbps: 300000, subnets: [10.20.8.0/22, "2001:db8:8::/64"] }
+    subnets: [10.20.0.0/22, "2001:db8::/64"] # the addresses of its phones
+  - { name: north-2, id: 1, kbps: 300000, subnets: [10.20.4.0/22, "2001:db8:4::/64"] }
+  # With addresses in place of subnets, a link is an edge too, of that one link, on a machine of its own.
+  # - { name: annex, id: 2, kbps: 300000, public: annex.watch.hall.example:443, address: annex.hall.example:7300, ops: annex.hall.example:7309 }
 
 # The cameras. `kestrel camera` runs all that have a source, and `kestrel camera NAME` one.
 feeds:
@@ -93,10 +93,10 @@ replays_mb: 12000
 # Leave this as it is. In the nodes' copies it says when those two last changed, so that an origin with an older file deletes nothing.
 bounds_set_at: 0
 
-# The most video that a link holds in memory. It uses three fifths of this while its fans watch 12 feeds or fewer. The whole
+# The most video that an edge holds in memory. It uses three fifths of this while its fans watch 12 feeds or fewer. The whole
 # process takes about 65 MB more, or 100 MB with many feeds, and an eighth of any video over 270 MB.
-# 0 means 80 for each 300 Mbit/s of the link's kbps, and at least 80.
-# With less, a full link whose fans watch many feeds drops segments that it is still sending, and they stall.
+# 0 means 80 for each 300 Mbit/s that it sends while another edge is down, and at least 80.
+# With less, a full edge whose fans watch many feeds drops segments that it is still sending, and they stall.
 cache_mb: 0
 
 # How fans get in (docs/doors.md).
@@ -127,8 +127,8 @@ profiling: false
 # How much of each link's payload a plan may grant. Start-ups and rescues need none kept back, since they go first.
 book_percent: 100
 
-# What links use towards phones, by the kernel's name for it. BBR keeps its rate when a radio loses packets, and Cubic
-# does not. A link whose kernel does not offer it says so at its start, and uses the machine's default.
+# What edges use towards phones, by the kernel's name for it. BBR keeps its rate when a radio loses packets, and Cubic
+# does not. An edge whose kernel does not offer it says so at its start, and uses the machine's default.
 congestion_control: bbr
 
 # end of venue

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"maps"
 	"reflect"
 	"strings"
@@ -26,7 +27,7 @@ func TestTheVenueFileShowsTheDefaults(t *testing.T) {
 
 func TestTheVenueFileShowsEveryKey(t *testing.T) {
 	var shown any
-	if err := yaml.Unmarshal(VenueFile, &shown); err != nil {
+	if err := yaml.Unmarshal(bytes.ReplaceAll(VenueFile, []byte("  # - "), []byte("  - ")), &shown); err != nil {
 		t.Fatal(err)
 	}
 	wantKeys(t, "", reflect.TypeFor[venue.Venue](), shown)

@@ -28,6 +28,17 @@
     - ansible.builtin.import_tasks: tasks/start.yml
       when: step == 'start'
 
+# The controllers say whether a node can be spared, so they must know the new venue first.
+- name: Prepare for the restarts
+  hosts: nodes
+  gather_facts: false
+  any_errors_fatal: true
+  tasks:
+    - ansible.builtin.import_tasks: tasks/reload.yml
+      when: step == 'keep' and role == 'controller'
+    - ansible.builtin.import_tasks: tasks/undrain.yml
+      when: groups.controllers | map('extract', hostvars, 'step') | reject('eq', 'start') | list != []
+
 # One that is not ready goes first: the others' restarts wait for it, and this may be the change that mends it.
 - name: Restart one node at a time
   hosts: >-
@@ -45,8 +56,9 @@
   any_errors_fatal: true
   tasks:
     - ansible.builtin.import_tasks: tasks/reload.yml
-      when: step == 'keep'
+      when: step == 'keep' and role != 'controller'
     - ansible.builtin.import_tasks: tasks/await.yml
+    - ansible.builtin.import_tasks: tasks/undrain.yml
 
     - name: Start with the machine
       ansible.builtin.systemd: { name: "{{ unit }}", enabled: true }

@@ -19,6 +19,7 @@ scripts:
 contents:
   - { src: "${PROGRAM}", dst: /usr/bin/kestrel, expand: true }
   - { src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/ }
+  - { src: deploy/systemd/kestrel@edge.service.d, dst: /usr/lib/systemd/system/kestrel@edge.service.d, type: tree }
   - { src: deploy/systemd/kestrel.sysusers, dst: /usr/lib/sysusers.d/kestrel.conf }
   - { src: deploy/systemd/kestrel.rules, dst: /usr/lib/udev/rules.d/60-kestrel.rules }
   - { src: deploy/systemd/kestrel-link.sysctl, dst: /usr/share/kestrel/kestrel-link.sysctl }

@@ -64,6 +64,32 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The {{ $labels.role }} {{ $labels.node }} is running but not ready." }
 
+      - alert: KestrelEdgeOutOfService
+        # An edge that fails its phones is tried again now and then, and is up for those few seconds.
+        expr: |
+          sum by (edge, state) (count_over_time(kestrel_hall_edge_state{state!~"up|draining"}[1m]))
+          > on (edge) group_left sum by (edge) (count_over_time(kestrel_hall_edge_state[1m])) / 2
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "The edge {{ $labels.edge }} is out of service: {{ $labels.state }}." }
+
+      - alert: KestrelEdgeLeftDrained
+        expr: max by (edge) (kestrel_hall_edge_state{state="draining"}) == 1
+        for: 1h
+        labels: { severity: warn }
+        annotations: { summary: "The edge {{ $labels.edge }} has been drained for an hour." }
+
+      - alert: KestrelShortOfFiles
+        expr: process_open_fds{job="kestrel"} > 0.6 * process_max_fds{job="kestrel"}
+        labels: { severity: warn }
+        annotations: { summary: "{{ $labels.instance }} has too few files left to take the phones of an edge that fails." }
+
+      - alert: KestrelLinkUnreachable
+        expr: max by (link) (kestrel_hall_link_trouble{state="unreachable"}) == 1
+        for: 30s
+        labels: { severity: warn }
+        annotations: { summary: "Phones get nothing over {{ $labels.link }}." }
+
       - alert: KestrelLinkDegraded
         expr: max by (link) (kestrel_hall_link_trouble{state="degraded"}) == 1
         for: 1m

@@ -173,3 +173,38 @@ tests:
         exp_alerts:
           - exp_labels: { witness: encoder, severity: warn }
             exp_annotations: { summary: "No controller reaches the witness encoder. If another machine fails, drains may be refused." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_hall_edge_state{edge="e0",state="up"}', values: 1+0x20 _ _ 1+0x40 }
+      - { series: 'kestrel_hall_edge_state{edge="e0",state="down"}', values: _x21 1 1 stale }
+      - { series: 'kestrel_hall_edge_state{edge="e1",state="up"}', values: 1+0x10 _x5 1 _x5 1 _x5 }
+      - { series: 'kestrel_hall_edge_state{edge="e1",state="unreachable"}', values: _x11 1+0x4 _ 1+0x4 _ 1+0x4 }
+      - { series: 'kestrel_hall_edge_state{edge="e2",state="draining"}', values: 1+0x750 }
+      - { series: 'kestrel_hall_link_trouble{link="L0",state="unreachable"}', values: 1+0x30 }
+      - { series: 'process_open_fds{job="kestrel",instance="e0"}', values: 0+50x20 }
+      - { series: 'process_max_fds{job="kestrel",instance="e0"}', values: 1024+0x20 }
+    alert_rule_test:
+      - { alertname: KestrelEdgeOutOfService, eval_time: 1m }
+      - alertname: KestrelEdgeOutOfService
+        eval_time: 2m10s
+        exp_alerts:
+          - exp_labels: { edge: e1, state: unreachable, severity: page }
+            exp_annotations: { summary: "The edge e1 is out of service: unreachable." }
+      - { alertname: KestrelEdgeLeftDrained, eval_time: 59m }
+      - alertname: KestrelEdgeLeftDrained
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: { edge: e2, severity: warn }
+            exp_annotations: { summary: "The edge e2 has been drained for an hour." }
+      - alertname: KestrelLinkUnreachable
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { link: L0, severity: warn }
+            exp_annotations: { summary: "Phones get nothing over L0." }
+      - { alertname: KestrelShortOfFiles, eval_time: 50s }
+      - alertname: KestrelShortOfFiles
+        eval_time: 80s
+        exp_alerts:
+          - exp_labels: { job: kestrel, instance: e0, severity: warn }
+            exp_annotations: { summary: "e0 has too few files left to take the phones of an edge that fails." }

@@ -9,10 +9,11 @@ scrape_configs:
   - job_name: kestrel
     static_configs:
       - targets:
-          - c0.hall.example:7109
-          - c1.hall.example:7109
-          - c2.hall.example:7109
-          - o0.hall.example:7209
-          - o1.hall.example:7209
-          - north-1.hall.example:7309
-          - north-2.hall.example:7309
+          - server0.hall.example:7109
+          - server1.hall.example:7109
+          - server2.hall.example:7109
+          - server0.hall.example:7209
+          - server1.hall.example:7209
+          - server0.hall.example:7309
+          - server1.hall.example:7309
+          - server2.hall.example:7309

@@ -108,6 +108,9 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 
 	s := &session{conn: conn, end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2), reported: make(chan struct{}, 1)}
 	err := s.identify()
+	if link, listed := c.node.Venue().Link(s.peer.Name); listed && link.Shared() {
+		err = errors.New("it is a link that has been left to the edges, one of which may now have its number")
+	}
 	if err != nil {
 		slog.Debug("refused a connection", "from", socket.RemoteAddr().String(), "error", err)
 		return

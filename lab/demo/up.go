@@ -157,6 +157,10 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	if err != nil {
 		return err
 	}
+	operator, err := d.OperatorFolder()
+	if err != nil {
+		return err
+	}
 	port := strconv.Itoa(door.Port)
 	here, outside := "http://"+net.JoinHostPort("localhost", port), "http://"+net.JoinHostPort(door.IP.String(), port)
 	if door.IP.IsUnspecified() {
@@ -175,14 +179,15 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
   Watch        %s
   On a phone   %s
   Console      http://localhost:%d  can kill the leader, or a link.
+  Commands     %[7]s status --dir %[9]s
 
   Other players need a ticket:
-    TICKET=%s
+    TICKET=%[4]s
     ffplay %s/hls/$TICKET/%s/index.m3u8
     %s gateway --ticket $TICKET %[5]s
 
 Logs are in %[8]s. Ctrl-C stops it all.
-`, here, phone, console.Port, ticket, link, mainCamera, d.Program(drill.Product), d.Dir)
+`, here, phone, console.Port, ticket, link, mainCamera, d.Program(drill.Product), d.Dir, operator)
 	return nil
 }
 

@@ -64,6 +64,12 @@ func (h *hall) newFan(seat int) *fan {
 	for i := range 2 {
 		link := h.venue.Links[(seat+i)%len(h.venue.Links)]
 		config.Paths = append(config.Paths, viewer.Path{Link: link.ID, Address: link.Public})
+		if link.Shared() {
+			config.Paths[i].LocalAddress = phoneAddress(link.ID, seat)
+		}
+	}
+	for _, e := range h.venue.Edges {
+		config.Edges = append(config.Edges, viewer.Edge{ID: e.ID, Address: e.Public})
 	}
 	f.Viewer, err = viewer.Open(config)
 	rig.Must(h.t, err)

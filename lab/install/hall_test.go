@@ -21,10 +21,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// The two releases that `make test-install` builds, of the same source.
-const older, newer = "1.0.0", "1.1.0"
+// `make test-install` builds the last release, and two more of today's source.
+const released, older, newer = "0.4.0", "1.0.0", "1.1.0"
 
-// camera is the host of the cameras' encoders. Every other host has the name of its node.
+// camera is the host of the cameras' encoders. Every other host has the name of its node, or is a server with several.
 const camera = "encoder"
 
 // hall is a venue of test hosts, and its operator's machine.
@@ -41,15 +41,20 @@ func needHosts(t *testing.T) {
 	}
 }
 
-// install boots the hosts of a venue, and has the playbook install the older release on them.
-func install(t *testing.T) *hall {
+func newHall(t *testing.T) *hall {
 	needHosts(t)
 	dir := filepath.Join(*work, "run", t.Name())
 	rig.Must(t, os.MkdirAll(dir, 0o755))
 	t.Log("the logs are in", dir)
 	h := &hall{network: newNetwork(t, dir), venue: venue.Default()}
+	h.venue.Ladder = plan.Ladder{200, 400, 800}
+	return h
+}
+
+// install boots a host for each node of a venue, and has the playbook install the older release on them.
+func install(t *testing.T) *hall {
+	h := newHall(t)
 	v := h.venue
-	v.Ladder = plan.Ladder{200, 400, 800}
 	for i := range 3 {
 		c := h.add(fmt.Sprint("c", i))
 		v.Controllers = append(v.Controllers, venue.Controller{Name: c.name, Address: c.at(7100), Peer: c.at(7101), Console: c.at(7102), Ops: c.at(opsPort)})
@@ -142,7 +147,7 @@ func (h *hall) wantRefusal(wait func() (string, error), words ...string) {
 }
 
 func (h *host) unit() string {
-	return map[byte]string{'c': "kestrel@controller", 'o': "kestrel@origin", 'L': "kestrel@link", 'e': "kestrel-camera@main"}[h.name[0]]
+	return map[byte]string{'c': "kestrel@controller", 'o': "kestrel@origin", 'L': "kestrel@link", 's': "kestrel@edge", 'e': "kestrel-camera@main"}[h.name[0]]
 }
 
 func (h *host) property(name string) string {

@@ -3,6 +3,7 @@ package install
 import (
 	"flag"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -52,12 +54,18 @@ func newNetwork(t *testing.T, dir string) *network {
 	// A bridge with no address of its own takes one of its ports', and changes it as they come and go.
 	run(t, "ip", "link", "add", bridge, "address", "02:00:00:00:00:01", "up", "type", "bridge")
 	run(t, "ip", "address", "add", "10.77.0.1/24", "dev", bridge)
+	run(t, "ip", "address", "replace", "10.78.0.1/16", "dev", "lo") // all of them, for phoneAddress
 	t.Cleanup(func() { run(t, "ip", "link", "delete", bridge) })
 
 	run(t, "ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", filepath.Join(dir, "key"))
 	write(t, filepath.Join(dir, "known_hosts"), "* "+run(t, "cat", filepath.Join(*work, "debian/etc/ssh/ssh_host_ed25519_key.pub")))
 	write(t, n.sshConfig(), fmt.Sprintf("User admin\nIdentityFile %[1]s/key\nUserKnownHostsFile %[1]s/known_hosts\n", dir))
 	return n
+}
+
+// phoneAddress is the test's own address as one seat on one shared link, whose subnet has 20 bits.
+func phoneAddress(link plan.LinkID, seat int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 78, byte(link)<<4 | byte(seat/250), byte(1 + seat%250)})
 }
 
 func (n *network) sshConfig() string { return filepath.Join(n.dir, "ssh_config") }
@@ -94,7 +102,7 @@ func (h *host) boot() {
 	rig.Must(h.t, syscall.Mount("overlay", h.disk("root"), "overlay", 0, layers))
 	write(h.t, h.disk("root/etc/hostname"), h.name)
 	write(h.t, h.disk("root/etc/hosts"), "127.0.0.1 localhost "+h.name)
-	write(h.t, h.disk("root/etc/systemd/network/10-venue.network"), "[Match]\nName=host0\n[Network]\nLinkLocalAddressing=no\nAddress="+h.address+"/24\n")
+	write(h.t, h.disk("root/etc/systemd/network/10-venue.network"), "[Match]\nName=host0\n[Network]\nLinkLocalAddressing=no\nGateway=10.77.0.1\nAddress="+h.address+"/24\n")
 	write(h.t, h.disk("root/home/admin/.ssh/authorized_keys"), run(h.t, "cat", filepath.Join(h.dir, "key.pub")))
 
 	join := ""

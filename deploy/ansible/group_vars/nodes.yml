@@ -7,8 +7,12 @@ ansible_ssh_extra_args: -o ServerAliveInterval=5
 
 camera: "{{ role == 'encoder' }}"
 unit: "{{ 'kestrel-' ~ inventory_hostname if camera else 'kestrel@' ~ role }}"
+user: "{{ 'kestrel-edge' if role == 'edge' else 'kestrel' }}"
 folder: /var/lib/kestrel/{{ role }}
 hall_folder: "{{ hall | realpath }}/{{ 'encoder' if camera else inventory_hostname }}"
+operator: "--dir={{ hall | realpath }}/operator"
+# It exists while a drain of the node is the playbook's own, so that the next run undoes the drain of one that was cut short.
+drain_mark: "{{ hall_folder }}/drained-by-playbook"
 
 # tasks/survey.yml sets `survey`, and tasks/decide.yml sets `wanted`, the fingerprint of hall_folder.
 node: "{{ survey.stdout | from_yaml }}"
@@ -24,6 +28,6 @@ survey_script: |
   echo "state: $(systemctl is-active {{ unit }})"
   echo "status: '$(systemctl show --value --property StatusText {{ unit }} | sed "s/'/''/g")'"
   echo "running: $(cat /run/{{ unit | replace('@', '-') }}/fingerprint.json || echo {})"
-  echo "installed: $(runuser -u kestrel -- /usr/bin/kestrel fingerprint --dir {{ folder }} || echo {})"
+  echo "installed: $(runuser -u {{ user }} -- /usr/bin/kestrel fingerprint --dir {{ folder }} || echo {})"
 
 run_again: Mend that and run the playbook again, which goes on from here.

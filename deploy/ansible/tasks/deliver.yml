@@ -21,8 +21,8 @@
   environment: { DEBIAN_FRONTEND: noninteractive }
   when: camera
 
-- name: Set the kernel for a link
-  when: role == 'link'
+- name: Set the kernel for an edge
+  when: role in ['edge', 'link']
   block:
     - name: Keep the kernel's settings for every boot
       ansible.builtin.file: { src: /usr/share/kestrel/kestrel-link.sysctl, dest: /etc/sysctl.d/60-kestrel.conf, state: link }
@@ -31,12 +31,15 @@
       ansible.builtin.command: /lib/systemd/systemd-sysctl /etc/sysctl.d/60-kestrel.conf
       changed_when: false
 
+- name: Make the folder that the machine's nodes share
+  ansible.builtin.file: { path: /var/lib/kestrel, state: directory, owner: root, group: root, mode: "0755" }
+
 - name: Make the node's folder
-  ansible.builtin.file: { path: "{{ folder }}/data", state: directory, owner: kestrel, group: kestrel, mode: "0700" }
+  ansible.builtin.file: { path: "{{ folder }}/data", state: directory, owner: "{{ user }}", group: "{{ user }}", mode: "0700" }
 
 - name: Copy its keys and the venue file
   ansible.builtin.copy:
-    { src: "{{ hall_folder }}/{{ item }}", dest: "{{ folder }}/", owner: kestrel, group: kestrel, mode: "0600", directory_mode: "0700" }
+    { src: "{{ hall_folder }}/{{ item }}", dest: "{{ folder }}/", owner: "{{ user }}", group: "{{ user }}", mode: "0600", directory_mode: "0700" }
   loop: [keys, venue.yaml]
   diff: false # it would print the keys
   register: copied

@@ -11,7 +11,7 @@
   ansible.builtin.set_fact:
     listed: "{{ lookup('file', hall | realpath ~ '/operator/venue.yaml') | from_yaml }}"
 
-# In the order of their restarts. After new roots, the origins must come before the links.
+# In the order of their restarts. After new roots, the origins must come before the edges.
 - name: List the nodes
   ansible.builtin.add_host:
     name: "{{ item.name }}"
@@ -21,7 +21,8 @@
   loop: >-
     {{ listed.controllers | map('combine', {'role': 'controller'}) | list
        + listed.origins | map('combine', {'role': 'origin'}) | list
-       + listed.links | map('combine', {'role': 'link'}) | list }}
+       + listed.edges | default([]) | map('combine', {'role': 'edge'}) | list
+       + listed.links | selectattr('public', 'defined') | map('combine', {'role': 'link'}) | list }}
   loop_control: { label: "{{ item.name }}" }
   when: item.name not in skip.split(',')
   changed_when: false
@@ -39,7 +40,7 @@
 
 - name: Check that no machine has two nodes of one role
   ansible.builtin.fail: { msg: "Two {{ item }} have the same host. A machine has one folder and one unit for each role." }
-  loop: [controllers, origins, links]
+  loop: [controllers, origins, edges, links]
   vars:
     machines: "{{ groups[item] | default([]) | map('extract', hostvars, 'ansible_host') | list }}"
   when: machines | unique != machines

@@ -17,3 +17,5 @@
 - ansible.builtin.import_tasks: await.yml
   vars:
     await_seconds: "{{ ready_seconds if restarted.rc == 0 else 0 }}"
+
+- ansible.builtin.import_tasks: undrain.yml

@@ -1,6 +1,31 @@
+# With few fans, another edge may have none, and nothing then shows that phones can reach it. A drain finds that out.
+- name: Ask whether the edge needs a drain
+  ansible.builtin.command:
+    argv: [kestrel, can-stop, "{{ inventory_hostname }}", "{{ operator }}", "--without={{ skip }}"]
+  delegate_to: localhost
+  register: spare
+  until: spare.rc == 0 or 'kestrel drain' in spare.stderr
+  retries: "{{ spare_seconds | int // 2 }}"
+  delay: 2
+  changed_when: false
+  failed_when: false
+  ignore_errors: true
+  when: role == 'edge'
+
+- name: Drain it
+  when: role == 'edge' and 'kestrel drain' in spare.stderr
+  delegate_to: localhost
+  block:
+    - name: Mark the drain as the playbook's
+      ansible.builtin.file: { path: "{{ drain_mark }}", state: touch, mode: "0600" }
+
+    - name: Store the drain
+      ansible.builtin.command: { argv: [kestrel, drain, "{{ inventory_hostname }}", "{{ operator }}"] }
+      changed_when: true
+
 - name: Wait until the venue can spare the node
   ansible.builtin.command:
-    argv: [kestrel, can-stop, "{{ inventory_hostname }}", --dir, "{{ hall | realpath }}/operator", "--without={{ skip }}"]
+    argv: [kestrel, can-stop, "{{ inventory_hostname }}", "{{ operator }}", "--without={{ skip }}"]
   delegate_to: localhost
   register: spare
   until: spare.rc == 0

@@ -4,6 +4,15 @@
 
 - ansible.builtin.import_tasks: deliver.yml
 
+- name: Retire a link whose place the edge takes
+  ansible.builtin.systemd: { name: kestrel@link, state: stopped, enabled: false }
+  when: role == 'edge' and ansible_host not in link_hosts
+  vars:
+    own: "{{ listed.links | selectattr('public', 'defined') | list }}"
+    link_hosts: >-
+      {{ (own | map(attribute='public') | list + own | map(attribute='address', default='') | list)
+         | map('regex_replace', ':[0-9]+$', '') | map('trim', '[]') | list }}
+
 # The first `kestrel init` leaves a mark in the data folder of each controller and origin, which says that an empty
 # disk is the venue's first and not a lost one. A mark must never be used twice. So it is deleted here before the node
 # starts, and one that comes back from a backup is not delivered while a node of its role is in service.
