@@ -21,6 +21,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
+- [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.

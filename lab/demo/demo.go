@@ -48,6 +48,8 @@ type Config struct {
 	Loopback bool
 	Ladder   plan.Ladder
 	LinkKbps plan.Kbps
+	// Edges is how many servers share the links. With none, each link has an address of its own.
+	Edges int
 	// LiveDelayS is the venue's live_delay_s, or 0 for the default.
 	LiveDelayS float64
 	// Name and Brand are the venue's, unless they are empty.
@@ -122,7 +124,7 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 
 // scenario is a ring of links, with fans who each reach two or three neighbours.
 func (c Config) scenario() *scenario.Scenario {
-	s := &scenario.Scenario{Name: "up", DurationS: evening.Seconds(), Ladder: c.Ladder, LiveDelayS: c.LiveDelayS, Controllers: 3, Origins: 2}
+	s := &scenario.Scenario{Name: "up", DurationS: evening.Seconds(), Ladder: c.Ladder, LiveDelayS: c.LiveDelayS, Controllers: 3, Origins: 2, Edges: c.Edges}
 	s.Viewers = []scenario.Viewer{{ID: guest, Paths: scenario.Paths{}}}
 	for i := range links {
 		s.Links = append(s.Links, scenario.Link{ID: fmt.Sprint("L", i), Kbps: c.LinkKbps})
@@ -160,11 +162,14 @@ func (d *Demo) dialBackhaul(ctx context.Context, _, address string) (net.Conn, e
 	return d.Backhaul().Dial(ctx, netip.Addr{}, address)
 }
 
-// DialLink connects to a link's public address over a shaped path.
+// DialLink connects to a link's or an edge's public address over a shaped path. Every edge is reached over the first link.
 func (d *Demo) DialLink(ctx context.Context, _, address string) (net.Conn, error) {
+	if slices.ContainsFunc(d.Venue.Edges, func(e venue.Edge) bool { return e.Public == address }) {
+		return d.DialEdge(ctx, guest, d.Venue.Links[0].Name, address)
+	}
 	i := slices.IndexFunc(d.Venue.Links, func(l venue.Link) bool { return l.Public == address })
 	if i < 0 {
-		return nil, fmt.Errorf("no link is at %s", address)
+		return nil, fmt.Errorf("no server is at %s", address)
 	}
 	return d.Dial(ctx, guest, d.Venue.Links[i])
 }

@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-// Door lets browsers and players outside the emulated network in. It serves each link under /NAME/, in plain HTTP,
-// and carries that to the link over TLS and a shaped path. So there is one port to reach and no certificate to trust.
+// Door lets browsers and players outside the emulated network in. It serves each edge under /NAME/, in plain HTTP,
+// and carries that to the edge over TLS and a shaped path. So there is one port to reach and no certificate to trust.
 //
 // Whoever asks for / gets a ticket of their own.
 func (d *Demo) Door() http.Handler {
@@ -28,10 +28,10 @@ func (d *Demo) Door() http.Handler {
 		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
 	}
 	mux := http.NewServeMux()
-	for _, link := range d.Venue.Links {
-		mux.Handle("/"+link.Name+"/", http.StripPrefix("/"+link.Name, &httputil.ReverseProxy{
+	for _, edge := range d.Venue.AllEdges() {
+		mux.Handle("/"+edge.Name+"/", http.StripPrefix("/"+edge.Name, &httputil.ReverseProxy{
 			Rewrite: func(r *httputil.ProxyRequest) {
-				r.Out.URL.Scheme, r.Out.URL.Host = "https", link.Public
+				r.Out.URL.Scheme, r.Out.URL.Host = "https", edge.Public
 			},
 			ModifyResponse: d.readdress, Transport: transport, FlushInterval: -1, ErrorLog: quiet,
 		}))
@@ -40,24 +40,24 @@ func (d *Demo) Door() http.Handler {
 	return mux
 }
 
-// welcome sends a guest to the fan page on a link that is alive.
+// welcome sends a guest to the fan page on an edge that is alive.
 func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
 	ticket, err := d.Ticket()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	for _, link := range d.Venue.Links {
-		if conn, err := d.DialLink(r.Context(), "tcp", link.Public); err == nil {
+	for _, edge := range d.Venue.AllEdges() {
+		if conn, err := d.DialLink(r.Context(), "tcp", edge.Public); err == nil {
 			_ = conn.Close()
-			http.Redirect(w, r, "/"+link.Name+"/#ticket="+ticket, http.StatusSeeOther)
+			http.Redirect(w, r, "/"+edge.Name+"/#ticket="+ticket, http.StatusSeeOther)
 			return
 		}
 	}
-	http.Error(w, "Every link is down. Try again in a few seconds.", http.StatusServiceUnavailable)
+	http.Error(w, "Every edge is down. Try again in a few seconds.", http.StatusServiceUnavailable)
 }
 
-// readdress changes the links' own addresses, in discovery, steering and redirects, to those behind the door.
+// readdress changes the edges' own addresses, in discovery, steering and redirects, to those behind the door.
 func (d *Demo) readdress(response *http.Response) error {
 	if location := response.Header.Get("Location"); location != "" {
 		response.Header.Set("Location", d.behindDoor(response.Request.Host, location))
@@ -75,9 +75,9 @@ func (d *Demo) readdress(response *http.Response) error {
 
 func (d *Demo) behindDoor(door, text string) string {
 	var pairs []string
-	for _, link := range d.Venue.Links {
+	for _, edge := range d.Venue.AllEdges() {
 		for _, end := range []string{`"`, "/"} {
-			pairs = append(pairs, "https://"+link.Public+end, "http://"+door+"/"+link.Name+end)
+			pairs = append(pairs, "https://"+edge.Public+end, "http://"+door+"/"+edge.Name+end)
 		}
 	}
 	return strings.NewReplacer(pairs...).Replace(text)

@@ -29,8 +29,8 @@ func (d *Demo) addKillButtons(response *http.Response) error {
 	}
 	page, err := io.ReadAll(response.Body)
 	buttons := []byte(`<p id="kill"><button value="leader">Kill the leader</button>`)
-	for _, link := range d.Venue.Links {
-		buttons = fmt.Appendf(buttons, ` <button value="link/%s">Kill %[1]s</button>`, link.Name)
+	for _, edge := range d.Venue.AllEdges() {
+		buttons = fmt.Appendf(buttons, ` <button value="edge/%s">Kill %[1]s</button>`, edge.Name)
 	}
 	buttons = append(buttons, ` <output></output></p><script type="module" src="kill.js"></script></header>`...)
 	err = errors.Join(err, response.Body.Close())
@@ -46,11 +46,11 @@ func (d *Demo) killing(console http.Handler) http.Handler {
 		w.Header().Set("Content-Type", "text/javascript")
 		_, _ = io.WriteString(w, killScript)
 	})
-	mux.HandleFunc("POST /kill/link/{name}", func(w http.ResponseWriter, r *http.Request) {
-		if link, ok := d.Venue.Link(r.PathValue("name")); ok {
-			d.strike(w, link.Name)
+	mux.HandleFunc("POST /kill/edge/{name}", func(w http.ResponseWriter, r *http.Request) {
+		if edge, ok := d.Venue.Edge(r.PathValue("name")); ok {
+			d.strike(w, edge.Name)
 		} else {
-			http.Error(w, "No such link.", http.StatusNotFound)
+			http.Error(w, "No such edge.", http.StatusNotFound)
 		}
 	})
 	mux.HandleFunc("POST /kill/leader", func(w http.ResponseWriter, _ *http.Request) {

@@ -17,21 +17,24 @@ import (
 // change to the player (journal/promise-checks.md).
 var pageFaults = flag.Bool("page-faults", false, "run TestThePageAmidFaults, which takes three minutes")
 
+func (h *hall) processes(node string) []int { return descendants(h.Folder(node) + "\x00") }
+
+func (h *hall) signal(t *testing.T, node string, s syscall.Signal) {
+	pids := h.processes(node)
+	if len(pids) == 0 {
+		t.Fatalf("%s is not running", node)
+	}
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, s)
+	}
+}
+
 // away kills or pauses some nodes for a while.
 func (h *hall) away(t *testing.T, how string, span time.Duration, names ...string) {
-	signal := func(name string, s syscall.Signal) {
-		pids := descendants(h.Folder(name) + "\x00")
-		if len(pids) == 0 {
-			t.Fatalf("%s is not running", name)
-		}
-		for _, pid := range pids {
-			_ = syscall.Kill(pid, s)
-		}
-	}
 	for _, name := range names {
 		if how == "pause" {
-			signal(name, syscall.SIGSTOP)
-			defer signal(name, syscall.SIGCONT)
+			h.signal(t, name, syscall.SIGSTOP)
+			defer h.signal(t, name, syscall.SIGCONT)
 		} else {
 			rig.Must(t, h.Kill(name))
 			defer func() { rig.Must(t, h.Start(name)) }()

@@ -3,11 +3,15 @@ package demo_test
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -106,4 +110,29 @@ func TestBugThePageFitsAPhoneThatIsTurned(t *testing.T) {
 	e.picture(t, "turned")
 	e.do(t, "tap", "#full")
 	e.await(t, `full.ariaPressed === "true" && picture.clientWidth === innerWidth`)
+}
+
+// Origins take a segment that begins up to 0.1 s early, as other encoders' may.
+func TestBugASeekToAnEarlyKeyFrameLosesNoPicture(t *testing.T) {
+	e, dir := phonesOpen(t), t.TempDir()
+	run(t, "ffmpeg -v error -f lavfi -i testsrc2=size=256x144:rate=30 -t 10 -b:v 120k -c:v libx264 -bf 0 -g 999 -sc_threshold 0 "+
+		"-force_key_frames expr:gte(t,n_forced*2-0.067) -f hls -hls_time 1 -hls_list_size 0 -hls_segment_type fmp4 %s/s.m3u8", dir)
+	atEveryRung := func(name string) [][]byte {
+		video, err := os.ReadFile(filepath.Join(dir, name))
+		rig.Must(t, err)
+		return slices.Repeat([][]byte{video}, len(thin))
+	}
+	replay := ingest.Feed{Name: "early", Length: 5, Inits: atEveryRung("init.mp4")}
+	for seq := range replay.Length {
+		rig.Must(t, e.Encoder.Put(t.Context(), replay, seq, atEveryRung(fmt.Sprintf("s%d.m4s", seq))))
+	}
+	e.enter(t)
+	e.watch(t, "early")
+	e.awaitPlay(t, 1)
+	before := eval[string](t, e.browser, "video.currentSrc")
+	e.scrub(t, "scrubber.max * 0.4")
+	e.await(t, "video.currentSrc !== %q && video.duration < Infinity", before)
+	if held := eval[float64](t, e.browser, "video.buffered.end(0) - video.buffered.start(0)"); held < 5.9 {
+		t.Errorf("from 4 s of a replay of 10 s, the decoder has %.2f s", held)
+	}
 }

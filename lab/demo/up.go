@@ -27,7 +27,8 @@ import (
 
 const (
 	mainCamera = "camera1"
-	// With these the crowd sits in the middle of the ladder, so the loss of a link shows in everyone's bitrate.
+	edges      = 3
+	// With these the crowd sits in the middle of the ladder, so a fault shows in its bitrate.
 	linkKbps    = 30_000
 	replayEvery = time.Minute
 	replaysKept = 3
@@ -55,7 +56,7 @@ func Up(ctx context.Context, o Options, say io.Writer) error {
 	if err != nil {
 		return unlessEnded(ctx, err)
 	}
-	fmt.Fprintf(say, "Starting 3 controllers, 2 origins, %d links, 2 cameras and %d fans.\n", links, o.Fans)
+	fmt.Fprintf(say, "Starting 3 controllers, 2 origins, %d edges, %d links, 2 cameras and %d fans.\n", edges, links, o.Fans)
 	d, err := Open(ctx, config)
 	if err != nil {
 		return unlessEnded(ctx, err)
@@ -101,7 +102,7 @@ const crest = `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 28 32"><path
 	`<path fill="#0d2240" d="M3 7l11 4 11-4-8 8-3 11-3-11z"/></svg>`
 
 func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
-	config := Config{Dir: o.Dir, Loopback: !emulate.Allowed(), Ladder: venue.Default().Ladder, LinkKbps: linkKbps, Fans: o.Fans}
+	config := Config{Dir: o.Dir, Loopback: !emulate.Allowed(), Ladder: venue.Default().Ladder, LinkKbps: linkKbps, Edges: edges, Fans: o.Fans}
 	config.Brand = venue.Brand{Background: "#0d2240", Accent: "#ffc72c", Logo: base64.StdEncoding.EncodeToString([]byte(crest))}
 	if config.Loopback {
 		fmt.Fprintln(say, "Without root the kernel shapes no link and no path, and all nodes share loopback. "+
@@ -168,7 +169,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	} else {
 		here = outside
 	}
-	link := here + "/" + d.Venue.Links[0].Name
+	edge := here + "/" + d.Venue.Edges[0].Name
 	phone := "use this machine's address and port " + port + ". Anyone who reaches it can."
 	if !strings.HasPrefix(outside, "http://localhost:") {
 		phone = outside + "  or scan the code. Anyone on your network can."
@@ -178,7 +179,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	fmt.Fprintf(say, `
   Watch        %s
   On a phone   %s
-  Console      http://localhost:%d  can kill the leader, or a link.
+  Console      http://localhost:%d  can kill the leader, or an edge.
   Commands     %[7]s status --dir %[9]s
 
   Other players need a ticket:
@@ -187,7 +188,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
     %s gateway --ticket $TICKET %[5]s
 
 Logs are in %[8]s. Ctrl-C stops it all.
-`, here, phone, console.Port, ticket, link, mainCamera, d.Program(drill.Product), d.Dir, operator)
+`, here, phone, console.Port, ticket, edge, mainCamera, d.Program(drill.Product), d.Dir, operator)
 	return nil
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 )
 
+// Stop ends a node as an operator would, and waits for it.
+func (h *Hall) Stop(name string) error { return h.nodes[name].stop(syscall.SIGTERM) }
+
 // restartAll does what an operator does to upgrade: it stops each node here in turn, starts it, and waits until it is ready.
 func (h *Hall) restartAll(ctx context.Context, clock cue.Clock) {
 	if h.RestartFromS == 0 || !clock.Reach(ctx, h.RestartFromS) {

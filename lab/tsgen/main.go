@@ -26,7 +26,7 @@ const (
 	phonePath = "github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
-var messages = []string{"Hello", "Report", "Subscription", "Welcome", "Latest", "Cameras", "Challenge", "Attestation", "Status", "Piece"}
+var messages = []string{"Hello", "Report", "Tally", "Subscription", "Welcome", "Latest", "Cameras", "Challenge", "Attestation", "Status", "Piece"}
 
 var importsOfGenerated = regexp.MustCompile(`\{([^{}]*)\} from "[./]*generated"`)
 

@@ -43,6 +43,7 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
   kestrel.onFeeds = on.feeds;
   runPanel(kestrel);
   video.onerror = on.failed;
+  addEventListener("pagehide", ({ persisted }) => persisted || kestrel.leave()); // which frees its share, and tallies its last seconds
   return {
     venue: kestrel.venue,
     play: (feed, cue) => kestrel.play(video, feed, cue),

@@ -24,6 +24,7 @@ export enum PathState {
 }
 export const UNLIMITED = 1000000;
 export const GUESS = 20000;
+export const MAX_TALLIED = 8;
 
 export const NONCE_BYTES = 16;
 export const ATTESTATION_FEED = "/attestation";
@@ -57,6 +58,7 @@ export const MAX_PHONE_FRAME = 8192;
 export const MAX_LINK_FRAME = 524288;
 export const MAX_WISHES = 4;
 export const NO_CEILING = 1600;
+export const TALLY_EVERY = 2000000000;
 export const SECRET_END = "~";
 export const MOST_QUIET = 500000000;
 export const REPAIR_TIME = 200000000;
@@ -113,6 +115,7 @@ export const MOST_SLOTS = 5;
 export const ANSWER_TIME = 2000000000;
 export const HEAL_TIME = 4000000000;
 export const PROVEN_BYTES = 32768;
+export const TOLD_ENDED = 3;
 export const FEW_PARTS = 2;
 export const MOST_STUCK = 5;
 export const MOST_UNEARNED = 2;
@@ -141,6 +144,30 @@ export const Report = c.message(
   }),
 );
 export type Report = c.Value<typeof Report>;
+
+export const Tally = c.message(
+  "tally",
+  11,
+  c.record({
+    tally: c.record({
+      session: c.upTo(4294967295),
+      first: c.count,
+      links: c.list(4, c.upTo(65535)),
+      viewings: c.list(
+        8,
+        c.record({
+          feed: c.upTo(4294967295),
+          sought: c.flag,
+          ended: c.flag,
+          waitedMs: c.count,
+          startMs: c.count,
+          playedMs: c.list(16, c.count),
+        }),
+      ),
+    }),
+  }),
+);
+export type Tally = c.Value<typeof Tally>;
 
 export const Subscription = c.message(
   "subscription",

@@ -4,6 +4,7 @@
 // The phone says when each part is to play, and this keeps the element to that by its speed. After a seek the timeline
 // starts at the key frame before the point, and the element is sent to the point.
 import { concatBytes } from "@noble/hashes/utils.js";
+import { firstPictureMs } from "./boxes";
 import { now, slept } from "./clock";
 import { type Bytes, type Chunk, type Player, follows } from "./feeder";
 import { LEAST_PART_TIME, PARTS, PART_TIME } from "./generated";
@@ -156,9 +157,11 @@ export class MediaSourcePlayer implements Player {
     } else if (type !== this.type) {
       this.buffer.changeType?.(type); // WebKitGTK has none, and needs none for another level of H.264
     }
-    if (lead > 0) this.startAfter(lead / SECOND);
+    const atMs = positionOf(chunk.header.seq, chunk.header.index) * (PART_TIME / MILLISECOND);
+    // A key frame may be a little early. Before time 0 it would be dropped, and so would every picture up to the next.
+    const early = !this.last && (firstPictureMs(chunk.init, chunk.bytes) ?? atMs) < atMs;
+    if (lead > 0 || early) this.startAfter(lead / SECOND);
     if (!this.last || !follows(this.last.header, chunk.header)) {
-      const atMs = positionOf(chunk.header.seq, chunk.header.index) * (PART_TIME / MILLISECOND);
       this.buffer.timestampOffset = this.endS - atMs / 1000;
       this.runs = [...this.runs.slice(-KEPT_S), { fromS: this.endS, take: chunk.header.take, atMs }];
     }

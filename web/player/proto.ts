@@ -13,13 +13,21 @@ import {
   SUBPROTOCOL,
   Status,
   Subscription,
+  Tally,
   Welcome,
 } from "./generated";
 
-export type FromPhone = Hello | Report | Subscription | Latest | Challenge;
+export type FromPhone = Hello | Report | Tally | Subscription | Latest | Challenge;
 export type FromLink = Welcome | Latest | Cameras | Attestation | Status | Piece;
 
-const WRITERS = { hello: Hello, report: Report, subscription: Subscription, latest: Latest, challenge: Challenge };
+const WRITERS = {
+  hello: Hello,
+  report: Report,
+  tally: Tally,
+  subscription: Subscription,
+  latest: Latest,
+  challenge: Challenge,
+};
 const READERS = [Welcome, Latest, Cameras, Attestation, Status, Piece];
 
 /** Makes one frame. */

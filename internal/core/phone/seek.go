@@ -27,8 +27,11 @@ type Cue struct {
 
 // Seek is Watch from a cue.
 func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
-	p.Watch(now, name)
-	v := &p.viewing
+	v, feed := &p.viewing, media.ParseID(name).Feed
+	if p.tallier.end(now + max(cue.In, 0)); name != "" {
+		p.tallier.begin(now+max(cue.In, 0), feed, cue.Take != 0)
+	}
+	p.tap(now, name)
 	v.due, v.speed = now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed)
 	v.rewound, v.cued = !cue.Live || v.speed != plan.FullSpeed, cue.Take != 0
 	v.pace(0)

@@ -20,6 +20,7 @@ await page.addInitScript({ path: new URL("spy.js", import.meta.url).pathname });
 
 const commands = {
   goto: async (url) => void (await page.goto(url)),
+  reload: async () => void (await page.reload()),
   tap: (selector) => page.tap(selector),
   // Taps at some share of an element's width.
   touch: async (where) => {

@@ -17,7 +17,7 @@ import {
 } from "../generated";
 import { type Header, type Keys, continues, readHeader } from "../header";
 import { type Piece, fits } from "../joiner";
-import { type Position, indexOf, positionOf, seqOf } from "../media";
+import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
 import { type Duration, type Grant, type Kbps, type EdgeID, type PathReport, type PlanID, div } from "../plan";
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
@@ -37,6 +37,7 @@ import { Chooser, better } from "./rung";
 import { type Cue, cueUp } from "./seek";
 import type { Segment } from "./segment";
 import { Spares } from "./spares";
+import { Tallier } from "./tally";
 import { Viewing } from "./viewing";
 
 export interface Config {
@@ -106,6 +107,7 @@ export class Phone {
   private readonly chooser: Chooser;
   private readonly reporter: Reporter;
   private readonly challenger: Challenger;
+  private readonly tallier: Tallier;
   private work = new Work(0);
 
   constructor(private readonly config: Config) {
@@ -113,6 +115,7 @@ export class Phone {
     this.spares = new Spares(config);
     this.reporter = new Reporter(config.ticket, config.zeroMs);
     this.challenger = new Challenger(config.entropy, config.keys, this.paths, this.latest);
+    this.tallier = new Tallier(config.seed);
     this.viewing.partTime = 0;
   }
 
@@ -149,6 +152,10 @@ export class Phone {
   }
 
   watch(now: Duration, name: string): void {
+    this.seek(now, name, { take: 0, atMs: 0, speed: 0, live: true, in: 0 });
+  }
+
+  private tap(now: Duration, name: string): void {
     for (const a of this.paths.all) {
       a.forgetViewing();
       [a.outdated, a.checkAt, a.greeted] = [true, 0, false];
@@ -160,7 +167,9 @@ export class Phone {
   }
 
   seek(now: Duration, name: string, cue: Cue): void {
-    this.watch(now, name);
+    this.tallier.end(now + Math.max(cue.in, 0));
+    if (name !== "") this.tallier.begin(now + Math.max(cue.in, 0), parseID(name).feed, cue.take !== 0);
+    this.tap(now, name);
     cueUp(this.viewing, now, cue);
   }
 
@@ -229,6 +238,7 @@ export class Phone {
       this.dealer.deal(now, v, paths);
       rescuer.watch();
     }
+    if (v.ended) this.tallier.end(Math.max(now, v.due));
     this.send(c);
     [work.wake, this.work] = [c.wake, new Work(c.wake)];
     return work;
@@ -330,6 +340,7 @@ export class Phone {
       this.reporter.waited += v.stalled(c.now);
       if (v.started) this.aim.raise(c.now, v.stalled(c.now));
       const [header, lead, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim, this.paths)];
+      this.tallier.play(c.now, { rung: header.rung, from: plays, until: v.due });
       if (header.bytes > 0)
         this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime, skip: lead });
     }
@@ -396,6 +407,7 @@ export class Phone {
       const messages: FromPhone[] = [];
       if (a.subscribes) messages.push(this.subscription(c.now, a));
       messages.push(...this.latest.offer(c.now, v, a), ...this.challenger.ask(c.now, v, a));
+      if (a === carrier) messages.push(...this.tallier.tally(c.now, paths.describe()));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, edge: a.edge, messages });
     }

@@ -1,0 +1,111 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// toldEnded is how many tallies tell of a viewing's end, in case some are lost.
+const toldEnded = 3
+
+// tallier counts what the fan has seen, for the report of the night. All of a viewing's time is either played or waited.
+type tallier struct {
+	session  uint32
+	first    int // the number of viewings[0]
+	viewings []*tallied
+	feed     string // of the last, which a pause may have followed
+	sentAt   time.Duration
+}
+
+type tallied struct {
+	feed   plan.FeedKey
+	sought bool
+	// It lasts from one time until another, and has its first picture at startsAt. The last two are never until they are known.
+	from, startsAt, until time.Duration
+	// played is all that was handed to the player, by rung. Of that, ahead has what may not be over.
+	played []time.Duration
+	ahead  []shown
+	// By the last tally it had passed so many of those three times, and ends counts the tallies that had it ended.
+	passed, ends int
+}
+
+type shown struct {
+	rung        plan.Rung
+	from, until time.Duration
+}
+
+// end says by when every viewing so far ends.
+func (t *tallier) end(at time.Duration) {
+	for _, v := range t.viewings {
+		v.until = min(v.until, at)
+	}
+}
+
+func (t *tallier) begin(at time.Duration, feed string, cued bool) {
+	sought := cued && feed == t.feed
+	t.feed = feed
+	t.viewings = append(t.viewings, &tallied{feed: plan.KeyOf(feed), sought: sought, from: at, startsAt: never, until: never})
+	if len(t.viewings) > plan.MaxTallied {
+		t.first, t.viewings = t.first+1, t.viewings[1:]
+	}
+}
+
+func (t *tallier) play(now time.Duration, s shown) {
+	if s.until <= s.from {
+		return
+	}
+	v := t.viewings[len(t.viewings)-1]
+	for int(s.rung) >= len(v.played) {
+		v.played = append(v.played, 0)
+	}
+	v.played[s.rung] += s.until - s.from
+	v.startsAt, v.ahead = min(v.startsAt, s.from), append(slices.DeleteFunc(v.ahead, func(s shown) bool { return s.until <= now }), s)
+}
+
+// tally is the one to go with a report, or nil.
+func (t *tallier) tally(now time.Duration, paths []plan.Path) *proto.Tally {
+	due := now >= t.sentAt+proto.TallyEvery
+	for _, v := range t.viewings {
+		passed := 0
+		for _, at := range []time.Duration{v.from, v.startsAt, v.until} {
+			if at <= now {
+				passed++
+			}
+		}
+		due, v.passed = due || passed != v.passed, passed
+	}
+	if !due || len(t.viewings) == 0 {
+		return nil
+	}
+	tally := plan.Tally{Session: t.session, First: t.first}
+	for _, p := range paths {
+		tally.Links = append(tally.Links, p.Link)
+	}
+	for _, v := range t.viewings {
+		if tally.Viewings = append(tally.Viewings, v.at(now)); v.until <= now {
+			v.ends++
+		}
+	}
+	for t.sentAt = now; len(t.viewings) > 0 && t.viewings[0].ends >= toldEnded; t.first++ {
+		t.viewings = t.viewings[1:]
+	}
+	return &proto.Tally{Tally: tally}
+}
+
+func (v *tallied) at(now time.Duration) plan.Viewing {
+	told, at := plan.Viewing{Feed: v.feed, Sought: v.sought, Ended: v.until <= now}, max(v.from, min(now, v.until))
+	waited := at - v.from
+	for rung, played := range v.played {
+		for _, s := range v.ahead {
+			if int(s.rung) == rung {
+				played -= max(0, s.until-max(s.from, at))
+			}
+		}
+		told.PlayedMs, waited = append(told.PlayedMs, int(played.Milliseconds())), waited-played
+	}
+	told.WaitedMs, told.StartMs = int(waited.Milliseconds()), int((min(v.startsAt, at) - v.from).Milliseconds())
+	return told
+}

@@ -1,0 +1,65 @@
+package phone_test
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// tallied keeps the last that the phone has told of each viewing, and how often it told of its end.
+func (h *hall) tallied() (viewings map[int]plan.Viewing, ends map[int]int) {
+	viewings, ends = map[int]plan.Viewing{}, map[int]int{}
+	h.watch = func(work phone.Work) {
+		for _, send := range work.Sends {
+			for _, message := range send.Messages {
+				m, ok := message.(*proto.Tally)
+				for i := 0; ok && i < len(m.Tally.Viewings); i++ {
+					if viewings[m.Tally.First+i] = m.Tally.Viewings[i]; m.Tally.Viewings[i].Ended {
+						ends[m.Tally.First+i]++
+					}
+				}
+			}
+		}
+	}
+	return viewings, ends
+}
+
+// seen is what the fan has had of the viewing by now.
+func (h *hall) seen() plan.Viewing {
+	_, stalls := h.stalls()
+	played := make([]time.Duration, h.grant.Rung+1)
+	for _, p := range h.played {
+		played[p.Rung] += max(0, min(h.endOf(p), h.now)-p.Plays)
+	}
+	v := plan.Viewing{Feed: plan.KeyOf("main"), Ended: true, StartMs: int(h.startedIn() / ms), WaitedMs: int((h.startedIn() + stalls) / ms)}
+	for _, span := range played {
+		v.PlayedMs = append(v.PlayedMs, int(span/ms))
+	}
+	return v
+}
+
+func TestTalliesAddUpToWhatTheFanSaw(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 10))
+	told, ends := h.tallied()
+	h.tap("main")
+	h.run(3 * time.Second)
+	h.links[0].paused = true
+	h.run(7 * time.Second)
+	h.links[0].paused = false
+	h.run(3100 * ms)
+	want := map[int]plan.Viewing{0: h.seen()} // cut short, with video in hand
+	h.tapped, h.played, h.cue = h.now, nil, phone.Cue{Take: 1, At: 12 * time.Second}
+	h.phone.Seek(h.now, "main", h.cue)
+	h.work()
+	h.run(20 * time.Second)
+	sought := h.seen() // played out
+	sought.Sought = true
+	if want[1] = sought; !reflect.DeepEqual(told, want) || want[0].WaitedMs < 1000 || ends[0] != 3 {
+		t.Errorf("it told of %+v, and of their ends %v times, and the fan saw %+v", told, ends, want)
+	}
+}

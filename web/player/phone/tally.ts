@@ -1,0 +1,92 @@
+// Counts what the fan has seen, for the report of the night, as in tally.go.
+import { MAX_TALLIED, TALLY_EVERY, TOLD_ENDED, type Tally } from "../generated";
+import { type Duration, MILLISECOND, type PathReport, type Rung, div } from "../plan";
+
+interface Shown {
+  rung: Rung;
+  from: Duration;
+  until: Duration;
+}
+
+/** FNV-1a, in 32 bits. */
+const keyOf = (name: string) =>
+  new TextEncoder().encode(name).reduce((hash, byte) => Math.imul(hash ^ byte, 16777619) >>> 0, 2166136261);
+
+class Tallied {
+  startsAt = Infinity;
+  until = Infinity;
+  readonly played: Duration[] = [];
+  ahead: Shown[] = [];
+  passed = 0;
+  ends = 0;
+
+  constructor(
+    readonly feed: number,
+    readonly sought: boolean,
+    readonly from: Duration,
+  ) {}
+
+  at(now: Duration): Tally["tally"]["viewings"][number] {
+    const [{ feed, sought, from }, at] = [this, Math.max(this.from, Math.min(now, this.until))];
+    const played = [...this.played];
+    for (const s of this.ahead) played[s.rung] -= Math.max(0, s.until - Math.max(s.from, at));
+    return {
+      feed,
+      sought,
+      ended: this.until <= now,
+      waitedMs: div(
+        played.reduce((waited, span) => waited - span, at - from),
+        MILLISECOND,
+      ),
+      startMs: div(Math.min(this.startsAt, at) - from, MILLISECOND),
+      playedMs: played.map((span) => div(span, MILLISECOND)),
+    };
+  }
+}
+
+export class Tallier {
+  private first = 0;
+  private feed = "";
+  private readonly viewings: Tallied[] = [];
+  private sentAt: Duration = 0;
+
+  constructor(private readonly session: number) {}
+
+  end(at: Duration): void {
+    for (const v of this.viewings) v.until = Math.min(v.until, at);
+  }
+
+  begin(at: Duration, feed: string, cued: boolean): void {
+    const sought = cued && feed === this.feed;
+    this.feed = feed;
+    if (this.viewings.push(new Tallied(keyOf(feed), sought, at)) > MAX_TALLIED) this.forget();
+  }
+
+  play(now: Duration, s: Shown): void {
+    if (s.until <= s.from) return;
+    const v = this.viewings.at(-1)!;
+    while (s.rung >= v.played.length) v.played.push(0);
+    v.played[s.rung] += s.until - s.from;
+    [v.startsAt, v.ahead] = [Math.min(v.startsAt, s.from), [...v.ahead.filter(({ until }) => until > now), s]];
+  }
+
+  tally(now: Duration, paths: PathReport[]): Tally[] {
+    const { session, first, viewings } = this;
+    let due = now >= this.sentAt + TALLY_EVERY;
+    for (const v of viewings) {
+      const passed = [v.from, v.startsAt, v.until].filter((at) => at <= now).length;
+      [due, v.passed] = [due || passed !== v.passed, passed];
+    }
+    if (!due || viewings.length === 0) return [];
+    const tally = { session, first, links: paths.map(({ link }) => link), viewings: viewings.map((v) => v.at(now)) };
+    for (const v of viewings) if (v.until <= now) v.ends++;
+    while (viewings[0]?.ends >= TOLD_ENDED) this.forget();
+    this.sentAt = now;
+    return [{ type: "tally", tally }];
+  }
+
+  private forget(): void {
+    this.viewings.shift();
+    this.first++;
+  }
+}
