@@ -12,13 +12,14 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/kestrel-fabric/kestrel/internal/chart"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
 )
 
 //go:embed *.tmpl
 var files embed.FS
 
-var templates = template.Must(template.New("").Funcs(template.FuncMap{"figure": figure}).ParseFS(files, "*.tmpl"))
+var templates = template.Must(chart.Template().Funcs(template.FuncMap{"figure": figure}).ParseFS(files, "*.tmpl"))
 
 // Run is one of the runs on a page.
 type Run struct {
@@ -43,7 +44,7 @@ func Write(dir string, v *judge.Verdict) error {
 // WritePage writes the whole report on one run or two. The faults and the optimum that it shows are the first run's.
 func WritePage(path string, runs ...Run) error {
 	names := map[string]bool{}
-	var heatMaps []chart
+	var heatMaps []chart.Chart
 	for _, run := range runs {
 		for name := range run.Measures {
 			names[name] = true
@@ -63,7 +64,7 @@ func WritePage(path string, runs ...Run) error {
 
 // WritePlot writes the waits and the bitrates as an SVG picture.
 func WritePlot(path string, runs ...Run) error {
-	return render(path, "plot.tmpl", map[string]chart{"Waits": waits(runs), "Bitrates": bitrates(runs)})
+	return render(path, "plot.tmpl", map[string]chart.Chart{"Waits": waits(runs), "Bitrates": bitrates(runs)})
 }
 
 func render(path, name string, data any) error {
