@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -89,4 +91,25 @@ func TestALinkThatStillRunsDoesNotUnseatTheEdgeWithItsNumber(t *testing.T) {
 			t.Fatalf("the status is %s", status)
 		}
 	}
+}
+
+func TestBugALinkAndAnEdgeThatLeaveTheVenueLeaveTheStatus(t *testing.T) {
+	v := cluster.EdgeVenue(t, 1, 3, 2, 30_000)
+	h := newHall(t, v)
+	h.Open()
+	await := func(pattern string) {
+		rig.Eventually(t, func() error {
+			status := h.kestrel("status", "--dir", "hall/operator")
+			if !strings.Contains(status, pattern) || strings.Contains(status, "down") {
+				return errors.New(status)
+			}
+			return nil
+		})
+	}
+	await("2 of 2 up")
+	h.Kill("e2")
+	v.Edges, v.Links = v.Edges[:2], v.Links[:1]
+	h.init()
+	h.Signal(syscall.SIGHUP, h.Running()...)
+	await("1 of 1 up")
 }

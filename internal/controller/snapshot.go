@@ -29,7 +29,7 @@ type Snapshot struct {
 	// Slot is the leader's last, and zero if the leader does not answer.
 	Slot     Slot
 	Replicas []Replica
-	// Links has all that are in the venue file or have ever connected, sorted by ID.
+	// Links has all that are in the venue file or are connected as edges of their own, sorted by ID.
 	Links []Link
 	Edges []Edge
 	// Reports is sorted by viewer, with one for each viewer that is watching.
@@ -104,10 +104,15 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	s.Reports, s.Edges = c.intake.Reports(now), c.edges(now, phonesSince, state.DrainedEdges)
 	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
 	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
+	heardOf := 0
 	for _, l := range c.intake.Links() {
+		if _, named := links[l.Link]; !named { // it has left the venue file
+			continue
+		}
+		heardOf++
 		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Edge: l.Edge, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
 	}
-	missedLinks := len(links) > len(c.intake.Links())
+	missedLinks := len(links) > heardOf
 	answers := []Replica{self}
 	if !s.Returning {
 		answers = append(answers, c.others...)
@@ -217,7 +222,7 @@ func (c *Controller) linkNames() map[plan.LinkID]string {
 	defer c.mu.Unlock()
 	names := map[plan.LinkID]string{}
 	for id, edge := range c.callers {
-		if own := plan.LinkID(id); !slices.Contains(c.node.Topology().Edges(), id) && c.node.Topology().MayServe(id, own) {
+		if own := plan.LinkID(id); c.sessions[id] != nil && len(c.node.Venue().Edges) == 0 && !slices.Contains(c.node.Topology().Edges(), id) {
 			names[own] = edge.name
 		}
 	}

@@ -25,7 +25,7 @@ func (s snapshot) dependents() map[plan.LinkID]int {
 	counts := map[plan.LinkID]int{}
 	for _, r := range s.Reports {
 		for _, p := range r.Paths {
-			if draining[p.Link] && p.State == plan.Up && !moved(r.Viewer) {
+			if draining[p.Link] && (p.State == plan.Up || p.State == plan.Elsewhere) && !moved(r.Viewer) {
 				counts[p.Link]++
 			}
 		}

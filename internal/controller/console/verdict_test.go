@@ -58,6 +58,7 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 			},
 			"warn; c0 leads epoch 3; down: L1; draining: L0",
 		},
+		{func(s *snapshot) { s.Links[1].Status.Draining, s.Reports[1].Paths[0].State = true, plan.Elsewhere }, "warn; c0 leads epoch 3; draining: L1"},
 		{(*snapshot).drainAll, "warn; c0 leads epoch 3; 2 playing without a grant; draining: L0, L1"},
 		{
 			func(s *snapshot) { s.drainAll(); s.Reports[0].BufferMs = 0 },

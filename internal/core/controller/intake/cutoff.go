@@ -42,7 +42,7 @@ func (in *Intake) CutOff() int { return len(in.cutOff) }
 func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
 	sawHangUp := func(id plan.LinkID) bool {
 		l := in.link(id)
-		if l == nil || !l.Alive(now) {
+		if l == nil || !l.Alive(now) || in.sender(id).since > e.sent { // a newer sender has never had the viewer
 			return false
 		}
 		return !sealed(e.report) || !in.connected(id, e.viewer) // a stock player that has stopped may keep its connection

@@ -53,6 +53,14 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 		"it returns":              {func(e *evening) { e.pass(time.Minute, 2); e.report(7, plan.Playing); e.pass(plan.Slot, 0) }, 0},
 		"its link has just come":  {func(e *evening) { e.pass(time.Minute, 2); e.pass(time.Second, 0, 2) }, 1},
 		"it does not return":      {func(e *evening) { e.pass(time.Minute, 2); e.pass(returnsWithin+time.Second, 0, 2) }, 0},
+		"its edges are lost, and it does not follow its links": {func(e *evening) {
+			e.pass(2*time.Second, 2)
+			for range 10 {
+				e.Place(e.now, plan.Senders{{Link: 0, Edge: 2}, {Link: 1, Edge: 2}})
+				e.takeLink(e.now, Link{Status: plan.Status{Link: 0}, Edge: 2})
+				e.pass(plan.Slot, 2)
+			}
+		}, 1},
 		"it alone walks away": {func(e *evening) {
 			for range 30 {
 				e.report(8, plan.Playing)

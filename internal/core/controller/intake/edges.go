@@ -133,7 +133,7 @@ func (in *Intake) Place(now time.Duration, senders plan.Senders) {
 		if was := in.sender(s.Link); was.Edge != s.Edge || was.disputed {
 			moved[s.Link] = true
 		}
-		in.setSender(sender{Sender: s})
+		in.setSender(now, sender{Sender: s})
 	}
 	if in.placedUntil = now + plan.GrantLife; len(moved) > 0 {
 		in.remeasureAll(moved)
@@ -145,6 +145,7 @@ type sender struct {
 	plan.Sender
 	// disputed says that another edge has claimed the link since the last plan, so that some measurements may be that one's.
 	disputed bool
+	since    time.Duration // when the link came to this edge
 }
 
 // sender is at first the link's own edge, which only a link that is not shared has.
@@ -155,7 +156,11 @@ func (in *Intake) sender(link plan.LinkID) sender {
 	return sender{Sender: plan.Sender{Link: link, Edge: plan.EdgeID(link)}}
 }
 
-func (in *Intake) setSender(s sender) {
+func (in *Intake) setSender(now time.Duration, s sender) {
+	was := in.sender(s.Link)
+	if s.since = now; was.Edge == s.Edge {
+		s.since = was.since
+	}
 	if in.senders == nil {
 		in.senders = map[plan.LinkID]sender{}
 	}
@@ -165,7 +170,7 @@ func (in *Intake) setSender(s sender) {
 // noteClaim is for a link's new word.
 func (in *Intake) noteClaim(now time.Duration, l *Link) {
 	if !l.Guest && now >= in.placedUntil && !in.sends(l) && !l.Starved {
-		in.setSender(sender{plan.Sender{Link: l.Link, Edge: l.Edge}, true})
+		in.setSender(now, sender{Sender: plan.Sender{Link: l.Link, Edge: l.Edge}, disputed: true})
 	}
 }
 
