@@ -126,7 +126,7 @@ func (h *host) boot() {
 
 // destroy cuts the power and throws the disk away. It keeps the log.
 func (h *host) destroy() {
-	fmt.Fprintln(h.log, h.shell("journalctl --no-pager --output short-precise --unit 'kestrel*'"))
+	fmt.Fprintln(h.log, h.shell("journalctl --no-pager --output short-precise --unit 'kestrel*' || true"))
 	run(h.t, "ip", "link", "delete", h.cable())
 	run(h.t, "sh", "-c", "kill -KILL "+h.init)
 	_ = h.nspawn.Wait() // it fails, as its container was killed

@@ -8,7 +8,7 @@
   ansible.builtin.systemd: { name: kestrel@link, state: stopped, enabled: false }
   when: role == 'edge' and ansible_host not in link_hosts
   vars:
-    own: "{{ listed.links | selectattr('public', 'defined') | list }}"
+    own: "{{ hostvars.localhost.listed.links | selectattr('public', 'defined') | list }}"
     link_hosts: >-
       {{ (own | map(attribute='public') | list + own | map(attribute='address', default='') | list)
          | map('regex_replace', ':[0-9]+$', '') | map('trim', '[]') | list }}
