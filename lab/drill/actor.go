@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
 )
@@ -86,21 +87,34 @@ func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
 	threads := 4 + len(h.Scenario.Viewers)/25_000
 	subcommand := string(m.role)
 	if edge, ok := h.Venue.Edge(m.name); ok {
-		carried := h.Venue.Topology().Carried(edge.ID)
-		if link, own := h.Venue.Link(m.name); own {
-			carried = link.Kbps
-		} else {
+		if h.Scenario.Edges > 0 {
 			subcommand = EdgeRole
 		}
-		if threads = 1 + int(carried/kbpsPerThread); h.Rival != nil {
+		if threads = h.threadsOf(edge.ID); h.Rival != nil {
 			return h.Rival.Edge(h, edge, threads)
 		}
 	}
 	return h.command(Product, threads, subcommand, "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
 }
 
-// kbpsPerThread is well under what one core sends, with TLS and the shaping that is done in its system calls.
-const kbpsPerThread = 1_000_000
+// kbpsPerThread is well under what one core sends, with TLS and the shaping that is done in its system calls. A lossy link's short
+// trains cost lossyCost times as much.
+const kbpsPerThread, lossyCost = 1_000_000, 3
+
+// threadsOf is enough for an edge's own link, or for its part of all the links once another edge has failed.
+func (h *Hall) threadsOf(edge plan.EdgeID) int {
+	var load plan.Kbps
+	s := h.Scenario
+	for i, kbps := range capacities(s) {
+		if h.site.airOf(s.Links[i]).LossPercent > 0 {
+			kbps *= lossyCost
+		}
+		if s.Edges > 0 || i == int(edge) {
+			load += kbps / plan.Kbps(max(1, s.Edges-1))
+		}
+	}
+	return 1 + int(load/kbpsPerThread)
+}
 
 func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }
 

@@ -51,6 +51,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	running.Go(func() { h.strikeAll(evening, clock) })
 	running.Go(func() { h.witnessPowerCuts(evening, clock) })
 	running.Go(func() { h.moveAll(evening, clock) })
+	running.Go(func() { h.roamAll(evening, clock) })
 	running.Go(func() { h.squeeze(evening, clock) })
 	running.Go(func() { h.profile(evening, clock) })
 	running.Go(func() { h.restartAll(evening, clock) })

@@ -3,6 +3,7 @@ package drill
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -13,15 +14,16 @@ import (
 // EdgeRole is that of an edge of shared links in the usage records.
 const EdgeRole = "edge"
 
-// giveSubnets gives each link of a venue with edges a part of a range.
+// giveSubnets gives each wire of a venue with edges a part of a range.
 func (st *site) giveSubnets(s *scenario.Scenario, whole netip.Prefix) error {
 	if s.Edges == 0 {
 		return nil
 	}
-	subnets, err := emulate.Subnets(whole, len(s.Links), len(s.Viewers))
+	wires := slices.DeleteFunc(slices.Clone(s.Links), scenario.Link.IsRadio)
+	subnets, err := emulate.Subnets(whole, len(wires), len(s.Viewers))
 	st.subnets = map[string]netip.Prefix{}
 	for i, subnet := range subnets {
-		st.subnets[s.Links[i].ID] = subnet
+		st.subnets[wires[i].ID] = subnet
 	}
 	return err
 }

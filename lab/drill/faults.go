@@ -46,7 +46,7 @@ func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 			continue
 		}
 		strickenUntil[name] = e.EndS()
-		if _, shared := h.site.subnets[name]; shared || h.nodes[name] != nil {
+		if _, isLink := h.Scenario.LinkID(name); isLink && h.Scenario.Edges > 0 || h.nodes[name] != nil {
 			earlier, over := lastFault[name], make(chan struct{})
 			lastFault[name] = over
 			striking.Go(func() {
@@ -121,6 +121,8 @@ func (h *Hall) apply(ctx context.Context, e scenario.Event, name string) (undo f
 		return func() error { return nil }, nil // the crowd does it: see corruptEvents
 	case scenario.Cut:
 		return h.cut(a.name, e.From)
+	case scenario.Busy:
+		return h.disturbRadio(e), nil
 	default:
 		return h.changeRate(name, e)
 	}
@@ -153,16 +155,17 @@ func starve(ctx context.Context, percent float64, signal func(syscall.Signal)) (
 var errUnshaped = errors.New("a hall on loopback has no wires")
 
 func (h *Hall) changeRate(name string, e scenario.Event) (undo func() error, err error) {
-	wire := h.site.wires[name]
-	if wire == nil {
-		return nil, errUnshaped
-	}
 	link, _ := h.Venue.Link(name)
-	restore := func() error { return wire.SetRate(link.Kbps) }
-	if e.Kbps == 0 {
+	var restore func() error
+	switch wire := h.site.wires[name]; {
+	case h.site.radios[name] != nil:
+		restore = h.disturbRadio(e)
+	case wire == nil:
+		err = errUnshaped
+	case e.Kbps == 0:
 		restore, err = wire.Silence()
-	} else {
-		err = wire.SetRate(e.Kbps)
+	default:
+		restore, err = func() error { return wire.SetRate(link.Kbps) }, wire.SetRate(e.Kbps)
 	}
 	if err != nil || e.Silent || h.Rival != nil {
 		return restore, err

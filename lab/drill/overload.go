@@ -122,8 +122,8 @@ func (a *Account) Overload(s *scenario.Scenario) *Overload {
 }
 
 func linksKbps(s *scenario.Scenario) (sum plan.Kbps) {
-	for _, link := range s.Links {
-		sum += link.Kbps
+	for _, kbps := range capacities(s) {
+		sum += kbps
 	}
 	return sum
 }

@@ -218,11 +218,7 @@ func (h *Hall) deal(viewers []int) (parts []crowd.Part, honestParts int) {
 			honest = append(honest, h.fan(viewer))
 		}
 	}
-	wireKbps := 1
-	for _, l := range h.Scenario.Links {
-		wireKbps += int(l.Kbps)
-	}
-	parts = dealFans(honest, min(h.CrowdSize, 1+len(h.Scenario.Viewers)*crowdKbps/wireKbps))
+	parts = dealFans(honest, min(h.CrowdSize, 1+len(h.Scenario.Viewers)*crowdKbps/int(1+linksKbps(h.Scenario))))
 	return append(parts, dealFans(hostile, hostileCrowdSize)...), len(parts)
 }
 
@@ -237,6 +233,9 @@ func dealFans(fans []crowd.Fan, most int) []crowd.Part {
 func (h *Hall) fan(viewer int) crowd.Fan {
 	s := h.Scenario
 	f := crowd.Fan{Viewer: s.Viewers[viewer], Phone: h.site.phone(viewer), Rungs: int(s.MaxRung(viewer)) + 1}
+	if phone := h.site.stations[viewer]; phone != nil {
+		f.Stays = phone.stays
+	}
 	f.Events = map[int]scenario.Event{}
 	for _, i := range s.EventsOf(viewer) {
 		f.Events[i] = s.Events[i]

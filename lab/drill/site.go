@@ -29,7 +29,9 @@ type site struct {
 	delayed       bool     // the links' delay, jitter and loss are applied
 	close         func()
 
-	network *emulate.Network // only in namespaces
+	network  *emulate.Network // only in namespaces
+	radios   map[string]*emulate.Radio
+	stations map[int]*station // by viewer
 
 	// Only on many machines:
 	hosts  []netip.Addr
@@ -118,25 +120,28 @@ func (st *site) buildNetwork(s *scenario.Scenario) error {
 			edges = append(edges, host)
 		}
 	}
-	if err := st.giveSubnets(s, emulate.PhoneRange); err != nil {
+	if err := st.giveSubnets(s, emulate.WiredRange); err != nil {
 		return err
 	}
 	for i, link := range s.Links {
 		var err error
 		if subnet, shared := st.subnets[link.ID]; shared {
 			st.wires[link.ID], err = st.network.AddSharedWire(edges, subnet, ports.front, link.Kbps, st.airOf(link))
-		} else {
+		} else if !link.IsRadio() {
 			st.wires[link.ID], err = st.network.AddWire(edges[i], ports.front, link.Kbps, st.airOf(link))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return st.buildWiFi(s, edges)
 }
 
 // onLoopback puts every node on free ports of this machine.
 func onLoopback(s *scenario.Scenario) (*site, error) {
+	if s.HasRadios() {
+		return nil, errors.New("a hall on loopback has no radios")
+	}
 	machine, err := emulate.Machine()
 	if err != nil {
 		return nil, err
@@ -203,6 +208,8 @@ func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 		link := venue.Link{Name: l.ID, ID: plan.LinkID(i), Kbps: l.Kbps}
 		if subnet, shared := st.subnets[l.ID]; shared {
 			link.Subnets = []string{subnet.String()}
+		} else if l.IsRadio() {
+			st.asWire(s, &link)
 		} else {
 			link.Public, link.Address, link.Ops = v.Edges[i].Public, v.Edges[i].Address, v.Edges[i].Ops
 		}

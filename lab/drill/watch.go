@@ -100,12 +100,16 @@ func (h *Hall) show(second int, crowd cue.Status, wireBytes int64, machine recor
 // countWires writes down what each wire here has sent, and returns the sum.
 func (h *Hall) countWires() (sum int64) {
 	for _, link := range h.Scenario.Links {
+		var count func() (int64, error)
 		if wire := h.site.wires[link.ID]; wire != nil {
-			bytes, err := wire.Bytes()
-			if err != nil {
-				h.fail(err)
-				continue
-			}
+			count = wire.Bytes
+		} else if radio := h.site.radios[link.ID]; radio != nil {
+			count = radio.Bytes
+		} else {
+			continue
+		}
+		bytes, err := count()
+		if h.fail(err); err == nil {
 			h.records.Write(record.Wire{T: h.records.Seconds(time.Now()), Link: link.ID, Bytes: h.carried[link.ID] + bytes})
 			sum += bytes
 		}

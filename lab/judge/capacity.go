@@ -53,6 +53,7 @@ func (v *Verdict) checkCapacity() {
 	v.slots = map[string]slotList{}
 	for _, s := range v.run.slots {
 		_, known := v.s.LinkID(s.Link)
+		known = known || s.Link == unlocated && v.s.HasRadios()
 		v.require(known && (v.s.Edges == 0 || v.s.IsEdge(s.Edge)), fairPlay, "a slot is of one of the scenario's links and edges",
 			func() string { return fmt.Sprintf("%q wrote one for %q at %.2f s", s.Edge, s.Link, s.T) })
 		if v.s.Edges == 0 {
@@ -68,7 +69,15 @@ func (v *Verdict) checkCapacity() {
 		if len(senders) > 1 {
 			v.checkSharing(v.slots[link.ID], senders)
 		}
-		v.checkBooks(link)
+		if !link.IsRadio() {
+			v.checkBooks(link)
+		}
+	}
+	for _, own := range v.slots[unlocated].byEdge() {
+		v.checkSender(scenario.Link{ID: unlocated}, own)
+	}
+	if v.s.HasRadios() {
+		v.checkRadiosBooks()
 	}
 }
 
@@ -85,7 +94,14 @@ func (v *Verdict) checkSender(link scenario.Link, slots slotList) {
 		v.require(s.Epoch == 0 || v.acked[acceptedIn(s)] != nil, capacity, "a link accepts only acknowledged plans", say)
 		v.require(s.GrantedKbps <= s.DeclaredKbps, capacity, "a link is granted no more than it declares", say)
 		v.require(float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS), capacity, "a link sends no more than it declares", say)
-		v.require(s.DeclaredKbps <= told, capacity, "a link declares no more than its rate", say)
+		v.require(s.DeclaredKbps <= told || link.ID == unlocated, capacity, "a link declares no more than its rate", say)
+		if link.IsRadio() {
+			fits := s.GrantedAir <= s.DeclaredAir+roundingAir && s.DeclaredAir <= link.Air+roundingAir
+			v.require(fits && (s.GrantedAir > 0 || s.GrantedKbps == 0), capacity, "a radio is granted no more time than it has",
+				func() string {
+					return fmt.Sprintf("%s; of all time it declared %.3f, and was granted %.3f", say(), s.DeclaredAir, s.GrantedAir)
+				})
+		}
 		highest = max(highest, s.Epoch)
 	}
 	tookS := slots[len(slots)-1].T - slots[0].T
@@ -125,9 +141,11 @@ func (v *Verdict) checkSharing(all slotList, senders []slotList) {
 		for _, own := range senders {
 			held := own.heldAt(s.T - slotS/2)
 			together.GrantedKbps, together.DeclaredKbps = together.GrantedKbps+held.GrantedKbps, max(together.DeclaredKbps, held.DeclaredKbps)
+			together.GrantedAir, together.DeclaredAir = together.GrantedAir+held.GrantedAir, max(together.DeclaredAir, held.DeclaredAir)
 		}
-		v.require(together.GrantedKbps <= together.DeclaredKbps, capacity, "no link is booked twice", func() string {
-			return fmt.Sprintf("%s at %.2f s: the edges held %d kbit/s of %d", s.Link, s.T, together.GrantedKbps, together.DeclaredKbps)
+		fits := together.GrantedKbps <= together.DeclaredKbps && together.GrantedAir <= together.DeclaredAir+roundingAir
+		v.require(fits, capacity, "no link is booked twice", func() string {
+			return fmt.Sprintf("%s at %.2f s: the edges held %d kbit/s of %d, and %.3f of all time", s.Link, s.T, together.GrantedKbps, together.DeclaredKbps, together.GrantedAir)
 		})
 		// The edges' slots are not in phase, so those that end within the time of four may cover that of five.
 		last := all.until(s.T).after(s.T - 4*slotS + skewS)
@@ -148,6 +166,7 @@ func (l slotList) heldAt(t float64) record.Slot {
 	held := l[i]
 	for _, s := range l[i-1 : i+2] {
 		held.GrantedKbps, held.DeclaredKbps = min(held.GrantedKbps, s.GrantedKbps), max(held.DeclaredKbps, s.DeclaredKbps)
+		held.GrantedAir, held.DeclaredAir = min(held.GrantedAir, s.GrantedAir), max(held.DeclaredAir, s.DeclaredAir)
 	}
 	return held
 }

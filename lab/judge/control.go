@@ -131,6 +131,9 @@ func (v *Verdict) checkWholePlan(id plan.ID, grants []record.Grant) wholePlan {
 		v.checkSplit(id, cmp.Or(acked, &record.Plan{}).T, g)
 	}
 	for link, kbps := range p.load {
+		if link == unlocated && v.s.HasRadios() {
+			continue
+		}
 		v.require(acked != nil && kbps <= v.peakRate(link, acked.T-4*slotS, acked.T, true) && kbps <= v.latelyDeclared(link, acked.T),
 			capacity, "a plan fits its links",
 			func() string { return fmt.Sprintf("plan %v puts %d kbit/s on %s", id, kbps, link) })

@@ -31,6 +31,7 @@ func (v *Verdict) checkEmulation() {
 		v.checkPaths(w.Viewer, g)
 	}
 	v.checkWires()
+	v.checkAirtime()
 	if v.Measures["delayed"] = 0; v.run.starts[0].Delayed {
 		v.Measures["delayed"] = 1
 		v.checkRoundTrips()
@@ -128,7 +129,7 @@ func (v *Verdict) deadThrough(name string, from, to float64) bool {
 	case e.Do == scenario.Cut:
 		return e.From == scenario.FromAll
 	}
-	return e.Do != scenario.Starve
+	return e.Do != scenario.Starve && e.Do != scenario.Busy
 }
 
 func (v *Verdict) checkFault(event int) {

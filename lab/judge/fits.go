@@ -28,8 +28,7 @@ func (v *Verdict) fittingRung(viewer int, t float64) plan.Rung {
 
 // solveFitting returns each viewer's rung, up to one under its fair one. Each has the weight of the segment that it has last asked for.
 func (v *Verdict) solveFitting(t float64) []int8 {
-	var watching []int
-	var costs []float64
+	var watching []demand
 	for i := range v.viewings {
 		w := &v.viewings[i]
 		if t < w.TapS || t >= w.EndS {
@@ -41,12 +40,16 @@ func (v *Verdict) solveFitting(t float64) []int8 {
 				weight = v.s.SizeFactors[g.Seq%len(v.s.SizeFactors)]
 			}
 		}
-		watching, costs = append(watching, w.Viewer), append(costs, weight*w.Speed)
+		owed := plan.Rung(v.optima[v.second(t)].fair[w.Viewer]) - 1
+		watching = append(watching, demand{w.Viewer, owed, weight * w.Speed})
 	}
 	o := optimum{fair: slices.Repeat([]int8{-1}, len(v.s.Viewers))}
-	rate := func(seat int, bitrate plan.Kbps) plan.Kbps { return plan.Kbps(costs[seat] * float64(bitrate)) }
-	owed := func(viewer int) plan.Rung { return plan.Rung(v.optima[v.second(t)].fair[viewer]) - 1 }
-	o.climb(v.s, hallAt(v.s, t, watching).afterLoss(v.s.Links), watching, owed, rate, v.utility)
+	cells, wired := cellsAt(v.s, t, watching)
+	for l, c := range cells {
+		c.free *= 1 - v.s.Links[l].LossPercent/100
+		c.share(&o, v.s.Ladder, v.utility)
+	}
+	o.climb(v.s.Ladder, hallAt(v.s, t, wired).afterLoss(v.s.Links), wired, v.utility)
 	return o.fair
 }
 

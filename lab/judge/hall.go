@@ -35,8 +35,10 @@ type hallPath struct {
 
 const unreachable = math.MaxInt
 
-// payload is the part of a rate on the wire that the optimum may use.
-func payload(wire plan.Kbps) plan.Kbps { return plan.Kbps(0.95 * float64(wire)) }
+// payloadShare is the part of a rate on the wire that the optimum may use.
+const payloadShare = 0.95
+
+func payload(wire plan.Kbps) plan.Kbps { return plan.Kbps(payloadShare * float64(wire)) }
 
 // everyEdgeIsDown is the only way in which edges' faults change the optimum.
 func everyEdgeIsDown(s *scenario.Scenario, t float64) bool {
@@ -49,15 +51,15 @@ func everyEdgeIsDown(s *scenario.Scenario, t float64) bool {
 	return s.Edges > 0 && well == 0
 }
 
-func hallAt(s *scenario.Scenario, t float64, watching []int) *hall {
+func hallAt(s *scenario.Scenario, t float64, watching []demand) *hall {
 	h := &hall{seats: make([]seat, len(watching)), links: make([]hallLink, len(s.Links))}
 	if !everyEdgeIsDown(s, t) {
 		for l := range h.links {
 			h.links[l].room = payload(s.RateAt(plan.LinkID(l), t))
 		}
 	}
-	for i, viewer := range watching {
-		for name, ceiling := range s.PathsAt(viewer, t) {
+	for i, d := range watching {
+		for name, ceiling := range s.PathsAt(d.viewer, t) {
 			l, _ := s.LinkID(name)
 			path := &hallPath{seat: i, link: int(l), room: payload(ceiling)}
 			h.seats[i].paths = append(h.seats[i].paths, path)

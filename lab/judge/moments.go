@@ -73,7 +73,7 @@ func (v *Verdict) majorityThrough(from, to float64) bool {
 func (v *Verdict) plansReach(link string, t float64) bool {
 	for _, i := range v.s.Faults() {
 		e := &v.s.Events[i]
-		offline := v.serves(e.Node, link) && e.Do != scenario.Rate && e.Do != scenario.Corrupt && (e.InForce(t) || disturbs(e, t))
+		offline := v.serves(e.Node, link) && e.Do != scenario.Rate && e.Do != scenario.Busy && e.Do != scenario.Corrupt && (e.InForce(t) || disturbs(e, t))
 		if offline || disturbs(e, t) && v.s.IsController(e.Node) && e.Node != scenario.Follower {
 			return false
 		}

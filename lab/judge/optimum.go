@@ -46,38 +46,51 @@ func (v *Verdict) solveOptima() {
 	})
 }
 
+// demand is a viewer who wants rungs up to most, each of which costs weight times its bitrate.
+type demand struct {
+	viewer int
+	most   plan.Rung
+	weight float64
+}
+
+func (d demand) rate(bitrate plan.Kbps) plan.Kbps { return plan.Kbps(d.weight * float64(bitrate)) }
+
 // solve takes the speeds of those in slow motion, for whom each rung costs that much less.
 func solve(s *scenario.Scenario, t float64, watching []int, speeds map[int]float64, utility []float64) optimum {
-	rate := func(seat int, bitrate plan.Kbps) plan.Kbps {
-		return plan.Kbps(cmp.Or(speeds[watching[seat]], 1) * float64(bitrate))
-	}
 	o := optimum{fair: slices.Repeat([]int8{-1}, len(s.Viewers)), uncovered: make([]bool, len(s.Viewers)), watching: len(watching)}
+	demands := make([]demand, len(watching))
+	for i, viewer := range watching {
+		demands[i] = demand{viewer, s.MaxRung(viewer), cmp.Or(speeds[viewer], 1)}
+	}
+	covering := plan.Kbps(slices.Max(append([]float64{1.1}, s.SizeFactors...)) * float64(s.Ladder[0]))
+	cells, wired := cellsAt(s, t, demands)
+	for _, c := range cells {
+		c.cover(&o, s.Ladder, covering)
+		c.share(&o, s.Ladder, utility)
+	}
 
-	h := hallAt(s, t, watching)
-	heaviest := slices.Max(append([]float64{1.1}, s.SizeFactors...))
-	for i := range h.seats {
-		h.seats[i].unmet = rate(i, plan.Kbps(heaviest*float64(s.Ladder[0])))
+	h := hallAt(s, t, wired)
+	for i, d := range wired {
+		h.seats[i].unmet = d.rate(covering)
 	}
 	h.route()
 	for i, short := range h.short() {
-		o.uncovered[watching[i]] = short
+		o.uncovered[wired[i].viewer] = short
 	}
 
-	o.climb(s, hallAt(s, t, watching), watching, s.MaxRung, rate, utility)
+	o.climb(s.Ladder, hallAt(s, t, wired), wired, utility)
 	return o
 }
 
-// climb raises everyone in an empty hall a rung at a time, each viewer up to its most. rate is what a bitrate costs a seat.
-func (o *optimum) climb(s *scenario.Scenario, h *hall, watching []int, most func(viewer int) plan.Rung,
-	rate func(seat int, bitrate plan.Kbps) plan.Kbps, utility []float64,
-) {
+// climb raises everyone in an empty hall a rung at a time.
+func (o *optimum) climb(ladder plan.Ladder, h *hall, demands []demand, utility []float64) {
 	var below plan.Kbps
-	for r, kbps := range s.Ladder {
+	for r, kbps := range ladder {
 		var climbers []int
 		var asked plan.Kbps
-		for i, viewer := range watching {
-			if r == 0 || plan.Rung(r) <= most(viewer) && rate(i, kbps) <= h.seats[i].alone {
-				step := rate(i, kbps) - rate(i, below)
+		for i, d := range demands {
+			if r == 0 || plan.Rung(r) <= d.most && d.rate(kbps) <= h.seats[i].alone {
+				step := d.rate(kbps) - d.rate(below)
 				h.seats[i].unmet += step
 				climbers, asked = append(climbers, i), asked+step
 			}
@@ -87,7 +100,7 @@ func (o *optimum) climb(s *scenario.Scenario, h *hall, watching []int, most func
 		short := h.short()
 		for _, i := range climbers {
 			if !short[i] {
-				o.fair[watching[i]] = int8(r)
+				o.fair[demands[i].viewer] = int8(r)
 			}
 		}
 		below = kbps

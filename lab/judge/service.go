@@ -63,6 +63,12 @@ func (v *Verdict) measureStruck() {
 			case w.EndS <= e.AtS || w.TapS >= e.AtS+firstS || !v.concerns(e.Node, w.Viewer, e.AtS):
 			case v.covered(w.Viewer, w.TapS, w.EndS):
 				waits = append(waits, w.waitS())
+			case e.Do == scenario.Rate && v.isRadio(e.Node): // nobody on a dead radio stays covered
+				var coveredS float64
+				for _, g := range w.gaps {
+					coveredS += g.longestWhile(func(t float64) bool { return v.covered(w.Viewer, t, t) })
+				}
+				waits = append(waits, coveredS)
 			}
 		}
 		worst = max(worst, quantile(waits, 0.99))
@@ -131,7 +137,7 @@ func (v *Verdict) measureQuality() {
 		}
 		twoUnder.add(g.Rung < fair-1)
 		needless.add(g.Rung < least)
-		v.require(g.Rung >= least, service, "no steady viewer is two rungs under its fair one",
+		v.require(g.Rung >= least || !v.informed(w.Viewer), service, "no steady viewer is two rungs under its fair one",
 			func() string { return fmt.Sprintf("%v; its fair rung is %d, and rung %d fits", g, fair, least) })
 		fans[w.Viewer].surplus += v.utility[g.Rung] - v.utility[max(fair, 0)]
 		fans[w.Viewer].segments++

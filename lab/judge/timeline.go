@@ -170,6 +170,8 @@ func DescribeFault(e scenario.Event) string {
 		what = fmt.Sprintf("%s silently at %d kbit/s", e.Node, e.Kbps)
 	case e.Do == scenario.Rate:
 		what = fmt.Sprintf("%s at %d kbit/s", e.Node, e.Kbps)
+	case e.Do == scenario.Busy:
+		what = fmt.Sprintf("interference on %s for %g%% of the time", e.Node, e.Percent)
 	case e.Do == scenario.Starve:
 		what += fmt.Sprintf(" to %g%% of the time", e.Percent)
 	case e.Do == scenario.Cut:

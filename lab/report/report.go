@@ -95,6 +95,7 @@ var meanings = map[string]string{
 	"fan_quality_p1":       "bitrate over fair bitrate, for the worst-served 1% of fans",
 	"last_link_p99_ms":     "from the start of a solve until the last link has its grants, for the slowest 1% of plans",
 	"link_cores":           "processor time of all the edges together",
+	"located":              "the share of bytes that edges sent to phones whose link they knew",
 	"cores_per_gbit":       "the same, for each Gbit/s played",
 	"struck_wait_p99_s":    "the slowest 1% of the covered viewings that met the worst fault",
 	"link_peak_mb":         "memory of the largest link",

@@ -65,6 +65,7 @@ type Emulation struct {
 type Fan struct {
 	scenario.Viewer
 	Phone  emulate.Phone
+	Stays  []Stay // nil unless it is on the Wi-Fi
 	Rungs  int
 	Events map[int]scenario.Event // by their positions in the scenario
 }
@@ -207,6 +208,9 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 
 // paths is what a phone's radio tells it.
 func (f *fan) paths() (paths []viewer.Path) {
+	if f.Stays != nil {
+		return []viewer.Path{{}}
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.Paths)) {
 		link := f.crowd.links[name]
 		path := viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: f.Signal(f.Paths[name])}
@@ -224,7 +228,7 @@ func (c *crowd) awaitConnections(ctx context.Context) int {
 		missing := 0
 		for _, f := range c.fans {
 			if !f.Cold {
-				missing += len(f.Paths) - f.phone.Connected()
+				missing += max(0, len(f.Paths)-f.phone.Connected())
 			}
 		}
 		if missing == 0 || time.Since(began) > c.Patience || !sleep.For(ctx, 50*time.Millisecond) {

@@ -3,6 +3,7 @@ package crowd
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -36,15 +37,19 @@ func (f *fan) dialer() dialFunc {
 	c, dialOwn := f.crowd, dialFrom(f.Phone)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		link, dial := c.names[address], dialOwn
-		if path := pathOf(ctx); link == "" {
+		if path := pathOf(ctx); link == "" && f.Stays == nil {
 			link, dial = c.Links[path.Link].Name, path.DialContext
+		}
+		ceiling := f.ceilings.of(link).get
+		if f.Stays != nil { // a radio lets no train go before it has had its time
+			dial, ceiling = viewer.Path{LocalAddress: f.address()}.DialContext, func() plan.Kbps { return math.MaxInt32 }
 		}
 		tcp, err := dial(ctx, network, address)
 		if err != nil || c.Emulation == nil {
 			return tcp, err
 		}
 		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{
-			Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link], Framed: c.Emulation.Framed, Writes: &f.writes.unsampled,
+			Ceiling: ceiling, Lossy: c.Emulation.Lossy[link], Framed: c.Emulation.Framed, Writes: &f.writes.unsampled,
 		})
 		if err != nil {
 			return nil, err

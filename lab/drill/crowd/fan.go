@@ -60,6 +60,7 @@ func (f *fan) act(ctx context.Context, clock cue.Clock) error {
 		f.acting.Unlock()
 		if e.Do == scenario.Move {
 			f.ceilings.set(e.Paths)
+			e.Silent = e.Silent || f.Stays != nil
 		}
 		if e.Do == scenario.Move && !e.Silent {
 			f.Paths = e.Paths
@@ -114,7 +115,10 @@ func (f *fan) received(p *viewer.Part) {
 	if len(f.buffered) == 0 || !f.buffered[len(f.buffered)-1].continuedBy(p) {
 		f.buffered = append(f.buffered, newSegment(p, f.reachesCorrupt || rand.N(afreshOneIn) == 0))
 	}
-	f.buffered[len(f.buffered)-1].add(p)
+	s := f.buffered[len(f.buffered)-1]
+	if s.add(p); f.Stays != nil {
+		s.lastCrossed(f.radioOf(p.Done))
+	}
 }
 
 // writePlayed writes down the segments that have played all that they will by now, and forgets the parts that never will.

@@ -71,6 +71,13 @@ func (s *segment) add(p *viewer.Part) {
 	s.parts = append(s.parts, part{p.Done, p.Plays, digest, p.Wasted})
 }
 
+// lastCrossed names the link of all of the last part.
+func (s *segment) lastCrossed(link plan.LinkID) {
+	for i := len(s.kept) - 1; i >= 0 && s.kept[i].part == len(s.parts)-1; i-- {
+		s.kept[i].link = link
+	}
+}
+
 // playedBefore counts the parts that began to play before t.
 func (s *segment) playedBefore(t time.Time) (n int) {
 	for n < len(s.parts) && s.parts[n].plays.Before(t) {

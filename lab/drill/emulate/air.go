@@ -72,7 +72,7 @@ func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device, fronts [
 	case n.delayer == Netem:
 		return far.delayByNetem(air)
 	case n.delayer == NFQueue:
-		var queues []*delayQueue
+		var queues []queue
 		defer func() { n.serve(queues, rate, air) }()
 		for _, front := range fronts {
 			q, err := front.delayByQueue(air)

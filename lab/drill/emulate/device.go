@@ -105,9 +105,6 @@ func (d *Device) meet(neighbour net.IP, at net.HardwareAddr) error {
 	return d.space.netlink.NeighSet(&netlink.Neigh{LinkIndex: d.index, IP: neighbour, HardwareAddr: at, State: netlink.NUD_PERMANENT})
 }
 
-// table numbers a routing table of the device's own, above the kernel's.
-func (d *Device) table() int { return unix.RT_TABLE_LOCAL + d.index }
-
 func single(address netip.Addr) netip.Prefix { return netip.PrefixFrom(address, 32) }
 
 func ipNet(p netip.Prefix) *net.IPNet {

@@ -22,7 +22,7 @@ type Traffic struct {
 
 // Offsets into an IPv4 packet that has no options.
 const (
-	idAt                    = 4
+	lengthAt, idAt          = 2, 4
 	sourceAt, destinationAt = 12, 16
 	portsAt                 = 20
 )

@@ -59,7 +59,7 @@ func newDelayedRig(t *testing.T, rate plan.Kbps, delayer Delayer, air Air, handl
 	return rig{n, link, wire}
 }
 
-func serve(t *testing.T, s *Space, handle func(net.Conn)) {
+func serve(t testing.TB, s *Space, handle func(net.Conn)) {
 	var listener net.Listener
 	must(t, s.Do(func() (err error) {
 		listener, err = net.Listen("tcp4", fmt.Sprint(":", port))

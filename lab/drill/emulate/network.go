@@ -25,6 +25,7 @@ type Network struct {
 	tickers []*ticker
 
 	sharedWires int
+	wifi        *Space // nil with no radios
 }
 
 // Host is one node's place in a Network.
@@ -40,8 +41,9 @@ type Host struct {
 var (
 	backhaulRange = netip.MustParsePrefix("10.1.0.0/16")
 	publicRange   = netip.MustParsePrefix("10.2.0.0/16")
-	// PhoneRange has every phone of a Network.
-	PhoneRange = netip.MustParsePrefix("10.128.0.0/9")
+	phoneRange    = netip.MustParsePrefix("10.128.0.0/9")
+	// WiredRange is the half of that for shared wires, and WiFiRange the half for radios.
+	WiredRange, WiFiRange = netip.MustParsePrefix("10.128.0.0/10"), netip.MustParsePrefix("10.192.0.0/10")
 )
 
 func nth(addresses netip.Prefix, n int) netip.Addr {
@@ -52,7 +54,7 @@ func nth(addresses netip.Prefix, n int) netip.Addr {
 func BackhaulAddress() netip.Addr { return nth(backhaulRange, 0) }
 
 // PhoneAt is a viewer's phone in a Network.
-func PhoneAt(viewer int) Phone { return Phone{Address: nth(PhoneRange, viewer)} }
+func PhoneAt(viewer int) Phone { return Phone{Address: nth(phoneRange, viewer)} }
 
 // Public is the address at which phones reach a link.
 func (h *Host) Public() netip.Addr { return nth(publicRange, h.number) }
@@ -70,7 +72,7 @@ func NewNetwork(delayer Delayer) (n *Network, err error) {
 	err = errors.Join(
 		n.Backhaul.Do(func() error { return sysctl("ipv4/ip_forward", "1") }),
 		n.Backhaul.own(BackhaulAddress()),
-		n.Phones.ownAll(PhoneRange),
+		n.Phones.ownAll(phoneRange),
 	)
 	if err != nil {
 		n.Close()
@@ -126,7 +128,7 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 		return nil, err
 	}
 	err = errors.Join(
-		radio.route(PhoneRange, h.Public()),
+		radio.route(phoneRange, h.Public()),
 		far.route(single(h.Public()), netip.Addr{}),
 		n.applyAir(air, rate, radio, far, []*Device{radio}),
 	)
@@ -151,6 +153,9 @@ func (n *Network) Close() {
 	}
 	for _, h := range n.hosts {
 		h.Space.Close()
+	}
+	if n.wifi != nil {
+		n.wifi.Close()
 	}
 	n.Backhaul.Close()
 	n.Phones.Close()

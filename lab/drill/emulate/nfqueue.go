@@ -14,13 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// delayQueue delays the packets that come in by one device, on a kernel with no netem. A netfilter rule parks each in
-// the kernel (NFQUEUE) and sends us its number and its IP header. When its time has come, we send back a verdict that
-// lets it go on. The libraries for this wake for each packet and make a system call for each verdict.
-type delayQueue struct {
+// nfQueue is a netfilter queue. A rule parks each packet in the kernel, and sends us its number and its IP header. When its time has
+// come, we send back a verdict. The libraries for this wake for each packet and make a system call for each verdict.
+type nfQueue struct {
 	socket int
 	number uint16 // among those of its namespace
-	held   *timetable
 	newest uint32 // the number of the last packet that came
 
 	// Kept from step to step to spare the collector:
@@ -45,23 +43,25 @@ const (
 	msgPacket, msgVerdict, msgConfig, msgVerdictUpTo          = unix.NFNL_SUBSYS_QUEUE << 8, msgPacket + 1, msgPacket + 2, msgPacket + 3
 	cfgCommand, cfgParams, cfgMaxLength, cfgMask, cfgFlags    = 1, 2, 3, 4, 5
 	attrPacketHeader, attrVerdict, attrTimestamp, attrPayload = 1, 2, 4, 10
-	commandBind, copyPacket, flagKeepTrains, verdictAccept    = 1, 2, 4, 1
+	commandBind, copyPacket, flagKeepTrains                   = 1, 2, 4
+	verdictDrop, verdictAccept                                = 0, 1
 	headersBytes                                              = unix.SizeofNlMsghdr + nl.SizeofNfgenmsg
 )
 
-func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
-	q := &delayQueue{socket: -1, number: d.space.queues, held: newTimetable(air)}
-	d.space.queues++
+// addQueue makes a queue. lead must add what takes packets from the namespace's first chain to the queue's own.
+func (s *Space) addQueue(lead func(c *nftables.Conn, first, own *nftables.Chain) error) (*nfQueue, error) {
+	q := &nfQueue{socket: -1, number: s.queues}
+	s.queues++
 	for i := range q.headers {
 		q.vectors[i].Base = &q.messages[i][0]
 		q.vectors[i].SetLen(len(q.messages[i]))
 		q.headers[i].Iov, q.headers[i].Iovlen = &q.vectors[i], 1
 	}
-	err := d.space.Do(func() error {
+	err := s.Do(func() error {
 		if err := q.bind(); err != nil {
 			return err
 		}
-		return d.sendToQueue(q.number)
+		return q.addRules(lead)
 	})
 	if err != nil {
 		_ = unix.Close(q.socket)
@@ -71,7 +71,7 @@ func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 }
 
 // bind opens a socket to the queue, in the calling thread's namespace.
-func (q *delayQueue) bind() (err error) {
+func (q *nfQueue) bind() (err error) {
 	if q.socket, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER); err != nil {
 		return err
 	}
@@ -102,42 +102,34 @@ func (q *delayQueue) bind() (err error) {
 	return nil
 }
 
-// sendToQueue adds the rule, in the calling thread's namespace. Its target is the one that iptables uses, since some
-// kernels are built without nftables' own. An edge has a device for every link, so a map leads from a packet's device to its rule.
-func (d *Device) sendToQueue(number uint16) error {
+// addRules works in the calling thread's namespace. The target is the one that iptables uses, since some kernels are built without
+// nftables' own.
+func (q *nfQueue) addRules(lead func(c *nftables.Conn, first, own *nftables.Chain) error) error {
 	c, err := nftables.New()
 	if err != nil {
 		return err
 	}
 	table := c.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "air"})
-	own := c.AddChain(&nftables.Chain{Table: table, Name: fmt.Sprint("queue", number)})
+	first := c.AddChain(&nftables.Chain{
+		Table: table, Name: "first", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
+	})
+	own := c.AddChain(&nftables.Chain{Table: table, Name: fmt.Sprint("queue", q.number)})
 	queue := make(xt.Unknown, 8)
-	binary.NativeEndian.PutUint16(queue, number)
+	binary.NativeEndian.PutUint16(queue, q.number)
 	c.AddRule(&nftables.Rule{Table: table, Chain: own, Exprs: []expr.Any{&expr.Target{Name: "NFQUEUE", Info: &queue}}})
-	devices := &nftables.Set{Table: table, Name: "devices", IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
-	entry := nftables.SetElement{Key: nl.Uint32Attr(uint32(d.index)), VerdictData: &expr.Verdict{Kind: expr.VerdictGoto, Chain: own.Name}}
-	if err := c.AddSet(devices, []nftables.SetElement{entry}); err != nil {
+	if err := lead(c, first, own); err != nil {
 		return err
-	}
-	if number == 0 {
-		chain := c.AddChain(&nftables.Chain{
-			Table: table, Name: "delay", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
-		})
-		c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-			&expr.Meta{Key: expr.MetaKeyIIF, Register: 1},
-			&expr.Lookup{SourceRegister: 1, IsDestRegSet: true, SetName: devices.Name, SetID: devices.ID},
-		}})
 	}
 	return c.Flush()
 }
 
-// step notes the packets that have come, and lets go of those that are due. Its times count from began.
-func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
-	q.came, q.verdicts = q.came[:0], q.verdicts[:0]
+// read returns the packets that have come, which are good until the next call.
+func (q *nfQueue) read(stats *DelayStats) ([]packet, error) {
+	q.came = q.came[:0]
 	for n := batch; n == batch; {
 		var err error
 		if n, err = q.receive(); err != nil {
-			return err
+			return nil, err
 		}
 		for i := range n {
 			if p, ok := parsePacket(q.messages[i][:q.headers[i].length]); ok {
@@ -146,38 +138,24 @@ func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
 			}
 		}
 	}
-	if len(q.came)+q.held.count == 0 {
-		return nil
-	}
-	wall := time.Now()
-	now := wall.Sub(began)
-	for _, p := range q.came {
-		var waited time.Duration // to be read
-		if !p.came.IsZero() {
-			waited = max(0, wall.Sub(p.came))
-		}
-		q.held.add(now-waited, p)
-	}
-	q.held.release(now, func(id uint32, late time.Duration) {
-		if q.held.inOrder() { // one verdict does for all
-			q.verdicts = q.appendVerdict(q.verdicts[:0], msgVerdictUpTo, id)
-		} else {
-			q.verdicts = q.appendVerdict(q.verdicts, msgVerdict, id)
-		}
-		if stats.Packets++; late > LateAfter {
-			stats.Late++
-		}
-	})
+	return q.came, nil
+}
+
+// flush sends the verdicts.
+func (q *nfQueue) flush() error {
 	for verdicts := range slices.Chunk(q.verdicts, 1024*verdictBytes) { // each fits in the socket's buffer
 		if _, err := unix.Write(q.socket, verdicts); err != nil {
 			return err
 		}
 	}
+	q.verdicts = q.verdicts[:0]
 	return nil
 }
 
+func (q *nfQueue) descriptor() int { return q.socket }
+
 // receive reads as many messages as have come, up to a batch.
-func (q *delayQueue) receive() (int, error) {
+func (q *nfQueue) receive() (int, error) {
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(q.socket), uintptr(unsafe.Pointer(&q.headers)), batch, unix.MSG_DONTWAIT, 0, 0)
 	switch errno {
 	case 0:
@@ -202,7 +180,8 @@ func parsePacket(message []byte) (p packet, ok bool) {
 		case attrTimestamp:
 			p.came = time.Unix(int64(binary.BigEndian.Uint64(value)), 1000*int64(binary.BigEndian.Uint64(value[8:]))).Add(time.Microsecond)
 		case attrPayload:
-			p.source = binary.BigEndian.Uint32(value[sourceAt:])
+			p.source, p.destination = binary.BigEndian.Uint32(value[sourceAt:]), binary.BigEndian.Uint32(value[destinationAt:])
+			p.bytes = int(binary.BigEndian.Uint16(value[lengthAt:]))
 		}
 		attrs = attrs[min(len(attrs), (length+3)&^3):]
 	}
@@ -211,11 +190,11 @@ func parsePacket(message []byte) (p packet, ok bool) {
 
 const verdictBytes = headersBytes + unix.SizeofNlAttr + 8
 
-func (q *delayQueue) appendVerdict(b []byte, kind uint16, id uint32) []byte {
-	host, network := binary.NativeEndian, binary.BigEndian
+func (q *nfQueue) decide(kind uint16, verdict, id uint32) {
+	b, host, network := q.verdicts, binary.NativeEndian, binary.BigEndian
 	b = host.AppendUint16(host.AppendUint16(host.AppendUint32(b, verdictBytes), kind), unix.NLM_F_REQUEST)
 	b = append(b, make([]byte, 8+2)...) // no sequence number, port, family or version
 	b = network.AppendUint16(b, q.number)
 	b = host.AppendUint16(host.AppendUint16(b, verdictBytes-headersBytes), attrVerdict)
-	return network.AppendUint32(network.AppendUint32(b, verdictAccept), id)
+	q.verdicts = network.AppendUint32(network.AppendUint32(b, verdict), id)
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -24,11 +25,8 @@ func (n *Network) AddSharedWire(edges []*Host, phones netip.Prefix, port uint16,
 	if err != nil {
 		return nil, err
 	}
-	// Every link leads to every edge, so the address that a phone sends from chooses among them.
-	bySource := netlink.NewRule()
-	bySource.Src, bySource.Table, bySource.Priority = ipNet(phones), far.table(), 1
-	if err := n.Phones.netlink.RuleAdd(bySource); err != nil {
-		return nil, fmt.Errorf("add a routing rule, which a venue with edges needs: %w", err)
+	if err := far.claim(phones); err != nil {
+		return nil, err
 	}
 	var fronts []*Device
 	for _, h := range edges {
@@ -42,6 +40,16 @@ func (n *Network) AddSharedWire(edges []*Host, phones netip.Prefix, port uint16,
 		return nil, err
 	}
 	return near.shapeOneWire(port, rate)
+}
+
+// claim has all that some phones send to edges go by the device. Every link leads to every edge, so only the source can choose.
+func (d *Device) claim(phones netip.Prefix) error {
+	bySource := netlink.NewRule()
+	bySource.Src, bySource.Table, bySource.Priority = ipNet(phones), unix.RT_TABLE_LOCAL+d.index, 1
+	if err := d.space.netlink.RuleAdd(bySource); err != nil {
+		return fmt.Errorf("add a routing rule, which a venue with edges needs: %w", err)
+	}
+	return d.space.netlink.RouteAdd(&netlink.Route{LinkIndex: d.index, Dst: ipNet(publicRange), Table: bySource.Table, Scope: netlink.SCOPE_LINK})
 }
 
 // attach gives the host a device on the near end of a veth, and routes between it and the phones at the far end.
@@ -64,11 +72,10 @@ func (h *Host) attach(near, far *Device, phones netip.Prefix) (*Device, error) {
 	return front, errors.Join(
 		front.meet(anyGateway, hardwareAddress), front.route(phones, h.Public()),
 		far.meet(h.Public().AsSlice(), own),
-		far.space.netlink.RouteAdd(&netlink.Route{LinkIndex: far.index, Dst: ipNet(single(h.Public())), Table: far.table(), Scope: netlink.SCOPE_LINK}),
 	)
 }
 
-// CutFromPhones loses every packet of a port on the host's shared wires, until restore is called.
+// CutFromPhones loses every packet of a port on the host's shared wires and radios, until restore is called.
 func (h *Host) CutFromPhones(port uint16) (restore func() error, err error) {
 	restore = func() error { return nil }
 	for _, front := range h.fronts {

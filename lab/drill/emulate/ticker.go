@@ -12,7 +12,16 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// ticker is a thread that serves a few links' delay queues once a tick.
+// queue holds packets for a ticker.
+type queue interface {
+	// step notes the packets that have come, and lets go of those that are due. Its times count from began.
+	step(began time.Time, stats *DelayStats) error
+	// An idle queue needs no step until its descriptor is readable.
+	idle() bool
+	descriptor() int
+}
+
+// ticker is a thread that serves a few links' queues once a tick.
 //
 // All that follows from a packet is done within the system call that lets it go: TCP takes the acknowledgement and
 // sends more, and the phone's socket receives that. So one thread cannot serve a hall. But waking costs about as much
@@ -22,7 +31,7 @@ type ticker struct {
 	ended chan struct{}
 
 	mu      sync.Mutex // guards these, and is held throughout a tick's work
-	queues  []*delayQueue
+	queues  []queue
 	stats   DelayStats
 	closing bool
 }
@@ -49,6 +58,12 @@ type DelayStats struct {
 	Err error
 }
 
+func (s *DelayStats) count(late bool) {
+	if s.Packets++; late {
+		s.Late++
+	}
+}
+
 // DelayStats adds up every link's. It is zero with Netem.
 func (n *Network) DelayStats() (sum DelayStats) {
 	for _, t := range n.tickers {
@@ -61,7 +76,7 @@ func (n *Network) DelayStats() (sum DelayStats) {
 }
 
 // serve gives a link's queues to the newest ticker, or to a new one if that has enough.
-func (n *Network) serve(queues []*delayQueue, rate plan.Kbps, air Air) {
+func (n *Network) serve(queues []queue, rate plan.Kbps, air Air) {
 	switch {
 	case air.LossPercent > 0:
 		rate *= lossyCost
@@ -69,9 +84,7 @@ func (n *Network) serve(queues []*delayQueue, rate plan.Kbps, air Air) {
 		rate *= shortTrainsCost
 	}
 	if rate = max(rate, leastLoad); len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
-		t := &ticker{ended: make(chan struct{})}
-		n.tickers = append(n.tickers, t)
-		go t.run()
+		n.addTicker(tick)
 	}
 	t := n.tickers[len(n.tickers)-1]
 	t.mu.Lock()
@@ -79,7 +92,14 @@ func (n *Network) serve(queues []*delayQueue, rate plan.Kbps, air Air) {
 	t.load, t.queues = t.load+rate, append(t.queues, queues...)
 }
 
-func (t *ticker) run() {
+func (n *Network) addTicker(tick time.Duration, queues ...queue) *ticker {
+	t := &ticker{ended: make(chan struct{}), queues: queues}
+	n.tickers = append(n.tickers, t)
+	go t.run(tick)
+	return t
+}
+
+func (t *ticker) run(tick time.Duration) {
 	defer close(t.ended)
 	// The thread stands in for hardware, so it goes ahead of every process. Without root it cannot.
 	runtime.LockOSThread()
@@ -93,8 +113,8 @@ func (t *ticker) run() {
 			if err := q.step(began, &t.stats); err != nil {
 				t.stats.Err, t.closing = fmt.Errorf("delay a link's packets: %w", err), true
 			}
-			if q.held.count == 0 {
-				idle = append(idle, unix.PollFd{Fd: int32(q.socket), Events: unix.POLLIN})
+			if q.idle() {
+				idle = append(idle, unix.PollFd{Fd: int32(q.descriptor()), Events: unix.POLLIN})
 			}
 		}
 		closing, allIdle := t.closing, len(idle) == len(t.queues)
@@ -119,6 +139,6 @@ func (t *ticker) close() {
 	t.mu.Unlock()
 	<-t.ended
 	for _, q := range t.queues {
-		_ = unix.Close(q.socket)
+		_ = unix.Close(q.descriptor())
 	}
 }

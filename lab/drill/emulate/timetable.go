@@ -7,9 +7,18 @@ import (
 
 // packet is one that the kernel holds for us.
 type packet struct {
-	id     uint32
-	source uint32    // the phone's address
-	came   time.Time // zero if the kernel does not say
+	id                  uint32
+	source, destination uint32
+	bytes               int       // with one IP and TCP header, also for a train
+	came                time.Time // zero if the kernel does not say
+}
+
+// cameAt is when it came, on a clock that showed now at wall.
+func (p packet) cameAt(now time.Duration, wall time.Time) time.Duration {
+	if p.came.IsZero() {
+		return now
+	}
+	return now - max(0, wall.Sub(p.came))
 }
 
 // held is a packet's number, and when it should go on.
@@ -20,7 +29,7 @@ type held struct {
 
 // timetable decides in which tick each held packet is let go. Times count from any fixed moment.
 type timetable struct {
-	air Air
+	tick time.Duration
 
 	due    map[int64][]held         // the packets of each tick, in the order in which they came
 	spare  [][]held                 // emptied lists, to use again
@@ -29,24 +38,18 @@ type timetable struct {
 	count  int
 }
 
-func newTimetable(air Air) *timetable {
-	return &timetable{air: air, due: map[int64][]held{}, newest: map[uint32]time.Duration{}}
+func newTimetable(tick time.Duration) *timetable {
+	return &timetable{tick: tick, due: map[int64][]held{}, newest: map[uint32]time.Duration{}}
 }
 
-// inOrder tells whether all packets go on in the order in which they came, and not only each phone's.
-func (t *timetable) inOrder() bool { return t.air.Jitter == 0 }
-
-// add holds a packet that came at a time, or before it.
-func (t *timetable) add(came time.Duration, p packet) {
+// add holds a packet that came at a time, or before it. It does not overtake one from the same source.
+func (t *timetable) add(came time.Duration, p packet, air Air) {
 	if t.count++; t.count == 1 {
-		t.next = int64(came / tick)
+		t.next = int64(came / t.tick)
 	}
-	if t.inOrder() {
-		p.source = 0
-	}
-	at := max(came+t.air.RoundTrip+rand.N(t.air.Jitter+1), t.newest[p.source])
+	at := max(came+air.RoundTrip+rand.N(air.Jitter+1), t.newest[p.source])
 	t.newest[p.source] = at
-	n := max(int64((at+tick-1)/tick), t.next)
+	n := max(int64((at+t.tick-1)/t.tick), t.next)
 	list, ok := t.due[n]
 	if last := len(t.spare) - 1; !ok && last >= 0 {
 		list, t.spare = t.spare[last], t.spare[:last]
@@ -56,7 +59,7 @@ func (t *timetable) add(came time.Duration, p packet) {
 
 // release hands over every packet that is due, and says how long it has been.
 func (t *timetable) release(now time.Duration, letGo func(id uint32, late time.Duration)) {
-	for ; t.count > 0 && t.next <= int64(now/tick); t.next++ {
+	for ; t.count > 0 && t.next <= int64(now/t.tick); t.next++ {
 		if list, ok := t.due[t.next]; ok {
 			for _, p := range list {
 				letGo(p.id, now-p.at)

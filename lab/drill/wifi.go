@@ -1,0 +1,139 @@
+package drill
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// station is a phone on the Wi-Fi.
+type station struct {
+	*emulate.Station
+	stays []crowd.Stay // the first, and one for each move
+}
+
+// leastLoadPerPhone is for a thin hall, whose phones report and acknowledge about as often as others.
+const leastLoadPerPhone = 700
+
+// buildWiFi adds the scenario's radios, if it has any, and puts their phones on them.
+func (st *site) buildWiFi(s *scenario.Scenario, edges []*emulate.Host) error {
+	if !s.HasRadios() {
+		return nil
+	}
+	wifi, err := st.network.AddWiFi(edges, slices.ContainsFunc(s.Links, func(l scenario.Link) bool { return l.IsRadio() && st.airOf(l).LossPercent > 0 }))
+	if err != nil {
+		return err
+	}
+	st.radios, st.stations = map[string]*emulate.Radio{}, map[int]*station{}
+	for i, kbps := range capacities(s) {
+		if l := s.Links[i]; l.IsRadio() {
+			load := max(kbps, plan.Kbps(leastLoadPerPhone*len(s.Viewers)/len(s.Links)))
+			setup := emulate.RadioSetup{Air: st.airOf(l), Share: l.Air, Busy: l.BusyPercent / 100, Seed: uint64(i), Load: load}
+			if st.radios[l.ID], err = wifi.AddRadio(setup); err != nil {
+				return err
+			}
+		}
+	}
+	for viewer := range s.Viewers {
+		if s.OnWiFi(viewer) {
+			if st.stations[viewer], err = st.newStation(s, viewer); err != nil {
+				return err
+			}
+			st.roam(s, viewer, 0)
+		}
+	}
+	return nil
+}
+
+func (st *site) newStation(s *scenario.Scenario, viewer int) (phone *station, err error) {
+	moves := []scenario.Event{{Paths: s.Viewers[viewer].Paths, NewAddress: true}}
+	for _, i := range s.EventsOf(viewer) {
+		if s.Events[i].Do == scenario.Move {
+			moves = append(moves, s.Events[i])
+		}
+	}
+	phone = &station{}
+	for _, e := range moves {
+		radio, solo, inReach := s.RadioOf(e.Paths)
+		if inReach && phone.Station == nil {
+			phone.Station = st.radios[s.Links[radio].ID].NewStation()
+		}
+		phone.stays = append(phone.stays, crowd.Stay{FromS: e.AtS, Radio: radio, SoloKbps: solo})
+	}
+	var address netip.Addr
+	for i, e := range moves {
+		if e.NewAddress {
+			if address, err = phone.Lease(); err != nil {
+				return nil, err
+			}
+		}
+		phone.stays[i].Address = address
+	}
+	return phone, nil
+}
+
+// roam begins one of a phone's stays.
+func (st *site) roam(s *scenario.Scenario, viewer, stay int) {
+	phone := st.stations[viewer]
+	var radio *emulate.Radio
+	to := phone.stays[stay]
+	if to.InReach() {
+		radio = st.radios[s.Links[to.Radio].ID]
+	}
+	phone.Roam(radio, to.SoloKbps, to.Address)
+}
+
+// roamAll makes the radios follow the fans.
+func (h *Hall) roamAll(ctx context.Context, clock cue.Clock) {
+	moves := map[int]int{}
+	for _, e := range h.Scenario.Events {
+		if e.Do == scenario.Move && h.site.stations[e.Viewer] != nil && clock.Reach(ctx, e.AtS) {
+			moves[e.Viewer]++
+			h.site.roam(h.Scenario, e.Viewer, moves[e.Viewer])
+		}
+	}
+}
+
+// disturbRadio applies interference, or the radio's death.
+func (h *Hall) disturbRadio(e scenario.Event) (undo func() error) {
+	id, _ := h.Scenario.LinkID(e.Node)
+	h.site.radios[e.Node].SetShare(h.Scenario.AirAt(id, e.AtS))
+	return func() error {
+		h.site.radios[e.Node].SetShare(h.Scenario.Links[id].Air)
+		return nil
+	}
+}
+
+// capacities is about what each link carries when it is full. For a radio that is with its first phones, each given the same time.
+func capacities(s *scenario.Scenario) []plan.Kbps {
+	all, phones := make([]plan.Kbps, len(s.Links)), make([]float64, len(s.Links))
+	for _, v := range s.Viewers {
+		if radio, solo, ok := s.RadioOf(v.Paths); ok {
+			all[radio], phones[radio] = all[radio]+solo, phones[radio]+1
+		}
+	}
+	for i, l := range s.Links {
+		if all[i] = plan.Kbps(float64(all[i]) / max(1, phones[i]) * (l.Air - l.BusyPercent/100)); !l.IsRadio() {
+			all[i] = l.Kbps
+		}
+	}
+	return all
+}
+
+// asWire describes a radio to edges that know only wires: by its first phones' addresses, and the rate that it carries if all get the same.
+func (st *site) asWire(s *scenario.Scenario, link *venue.Link) {
+	var cost float64
+	for _, phone := range st.stations {
+		if first := phone.stays[0]; first.Radio == link.ID && first.InReach() {
+			link.Subnets, cost = append(link.Subnets, first.Address.String()+"/32"), cost+1/float64(first.SoloKbps)
+		}
+	}
+	link.Kbps = plan.Kbps((s.Links[link.ID].Air - s.Links[link.ID].BusyPercent/100) * float64(len(link.Subnets)) / cost)
+}
