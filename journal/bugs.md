@@ -259,3 +259,5 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-venue-3](bug-n-venue-3-older-default.md) | `init` took a whole venue file of v0.3.0 for one that was cut short | Mended |
 | [N-venue-4](bug-n-venue-4-second-document.md) | `init` passes over what follows `---` in a venue file | Mended |
 | [P1](bugs/P1-early-key-frame.md) | On the page, a seek lost 2 s of a take whose key frames are early | Mended |
+| [P2](bugs/P2-edge-without-controllers.md) | Fans stayed at an edge that had lost the controllers and the origins | Mended |
+| [P3](bugs/P3-instants-across-a-restart.md) | The page lost its place in time when an encoder restarted or returned | Mended |

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CameraChoice, awaitsDate, withdrawn } from "./camera";
+import { CameraChoice, EarlierTakes, offAirSinceMs, awaitsDate, withdrawn } from "./camera";
 import { across } from "../player/playback";
 
 const cameras = (...names: string[]) => names.map((name) => ({ name, take: 1, title: name, length: 0, created: "" }));
@@ -62,4 +62,25 @@ test("TestBugAChangeOfCameraWaitsForAProvisionalDate", () => {
   assert.ok(!awaitsDate(at(30_000), main, side), "for footage from before the drop");
   assert.deepEqual(across(at(30_000), main, side), at(30_000));
   assert.ok(!awaitsDate(at(47_500), main, { ...b, dates: returned(47_000) }, 5000), "once it is final");
+});
+
+const filming = (name: string, take: number, ...dates: [seq: number, filmed: number][]) => ({
+  ...{ name, take, title: "", length: 0, created: "" },
+  dates: dates.map(([seq, filmed]) => ({ seq, filmed })),
+});
+
+test("TestBugAnInstantOutlivesItsEncodersRestart", () => {
+  const [earlier, net, main] = [new EarlierTakes(), filming("net", 5, [0, 101_000]), filming("main", 2, [0, 130_000])];
+  for (const listed of [filming("main", 1, [0, 100_000]), filming("main", 1), main]) earlier.note([listed, net]);
+  assert.deepEqual(earlier.across({ take: 1, atMs: 22_500 }, main, net), { take: 5, atMs: 21_500 });
+  assert.deepEqual(earlier.across({ take: 5, atMs: 21_500 }, net, main), { take: 1, atMs: 22_500 });
+  assert.deepEqual(earlier.across({ take: 5, atMs: 31_000 }, net, main), { take: 2, atMs: 2000 });
+});
+
+test("TestBugAPictureFromBeforeAnOutageIsNotLive", () => {
+  const camera = filming("main", 1, [0, 100_000], [10, 145_000]);
+  assert.deepEqual(
+    [19_000, 20_500].map((atMs) => offAirSinceMs(camera, { take: 1, atMs })),
+    [25_000, 0],
+  );
 });

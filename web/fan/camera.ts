@@ -2,6 +2,7 @@
 //
 // Nobody signs the list of feeds, and an honest one lacks a camera while its encoder or the origins restart. So the list
 // only suggests where to start. A camera that the fan has picked, or that has played, is left only by a tap.
+import { filmedAt } from "../player/dates";
 import type { Angle, Feed } from "../player/main";
 import { type Point, across } from "../player/playback";
 
@@ -10,6 +11,9 @@ const TRIAL_MS = 2000;
 
 /** The longest that a date is provisional while its camera stays on the air. */
 const DATING_MS = 10_000;
+
+/** Enough for every camera of a venue to restart within the window. */
+const KEPT_TAKES = 512;
 
 export class CameraChoice {
   camera?: Feed;
@@ -52,4 +56,40 @@ export const withdrawn = (watched: Feed | Angle, listed: Feed[], waitedMs: numbe
 export function awaitsDate(point: Point | undefined, from: Feed, to: Feed, waitedMs?: number): boolean {
   if (point?.take !== from.take || across(point, from, to)) return false;
   return waitedMs === undefined ? Boolean(from.provisional || to.provisional) : waitedMs < DATING_MS;
+}
+
+/** The list has only each camera's present take, but the origins' window may still hold the one before. */
+export class EarlierTakes {
+  private takes: Feed[] = [];
+
+  /** A camera has no dates while links differ on its take, as they do just when that changes. */
+  note(listed: Feed[]): void {
+    const dated = listed.filter((feed) => feed.length === 0 && datesOf(feed).length > 0);
+    const others = this.takes.filter(
+      ({ name, take }) => !dated.some((feed) => feed.name === name && feed.take === take),
+    );
+    this.takes = [...dated, ...others].slice(0, KEPT_TAKES);
+  }
+
+  /** The camera as it was listed with a point's take. */
+  of<T extends Feed | Angle>(camera: T, point?: Point): T | Feed {
+    return [camera, ...this.takes].find(({ name, take }) => name === camera.name && take === point?.take) ?? camera;
+  }
+
+  /** The same instant in the newest take of another camera that had begun by then, or for a live viewing in its present take. */
+  across(point: Point | undefined, from: Feed | Angle, to: Feed | Angle, live = false): Point | undefined {
+    const shown = this.of(from, point);
+    const instant = filmedAt(datesOf(shown), point?.atMs ?? 0);
+    const begun = [to, ...this.takes].find((take) => take.name === to.name && datesOf(take)[0]?.filmed <= instant);
+    return across(point, shown, live ? to : (begun ?? to));
+  }
+}
+
+const datesOf = ({ provisional, dates }: Partial<Feed>) => provisional ?? dates ?? [];
+
+/** For how long a camera has been off the air since a picture. Its media time leaves that out. */
+export function offAirSinceMs(camera: Feed, point: Point | undefined): number {
+  const [dates, last] = [datesOf(camera), datesOf(camera).at(-1)];
+  if (!last || point?.take !== camera.take || !filmedAt(dates, point.atMs)) return 0;
+  return Math.max(0, filmedAt([last], point.atMs) - filmedAt(dates, point.atMs));
 }

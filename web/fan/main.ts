@@ -1,8 +1,8 @@
 // The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera that is on the air without a tap.
-import { type Angle, type Cue, type Feed, type Playback, across } from "../player/main";
+import { type Angle, type Cue, type Feed, type Playback } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
-import { CameraChoice, awaitsDate, withdrawn } from "./camera";
+import { CameraChoice, EarlierTakes, awaitsDate, offAirSinceMs, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
 import { markWatched, showAngles, showFeeds } from "./feeds";
@@ -27,6 +27,7 @@ let watched: Feed | undefined;
 let angle: Feed | Angle | undefined;
 let playback: Playback | undefined;
 let listed: Feed[] = [];
+const earlier = new EarlierTakes();
 /** Where the fan goes back to when a replay ends. */
 const choice = new CameraChoice();
 /** The camera that the fan has tapped, and when, while the change to it waits for a date. Only another pick calls it off. */
@@ -53,7 +54,7 @@ function isLive(): boolean {
   if (!following() || stillMs() > QUIET_MS) return false;
   const behindMs = playback?.behindMs();
   if (behindMs === undefined) return !watched!.offAir;
-  return behindMs <= playback!.liveWithinMs();
+  return behindMs + offAirSinceMs(watched!, playback!.showing()) <= playback!.liveWithinMs();
 }
 
 /** Whether the fan has seen all that there is of a camera that is off the air. Nobody signs the list, so a live picture overrules it. */
@@ -98,7 +99,7 @@ function showWatched(): void {
 /** The cue for the instant on the screen, in another angle. */
 function sameInstant(to: Feed | Angle): Cue | undefined {
   const cue = playback?.cue();
-  const point = angle && across(cue?.point, angle, to);
+  const point = angle && earlier.across(cue?.point, angle, to, cue?.live);
   return point && { ...cue, point };
 }
 
@@ -122,8 +123,9 @@ function pick(feed: Feed): void {
 
 /** The fan stays on the old camera until the same instant can be found in the new one. */
 function changeCamera(to: Feed, waitedMs?: number): void {
+  const point = playback?.showing();
   const afresh = following() && (stillMs() > STOPPED_MS || watched!.offAir || to.offAir);
-  if (afresh || !awaitsDate(playback?.showing(), watched!, to, waitedMs)) {
+  if (afresh || !awaitsDate(point, earlier.of(watched!, point), to, waitedMs)) {
     awaited = undefined;
     choice.keep(to);
     tap(to, to, afresh ? undefined : sameInstant(to));
@@ -152,6 +154,7 @@ function restart(): void {
 }
 
 function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
+  earlier.note(feeds);
   listed = feeds;
   const alike = feeds.filter(({ name, length }) => name === watched?.name && length === watched.length);
   const renewed = alike.find((feed) => identity(feed) === identity(watched!)) ?? alike[0];

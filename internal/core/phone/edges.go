@@ -132,7 +132,7 @@ func (p *Phone) steer(c *clock, a *path, watching bool) {
 		p.paths.grade(c, watching)
 		failing = false
 	}
-	if !failing {
+	if !failing && !a.missesPlans() {
 		a.turn = 0
 	}
 	delay, wanted := p.standbyDelay(c, a, failing)
@@ -140,15 +140,16 @@ func (p *Phone) steer(c *clock, a *path, watching bool) {
 		a.wantedAt = c.now
 	}
 	if a.wanted = wanted; wanted || a.standby != nil {
-		p.dialStandby(c, a, failing, delay)
+		p.dialStandby(c, a, failing || missed && a.missedAt != 0, delay)
 	}
 }
 
-// dialStandby keeps to the best other edge, or tries each in turn if the path's own is failing.
+// dialStandby keeps to the best other edge, or tries each in turn if the path's own is failing, or if no edge has told it of a fresh plan.
 func (p *Phone) dialStandby(c *clock, a *path, failing bool, delay time.Duration) {
 	others := a.otherEdges(c.now, p.config.Edges)
 	wanted := a.wanted && len(others) > 0
-	if s := a.standby; s != nil && (!wanted || !failing && s.edge != others[0]) {
+	seeks := a.missesPlans() && (a.placement == nil || c.now >= a.placement.Born+plan.GrantLife)
+	if s := a.standby; s != nil && (!wanted || !failing && !seeks && s.edge != others[0]) {
 		p.work.Hangups, a.standby = append(p.work.Hangups, Route{a.Link, s.edge}), nil
 	}
 	if wanted && a.standby == nil && c.reached(a.wantedAt+a.spread(delay)) {
@@ -157,6 +158,14 @@ func (p *Phone) dialStandby(c *clock, a *path, failing bool, delay time.Duration
 	s := a.standby
 	if s == nil {
 		return
+	}
+	if seeks && !failing && s.statusAt != 0 && s.missesPlans() {
+		pause := redialPause
+		if a.turn >= len(others) { // most likely there are no controllers, and every phone is looking
+			pause = waryFor
+		}
+		s.lost(c.now, pause)
+		p.work.Hangups = append(p.work.Hangups, Route{a.Link, s.edge})
 	}
 	if failing && s.stage == idle { // it may have been pausing for long, while the path was well
 		s.dialAt = min(s.dialAt, c.now+s.spread(redialPause))
@@ -216,15 +225,16 @@ func (p *Phone) standbyDelay(c *clock, a *path, failing bool) (_ time.Duration, 
 	case failing || astray || !c.reached(a.waryUntil):
 		return 0, true
 	}
-	alone := !slices.ContainsFunc(p.paths.all, func(other *path) bool { return other.edge != a.edge })
-	return unhurried, a.missesPlans() && (alone || slices.ContainsFunc(p.paths.all, (*path).hearsPlans))
+	// If no path hears plans, one is enough to look for them.
+	first := slices.IndexFunc(p.paths.all, func(other *path) bool { return other.stage == connected })
+	return unhurried, a.missesPlans() && (a == p.paths.all[first] || slices.ContainsFunc(p.paths.all, (*path).hearsPlans))
 }
 
-// missesPlans tells whether the path's edge has lost the controllers. It then cannot say who has its link now.
-func (a *path) missesPlans() bool { return a.stage == connected && !a.hearsPlans() }
+// missesPlans tells whether the leg's edge has lost the controllers. It then cannot say who has its link now.
+func (l *leg) missesPlans() bool { return l.stage == connected && !l.hearsPlans() }
 
-func (a *path) hearsPlans() bool {
-	return a.status.Placement != nil && a.statusAt < a.status.Placement.Born+plan.GrantLife
+func (l *leg) hearsPlans() bool {
+	return l.status.Placement != nil && l.statusAt < l.status.Placement.Born+plan.GrantLife
 }
 
 // otherEdges lists those that a standby could go to: first the sender, then the backup, and a shunned one last.

@@ -325,3 +325,29 @@ func TestTwoAddressesOnOneLinkAreOnePath(t *testing.T) {
 		t.Errorf("the paths brought %v, and it reports %v", bytesBy(v.played), v.status().Paths)
 	}
 }
+
+func TestBugAPhoneFindsTheOneEdgeThatHasTheControllers(t *testing.T) {
+	t.Parallel()
+	eachVenue(t, "two edges are cut from them", func(t *testing.T, v *venue) {
+		for _, n := range v.links {
+			n.unplanned, n.cut = n.edge != 12, n.id == 1 // and any second link is dead
+			v.senders[n.id].Edge, v.senders[n.id].Backup = 12, 12
+		}
+		v.run(10 * time.Second)
+		if v.links[2].conn == nil || v.last().Rung != v.grant.Rung || v.longestStall() > 0 {
+			t.Error(v.story())
+		}
+	})
+}
+
+func TestWithNoControllersAPhoneSeldomLooksForThem(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 3, 10*time.Second)
+	v.epoch = 0
+	if v.run(time.Minute); len(v.dials) > 10 || v.longestStall() > 0 {
+		t.Errorf("it dialled %v, and had %s", v.dials, v.story())
+	}
+	v.epoch = 3
+	v.run(6 * time.Second)
+	v.wantSettled()
+}

@@ -53,9 +53,14 @@ func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, m
 	case v.leaves(c):
 		v.left[v.feed.Take] = v.played
 		dropped = v.drop(0, n)
+		staysBehind, filmed := v.rewound && v.started && v.feed.Kind == media.Live, v.feed.FilmedAt(v.next)
 		v.feed = v.takes.describe(c.now, proto.Feed{Take: v.takes.current}, ps)
 		v.played, v.cued, v.trustedUntil = v.left[v.feed.Take], false, 0
-		v.skip(max(v.liveStart(c.now, aim), (v.played + media.Parts - 1).Seq()))
+		seq := v.liveStart(c.now, aim)
+		if same := v.feed.End - media.Position((v.feed.EndAt-filmed)/media.PartTime); staysBehind {
+			seq = min(seq, max(same.Seq(), v.feed.Oldest))
+		}
+		v.skip(max(seq, (v.played + media.Parts - 1).Seq()))
 		return dropped, true
 	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take
 		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (v.started || v.informed(c, ps))

@@ -143,6 +143,24 @@ func TestARewoundFanOutlivesALinkAndFollowsANewTake(t *testing.T) {
 	}
 }
 
+// The encoder restarts, or a second one that has long been filming takes over.
+func TestBugARewoundFanStaysAsFarBehindInANewTake(t *testing.T) {
+	t.Parallel()
+	for from, seq := range map[time.Duration]int{opens + 9*time.Second: 0, opens - 11*time.Second: 9} {
+		first := live(1, 0, opens+8*time.Second)
+		if from < opens {
+			first.Order = 1 << 60
+		}
+		h := newHall(t, 2, first, live(2, from, 0))
+		h.run(time.Second)
+		h.seek(phone.Cue{Take: 1, At: opens - 16*time.Second})
+		h.run(35 * time.Second)
+		if i := slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Ref.Take == 2 }); i < 0 || h.played[i].Ref.Seq != seq {
+			t.Error(h.story())
+		}
+	}
+}
+
 // The wires slow down just as the fan seeks, so the parts before the point take longer than a stall for which a segment is left.
 func TestASeekIsNotMovedOnBecauseItsLeadIsSlow(t *testing.T) {
 	t.Parallel()

@@ -20,8 +20,10 @@ import type { Path, Paths } from "./paths";
 const shuns = (a: Path, now: Duration, edge: EdgeID) => edge === a.shunned && now < a.shunnedUntil;
 const belongsAt = (a: Path, now: Duration, edge: EdgeID) => a.placement?.edge === edge && !shuns(a, now, edge);
 const sends = ({ status, edge }: Leg) => status.placement?.edge === edge;
-const hearsPlans = ({ status: { placement }, statusAt }: Path) =>
+const hearsPlans = ({ status: { placement }, statusAt }: Leg) =>
   placement !== undefined && statusAt < placement.born + GRANT_LIFE;
+
+const missesPlans = (leg: Leg) => leg.connected && !hearsPlans(leg);
 
 export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
   if (m.type === "welcome") s.welcome(now, m);
@@ -66,11 +68,11 @@ export class Steerer {
       paths.grade(c, watching);
       failing = false;
     }
-    if (!failing) a.turn = 0;
+    if (!failing && !missesPlans(a)) a.turn = 0;
     const delay = this.standbyDelay(a, failing);
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
     a.wanted = delay !== undefined;
-    if (a.wanted || a.standby) this.dialStandby(a, failing, delay ?? 0);
+    if (a.wanted || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), delay ?? 0);
   }
 
   private standbyDelay(a: Path, failing: boolean): Duration | undefined {
@@ -79,14 +81,15 @@ export class Steerer {
       sender !== a.edge && this.edges.includes(sender) && (sender !== a.shunned || c.reached(a.shunnedUntil));
     if ((failing || astray) && paths.best === Grade.Good) return REDIAL_PAUSE;
     if (failing || astray || !c.reached(a.waryUntil)) return 0;
-    const alone = paths.all.every(({ edge }) => edge === a.edge);
-    return a.connected && !hearsPlans(a) && (alone || paths.all.some(hearsPlans)) ? UNHURRIED : undefined;
+    const first = paths.all.find(({ connected }) => connected);
+    return missesPlans(a) && (a === first || paths.all.some(hearsPlans)) ? UNHURRIED : undefined;
   }
 
   private dialStandby(a: Path, failing: boolean, delay: Duration): void {
     const [{ c, work }, { link }, others] = [this, a, this.otherEdges(a)];
     const wanted = a.wanted && others.length > 0;
-    if (a.standby && (!wanted || (!failing && a.standby.edge !== others[0]))) {
+    const seeks = missesPlans(a) && (!a.placement || c.now >= a.placement.born + GRANT_LIFE);
+    if (a.standby && (!wanted || (!failing && !seeks && a.standby.edge !== others[0]))) {
       work.hangups.push({ link, edge: a.standby.edge });
       a.standby = undefined;
     }
@@ -95,6 +98,10 @@ export class Steerer {
     const s = a.standby;
     if (!s) return;
     const { dialer } = s;
+    if (seeks && !failing && s.statusAt !== 0 && missesPlans(s)) {
+      dialer.lost(c.now, a.turn >= others.length ? WARY_FOR : REDIAL_PAUSE);
+      work.hangups.push({ link, edge: s.edge });
+    }
     if (failing && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(REDIAL_PAUSE));
     if (dialer.giveUp(c, false)) work.hangups.push({ link, edge: s.edge });

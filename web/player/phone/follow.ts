@@ -13,10 +13,10 @@ import {
   SEGMENT_TIME,
 } from "../generated";
 import { indexOf, positionOf, seqOf } from "../media";
-import type { Duration } from "../plan";
+import { type Duration, div } from "../plan";
 import { type Statement, disputes, heldFrom, stillFrom } from "../statement";
 import type { Clock } from "./clock";
-import { type Feed, NO_FEED, startAt } from "./feed";
+import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
 import type { Paths } from "./paths";
 import { Segment } from "./segment";
 import type { Viewing } from "./viewing";
@@ -41,9 +41,14 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
   const [n, stated] = [v.segments.length, v.takes.stated.get(v.feed.take)];
   if (leaves(v, c)) {
     v.left.set(v.feed.take, v.played);
+    const [staysBehind, filmed] = [v.rewound && v.started && v.feed.kind === Kind.Live, filmedAt(v.feed, v.next)];
     v.feed = v.takes.describe(c.now, { ...NO_FEED, take: v.takes.current }, paths);
     [v.segments, v.played, v.cued, v.trustedUntil] = [[], v.left.get(v.feed.take) ?? 0, false, 0];
-    return skip(v, Math.max(liveStart(v, c.now, aim), seqOf(v.played + PARTS - 1)));
+    const same = Math.max(seqOf(v.feed.end - div(v.feed.endAt - filmed, PART_TIME)), v.feed.oldest);
+    return skip(
+      v,
+      Math.max(Math.min(liveStart(v, c.now, aim), staysBehind ? same : Infinity), seqOf(v.played + PARTS - 1)),
+    );
   }
   if (v.takes.removed(v.feed.take)) {
     v.ended = (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && (v.started || informed(v, c, paths));
