@@ -29,7 +29,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
+	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
 const (
@@ -59,6 +61,8 @@ type edge struct {
 	refusals   *refusals
 	metrics    metrics
 	links      links
+	locations  *locations.Server
+	slots      record.Slots
 
 	sponsors sync.Map                     // has each plan.EdgeID that a plan has named as one
 	orders   atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
@@ -78,6 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
 	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready()) })
 	e.checkFiles()
+	e.locations.Mount(&store.Mux)
 	mountLists := func(mux *http.ServeMux) {
 		programme.Mount(mux)
 		discovery.MountSegments(mux, store)
@@ -95,6 +100,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return uplink.Run(running, n, started, e) })
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
+	group.Go(func() error { e.locations.Run(running); return nil })
 	go paceCollector(running)
 	select {
 	case <-running.Done():
@@ -116,7 +122,7 @@ func workersFor(n *node.Node) int {
 func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	e := &edge{
 		node: n, id: n.Keys.Identity().Edge, started: started, store: store,
-		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{},
+		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{}, locations: locations.NewServer(n),
 	}
 	for index := range workers {
 		e.workers = append(e.workers, newWorker(e, index))

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"hash/crc32"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -10,7 +11,6 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // link is the way in to one of an edge's links. It lasts from that link's first use until the edge stops. What it lets strangers
@@ -36,10 +36,8 @@ type link struct {
 type links struct {
 	unplaced *link
 
-	mu      sync.Mutex // guards the rest, and is never held with a worker's lock outside it
-	byID    map[plan.LinkID]*link
-	venue   *venue.Venue // that subnets is of
-	subnets *venue.Subnets
+	mu   sync.Mutex // guards the rest, and is never held with a worker's lock outside it
+	byID map[plan.LinkID]*link
 }
 
 func newLink(e *edge, id plan.LinkID, w *worker) *link {
@@ -72,25 +70,15 @@ func (e *edge) ownLink() (*link, bool) {
 	return e.link(plan.LinkID(e.id)), true
 }
 
-// linkOf is the one that a phone's packets cross.
+// linkOf is the one that a phone's packets cross. No ticket has been seen yet, so its address stands for that.
 func (e *edge) linkOf(phone netip.Addr) *link {
 	if own, has := e.ownLink(); has {
 		return own
 	}
-	if id, placed := e.subnets().LinkOf(phone); placed {
-		return e.link(id)
+	if at, placed := e.locate(phone, plan.ViewerID(crc32.ChecksumIEEE(phone.Unmap().AsSlice()))); placed {
+		return e.link(at.Radio)
 	}
 	return e.links.unplaced
-}
-
-func (e *edge) subnets() *venue.Subnets {
-	all := &e.links
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if v := e.node.Venue(); v != all.venue {
-		all.venue, all.subnets = v, v.Subnets()
-	}
-	return all.subnets
 }
 
 func (l *link) placed() bool { return l.worker.Load() != nil }

@@ -41,6 +41,9 @@ func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) err
 func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*link) *http.ServeMux) error {
 	byLink := func(w http.ResponseWriter, r *http.Request) {
 		l := socketOf(r).link
+		if l.node.Topology().HasRadios() && e.linkOf(socketOf(r).from) != l { // a stock player has roamed
+			w.Header().Set("Connection", "close")
+		}
 		l.mounted.Do(func() { l.mount(siteOf) })
 		l.handler.ServeHTTP(w, r)
 	}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,7 @@ func (l sockets) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		from := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		s := &socket{tcp: conn.(*net.TCPConn), link: l.edge.linkOf(from), heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
+		s := &socket{tcp: conn.(*net.TCPConn), from: from, link: l.edge.linkOf(from), heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
 		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
 			s.bbr = s.UsesBBR()
 			s.caller = s.link.admission.enter(from, s.tcp)
@@ -54,7 +55,8 @@ func (l sockets) Accept() (net.Conn, error) {
 type socket struct {
 	*rawsock.Conn
 	tcp    *net.TCPConn
-	link   *link
+	from   netip.Addr
+	link   *link // as of its arrival
 	caller *caller
 	heard  *rate.Limiter
 	bbr    bool

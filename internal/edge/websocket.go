@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -47,24 +48,29 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	at, shared := l.locate(s.from, pass.Viewer)
+	if _, own := l.ownLink(); shared && !own {
+		l = l.link(at.Radio)
+	}
 	s.detached = &detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
-	l.arrive(pass.Viewer, func(now time.Duration) {
-		w := &webSocket{detachedSocket: s.detached, link: l, core: l.core, tls: conn, pass: pass}
+	l.arrive(s, pass.Viewer, func(now time.Duration) {
+		w := &webSocket{detachedSocket: s.detached, link: l, core: l.core, from: s.from, tls: conn, pass: pass}
 		if l.worker.Load().watch(w) != nil {
 			fd.Abort()
 			return
 		}
 		w.path = l.core.Open(now, pass.Viewer, hello, w, rest...)
+		w.rate(at)
 	})
 }
 
 // arrive is tell for an event that may bring a new viewer, whose dial is then given back, unless the plan has it waiting.
-func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
+func (l *link) arrive(s *socket, id plan.ViewerID, event func(now time.Duration)) {
 	l.tell(func(now time.Duration) {
 		known := l.core.Knows(id)
 		event(now)
 		if !known && l.core.Knows(id) && !l.core.Standing(now, id).Grant.Waiting {
-			l.admission.refund()
+			s.link.admission.refund()
 		}
 	})
 }
@@ -103,6 +109,8 @@ type webSocket struct {
 	pass   trust.Pass
 	path   *core.Path
 	frames frameReader
+	from   netip.Addr
+	rating uint64 // of the last solo rate that its path was told
 }
 
 // read gives the core all that the phone has sent. The time is read after each frame, or a stop of this process in between would

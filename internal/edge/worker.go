@@ -33,12 +33,13 @@ type worker struct {
 	*edge
 	index int
 
-	mu      sync.Mutex // guards the rest, and every conn of its links
-	core    *coreedge.Worker
-	links   map[plan.LinkID]*link // at least those of core
-	poller  rawsock.Poller
-	phones  map[rawsock.FD]*webSocket
-	scratch []byte // for a record that is being filled
+	mu       sync.Mutex // guards the rest, and every conn of its links
+	core     *coreedge.Worker
+	links    map[plan.LinkID]*link // at least those of core
+	poller   rawsock.Poller
+	phones   map[rawsock.FD]*webSocket
+	locateAt time.Duration // when next to look up its phones
+	scratch  []byte        // for a record that is being filled
 }
 
 func newWorker(e *edge, index int) *worker {
@@ -98,6 +99,7 @@ func (w *worker) run(ctx context.Context) {
 			if slot, over = began/plan.Slot, turned && stopping; turned || stopping {
 				w.endPaths(stopping)
 			}
+			w.followRoams(began)
 			slots = w.tick()
 			took := w.now() - began
 			w.core.Governor.Took(took)
@@ -185,6 +187,6 @@ func (w *worker) record(s endedSlot) {
 	if records := w.node.Records; records != nil {
 		line := record.SlotOf(w.node.Name, w.node.Venue().LinkName(s.link.id), records.Seconds(w.started.Add(s.End)), s.Slot)
 		line.Writes = s.writes
-		records.Write(line)
+		w.slots.Write(records, line)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	AuthorityFolder = "authority"
 	OperatorFolder  = "operator"
 	EncoderFolder   = venue.EncoderName
+	// LocatorFolder is made only for a venue with radios.
+	LocatorFolder = venue.LocatorName
 )
 
 // Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.
@@ -122,6 +124,9 @@ func members(v *venue.Venue) []member {
 	all := []member{
 		{Identity: trust.Identity{Role: trust.Operator, Name: OperatorFolder}},
 		{Identity: trust.Identity{Role: trust.Encoder, Name: EncoderFolder}},
+	}
+	if slices.ContainsFunc(v.Links, venue.Link.IsRadio) {
+		all = append(all, member{Identity: trust.Identity{Role: trust.Locator, Name: LocatorFolder}})
 	}
 	for _, c := range v.Controllers {
 		all = append(all, member{trust.Identity{Role: trust.Controller, Name: c.Name}, []string{c.Address, c.Peer, c.Console}, c.Ops, nil})

@@ -46,11 +46,12 @@ type Node struct {
 	Records *record.Writer // nil outside drills
 	Metrics *prometheus.Registry
 
-	dir    string
-	opened Fingerprint // of the folder as Open found it
-	venue  atomic.Pointer[venue.Venue]
-	layout atomic.Pointer[func() *topology.Topology] // of venue
-	tired  atomic.Bool
+	dir       string
+	opened    Fingerprint // of the folder as Open found it
+	venue     atomic.Pointer[venue.Venue]
+	layout    atomic.Pointer[func() *topology.Topology] // of venue
+	addresses atomic.Pointer[func() *venue.Addresses]   // likewise
+	tired     atomic.Bool
 
 	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
 	ready []func() error
@@ -81,6 +82,9 @@ func Open(dir, recordsDir string) (*Node, error) {
 // Venue is the newest venue file. It always lists this node, and must not be changed.
 func (n *Node) Venue() *venue.Venue { return n.venue.Load() }
 
+// Addresses are those of the newest venue file.
+func (n *Node) Addresses() *venue.Addresses { return (*n.addresses.Load())() }
+
 // Topology is that of the newest venue file.
 func (n *Node) Topology() *topology.Topology { return (*n.layout.Load())() }
 
@@ -99,6 +103,7 @@ func (n *Node) loadVenue() error {
 		return fmt.Errorf("ladder_kbps: is %v, was %v, and cannot change while the node runs", v.Ladder, old.Ladder)
 	}
 	n.layout.Store(new(sync.OnceValue(v.Topology)))
+	n.addresses.Store(new(sync.OnceValue(v.Addresses)))
 	n.venue.Store(v)
 	n.Keys.Revoke(v.Revoked)
 	return nil

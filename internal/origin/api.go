@@ -33,33 +33,23 @@ func (o *origin) handler() http.Handler {
 	anyone := append([]trust.Role{trust.Encoder}, operators...)
 	open, informed := (*catalog.Catalog).Open, (*catalog.Catalog).Informed
 	mux := http.NewServeMux()
-	mux.Handle("GET "+relay.URL, only(&o.server, trust.Link, trust.Origin))
-	mux.Handle("PUT /v1/feeds/{feed}", only(o.answer(open, o.serveDeclare), trust.Encoder))
-	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(o.answer(open, o.fromEncoder(o.servePut)), trust.Encoder))
-	mux.Handle("PUT /v1/feeds/{feed}/{seq}", only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder))
-	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", only(http.HandlerFunc(o.serveCopy), trust.Origin))
-	mux.Handle("GET /v1/feeds", only(o.answer(informed, o.serveList), anyone...))
-	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(informed, o.serveStatus), anyone...))
-	mux.Handle("GET /v1/ready", only(o.answer(informed, o.serveReady), operators...))
-	mux.Handle("GET /v1/contacts", only(o.answer(informed, o.serveContacts), operators...))
-	mux.Handle("GET /v1/cameras", only(o.answer(informed, o.serveCameras), anyone...))
-	mux.Handle("GET /v1/cameras/{feed}/{seq}", only(http.HandlerFunc(o.servePreview), operators...))
-	mux.Handle("GET /v1/replays", only(o.answer(informed, o.serveRecall), anyone...))
-	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
-	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
+	mux.Handle("GET "+relay.URL, trust.Only(&o.server, trust.Link, trust.Origin))
+	mux.Handle("PUT /v1/feeds/{feed}", trust.Only(o.answer(open, o.serveDeclare), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", trust.Only(o.answer(open, o.fromEncoder(o.servePut)), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}/{seq}", trust.Only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder))
+	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", trust.Only(http.HandlerFunc(o.serveCopy), trust.Origin))
+	mux.Handle("GET /v1/feeds", trust.Only(o.answer(informed, o.serveList), anyone...))
+	mux.Handle("GET /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveStatus), anyone...))
+	mux.Handle("GET /v1/ready", trust.Only(o.answer(informed, o.serveReady), operators...))
+	mux.Handle("GET /v1/contacts", trust.Only(o.answer(informed, o.serveContacts), operators...))
+	mux.Handle("GET /v1/cameras", trust.Only(o.answer(informed, o.serveCameras), anyone...))
+	mux.Handle("GET /v1/cameras/{feed}/{seq}", trust.Only(http.HandlerFunc(o.servePreview), operators...))
+	mux.Handle("GET /v1/replays", trust.Only(o.answer(informed, o.serveRecall), anyone...))
+	mux.Handle("POST /v1/replays", trust.Only(o.answer(informed, o.serveCut), anyone...))
+	mux.Handle("DELETE /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveWithdraw), operators...))
 	votes := sync.OnceValue(func() http.Handler { return witness.Open(o.node.DataDir) }) // live video must not wait for the disk
-	mux.Handle(witness.Route, only(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { votes().ServeHTTP(w, r) }), trust.Controller))
+	mux.Handle(witness.Route, trust.Only(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { votes().ServeHTTP(w, r) }), trust.Controller))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
-}
-
-func only(h http.Handler, roles ...trust.Role) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if peer, err := trust.PeerOf(*r.TLS); err != nil || !slices.Contains(roles, peer.Role) {
-			http.Error(w, "this call is not for the role "+string(peer.Role), http.StatusForbidden)
-			return
-		}
-		h.ServeHTTP(w, r)
-	}
 }
 
 // httpStatus is the status for an error.

@@ -25,6 +25,7 @@ const (
 	Origin     Role = "origin"
 	Encoder    Role = "encoder"
 	Operator   Role = "operator"
+	Locator    Role = "locator"
 )
 
 // Identity is what a certificate says of its holder.

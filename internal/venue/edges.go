@@ -22,20 +22,23 @@ type Edge struct {
 	Ops     string      `yaml:"ops,omitempty"`
 }
 
-// Link is one bottleneck between the edges and some phones. It has either Subnets, and any of the venue's Edges may then send on
+// Link is one bottleneck between the edges and some phones. It has either Subnets or Air, and any of the venue's Edges may then send on
 // it, or a Public address, which makes it an edge too, of that one link.
 type Link struct {
 	Name    string      `yaml:"name"`
 	ID      plan.LinkID `yaml:"id"`
 	Kbps    plan.Kbps   `yaml:"kbps"`                   // on the wire
 	Subnets []string    `yaml:"subnets,omitempty,flow"` // the addresses of its phones
-	Public  string      `yaml:"public,omitempty"`
-	Address string      `yaml:"address,omitempty"`
-	Ops     string      `yaml:"ops,omitempty"`
+	// Air makes it a radio, and is the share of all time in which that can send. Aliases are what the Wi-Fi calls it, such as its BSSIDs.
+	Air     float64  `yaml:"air,omitempty"`
+	Aliases []string `yaml:"aliases,omitempty,flow"`
+	Public  string   `yaml:"public,omitempty"`
+	Address string   `yaml:"address,omitempty"`
+	Ops     string   `yaml:"ops,omitempty"`
 }
 
 // Shared tells whether the link is served by the venue's Edges.
-func (l Link) Shared() bool { return len(l.Subnets) > 0 }
+func (l Link) Shared() bool { return len(l.Subnets) > 0 || l.IsRadio() }
 
 // AllEdges lists the Edges, and then the links that are edges of their own.
 func (v *Venue) AllEdges() []Edge {
@@ -55,6 +58,9 @@ func (v *Venue) Edge(name string) (Edge, bool) {
 
 // LinkName is empty for a link that is not listed.
 func (v *Venue) LinkName(id plan.LinkID) string {
+	if id > topology.MaxWiFiLinkID && len(v.WiFi.Subnets) > 0 {
+		return topology.UnlocatedName
+	}
 	link, _ := find(v.Links, func(l Link) bool { return l.ID == id })
 	return link.Name
 }
@@ -76,31 +82,45 @@ func (v *Venue) Topology() *topology.Topology {
 	links := make([]topology.Link, len(v.Links))
 	for i, l := range v.Links {
 		if links[i] = topology.Own(l.ID, l.Kbps); l.Shared() {
-			links[i].Edges, links[i].Shared = edges, true
+			links[i].Edges, links[i].Shared, links[i].Air = edges, true, plan.AirFrom(l.Air)
 		}
 	}
 	return topology.New(links...)
 }
 
-// Subnets tells the link that a phone's packets cross from its address. It does not change, and is safe for concurrent use.
-type Subnets struct{ table bart.Table[plan.LinkID] }
+// Addresses tells which link an address stands for. It does not change, and is safe for concurrent use.
+type Addresses struct {
+	Radios  Radios
+	subnets bart.Table[Network]
+}
 
-// Subnets is made anew by each call.
-func (v *Venue) Subnets() *Subnets {
-	s := &Subnets{}
-	for _, l := range v.Links {
-		for _, text := range l.Subnets {
+// Network is what a phone's address says of its link.
+type Network struct {
+	Link plan.LinkID
+	// WiFi says that it is on one of the radios. Link then means nothing.
+	WiFi bool
+}
+
+// Addresses is made anew by each call.
+func (v *Venue) Addresses() *Addresses {
+	a := &Addresses{Radios: v.radios()}
+	insert := func(subnets []string, network Network) {
+		for _, text := range subnets {
 			if subnet, err := parseSubnet(text); err == nil { // Validate reports the others
-				s.table.Insert(subnet, l.ID)
+				a.subnets.Insert(subnet, network)
 			}
 		}
 	}
-	return s
+	for _, l := range v.Links {
+		insert(l.Subnets, Network{Link: l.ID})
+	}
+	insert(v.WiFi.Subnets, Network{WiFi: true})
+	return a
 }
 
-// LinkOf goes by the narrowest subnet that has the address.
-func (s *Subnets) LinkOf(phone netip.Addr) (plan.LinkID, bool) {
-	return s.table.Lookup(phone.Unmap().WithZone(""))
+// NetworkOf goes by the narrowest subnet that has the address.
+func (a *Addresses) NetworkOf(phone netip.Addr) (Network, bool) {
+	return a.subnets.Lookup(phone.Unmap().WithZone(""))
 }
 
 // parseSubnet also takes a single address.
@@ -153,16 +173,28 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 			checkAddresses(key, l.Public, l.Address, l.Ops)
 		}
 	}
+	m.checkWiFi(v, subnets)
+	if key := names[LocatorName]; key != "" && len(v.WiFi.Subnets) > 0 {
+		m.add(key, "is %q, which is the locator's in a venue with radios", LocatorName)
+	}
 }
 
 func (m *mistakes) checkSharedLink(key string, l Link, edges int, subnets taken) {
+	cause := key + "subnets"
+	if l.IsRadio() {
+		cause = key + "air"
+	}
 	if edges == 0 {
-		m.add(key+"subnets", "needs servers under edges, and there are none")
+		m.add(cause, "needs servers under edges, and there are none")
 	}
 	if cmp.Or(l.Public, l.Address, l.Ops) != "" {
-		m.add(key+"subnets", "leaves the link to the edges, so it can have no public, address or ops of its own")
+		m.add(cause, "leaves the link to the edges, so it can have no public, address or ops of its own")
 	}
-	for i, text := range l.Subnets {
+	m.checkSubnets(key, l.Subnets, subnets)
+}
+
+func (m *mistakes) checkSubnets(key string, texts []string, subnets taken) {
+	for i, text := range texts {
 		key := fmt.Sprintf("%ssubnets[%d]", key, i)
 		if subnet, err := parseSubnet(text); err != nil {
 			m.add(key, "%v", err)

@@ -23,6 +23,7 @@ type Venue struct {
 	Controllers []Controller `yaml:"controllers"`
 	Origins     []Origin     `yaml:"origins"`
 	Edges       []Edge       `yaml:"edges,omitempty"`
+	WiFi        WiFi         `yaml:"wifi,omitempty"`
 	Links       []Link       `yaml:"links"`
 	Doors       Doors        `yaml:"doors,omitempty"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`

@@ -322,6 +322,7 @@ type fansRecord struct {
 	Declared                     plan.Kbps  `json:"declared_kbps"`
 	Granted                      plan.Kbps  `json:"granted_kbps"`
 	Sent                         int        `json:"sent_bytes"`
+	GrantedAir                   float64    `json:"granted_air"`
 }
 
 func (r fansRecord) plan() plan.ID { return plan.ID{Epoch: r.Epoch, Slot: r.Slot} }

@@ -32,6 +32,9 @@ import (
 
 // Cache is safe for concurrent use. Its times are readings of the link's clock.
 type Cache struct {
+	// Mux is served at the edge's address, to other edges and to the locator.
+	Mux http.ServeMux
+
 	node      *node.Node
 	started   time.Time
 	changed   func(feed string)
@@ -92,14 +95,13 @@ func (c *Cache) Run(ctx context.Context) error {
 	failed := make(chan error, 1)
 	c.review(ctx) // so that the links that dial have their places
 	if self, _ := c.node.Venue().Edge(c.node.Name); self.Address != "" {
-		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
+		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link, trust.Locator))
 		if err != nil {
 			return err
 		}
 		listener.Follow(c.node.Keys)
-		mux := http.NewServeMux()
-		mux.Handle("GET "+relay.URL, &c.server)
-		c.work.Go(func() { failed <- relay.Serve(ctx, listener, mux) })
+		c.Mux.Handle("GET "+relay.URL, trust.Only(&c.server, trust.Link))
+		c.work.Go(func() { failed <- relay.Serve(ctx, listener, &c.Mux) })
 	}
 	c.work.Go(func() { c.saveWithdrawals(ctx) })
 	c.work.Go(func() { c.saveLatest(ctx) })

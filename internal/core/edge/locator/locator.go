@@ -1,0 +1,153 @@
+// Package locator keeps which address is on which radio. It does no I/O.
+//
+// The Wi-Fi tells two kinds of fact: that a station has an address, and that a station is on a radio. They come from different
+// sources, late, repeated and out of order, and an access point goes on speaking of a station that has left it. So each fact has the time at
+// which it began, and the one that began last stands, whichever was heard last. Tables that have heard the same news in any order therefore
+// agree, and one can be rebuilt from another's.
+package locator
+
+import (
+	"errors"
+	"maps"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// Most is how many addresses a table holds, and how many stations.
+	Most = 1 << 20
+	// KeptFor is how long a fact stands without being told again. It outlasts an event, since some sources tell only of changes.
+	KeptFor = 12 * time.Hour
+)
+
+// ErrFull means that news was of one address or station too many.
+var ErrFull = errors.New("the edge knows of a million addresses or stations already")
+
+// News is either fact or both.
+type News struct {
+	// Address is zero if the news is only of a radio. Station is empty if the source knows the phone only by its address.
+	Address netip.Addr
+	Station string
+	// Place is nil if the news is only of an address.
+	Place *Place
+	// Since is when the lease or the association began.
+	Since time.Time
+}
+
+// Place is where a station is.
+type Place struct {
+	// Known is false once it has left Radio, or if it is on one that the venue does not list.
+	Known bool
+	Radio plan.LinkID
+	// Kbps is its solo rate, headers included, or 0. Rating differs each time that one is told.
+	Kbps   plan.Kbps
+	Rating uint64
+}
+
+// fact is what each entry has.
+type fact struct {
+	since, heard time.Time
+	version      uint64 // the table's, when it last changed by more than a rate
+}
+
+type lease struct {
+	fact
+	station string
+}
+
+type association struct {
+	fact
+	Place
+}
+
+// Table is not safe for concurrent use, except by readers alone.
+type Table struct {
+	leases           map[netip.Addr]lease
+	stations         map[string]association
+	version, ratings uint64
+}
+
+// New returns one that knows nothing.
+func New() *Table { return &Table{leases: map[netip.Addr]lease{}, stations: map[string]association{}} }
+
+// Tell takes in some news.
+func (t *Table) Tell(now time.Time, n News) error {
+	n.Address = n.Address.Unmap().WithZone("")
+	if n.Station == "" {
+		n.Station = n.Address.String()
+	}
+	_, leased := t.leases[n.Address]
+	_, associated := t.stations[n.Station]
+	if !leased && n.Address.IsValid() && len(t.leases) >= Most || !associated && n.Place != nil && len(t.stations) >= Most {
+		return ErrFull
+	}
+	if n.Address.IsValid() {
+		t.lease(now, n)
+	}
+	if n.Place != nil {
+		t.associate(now, n)
+	}
+	return nil
+}
+
+func (t *Table) lease(now time.Time, n News) {
+	if l := t.leases[n.Address]; !n.Since.Before(l.since) || l.station == n.Station {
+		t.leases[n.Address] = lease{t.renew(l.fact, now, n.Since, l.station != n.Station), n.Station}
+	}
+}
+
+func (t *Table) associate(now time.Time, n News) {
+	a, told := t.stations[n.Station], *n.Place
+	same := a.Known && told.Known && a.Radio == told.Radio // two sources may date one association differently
+	if ends := !told.Known && n.Since.Equal(a.since); !same && !ends && !n.Since.After(a.since) {
+		return
+	}
+	if t.ratings++; same && told.Kbps == 0 {
+		told = a.Place
+	} else {
+		told.Rating = t.ratings
+	}
+	t.stations[n.Station] = association{t.renew(a.fact, now, n.Since, !same && (a.Known || told.Known)), told}
+}
+
+func (t *Table) renew(f fact, now, since time.Time, changed bool) fact {
+	if f.heard = now; since.After(f.since) {
+		f.since = since
+	}
+	if changed {
+		t.version++
+		f.version = t.version
+	}
+	return f
+}
+
+// Find tells where an address is.
+func (t *Table) Find(address netip.Addr) Place {
+	return t.stations[t.leases[address.Unmap().WithZone("")].station].Place
+}
+
+// After returns the news by which a table that has had this one's up to some version catches up, and the version that it then has.
+func (t *Table) After(version uint64) (news []News, next uint64) {
+	if version == t.version {
+		return nil, version
+	}
+	for address, l := range t.leases {
+		if l.version > version {
+			news = append(news, News{Address: address, Station: l.station, Since: l.since})
+		}
+	}
+	for station, a := range t.stations {
+		if a.version > version {
+			news = append(news, News{Station: station, Place: &a.Place, Since: a.since})
+		}
+	}
+	return news, t.version
+}
+
+// Sweep forgets what has not been told for KeptFor.
+func (t *Table) Sweep(now time.Time) {
+	maps.DeleteFunc(t.leases, func(_ netip.Addr, l lease) bool { return now.Sub(l.heard) > KeptFor })
+	maps.DeleteFunc(t.stations, func(_ string, a association) bool { return now.Sub(a.heard) > KeptFor })
+}

@@ -1,0 +1,80 @@
+package locator
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+var (
+	four, six = netip.MustParseAddr("10.30.0.7"), netip.MustParseAddr("2001:db8::7")
+	now       = at(100)
+)
+
+func at(seconds int64) time.Time { return time.Unix(1_900_000_000+seconds, 0) }
+
+func on(radio plan.LinkID, kbps plan.Kbps) *Place {
+	return &Place{Known: true, Radio: radio, Kbps: kbps}
+}
+
+func told(news ...News) *Table {
+	t := New()
+	for _, n := range news {
+		_ = t.Tell(now, n)
+	}
+	return t
+}
+
+func TestWhatBeganLastStandsInAnyOrder(t *testing.T) {
+	news := []News{
+		{Address: four, Station: "earlier", Place: on(9, 0), Since: at(0)},
+		{Address: four, Station: "a", Place: on(1, 50_000), Since: at(1)},
+		{Address: four, Station: "a", Place: on(1, 6000), Since: at(1)}, // the old radio goes on
+		{Station: "a", Place: &Place{Radio: 1}, Since: at(1)},           // and says at last that it has left
+		{Station: "a", Place: on(2, 80_000), Since: at(2)},
+		{Address: six, Station: "a", Since: at(3)},
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		random.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
+		table := told(news...)
+		all, _ := table.After(0)
+		for _, p := range []Place{table.Find(four), table.Find(six), told(all...).Find(netip.AddrFrom16(four.As16()))} {
+			if !p.Known || p.Radio != 2 || p.Kbps != 80_000 {
+				t.Fatalf("found %+v after %+v", p, news)
+			}
+		}
+	}
+}
+
+func TestAStationThatHasLeftStaysAwayUntilItJoinsAgain(t *testing.T) {
+	joined := News{Address: four, Place: on(1, 0), Since: at(1)}
+	table := told(joined, News{Address: four, Place: &Place{}, Since: at(1)}, joined)
+	if table.Find(four).Known {
+		t.Error("a late update of its session brought it back")
+	}
+	if joined.Since = at(2); table.Tell(now, joined) != nil || !table.Find(four).Known {
+		t.Error("it cannot join again")
+	}
+	if table.Sweep(now.Add(KeptFor + 1)); table.Find(four).Known || len(table.leases)+len(table.stations) > 0 {
+		t.Error("it is never forgotten")
+	}
+}
+
+func TestOnlyChangesOfPlaceArePassedOn(t *testing.T) {
+	table := told(News{Address: four, Station: "a", Place: on(1, 50_000), Since: at(1)})
+	all, version := table.After(0)
+	before := table.Find(four)
+	for _, n := range append(all, News{Station: "a", Place: on(1, 40_000), Since: at(0)}, News{Station: "a", Place: on(1, 0), Since: at(1)}) {
+		_ = table.Tell(now, n)
+	}
+	if news, _ := table.After(version); news != nil {
+		t.Errorf("two tables would pass %+v to and fro for ever", news)
+	}
+	if p := table.Find(four); p.Kbps != 40_000 || p.Rating == before.Rating {
+		t.Errorf("a new rate gives %+v", p)
+	}
+}

@@ -1,0 +1,77 @@
+package locations
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+const (
+	// perRequest stations fit MaxRequestBytes.
+	perRequest = 10_000
+	callWithin = 3 * time.Second
+)
+
+// ErrRefused means that an edge took all stations but some, which are wrong. To tell them again is of no use.
+var ErrRefused = errors.New("refused")
+
+// Client tells a venue's edges. It is safe for concurrent use.
+type Client struct {
+	node *node.Node
+	http *http.Client
+}
+
+// NewClient takes the locator's folder.
+func NewClient(n *node.Node) *Client { return &Client{n, clientOf(n)} }
+
+func clientOf(n *node.Node) *http.Client {
+	return &http.Client{Timeout: callWithin, Transport: &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Link), MaxConnsPerHost: 4, MaxIdleConnsPerHost: 4}}
+}
+
+// Tell sends some stations to every edge, and returns once one has them. An edge that misses them learns their places from the others.
+func (c *Client) Tell(ctx context.Context, stations []Station) (err error) {
+	for some := range slices.Chunk(stations, perRequest) {
+		err = errors.Join(err, c.tell(ctx, some))
+	}
+	return err
+}
+
+func (c *Client) tell(ctx context.Context, stations []Station) (failures error) {
+	body, err := json.Marshal(Request{stations})
+	if err != nil {
+		return err
+	}
+	edges := c.node.Venue().Edges
+	results := make(chan error, len(edges))
+	for _, e := range edges {
+		go func() { results <- c.post(context.WithoutCancel(ctx), e.Address, body) }()
+	}
+	for range edges {
+		if err = <-results; err == nil || errors.Is(err, ErrRefused) {
+			return err
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+func (c *Client) post(ctx context.Context, address string, body []byte) error {
+	var answer Answer
+	response, err := httpcall.Do(ctx, c.http, http.MethodPost, "https://"+address+URL, body, 1<<16)
+	if err == nil {
+		err = response.Decode(&answer)
+	}
+	if err == nil && answer.Refused > 0 {
+		err = fmt.Errorf("%d stations were %w: %s", answer.Refused, ErrRefused, strings.Join(answer.Reasons, "; "))
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package locations
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// Each edge keeps asking every other for what has changed. So one that restarts, or that the locator cannot reach, soon knows what they do.
+
+const (
+	askEvery   = plan.Slot
+	sweepEvery = 10 * time.Minute
+	// mostChangesBytes holds a full table.
+	mostChangesBytes = 512 << 20
+)
+
+// changes is an edge's answer to another.
+type changes struct {
+	cursor
+	News []locator.News
+}
+
+// cursor is how much of another edge's table this one has.
+type cursor struct {
+	Life    string
+	Version uint64
+}
+
+func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
+	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
+	if r.FormValue("life") != s.life {
+		after = 0
+	}
+	answer := changes{cursor: cursor{Life: s.life}}
+	s.mu.RLock()
+	answer.News, answer.Version = s.table.After(after)
+	s.mu.RUnlock()
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+// peer is another edge.
+type peer struct {
+	asking sync.Mutex // guards cursor
+	cursor cursor
+}
+
+// Run learns from the other edges until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	client, peers, sweepAt := clientOf(s.node), map[string]*peer{}, time.Now()
+	for more := true; more; more = sleep.For(ctx, askEvery) {
+		for _, e := range s.node.Venue().Edges {
+			if peers[e.Address] == nil {
+				peers[e.Address] = &peer{}
+			}
+			if p := peers[e.Address]; e.Name != s.node.Name && s.node.Topology().HasRadios() && p.asking.TryLock() {
+				calls.Go(func() {
+					defer p.asking.Unlock()
+					p.cursor = s.ask(ctx, client, e.Address, p.cursor)
+				})
+			}
+		}
+		if now := time.Now(); now.After(sweepAt) {
+			s.mu.Lock()
+			s.table.Sweep(now)
+			s.mu.Unlock()
+			sweepAt = now.Add(sweepEvery)
+		}
+	}
+}
+
+func (s *Server) ask(ctx context.Context, client *http.Client, address string, from cursor) cursor {
+	var answer changes
+	query := url.Values{"life": {from.Life}, "after": {fmt.Sprint(from.Version)}}
+	if httpcall.Get(ctx, client, "https://"+address+URL+"?"+query.Encode(), mostChangesBytes, &answer) != nil {
+		return from // the controllers tell of an edge that is away
+	}
+	now := time.Now()
+	for _, news := range answer.News {
+		if news.Since.Before(now.Add(mostAhead)) && len(news.Station) <= len("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff") {
+			_ = s.tell(now, news) // the locator is told if the table is full
+		}
+	}
+	return answer.cursor
+}

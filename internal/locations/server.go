@@ -1,0 +1,76 @@
+package locations
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// Server is one edge's table of locations. It is safe for concurrent use.
+type Server struct {
+	node *node.Node
+	life string // tells this table's versions from an earlier one's
+
+	mu    sync.RWMutex // guards table
+	table *locator.Table
+}
+
+// NewServer knows nothing.
+func NewServer(n *node.Node) *Server {
+	return &Server{node: n, life: rand.Text(), table: locator.New()}
+}
+
+// Find tells where an address is.
+func (s *Server) Find(address netip.Addr) locator.Place {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.table.Find(address)
+}
+
+// tell takes the lock for one piece of news at a time, since workers wait for it.
+func (s *Server) tell(now time.Time, news locator.News) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.Tell(now, news)
+}
+
+// Mount serves the locator and the other edges.
+func (s *Server) Mount(mux *http.ServeMux) {
+	mux.Handle("POST "+URL, trust.Only(http.HandlerFunc(s.serveNews), trust.Locator))
+	mux.Handle("GET "+URL, trust.Only(http.HandlerFunc(s.serveChanges), trust.Link))
+}
+
+func (s *Server) serveNews(w http.ResponseWriter, r *http.Request) {
+	const mostReasons = 5
+	var request Request
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, MaxRequestBytes))
+	body.DisallowUnknownFields()
+	if err := body.Decode(&request); err != nil {
+		http.Error(w, fmt.Sprintf(`want {"stations": [...]} in at most %d MiB: %v`, MaxRequestBytes>>20, err), http.StatusBadRequest)
+		return
+	}
+	var answer Answer
+	now, radios := time.Now(), s.node.Addresses().Radios
+	for i, station := range request.Stations {
+		news, err := station.news(now.Add(time.Duration(i)), radios) // of two that are undated, the later in the list stands
+		if err == nil || errors.Is(err, errUnlisted) {
+			err = errors.Join(err, s.tell(now, news))
+		}
+		if err == nil {
+			answer.Taken++
+		} else if answer.Refused++; answer.Refused <= mostReasons {
+			answer.Reasons = append(answer.Reasons, fmt.Sprintf("stations[%d]: %v", i, err))
+		}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer)
+}
