@@ -58,6 +58,11 @@ links:
   - { name: north-2, id: 1, kbps: 300000, subnets: [10.20.4.0/22, "2001:db8:4::/64"] }
   # With addresses in place of subnets, a link is an edge too, of that one link, on a machine of its own.
   # - { name: annex, id: 2, kbps: 300000, public: annex.watch.hall.example:443, address: annex.hall.example:7300, ops: annex.hall.example:7309 }
+  # With air in place of subnets, it is a radio (docs/wifi.md). That is the share of all time in which it can send, and kbps is the wire behind it.
+  # - { name: east-1-5g, id: 3, kbps: 1000000, air: 0.88, aliases: ["02:00:00:00:0a:01"] }
+
+wifi:
+  subnets: [] # the addresses of the phones on all the radios, such as [10.30.0.0/16]
 
 # The cameras. `kestrel camera` runs all that have a source, and `kestrel camera NAME` one.
 feeds:

@@ -196,7 +196,7 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 		t.Fatal(err)
 	}
 	ticket, _ := authority.Ticket("1", time.Hour)
-	s := &socket{tcp: &net.TCPConn{}}
+	s := &socket{tcp: &net.TCPConn{}, link: l}
 	s.caller = l.admission.enter(fanAddress, s.tcp)
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
 	if _, err := l.Admit(r, "forged"); err == nil || l.admission.lobby.Len() != 1 || len(l.roster()) != 0 {

@@ -57,7 +57,7 @@ func forbidden(from, to string) string {
 	toFolder, toLayer := place(to)
 	root, _, _ := strings.Cut(to, "/")
 	switch {
-	case !ours && fromLayer == pure && slices.Contains([]string{"os", "net", "syscall", "log"}, root):
+	case !ours && fromLayer == pure && slices.Contains([]string{"os", "net", "syscall", "log"}, root) && to != "net/netip": // that has only values
 		return "a pure package does no I/O"
 	case !ours:
 		return ""

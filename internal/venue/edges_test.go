@@ -32,7 +32,7 @@ func TestALinkFollowsFromThePhonesAddress(t *testing.T) {
 		"10.20.3.255": 0, "::ffff:10.20.0.1": 0, "2001:db8:1::5%wlan0": 0, "10.20.1.7": 1, "10.20.4.0": 2, "2001:db8:2::5": none,
 	} {
 		if got, found := v.Addresses().NetworkOf(netip.MustParseAddr(address)); found != (want != none) || found && got.Link != want {
-			t.Errorf("%s is on link %d (%v), want %d", address, got, found, want)
+			t.Errorf("%s is on link %d (%v), want %d", address, got.Link, found, want)
 		}
 	}
 	if top := v.Topology(); !slices.Equal(top.Edges(), []plan.EdgeID{0, 1, 9}) || !top.MayServe(1, 0) || top.MayServe(9, 0) || top.MayServe(0, 9) {

@@ -219,3 +219,12 @@ func TestLinksAreDealtToTheWorkerWithTheLeastAndStayThere(t *testing.T) {
 		t.Errorf("got %v, want %v", deal, want)
 	}
 }
+
+func TestBugALinkThatChangesWorkerOffersItsWholeWire(t *testing.T) {
+	from, to := newBench(here), newBench()
+	from.Give(0, to.Worker)
+	from.statuses()
+	if s := to.statuses(); s[0].BookableKbps < 90_000 {
+		t.Errorf("it offers %+v", s)
+	}
+}
