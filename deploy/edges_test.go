@@ -71,7 +71,7 @@ func TestBugTheGuidesRecipeForOneMachineMakesAVenueThatLoopbackCanWatch(t *testi
 	v, err := venue.Load(c.Path("hall", "e0", node.VenueFile))
 	rig.Must(t, err)
 	for _, address := range []string{"127.0.0.1", "::1"} {
-		if _, placed := v.Subnets().LinkOf(netip.MustParseAddr(address)); !placed {
+		if _, placed := v.Addresses().NetworkOf(netip.MustParseAddr(address)); !placed {
 			t.Errorf("%s is on no link", address)
 		}
 	}
