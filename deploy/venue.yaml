@@ -109,6 +109,14 @@ doors:
   # One name for all the edges, such as watch.hall.example: give it every edge's address in DNS. Pages and stock players that are
   # opened there outlast any one edge. With none, the QR code has the first edge's address.
   address: ""
+  # Open doors give a ticket to any device on the venue's network.
+  open: false
+  # The most that an edge then makes for one link, at once and in each minute. Addresses that take many, such as routers', share as many
+  # again. 0 is as many fans as the link carries at the lowest rung.
+  tickets_per_minute: 0
+  # The venue's own ticketing: the URL of its keys, and the page to which a fan with no ticket is sent.
+  jwks: ""
+  sign_in: ""
 
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []

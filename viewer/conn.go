@@ -57,7 +57,7 @@ func (v *Viewer) dial(r *route, name phone.Route) {
 		err := c.serve(ctx)
 		c.report(func(now time.Duration) {
 			r.hangUp(name.Edge, err)
-			rejected := websocket.IsCloseError(err, websocket.ClosePolicyViolation)
+			rejected := isRefusal(err)
 			if v.phone.Lost(now, name, rejected); rejected && r.Address != "" { // an edge refuses the proof for a link
 				c.askForEdges(now)
 			}
@@ -77,8 +77,15 @@ func (r *route) hangUp(edge EdgeID, why error) {
 	if c := r.conns[edge]; c != nil {
 		c.cancel()
 		delete(r.conns, edge)
-		r.err = fmt.Errorf("link %d: %w", r.Link, why)
+		if !isRefusal(r.err) || isRefusal(why) { // an edge that is down must not hide what another has said
+			r.err = fmt.Errorf("link %d: %w", r.Link, why)
+		}
 	}
+}
+
+func isRefusal(err error) bool {
+	closed, ok := errors.AsType[*websocket.CloseError](err)
+	return ok && closed.Code == websocket.ClosePolicyViolation
 }
 
 func (r *route) close() {

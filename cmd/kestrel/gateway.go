@@ -19,7 +19,7 @@ func init() {
 
 type gatewayCmd struct {
 	URL    string   `arg:"" help:"Any edge, as https://HOST:PORT."`
-	Ticket ticket   `required:"" help:"A fan's ticket."`
+	Ticket ticket   `help:"A fan's ticket. With open doors none is needed."`
 	Roots  []byte   `type:"filecontent" placeholder:"FILE" help:"Trust these certificates instead of the system's."`
 	Links  []string `placeholder:"[NAME][%RADIO]" help:"The links to use, each with its interface or local address. A shared link needs no name. The default is URL's link and its neighbours."`
 	Listen string   `default:"127.0.0.1:8000" help:"Where players connect."`

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
@@ -27,6 +28,8 @@ import (
 
 // Controller is one replica.
 type Controller struct {
+	revocations atomic.Pointer[proto.Revocations] // nil until the store has been read
+
 	node    *node.Node
 	peers   *peer.Peers
 	store   *store.Store
@@ -100,6 +103,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { c.store.Compact(ctx, c.isLeading); return nil })
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
+	parts.Go(func() error { c.followRevocations(ctx); return nil })
 	return parts.Wait()
 }
 

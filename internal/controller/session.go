@@ -131,7 +131,7 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 				return err
 			}
 			joined = true
-			helpers.Go(func() { s.write(ctx) })
+			helpers.Go(func() { s.write(ctx, c.revocations.Load) })
 			helpers.Go(func() { c.takeReports(ctx, s) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
@@ -269,10 +269,16 @@ func (s *session) offer(p part) {
 	s.parts <- p
 }
 
-func (s *session) write(ctx context.Context) {
+func (s *session) write(ctx context.Context, revocations func() *proto.Revocations) {
 	defer s.end()
 	var frame []byte
+	var told *proto.Revocations
 	last, next := &proto.Orders{}, &proto.Orders{} // the two swap their memory
+	if told = revocations(); told != nil {         // an edge that has just started waits for it
+		if _, err := s.conn.Write(proto.AppendFramed(nil, told)); err != nil {
+			return
+		}
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -282,6 +288,9 @@ func (s *session) write(ctx context.Context) {
 		case p := <-s.parts:
 			next = p.orders(s.peer.Edge, next)
 			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
+		}
+		if newest := revocations(); newest != told {
+			frame, told = proto.AppendFramed(frame, newest), newest
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {
 			return

@@ -147,3 +147,5 @@ type informed struct{ link.Store }
 
 func (informed) Informed() bool          { return true }
 func (informed) Cameras() []proto.Camera { return nil }
+
+func (*syntheticLink) Revoke(*proto.Revocations) {}

@@ -1,12 +1,15 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -55,6 +58,25 @@ var ErrUnknown = errors.New("no such replay")
 // Segments asks for those of a replay.
 func (c Client) Segments(ctx context.Context, replay string) (Segments, error) {
 	return first(ctx, c, "/v1/feeds/"+url.PathEscape(replay)+"/segments", func(Segments) error { return nil })
+}
+
+// ErrClosed means that the venue gives out no tickets.
+var ErrClosed = errors.New("the venue's doors are not open, so a ticket is needed")
+
+// Ticket asks the first of the URLs for one.
+func (c Client) Ticket(ctx context.Context) (entry Entry, _ error) {
+	method, path, _ := strings.Cut(TicketPattern, " ")
+	answer, err := httpcall.Do(ctx, c.HTTP, method, c.URLs[0]+path, nil, maxDocumentBytes)
+	switch {
+	case err != nil:
+	case json.Unmarshal(answer.Bytes, &entry) != nil:
+		err = cmp.Or(answer.Err(), errors.New("the answer is no ticket"))
+	case answer.StatusCode == http.StatusForbidden:
+		err = ErrClosed
+	case entry.Ticket == "":
+		err = errors.New(entry.Error)
+	}
+	return entry, err
 }
 
 func first[T any](ctx context.Context, c Client, path string, check func(T) error) (none T, _ error) {

@@ -169,3 +169,16 @@ type Segments struct {
 	Parts       []int `json:"parts"`
 	ShortfallMs int   `json:"shortfallMs"`
 }
+
+// TicketPattern is the route at which a device asks for a ticket of its own.
+const TicketPattern = "POST /v1/ticket"
+
+// Entry is the answer to that.
+type Entry struct {
+	Ticket string `json:"ticket,omitempty"`
+	// Start is the link to begin with, if the device reaches it.
+	Start plan.LinkID `json:"start"`
+	// Error says why there is no ticket, and SignIn where the venue's own ticketing gives one.
+	Error  string `json:"error,omitempty"`
+	SignIn string `json:"signIn,omitempty"`
+}

@@ -82,7 +82,8 @@ type allowance struct{ dials, bytes *rate.Limiter }
 type caller struct {
 	allowance
 	ipv6     bool
-	ticketed int // its connections among the holders
+	tickets  *rate.Limiter // that open doors give it as one device
+	ticketed int           // its connections among the holders
 	// Each is held while one of its connections waits for the budget that all pages share, or all pictures.
 	pageTurn, pictureTurn *turn
 }
@@ -118,6 +119,7 @@ func (a *admission) enter(from netip.Addr, conn net.Conn) *caller {
 	c := a.callers[from]
 	if c == nil {
 		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, answerBurstBytes)}}
+		c.tickets = rate.NewLimiter(rate.Every(deviceTicketEvery), deviceTickets)
 		c.ipv6, c.pageTurn, c.pictureTurn = from.Unmap().Is6(), newTurn(), newTurn()
 	}
 	if own := c.dials.Allow() && (!c.ipv6 || a.ipv6.dials.Allow()); !own && !a.common.dials.Allow() {
@@ -143,7 +145,7 @@ func (a *admission) sweep() {
 	a.swept = time.Now()
 	maps.DeleteFunc(a.playlists, func(viewer plan.ViewerID, limit *rate.Limiter) bool { return a.held[viewer] == nil && full(limit) })
 	for address, c := range a.callers {
-		if len(a.lobby.Of(c))+c.ticketed == 0 && full(c.dials) && full(c.bytes) {
+		if len(a.lobby.Of(c))+c.ticketed == 0 && full(c.dials) && full(c.bytes) && full(c.tickets) {
 			delete(a.callers, address)
 		}
 	}

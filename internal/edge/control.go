@@ -34,3 +34,6 @@ func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
 		})
 	}
 }
+
+// Revoke implements uplink.Workers.
+func (e *edge) Revoke(m *proto.Revocations) { e.revocations.Take(m) }

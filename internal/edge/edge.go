@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"runtime"
 	"slices"
@@ -28,6 +29,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
+	"github.com/kestrel-fabric/kestrel/internal/edge/ticketing"
 	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -64,6 +66,10 @@ type edge struct {
 	locations  *locations.Server
 	slots      record.Slots
 
+	keySet      *ticketing.KeySet
+	revocations *ticketing.Revocations
+	walkIns     atomic.Uint32 // numbers the tickets that it makes
+
 	sponsors sync.Map                     // has each plan.EdgeID that a plan has named as one
 	orders   atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
 	deal     coreedge.Deal                // only Obey uses it
@@ -98,7 +104,15 @@ func Run(ctx context.Context, n *node.Node) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return store.Run(running) })
 	group.Go(func() error { return uplink.Run(running, n, started, e) })
-	group.Go(func() error { return e.serve(running, siteOf) })
+	go e.keySet.Run(running, e.keySet.Restore()) // these two may wait for a disk that hangs
+	go e.revocations.Run(running)
+	group.Go(func() error {
+		select { // its disk may lack a revocation, but fans must be served with no controller too
+		case <-e.revocations.Heard():
+		case <-time.After(plan.Slot):
+		}
+		return e.serve(running, siteOf)
+	})
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
 	go paceCollector(running)
@@ -124,6 +138,9 @@ func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 		node: n, id: n.Keys.Identity().Edge, started: started, store: store,
 		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{}, locations: locations.NewServer(n),
 	}
+	e.keySet = &ticketing.KeySet{URL: func() string { return n.Venue().Doors.JWKS }, Client: &http.Client{}, DataDir: n.DataDir, Set: n.Keys.SetPublishedKeys}
+	e.revocations = ticketing.OpenRevocations(n.DataDir, n.Keys.SetRevocations)
+	e.walkIns.Store(rand.Uint32())
 	for index := range workers {
 		e.workers = append(e.workers, newWorker(e, index))
 	}

@@ -36,6 +36,9 @@ func (l *link) verify(token string) (trust.Pass, error) {
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
 	}
+	if errors.Is(err, trust.ErrUnknownSigner) {
+		l.keySet.Doubt()
+	}
 	return pass, err
 }
 

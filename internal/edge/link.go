@@ -20,6 +20,7 @@ type link struct {
 	id        plan.LinkID
 	admission *admission
 	pages     *pageAllowance
+	door      door
 	// worker changes only while both the old and the new one are locked. It is nil for the addresses that are on no link.
 	worker atomic.Pointer[worker]
 

@@ -10,7 +10,7 @@ import (
 
 // metrics are what only the link knows, or what is wanted most when no controller hears it.
 type metrics struct {
-	sentBytes, refusedTickets, floods prometheus.Counter
+	sentBytes, madeTickets, refusedTickets, floods prometheus.Counter
 }
 
 func (e *edge) newMetrics() metrics {
@@ -33,6 +33,9 @@ func (e *edge) newMetrics() metrics {
 		func() float64 { return float64(e.worst().Behind.MedianMs) / 1000 })
 	gauge("kestrel_link_behind_camera_p95_seconds", "How far behind the camera all but one in twenty of those phones play, at most.",
 		func() float64 { return float64(e.worst().Behind.P95Ms) / 1000 })
+	gauge("kestrel_link_jwks_failing", "1 while the keys at doors.jwks cannot be fetched.", func() float64 {
+		return map[bool]float64{true: 1}[e.keySet.Failing()]
+	})
 	for why, name := range refusalNames {
 		with.NewCounterFunc(prometheus.CounterOpts{
 			Name: "kestrel_link_refused_visitors_total", Help: "Requests and connections with no ticket that were turned away.", ConstLabels: prometheus.Labels{"reason": name},
@@ -40,6 +43,7 @@ func (e *edge) newMetrics() metrics {
 	}
 	return metrics{
 		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
+		madeTickets:    counter("kestrel_link_made_tickets_total", "Tickets that open doors have given out."),
 		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections and HLS requests that showed a bad ticket."),
 		floods:         counter("kestrel_link_floods_total", "Connections closed for sending too many messages."),
 	}

@@ -17,9 +17,10 @@ const (
 	refusedPlace                  // the lobby was full
 	refusedBytes                  // its address has used up even the allowance for errors
 	refusedAddress                // it is in no link's subnets
+	refusedTicket                 // open doors have made too many
 )
 
-var refusalNames = [...]string{refusedAnswer: "busy", refusedDial: "dials", refusedPlace: "places", refusedBytes: "bytes", refusedAddress: "unplaced"}
+var refusalNames = [...]string{refusedAnswer: "busy", refusedDial: "dials", refusedPlace: "places", refusedBytes: "bytes", refusedAddress: "unplaced", refusedTicket: "tickets"}
 
 // refusalLogEvery keeps strangers from filling the log.
 const refusalLogEvery = 10 * time.Second

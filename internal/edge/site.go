@@ -34,6 +34,7 @@ func (l *link) site(mountLists func(*http.ServeMux), servePicture http.HandlerFu
 	mux.Handle("GET /", l.paced(files, longestFileWait, !urgent))
 	mux.Handle("GET /v1/logo", l.paced(files, longestFileWait, !urgent))
 	mux.Handle("GET /v1/", l.paced(lists, longestFileWait, urgent))
+	mux.Handle(discovery.TicketPattern, l.paced(http.HandlerFunc(l.serveTicket), longestFileWait, urgent))
 	mux.Handle(discovery.PicturePattern, l.pictures(servePicture))
 	return mux
 }

@@ -63,7 +63,13 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	transport := &http.Transport{DialContext: dialOver(config.Links), TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}
 	client := &http.Client{Transport: transport, Timeout: patience}
 	defer client.CloseIdleConnections()
-	venue, err := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}.Venue(ctx)
+	site := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}
+	venue, err := site.Venue(ctx)
+	if err == nil && config.Ticket == "" {
+		var entry discovery.Entry
+		entry, err = site.Ticket(ctx)
+		config.Ticket = entry.Ticket
+	}
 	if err != nil {
 		return err
 	}

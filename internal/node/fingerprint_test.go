@@ -39,7 +39,7 @@ func TestFingerprintsSayWhatAChangeTakes(t *testing.T) {
 		"the ladder":       {edit: func(v *venue.Venue) { v.Ladder = v.Ladder[1:] }, most: "stop all"},
 		"the ticket key":   {rotate: trust.RotateTicketKey, most: "reload"},
 		"the password":     {rotate: trust.RotatePassword, others: map[string]string{"c0": "reload"}},
-		"the seal key":     {rotate: trust.RotateSealKey, others: map[string]string{"c0": "reload"}},
+		"the seal key":     {rotate: trust.RotateSealKey, others: map[string]string{"c0": "reload", "L0": "reload", "L1": "reload"}},
 		"the cameras' key": {rotate: trust.RotateCameraKey, others: map[string]string{EncoderFolder: "reload"}},
 		"the roots":        {rotate: trust.RotateRoots, most: "restart"},
 	} {

@@ -16,9 +16,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // The files of the authority's folder, besides rootsFolder, passwordFile, cameraKeyFile and sealKeyFile.
@@ -175,6 +177,8 @@ func (a *Authority) filesFor(id Identity, hosts []string) (_ map[string][]byte, 
 		files[planKeyFile] = encodePrivate(signer.planKey)
 		files[signInFile] = signInKey(string(a.password))
 		files[sealKeyFile] = a.sealKey
+	case Link:
+		files[doorSealKeyFile] = []byte(proto.DoorSealKey(strings.TrimSpace(string(a.sealKey)), id.Edge) + "\n")
 	case Operator:
 		files[passwordFile] = a.password
 	case Origin:

@@ -30,6 +30,10 @@ type Keys struct {
 	refusals refusals
 	changed  atomic.Pointer[chan struct{}] // closed and replaced at each change of current or revoked
 
+	doorsOpen atomic.Bool
+	published atomic.Pointer[[]PublishedKey]
+	revokedAt atomic.Pointer[map[plan.ViewerID]int64]
+
 	reloading sync.Mutex // guards storeDir, and keeps its files in step with current
 	storeDir  string     // see StoreFiles
 }
@@ -49,6 +53,8 @@ type keyring struct {
 	signInKey      []byte
 	cameraKey      []byte
 	sealKey        string
+	doorSealKey    string
+	doors          sync.Map // the certificates that door has checked against these roots
 	edgeSignatures map[plan.EdgeID][]byte
 	storeFiles     map[string][]byte // a controller's files for etcd, by name
 }
@@ -56,6 +62,8 @@ type keyring struct {
 // Load reads a folder that Authority.Issue has filled.
 func Load(dir string) (*Keys, error) {
 	k := &Keys{dir: dir}
+	k.SetPublishedKeys(nil)
+	k.SetRevocations(nil)
 	k.changed.Store(new(make(chan struct{})))
 	if err := k.Reload(); err != nil {
 		return nil, err
@@ -123,6 +131,8 @@ func readKeyring(dir string) (*keyring, error) {
 		if ring.planKeys, err = readPublicKeys(filepath.Join(dir, planKeysFile)); err != nil {
 			return nil, err
 		}
+		doorSealKey, _ := readSecret(filepath.Join(dir, doorSealKeyFile)) // only open doors need it, and WalkInTicket says so
+		ring.doorSealKey = string(bytes.TrimSpace(doorSealKey))
 		if ring.edgeSignatures, err = readEdgeSignatures(dir); err != nil {
 			return nil, err
 		}
@@ -182,7 +192,7 @@ func (k *Keys) Digest() []byte {
 	for _, key := range slices.Concat(r.ticketKeys, r.planKeys) {
 		hash.Write(encodePublic(key))
 	}
-	fmt.Fprintln(hash, r.manifestKey, r.manifestKeys, r.planKey, r.signInKey, r.cameraKey, r.sealKey, r.storeFiles, r.edgeSignatures)
+	fmt.Fprintln(hash, r.manifestKey, r.manifestKeys, r.planKey, r.signInKey, r.cameraKey, r.sealKey, r.storeFiles, r.edgeSignatures, r.doorSealKey)
 	return hash.Sum(nil)
 }
 

@@ -28,6 +28,13 @@ type ticketClaims struct {
 	PublicHalf string `json:"kestrel_key,omitempty"`
 }
 
+func newClaims(subject, key string, until time.Time) ticketClaims {
+	return ticketClaims{jwt.RegisteredClaims{Subject: subject, Audience: jwt.ClaimStrings{ticketAudience}, ExpiresAt: jwt.NewNumericDate(until)}, proto.PublicHalf(key)}
+}
+
+// ErrUnknownSigner is why a ticket is bad that no known key has signed.
+var ErrUnknownSigner = jwt.ErrTokenSignatureInvalid
+
 // Ticket signs a ticket. All tickets of one subject are one viewer.
 func (a *Authority) Ticket(subject string, life time.Duration) (string, error) {
 	if !hasKey(a.ticketKeys, a.ticketKey.Public()) {
@@ -35,11 +42,9 @@ func (a *Authority) Ticket(subject string, life time.Duration) (string, error) {
 			ticketFile, ticketKeysFolder)
 	}
 	key := rand.Text()
-	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, ticketClaims{jwt.RegisteredClaims{
-		Subject:   subject,
-		Audience:  jwt.ClaimStrings{ticketAudience},
-		ExpiresAt: jwt.NewNumericDate(time.Now().Add(life)),
-	}, proto.PublicHalf(key)}).SignedString(a.ticketKey)
+	claims := newClaims(subject, key, time.Now().Add(life))
+	claims.IssuedAt = jwt.NewNumericDate(time.Now())
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(a.ticketKey)
 	return proto.JoinTicket(proto.Secret(strings.TrimSpace(string(a.sealKey)), ViewerOf(subject)), token+"."+key), err
 }
 
@@ -57,7 +62,12 @@ type Pass struct {
 	// Sponsor is the link whose guest the viewer is, or nil if the fan showed the ticket's key or its proof.
 	Sponsor *plan.EdgeID
 	until   time.Time
-	signer  crypto.PublicKey
+	// Either signer or door, which is an edge's certificate, has signed it.
+	signer crypto.PublicKey
+	door   string
+	// holder is the ticket's own viewer, and named is the one that an operator means by its subject.
+	holder, named plan.ViewerID
+	issued        int64 // in Unix seconds, or 0
 }
 
 // CheckTicket wants a JWT with a sub, an exp, a kestrel_key and the aud "kestrel", signed by one of the ticket keys. The key, or
@@ -68,16 +78,8 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	}
 	_, token = proto.SplitTicket(token)
 	token, ending := proto.SplitToken(token)
-	parser := jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithAudience(ticketAudience),
-		jwt.WithExpirationRequired(), jwt.WithStrictDecoding(), jwt.WithTimeFunc(func() time.Time { return now }))
 	var claims ticketClaims
-	for _, pass.signer = range k.current.Load().ticketKeys { // there is always one
-		_, err = parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return pass.signer, nil })
-		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
-			break
-		}
-	}
-	if err != nil {
+	if pass, err = k.checkJWT(token, now, &claims); err != nil {
 		return Pass{}, fmt.Errorf("bad ticket: %w", err)
 	}
 	if claims.Subject == "" {
@@ -88,6 +90,10 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	}
 	// Counted from now, so that setting the machine's clock later ends no pass.
 	pass.Viewer, pass.until = ViewerOf(claims.Subject), now.Add(claims.ExpiresAt.Sub(now))
+	pass.holder, pass.named = pass.Viewer, pass.Viewer
+	if number, err := strconv.ParseUint(claims.Subject, 10, 64); err == nil && number >= 1<<63 {
+		pass.named = plan.ViewerID(number)
+	}
 	if voucher, isGuest := strings.CutPrefix(ending, voucherPrefix); isGuest {
 		sponsor, err := k.checkVoucher(token, voucher)
 		if err != nil {
@@ -97,7 +103,52 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	} else if !proto.Proves(ending, claims.PublicHalf, k.Identity().Edge) {
 		return Pass{}, fmt.Errorf("bad ticket: %w", k.notMeantForHere())
 	}
+	if claims.IssuedAt != nil && pass.door == "" {
+		pass.issued = claims.IssuedAt.Unix()
+	}
+	if k.isRevoked(pass) {
+		return Pass{}, errors.New("bad ticket: the venue has revoked it")
+	}
 	return pass, nil
+}
+
+// checkJWT fills in claims, and the pass's signer or door.
+func (k *Keys) checkJWT(token string, now time.Time, claims *ticketClaims) (pass Pass, err error) {
+	parser := jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithAudience(ticketAudience),
+		jwt.WithExpirationRequired(), jwt.WithStrictDecoding(), jwt.WithTimeFunc(func() time.Time { return now }))
+	unchecked, _, err := parser.ParseUnverified(token, claims)
+	if err != nil {
+		return pass, err
+	}
+	kid, _ := unchecked.Header["kid"].(string)
+	signers := k.ticketKeys(kid)
+	if pass.door, _ = unchecked.Header[doorHeader].(string); pass.door != "" {
+		door, err := k.door(pass.door)
+		if err != nil {
+			return pass, err
+		}
+		if edge, walkIn := proto.DoorOf(ViewerOf(claims.Subject)); !walkIn || edge != door.Edge {
+			return pass, fmt.Errorf("%s may sign none for that viewer", door.Name)
+		}
+		signers = []crypto.PublicKey{door.key}
+	}
+	for _, pass.signer = range signers { // there is always one
+		_, err = parser.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return pass.signer, nil })
+		if !errors.Is(err, ErrUnknownSigner) {
+			break
+		}
+	}
+	return pass, err
+}
+
+// ticketKeys are the published ones that a kid, unless it is empty, may stand for, and then the folder's.
+func (k *Keys) ticketKeys(kid string) (keys []crypto.PublicKey) {
+	for _, published := range *k.published.Load() {
+		if kid == "" || published.ID == "" || published.ID == kid {
+			keys = append(keys, published.Key)
+		}
+	}
+	return append(keys, k.current.Load().ticketKeys...)
 }
 
 func (k *Keys) notMeantForHere() error {
@@ -110,10 +161,17 @@ func (k *Keys) VerifyTicket(token string, now time.Time) (plan.ViewerID, error) 
 	return pass.Viewer, err
 }
 
-// Honours tells whether a pass is still good: its ticket has not expired, and the key that signed it is still trusted.
+// Honours tells whether a pass is still good: its ticket has neither expired nor been revoked, and the key that signed it is still trusted.
 // It checks no signature, and so costs next to nothing.
 func (k *Keys) Honours(pass Pass, now time.Time) bool {
-	return now.Before(pass.until) && hasKey(k.current.Load().ticketKeys, pass.signer)
+	if !now.Before(pass.until) || k.isRevoked(pass) {
+		return false
+	}
+	if pass.door != "" {
+		_, err := k.door(pass.door)
+		return err == nil
+	}
+	return hasKey(k.current.Load().ticketKeys, pass.signer) || hasKey(k.ticketKeys(""), pass.signer)
 }
 
 // ViewerOf is the viewer that a ticket's subject stands for. A plain decimal is itself, so an operator can search

@@ -75,5 +75,6 @@ const (
 	passwordFile    = "password"          // the operator's, for the console
 	cameraKeyFile   = "camera-key"        // the encoder's: what a camera must show to push
 	sealKeyFile     = "seal-key"          // controllers: gives the secret of every ticket
+	doorSealKeyFile = "door-seal-key"     // edges: gives the secrets of the tickets that this one makes
 	signInFile      = "sign-in-key"       // controllers: the password's hash
 )

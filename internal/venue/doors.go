@@ -1,6 +1,7 @@
 package venue
 
 import (
+	"cmp"
 	"net"
 	"net/url"
 	"strings"
@@ -10,6 +11,19 @@ import (
 type Doors struct {
 	// Address is one name for all the edges, as host or host:port. Each edge's certificate then has it.
 	Address string `yaml:"address,omitempty"`
+	// Open has edges give a ticket to any device that asks, so fans need only the one address. It is off because anyone on the
+	// venue's network can then watch. Turn it on where the video is for the whole house (journal/doors.md).
+	Open bool `yaml:"open,omitempty"`
+	// TicketsPerMinute bounds those that an edge makes for one link. Zero is as many as that has room for at the lowest rung.
+	TicketsPerMinute int `yaml:"tickets_per_minute,omitempty"`
+	// JWKS is the URL of the keys with which the venue's own ticketing signs, and SignIn is where a fan with no ticket gets one.
+	JWKS   string `yaml:"jwks,omitempty"`
+	SignIn string `yaml:"sign_in,omitempty"`
+}
+
+// FansURL is the one address for all fans.
+func (v *Venue) FansURL() string {
+	return "https://" + strings.TrimSuffix(cmp.Or(v.Doors.Public(), v.AllEdges()[0].Public), ":443") + "/"
 }
 
 // URL is where phones find the edge.
@@ -32,4 +46,17 @@ func (m *mistakes) checkDoors(d Doors) {
 		m.add("doors.address", "is %q, want a host such as watch.hall.example, or host:port", d.Address)
 	}
 	m.checkOptionalAddress("doors.address", d.Public(), taken{})
+	m.checkRange("doors.tickets_per_minute", d.TicketsPerMinute, 0, 1_000_000)
+	m.checkURL("doors.jwks", d.JWKS)
+	m.checkURL("doors.sign_in", d.SignIn)
+}
+
+// checkURL takes an empty one, and plain HTTP only within one machine.
+func (m *mistakes) checkURL(key, text string) {
+	u, err := url.Parse(text)
+	if text == "" || err == nil && u.Host != "" && (strings.HasPrefix(text, "https:") ||
+		strings.HasPrefix(text, "http:") && (u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback())) {
+		return
+	}
+	m.add(key, "is %q, want a URL that begins with https://", text)
 }

@@ -63,7 +63,7 @@ type fansSetup struct {
 type fansHall struct {
 	fansSetup
 	*cluster.Cluster
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	work      sync.WaitGroup
 	bin       string
@@ -89,7 +89,7 @@ type fansHall struct {
 	stocks   []*fansStock
 }
 
-func fansOpen(t *testing.T, s fansSetup) *fansHall {
+func fansOpen(t testing.TB, s fansSetup) *fansHall {
 	s.links, s.linkKbps = cmp.Or(s.links, 4), cmp.Or(s.linkKbps, 12_000)
 	if s.ladder == nil {
 		s.ladder = plan.Ladder{200, 350, 600, 1000, 1750}

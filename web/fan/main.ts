@@ -1,10 +1,11 @@
-// The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera that is on the air without a tap.
+// The fan page. It is opened at the venue's address, with or without #ticket=TICKET, and plays the first camera that is on the air without a tap.
 import { type Angle, type Cue, type Feed, type Playback } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
 import { CameraChoice, EarlierTakes, awaitsDate, offAirSinceMs, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
+import { askAtDoor, seemsExpired } from "./door";
 import { markWatched, showAngles, showFeeds } from "./feeds";
 import { wireFullScreen } from "./fullscreen";
 import { NO_TICKET, OFFLINE, QUIET_MS, remark, showNotice } from "./notice";
@@ -19,7 +20,13 @@ const RETRY_MS = 1000;
 const LOST_MS = 6000;
 /** A live picture that has stood still for this long has no instant worth waiting for. */
 const STOPPED_MS = 2000;
+/** The least time between two tries to replace a ticket that is refused. */
+const RENEW_MS = 30_000;
 
+const url = new URL(".", location.href).href.slice(0, -1);
+const justEntered = Date.now() < Number(forThisTab?.getItem("entered")) + RENEW_MS;
+let renewAtMs = justEntered || !forThisTab ? RENEW_MS : 0;
+let startLink = forGood?.getItem("start");
 const video = byID<HTMLVideoElement>("video");
 let screen: Screen;
 /** The camera or replay that the fan has picked, and the angle of it that is on the screen, which is at first the same. */
@@ -71,9 +78,34 @@ function takeTickets(): Tickets {
 }
 
 function settleTicket(): void {
-  if (!tickets.givesUp(screen.ticket(), performance.now())) return;
-  forThisTab?.setItem("remark", "That ticket was not accepted, so your earlier one is used.");
-  location.reload();
+  const [answer, nowMs] = [screen.ticket(), performance.now()];
+  if (tickets.givesUp(answer, nowMs)) {
+    forThisTab?.setItem("remark", "That ticket was not accepted, so your earlier one is used.");
+    renewAtMs = Infinity;
+    location.reload();
+  } else if (answer === "refused" && tickets.refused(nowMs) && nowMs >= renewAtMs) {
+    renewAtMs = Infinity;
+    void enter(() => {}).then((ticket) => (ticket ? location.reload() : (renewAtMs = nowMs + RENEW_MS)));
+  }
+}
+
+/** Gets a new ticket, or goes to the venue's ticketing for one, if the venue allows either. */
+async function enter(waiting = showNotice): Promise<string | undefined> {
+  const { ticket, start, signIn } = await askAtDoor(url, waiting);
+  if (ticket || signIn) forThisTab?.setItem("entered", String(Date.now()));
+  if (signIn) location.assign(signIn);
+  if (!ticket) return undefined;
+  tickets.keep(ticket);
+  forGood?.setItem("start", (startLink = String(start)));
+  return ticket;
+}
+
+async function arrive(): Promise<void> {
+  const { current } = tickets;
+  const needs = !current || (!justEntered && seemsExpired(current, Date.now()));
+  const ticket = (needs && (await enter())) || current;
+  if (ticket) await start(ticket);
+  else showNotice(NO_TICKET);
 }
 
 function windowOf(playback: Playback | undefined): Span | undefined {
@@ -237,10 +269,13 @@ function wireVideo(): void {
 const keepForReload = () => navigator.serviceWorker?.register("worker.js").catch(() => {});
 
 async function start(ticket: string): Promise<void> {
-  const url = new URL(".", location.href).href.slice(0, -1);
   const failed = () => setTimeout(restart, RETRY_MS);
   try {
-    screen = await openScreen(video, { url, ticket }, { feeds: takeFeeds, failed });
+    screen = await openScreen(
+      video,
+      { url, ticket, start: startLink ? Number(startLink) : undefined },
+      { feeds: takeFeeds, failed },
+    );
   } catch {
     showNotice(OFFLINE);
     return void setTimeout(start, RETRY_MS, ticket);
@@ -256,8 +291,7 @@ async function start(ticket: string): Promise<void> {
 
 window.onhashchange = () => location.reload(); // the fan has scanned another ticket
 const tickets = takeTickets();
-if (tickets.current) void start(tickets.current);
-else showNotice(NO_TICKET);
+void arrive();
 const leftToSay = forThisTab?.getItem("remark");
 if (leftToSay) remark(leftToSay);
 forThisTab?.removeItem("remark");

@@ -11,6 +11,7 @@ const REMARK_MS = 5000;
 export type Notice = [title: string, text: string];
 
 export const NO_TICKET: Notice = ["You need a ticket", "Scan the QR code on your ticket or at your seat."];
+export const BUSY_DOORS: Notice = ["Many fans are arriving", "You are let in as soon as there is room."];
 export const OFFLINE: Notice = ["You are offline", "Check that you are on the venue’s Wi-Fi. We keep trying."];
 export const REFUSED: Notice = ["This ticket was not accepted", "It may have expired. Scan your QR code again."];
 export const OFF_AIR: Notice = ["This camera is off the air", "It plays again by itself when it returns."];

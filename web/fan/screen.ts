@@ -52,6 +52,7 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
     explain: (waitedMs, offAir) => explain(kestrel.status(), waitedMs, offAir),
     ticket() {
       const { admitted, refusal } = kestrel.status();
+      if (!admitted && refusal.includes("has revoked it")) return "revoked";
       return admitted ? "taken" : refusal ? "refused" : undefined;
     },
   };

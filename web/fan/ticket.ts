@@ -5,7 +5,7 @@ const KEY = "ticket";
 /** How long links must have refused a ticket. One link's refusal may be a lie, which another's welcome soon ends. */
 const REFUSED_MS = 1500;
 
-export type Answer = "taken" | "refused" | undefined;
+export type Answer = "taken" | "refused" | "revoked" | undefined;
 type Store = Pick<Storage, "getItem" | "setItem">;
 
 export class Tickets {
@@ -26,14 +26,23 @@ export class Tickets {
 
   /** Takes in the links' answer so far, and tells whether to start again with the kept ticket. */
   givesUp(answer: Answer, nowMs: number): boolean {
-    if (!this.spare) return false;
-    if (answer === "taken") {
+    if (answer === "taken" && this.spare) {
       this.spare = null;
       this.store?.setItem(KEY, this.current!);
     }
-    this.refusedAt = answer === "refused" ? (this.refusedAt ?? nowMs) : undefined;
-    if (this.refusedAt === undefined || nowMs - this.refusedAt < REFUSED_MS) return false;
+    this.refusedAt = answer && answer !== "taken" ? (this.refusedAt ?? nowMs) : undefined;
+    if (!this.spare || !this.refused(nowMs)) return false;
     this.spare = null;
     return true;
+  }
+
+  /** Whether the links have refused the current one for long enough to be believed. */
+  refused(nowMs: number): boolean {
+    return this.refusedAt !== undefined && nowMs - this.refusedAt >= REFUSED_MS;
+  }
+
+  /** Keeps one that the venue has just given out. */
+  keep(ticket: string): void {
+    this.store?.setItem(KEY, ticket);
   }
 }

@@ -26,6 +26,8 @@ export interface Venue {
   /** The asker's link. Unless that is among `links`, it is reached at `edges`, of which its sender is the first. */
   link: LinkID;
   links: Link[];
+  /** The neighbours of that link, the nearest first. */
+  near?: LinkID[];
   edges: Edge[];
   manifestKeys: string[];
 }
@@ -106,8 +108,8 @@ export const getProgramme = (link: Link, version: string) =>
 export const pictureURL = (link: Link, { name, take }: Feed) =>
   `${link.url}/v1/feeds/${encodeURIComponent(fullName({ ...parseID(name), take }))}/picture`;
 
-export const reaches = (link: Link) =>
-  fetch(`${link.url}/v1/venue`, { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) }).then(
+export const reaches = (link: Link, withinMs = PATIENCE_MS) =>
+  fetch(`${link.url}/v1/venue`, { method: "HEAD", signal: AbortSignal.timeout(withinMs) }).then(
     (response) => response.ok,
     () => false,
   );

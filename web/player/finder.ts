@@ -22,8 +22,12 @@ export class Finder {
     private readonly all: Link[],
     first: Link,
     private readonly world: Surroundings,
+    near: Link["id"][] = [],
   ) {
-    this.held = this.nearest(first).slice(0, WANTED);
+    this.held = [...new Set([first, ...all.filter(({ id }) => near.includes(id)), ...this.nearest(first)])].slice(
+      0,
+      WANTED,
+    );
   }
 
   /** Replaces lost links with ones that answer. A lost link stays until then, since it may come back. */

@@ -1,6 +1,6 @@
 // Joins the viewer, its servers and discovery into the one object that a page uses.
 import type { HlsConfig } from "hls.js";
-import { type Feed, type Venue, fromBase64, getVenue, pictureURL } from "./discovery";
+import { type Feed, type Venue, fromBase64, getVenue, pictureURL, reaches } from "./discovery";
 import { Feeder, type Player } from "./feeder";
 import { Keys } from "./header";
 import { Inits } from "./inits";
@@ -18,12 +18,17 @@ const REVIEW_EVERY_MS = 1000;
 /** How many of the first cameras' init segments are fetched before any tap on them. */
 const READY_CAMERAS = 8;
 
+/** How long the first picture waits to learn whether the advised link is in reach. */
+const ADVISED_WITHIN_MS = 400;
+
 export interface Options {
   /** Any edge or link, as https://HOST:PORT. */
   url: string;
   ticket: string;
   /** How many of the lowest rungs the screen wants. The default is all. */
   rungs?: number;
+  /** The link to begin with if it is in reach, as open doors advise. The default is the one at url. */
+  start?: number;
 }
 
 export interface Status extends PhoneStatus {
@@ -65,7 +70,10 @@ export class Kestrel {
 
   /** Fails if that link cannot be reached. From then on, links may come and go. */
   static async connect(options: Options): Promise<Kestrel> {
-    return new Kestrel(await getVenue(options.url), options);
+    const venue = await getVenue(options.url);
+    const advised = venue.links.find(({ id }) => id === options.start && id !== venue.link);
+    const moves = advised && (await reaches(advised, ADVISED_WITHIN_MS));
+    return new Kestrel(moves ? { ...venue, link: advised.id, near: [] } : venue, options);
   }
 
   private constructor(
@@ -82,7 +90,7 @@ export class Kestrel {
       this.advanced(parts),
     );
     const own = venue.links.find((link) => link.id === venue.link && !link.shared);
-    this.servers = own ? new OwnLinks(venue.links, own, this.viewer) : new Edges(venue, this.viewer);
+    this.servers = own ? new OwnLinks(venue.links, own, this.viewer, venue.near) : new Edges(venue, this.viewer);
     void this.keepUp();
     this.followProgramme();
   }

@@ -81,8 +81,9 @@ export class OwnLinks implements Servers {
     all: Link[],
     first: Link,
     private readonly viewer: Viewer,
+    near: LinkID[] = [],
   ) {
-    this.finder = new Finder(all, first, { reaches, lost: (link) => this.lost(link), move: () => this.dial() });
+    this.finder = new Finder(all, first, { reaches, lost: (link) => this.lost(link), move: () => this.dial() }, near);
     for (const { id } of this.finder.held) this.usefulAt.set(id, performance.now());
   }
 

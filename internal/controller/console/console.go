@@ -46,6 +46,7 @@ type Controller interface {
 type console struct {
 	node       *node.Node
 	controller Controller
+	revoker    revoker
 	origins    *http.Client
 	flights    singleflight.Group
 	sessions   sessions
@@ -61,7 +62,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return c.Run(ctx) })
 	both.Go(func() error {
-		served := &console{node: n, controller: c, origins: newOriginClient(n)}
+		served := &console{node: n, controller: c, revoker: c, origins: newOriginClient(n)}
 		return served.serve(ctx, served.handler())
 	})
 	return both.Wait()
@@ -107,16 +108,19 @@ func (c *console) handler() http.Handler {
 	mux.Handle("POST /api/v1/session", call(c.signIn))
 	mux.Handle("DELETE /api/v1/session", call(c.signOut))
 	for pattern, answer := range map[string]call{
-		"GET /api/v1/status":                c.status,
-		"GET /api/v1/viewers/{subject}":     c.viewer,
-		"GET /api/v1/links/{name}/drain":    c.about(namedLink, c.wish),
-		"PUT /api/v1/links/{name}/drain":    c.about(namedLink, c.drain),
-		"GET /api/v1/edges/{name}/drain":    c.about(namedEdge, c.wish),
-		"PUT /api/v1/edges/{name}/drain":    c.about(namedEdge, c.drain),
-		"GET /api/v1/nodes/{name}/handover": c.handover,
-		"POST /api/v1/replays":              c.cut,
-		"GET /api/v1/cameras":               c.cameras,
-		"GET /api/v1/cameras/{feed}/{seq}":  c.preview,
+		"GET /api/v1/status":                   c.status,
+		"GET /api/v1/viewers/{subject}":        c.viewer,
+		"GET /api/v1/links/{name}/drain":       c.about(namedLink, c.wish),
+		"PUT /api/v1/links/{name}/drain":       c.about(namedLink, c.drain),
+		"GET /api/v1/edges/{name}/drain":       c.about(namedEdge, c.wish),
+		"PUT /api/v1/edges/{name}/drain":       c.about(namedEdge, c.drain),
+		"GET /api/v1/nodes/{name}/handover":    c.handover,
+		"GET /api/v1/revocations":              c.revocations,
+		"PUT /api/v1/revocations/{subject}":    c.revoke,
+		"DELETE /api/v1/revocations/{subject}": c.revoke,
+		"POST /api/v1/replays":                 c.cut,
+		"GET /api/v1/cameras":                  c.cameras,
+		"GET /api/v1/cameras/{feed}/{seq}":     c.preview,
 	} {
 		mux.Handle(pattern, c.signedIn(answer))
 	}

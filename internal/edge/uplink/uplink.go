@@ -20,6 +20,8 @@ import (
 type Workers interface {
 	Obey(*proto.Orders)
 	Report(*proto.Batch, edge.Rosters)
+	// Revoke may be called at any time, and with a list that is older than the last.
+	Revoke(*proto.Revocations)
 }
 
 type uplink struct {
@@ -105,6 +107,10 @@ func (u *uplink) join() (m *proto.Join) {
 }
 
 func (u *uplink) receive(m proto.Message) {
+	if revocations, ok := m.(*proto.Revocations); ok {
+		u.workers.Revoke(revocations)
+		return
+	}
 	orders, isPlan := m.(*proto.Orders)
 	if isPlan && !u.saved.admit(orders) {
 		slog.Warn("refused a plan", "error", "the link had a newer one before it restarted")

@@ -1,4 +1,5 @@
-// Opens an address in Chromium, and prints a line for each frame that is shown. A playlist is played by hls.js.
+// Opens an address in Chromium, and prints a line for each frame that is shown, and for the subject of each ticket that is kept.
+// A playlist is played by hls.js.
 import { execSync } from "node:child_process";
 import { createRequire } from "node:module";
 
@@ -11,6 +12,11 @@ const browser = await web("playwright-core").chromium.launch({
 const page = await browser.newPage();
 page.on("console", (message) => console.log(message.text()));
 await page.addInitScript(() => {
+  const { setItem } = Storage.prototype;
+  Storage.prototype.setItem = function (key, value) {
+    if (key === "ticket") console.log("ticket", atob(value.split(".")[1].slice(0, 40)).match(/\d+/)[0]);
+    setItem.call(this, key, value);
+  };
   const count = (video) =>
     video.requestVideoFrameCallback((_, { mediaTime }) => {
       console.log(`0, ${Math.round(mediaTime * 30)}`);

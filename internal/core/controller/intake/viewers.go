@@ -49,7 +49,9 @@ func sealed(r plan.Report) bool { return r.Seal.DateMs > 0 }
 func (in *Intake) CheckSeals(reports []plan.Report) {
 	key := in.SealKey()
 	for i, r := range reports {
-		if sealed(r) && r.Seal != proto.SealOf(r, proto.Secret(key, r.Viewer), r.Seal.DateMs) {
+		by := func(key string) bool { return r.Seal == proto.SealOf(r, proto.Secret(key, r.Viewer), r.Seal.DateMs) }
+		// The venue's own ticketing may by chance have a viewer in an edge's range.
+		if edge, walkIn := proto.DoorOf(r.Viewer); sealed(r) && (!walkIn || !by(proto.DoorSealKey(key, edge))) && !by(key) {
 			reports[i].Seal = plan.Seal{}
 		}
 	}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/mdp/qrterminal/v3"
+	"rsc.io/qr"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+func init() {
+	program.Add("qr", "Operate", "Print the one address for all fans, and its QR code.", &qrCmd{})
+	program.Add("revoke", "Operate", "End a fan's ticket, or list those that have been.", &revokeCmd{})
+}
+
+type qrCmd struct {
+	operatorFlags
+	PNG string `name:"png" type:"path" placeholder:"FILE" help:"Also write the code as a picture, for the big screen."`
+}
+
+func (c *qrCmd) Run() error {
+	n, err := node.Open(c.Dir, "")
+	if err != nil {
+		return err
+	}
+	address := n.Venue().FansURL()
+	code, err := qr.Encode(address, qr.M)
+	if err == nil && c.PNG != "" {
+		code.Scale = 32
+		err = os.WriteFile(c.PNG, code.PNG(), 0o644)
+	}
+	if err != nil {
+		return err
+	}
+	qrterminal.GenerateHalfBlock(address, qr.M, os.Stdout)
+	fmt.Println(address)
+	if doors := n.Venue().Doors; !doors.Open && doors.SignIn == "" {
+		fmt.Fprintln(os.Stderr, "The doors are closed, so this lets in only fans who have a ticket. Set doors.open or doors.sign_in in the venue file.")
+	}
+	return nil
+}
+
+type revokeCmd struct {
+	operatorFlags
+	Subjects []string `arg:"" optional:"" name:"subject" help:"A ticket's subject, or a viewer's number from kestrel status. With none, the revoked are listed."`
+	Ticket   ticket   `help:"A whole ticket, in place of its subject."`
+	Undo     bool     `help:"Make the tickets good again."`
+}
+
+func (c *revokeCmd) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	if c.Ticket != "" {
+		c.Subjects = append(c.Subjects, string(c.Ticket))
+	}
+	for _, subject := range c.Subjects {
+		viewer, err := trust.ViewerNamed(strings.TrimSpace(subject))
+		if err == nil {
+			err = client.Revoke(ctx, viewer, !c.Undo)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Done. The tickets that viewer %d has been issued are %s.\n", viewer, map[bool]string{false: "revoked", true: "good again"}[c.Undo])
+	}
+	if len(c.Subjects) > 0 {
+		return nil
+	} else if c.Undo {
+		return errors.New("--undo needs a subject or a ticket")
+	}
+	all, err := client.Revocations(ctx)
+	for _, r := range all.List {
+		fmt.Printf("%d\t%s\n", r.Viewer, time.Unix(r.At, 0).Format(time.RFC3339))
+	}
+	return err
+}

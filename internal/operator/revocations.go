@@ -1,0 +1,29 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// Revoke ends the tickets that a viewer has been issued so far, or undoes that.
+func (c *Client) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool) error {
+	method := http.MethodDelete
+	if revoked {
+		method = http.MethodPut
+	}
+	return c.any(func(console string) error {
+		return c.call(ctx, console, method, fmt.Sprintf("/api/v1/revocations/%d", viewer), nil, nil)
+	})
+}
+
+// Revocations lists those that stand.
+func (c *Client) Revocations(ctx context.Context) (all proto.Revocations, err error) {
+	err = c.any(func(console string) error {
+		return c.call(ctx, console, http.MethodGet, "/api/v1/revocations", nil, &all)
+	})
+	return all, err
+}
