@@ -107,6 +107,7 @@ type crowd struct {
 	receiver  *receiver.Receiver // nil with no Emulation
 	records   *record.Writer
 	fans      []*fan
+	threads   threads
 	programme scenario.Programme        // set at time 0
 	clock     atomic.Pointer[cue.Clock] // nil until time 0 is known
 
