@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/lab/drill/hostile"
+	"github.com/kestrel-fabric/kestrel/lab/drill/locator"
 	"github.com/kestrel-fabric/kestrel/lab/drill/studio"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -20,6 +21,7 @@ func init() {
 	lab.Add("drill", "", "Play a scenario against the real system in an emulated venue, and judge it.", &drillCmd{})
 	lab.Add("drill-crowd", "", "Run a drill's viewers.", &drillCrowdCmd{}, "hidden")
 	lab.Add("drill-hostile", "", "Run a drill's hostile phones.", &drillHostileCmd{}, "hidden")
+	lab.Add("drill-locator", "", "Tell a drill's edges where its phones are.", &drillLocatorCmd{}, "hidden")
 	lab.Add("drill-studio", "", "Send a drill's feeds.", &drillStudioCmd{}, "hidden")
 }
 
@@ -127,6 +129,12 @@ type drillCrowdCmd struct {
 func (c *drillCrowdCmd) Run(ctx context.Context) error {
 	return crowd.Run(ctx, c.Part, crowd.Viewer, runner)
 }
+
+type drillLocatorCmd struct {
+	Part string `arg:""`
+}
+
+func (c *drillLocatorCmd) Run(ctx context.Context) error { return locator.Run(ctx, c.Part, runner) }
 
 type drillHostileCmd struct {
 	Part  string `arg:""`

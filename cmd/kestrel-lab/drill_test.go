@@ -62,8 +62,10 @@ func must(t *testing.T, err error) {
 
 // smallEvening writes a rehearsal, in which the leader is killed and a link goes dark, for a hall that two cores can carry.
 // It returns the file, and a folder to drill in.
-func smallEvening(t *testing.T) (file, dir string) {
-	s, err := evening.Make("rehearsal", evening.Options{Seats: 60, Links: 6, LinkKbps: 30_000, DurationS: 25, Thin: 4, Seed: 1})
+func smallEvening(t *testing.T) (file, dir string) { return small(t, "rehearsal") }
+
+func small(t *testing.T, name string) (file, dir string) {
+	s, err := evening.Make(name, evening.Options{Seats: 60, Links: 6, LinkKbps: 30_000, DurationS: 25, Thin: 4, Seed: 1})
 	must(t, err)
 	dir = filepath.Join(filepath.Dir(program), strings.ReplaceAll(t.Name(), "/", "-"))
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
@@ -95,6 +97,25 @@ func TestDrillHoldsEveryPromiseAsTheLeaderAndALinkFail(t *testing.T) {
 	t.Logf("%s", out)
 	must(t, err)
 	wantRehearsed(t, dir, true)
+}
+
+func TestDrillHoldsEveryPromiseAsAnEdgeFails(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"edge-night", "wifi-night"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file, dir := small(t, name)
+			out, err := exec.Command(program, "drill", file, "--out", dir).CombinedOutput()
+			t.Logf("%s", out)
+			must(t, err)
+			run, err := judge.Load(dir)
+			must(t, err)
+			m := run.Judge().Measures
+			if m["delayed"] != 1 || m["segments"] < 400 || m["link_cores"] == 0 || run.Scenario.HasRadios() && m["located"] < 0.9 {
+				t.Errorf("got %v", m)
+			}
+		})
+	}
 }
 
 func TestPhonesRefuseWhatALinkServesOnceItIsCorrupt(t *testing.T) {

@@ -140,3 +140,32 @@ func TestPlayersGetPastABrokenLink(t *testing.T) {
 		phone.Move(nil)
 	}
 }
+
+func TestAPlayerKeepsItsLinkWhenAnEdgeIsBroken(t *testing.T) {
+	shelf := t.TempDir()
+	p, err := newPackager(shelf, ladder[:2], nil)
+	if err == nil {
+		err = p.put("goal", 1, 0, twoRungs(0))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	arrived := make(chan plan.LinkID, media.Parts)
+	config := viewer.Config{DialContext: viewer.Path{}.DialContext, OnPart: func(p *viewer.Part) { arrived <- p.Pieces[0].Link }}
+	for _, handler := range []http.Handler{http.FileServer(http.Dir(shelf)), http.NotFoundHandler()} {
+		edge := httptest.NewTLSServer(handler)
+		defer edge.Close()
+		config.TLS = edge.Client().Transport.(*http.Transport).TLSClientConfig
+		config.Edges = append(config.Edges, viewer.Edge{Address: edge.Listener.Addr().String()})
+	}
+	phone := open(Tuned, follow(t.Context(), shelf), config)
+	phone.dialled = 0 // so its best path starts at the broken edge
+	phone.Move([]viewer.Path{{Link: 7, SignalKbps: 9000}, {Link: 8, SignalKbps: 100}})
+	defer phone.Move(nil)
+	phone.Watch("goal")
+	for range media.Parts {
+		if link := <-arrived; link != 7 {
+			t.Errorf("a part came over link %d", link)
+		}
+	}
+}

@@ -32,7 +32,7 @@ type actor struct {
 }
 
 // The roles of the processes that are not nodes.
-const crowdRole, hostileRole, studioRole = "crowd", "hostile", "studio"
+const crowdRole, hostileRole, studioRole, locatorRole = "crowd", "hostile", "studio", "locator"
 
 // runsApart tells whether a role's processes have cores outside the hall's.
 func (h *Hall) runsApart(role string) bool {

@@ -80,6 +80,7 @@ func (a *Account) Print(w io.Writer) {
 	a.printCost(w, "crowd", crowdRole, sum)
 	a.printCost(w, "hostile phones", hostileRole, sum)
 	a.printCost(w, "studio", studioRole, sum)
+	a.printCost(w, "locator", locatorRole, sum)
 	a.printCost(w, "runner and its delay", runnerRole, sum)
 	said := map[string]bool{}
 	for _, n := range a.notes {

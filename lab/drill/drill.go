@@ -37,6 +37,9 @@ func (h *Hall) Play(ctx context.Context) error {
 	}
 	s := h.Scenario
 	fmt.Fprintf(h.Progress, "%s: %d nodes are up; %d phones are connecting\n", s.Name, len(h.nodes), len(h.site.viewers))
+	if err := h.startLocator(ctx); err != nil {
+		return err
+	}
 	crowd, err := h.startCrowd(ctx)
 	if err != nil {
 		return err
@@ -86,10 +89,7 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 	}
 	ctx, cancel := h.settingUp(ctx)
 	defer cancel()
-	players := crowd
-	if h.studio != nil {
-		players = append(slices.Clone(crowd), h.studio)
-	}
+	players := slices.DeleteFunc(append(slices.Clone(crowd), h.studio, h.locator), func(p *player) bool { return p == nil })
 	if err := awaitPlayers(ctx, players); err != nil {
 		return cue.Clock{}, err
 	}

@@ -93,18 +93,18 @@ type Hall struct {
 	Venue     *venue.Venue
 	Authority *trust.Authority
 
-	programs []*os.File // see holdPrograms
-	site     *site
-	post     *post            // nil on one machine
-	late     bool             // this machine has come back after time 0
-	clock    record.Clock     // of the records
-	zero     time.Time        // only on many machines is it known from the start
-	carried  map[string]int64 // what each wire here had sent before the machine came back
-	records  *record.Writer
-	leaders  *leaders
-	nodes    map[string]*actor // those that run here
-	beat     time.Time         // when the first camera began
-	studio   *player           // nil if it does not run here
+	programs        []*os.File // see holdPrograms
+	site            *site
+	post            *post            // nil on one machine
+	late            bool             // this machine has come back after time 0
+	clock           record.Clock     // of the records
+	zero            time.Time        // only on many machines is it known from the start
+	carried         map[string]int64 // what each wire here had sent before the machine came back
+	records         *record.Writer
+	leaders         *leaders
+	nodes           map[string]*actor // those that run here
+	beat            time.Time         // when the first camera began
+	studio, locator *player           // each is nil if it does not run here
 
 	counted time.Duration // the runner's CPU time that has been written down
 

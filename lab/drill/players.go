@@ -24,7 +24,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// player is a process that plays a part of the scenario: the studio, or some of the crowd.
+// player is a process that plays a part of the scenario: the studio, the locator, or some of the crowd.
 type player struct {
 	apart   bool // it has cores of its own, so its lateness says nothing of the hall's
 	cues    *os.File
@@ -152,12 +152,8 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 			from, to := h.profileSpan()
 			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}
 		}
-		text, err := json.Marshal(part)
+		file, err := h.writePart(part.Name, part)
 		if err != nil {
-			return nil, err
-		}
-		file := h.Folder(part.Name + ".json")
-		if err := os.WriteFile(file, text, 0o600); err != nil {
 			return nil, err
 		}
 		p, err := h.startPlayer(part.Name, role, h.site.phones, h.command(Lab, 1, append(slices.Clone(args), file)...))
@@ -167,6 +163,15 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		players = append(players, p)
 	}
 	return players, nil
+}
+
+func (h *Hall) writePart(player string, part any) (file string, err error) {
+	text, err := json.Marshal(part)
+	if err != nil {
+		return "", err
+	}
+	file = h.Folder(player + ".json")
+	return file, os.WriteFile(file, text, 0o600)
 }
 
 // heapPerPhone is what a phone needs for its connections, and for four segments at its share of the links. All the phones
@@ -248,7 +253,7 @@ func awaitPlayers(ctx context.Context, players []*player) error {
 		select {
 		case <-p.ready:
 		case <-ctx.Done():
-			return fmt.Errorf("the crowd or the studio is not ready: %w", context.Cause(ctx))
+			return fmt.Errorf("the crowd, the studio or the locator is not ready: %w", context.Cause(ctx))
 		}
 	}
 	return nil

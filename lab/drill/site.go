@@ -209,7 +209,7 @@ func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 		if subnet, shared := st.subnets[l.ID]; shared {
 			link.Subnets = []string{subnet.String()}
 		} else if l.IsRadio() {
-			st.asWire(s, &link)
+			link.Air, v.WiFi.Subnets = l.Air, []string{emulate.WiFiRange.String()}
 		} else {
 			link.Public, link.Address, link.Ops = v.Edges[i].Public, v.Edges[i].Address, v.Edges[i].Ops
 		}

@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/drill/locator"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -127,13 +128,29 @@ func capacities(s *scenario.Scenario) []plan.Kbps {
 	return all
 }
 
-// asWire describes a radio to edges that know only wires: by its first phones' addresses, and the rate that it carries if all get the same.
-func (st *site) asWire(s *scenario.Scenario, link *venue.Link) {
-	var cost float64
-	for _, phone := range st.stations {
-		if first := phone.stays[0]; first.Radio == link.ID && first.InReach() {
-			link.Subnets, cost = append(link.Subnets, first.Address.String()+"/32"), cost+1/float64(first.SoloKbps)
+// startLocator returns once the edges know where the phones are. A rival has no use for that.
+func (h *Hall) startLocator(ctx context.Context) error {
+	s := h.Scenario
+	if h.site.radios == nil || h.Rival != nil {
+		return nil
+	}
+	part := locator.Part{Locator: s.Locator, Folder: h.Folder(node.LocatorFolder), Stays: make([][]crowd.Stay, len(s.Viewers))}
+	for _, link := range s.Links {
+		part.Links = append(part.Links, link.ID)
+	}
+	for viewer, phone := range h.site.stations {
+		if !s.Viewers[viewer].Unlocated {
+			part.Stays[viewer] = phone.stays
 		}
 	}
-	link.Kbps = plan.Kbps((s.Links[link.ID].Air - s.Links[link.ID].BusyPercent/100) * float64(len(link.Subnets)) / cost)
+	file, err := h.writePart(locatorRole, part)
+	if err == nil {
+		h.locator, err = h.startPlayer(locatorRole, locatorRole, h.site.studio, h.command(Lab, 1, "drill-locator", file))
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := h.settingUp(ctx)
+	defer cancel()
+	return awaitPlayers(ctx, []*player{h.locator})
 }

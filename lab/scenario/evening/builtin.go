@@ -23,6 +23,7 @@ func All() []Evening {
 		o.Edges = 3
 		return o
 	}
+	wifi := Options{Seats: 900, Links: 24, LinkKbps: 1_000_000, DurationS: 180, Edges: 2}
 	stormy, five, quiet := small(90), full(120), full(90)
 	stormy.RandomFaults, five.Controllers, quiet.Seats = true, 5, 1500
 	return []Evening{
@@ -37,6 +38,8 @@ func All() []Evening {
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
 		{"edge-night", "match night from three edges, of which one dies at a goal", onEdges(full(180)), (*script).matchNight},
 		{"edge-faults", "edges fail in every way, and at a goal a whole rack goes silent", onEdges(Options{Seats: 1800, Links: 12, LinkKbps: 300_000, DurationS: 200}), (*script).edgeFaults},
+		{"wifi-night", "match night on radios that share their time, of which one dies", wifi, (*script).wifiNight},
+		{"busy-wifi", "the same with other traffic, loss, roams, and a locator that is late and rough", wifi, (*script).busyWiFi},
 		{"near-live", "match night with the screens 1 s behind the camera", full(180), (*script).nearLive},
 		{"rewind-night", "match night, with a house that rewinds, changes angle and slows down after each goal", full(180), (*script).rewindNight},
 		{"lossy-night", "match night with a 30 ms round trip, 0.5% loss and imperfect phones", part(1800), lossyNight(lossy)},

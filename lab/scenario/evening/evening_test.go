@@ -145,3 +145,23 @@ func TestWildNightsAreValidAndHaveEveryOddity(t *testing.T) {
 		t.Errorf("only %v", seen)
 	}
 }
+
+func TestOnEdgesALinksFaultsStrikeOneEdgeAtATime(t *testing.T) {
+	for _, e := range All() {
+		own, _ := mustMake(t, e.Name, Options{Seats: 20, Links: 30})
+		s, _ := mustMake(t, e.Name, Options{Seats: 20, Links: 30, Edges: 3})
+		struckUntil := 0.0
+		for _, i := range s.Faults() {
+			if fault := s.Events[i]; s.IsEdge(fault.Node) {
+				if fault.AtS < struckUntil {
+					t.Errorf("%s: %+v comes during another edge's fault", e.Name, fault)
+				}
+				struckUntil = fault.EndS()
+			}
+		}
+		killsALink := slices.ContainsFunc(own.Events, func(e scenario.Event) bool { return e.Do == scenario.Kill && e.Node[0] == 'L' })
+		if killsALink && struckUntil == 0 {
+			t.Errorf("%s spares the edges", e.Name)
+		}
+	}
+}

@@ -58,6 +58,9 @@ func (s *script) pathsFrom(at spot) scenario.Paths {
 		}
 	}
 	slices.SortStableFunc(near, func(a, b reach) int { return cmp.Compare(a.distance, b.distance) })
+	if nearest := s.Links[near[0].link]; nearest.IsRadio() {
+		return scenario.Paths{nearest.ID: s.soloAt(near[0].distance)}
+	}
 	paths := scenario.Paths{}
 	for _, r := range near[:min(len(near), 2+s.random.IntN(2))] {
 		paths[s.Links[r.link].ID] = min(max(scaled(70_000, math.Exp(s.random.NormFloat64()/2-2.4*r.distance)), 1500), 100_000)

@@ -1,6 +1,7 @@
 package evening
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
@@ -44,6 +45,9 @@ func corrupt(node string) scenario.Event { return scenario.Event{Do: scenario.Co
 
 // sag leaves a link a share of its rate, and does not tell it.
 func sag(link scenario.Link, share float64) scenario.Event {
+	if link.IsRadio() && share > 0 { // it loses half as much, since its phones have no other path
+		return scenario.Event{Do: scenario.Busy, Node: link.ID, Percent: math.Round(50 * link.Air * (1 - share))}
+	}
 	return scenario.Event{Do: scenario.Rate, Node: link.ID, Kbps: scaled(link.Kbps, share), Silent: true}
 }
 
