@@ -32,7 +32,9 @@ const (
 	// An address may connect so often, and be sent so much that is neither video nor a page. The bursts cover a player's start.
 	dialsPerSecond, dialBurst              = 1, 20
 	answerBytesPerSecond, answerBurstBytes = 8 << 10, 256 << 10
-	// Beyond that, addresses share one more allowance, which lets a link's phones come through one router.
+	// Beyond that, addresses share one more allowance, which lets a link's phones come through one router. It is that
+	// of a link with room for usualViewers, and a larger link has more.
+	usualViewers                                 = 375
 	commonDialsPerSecond, commonDialBurst        = 5, 200
 	commonBytesPerSecond, commonAnswerBurstBytes = 160 << 10, 1 << 20
 	// IPv6 addresses cost nothing, and a venue's phones all share one prefix, so a stranger who keeps changing address
@@ -105,8 +107,12 @@ func newAdmission(refusals *refusals) *admission {
 	return a
 }
 
-// expect sizes the lobby for the pages of so many viewers.
+// expect sizes the lobby and the common allowance for the pages of so many viewers.
 func (a *admission) expect(viewers int) {
+	links := max(1, viewers/usualViewers)
+	a.common.dials.SetLimit(rate.Limit(links * commonDialsPerSecond))
+	a.common.dials.SetBurst(links * commonDialBurst)
+	a.common.bytes.SetLimit(rate.Limit(links * commonBytesPerSecond))
 	a.places.Store(int64(max(leastLobby, lobbyPerViewer*viewers)))
 }
 
@@ -208,6 +214,13 @@ func (a *admission) spend(playlists *rate.Limiter, bytes int) bool {
 
 // refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.
 func (a *admission) refund() { a.common.dials.AllowN(time.Now(), -1) }
+
+// redial gives back a dial at the cost of a viewer's allowance, if that can spare it. ffmpeg connects anew for each segment that is redirected.
+func (a *admission) redial(playlists *rate.Limiter) {
+	if playlists != nil && playlists.AllowN(time.Now(), playlistBytesPerSecond) {
+		a.refund()
+	}
+}
 
 // visit gives back the dial of a connection that has asked for a page or a list, while the link has time for more handshakes.
 func (a *admission) visit() {

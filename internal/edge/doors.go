@@ -69,6 +69,7 @@ func (l *link) serveTicket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	l.metrics.madeTickets.Inc()
+	l.admission.refund() // a browser opens about one connection that it never uses
 	answer(http.StatusOK, discovery.Entry{Ticket: ticket, Start: start})
 }
 

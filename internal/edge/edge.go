@@ -66,6 +66,9 @@ type edge struct {
 	locations  *locations.Server
 	slots      record.Slots
 
+	mostFiles uint64
+	open      atomic.Int64 // connections that carry HTTP
+
 	keySet      *ticketing.KeySet
 	revocations *ticketing.Revocations
 	walkIns     atomic.Uint32 // numbers the tickets that it makes
@@ -106,13 +109,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return uplink.Run(running, n, started, e) })
 	go e.keySet.Run(running, e.keySet.Restore()) // these two may wait for a disk that hangs
 	go e.revocations.Run(running)
-	group.Go(func() error {
-		select { // its disk may lack a revocation, but fans must be served with no controller too
-		case <-e.revocations.Heard():
-		case <-time.After(plan.Slot):
-		}
-		return e.serve(running, siteOf)
-	})
+	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
 	go paceCollector(running)
@@ -135,7 +132,7 @@ func workersFor(n *node.Node) int {
 
 func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	e := &edge{
-		node: n, id: n.Keys.Identity().Edge, started: started, store: store,
+		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(),
 		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{}, locations: locations.NewServer(n),
 	}
 	e.keySet = &ticketing.KeySet{URL: func() string { return n.Venue().Doors.JWKS }, Client: &http.Client{}, DataDir: n.DataDir, Set: n.Keys.SetPublishedKeys}

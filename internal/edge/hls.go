@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -23,7 +24,9 @@ func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 	pass, err := l.verify(token)
 	if err == nil {
 		s := socketOf(r)
-		s.ticketed.Store(l.admission.admit(s.caller, s.tcp, pass.Viewer))
+		if playlists := l.admission.admit(s.caller, s.tcp, pass.Viewer); s.ticketed.Swap(playlists) == nil && strings.HasSuffix(r.URL.Path, ".m4s") {
+			l.admission.redial(playlists)
+		}
 	}
 	return pass.Viewer, err
 }

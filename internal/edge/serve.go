@@ -8,8 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
@@ -35,28 +38,48 @@ func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) err
 			"With Cubic, a path that loses 2% of its packets over a round trip of 70 ms carries only about 1.4 Mbit/s",
 			"wanted", wanted, "remedy", "install kestrel-link.sysctl", "error", err)
 	}
+	select { // its disk may lack a revocation, but fans must be served with no controller too
+	case <-e.revocations.Heard():
+	case <-time.After(plan.Slot):
+	}
 	return e.serveOn(ctx, listener, siteOf)
 }
 
 func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*link) *http.ServeMux) error {
+	crowded := int64(e.mostFiles / 2)
 	byLink := func(w http.ResponseWriter, r *http.Request) {
 		l := socketOf(r).link
 		if l.node.Topology().HasRadios() && e.linkOf(socketOf(r).from) != l { // a stock player has roamed
+			w.Header().Set("Connection", "close")
+		}
+		if e.open.Load() > crowded && !isKeptOpen(r) { // a browser would keep each of its connections for a minute
 			w.Header().Set("Connection", "close")
 		}
 		l.mounted.Do(func() { l.mount(siteOf) })
 		l.handler.ServeHTTP(w, r)
 	}
 	server := &http.Server{
-		Handler: http.HandlerFunc(byLink), ConnContext: withSocket, ConnState: connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute,
+		Handler: http.HandlerFunc(byLink), ConnContext: withSocket, ConnState: e.connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute,
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	closed := make(chan struct{})
+	defer context.AfterFunc(ctx, func() {
+		defer close(closed)
+		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), media.PartTime) // ffmpeg stops for good if a playlist is cut off
+		defer cancel()
+		_, _ = server.Shutdown(finishing), server.Close()
+	})()
 	config := e.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled = true
 	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
+	<-closed
 	return nil
+}
+
+// isKeptOpen tells whether a request is of a kind that would only be followed by a new handshake.
+func isKeptOpen(r *http.Request) bool {
+	return r.URL.Path == proto.PathURL || strings.HasPrefix(r.URL.Path, "/hls/") || r.URL.Query().Get("after") != ""
 }
 
 func (l *link) mount(siteOf func(*link) *http.ServeMux) {
@@ -80,8 +103,9 @@ func (l *link) refuseUnplaced(r *http.Request) error {
 }
 
 // connChanged ends a stock player's path once its connection carries HTTP no more.
-func connChanged(conn net.Conn, state http.ConnState) {
+func (e *edge) connChanged(conn net.Conn, state http.ConnState) {
 	s := socketUnder(conn)
+	e.open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1, http.StateHijacked: -1}[state])
 	s.paid.Store(false) // any answer is over
 	if (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
 		s.link.tell(func(time.Duration) { s.link.closeStock(s) })

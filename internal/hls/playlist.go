@@ -114,9 +114,10 @@ func (m Media) partURI(number, index int) string {
 // End is the position after the playlist's last part, by media sequence number.
 func (m Media) End() media.Position { return media.PositionOf(m.First+m.Shift+m.Count, m.Begun) }
 
-// duration is that of the segment at an index.
+// duration is that of the segment at an index. Where parts are listed, those with no video are gaps, and count: hls.js stops for good
+// if the durations disagree with the parts and the time stamps.
 func (m Media) duration(i int) time.Duration {
-	if i >= len(m.Filled) {
+	if i >= len(m.Filled) || m.HoldBack > 0 {
 		return plan.SegmentTime
 	}
 	length := time.Duration(m.Filled[i]) * media.PartTime

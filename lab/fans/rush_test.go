@@ -31,6 +31,7 @@ import (
 var (
 	rushFans    = flag.Int("rush-fans", 9000, "how many fans scan the code")
 	rushSeconds = flag.Float64("rush-seconds", 30, "within how many seconds they do")
+	rushAlone   = flag.Bool("rush-router-alone", false, "leave out the half who are not behind the router")
 	rushStay    = flag.Float64("rush-stay", 60, "for how many seconds each then watches")
 )
 
@@ -47,7 +48,7 @@ func BenchmarkRushAtTheDoors(b *testing.B) {
 	var fans sync.WaitGroup
 	for i := range waits {
 		from, url := cluster.PhoneAddress(links, 0), h.url(h.names('e')[rand.N(h.edges)])
-		if i%2 == 0 {
+		if i%2 == 0 && !*rushAlone {
 			from = cluster.PhoneAddress(plan.LinkID(i/2%links), i/2/links)
 		}
 		fans.Go(func() {

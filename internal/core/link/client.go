@@ -15,7 +15,7 @@ type Client interface {
 	MayLower() bool
 	Lowered()
 	// Takes tells whether the viewer may be sent a part, which follows those before it in the store. If not, the path is closed.
-	Takes(before []*media.Part, part *media.Part) bool
+	Takes(now time.Duration, before []*media.Part, part *media.Part) bool
 }
 
 // Attach starts a client's path, for a viewer whose ticket has been checked. One that has mostPaths already loses its oldest.
@@ -44,6 +44,9 @@ func (l *Link) Expect(now time.Duration, id plan.ViewerID, until time.Duration) 
 func (l *Link) Report(now time.Duration, r plan.Report) {
 	l.control.passOn(l.viewer(now, r.Viewer).vouchFor(now, r))
 }
+
+// Tally does the same with a tally.
+func (l *Link) Tally(t plan.Tally) { l.control.tallies[t.Viewer] = t }
 
 // LiveDelay is the venue's.
 func (l *Link) LiveDelay() time.Duration { return l.settings.LiveDelay }

@@ -14,7 +14,7 @@ import (
 
 type anyPart struct{ Client }
 
-func (anyPart) Takes([]*media.Part, *media.Part) bool { return true }
+func (anyPart) Takes(time.Duration, []*media.Part, *media.Part) bool { return true }
 
 func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 	l := New(0, Config{Ladder: plan.Ladder{800}, Store: linktest.OneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 98})

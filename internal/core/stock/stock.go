@@ -47,7 +47,9 @@ type Download struct {
 	Player Player
 	// Movable says that the player can be sent to a neighbour for it.
 	Movable bool
-	Waited  time.Duration
+	// GoesOn says that the player has been watching for a while, here or elsewhere.
+	GoesOn bool
+	Waited time.Duration
 }
 
 // Hints are what a player says of itself with a request.
@@ -101,6 +103,7 @@ type player struct {
 	maxRung   plan.Rung
 	begun     begunSegments
 	away      handovers
+	tally     tally
 	admitted  bool
 	starved   bool // since the last report
 }
@@ -143,6 +146,7 @@ type Conn struct {
 	viewer  plan.ViewerID
 	// The rest is of the last request. sent has the parts that the player will join to its own.
 	requests int
+	counted  int // the parts before this one are in the tally
 	due      time.Duration
 	download *begunSegment
 	sent     *sentParts
@@ -162,7 +166,14 @@ func (c *Conn) MayLower() bool { return c.download.led && !c.download.shared }
 func (c *Conn) Lowered() { c.download.ref.Rung = 0 }
 
 // Takes is false for a part of another content than the player has had.
-func (c *Conn) Takes(before []*media.Part, part *media.Part) bool { return c.sent.add(before, part) }
+func (c *Conn) Takes(now time.Duration, before []*media.Part, part *media.Part) bool {
+	takes := c.sent.add(before, part)
+	if takes && part.Index >= c.counted && part.Bytes > 0 {
+		c.counted = part.Index + 1
+		c.players.of(c.viewer).tally.add(now, part.Ref)
+	}
+	return takes
+}
 
 // Download replaces the connection's last request. The pieces that follow are the parts' bytes, in order, at the rung that it returns,
 // unless the plan expires before a led segment's first byte is sent (see Rung). It fails with ErrFlood, or one of the reasons for a refusal.
@@ -206,6 +217,8 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	case whole && begun == nil && player.waitsForGrant(d, standing, due-now) && l.Store.Feed(d.Ref.ID().String()).Kind == media.Replay:
 		return 0, ErrEarly
 	}
+	player.tally.ask(now, l, d)
+	c.counted = d.First
 	c.download = player.begun.note(d, c.players.mayHaveForgotten(now, l.Store, d))
 	if d.First == 0 {
 		player.away.take(d.Player)
@@ -239,6 +252,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 func (ps *Players) Report(now time.Duration, l *link.Link) {
 	for id, p := range ps.tickets {
 		if now >= p.goneAt {
+			p.tally.tell(now, l, id, 0, true)
 			if now >= p.keptUntil && !l.Knows(id) {
 				delete(ps.tickets, id)
 			}
@@ -258,5 +272,6 @@ func (ps *Players) Report(now time.Duration, l *link.Link) {
 			r.WaitedMs, p.starved = int(plan.Slot.Milliseconds()), false
 		}
 		l.Report(now, r)
+		p.tally.tell(now, l, id, r.WaitedMs, false)
 	}
 }

@@ -414,3 +414,22 @@ func (b *stockBench) tick(now time.Duration) link.Work {
 	b.Governor.Carry(b.Pace())
 	return b.Advance(now, b.Governor.Woke(now))
 }
+
+func TestAPlayersTallyHasWhatItWasSentOfEachFeed(t *testing.T) {
+	b := newStockBench(t, plan.Grant{Rung: 2, Split: []plan.Share{{Kbps: 2400}}})
+	other := Download{Ref: media.Ref{Feed: "side", Take: 1, Rung: 1}, Count: 1, GoesOn: true}
+	for _, d := range []Download{wholeSegment(0, 0, Hints{}), wholeSegment(1, 2, Hints{}), other} {
+		b.download(d)
+	}
+	var told []plan.Tally
+	for ; b.now < time.Minute; b.now += plan.Slot {
+		told = append(told, b.Batch(b.now).Tallies...)
+	}
+	want := []plan.Viewing{
+		{Feed: plan.KeyOf("main"), Ended: true, WaitedMs: 4, StartMs: 4, PlayedMs: []int{2000, 0, 2000, 0}},
+		{Feed: plan.KeyOf("side"), Ended: true, Sought: true, PlayedMs: []int{0, 200, 0, 0}},
+	}
+	if len(told) != 2 || told[0].Viewings[1].Ended || told[0].Session != told[1].Session || !reflect.DeepEqual(told[1].Viewings, want) {
+		t.Errorf("it told %+v", told)
+	}
+}

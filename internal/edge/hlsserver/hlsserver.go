@@ -80,7 +80,23 @@ func (c call) named(name stock.Player) url.Values {
 	return url.Values{renamed: {fmt.Sprintf("%08x", name)}}
 }
 
-func newPlayer(of stock.Home) stock.Player { return stock.NewPlayer(of, rand.Uint32()) }
+// A name's number begins with the second at which the player loaded its top playlist, as far as that fits. So any edge can tell a
+// new view from one that has been handed over.
+const randomBits, startsWithinSeconds = 20, 3
+
+func newPlayer(of stock.Home) stock.Player {
+	return renew(stock.Player(time.Now().Unix()<<randomBits), of)
+}
+
+// renew gives a player a new name, of the same age.
+func renew(p stock.Player, at stock.Home) stock.Player {
+	return stock.NewPlayer(at, uint32(p)>>randomBits<<randomBits|rand.Uint32N(1<<randomBits))
+}
+
+func goesOn(p stock.Player) bool {
+	age := (int32(time.Now().Unix()<<randomBits) - int32(p)) >> randomBits
+	return p != 0 && max(age, -age) > startsWithinSeconds
+}
 
 // Link is the link that serves the players.
 type Link interface {
@@ -308,7 +324,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	spare := s.spare(c, s.link.Standing(c.viewer), !isPart)
 	download := stock.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil, GoesOn: goesOn(c.player),
 		First: int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)),
 	}
 	if isPart {

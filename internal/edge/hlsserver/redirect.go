@@ -88,7 +88,7 @@ func (s *Server) handOver(c call, spare *neighbour, playlist bool) stock.Player 
 	if c.player.Visits(s.id) {
 		return c.player
 	}
-	return s.link.HandOver(c.viewer, stock.Handover{From: c.player, To: newPlayer(spare.Home), Playlist: playlist})
+	return s.link.HandOver(c.viewer, stock.Handover{From: c.player, To: renew(c.player, spare.Home), Playlist: playlist})
 }
 
 // redirect keeps only CMCD of the request's query. A player may go on using the address, so it must not say which playlist to wait for.
