@@ -90,9 +90,6 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(w.FullNames) == 0 && len(client.Absent(w.SavedOn)) == 0 {
-			return fmt.Errorf("nothing was withdrawn: no origin has %s", c.Name)
-		}
 		fmt.Printf("%s: withdrawn on %s\n", cmp.Or(strings.Join(w.FullNames, ", "), c.Name), strings.Join(w.SavedOn, " and "))
 		warnAbsent(client, w.SavedOn, "it will hear of this from the other origins, or from any link that is running now")
 		if w.Doubt != "" {

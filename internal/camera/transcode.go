@@ -63,7 +63,7 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	f := &feeder{
 		transcoder: t, watchdog: watchdog, out: matroska{to: encoder.In, rate: t.fps}, began: time.Now(),
 		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
-		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed},
+		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Unpaced: t.frames > 0},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
 	}
 	defer f.converter.Close()

@@ -22,6 +22,8 @@ type Feed struct {
 	Length int `json:"length,omitempty"`
 	// Inits holds each rung's CMAF header. Without them the segments are opaque bytes.
 	Inits [][]byte `json:"inits,omitempty"`
+	// Picture is a replay's small JPEG.
+	Picture []byte `json:"picture,omitempty"`
 	// Ladder, unless it is empty, is the one that the encoder works to. An origin with another refuses the take. A Client fills it in.
 	Ladder plan.Ladder `json:"ladder_kbps,omitempty"`
 	// Stamp is the highest that any origin has Declared for this live take. A Client fills it in.
@@ -72,6 +74,11 @@ type Status struct {
 	// zero if it has none.
 	LastOnAir media.Instant `json:"last_on_air,omitempty"`
 	SilentMs  int64         `json:"silent_ms,omitempty"`
+	// These are of a replay. Retitled is as in an Edit, and Earlier says that fans are not offered it, since it is of an earlier event.
+	Created  media.Instant `json:"created,omitempty"`
+	LengthMs int64         `json:"length_ms,omitempty"`
+	Retitled media.Instant `json:"retitled,omitempty"`
+	Earlier  bool          `json:"earlier,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
 }

@@ -263,9 +263,18 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 }
 
 // Withdraw takes a feed off the origins, and so off the links.
-func (c *Client) Withdraw(ctx context.Context, name string) (all Withdrawal, err error) {
+func (c *Client) Withdraw(ctx context.Context, name string) (Withdrawal, error) {
+	return c.withdraw(ctx, name, feedURL(name))
+}
+
+// WithdrawReplay is Withdraw, but refuses a camera's name.
+func (c *Client) WithdrawReplay(ctx context.Context, name string) (Withdrawal, error) {
+	return c.withdraw(ctx, name, "/v1/replays/"+url.PathEscape(name))
+}
+
+func (c *Client) withdraw(ctx context.Context, name, path string) (all Withdrawal, err error) {
 	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: true}, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
-		err = c.callJSON(ctx, o, http.MethodDelete, feedURL(name), nil, &w)
+		err = c.callJSON(ctx, o, http.MethodDelete, path, nil, &w)
 		return w, err
 	})
 	for _, w := range answers {
@@ -275,6 +284,9 @@ func (c *Client) Withdraw(ctx context.Context, name string) (all Withdrawal, err
 		}
 	}
 	all.FullNames = slices.Compact(slices.Sorted(slices.Values(all.FullNames)))
+	if err == nil && len(all.FullNames) == 0 && len(answers) == len(c.origins) {
+		err = Refuse(http.StatusNotFound, "nothing was withdrawn: no origin has %s", name)
+	}
 	return all, err
 }
 

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
@@ -34,9 +33,9 @@ func (o *origin) handler() http.Handler {
 	open, informed := (*catalog.Catalog).Open, (*catalog.Catalog).Informed
 	mux := http.NewServeMux()
 	mux.Handle("GET "+relay.URL, trust.Only(&o.server, trust.Link, trust.Origin))
-	mux.Handle("PUT /v1/feeds/{feed}", trust.Only(o.answer(open, o.serveDeclare), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}", trust.Only(o.answer(open, o.serveDeclare), trust.Encoder, trust.Operator))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", trust.Only(o.answer(open, o.fromEncoder(o.servePut)), trust.Encoder))
-	mux.Handle("PUT /v1/feeds/{feed}/{seq}", trust.Only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}/{seq}", trust.Only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder, trust.Operator))
 	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", trust.Only(http.HandlerFunc(o.serveCopy), trust.Origin))
 	mux.Handle("GET /v1/feeds", trust.Only(o.answer(informed, o.serveList), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveStatus), anyone...))
@@ -47,9 +46,21 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/replays", trust.Only(o.answer(informed, o.serveRecall), anyone...))
 	mux.Handle("POST /v1/replays", trust.Only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveWithdraw), operators...))
-	votes := sync.OnceValue(func() http.Handler { return witness.Open(o.node.DataDir) }) // live video must not wait for the disk
-	mux.Handle(witness.Route, trust.Only(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { votes().ServeHTTP(w, r) }), trust.Controller))
+	mux.Handle("DELETE /v1/replays/{feed}", trust.Only(o.answer(informed, o.serveWithdrawReplay), operators...))
+	mux.Handle("PATCH /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveEdit), operators...))
+	mux.Handle("GET /v1/event", trust.Only(o.answer(informed, o.serveEvent), anyone...))
+	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
+	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
+	mux.Handle(witness.Route, trust.Only(witness.Open(o.node.DataDir), trust.Controller))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
+}
+
+// mayPut refuses an operator a take of some length, unless that is a replay.
+func mayPut(r *http.Request, length int) error {
+	if peer, _ := trust.PeerOf(*r.TLS); peer.Role != trust.Encoder && length == 0 {
+		return ingest.Refuse(http.StatusForbidden, "a live feed is not for the role %s", peer.Role)
+	}
+	return nil
 }
 
 // httpStatus is the status for an error.
@@ -115,6 +126,8 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	var f ingest.Feed
 	if err := decode(r, &f); err != nil {
 		return 0, nil, err
+	} else if err := mayPut(r, f.Length); err != nil {
+		return 0, nil, err
 	}
 	id := media.ParseID(r.PathValue("feed"))
 	if id.Take == 0 {
@@ -171,6 +184,9 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	if d, err := o.describe(ref.ID()); err != nil || mayPut(r, d.Length) != nil {
+		return 0, nil, cmp.Or(err, mayPut(r, d.Length))
+	}
 	defer func() { o.noteRefusal(ref, err) }()
 	query := r.URL.Query()
 	var sizes []int
@@ -209,6 +225,9 @@ func readVideo(r *http.Request, ref media.Ref, most int) (bytes []byte, err erro
 
 func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	status := ingest.Status{Name: s.ID().String(), FullName: s.ID().String(), Title: s.Title, Length: s.Length, Seqs: append([]int{}, s.Seqs...), Saved: s.Saved}
+	if s.Kind == media.Replay {
+		status.Created, status.LengthMs, status.Retitled, status.Earlier = media.InstantOf(s.Created), s.Duration().Milliseconds(), s.Retitled, s.Earlier
+	}
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()
 	}
@@ -299,5 +318,5 @@ func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 			withdrawal.FullNames = append(withdrawal.FullNames, id.String())
 		}
 	}
-	return http.StatusOK, withdrawal, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Removed(takes) })
+	return http.StatusOK, withdrawal, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Recorded(takes) })
 }

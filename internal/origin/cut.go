@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/origin/thumbnail"
+	"github.com/kestrel-fabric/kestrel/internal/thumbnail"
 )
 
 // settleTime is how long a saved replay waits for the other origins to save its name, before it is confirmed under its

@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"bytes"
 	"context"
+	"image/jpeg"
 	"net/http"
 	"slices"
 	"time"
@@ -11,11 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
-)
-
-const (
-	maxReplayLength = 300
+	"github.com/kestrel-fabric/kestrel/internal/thumbnail"
 )
 
 // description checks a declaration, and describes its take.
@@ -23,7 +21,7 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	d = media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
 	d.Dates = d.Dates.Merge(f.Dates) // which sorts and bounds them
 	if f.Length != 0 {
-		d.Kind = media.Replay
+		d.Kind, d.Shot.Picture = media.Replay, f.Picture
 	} else {
 		d.Stamps.High, d.FinalAt = f.Stamp, f.FinalAt
 	}
@@ -32,10 +30,12 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", id.Feed, plan.NameRule)
 	case o.ladder.Match(f.Ladder) != nil:
 		return d, ingest.Refuse(http.StatusConflict, "%v", o.ladder.Match(f.Ladder))
-	case len(f.Title) > venue.MaxTitleBytes:
-		return d, ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), venue.MaxTitleBytes)
-	case f.Length < 0 || f.Length > maxReplayLength:
-		return d, ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", maxReplayLength, f.Length)
+	case ingest.CheckTitle(f.Title) != nil:
+		return d, ingest.CheckTitle(f.Title)
+	case len(f.Picture) > 0 && (len(f.Picture) > media.MaxPictureBytes || !isSmallJPEG(f.Picture)):
+		return d, ingest.Refuse(http.StatusBadRequest, "the picture must be a JPEG of at most %d by %d, and %d bytes", thumbnail.Width, thumbnail.Height, media.MaxPictureBytes)
+	case f.Length < 0 || f.Length > media.MaxLength:
+		return d, ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", media.MaxLength, f.Length)
 	case slices.ContainsFunc(f.Dates, func(date media.Date) bool { return !date.Valid() }):
 		return d, ingest.Refuse(http.StatusBadRequest, "each date needs a seq, and when that was filmed in milliseconds of Unix time")
 	case f.FinalAt < 0 || f.FinalAt > media.MaxSeq:
@@ -48,6 +48,11 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	}
 	err = o.signRenditions(&d)
 	return d, err
+}
+
+func isSmallJPEG(picture []byte) bool {
+	size, err := jpeg.DecodeConfig(bytes.NewReader(picture))
+	return err == nil && size.Width <= thumbnail.Width && size.Height <= thumbnail.Height
 }
 
 // declare makes known a take whose segments an encoder is to send.

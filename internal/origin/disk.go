@@ -56,6 +56,11 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 func (o *origin) keepDisk(ctx context.Context) {
 	var orphans []media.Announcement
 	var failed error
+	event, err := o.replays.LoadEvent()
+	if err != nil {
+		slog.Error("cannot read when the event started: unless another origin knows, start it again", "error", err)
+	}
+	o.update(func(time.Time) { o.catalog.RestoreEvent(event) })
 	for ctx.Err() == nil {
 		var err error
 		if orphans, err = o.restore(orphans); err != nil {
@@ -92,6 +97,8 @@ func (o *origin) write(w catalog.Write) error {
 	switch {
 	case w.Complete:
 		return o.replays.Mark(node.CompleteMark)
+	case w.Event != nil:
+		return o.replays.SaveEvent(*w.Event)
 	case w.Description != nil:
 		return o.replays.SaveTake(*w.Description)
 	}

@@ -31,10 +31,14 @@ func (o *origin) lineTo(index int, other venue.Origin) *relay.Peer {
 			f := &follower{o, index, other.Name, map[media.ID]bool{}}
 			news := conn.Subscribe(f)
 			return func(m proto.Message) error {
-				if m, ok := m.(*proto.Bounded); ok {
+				switch m := m.(type) {
+				case *proto.Bounded:
 					f.bounded(m.Bounds)
+				case *proto.EventStarted:
+					o.update(func(time.Time) { o.catalog.StartEvent(m.Event) })
+				default:
+					news.Hear(m)
 				}
-				news.Hear(m)
 				return nil
 			}
 		},

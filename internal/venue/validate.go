@@ -114,10 +114,18 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 		if f.SoundTrack < 0 || f.SoundTrack > 64 {
 			m.add(fmt.Sprintf("feeds[%d].sound_track", i), "is %d, want 1 to 64", f.SoundTrack)
 		}
-		if len(f.SoundChannels) > 2 || slices.ContainsFunc(f.SoundChannels, func(c int) bool { return c < 1 || c > 64 }) {
-			m.add(fmt.Sprintf("feeds[%d].sound_channels", i), "is %v, want one channel or two, each from 1 to 64", f.SoundChannels)
+		if !ValidChannels(f.SoundChannels) {
+			m.add(fmt.Sprintf("feeds[%d].sound_channels", i), "is %v, want %s", f.SoundChannels, ChannelsRule)
 		}
 	}
+}
+
+// ChannelsRule says in words what ValidChannels takes.
+const ChannelsRule = "one channel or two, each from 1 to 64"
+
+// ValidChannels tells whether a Feed may have those SoundChannels.
+func ValidChannels(channels []int) bool {
+	return len(channels) <= 2 && !slices.ContainsFunc(channels, func(c int) bool { return c < 1 || c > 64 })
 }
 
 // taken maps a value that must be unique to the key that has it.

@@ -99,6 +99,7 @@ export interface Camera {
   full_name: string;
   title?: string;
   origin: string;
+  frame_rate: number;
   seqs: number[];
   end: number;
   on_air: boolean;
@@ -123,6 +124,26 @@ export interface Replay {
   angles?: string[];
   lacks?: Lack[];
   saved_on: string[];
+}
+
+export interface ListedReplay {
+  name: string;
+  full_name: string;
+  title: string;
+  created: number;
+  length_ms: number;
+  earlier?: boolean;
+  saved_on: string[];
+}
+
+export interface Withdrawal {
+  saved_on: string[];
+}
+
+export interface VenueEvent {
+  number: number;
+  title: string;
+  started?: string;
 }
 
 /** An answer that is not a success. */

@@ -53,6 +53,24 @@ await page.getByLabel("Title").fill("Goal, 1-0");
 await press("Cut");
 await sees("Newest replays: Goal, 1-0");
 
+const pressAndAnswer = (name, text) => (page.once("dialog", (dialog) => dialog.accept(text)), press(name));
+await page.getByText("Replays and events").click();
+await pressAndAnswer("Retitle", "  ");
+await sees("the title is empty");
+await pressAndAnswer("Retitle", "<b>Offside</b>");
+await sees("It is now called “<b>Offside</b>”. Saved on o0 and o1.");
+await pressAndAnswer("New event", "Cup final");
+await sees("Event 1, “Cup final”, started on");
+await sees("No replays yet.");
+await press("Offer again");
+await sees("Newest replays: <b>Offside</b>");
+await pressAndAnswer("Withdraw");
+await sees("“<b>Offside</b>” is withdrawn.");
+await sees("There is none.");
+await page.getByLabel("Title").fill("W".repeat(60));
+await press("Cut");
+await page.locator("#library").getByText("WWW").waitFor();
+
 // Another site, open in the same browser, cannot ride on the session.
 const other = createServer((_, response) => response.end("<title>A link's page</title>")).listen(0, "127.0.0.1");
 await new Promise((resolve) => other.on("listening", resolve));

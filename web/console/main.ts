@@ -5,6 +5,7 @@ import { showChosen } from "./chosen";
 import { showEdges } from "./edges";
 import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
+import { showLibrary } from "./library";
 import { showLinks } from "./links";
 import { runDesk, showFeeds } from "./replay";
 import { followViewer, showViewers } from "./search";
@@ -43,7 +44,8 @@ async function refresh() {
   showSignIn(false);
   smooth(last);
   page.classList.remove("stale");
-  for (const show of [showHealth, showFigures, showEdges, showLinks, showChosen, showFeeds, showViewers]) show(last);
+  for (const show of [showHealth, showFigures, showEdges, showLinks, showChosen, showFeeds, showLibrary, showViewers])
+    show(last);
   await followViewer();
 }
 

@@ -6,7 +6,6 @@ import { IN_HAND_MS, Monitor, windowOf } from "./monitor";
 
 const ASK_MS = 200;
 const DRAW_MS = 50;
-const FRAME_MS = 1000 / 30;
 /** A live picture that is this far behind the venue's time has stopped. One that comes in whole segments is up to 2.6 s behind. */
 const STOPPED_MS = 3000;
 /** A camera that is this far behind the others is taken to be off air, and they do not wait for it. */
@@ -31,6 +30,7 @@ let listedAt = 0;
 /** Until the operator picks one, it is the first that is on the air. */
 let usual = "";
 const lead = () => monitors.get(chosen) ?? monitors.get(usual) ?? [...monitors.values()][0];
+const frameMs = () => 1000 / lead().camera.frame_rate;
 const inUse = () => desk.open && !document.hidden && !find("main").hidden;
 
 function follow(cameras: Camera[]) {
@@ -131,8 +131,8 @@ function mark(which: keyof typeof marks) {
 const actions: Record<string, (far: boolean) => void> = {
   live: () => (motion = "live"),
   play: () => (motion = motion === "paused" ? "playing" : "paused"),
-  back: (far) => goTo(shown - (far ? 1000 : FRAME_MS)),
-  forth: (far) => goTo(shown + (far ? 1000 : FRAME_MS)),
+  back: (far) => goTo(shown - (far ? 1000 : frameMs())),
+  forth: (far) => goTo(shown + (far ? 1000 : frameMs())),
   from: () => mark("from"),
   to: () => mark("to"),
   unmark: () => (marks = {}),

@@ -55,6 +55,8 @@ type Decoder struct {
 	Pictures, Sound chan Frame
 	// Choice may be set before the first use.
 	Choice Choice
+	// Damage is what ffmpeg complained of, once Input has returned.
+	Damage string
 
 	heard  atomic.Bool
 	size   Size
@@ -123,7 +125,9 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 		return err
 	}
 	_, _ = io.Copy(p.In, stdin) // if it fails, ffmpeg tells why
-	return p.finish()
+	err = p.finish()
+	d.Damage = p.Complaints()
+	return err
 }
 
 // pictureArgs leaves the values of a picture as they are, whatever their range.

@@ -43,7 +43,9 @@ type Process struct {
 
 	kill context.CancelFunc
 	done chan struct{}
-	err  error // set before done is closed
+	// These are set before done is closed.
+	err        error
+	complaints string
 }
 
 // Start runs ffmpeg until it exits or ctx ends. Unless nil, log is called with each line that it logs.
@@ -75,9 +77,9 @@ func Start(ctx context.Context, args []string, log func(line string)) (*Process,
 		if started <- err; err != nil {
 			return
 		}
-		complaints := readLog(reads[2], log)
+		p.complaints = strings.Join(readLog(reads[2], log), "; ")
 		if err := cmd.Wait(); err != nil {
-			p.err = cmp.Or(context.Cause(ctx), fmt.Errorf("ffmpeg: %w: %s", err, strings.Join(complaints, "; ")))
+			p.err = cmp.Or(context.Cause(ctx), fmt.Errorf("ffmpeg: %w: %s", err, p.complaints))
 		}
 	}()
 	if err := <-started; err != nil {
@@ -111,6 +113,9 @@ func (p *Process) Wait() error {
 	<-p.done
 	return p.err
 }
+
+// Complaints is ffmpeg's last errors, once Wait has returned. It may have gone on after them.
+func (p *Process) Complaints() string { return p.complaints }
 
 // Close ends ffmpeg if it still runs, and closes the pipes.
 func (p *Process) Close() {

@@ -3,13 +3,11 @@ package console
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -45,20 +43,4 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching", r.PathValue("subject"))
 	}
 	return viewer, nil
-}
-
-func (c *console) cut(w http.ResponseWriter, r *http.Request) (any, error) {
-	var cut ingest.Cut
-	if err := decode(w, r, &cut); err != nil {
-		return nil, err
-	}
-	slog.Info("an operator cuts a replay", "replay", cut.Name, "feed", cut.Feed, "from", r.RemoteAddr)
-	origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
-	defer origins.Close()
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute)) // it may wait for a late camera, and then for a slow disk
-	replay, err := origins.Cut(r.Context(), cut)
-	if refusal, ok := errors.AsType[*ingest.Refusal](err); ok {
-		return nil, refuse(refusal.Status, "%s", refusal.Reason)
-	}
-	return replay, err
 }

@@ -24,7 +24,8 @@ type video []byte
 // camera is one as the origin that has its newest picture holds it.
 type camera struct {
 	ingest.Camera
-	Origin string `json:"origin"`
+	Origin    string `json:"origin"`
+	FrameRate int    `json:"frame_rate"`
 }
 
 // cameras asks every origin. One that is paused holds the answer up for no longer than a part plays.
@@ -48,7 +49,7 @@ func (c *console) cameras(_ http.ResponseWriter, r *http.Request) (any, error) {
 	all := []camera{}
 	for i, list := range lists {
 		for _, found := range list {
-			all = append(all, camera{found, origins[i].Name})
+			all = append(all, camera{found, origins[i].Name, v.FrameRate})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b camera) int {

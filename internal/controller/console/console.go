@@ -118,7 +118,12 @@ func (c *console) handler() http.Handler {
 		"GET /api/v1/revocations":              c.revocations,
 		"PUT /api/v1/revocations/{subject}":    c.revoke,
 		"DELETE /api/v1/revocations/{subject}": c.revoke,
-		"POST /api/v1/replays":                 c.cut,
+		"POST /api/v1/replays":                 c.atOrigins(cut),
+		"GET /api/v1/replays":                  c.atOrigins(replays),
+		"PATCH /api/v1/replays/{name}":         c.atOrigins(editReplay),
+		"DELETE /api/v1/replays/{name}":        c.atOrigins(withdrawReplay),
+		"GET /api/v1/event":                    c.atOrigins(event),
+		"POST /api/v1/event":                   c.atOrigins(startEvent),
 		"GET /api/v1/cameras":                  c.cameras,
 		"GET /api/v1/cameras/{feed}/{seq}":     c.preview,
 	} {

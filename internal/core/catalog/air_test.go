@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"testing"
 	"time"
@@ -42,5 +43,16 @@ func TestADeadCameraIsNotOnTheAirForAnOriginThatHasJustCopiedIt(t *testing.T) {
 	}
 	if camera := c.Cameras()[0]; camera.OnAir(now) || !camera.Newest.Equal(a.Born) {
 		t.Errorf("it was last on the air %v ago", now.Sub(camera.Newest))
+	}
+}
+
+func TestBugEndingASegmentShortDoesNotPutACameraBackOnTheAir(t *testing.T) {
+	c, d := alone(), run(1, now)
+	whole := onlySeq(d.ID())
+	begun := media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.ID().Ref(0, 0), 0, nil, [][]byte{whole[0].Parts[0].Video})
+	givenUp := now.Add(5 * time.Second)
+	err := errors.Join(c.Declare(now, d), c.Publish(now, []*media.Segment{begun}), c.Publish(givenUp, whole))
+	if s, _ := c.Status(d.ID()); err != nil || len(s.Seqs) != 1 || s.OnAir(givenUp) {
+		t.Errorf("it has the seqs %v, and its newest video is %v old: %v", s.Seqs, givenUp.Sub(s.Newest), err)
 	}
 }

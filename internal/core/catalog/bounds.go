@@ -34,8 +34,8 @@ type Limits struct {
 	MemoryBytes int
 }
 
-// seqBytes is the nominal size of one seq, at every rung.
-func (l Limits) seqBytes() (bytes int) {
+// SeqBytes is the nominal size of one seq, at every rung.
+func (l Limits) SeqBytes() (bytes int) {
 	for _, kbps := range l.Ladder {
 		bytes += kbps.Bytes(plan.SegmentTime)
 	}
@@ -91,7 +91,7 @@ func (c *Catalog) window() int { return c.config.Limits.Window(c.liveTakes()) }
 
 // Window is how many whole seqs of each live take are kept, unless they are over their nominal sizes.
 func (l Limits) Window(liveTakes int) int {
-	return max(leastWindow, min(l.WindowSeqs, l.WindowBytes/max(1, l.seqBytes()*liveTakes)))
+	return max(leastWindow, min(l.WindowSeqs, l.WindowBytes/max(1, l.SeqBytes()*liveTakes)))
 }
 
 func (t *take) trim(now time.Time, window int) {
@@ -164,7 +164,7 @@ func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 			t.leaving = slices.Delete(t.leaving, 0, 1)
 		}
 		if len(t.leaving) == 0 { // it has no use yet for the seq that each take may keep besides
-			over -= c.config.Limits.seqBytes()
+			over -= c.config.Limits.SeqBytes()
 			continue
 		}
 		for _, s := range t.leaving[:len(t.leaving)-1] {
@@ -195,7 +195,7 @@ func (c *Catalog) Room(id media.ID) error {
 	for _, t := range unfinished {
 		seqs += t.Length
 	}
-	if limits := c.newestBounds(); len(unfinished) > limits.Replays || seqs*c.config.Limits.seqBytes() > limits.Bytes {
+	if limits := c.newestBounds(); len(unfinished) > limits.Replays || seqs*c.config.Limits.SeqBytes() > limits.Bytes {
 		oldest := slices.MinFunc(unfinished, byOrder)
 		return refuse(ErrNotSaved, "unfinished replays are over max_replays or replays_mb: finish or withdraw some, such as %v", oldest.ID())
 	}

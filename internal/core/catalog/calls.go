@@ -79,7 +79,7 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		return
 	}
 	if d.Kind == media.Replay {
-		d.Stamps = media.Stamps{Low: c.clock + 1, High: c.clock + 1}
+		d.Stamps, d.Event = media.Stamps{Low: c.clock + 1, High: c.clock + 1}, c.event.Start()
 	} else if d.Stamps.High == 0 {
 		d.Stamps.High = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1)
 	}
@@ -140,6 +140,9 @@ func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
 	a := media.Announce(rungs)
 	a.Born = now
 	t := c.find(a.ID)
+	if begun := t.begun[a.Seq]; begun != nil && a.Filled() == begun.Parts() { // it only ends short, which is no new video
+		a.Born = begun.Born
+	}
 	switch {
 	case a.Parts() < media.Parts:
 		c.extend(now, t, a, rungs)
@@ -202,7 +205,7 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 }
 
 // Withdraw removes a take for ever. A camera's short name removes all of its takes, and a lead takes its angles with it.
-// It returns those that it removed, now or earlier, for Removed. A full name may be of a replay that only an absent peer
+// It returns those that it removed, now or earlier, for Recorded. A full name may be of a replay that only an absent peer
 // has, and that links still show.
 func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
 	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
@@ -250,8 +253,8 @@ func (c *Catalog) Doubt(name media.ID) string {
 	return ""
 }
 
-// Removed is Saved for a withdrawal.
-func (c *Catalog) Removed(takes []media.ID) (bool, error) {
+// Recorded is Saved for a withdrawal or an edit.
+func (c *Catalog) Recorded(takes []media.ID) (bool, error) {
 	for _, id := range takes {
 		for _, t := range c.feeds[id.Feed] {
 			if t.write.due && (t.Take == id.Take || isCutoff(t)) {
@@ -267,6 +270,8 @@ type Status struct {
 	media.Description
 	// Current says that the feed's short name stands for it.
 	Current bool
+	// Earlier says that it is a replay of an earlier event.
+	Earlier bool
 	Seqs    []int
 	// Saved says that it is a replay, and whole on the disk.
 	Saved bool
@@ -289,7 +294,7 @@ func (c *Catalog) Status(name media.ID) (Status, error) {
 
 func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
-	s := Status{Description: t.Description, Current: current, Saved: t.whole()}
+	s := Status{Description: t.Description, Current: current, Earlier: c.event.Follows(t.Description), Saved: t.whole()}
 	if !t.otherLadder {
 		s.Seqs = t.heldSeqs()
 	}

@@ -85,6 +85,9 @@ type Catalog struct {
 	newBounds  bool      // a reload has brought them since replays last expired
 	expireAt   time.Time
 	probe      probe
+
+	event      media.Event // the newest
+	eventWrite write
 }
 
 type take struct {

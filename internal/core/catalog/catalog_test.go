@@ -203,6 +203,7 @@ func (l *slowLink) Describe(media.Description, bool) {
 }
 func (l *slowLink) Announce(a media.Announcement) { l.heard = append(l.heard, a.Feed) }
 func (l *slowLink) CaughtUp(bool)                 { l.heard = append(l.heard, "all") }
+func (l *slowLink) StartEvent(e media.Event)      { l.heard = append(l.heard, e.Title) }
 func (l *slowLink) Bound(b media.Bounds)          { l.bounds = b }
 func (l *slowLink) Busy() bool                    { return l.queued >= 10 }
 

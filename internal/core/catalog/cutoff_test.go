@@ -18,7 +18,7 @@ func TestBugEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet(t *testing.T
 	var onDisk []media.Description
 	for _, at := range []time.Time{now, later} {
 		removed, refused := c.Withdraw(at, media.ID{Feed: "main"})
-		if saved, _ := c.Removed(removed); saved || errors.Join(err, refused) != nil {
+		if saved, _ := c.Recorded(removed); saved || errors.Join(err, refused) != nil {
 			t.Fatalf("it is confirmed with nothing written: %v, %v, %v", saved, err, refused)
 		}
 		for w, ok := c.NextWrite(at); ok; w, ok = c.NextWrite(at) {

@@ -18,7 +18,7 @@ const (
 
 // write is the progress of one thing towards the disk.
 type write struct {
-	due     bool // only for a description; a seq's state says it
+	due     bool // not for a seq, whose state says it
 	err     error
 	retryAt time.Time
 }
@@ -30,12 +30,13 @@ func (w *write) failure() error {
 	return refuse(ErrNotSaved, "cannot write to disk, so this is not saved: %v", w.err)
 }
 
-// Write is one piece of work for the disk. Exactly one of Description, Set and Complete is given.
+// Write is one piece of work for the disk. Exactly one of Description, Set, Event and Complete is given.
 type Write struct {
 	// Description replaces the take's last one. If the take is removed, its seqs are deleted first.
 	Description *media.Description
 	Set         *media.Announcement
 	Runs        [][]byte // the Set's bytes, rung after rung
+	Event       *media.Event
 	// Complete marks the disk, for Loaded.
 	Complete bool
 }
@@ -72,6 +73,9 @@ func (c *Catalog) pickWrite(now time.Time) (Write, bool) {
 			return Write{Description: new(t.Description)}, true
 		}
 	}
+	if c.eventWrite.due && !now.Before(c.eventWrite.retryAt) {
+		return Write{Event: new(c.event)}, true
+	}
 	var best *set
 	for _, s := range c.hot {
 		if s.state == inMemory && s.take.named && !now.Before(s.write.retryAt) && (best == nil || sooner(s, best) < 0) {
@@ -99,6 +103,10 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 	switch {
 	case w.Complete:
 		c.mark, c.complete = outcome, err == nil
+	case w.Event != nil:
+		if *w.Event == c.event {
+			c.eventWrite = outcome
+		}
 	case w.Description != nil:
 		t := c.find(w.Description.ID())
 		c.probe.outdated = c.probe.outdated || !isKept(t)

@@ -14,6 +14,7 @@ type Subscriber interface {
 	Busy() bool
 	// Bound tells another origin this one's bounds.
 	Bound(media.Bounds)
+	StartEvent(media.Event)
 }
 
 // subscription tells one subscriber of each feed in full, and of its changes from then on. The list of ten thousand
@@ -25,7 +26,9 @@ type subscription struct {
 	untold map[string]bool // the same
 	// caughtUp says that it has been told so, and whole is what it was told with that.
 	caughtUp, whole bool
-	bounds          media.Bounds // the last that it was told of
+	// These are the last that it was told of.
+	bounds media.Bounds
+	event  media.Event
 }
 
 // Subscribe adds a subscriber. A link hears of nothing until the catalog is Open, and of no replay until it is Informed.
@@ -83,6 +86,10 @@ func (c *Catalog) tell(s *subscription) {
 	if bounds := c.config.Limits.Bounds(); !s.link && s.bounds != bounds {
 		s.bounds = bounds
 		s.Bound(bounds)
+	}
+	if s.event != c.event {
+		s.event = c.event
+		s.StartEvent(c.event)
 	}
 	for range len(s.queue) {
 		if s.Busy() || s.link && !c.open {

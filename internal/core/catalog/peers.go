@@ -296,6 +296,9 @@ func (c *Catalog) behind() error {
 	if seqs := c.Unchecked(); seqs > 0 {
 		return fmt.Errorf("checking the saved replays: %d files are left", seqs)
 	}
+	if c.eventWrite.due {
+		return cmp.Or(c.eventWrite.failure(), errors.New("saving the start of the event"))
+	}
 	for _, t := range c.unwritten() {
 		return cmp.Or(t.write.failure(), fmt.Errorf("saving %v", t.ID()))
 	}

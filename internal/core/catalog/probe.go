@@ -48,7 +48,7 @@ func (c *Catalog) cannotSave() error {
 }
 
 func (c *Catalog) usualCutBytes() int64 {
-	return int64(UsualCutSeqs*max(1, len(c.Cameras()))) * int64(c.config.Limits.seqBytes())
+	return int64(UsualCutSeqs*max(1, len(c.Cameras()))) * int64(c.config.Limits.SeqBytes())
 }
 
 func megabytes(bytes int64) float64 { return float64(bytes) / (1 << 20) }

@@ -15,6 +15,7 @@ type stating map[media.Take]*media.Statement
 func (s *stating) Describe(d media.Description, _ bool) { s.hear(d.Proof) }
 func (s *stating) Announce(a media.Announcement)        { s.hear(a.Statement) }
 func (*stating) CaughtUp(bool)                          {}
+func (*stating) StartEvent(media.Event)                 {}
 func (*stating) Bound(media.Bounds)                     {}
 func (*stating) Busy() bool                             { return false }
 

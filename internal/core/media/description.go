@@ -13,12 +13,16 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
+// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, Retitled, Event, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
 	Take  Take
 	Title string
+	// Retitled is higher for a later title, and zero for the first.
+	Retitled Instant `json:",omitempty"`
+	// Event is the start of the newest event that a replay was made in, or has been brought into.
+	Event Instant `json:",omitempty"`
 	Kind  Kind
 	// Length is a replay's number of segments, and 0 for a live feed.
 	Length int
@@ -68,6 +72,9 @@ const (
 	MaxKeyBytes = 128
 	MaxCutBytes = 64 << 10
 )
+
+// MaxLength is the most segments that a replay has: 12 hours.
+const MaxLength = int(12 * time.Hour / plan.SegmentTime)
 
 // MaxPictureBytes bounds a Shot's Picture, which every page of a full house may ask for at once.
 const MaxPictureBytes = 3000
@@ -175,6 +182,12 @@ func (d *Description) Merge(other Description) (changed bool) {
 	}
 	if d.Shot.End == 0 && other.Shot.End != 0 {
 		d.Shot.End, d.Shot.Shortfall, changed = other.Shot.End, other.Shot.Shortfall, true
+	}
+	if other.Retitled > 0 && cmp.Or(cmp.Compare(other.Retitled, d.Retitled), cmp.Compare(other.Title, d.Title)) > 0 {
+		d.Title, d.Retitled, changed = other.Title, other.Retitled, true
+	}
+	if other.Event > d.Event {
+		d.Event, changed = other.Event, true
 	}
 	if other.FinalAt > d.FinalAt {
 		d.FinalAt, changed = other.FinalAt, true

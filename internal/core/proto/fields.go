@@ -9,7 +9,6 @@ import (
 
 const (
 	maxNameBytes = 128
-	maxEntries   = 1024
 	maxSeq       = 1 << 48
 )
 

@@ -23,6 +23,7 @@ func init() {
 	register[Announced]()
 	register[CaughtUp]()
 	register[Bounded]()
+	register[EventStarted]()
 	register[Supplied]()
 	register[Missing]()
 	register[Probe]()
@@ -93,8 +94,10 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Feed, maxNameBytes)
 	take(c, &d.Take)
 	text(c, &d.Title, 1024)
+	upTo(c, &d.Retitled, media.MaxInstant)
+	upTo(c, &d.Event, media.MaxInstant)
 	upTo(c, &d.Kind, media.Cutoff)
-	upTo(c, &d.Length, maxEntries)
+	upTo(c, &d.Length, media.MaxLength)
 	created := d.Created.UnixMilli()
 	if upTo(c, &created, 1<<48); c.reading {
 		d.Created = time.UnixMilli(created)
@@ -119,7 +122,7 @@ func (m *Described) code(c *coder) {
 	})
 	upTo(c, &d.FinalAt, media.MaxSeq)
 	text(c, &d.Shot.Camera, 1024)
-	upTo(c, &d.Shot.End, maxEntries*media.Parts)
+	upTo(c, &d.Shot.End, media.PositionOf(media.MaxLength, 0))
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)
 	take(c, &d.Shot.Lead.Take)
 	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
@@ -167,6 +170,19 @@ func (m *Bounded) code(c *coder) {
 	upTo(c, &m.SetAt, math.MaxInt64)
 	count(c, &m.Replays)
 	upTo(c, &m.Bytes, math.MaxInt)
+}
+
+// EventStarted tells of the newest event, before any replay and whenever it changes.
+type EventStarted struct{ media.Event }
+
+func (*EventStarted) kind() byte { return 94 }
+func (m *EventStarted) code(c *coder) {
+	upTo(c, &m.Number, math.MaxInt64)
+	text(c, &m.Title, 1024)
+	start := m.Start()
+	if upTo(c, &start, media.MaxInstant); c.reading && start > 0 {
+		m.Started = time.UnixMilli(int64(start)).UTC()
+	}
 }
 
 // CaughtUp says that the origin has told of all that it holds. Unless Whole, its disk may have more that it cannot read.

@@ -113,6 +113,8 @@ func (t *Timeline) Finish() []byte {
 // wait is for how long pictures wait for their sound, before silence stands in.
 func (t *Timeline) wait() time.Duration {
 	switch {
+	case t.Unpaced:
+		return MaxWait
 	case t.sound.heard:
 		return hiccup + t.sound.trail
 	case t.timeOf(t.frames) < firstWait:

@@ -45,6 +45,8 @@ type Timeline struct {
 	Live bool
 	// Indexed says that it is a file such as MP4, whose stamps a player follows whatever they are. So every step ahead is a still.
 	Indexed bool
+	// Unpaced says that a recording is read as fast as can be. Waiting for sound then costs nobody any time.
+	Unpaced bool
 
 	runs   []run // the oldest first; empty until the first picture
 	frames int   // how many of the feed's frames have a picture

@@ -65,7 +65,7 @@ const liveFingerprints, replayFingerprints = 4096, 49152
 const advanceEvery = 2 * time.Millisecond
 
 // New makes an empty cache, for so many workers, whose clock counts from started. It calls changed with a feed's short name, and no
-// lock held, whenever there is news of that feed.
+// lock held, whenever there is news of that feed. For a new event the name is empty.
 func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
 	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
 	c.grown = make([][]media.Ref, workers)
@@ -326,6 +326,12 @@ func (c *Cache) Fetch(now time.Duration, ref media.Ref) bool {
 	defer c.lock()()
 	defer c.carryOut()
 	return c.core.Fetch(now, ref)
+}
+
+// Event is the newest that an origin has told of.
+func (c *Cache) Event() media.Event {
+	defer c.lock()()
+	return c.core.Event()
 }
 
 // Listing lists the segments of the take that a short or a full name stands for.

@@ -204,6 +204,11 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 			if s.role == trust.Origin {
 				c.updateFor(s, func(time.Duration) { c.core.Attested(m) })
 			}
+		case *proto.EventStarted:
+			if s.role == trust.Origin {
+				c.updateFor(s, func(time.Duration) { c.core.StartEvent(m.Event) })
+				c.changed("")
+			}
 		case *proto.Working:
 			c.updateFor(s, func(time.Duration) { c.core.Answered(s.place) })
 		case *proto.Missing:

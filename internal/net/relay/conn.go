@@ -106,6 +106,9 @@ func (c *Conn) Announce(a media.Announcement) {
 // Bound implements catalog.Subscriber.
 func (c *Conn) Bound(b media.Bounds) { c.Send(&proto.Bounded{Bounds: b}) }
 
+// StartEvent implements catalog.Subscriber.
+func (c *Conn) StartEvent(e media.Event) { c.Send(&proto.EventStarted{Event: e}) }
+
 // CaughtUp implements media.Subscriber.
 func (c *Conn) CaughtUp(whole bool) { c.Send(&proto.CaughtUp{Whole: whole}) }
 

@@ -23,10 +23,11 @@ const (
 
 var errDamaged = errors.New("the file is damaged")
 
-// label says what a file holds: one of the two.
+// label says what a file holds: one of the three.
 type label struct {
-	Feed *media.Description  `json:",omitempty"`
-	Set  *media.Announcement `json:",omitempty"`
+	Feed  *media.Description  `json:",omitempty"`
+	Set   *media.Announcement `json:",omitempty"`
+	Event *media.Event        `json:",omitempty"`
 }
 
 func (l label) key() key {

@@ -35,6 +35,8 @@ func (l *line) Describe(d media.Description, saved bool) {
 func (l *line) Announce(a media.Announcement) {
 	l.queue = append(l.queue, func() { l.to.Announce(a) })
 }
+func (*line) StartEvent(media.Event) {} // no storm starts one
+
 func (l *line) Bound(b media.Bounds) {
 	if f, ok := l.to.(follower); ok {
 		l.queue = append(l.queue, func() { f.catalog.Bounded(f.index, b) })

@@ -344,7 +344,7 @@ func (o *origin) withdraw(name media.ID) error {
 	}
 	if err == nil {
 		o.calls = append(o.calls, func() bool {
-			removed, err := o.catalog.Removed(takes)
+			removed, err := o.catalog.Recorded(takes)
 			for _, id := range takes {
 				if removed {
 					o.judge.withdrew(o, id)

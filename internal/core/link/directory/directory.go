@@ -154,6 +154,7 @@ type Directory struct {
 	cameras        []string // the feeds that have had a live take since they were last without any take, sorted
 	shown          []*Take  // what Shown last returned; nil after a change
 	compareCameras func(a, b string) int
+	event          media.Event
 	// latest is the statement with the latest time, of any take. It outlasts its take.
 	latest     []byte
 	latestAsOf media.Instant
@@ -199,7 +200,7 @@ func (d *Directory) Name(t *Take) string {
 func (d *Directory) Shown() []*Take {
 	if d.shown == nil {
 		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == media.Live && d.Find(t.Feed) != t })
-		d.shown = slices.DeleteFunc(d.shown, d.repeats)
+		d.shown = slices.DeleteFunc(d.shown, func(t *Take) bool { return d.repeats(t) || d.event.Follows(t.Description) })
 		slices.SortFunc(d.shown, func(a, b *Take) int {
 			if a.Kind != b.Kind || a.Kind == media.Live {
 				return cmp.Or(cmp.Compare(a.Kind, b.Kind), d.compareCameras(a.Feed, b.Feed))

@@ -36,12 +36,12 @@ func TestAPictureLooksAsItDoesToFFmpeg(t *testing.T) {
 			t.Fatalf("%s: %d bytes, %v", preset, len(small), err)
 		}
 		got, err := jpeg.Decode(bytes.NewReader(small))
-		if err != nil || got.Bounds().Dx() != width || got.Bounds().Dy() != height {
+		if err != nil || got.Bounds().Dx() != Width || got.Bounds().Dy() != Height {
 			t.Fatal(got.Bounds(), err)
 		}
 		want, off := ffmpeg(t, append(init, part...), "-i - -vf scale=160:90:flags=area -pix_fmt rgb24 -f rawvideo"), 0
-		for i := range width * height {
-			r, g, b, _ := got.At(i%width, i/width).RGBA()
+		for i := range Width * Height {
+			r, g, b, _ := got.At(i%Width, i/Width).RGBA()
 			for j, level := range []uint32{r, g, b} {
 				off += max(int(level>>8), int(want[3*i+j])) - min(int(level>>8), int(want[3*i+j]))
 			}

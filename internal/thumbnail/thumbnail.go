@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// A picture fits in this box, and keeps its shape.
-	width, height = 160, 90
+	// Width and Height are of the box in which a picture fits, and keeps its shape.
+	Width, Height = 160, 90
 	// mostPixels bounds the time and the memory that decoding takes.
 	mostPixels = 1920 * 1088
 )
@@ -55,7 +55,7 @@ func decode(init, firstPart []byte) (*frame.Frame, error) {
 			slices++
 		}
 	}
-	if slices != 1 || header.Width*header.Height > mostPixels || min(header.Width, header.Height) < height {
+	if slices != 1 || header.Width*header.Height > mostPixels || min(header.Width, header.Height) < Height {
 		return nil, fmt.Errorf("the key frame is %d by %d in %d slices, and must be one slice of 90 to 1080 lines", header.Width, header.Height, slices)
 	}
 	return decoder.New().DecodeNALUs(units)
@@ -63,7 +63,7 @@ func decode(init, firstPart []byte) (*frame.Frame, error) {
 
 // shrink makes each pixel the mean of those that it covers.
 func shrink(f *frame.Frame) image.Image {
-	scale := max(float64(f.Width)/width, float64(f.Height)/height, 1)
+	scale := max(float64(f.Width)/Width, float64(f.Height)/Height, 1)
 	w, h := max(1, int(float64(f.Width)/scale+0.5)), max(1, int(float64(f.Height)/scale+0.5))
 	space, levels := yuv.ColorSpaceFromMatrixCoefficients(f.MatrixCoefficients), yuv.LimitedRange
 	if f.VideoFullRangeFlag {

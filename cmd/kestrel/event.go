@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
+
+func init() {
+	program.Add("new-event", "Operate", "Start a new event, with an empty list of replays for fans. Nothing is deleted.", &newEventCmd{})
+}
+
+type newEventCmd struct {
+	operatorFlags
+	Title string   `arg:"" optional:"" help:"What the console calls it."`
+	Keep  []string `placeholder:"REPLAY" help:"Replays that stay in the list, such as a sponsor's clip."`
+}
+
+func (c *newEventCmd) Run(ctx context.Context) error {
+	return c.callOrigins(func(client *ingest.Client) error {
+		for _, name := range c.Keep {
+			if _, err := client.Find(ctx, name); err != nil {
+				return fmt.Errorf("no event was started: %w", err)
+			}
+		}
+		event, err := client.StartEvent(ctx, c.Title)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Event %d started at %s, saved on %s\n", event.Number, event.Started.Local().Format(time.DateTime), strings.Join(event.SavedOn, " and "))
+		warnAbsent(client, event.SavedOn, hearsLater)
+		for _, name := range c.Keep {
+			if _, err := client.Relist(ctx, name); err != nil {
+				return fmt.Errorf("cannot keep %s in the list: %w", name, err)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,212 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/thumbnail"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// Clip is a file that is to become a replay. All of it is encoded into a temporary file before any is sent, so fans never wait for the encoder.
+type Clip struct {
+	File, Name, Title string
+	Sound             decode.Choice
+	// PosterAt is about where the small picture is taken. Nil is the middle.
+	PosterAt *time.Duration
+	// Progress hears how much of the clip has been through a stage. Its length is zero while that is not known. Calls may come at once.
+	Progress func(stage string, done, length time.Duration)
+}
+
+var notInNames = regexp.MustCompile(`[^a-z0-9]+`)
+
+// NameAndTitleOf gives a clip those of its file. The name has the time too, since none can be used twice.
+func NameAndTitleOf(file string, now time.Time) (name, title string) {
+	title = strings.TrimSuffix(filepath.Base(file), filepath.Ext(file))
+	name = cmp.Or(strings.Trim(notInNames.ReplaceAllString(strings.ToLower(title), "-"), "-"), "clip")
+	return fmt.Sprintf("%.40s-%s", name, now.Format("060102-150405")), strings.ToValidUTF8(title[:min(len(title), venue.MaxTitleBytes)], "")
+}
+
+// Publish returns once the replay is safely on an origin's disk.
+func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue) (ingest.Listed, error) {
+	if err := c.checkName(ctx, client, v); err != nil {
+		return ingest.Listed{}, err
+	}
+	file, err := os.CreateTemp("", "kestrel-clip")
+	if err != nil {
+		return ingest.Listed{}, err
+	}
+	defer file.Close()
+	s := &spool{file: file}
+	if err := cmp.Or(os.Remove(file.Name()), c.encode(ctx, v, s)); err != nil {
+		return ingest.Listed{}, fmt.Errorf("cannot encode %s: %w", c.File, err)
+	}
+	name, length := media.ID{Feed: c.Name, Take: ingest.NewTake()}.String(), s.length()
+	savedOn, err := client.Upload(ctx, ingest.Upload{
+		Feed: ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), Inits: s.inits, Picture: c.poster(s)}, Seq: s.read,
+		Progress: func(saved int) { c.Progress("sending", min(time.Duration(saved)*plan.SegmentTime, length), length) },
+	})
+	if err != nil { // so that fans are not offered a part of it
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		defer cancel()
+		_, _ = client.Withdraw(ctx, name) // or else it leaves their list by itself
+	}
+	return ingest.Listed{Name: c.Name, FullName: name, Title: c.Title, LengthMs: length.Milliseconds(), SavedOn: savedOn}, err
+}
+
+// checkName finds, before any encoding, what the origins would refuse after it.
+func (c Clip) checkName(ctx context.Context, client *ingest.Client, v *venue.Venue) error {
+	if _, camera := v.Feed(c.Name); camera {
+		return fmt.Errorf("the name %s is taken, by a camera in the venue file", c.Name)
+	} else if !plan.ValidName(c.Name) {
+		return fmt.Errorf("the name %q must be %s", c.Name, plan.NameRule)
+	}
+	rival, err := client.Find(ctx, c.Name)
+	if refusal, ok := errors.AsType[*ingest.Refusal](err); ok && refusal.Status == http.StatusNotFound {
+		return ingest.CheckTitle(c.Title)
+	}
+	return cmp.Or(err, fmt.Errorf("the name %s is taken, by %s", c.Name, rival.FullName))
+}
+
+func (c Clip) encode(ctx context.Context, v *venue.Venue, s *spool) error {
+	length, indexed, err := probe(ctx, c.File)
+	if err != nil {
+		return err
+	}
+	// A longer one would make every other replay expire.
+	longest := time.Duration(min(media.MaxLength, v.ReplaysMB<<20/v.Window().SeqBytes())) * plan.SegmentTime
+	tooLong := fmt.Errorf("it is longer than %v, which is all that replays_mb has room for", longest)
+	if indexed && length > longest {
+		return tooLong
+	}
+	var damage string
+	rate, in := fps(v.FrameRate), input{indexed: indexed, decode: func(ctx context.Context, d *decode.Decoder) error {
+		defer func() { damage = d.Damage }()
+		return fileInput(c.File, false).decode(ctx, d)
+	}}
+	t := transcoder{fps: rate, ladder: v.Ladder, sound: c.Sound, preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
+	err = t.run(ctx, in, func(stream io.Reader) error {
+		return cut(stream, rate, func(f *footage) error {
+			part, err := f.take(media.Position(len(s.parts)))
+			if err != nil {
+				return err
+			}
+			s.inits = f.inits
+			c.Progress("encoding", s.length(), length)
+			return s.add(part)
+		})
+	})
+	switch {
+	case s.length() > longest:
+		return tooLong
+	case len(s.parts) == 0:
+		return cmp.Or(err, errors.New("it has no picture"))
+	case err == nil && damage != "" && s.length() < length-time.Second: // a whole file's sound too may outlast its picture
+		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, damage)
+	}
+	return err
+}
+
+// What ffmpeg logs of a file that it opens.
+var (
+	durationWords = regexp.MustCompile(`Duration: (\d+):(\d+):([\d.]+)`)
+	pictureWords  = regexp.MustCompile(`Stream #.*: Video: `)
+	// The stamps of these formats may jump, and players go on regardless.
+	streamWords = regexp.MustCompile(`Input #0, (mpegts|mpeg|flv|live_flv|ogg),`)
+)
+
+// probe finds a file's length, which is zero if it does not say, and whether it is indexed as package timeline means that.
+func probe(ctx context.Context, file string) (length time.Duration, indexed bool, _ error) {
+	indexed, hasPicture, opened := true, false, false
+	p, err := ffmpeg.Start(ctx, []string{"-i", "file:" + file}, func(line string) {
+		if m := durationWords.FindStringSubmatch(line); m != nil {
+			length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
+		}
+		opened = opened || strings.Contains(line, "Input #0")
+		indexed = indexed && !streamWords.MatchString(line)
+		hasPicture = hasPicture || pictureWords.MatchString(line) && !strings.Contains(line, "(attached pic)")
+	})
+	if err != nil {
+		return 0, false, err
+	}
+	defer p.Close()
+	switch err := p.Wait(); { // which it always fails, since it has no output
+	case !opened:
+		return 0, false, err
+	case !hasPicture && indexed:
+		return 0, false, errors.New("it has no picture")
+	}
+	return length, indexed, nil
+}
+
+// poster is nil if it cannot be made.
+func (c Clip) poster(s *spool) []byte {
+	at := *cmp.Or(c.PosterAt, new(s.length()/2))
+	parts, err := s.read(min(max(0, int(at.Round(plan.SegmentTime)/plan.SegmentTime)), s.seqs()-1))
+	var picture []byte
+	if err == nil {
+		picture, err = thumbnail.Of(s.inits[0], parts[0][0])
+	}
+	if err != nil {
+		slog.Warn("the clip gets no poster", "why", err)
+	}
+	return picture
+}
+
+// spool holds an encoded clip in a file.
+type spool struct {
+	file  *os.File
+	size  int64
+	inits [][]byte
+	parts [][]*io.SectionReader // by position, then rung
+}
+
+func (s *spool) length() time.Duration { return time.Duration(len(s.parts)) * media.PartTime }
+
+func (s *spool) seqs() int { return (len(s.parts) + media.Parts - 1) / media.Parts }
+
+func (s *spool) add(part ingest.Part) error {
+	var rungs []*io.SectionReader
+	for _, video := range part {
+		if _, err := s.file.Write(video); err != nil {
+			return fmt.Errorf("%w; TMPDIR names the folder for that", err)
+		}
+		rungs, s.size = append(rungs, io.NewSectionReader(s.file, s.size, int64(len(video)))), s.size+int64(len(video))
+	}
+	s.parts = append(s.parts, rungs)
+	return nil
+}
+
+// read gives a seq's parts, and an empty one after them if it ends short.
+func (s *spool) read(seq int) (parts []ingest.Part, _ error) {
+	for _, rungs := range s.parts[seq*media.Parts : min((seq+1)*media.Parts, len(s.parts))] {
+		var part ingest.Part
+		for _, section := range rungs {
+			video := make([]byte, section.Size())
+			if _, err := section.ReadAt(video, 0); err != nil {
+				return nil, err
+			}
+			part = append(part, video)
+		}
+		parts = append(parts, part)
+	}
+	if len(parts) < media.Parts {
+		parts = append(parts, make(ingest.Part, len(s.inits)))
+	}
+	return parts, nil
+}

@@ -1,0 +1,109 @@
+package camera
+
+import (
+	"bytes"
+	"errors"
+	"image/jpeg"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+func publishing(t *testing.T) *rig.Rig {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.Ladder, v.Feeds = oneRung, []venue.Feed{{Name: "main"}} })
+	r.StartOrigins()
+	return r
+}
+
+func unheeded(string, time.Duration, time.Duration) {}
+
+func TestAnyClipIsPublishedWholeWithAPoster(t *testing.T) {
+	r := publishing(t)
+	l, client := r.StartLink(0, nil), r.Client(node.OperatorFolder)
+	for suffix, c := range map[string]struct {
+		args   string
+		ms     int64
+		silent int
+	}{
+		"mp4":  {flashes + beeps + x264 + "-bf 3 -t 6.1", 6200, 0},
+		"ts":   {flashes + beeps + "-c:v mpeg2video -c:a ac3 -t 4", 4000, 0},
+		"webm": {flashes + beeps + "-c:v libvpx -deadline realtime -vf fps=25 -t 4.4", 4400, 0},
+		"mkv":  {flashes + x264 + "-vf trim=end=4,select='eq(n,0)+eq(n,30)+eq(n,36)+eq(n,90)+eq(n,96)+eq(n,119)' -fps_mode passthrough -t 4", 4000, 2},
+		"png":  {flashes + "-frames:v 1", 200, 0},
+	} {
+		var last time.Duration
+		var mu sync.Mutex
+		clip := Clip{File: fileOf(t, suffix, c.args), Name: suffix, Progress: func(_ string, done, _ time.Duration) {
+			mu.Lock()
+			defer mu.Unlock()
+			last = done
+		}}
+		replay, err := clip.Publish(t.Context(), client, r.Venue)
+		if err != nil || replay.LengthMs != c.ms || last.Milliseconds() != c.ms || len(replay.SavedOn) != 2 {
+			t.Fatalf("%s: after progress to %v it gives %+v: %v", suffix, last, replay, err)
+		}
+		var m movie
+		for seq := 0; int64(2000*seq) < c.ms; seq++ {
+			rig.Eventually(t, func() error {
+				video, err := l.Video(t.Context(), l.Ref(suffix, seq, 0))
+				m = append(m, video...)
+				return err
+			})
+		}
+		d, _ := l.Describe(suffix)
+		if _, err := jpeg.Decode(bytes.NewReader(d.Shot.Picture)); err != nil || d.Duration().Milliseconds() != c.ms {
+			t.Errorf("%s: fans are offered %v, and its poster gives %v", suffix, d.Duration(), err)
+		}
+		slices.Concat(d.Renditions[0].Init, m).wantInStep(t, int(c.ms/1000), c.silent)
+	}
+}
+
+func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
+	r := publishing(t)
+	client, good, text := r.Client(node.OperatorFolder), fileOf(t, "mp4", flashes+x264+"-t 1"), filepath.Join(t.TempDir(), "notes.mp4")
+	rig.Must(t, os.WriteFile(text, []byte("notes"), 0o600))
+	_, err := Clip{File: good, Name: "first", Progress: unheeded}.Publish(t.Context(), client, r.Venue)
+	rig.Must(t, err)
+	half := fileOf(t, "mp4", flashes+beeps+x264+"-t 10 -movflags faststart")
+	info, err := os.Stat(half)
+	rig.Must(t, errors.Join(err, os.Truncate(half, info.Size()/2)))
+	small := *r.Venue
+	small.ReplaysMB = 1
+	for _, c := range []struct{ file, name, title, words string }{
+		{text, "a", "", "Invalid data"},
+		{half, "a", "", "is damaged"},
+		{fileOf(t, "wav", beeps+"-t 1"), "a", "", "no picture"},
+		{fileOf(t, "mp4", flashes+x264+"-t 17"), "a", "", "longer than 16s"},
+		{fileOf(t, "ts", flashes+x264+"-t 17"), "a", "", "longer than 16s"},
+		{good, "first", "", "is taken"},
+		{good, "main", "", "a camera"},
+		{good, "my clip", "", plan.NameRule},
+		{good, "a", strings.Repeat("é", 101), "202 bytes"},
+	} {
+		_, err := Clip{File: c.file, Name: c.name, Title: c.title, Progress: unheeded}.Publish(t.Context(), client, &small)
+		if err == nil || !strings.Contains(err.Error(), c.words) {
+			t.Errorf("got %v, want %q", err, c.words)
+		}
+	}
+	if replays, err := client.Replays(t.Context()); len(replays) != 1 {
+		t.Errorf("the origins have %v: %v", replays, err)
+	}
+}
+
+func TestAnyFileGivesAValidName(t *testing.T) {
+	for _, file := range []string{"/a/Half time (2).final.MOV", "ゴール.mp4", ".mp4", strings.Repeat("é1", 100)} {
+		if name, title := NameAndTitleOf(file, seqZero); !plan.ValidName(name) || len(title) > venue.MaxTitleBytes || !strings.Contains(file, title) {
+			t.Errorf("%s gives %q and %q", file, name, title)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package console
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// The replay desk's calls go on to the origins. A controller keeps nothing of them, so any other can take its place.
+
+// atOrigins gives a call a client of the origins, and passes their refusal on.
+func (c *console) atOrigins(do func(http.ResponseWriter, *http.Request, *ingest.Client) (any, error)) call {
+	return func(w http.ResponseWriter, r *http.Request) (any, error) {
+		origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
+		defer origins.Close()
+		answer, err := do(w, r, origins)
+		if refusal, ok := errors.AsType[*ingest.Refusal](err); ok {
+			return nil, refuse(refusal.Status, "%s", refusal.Reason)
+		}
+		return answer, err
+	}
+}
+
+func cut(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	var cut ingest.Cut
+	if err := decode(w, r, &cut); err != nil {
+		return nil, err
+	}
+	slog.Info("an operator cuts a replay", "replay", cut.Name, "feed", cut.Feed, "from", r.RemoteAddr)
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute)) // it may wait for a late camera, and then for a slow disk
+	return origins.Cut(r.Context(), cut)
+}
+
+func replays(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	return origins.Replays(r.Context())
+}
+
+func editReplay(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	var edit struct {
+		Title   *string `json:"title"`
+		Earlier *bool   `json:"earlier"`
+	}
+	if err := decode(w, r, &edit); err != nil {
+		return nil, err
+	}
+	slog.Info("an operator edits a replay", "replay", r.PathValue("name"), "from", r.RemoteAddr)
+	switch {
+	case edit.Title != nil && edit.Earlier == nil:
+		return origins.Retitle(r.Context(), r.PathValue("name"), *edit.Title)
+	case edit.Title == nil && edit.Earlier != nil && !*edit.Earlier:
+		return origins.Relist(r.Context(), r.PathValue("name"))
+	}
+	return nil, refuse(http.StatusBadRequest, `give either a "title" or "earlier": false`)
+}
+
+func withdrawReplay(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	slog.Info("an operator withdraws a replay", "replay", r.PathValue("name"), "from", r.RemoteAddr)
+	return origins.WithdrawReplay(r.Context(), r.PathValue("name"))
+}
+
+func event(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	return origins.Event(r.Context())
+}
+
+func startEvent(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	var event struct {
+		Title string `json:"title"`
+	}
+	if err := decode(w, r, &event); err != nil {
+		return nil, err
+	}
+	slog.Info("an operator starts an event", "from", r.RemoteAddr)
+	return origins.StartEvent(r.Context(), event.Title)
+}

@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// An operator's call may reach an origin hours late, as when that was paused, and must not undo a later one. So the caller first asks where
+// its change falls among the others, and gives that with the change. Events and titles then only move forward, and origins just merge them.
+
+// Event is the newest that is known.
+func (c *Catalog) Event() media.Event { return c.event }
+
+// NextEvent proposes one that starts now, and after every event and replay that is known.
+func (c *Catalog) NextEvent(now time.Time) media.Event {
+	start := max(media.InstantOf(now), c.event.Start()+1)
+	for _, t := range c.kept {
+		start = max(start, t.Event+1, media.InstantOf(t.Created)+1)
+	}
+	return media.Event{Number: c.event.Number + 1, Started: time.UnixMilli(int64(start)).UTC()}
+}
+
+// StartEvent takes in an event from an operator or a peer.
+func (c *Catalog) StartEvent(e media.Event) {
+	if newer := c.event.Newer(e); newer != c.event {
+		c.event, c.eventWrite = newer, write{due: true}
+		c.tellAll()
+	}
+}
+
+// RestoreEvent takes in the event that is on the disk.
+func (c *Catalog) RestoreEvent(e media.Event) {
+	if c.StartEvent(e); e.Newer(c.event) == e {
+		c.eventWrite = write{}
+	}
+}
+
+// EventSaved is Saved for the newest event.
+func (c *Catalog) EventSaved() (bool, error) {
+	return !c.eventWrite.due && c.sync.err == nil, cmp.Or(c.eventWrite.failure(), c.sync.failure())
+}
+
+// Edit merges a later title or event into a replay, and into any other take of the same cut. It returns those takes, for Recorded.
+func (c *Catalog) Edit(name media.ID, edit media.Description) ([]media.ID, error) {
+	t, err := c.lookUp(name)
+	switch {
+	case err != nil:
+		return nil, err
+	case isLive(t):
+		return nil, refuse(ErrConflict, "%v is a camera, whose title is in the venue file", name)
+	case t.IsAngle():
+		return nil, refuse(ErrConflict, "%v is an angle, and is shown as its lead %v is", name, t.Shot.Lead)
+	}
+	takes := slices.DeleteFunc(slices.Clone(c.feeds[t.Feed]), func(other *take) bool { return other != t && !t.SameCut(other.Description) })
+	for _, t := range takes {
+		c.raise(t, edit)
+	}
+	return ids(takes), nil
+}

@@ -1,0 +1,171 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// Event is what GET /v1/event gives and PUT /v1/event takes.
+type Event = media.Event
+
+// Edit changes a replay: PATCH /v1/feeds/NAME.
+type Edit struct {
+	// Title replaces the one whose Retitled is lower.
+	Title    string        `json:"title,omitempty"`
+	Retitled media.Instant `json:"retitled,omitempty"`
+	// Event is the start of one in which fans are to be offered the replay.
+	Event media.Instant `json:"event,omitempty"`
+}
+
+// Listed is a replay as the origins hold it between them.
+type Listed struct {
+	// Name is the short name if that stands for it, and otherwise the full name.
+	Name     string        `json:"name"`
+	FullName string        `json:"full_name"`
+	Title    string        `json:"title"`
+	Created  media.Instant `json:"created"`
+	LengthMs int64         `json:"length_ms"`
+	Earlier  bool          `json:"earlier,omitempty"`
+	// SavedOn names the origins that have answered, and have all of it safely on disk. After an edit, it names those that have saved that.
+	SavedOn []string `json:"saved_on"`
+
+	retitled media.Instant
+}
+
+// StartedEvent confirms a new event.
+type StartedEvent struct {
+	Event
+	SavedOn []string `json:"saved_on"`
+}
+
+// CheckTitle refuses one that is too long.
+func CheckTitle(title string) error {
+	if len(title) > venue.MaxTitleBytes {
+		return Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(title), venue.MaxTitleBytes)
+	}
+	return nil
+}
+
+// said is one origin's answer.
+type said[T any] struct {
+	origin string
+	value  T
+}
+
+// askJSON makes one call to every origin, and returns the good answers by the origins' names.
+func askJSON[T any](ctx context.Context, c *Client, linger time.Duration, method, path string, body any) ([]said[T], error) {
+	p := patience[said[T]]{limit: callTime, linger: linger, saves: method != http.MethodGet}
+	answers, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (said[T], error) {
+		answer := said[T]{origin: o.Name}
+		err := c.callJSON(ctx, o, method, path, body, &answer.value)
+		return answer, err
+	})
+	slices.SortFunc(answers, func(a, b said[T]) int { return cmp.Compare(a.origin, b.origin) })
+	return answers, gravestFirst(err)
+}
+
+func (l *Listed) add(s Status, origin string, saved bool) {
+	if l.FullName == "" {
+		*l = Listed{Name: s.Name, FullName: s.FullName, Title: s.Title, Created: s.Created, Earlier: true, SavedOn: []string{}}
+	}
+	if s.Retitled > l.retitled {
+		l.Title, l.retitled = s.Title, s.Retitled
+	}
+	if saved {
+		l.SavedOn = append(l.SavedOn, origin)
+	}
+	l.Name, l.Earlier, l.LengthMs = max(l.Name, s.Name), l.Earlier && s.Earlier, min(cmp.Or(l.LengthMs, s.LengthMs), s.LengthMs)
+}
+
+// Replays lists them without their other angles, the newest first.
+func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
+	answers, err := askJSON[[]Status](ctx, c, grace/2, http.MethodGet, "/v1/feeds", nil)
+	all, places := []Listed{}, map[string]int{}
+	for _, answer := range answers {
+		for _, s := range slices.DeleteFunc(answer.value, func(s Status) bool { return s.Length == 0 || s.AngleOf != "" }) {
+			if _, known := places[s.FullName]; !known {
+				places[s.FullName], all = len(all), append(all, Listed{})
+			}
+			all[places[s.FullName]].add(s, answer.origin, s.Saved)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Listed) int { return cmp.Compare(a.Created, b.Created) })
+	slices.Reverse(all)
+	return all, err
+}
+
+// Find looks a feed up on every origin, by its short or its full name.
+func (c *Client) Find(ctx context.Context, name string) (found Listed, _ error) {
+	answers, err := askJSON[Status](ctx, c, grace, http.MethodGet, feedURL(name), nil)
+	for _, answer := range answers {
+		if found.add(answer.value, answer.origin, answer.value.Saved); found.FullName != answer.value.FullName {
+			return Listed{}, Refuse(http.StatusConflict, "%s stands for both %s and %s: give one of those", name, found.FullName, answer.value.FullName)
+		}
+	}
+	return found, err
+}
+
+// Retitle gives a replay the title that fans see.
+func (c *Client) Retitle(ctx context.Context, name, title string) (Listed, error) {
+	if title = strings.TrimSpace(title); title == "" {
+		return Listed{}, Refuse(http.StatusBadRequest, "the title is empty")
+	}
+	found, err := c.Find(ctx, name)
+	if err != nil {
+		return Listed{}, err
+	}
+	return c.edit(ctx, found.FullName, Edit{Title: title, Retitled: max(found.retitled+1, media.InstantOf(time.Now()))})
+}
+
+// Relist offers fans a replay of an earlier event again, until the next.
+func (c *Client) Relist(ctx context.Context, name string) (Listed, error) {
+	event, err := c.Event(ctx)
+	if err != nil {
+		return Listed{}, err
+	}
+	return c.edit(ctx, name, Edit{Event: event.Start()})
+}
+
+func (c *Client) edit(ctx context.Context, name string, e Edit) (edited Listed, _ error) {
+	answers, err := askJSON[Status](ctx, c, grace, http.MethodPatch, feedURL(name), e)
+	for _, answer := range answers {
+		edited.add(answer.value, answer.origin, true)
+	}
+	return edited, err
+}
+
+// Event is the newest that any origin knows of.
+func (c *Client) Event(ctx context.Context) (Event, error) {
+	answers, err := askJSON[Event](ctx, c, grace/2, http.MethodGet, "/v1/event", nil)
+	return newest(answers).Event, err
+}
+
+// StartEvent starts a new event, which takes every replay so far off the fans' list.
+func (c *Client) StartEvent(ctx context.Context, title string) (StartedEvent, error) {
+	proposals, err := askJSON[Event](ctx, c, grace, http.MethodGet, "/v1/event/next", nil)
+	if err != nil {
+		return StartedEvent{}, err
+	}
+	next := Event{Title: strings.TrimSpace(title)}
+	for _, p := range proposals {
+		if next.Number = max(next.Number, p.value.Number); p.value.Started.After(next.Started) {
+			next.Started = p.value.Started
+		}
+	}
+	answers, err := askJSON[Event](ctx, c, grace, http.MethodPut, "/v1/event", next)
+	return newest(answers), err
+}
+
+func newest(answers []said[Event]) (e StartedEvent) {
+	for _, answer := range answers {
+		e.Event, e.SavedOn = e.Newer(answer.value), append(e.SavedOn, answer.origin)
+	}
+	return e
+}

@@ -1,0 +1,73 @@
+package origin
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
+
+// mostAhead bounds an instant that a caller gives. A mistyped one could otherwise never be outdone.
+const mostAhead = 100 * 365 * 24 * time.Hour
+
+func plausible(at media.Instant) bool {
+	return 0 <= at && at <= media.InstantOf(time.Now().Add(mostAhead))
+}
+
+func (o *origin) serveEdit(r *http.Request) (_ int, _ any, err error) {
+	var e ingest.Edit
+	if err := decode(r, &e); err != nil {
+		return 0, nil, err
+	} else if err := ingest.CheckTitle(e.Title); err != nil {
+		return 0, nil, err
+	} else if (strings.TrimSpace(e.Title) == "") != (e.Retitled == 0) || !plausible(e.Retitled) || !plausible(e.Event) {
+		return 0, nil, ingest.Refuse(http.StatusBadRequest, "give a title with its retitled, or an event, in milliseconds of Unix time")
+	}
+	var takes []media.ID
+	o.update(func(time.Time) {
+		takes, err = o.catalog.Edit(media.ParseID(r.PathValue("feed")), media.Description{Title: e.Title, Retitled: e.Retitled, Event: e.Event})
+	})
+	if err == nil {
+		err = o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Recorded(takes) })
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	return o.serveStatus(r)
+}
+
+func (o *origin) serveWithdrawReplay(r *http.Request) (int, any, error) {
+	if d, _ := o.describe(media.ParseID(r.PathValue("feed"))); d.Kind == media.Live {
+		return 0, nil, ingest.Refuse(http.StatusConflict, "%s is a camera, and not a replay", d.Feed)
+	}
+	return o.serveWithdraw(r)
+}
+
+func (o *origin) serveEvent(*http.Request) (_ int, event any, _ error) {
+	o.look(func(time.Time) { event = o.catalog.Event() })
+	return http.StatusOK, event, nil
+}
+
+func (o *origin) serveNextEvent(*http.Request) (_ int, event any, _ error) {
+	o.look(func(now time.Time) { event = o.catalog.NextEvent(now) })
+	return http.StatusOK, event, nil
+}
+
+func (o *origin) serveStartEvent(r *http.Request) (int, any, error) {
+	var e media.Event
+	if err := decode(r, &e); err != nil {
+		return 0, nil, err
+	} else if err := ingest.CheckTitle(e.Title); err != nil {
+		return 0, nil, err
+	} else if e.Start() == 0 || !plausible(e.Start()) || e.Number > uint64(e.Start()) {
+		return 0, nil, ingest.Refuse(http.StatusBadRequest, "give the number and the start that GET /v1/event/next has proposed")
+	}
+	e.Started = e.Started.Truncate(time.Millisecond).UTC()
+	o.update(func(time.Time) { o.catalog.StartEvent(e) })
+	if err := o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.EventSaved() }); err != nil {
+		return 0, nil, err
+	}
+	return o.serveEvent(r)
+}

@@ -1,0 +1,137 @@
+// The replays that the origins hold, and the event: retitle, withdraw, offer again, and start anew.
+import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call } from "./api";
+import { seconds } from "./cuts";
+import { count, find, make, report, say } from "./dom";
+
+const ASK_MS = 2000;
+const MOST_ROWS = 50;
+
+const library = find<HTMLDetailsElement>("#library");
+const filter = find<HTMLInputElement>("#library [name=filter]");
+const output = find("#library output");
+const list = find("#library tbody");
+/** By full name. A row lasts as long as its replay is shown, so that a button does not change under the pointer. */
+let rows = new Map<string, Row>();
+let replays: ListedReplay[] = [];
+let origins: string[] = [];
+let askedAt = -Infinity;
+
+const dateOf = (time: number | string) =>
+  new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+
+function savedOn(names: string[]): string {
+  const absent = origins.filter((name) => !names.includes(name));
+  return `Saved on ${names.join(" and ")}${absent.length ? `, but not yet on ${absent.join(" or ")}` : ""}.`;
+}
+
+async function act(action: () => Promise<string>) {
+  await report(output, action);
+  await refresh();
+}
+
+function button(text: string, press: () => void): HTMLElement {
+  return Object.assign(make("button", "", text), { onclick: press });
+}
+
+class Row {
+  private readonly title = make("b");
+  private readonly facts = make("small", "dim");
+  private readonly offer = button("Offer again", () => this.offerAgain());
+  private readonly buttons = [button("Retitle", () => this.retitle()), button("Withdraw", () => this.withdraw())];
+  readonly element = make(
+    "tr",
+    "",
+    make("td", "", this.title, this.facts),
+    make("td", "", this.offer, ...this.buttons),
+  );
+
+  constructor(private replay: ListedReplay) {}
+
+  show(replay: ListedReplay): Row {
+    this.replay = replay;
+    const facts = [replay.name, seconds(replay.length_ms), dateOf(replay.created)];
+    facts.push(replay.saved_on.length ? `on ${replay.saved_on.join(" and ")}` : "not saved whole");
+    if (replay.earlier) facts.push("of an earlier event");
+    say(this.title, replay.title || replay.name, replay.earlier ? "dim" : "");
+    say(this.facts, facts.join(" · "));
+    this.offer.hidden = !replay.earlier;
+    return this;
+  }
+
+  private get path(): string {
+    return `replays/${encodeURIComponent(this.replay.full_name)}`;
+  }
+
+  private get quoted(): string {
+    return `“${this.title.textContent}”`;
+  }
+
+  private retitle() {
+    const title = prompt(`A new title for ${this.quoted}`, this.replay.title);
+    if (title === null) return;
+    void act(async () => {
+      const edited = await call<ListedReplay>("PATCH", this.path, { title });
+      return `It is now called “${edited.title}”. ${savedOn(edited.saved_on)}`;
+    });
+  }
+
+  private offerAgain() {
+    void act(async () => {
+      const edited = await call<ListedReplay>("PATCH", this.path, { earlier: false });
+      return `Fans are offered ${this.quoted} again. ${savedOn(edited.saved_on)}`;
+    });
+  }
+
+  private withdraw() {
+    if (!confirm(`Withdraw ${this.quoted}? It is deleted for good, with all of its angles.`)) return;
+    void act(async () => {
+      const withdrawal = await call<Withdrawal>("DELETE", this.path);
+      return `${this.quoted} is withdrawn. ${savedOn(withdrawal.saved_on)}`;
+    });
+  }
+}
+
+function draw() {
+  const wanted = filter.value.trim().toLowerCase();
+  const found = replays.filter(({ title, full_name }) => `${title} ${full_name}`.toLowerCase().includes(wanted));
+  const shown = found.slice(0, MOST_ROWS);
+  rows = new Map(shown.map((one) => [one.full_name, (rows.get(one.full_name) ?? new Row(one)).show(one)]));
+  const elements = [...rows.values()].map(({ element }) => element);
+  if (elements.length !== list.children.length || elements.some((element, i) => element !== list.children[i]))
+    list.replaceChildren(...elements);
+  const some = found.length > shown.length ? `These are the newest ${MOST_ROWS} of ${count(found.length)}.` : "";
+  say(find("#library caption"), found.length ? some : "There is none.");
+}
+
+async function refresh() {
+  const asked = (askedAt = performance.now());
+  try {
+    const [listed, event] = await Promise.all([
+      call<ListedReplay[]>("GET", "replays"),
+      call<VenueEvent>("GET", "event"),
+    ]);
+    if (asked !== askedAt) return;
+    const name = `Event ${event.number}${event.title && `, “${event.title}”,`}`;
+    say(find("#event"), event.started ? `${name} started on ${dateOf(event.started)}.` : "", "");
+    replays = listed;
+    draw();
+  } catch (error) {
+    say(find("#event"), `This list may be old: ${(error as Error).message}`, "bad");
+  }
+}
+
+library.ontoggle = () => library.open && refresh();
+filter.oninput = draw;
+find("#new-event").onclick = () => {
+  const title = prompt("Start a new event? Fans' list of replays is emptied, but none is deleted. Its title:");
+  if (title === null) return;
+  void act(async () => {
+    const event = await call<VenueEvent & { saved_on: string[] }>("POST", "event", { title });
+    return `Event ${event.number} has started. ${savedOn(event.saved_on)}`;
+  });
+};
+
+export function showLibrary(status: Status) {
+  origins = status.origins.map(({ name }) => name);
+  if (library.open && performance.now() - askedAt >= ASK_MS) void refresh();
+}
