@@ -87,7 +87,7 @@ type withdrawCmd struct {
 func (c *withdrawCmd) Run(ctx context.Context) error {
 	return c.callOrigins(func(client *ingest.Client) error {
 		w, err := client.Withdraw(ctx, c.Name)
-		if err != nil {
+		if err = cmp.Or(err, client.Unknown(c.Name, w)); err != nil {
 			return err
 		}
 		fmt.Printf("%s: withdrawn on %s\n", cmp.Or(strings.Join(w.FullNames, ", "), c.Name), strings.Join(w.SavedOn, " and "))

@@ -284,10 +284,15 @@ func (c *Client) withdraw(ctx context.Context, name, path string) (all Withdrawa
 		}
 	}
 	all.FullNames = slices.Compact(slices.Sorted(slices.Values(all.FullNames)))
-	if err == nil && len(all.FullNames) == 0 && len(answers) == len(c.origins) {
-		err = Refuse(http.StatusNotFound, "nothing was withdrawn: no origin has %s", name)
-	}
 	return all, err
+}
+
+// Unknown follows a withdrawal by a full name, and fails if every origin has said that it never had such a take.
+func (c *Client) Unknown(name string, w Withdrawal) error {
+	if len(w.FullNames) == 0 && len(c.Absent(w.SavedOn)) == 0 {
+		return Refuse(http.StatusNotFound, "nothing was withdrawn: no origin has %s", name)
+	}
+	return nil
 }
 
 // Absent names the origins that are not among those that have saved something.

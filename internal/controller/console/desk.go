@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -59,7 +60,8 @@ func editReplay(w http.ResponseWriter, r *http.Request, origins *ingest.Client) 
 
 func withdrawReplay(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
 	slog.Info("an operator withdraws a replay", "replay", r.PathValue("name"), "from", r.RemoteAddr)
-	return origins.WithdrawReplay(r.Context(), r.PathValue("name"))
+	withdrawal, err := origins.WithdrawReplay(r.Context(), r.PathValue("name"))
+	return withdrawal, cmp.Or(err, origins.Unknown(r.PathValue("name"), withdrawal))
 }
 
 func event(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
