@@ -113,3 +113,18 @@ func TestBugALinkAndAnEdgeThatLeaveTheVenueLeaveTheStatus(t *testing.T) {
 	h.Signal(syscall.SIGHUP, h.Running()...)
 	await("1 of 1 up")
 }
+
+// edgeMetrics is those that only the leader of a venue with shared links exports.
+func edgeMetrics(t *testing.T) (lines string) {
+	h := newHall(t, cluster.EdgeVenue(t, 1, 1, 1, 30_000))
+	defer h.Close()
+	h.Open()
+	rig.Eventually(t, func() error {
+		page, err := h.Ops("c0", "/metrics")
+		if lines = strings.Join(regexp.MustCompile(`(?m)^kestrel_hall_edge_.*`).FindAllString(page, -1), "\n"); lines == "" {
+			return errors.Join(err, errors.New("no metrics of edges"))
+		}
+		return nil
+	})
+	return lines
+}

@@ -108,7 +108,7 @@ func (h *hall) drain(t *testing.T) {
 
 func (h *hall) metrics(t *testing.T) {
 	// This one exists only while a link is in trouble, and the console's own tests have seen it.
-	scraped := "kestrel_hall_link_trouble{"
+	scraped := "kestrel_hall_link_trouble{\n" + edgeMetrics(t)
 	for _, n := range h.Nodes() {
 		_, page := ask(nil, http.MethodGet, "http://"+n.Ops+"/metrics", "")
 		scraped += "\n" + page

@@ -97,6 +97,7 @@ func TestDrillHoldsEveryPromiseAsTheLeaderAndALinkFail(t *testing.T) {
 	t.Logf("%s", out)
 	must(t, err)
 	wantRehearsed(t, dir, true)
+	wantAudience(t, dir)
 }
 
 func TestDrillHoldsEveryPromiseAsAnEdgeFails(t *testing.T) {

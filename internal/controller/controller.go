@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/counter"
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
@@ -35,6 +36,7 @@ type Controller struct {
 	store   *store.Store
 	metrics metrics
 	loss    *lossNote
+	counter *counter.Counter
 	started time.Time // the zero of the controller's monotonic clock
 
 	stopping atomic.Bool
@@ -60,7 +62,7 @@ func New(n *node.Node) (*Controller, error) {
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
 		sessions: map[plan.EdgeID]*session{}, callers: map[plan.EdgeID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
-	c.intake.SealKey = n.Keys.SealKey
+	c.intake.SealKey, c.counter = n.Keys.SealKey, counter.New(n, c.peers)
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
 	peer.HandleLarge(c.peers, contactsPath, c.contacts)
 	var err error
@@ -104,8 +106,12 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
 	parts.Go(func() error { c.followRevocations(ctx); return nil })
+	parts.Go(func() error { c.counter.Run(ctx); return nil })
 	return parts.Wait()
 }
+
+// Counter keeps the report of the night.
+func (c *Controller) Counter() *counter.Counter { return c.counter }
 
 func (c *Controller) now() time.Duration { return time.Since(c.started) }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -19,8 +20,8 @@ import (
 const (
 	// callTime is how long one controller has to answer before the next is asked.
 	callTime = 3 * time.Second
-	// handoverTime allows for a node that takes all of its time not to answer.
-	handoverTime   = 8 * time.Second
+	// patientTime is for a call that asks other nodes, one of which takes all of its time not to answer.
+	patientTime    = 8 * time.Second
 	maxAnswerBytes = 16 << 20
 )
 
@@ -81,6 +82,28 @@ func (c *Client) Viewer(ctx context.Context, subject string) (viewer Viewer, err
 		return c.call(ctx, console, http.MethodGet, "/api/v1/viewers/"+url.PathEscape(subject), nil, &viewer)
 	})
 	return viewer, err
+}
+
+// Report is that of the current event, or of one so many back. It asks each controller in turn until one has no doubts, and failing
+// that gives the fullest answer.
+func (c *Client) Report(ctx context.Context, back int) (best audience.Report, err error) {
+	err = c.any(func(console string) error {
+		var r audience.Report
+		if err := c.callWithin(ctx, patientTime, console, http.MethodGet, fmt.Sprint("/api/v1/report?back=", back), nil, &r); err != nil {
+			return err
+		}
+		if r.Doubts == nil || r.All.Minutes >= best.All.Minutes {
+			best = r
+		}
+		if r.Doubts != nil {
+			return errors.New(r.Doubts[0])
+		}
+		return nil
+	})
+	if best.Doubts != nil {
+		return best, nil
+	}
+	return best, err
 }
 
 // Drain moves the viewers off a link or an edge, or lets them back. Every try names the version that it follows, so one that was given up

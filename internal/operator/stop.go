@@ -35,7 +35,7 @@ func (c *Client) CanStop(ctx context.Context, name string, away []string) error 
 	var h Handover
 	err := c.any(func(console string) error {
 		h = Handover{}
-		if err := c.callWithin(ctx, handoverTime, console, http.MethodGet, "/api/v1/nodes/"+url.PathEscape(name)+"/handover", nil, &h); err != nil {
+		if err := c.callWithin(ctx, patientTime, console, http.MethodGet, "/api/v1/nodes/"+url.PathEscape(name)+"/handover", nil, &h); err != nil {
 			return err
 		} else if h.Status.HallUnknown != "" {
 			return errors.New(h.Status.HallUnknown)

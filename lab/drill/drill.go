@@ -79,7 +79,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	}
 	h.countWires()
 	h.noteDelays()
-	return h.finishPost(ctx)
+	return errors.Join(h.finishPost(ctx), h.keepAudience(ctx))
 }
 
 // begin waits for the players, and tells them time 0.

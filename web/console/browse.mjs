@@ -70,6 +70,11 @@ await sees("There is none.");
 await page.getByLabel("Title").fill("W".repeat(60));
 await press("Cut");
 await page.locator("#library").getByText("WWW").waitFor();
+await sees("1,200 fans");
+await sees("<b>Pitch</b>");
+const [report] = await Promise.all([context.waitForEvent("page"), page.getByRole("link", { name: "Page" }).click()]);
+await report.getByRole("img", { name: "Fans watching" }).waitFor();
+await report.close();
 
 // Another site, open in the same browser, cannot ride on the session.
 const other = createServer((_, response) => response.end("<title>A link's page</title>")).listen(0, "127.0.0.1");

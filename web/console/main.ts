@@ -7,6 +7,7 @@ import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
 import { showLibrary } from "./library";
 import { showLinks } from "./links";
+import { showNight } from "./night";
 import { runDesk, showFeeds } from "./replay";
 import { followViewer, showViewers } from "./search";
 
@@ -44,7 +45,17 @@ async function refresh() {
   showSignIn(false);
   smooth(last);
   page.classList.remove("stale");
-  for (const show of [showHealth, showFigures, showEdges, showLinks, showChosen, showFeeds, showLibrary, showViewers])
+  for (const show of [
+    showHealth,
+    showFigures,
+    showEdges,
+    showLinks,
+    showChosen,
+    showNight,
+    showFeeds,
+    showLibrary,
+    showViewers,
+  ])
     show(last);
   await followViewer();
 }

@@ -18,9 +18,6 @@ import (
 // The replay operator's pictures come from the origins over the production network. They take nothing from the links,
 // and are there when the fans' network is full.
 
-// video is an answer that is not JSON.
-type video []byte
-
 // camera is one as the origin that has its newest picture holds it.
 type camera struct {
 	ingest.Camera
@@ -79,5 +76,5 @@ func (c *console) preview(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refuse(answer.StatusCode, "%v", answer.Err())
 	}
 	w.Header().Set(ingest.PartsHeader, answer.Header.Get(ingest.PartsHeader))
-	return video(answer.Bytes), nil
+	return document{"video/mp4", answer.Bytes}, nil
 }

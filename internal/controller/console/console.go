@@ -47,6 +47,7 @@ type console struct {
 	node       *node.Node
 	controller Controller
 	revoker    revoker
+	counter    Counter
 	origins    *http.Client
 	flights    singleflight.Group
 	sessions   sessions
@@ -62,7 +63,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return c.Run(ctx) })
 	both.Go(func() error {
-		served := &console{node: n, controller: c, revoker: c, origins: newOriginClient(n)}
+		served := &console{node: n, controller: c, revoker: c, counter: c.Counter(), origins: newOriginClient(n)}
 		return served.serve(ctx, served.handler())
 	})
 	return both.Wait()
@@ -109,6 +110,7 @@ func (c *console) handler() http.Handler {
 	mux.Handle("DELETE /api/v1/session", call(c.signOut))
 	for pattern, answer := range map[string]call{
 		"GET /api/v1/status":                   c.status,
+		"GET /api/v1/report":                   c.report,
 		"GET /api/v1/viewers/{subject}":        c.viewer,
 		"GET /api/v1/links/{name}/drain":       c.about(namedLink, c.wish),
 		"PUT /api/v1/links/{name}/drain":       c.about(namedLink, c.drain),
@@ -132,7 +134,13 @@ func (c *console) handler() http.Handler {
 	return guard(mux)
 }
 
-// call answers one request with a value for JSON, with video, with nothing, or with an error.
+// document is an answer that is already encoded.
+type document struct {
+	mediaType string
+	bytes     []byte
+}
+
+// call answers one request with a value for JSON, with a document, with nothing, or with an error.
 type call func(w http.ResponseWriter, r *http.Request) (any, error)
 
 func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -147,9 +155,9 @@ func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if value == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
-	} else if bytes, ok := value.(video); ok {
-		w.Header().Set("Content-Type", "video/mp4")
-		_, _ = w.Write(bytes) // it fails only if the caller has gone
+	} else if d, ok := value.(document); ok {
+		w.Header().Set("Content-Type", d.mediaType)
+		_, _ = w.Write(d.bytes) // it fails only if the caller has gone
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -7,11 +7,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
 
 // These are the console's figures, for Prometheus. Only the leader exports them, so a sum over controllers counts
-// nothing twice. No label names a viewer or a feed: the ladder and the links bound them all.
+// nothing twice. No label names a viewer.
 var (
 	viewersDesc   = prometheus.NewDesc("kestrel_hall_viewers", "Viewers by the bitrate of their grant.", []string{"kbps"}, nil)
 	linksDesc     = prometheus.NewDesc("kestrel_hall_links", "Links by state.", []string{"state"}, nil)
@@ -19,13 +20,38 @@ var (
 	edgeDesc      = prometheus.NewDesc("kestrel_hall_edge_state", "1 for the state of each edge of the shared links.", []string{"edge", "state"}, nil)
 	edgeLinksDesc = prometheus.NewDesc("kestrel_hall_edge_links", "Links that the plan has an edge send on.", []string{"edge"}, nil)
 	edgeSentDesc  = prometheus.NewDesc("kestrel_hall_edge_bytes_per_second", "The payload that an edge sends.", []string{"edge"}, nil)
+	feedDesc      = prometheus.NewDesc("kestrel_feed_viewers", "Fans who are watching a feed now.", []string{"feed"}, nil)
 	ratesDesc     = prometheus.NewDesc("kestrel_hall_link_bytes_per_second", "A link's payload: declared, granted and sent.", []string{"link", "rate"}, nil)
 )
 
+// eventFigures are the report's, for the whole event and for each feed. They are gauges, since a new event clears them.
+var eventFigures = []eventFigure{
+	newEventFigure("fans", "Tickets that have had a picture", func(r audience.Row) float64 { return float64(r.Fans) }),
+	newEventFigure("peak_viewers", "The most fans at once", func(r audience.Row) float64 { return float64(r.Peak) }),
+	newEventFigure("views", "Taps that came to a picture", func(r audience.Row) float64 { return float64(r.Views) }),
+	newEventFigure("watched_seconds", "Time on screens", func(r audience.Row) float64 { return r.Minutes * 60 }),
+	newEventFigure("stalled_seconds", "Time in stalls", func(r audience.Row) float64 { return r.StalledS }),
+	newEventFigure("wait_p99_seconds", "The wait of the slowest 1% of viewings", func(r audience.Row) float64 { return r.WaitP99S }),
+}
+
+type eventFigure struct {
+	all, byFeed *prometheus.Desc
+	value       func(audience.Row) float64
+}
+
+func newEventFigure(name, help string, value func(audience.Row) float64) eventFigure {
+	help += ", in this event."
+	return eventFigure{prometheus.NewDesc("kestrel_event_"+name, help, nil, nil), prometheus.NewDesc("kestrel_feed_"+name, help, []string{"feed"}, nil), value}
+}
+
 // Describe implements prometheus.Collector.
 func (c *console) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{viewersDesc, linksDesc, troubleDesc, edgeDesc, edgeLinksDesc, edgeSentDesc, ratesDesc} {
+	for _, desc := range []*prometheus.Desc{viewersDesc, linksDesc, troubleDesc, edgeDesc, edgeLinksDesc, edgeSentDesc, feedDesc, ratesDesc} {
 		out <- desc
+	}
+	for _, figure := range eventFigures {
+		out <- figure.all
+		out <- figure.byFeed
 	}
 }
 
@@ -40,6 +66,16 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 	}
 	for rung, count := range s.viewers().ByRung {
 		gauge(viewersDesc, count, strconv.Itoa(int(s.venue.Ladder[rung])))
+	}
+	event := c.counter.Summary()
+	for _, figure := range eventFigures {
+		out <- prometheus.MustNewConstMetric(figure.all, prometheus.GaugeValue, figure.value(event.All))
+		for _, feed := range event.Feeds {
+			out <- prometheus.MustNewConstMetric(figure.byFeed, prometheus.GaugeValue, figure.value(feed), feed.Name)
+		}
+	}
+	for _, feed := range event.Feeds {
+		gauge(feedDesc, int(feed.Watching), feed.Name)
 	}
 	for _, e := range s.edges() {
 		gauge(edgeDesc, 1, e.Name, string(e.State))

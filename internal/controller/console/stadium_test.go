@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
@@ -102,6 +103,17 @@ func (s *stadium) FreshSnapshot(ctx context.Context, _ bool) controller.Snapshot
 }
 
 func (s *stadium) Contacts(context.Context, string) ([]string, error) { return nil, nil }
+
+func (s *stadium) Summary() audience.Report {
+	count, main := audience.New(audience.Event{}), plan.KeyOf("main")
+	names := audience.Venue{Ladder: plan.Ladder{800}, Feeds: map[plan.FeedKey]audience.Label{main: {Name: "main", Title: "<b>Pitch</b>"}}}
+	for viewer := range plan.ViewerID(1200) {
+		count.Take(time.Now(), plan.Tally{Viewer: viewer, Viewings: []plan.Viewing{{Feed: main, PlayedMs: []int{30_000}}}}, names)
+	}
+	return count.Report(time.Now())
+}
+
+func (s *stadium) Report(context.Context, int) (audience.Report, error) { return s.Summary(), nil }
 
 // drains needs the lock.
 func (s *stadium) drains() map[store.Target]*bool {
@@ -214,7 +226,7 @@ func serveStadium(t testing.TB, edges, links, viewers int) served {
 			}
 			return err
 		})
-		c := &console{node: n, controller: s.stadium, origins: newOriginClient(n)}
+		c := &console{node: n, controller: s.stadium, counter: s.stadium, origins: newOriginClient(n)}
 		return c.serve(ctx, wantVersions(t, c.handler()))
 	})
 	return s

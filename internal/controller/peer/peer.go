@@ -107,8 +107,12 @@ func HandleQuery[Answer any](p *Peers, path string, answer func(context.Context,
 
 // HandleLarge is Handle for an answer of megabytes.
 func HandleLarge[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error)) {
-	noQuery := func(ctx context.Context, _ url.Values) (Answer, error) { return answer(ctx) }
-	handle(p, path, noQuery, func(w io.Writer, a any) error { return gob.NewEncoder(w).Encode(a) })
+	HandleLargeQuery(p, path, func(ctx context.Context, _ url.Values) (Answer, error) { return answer(ctx) })
+}
+
+// HandleLargeQuery is HandleLarge for a question whose path ends in a query.
+func HandleLargeQuery[Answer any](p *Peers, path string, answer func(context.Context, url.Values) (Answer, error)) {
+	handle(p, path, answer, func(w io.Writer, a any) error { return gob.NewEncoder(w).Encode(a) })
 }
 
 func handle[Answer any](p *Peers, path string, answer func(context.Context, url.Values) (Answer, error), encode func(io.Writer, any) error) {

@@ -154,16 +154,25 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 	c.stalled() // the set-up does not count
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	evening, end := context.WithCancel(ctx)
+	var acting sync.WaitGroup
 	for _, f := range c.fans {
-		go func() {
-			if err := f.act(ctx, clock); err != nil {
+		acting.Go(func() {
+			if err := f.act(evening, clock); err != nil {
 				fail(err)
 			}
-		}()
+		})
 	}
 	profiled := make(chan error, 1)
 	go func() { profiled <- c.Profile.take(ctx, clock) }()
 	c.watch(ctx, clock, line)
+	end()
+	acting.Wait()
+	for _, f := range c.fans {
+		if f.phone != nil {
+			f.phone.Leave() // as a page does when it is closed
+		}
+	}
 	return errors.Join(<-profiled, context.Cause(ctx))
 }
 

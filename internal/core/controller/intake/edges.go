@@ -62,6 +62,14 @@ func (v Venue) Vet(edge plan.EdgeID, b *proto.Batch) (reports []LinkReports) {
 	return reports
 }
 
+// Tallies is each link's quota of those in a batch that has been through Vet.
+func (v Venue) Tallies(b *proto.Batch) (all []plan.Tally) {
+	for _, l := range b.Links {
+		all = append(all, l.Tallies[:min(len(l.Tallies), Quota(v.serves(l.Status.Link)))]...)
+	}
+	return all
+}
+
 // once keeps the first word on each link, or an edge could have a link's quota many times over.
 func once[T any](words []T, linkOf func(T) plan.LinkID) []T {
 	seen := map[plan.LinkID]bool{}

@@ -1,0 +1,163 @@
+// Package counter keeps a controller's report of the night: it gives package core/audience the phones' tallies, the origins' names for
+// feeds and events (origins.go), a disk (disk.go) and the other controllers (peers.go).
+//
+// Every controller is sent every tally, and counts by itself. Nothing here is in the way of a plan.
+package counter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+const (
+	// maxQueued is the tallies of a stadium in 10 s. A controller that falls further behind drops the rest, and later ones make up for them.
+	maxQueued = 500_000
+	// Every catchUpEvery a controller compares its counts with the others', and every saveEvery it writes those that have changed.
+	catchUpEvery, saveEvery = 2 * time.Second, 15 * time.Second
+)
+
+// ErrNoEvent means that no report is kept of an event so far back.
+var ErrNoEvent = errors.New("no report goes back so many events")
+
+// Counter is safe for concurrent use.
+type Counter struct {
+	node     *node.Node
+	peers    *peer.Peers
+	origins  origins       // only count uses it
+	loaded   chan struct{} // is closed once the disk has been read
+	catching sync.Mutex    // is held while counts are fetched, so that many callers fetch once
+
+	queueMu sync.Mutex // guards queue and queued, which counts its tallies
+	queue   []arrival
+	queued  int
+
+	mu sync.Mutex // guards counts, and all that is in them
+	// counts has one for each event, in order. The last is the current one's.
+	counts []*audience.Count
+}
+
+type arrival struct {
+	at      time.Time
+	tallies []plan.Tally
+}
+
+// New does nothing until Run, but adds its calls to the peer port.
+func New(n *node.Node, peers *peer.Peers) *Counter {
+	c := &Counter{node: n, peers: peers, origins: newOrigins(n), loaded: make(chan struct{})}
+	c.counts = []*audience.Count{audience.New(audience.Event{})}
+	peer.HandleLarge(peers, marksPath, func(context.Context) (marks, error) {
+		if !c.awaitDisk() {
+			return nil, errors.New("its disk does not answer")
+		}
+		return c.marks(), nil
+	})
+	peer.HandleLargeQuery(peers, countPath, c.serveCount)
+	return c
+}
+
+// Take keeps the tallies, and never waits.
+func (c *Counter) Take(tallies []plan.Tally) {
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	if len(tallies) > 0 && c.queued < maxQueued {
+		c.queue, c.queued = append(c.queue, arrival{time.Now(), tallies}), c.queued+len(tallies)
+	}
+}
+
+// Run returns soon after ctx has ended, even if the disk hangs.
+func (c *Counter) Run(ctx context.Context) {
+	defer c.origins.http.CloseIdleConnections()
+	keeping, stopKeeping := context.WithCancel(context.WithoutCancel(ctx))
+	saved := make(chan struct{})
+	go func() { defer close(saved); c.keepOnDisk(keeping) }()
+	var comparing sync.WaitGroup
+	comparing.Go(func() {
+		for ok := true; ok; ok = sleep.For(ctx, catchUpEvery) {
+			c.catchUp(ctx)
+		}
+	})
+	for ok := true; ok; {
+		ok = sleep.For(ctx, plan.Slot)
+		c.count(ctx)
+	}
+	comparing.Wait()
+	stopKeeping()
+	select {
+	case <-saved:
+	case <-time.After(time.Second):
+	}
+}
+
+// count asks the origins after it has emptied the queue, so they can name every feed that those phones have played.
+func (c *Counter) count(ctx context.Context) {
+	c.queueMu.Lock()
+	queue := c.queue
+	c.queue, c.queued = nil, 0
+	c.queueMu.Unlock()
+	event, feeds := c.origins.ask(ctx, queue)
+	file := c.node.Venue()
+	v := audience.Venue{Ladder: file.Ladder, Feeds: feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
+	for _, l := range file.Links {
+		v.Links[l.ID] = l.Name
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.begin(event)
+	for _, a := range queue {
+		for _, t := range a.tallies {
+			c.current().Take(a.at, t, v)
+		}
+	}
+}
+
+// current needs mu.
+func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
+
+// begin does nothing unless the event is a new one. It needs mu.
+func (c *Counter) begin(event audience.Event) {
+	if event.Started.After(c.current().Event.Started) {
+		c.counts = append(c.counts, c.current().Next(time.Now(), event))
+	}
+}
+
+// Summary is this controller's own of the current event, and so may be incomplete.
+func (c *Counter) Summary() audience.Report {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current().Summary(time.Now())
+}
+
+// Report is that of the current event, or of one so many back. It first catches up with the other controllers.
+func (c *Counter) Report(ctx context.Context, back int) (audience.Report, error) {
+	unheard := c.catchUp(ctx)
+	if !c.awaitDisk() {
+		unheard = append(unheard, "its own disk")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	kept := c.counts
+	if len(kept) > 1 && len(kept[0].Periods) == 0 { // nobody watched before the first event
+		kept = kept[1:]
+	}
+	earlier := len(kept) - 1 - back
+	if back < 0 || earlier < 0 {
+		return audience.Report{}, fmt.Errorf("%w: %d are kept before the current one", ErrNoEvent, len(kept)-1)
+	}
+	r := kept[earlier].Report(time.Now())
+	r.Venue, r.Earlier = c.node.Venue().Name, earlier
+	if 2*len(unheard) >= len(c.peers.Names()) {
+		r.Doubts = append(r.Doubts, fmt.Sprintf("%s may have missed some of the event, and cannot compare with %s", c.node.Name, strings.Join(unheard, " or ")))
+	}
+	return r, nil
+}

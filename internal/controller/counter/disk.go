@@ -1,0 +1,97 @@
+package counter
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// folder, in the data folder, has a file for each event. It is the audience.Count as a gob, in gzip, whose checksum finds damage.
+const folder = "reports"
+
+func (c *Counter) encode(started time.Time) ([]byte, error) {
+	var plain, packed bytes.Buffer
+	c.mu.Lock()
+	err := ErrNoEvent
+	if i, found := c.find(started); found {
+		err = gob.NewEncoder(&plain).Encode(c.counts[i])
+	}
+	c.mu.Unlock()
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
+	_, _ = packer.Write(plain.Bytes())                        // Close reports any failure
+	err = errors.Join(err, packer.Close())
+	return packed.Bytes(), err
+}
+
+func decode(packed []byte) (count *audience.Count, err error) {
+	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	plain, err := io.ReadAll(unpacker)
+	if err != nil {
+		return nil, err
+	}
+	err = gob.NewDecoder(bytes.NewReader(plain)).Decode(&count)
+	return count, err
+}
+
+// keepOnDisk reads the saved counts, and then saves those that change, for the last time when ctx ends.
+func (c *Counter) keepOnDisk(ctx context.Context) {
+	dir, saved := filepath.Join(c.node.DataDir, folder), map[string]mark{}
+	files, _ := os.ReadDir(dir)                   // there is none before the first fan
+	for _, file := range slices.Backward(files) { // the newest first, or an event that is over would be counted on meanwhile
+		packed, _ := os.ReadFile(filepath.Join(dir, file.Name())) // decode fails too
+		count, err := decode(packed)
+		if err != nil {
+			slog.Warn("cannot read a report, so it is taken from the other controllers", "file", file.Name(), "error", err)
+			continue
+		}
+		saved[file.Name()] = mark{Taken: count.Taken, Over: len(count.Fans) == 0}
+		c.adopt(count)
+	}
+	close(c.loaded)
+	for ok := true; ok; {
+		ok = sleep.For(ctx, saveEvery)
+		for _, m := range c.marks() {
+			name := m.Started.UTC().Format("20060102-150405.000") + ".gob.gz"
+			if was, has := saved[name]; m.Started.IsZero() && m.Taken == 0 || has && was.Taken == m.Taken && was.Over == m.Over {
+				continue
+			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
+				slog.Warn("cannot save the report of the night", "error", err)
+			} else {
+				saved[name] = m
+			}
+		}
+	}
+}
+
+func (c *Counter) save(path string, m mark) error {
+	packed, err := c.encode(m.Started)
+	if err = errors.Join(err, atomicfile.MakeFolder(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(path, packed)
+}
+
+// awaitDisk tells whether the saved counts have been read.
+func (c *Counter) awaitDisk() bool {
+	select {
+	case <-c.loaded:
+		return true
+	case <-time.After(askTime):
+		return false
+	}
+}

@@ -1,0 +1,73 @@
+package counter
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+const (
+	// originTime is how long the tallies wait for an origin that is paused.
+	originTime = plan.Slot
+	// listEvery is how often the feeds are listed while phones tell of no new one, since titles change.
+	listEvery = 10 * time.Second
+)
+
+// origins knows what the feeds and the event are called.
+type origins struct {
+	node *node.Node
+	http *http.Client
+	// feeds keeps those that have been withdrawn, of which phones may yet tell.
+	feeds    map[plan.FeedKey]audience.Label
+	listedAt time.Time
+}
+
+func newOrigins(n *node.Node) origins {
+	transport := &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Origin), TLSHandshakeTimeout: fetchTime, DialContext: (&net.Dialer{Timeout: askTime}).DialContext}
+	return origins{node: n, http: &http.Client{Transport: transport}, feeds: map[plan.FeedKey]audience.Label{}}
+}
+
+// ask gives the newest event that any origin knows of, and names for the feeds in some tallies.
+func (o *origins) ask(ctx context.Context, queue []arrival) (event audience.Event, _ map[plan.FeedKey]audience.Label) {
+	ctx, cancel := context.WithTimeout(ctx, originTime)
+	defer cancel()
+	list := len(queue) > 0 && time.Since(o.listedAt) > listEvery || slices.ContainsFunc(queue, o.hasNewFeed)
+	all := o.node.Venue().Origins
+	events, lists := make([]audience.Event, len(all)), make([][]ingest.Status, len(all))
+	var asking sync.WaitGroup
+	for i, origin := range all {
+		get := func(path string, answer any) { // one that fails adds nothing
+			asking.Go(func() { _ = httpcall.Get(ctx, o.http, "https://"+origin.Address+path, ingest.MaxAnswerBytes, answer) })
+		}
+		if get("/v1/event", &events[i]); list {
+			o.listedAt = time.Now()
+			get("/v1/feeds", &lists[i])
+		}
+	}
+	asking.Wait()
+	for _, s := range slices.Concat(lists...) {
+		label := audience.Label{Name: media.ParseID(s.FullName).Feed, Title: s.Title, Kind: "replay"}
+		if s.Length == 0 {
+			label.Kind = "camera"
+		}
+		o.feeds[plan.KeyOf(label.Name)] = label
+	}
+	return slices.MaxFunc(events, func(a, b audience.Event) int { return a.Started.Compare(b.Started) }), o.feeds
+}
+
+func (o *origins) hasNewFeed(a arrival) bool {
+	return slices.ContainsFunc(a.tallies, func(t plan.Tally) bool {
+		return slices.ContainsFunc(t.Viewings, func(v plan.Viewing) bool { return o.feeds[v.Feed].Name == "" })
+	})
+}

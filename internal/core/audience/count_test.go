@@ -1,0 +1,191 @@
+package audience
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+var (
+	kickOff      = time.Date(2031, 5, 1, 20, 0, 0, 0, time.UTC)
+	camera, goal = plan.KeyOf("main"), plan.KeyOf("goal")
+	hall         = Venue{
+		Ladder: plan.Ladder{1000, 4000}, Links: map[plan.LinkID]string{1: "north", 2: "south"},
+		Feeds: map[plan.FeedKey]Label{camera: {Name: "main"}, goal: {Name: "goal"}},
+	}
+)
+
+func at(seconds int) time.Time { return kickOff.Add(time.Duration(seconds) * time.Second) }
+
+func copyOf(t testing.TB, c *Count) (copied *Count) {
+	var file bytes.Buffer
+	if err := errors.Join(gob.NewEncoder(&file).Encode(c), gob.NewDecoder(&file).Decode(&copied)); err != nil {
+		t.Fatal(err)
+	}
+	return copied
+}
+
+func TestOneFansEvening(t *testing.T) {
+	c := New(Event{})
+	take := func(seconds int, session uint32, link plan.LinkID, viewings ...plan.Viewing) {
+		c.Take(at(seconds), plan.Tally{Viewer: 7, Session: session, Links: []plan.LinkID{link, link, 99}, Viewings: viewings}, hall)
+	}
+	live := plan.Viewing{Feed: camera, Ended: true, WaitedMs: 250, StartMs: 50, PlayedMs: []int{6000, 12_000}}
+	sought := plan.Viewing{Feed: camera, Sought: true, WaitedMs: 30, StartMs: 30, PlayedMs: []int{6000}}
+	take(6, 1, 1, plan.Viewing{Feed: camera, WaitedMs: 50, StartMs: 50, PlayedMs: []int{6000}})
+	take(7, 1, 1)
+	take(25, 1, 2, live, sought)
+	take(31, 2, 2, plan.Viewing{Feed: goal, WaitedMs: 10, StartMs: 10, PlayedMs: []int{0, 6000}}) // after a reload
+	take(32, 2, 2)
+
+	r := c.Report(at(60))
+	want := Row{
+		Fans: 1, Peak: 1, Views: 2, Viewings: 3, Minutes: 0.5, MeanKbps: 2800,
+		StartS: 0.09, StalledS: 0.2, WaitP50S: 0.03, WaitP95S: 0.25, WaitP99S: 0.25, WaitMaxS: 0.25,
+	}
+	if r.All != want {
+		t.Errorf("got  %+v\nwant %+v", r.All, want)
+	}
+	var rows []string
+	for _, row := range slices.Concat(r.Feeds, r.Links, r.Periods) {
+		rows = append(rows, fmt.Sprint(row.Name, " ", row.Views, row.Minutes, row.WaitMaxS))
+	}
+	if got, want := strings.Join(rows, ","), "main 1 0.4 0.25,goal 1 0.1 0.01,north 1 0.1 0.25,south 1 0.4 0.03, 1 0.1 0.25, 0 0.3 0.03, 1 0.1 0.01"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+type sent struct {
+	at    time.Time
+	tally plan.Tally
+}
+
+// evening has fans who tally every 2 s and tap now and then, and who all leave in the end. It also returns each viewing as it ended.
+func evening(rng *rand.Rand, fans, seconds int) (all []sent, truth []plan.Viewing) {
+	viewings := make([][]plan.Viewing, fans)
+	for second := 0; second < seconds+20; second += 2 {
+		for id, mine := range viewings {
+			if len(mine) == 0 || second < seconds && rng.IntN(8) == 0 {
+				start := rng.IntN(400)
+				mine = append(mine, plan.Viewing{Feed: []plan.FeedKey{camera, camera, goal}[rng.IntN(3)], WaitedMs: start, StartMs: start, PlayedMs: []int{0, 0}})
+			}
+			if open := &mine[len(mine)-1]; second < seconds {
+				stall := max(0, rng.IntN(30_000)-29_000)
+				open.PlayedMs, open.WaitedMs = slices.Clone(open.PlayedMs), open.WaitedMs+stall
+				open.PlayedMs[rng.IntN(2)] += 2000 - stall
+			}
+			for i := range mine {
+				mine[i].Ended = i < len(mine)-1 || second >= seconds
+			}
+			first := max(0, len(mine)-plan.MaxTallied)
+			viewings[id], all = mine, append(all, sent{at(second), plan.Tally{
+				Viewer: plan.ViewerID(id), First: first, Links: []plan.LinkID{1, 2}, Viewings: slices.Clone(mine[first:]),
+			}})
+		}
+	}
+	return all, slices.Concat(viewings...)
+}
+
+func TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal(t *testing.T) {
+	for seed := range uint64(10) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		tallies, truth := evening(rng, 50, 300)
+		c, older := New(Event{}), New(Event{})
+		for i, s := range tallies {
+			if rng.IntN(4) > 0 {
+				c.Take(s.at, s.tally, hall)
+			}
+			if rng.IntN(4) == 0 {
+				c.Take(s.at, tallies[rng.IntN(i+1)].tally, hall)
+			}
+			if i%1000 == 0 {
+				older = copyOf(t, c)
+			} else if i%1000 == 70 {
+				c = older
+			}
+		}
+		var playedMs, stalledMs int64
+		var waits []int
+		for _, v := range truth {
+			playedMs, stalledMs, waits = playedMs+int64(v.PlayedMs[0]+v.PlayedMs[1]), stalledMs+int64(v.WaitedMs-v.StartMs), append(waits, v.WaitedMs)
+		}
+		slices.Sort(waits)
+		got, p99 := c.Report(at(400)).All, float64(waits[len(waits)*99/100])/1000
+		if got.Fans != 50 || got.Peak != 50 || int(got.Views) != len(truth) || got.Minutes != minutes(playedMs) ||
+			got.StalledS != float64(stalledMs)/1000 || math.Abs(got.WaitP99S/p99-1) > 0.004 {
+			t.Errorf("seed %d: got %+v, want %d views, %d ms played, %d stalled and a wait of %v s", seed, got, len(truth), playedMs, stalledMs, p99)
+		}
+	}
+}
+
+func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
+	tally := func(ms int) plan.Tally {
+		return plan.Tally{Viewings: []plan.Viewing{{Feed: goal, Ended: true, PlayedMs: []int{6000}}, {Feed: camera, WaitedMs: 900, PlayedMs: []int{ms}}}}
+	}
+	first := New(Event{})
+	first.Take(at(0), tally(30_000), hall)
+	second := first.Next(at(1), Event{Started: at(1)})
+	second.Take(at(6), tally(36_000), hall)
+	if got := first.Report(at(7)).All; got.Minutes != 0.6 || got.Views != 2 || len(first.Fans) > 0 {
+		t.Errorf("the first has %+v, and the fans %v", got, first.Fans)
+	}
+	if got := second.Report(at(7)); got.All != (Row{Fans: 1, Views: 1, Viewings: 1, Minutes: 0.1, MeanKbps: 1000}) || len(got.Feeds) != 1 {
+		t.Errorf("the second has %+v", got)
+	}
+}
+
+func TestALiarWeighsLittleAndFillsNothing(t *testing.T) {
+	c := New(Event{})
+	for i := range 7200 {
+		lie := plan.Viewing{Feed: plan.FeedKey(i), WaitedMs: math.MaxInt32, PlayedMs: slices.Repeat([]int{math.MaxInt32}, plan.MaxRungs)}
+		c.Take(at(i/2), plan.Tally{Session: uint32(i), First: i << 10, Links: []plan.LinkID{plan.LinkID(i)}, Viewings: slices.Repeat([]plan.Viewing{lie}, 8)}, hall)
+	}
+	r := c.Report(at(3600))
+	if r.All.Minutes+r.All.StalledS/60 > 121 || r.All.Viewings > 1920 || len(r.Feeds) != 1 || len(r.Links) != 2 || len(c.Fans[0].Sessions) > maxSessions {
+		t.Errorf("in an hour it has made %+v, %d feeds and %d links", r.All, len(r.Feeds), len(r.Links))
+	}
+}
+
+func TestAnEventOfAWeekKeepsFewPeriods(t *testing.T) {
+	c := New(Event{})
+	for minute := range 7 * 24 * 60 {
+		c.Take(at(60*minute), plan.Tally{Viewings: []plan.Viewing{{Feed: camera, WaitedMs: minute, PlayedMs: []int{60_000 * minute}}}}, hall)
+	}
+	r, sum := c.Report(at(0)), 0.0
+	for _, row := range r.Periods {
+		sum += row.Minutes
+	}
+	if len(r.Periods) > maxPeriods || sum != r.All.Minutes || r.Periods[0].WaitP50S != r.All.WaitMaxS {
+		t.Errorf("%d periods have %v minutes of %v, and begin with %+v", len(r.Periods), sum, r.All.Minutes, r.Periods[0])
+	}
+}
+
+func BenchmarkAStadium(b *testing.B) {
+	tallies, _ := evening(rand.New(rand.NewPCG(1, 0)), 100_000, 10)
+	var c *Count
+	b.Run("take", func(b *testing.B) {
+		for b.Loop() {
+			c = New(Event{})
+			for _, s := range tallies[:500_000] {
+				c.Take(s.at, s.tally, hall)
+			}
+		}
+		b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/10, "cores")
+	})
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			var file bytes.Buffer
+			_ = gob.NewEncoder(&file).Encode(c)
+			b.ReportMetric(float64(file.Len()), "bytes")
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package audience
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A tally is a phone's own word, so each ticket has allowances. They are more than a fan needs, and keep a liar's weight near a fan's.
+const (
+	// A ticket may account for twice the time that passes, as two screens would, and may save up savedTime.
+	screens, savedTime = 2, time.Minute
+	// It may begin a viewing each tapEvery, and save up savedTaps for a spell of scrubbing.
+	tapEvery, savedTaps = 2 * time.Second, 120
+	// maxSessions is how many players of one ticket are remembered.
+	maxSessions = 8
+	// goneAfter is when a silent phone is no longer taken to be watching. It allows for one tally that is lost.
+	goneAfter = 2*proto.TallyEvery + 2*plan.Slot
+)
+
+// fan is one ticket.
+type fan struct {
+	HeardMs int64
+	// TimeMs and TapsMs are what is left of its allowances.
+	TimeMs, TapsMs int64
+	Links          []plan.LinkID
+	// Feeds are those that it has played in this event.
+	Feeds []plan.FeedKey
+	// Sessions has the one that was heard last at its end.
+	Sessions []session
+	listed   bool // in Count.watching
+}
+
+// session is one life of a player. Its viewings before the number First are counted for good.
+type session struct {
+	ID       uint32
+	First    int
+	Viewings []viewing
+}
+
+type viewing struct {
+	// These are the highest totals that have been told.
+	PlayedMs          [plan.MaxRungs]int32
+	WaitedMs, StartMs int32
+	Ended             bool
+
+	Feed plan.FeedKey
+	// Counted says that its CountedWaitMs is among the waits of its Feed, its Links and the period in which it Began.
+	// Viewed says that it is among the views too, if it ever will be.
+	Counted, Viewed      bool
+	CountedWaitMs, Began int64
+	Links                []plan.LinkID
+}
+
+func newFan(now time.Time) *fan {
+	return &fan{HeardMs: now.UnixMilli(), TimeMs: savedTime.Milliseconds(), TapsMs: savedTaps * tapEvery.Milliseconds()}
+}
+
+func (f *fan) hear(now time.Time) {
+	passed := max(0, now.UnixMilli()-f.HeardMs)
+	f.HeardMs, f.TimeMs = now.UnixMilli(), min(f.TimeMs, savedTime.Milliseconds())+screens*passed
+	f.TapsMs = min(f.TapsMs+passed, savedTaps*tapEvery.Milliseconds())
+}
+
+// spend returns as much of some time as the allowance covers.
+func (f *fan) spend(ms int64) int64 {
+	ms = min(ms, f.TimeMs)
+	f.TimeMs -= ms
+	return ms
+}
+
+func (f *fan) mayTap() bool {
+	may := f.TapsMs >= tapEvery.Milliseconds()
+	if may {
+		f.TapsMs -= tapEvery.Milliseconds()
+	}
+	return may
+}
+
+// watch notes that the fan has played a feed. Each answer is 1 or 0.
+func (f *fan) watch(feed plan.FeedKey) (firstOfAll, firstOfFeed int64) {
+	if len(f.Feeds) == 0 {
+		firstOfAll = 1
+	}
+	if !slices.Contains(f.Feeds, feed) {
+		f.Feeds, firstOfFeed = append(f.Feeds, feed), 1
+	}
+	return firstOfAll, firstOfFeed
+}
+
+// watches tells whether the fan has had a picture in this event, and has a viewing open.
+func (f *fan) watches(now time.Time) (plan.FeedKey, bool) {
+	if len(f.Feeds) == 0 || now.Sub(time.UnixMilli(f.HeardMs)).Abs() > goneAfter {
+		return 0, false
+	}
+	all := f.Sessions[len(f.Sessions)-1].Viewings
+	if len(all) == 0 {
+		return 0, false
+	}
+	return all[len(all)-1].Feed, !all[len(all)-1].Ended
+}
+
+// session finds one or begins it, and makes it the last.
+func (f *fan) session(id uint32) *session {
+	s := session{ID: id}
+	if i := slices.IndexFunc(f.Sessions, func(s session) bool { return s.ID == id }); i >= 0 {
+		s = f.Sessions[i]
+		f.Sessions = slices.Delete(f.Sessions, i, i+1)
+	} else if len(f.Sessions) == maxSessions {
+		f.Sessions = slices.Delete(f.Sessions, 0, 1)
+	}
+	f.Sessions = append(f.Sessions, s)
+	return &f.Sessions[len(f.Sessions)-1]
+}
+
+// find is for a tally that begins with the number first. It is nil for a viewing that a later tally has already left out.
+func (s *session) find(first, number int) *viewing {
+	if first > s.First {
+		s.Viewings, s.First = slices.Delete(s.Viewings, 0, min(first-s.First, len(s.Viewings))), first
+	}
+	if number < s.First {
+		return nil
+	}
+	for len(s.Viewings) <= number-s.First {
+		s.Viewings = append(s.Viewings, viewing{})
+	}
+	return &s.Viewings[number-s.First]
+}
+
+// beginEvent keeps only the totals.
+func (f *fan) beginEvent() {
+	f.Feeds, f.Links, f.listed = nil, nil, false
+	for _, s := range f.Sessions {
+		for i, v := range s.Viewings {
+			s.Viewings[i] = viewing{PlayedMs: v.PlayedMs, WaitedMs: v.WaitedMs, StartMs: v.StartMs, Ended: v.Ended}
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package fans
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+func (h *fansHall) report(arguments ...string) (r audience.Report) {
+	h.t.Helper()
+	said, err := h.command(node.OperatorFolder, append([]string{"report", "--json"}, arguments...)...)
+	if err = errors.Join(err, json.Unmarshal([]byte(said), &r)); err != nil {
+		h.t.Fatalf("%v: %s", err, said)
+	}
+	return r
+}
+
+// wantReportOf holds a report to the parts that the phones' players were given.
+func (h *fansHall) wantReportOf(fans []*fansPhone, r audience.Report) {
+	h.t.Helper()
+	for _, row := range append(r.Feeds, r.All) {
+		var watchers, views, seconds, kbit float64
+		for _, p := range fans {
+			before := views
+			for _, v := range p.history() {
+				if row.Name != "" && v.feed != row.Name || len(v.parts) == 0 {
+					continue
+				}
+				views++
+				for _, part := range v.parts {
+					shown := max(0, min(part.takes, v.to-part.plays))
+					seconds, kbit = seconds+shown, kbit+shown*float64(h.ladder[part.Ref.Rung])
+				}
+			}
+			watchers += min(views-before, 1)
+		}
+		if float64(row.Fans) != watchers || float64(row.Views) != views || !(math.Abs(row.Minutes*60/seconds-1) < 0.01) || math.Abs(float64(row.MeanKbps)*seconds/kbit-1) > 0.01 {
+			h.t.Errorf("at %.1f s the report has %+v, and %v fans had %v views of %.3f minutes at %.0f kbit/s", h.now(), row, watchers, views, seconds/60, kbit/seconds)
+		}
+	}
+	if int(r.All.Peak) != len(fans) || len(r.Links) != h.links || r.Doubts != nil {
+		h.t.Errorf("at %.1f s the peak is %d, with %d links and the doubts %q", h.now(), r.All.Peak, len(r.Links), r.Doubts)
+	}
+}
+
+// No controller sees all of this night.
+func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
+	h, fans := fansOpenOnEdges(t)
+	rig.Must(t, h.cutReplay("main", "goal", 6))
+	rng := rand.New(rand.NewPCG(1, 0))
+	tapFor := func(seconds float64) {
+		for end := h.now() + seconds; h.now() < end; h.wait(0.25) {
+			fans[rng.IntN(len(fans))].tap([]string{"main", "goal"}[rng.IntN(2)])
+		}
+	}
+	for _, server := range [][]string{{"c2", "e2"}, {"c1", "e1", "o1"}, {"c0", "e0", "o0"}} {
+		tapFor(4)
+		h.kill(server...)
+		h.Wipe(server[0])
+		tapFor(3)
+		h.start(server...)
+		h.AwaitReady(server...)
+	}
+	for _, p := range fans {
+		p.tap("")
+	}
+	h.wait(2)
+	r := h.report()
+	h.wantReportOf(fans, r)
+	if metrics, _ := h.Ops(h.leader(), "/metrics"); !strings.Contains(metrics, fmt.Sprintf("kestrel_feed_views{feed=%q} %d\n", r.Feeds[1].Name, r.Feeds[1].Views)) {
+		t.Errorf("the leader's metrics lack the views of %+v", r.Feeds[1])
+	}
+
+	h.end(syscall.SIGTERM, h.names('c')...)
+	h.Wipe("c0")
+	h.start("c0")
+	h.within(10, "P68", "a controller that is alone says so", h.says("c0 may have missed some of the event", "report"))
+	h.start("c1")
+	h.Await("/healthz", "c1")
+	h.within(10, "P68", "it has the other's figures", h.says("24 fans watched", "report"))
+	h.wantReportOf(fans, h.report())
+	h.verdict()
+}

@@ -1,0 +1,50 @@
+// The report of the night in brief, with links to the whole of it.
+import { call } from "./api";
+import { count, find, make, say } from "./dom";
+
+const REFRESH_MS = 5000;
+const SHOWN_FEEDS = 5;
+
+interface Row {
+  name?: string;
+  title?: string;
+  fans?: number;
+  peak: number;
+  views: number;
+  minutes: number;
+  wait_p99_s: number;
+}
+
+interface Report {
+  earlier: number;
+  doubts?: string[];
+  all: Row;
+  feeds: Row[];
+}
+
+let askedAt = -Infinity;
+
+/** Is called with each status, and keeps the last figures while the controller gives no new ones. */
+export function showNight() {
+  if (performance.now() < askedAt + REFRESH_MS) return;
+  askedAt = performance.now();
+  call<Report>("GET", "report?brief").then(show, () => {});
+}
+
+function show({ all, feeds, doubts, earlier }: Report) {
+  const house = `${count(all.fans ?? 0)} fans, ${count(all.peak)} at the peak.`;
+  const words = [`${house} The slowest 1% waited ${all.wait_p99_s.toFixed(2)} s.`, ...(doubts ?? [])];
+  say(find("#night > p"), words.join(" "), doubts ? "warn" : "");
+  find("#earlier").hidden = earlier === 0;
+  find("#night table").replaceChildren(
+    ...[{ ...all, title: "All" }, ...feeds.slice(0, SHOWN_FEEDS)].map((row) =>
+      make(
+        "tr",
+        "",
+        make("td", "", row.title ?? row.name ?? ""),
+        make("td", "dim", `${count(row.views)} views`),
+        make("td", "dim", `${count(Math.round(row.minutes))} min`),
+      ),
+    ),
+  );
+}
