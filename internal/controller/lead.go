@@ -181,7 +181,7 @@ func (l *leader) solve(id plan.ID) {
 	unlock := l.lockCaughtUp() // so that the plan has every batch that came in time
 	began := l.now()
 	venue := l.node.Topology()
-	problem, taken := l.placer.Pose(began, id, &l.intake, venue, l.reign.Last().Senders), l.intake.Taken()
+	problem, taken := l.placer.Pose(began, id, &l.intake, venue, l.reign.Last()), l.intake.Taken()
 	unlock()
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, problem.Reports, problem.Links, l.reign.Last())

@@ -26,12 +26,15 @@ func TestEveryMutantOfTheHandoverIsCaught(t *testing.T) {
 	const handover = core + "controller/placement/handover.go"
 	for _, m := range []struct{ name, file, rule, without string }{
 		{"no wait", handover, "!h.over(now, next.Edge, in.Edges)", "false"},
-		{"a wait that is a slot short", handover, "plan.GrantLife + plan.GrantLife/100", "plan.GrantLife - plan.Slot"},
+		{"a wait that is a slot short", handover, "hs.datedBy + expiry(plan.Steady)", "hs.datedBy + expiry(plan.Steady) - plan.Slot"},
 		{"a silent edge is taken for dead", handover, "edge != to &&", "edge != to && edges[edge].Alive &&"},
 		{"any plan counts as a release", handover, "edges[edge].Accepted.Before(h.since)", "edges[edge].Accepted.Epoch == 0"},
-		{"a new leader ends a handover at once", handover, "handover{nil, in.Plan, hs.datedBy + expiry}", "handover{}"},
+		{"a new leader ends a handover at once", handover, "handover{nil, in.Plan, expiresAt}", "handover{}"},
+		{"final grants need not be accepted", handover, "in.Edges[last.Edge].Accepted == in.LastPlan", "true"},
+		{"final grants need not have ended", handover, "now >= hs.datedBy+expiry(plan.Final)", "now > 0"},
+		{"final grants last as long as others", core + "link/handover.go", "sender.Stage.GrantLife()", "plan.Steady.GrantLife()"},
 		{"grants are dated from the claim", core + "controller/placement/placement.go", "max(p.handovers.datedBy, dated)", "min(p.handovers.datedBy, dated)"},
-		{"an edge that lets a link go keeps its grants", core + "link/control.go", "	l.turn(now)\n	l.ledger.Fence(", "	if table.Withheld { return }; l.turn(now)\n	l.ledger.Fence("},
+		{"an edge that lets a link go keeps its grants", core + "link/control.go", "	l.Turn(now)\n	l.ledger.Fence(", "	if table.Withheld { return }; l.Turn(now)\n	l.ledger.Fence("},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			mutant.MustFail(t, m.file, m.rule, m.without, "promise 1: booked twice", "NoHandover", 500)

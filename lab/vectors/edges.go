@@ -36,6 +36,11 @@ func (e *evening) handOver() {
 		if e.about(8 * time.Second) {
 			e.senders[i].Edge, e.senders[i].Backup = edges[e.IntN(len(edges))], edges[e.IntN(len(edges))]
 		}
+		if s := &e.senders[i]; s.Stage == plan.Steady && e.about(15*time.Second) {
+			s.Stage = plan.Calling
+		} else if s.Stage == plan.Calling && e.about(2*time.Second) {
+			s.Edge, s.Backup, s.Stage = s.Backup, s.Edge, plan.Steady
+		}
 		if e.about(30 * time.Second) {
 			e.senders[i].Link = plan.LinkID(e.IntN(len(e.senders) + 1))
 		}
@@ -51,7 +56,7 @@ func (e *evening) handOver() {
 func (l *link) place() *proto.Placement {
 	if l.senders != nil && l.fault != unplanned {
 		s := l.senders[l.id]
-		l.placement = &proto.Placement{Link: s.Link, Edge: s.Edge, Backup: s.Backup, Born: l.grant.Born}
+		l.placement = &proto.Placement{Link: s.Link, Edge: s.Edge, Backup: s.Backup, Born: l.grant.Born, Moving: s.Stage != plan.Steady}
 		if l.fault == altersGrants {
 			l.placement.Edge, l.placement.Born = edges[l.IntN(len(edges))], l.now+l.between(-3*time.Second, time.Second)
 		}

@@ -24,6 +24,11 @@ export enum PathState {
 }
 export const UNLIMITED = 1000000;
 export const GUESS = 20000;
+export enum Stage {
+  Steady = 0,
+  Calling = 1,
+  Final = 2,
+}
 export const MAX_TALLIED = 8;
 
 export const NONCE_BYTES = 16;
@@ -258,7 +263,7 @@ export const Status = c.message(
     }),
     statements: c.list(2, c.blob(2048)),
     placement: c.trailing(
-      c.record({ link: c.upTo(65535), edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis }),
+      c.record({ link: c.upTo(65535), edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis, moving: c.flag }),
     ),
   }),
 );

@@ -67,7 +67,7 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	v := l.viewers[id]
 	grant.Waiting = grant.Waiting || v != nil && v.waits
 	standing := Standing{
-		Grant: grant, Granted: granted, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied(),
+		Grant: grant, Granted: granted, Planned: l.servesAllRungs(now), Draining: l.leaving(now) || l.supply.setAside && l.supply.unsupplied(),
 	}
 	if l.ledger.Fresh(now) {
 		standing.Spares = l.control.spares

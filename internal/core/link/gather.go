@@ -51,7 +51,7 @@ func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) &&
 // isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
 // lowers them by its ceiling alone.
 func (l *Link) isSound(now time.Duration) bool {
-	return l.ledger.Fresh(now) && !l.Governor.LowestOnly() && !l.supply.lowestOnly.On()
+	return l.planned(now) && !l.Governor.LowestOnly() && !l.supply.lowestOnly.On()
 }
 
 // quiet tells whether the path must be written to before the next review. A thrifty link takes all the time that a phone waits,

@@ -224,6 +224,8 @@ func (p *Phone) standbyDelay(c *clock, a *path, failing bool) (_ time.Duration, 
 		return redialPause, true
 	case failing || astray || !c.reached(a.waryUntil):
 		return 0, true
+	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(p.config.Edges, a.placement.Backup):
+		return unhurried / 2, true
 	}
 	// If no path hears plans, one is enough to look for them.
 	first := slices.IndexFunc(p.paths.all, func(other *path) bool { return other.stage == connected })

@@ -114,6 +114,8 @@ type EdgeStatus struct {
 	Leaving bool
 	// Overloaded says that the process is short of processor time, and Deaf that it hears no origin.
 	Overloaded, Deaf bool
+	// Slow says that video has reached it slower than it plays, and has not since been seen to keep up.
+	Slow bool
 }
 
 // Behind is how far behind the camera some phones play: the time from a picture's reaching an origin to its being on screen.

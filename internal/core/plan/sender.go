@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // EdgeID names an edge: a server that phones dial. It comes from the edge's certificate. A link that has a public address of
@@ -17,9 +18,35 @@ type Sender struct {
 	Backup EdgeID
 	// Pending says that another edge may still hold grants for the link, so that this plan gives none.
 	Pending bool
+	Stage   Stage
 }
 
-// Senders is sorted by link.
+// Stage is how far an orderly move of a link to its Backup has got. Edge sends, with grants, in all of them.
+type Stage uint8
+
+const (
+	// Steady links are not moving.
+	Steady Stage = iota
+	// Calling has the link's phones open a second connection, to the backup.
+	Calling
+	// Final is Calling, with grants that end before the next plan is made. So that plan can give the backup its own at once.
+	Final
+)
+
+// beatSlack is by how much two solves may be less than a whole number of slots apart, and a link still change hands in the second.
+const beatSlack = 20 * time.Millisecond
+
+// GrantLife is how long an edge honours a plan's grants for a shared link. They end just ahead of a solve, even by a clock that is
+// 1% slow, since the next sender would otherwise wait for a whole slot more.
+func (s Stage) GrantLife() time.Duration {
+	life := GrantLife
+	if s == Final {
+		life = Slot
+	}
+	return life*99/100 - beatSlack
+}
+
+// Senders is sorted by link. A plan has those of the shared links alone.
 type Senders []Sender
 
 // Of finds one link's.

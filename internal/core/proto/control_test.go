@@ -26,7 +26,7 @@ func controlStream() (messages []Message, stream []byte) {
 		},
 		&Heard{},
 		&Fence{Epoch: 3, Signature: "signed"},
-		&Orders{ID: id, Signature: "signed", Born: -time.Second, Senders: plan.Senders{{Link: 7, Edge: 1, Backup: 2, Pending: true}}, Tables: []Table{{Link: 7, Drain: true, SetAside: true, Spares: []plan.LinkID{8, 6}, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}}}},
+		&Orders{ID: id, Signature: "signed", Born: -time.Second, Senders: plan.Senders{{Link: 7, Edge: 1, Backup: 2, Pending: true, Stage: plan.Final}}, Tables: []Table{{Link: 7, Drain: true, SetAside: true, Spares: []plan.LinkID{8, 6}, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}}}},
 	}
 	for _, m := range messages {
 		stream = AppendFramed(stream, m)

@@ -34,6 +34,7 @@ func (m *Orders) code(c *coder) {
 		edgeID(c, &s.Edge)
 		edgeID(c, &s.Backup)
 		flag(c, &s.Pending)
+		upTo(c, &s.Stage, plan.Final)
 	})
 	list(c, &m.Tables, maxLinks, func(c *coder, t *Table) { t.code(c) })
 }

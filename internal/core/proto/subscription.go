@@ -134,6 +134,8 @@ type Placement struct {
 	Edge, Backup plan.EdgeID
 	// Born is a time on the phone's own clock at which the plan that says so had not yet been made.
 	Born time.Duration
+	// Moving says that Backup is about to become the sender, so the phone should connect to it as well.
+	Moving bool
 }
 
 // MaxStatements is the most in a Status.
@@ -209,5 +211,6 @@ func (m *Status) code(c *coder) {
 		edgeID(c, &p.Edge)
 		edgeID(c, &p.Backup)
 		millis(c, &p.Born)
+		flag(c, &p.Moving)
 	})
 }

@@ -35,6 +35,7 @@ func (l Link) AllEdges() []plan.EdgeID { return slices.Clone(l.Edges) }
 // Topology does not change, and is safe for concurrent use.
 type Topology struct {
 	links     []Link
+	movable   []Link
 	edges     []plan.EdgeID
 	shared    map[plan.EdgeID][]plan.LinkID
 	unlocated int // how many of the links are
@@ -47,7 +48,9 @@ func New(links ...Link) *Topology {
 	slices.SortFunc(t.links, func(a, b Link) int { return cmp.Compare(a.ID, b.ID) })
 	t.shared = map[plan.EdgeID][]plan.LinkID{}
 	for _, l := range t.links {
-		t.edges = append(t.edges, l.Edges...)
+		if t.edges = append(t.edges, l.Edges...); l.Shared {
+			t.movable = append(t.movable, l)
+		}
 		for _, edge := range l.Edges {
 			if l.Shared {
 				t.shared[edge] = append(t.shared[edge], l.ID)
@@ -61,6 +64,9 @@ func New(links ...Link) *Topology {
 
 // Links is sorted by ID, and must not be changed.
 func (t *Topology) Links() []Link { return t.links }
+
+// Shared is the same, without the links that have edges of their own.
+func (t *Topology) Shared() []Link { return t.movable }
 
 // Edges is sorted, and must not be changed.
 func (t *Topology) Edges() []plan.EdgeID { return t.edges }

@@ -81,6 +81,7 @@ export class Steerer {
       sender !== a.edge && this.edges.includes(sender) && (sender !== a.shunned || c.reached(a.shunnedUntil));
     if ((failing || astray) && paths.best === Grade.Good) return REDIAL_PAUSE;
     if (failing || astray || !c.reached(a.waryUntil)) return 0;
+    if (a.placement?.moving && sender === a.edge && this.edges.includes(a.placement.backup)) return UNHURRIED / 2;
     const first = paths.all.find(({ connected }) => connected);
     return missesPlans(a) && (a === first || paths.all.some(hearsPlans)) ? UNHURRIED : undefined;
   }

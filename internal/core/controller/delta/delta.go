@@ -64,11 +64,11 @@ func (w *writer) senders(all plan.Senders) {
 	w.tag(0, senders)
 	w.b = binary.AppendUvarint(w.b, uint64(len(all)))
 	for _, s := range all {
-		var pending uint16
+		state := uint16(s.Stage) << 1
 		if s.Pending {
-			pending = 1
+			state |= 1
 		}
-		for _, n := range []uint16{uint16(s.Link), uint16(s.Edge), uint16(s.Backup), pending} {
+		for _, n := range []uint16{uint16(s.Link), uint16(s.Edge), uint16(s.Backup), state} {
 			w.b = binary.AppendUvarint(w.b, uint64(n))
 		}
 	}
@@ -111,7 +111,8 @@ func (r *reader) senders(base plan.Senders) (all plan.Senders) {
 	}
 	for range r.number(uint64(len(r.b))) {
 		link, edge, backup := r.number(math.MaxUint16), r.number(math.MaxUint16), r.number(math.MaxUint16)
-		all = append(all, plan.Sender{Link: plan.LinkID(link), Edge: plan.EdgeID(edge), Backup: plan.EdgeID(backup), Pending: r.number(1) == 1})
+		state := r.number(uint64(plan.Final)<<1 | 1)
+		all = append(all, plan.Sender{Link: plan.LinkID(link), Edge: plan.EdgeID(edge), Backup: plan.EdgeID(backup), Pending: state&1 == 1, Stage: plan.Stage(state >> 1)})
 	}
 	return all
 }

@@ -140,6 +140,9 @@ func (in *Intake) Place(now time.Duration, senders plan.Senders) {
 	for _, s := range senders {
 		if was := in.sender(s.Link); was.Edge != s.Edge || was.disputed {
 			moved[s.Link] = true
+			if old, next := in.link(s.Link), in.word(route{s.Link, s.Edge}); !s.Pending && old != nil && next != nil && next.Guest {
+				next.Status = old.Status // which stands until the new sender has heard that it is one
+			}
 		}
 		in.setSender(now, sender{Sender: s})
 	}

@@ -82,6 +82,9 @@ func (in *Intake) takeLink(now time.Duration, link Link) {
 	if !known {
 		in.links = slices.Insert(in.links, i, Link{})
 	}
+	if s := in.sender(link.Link); link.Guest && s.Edge == link.Edge && known && now < min(s.since+plan.GrantLife, in.placedUntil) {
+		link.Status = in.links[i].Status // see Place
+	}
 	link.reporting = in.links[i].reporting
 	in.noteSupply(now, &link, &in.links[i])
 	in.links[i] = link

@@ -76,6 +76,20 @@ func (in *Intake) connected(link plan.LinkID, viewer plan.ViewerID) bool {
 	return listed
 }
 
+// Arrived counts the phones that are watching over a link from its sender, and those of them that another edge has on it too.
+func (in *Intake) Arrived(link plan.LinkID, at plan.EdgeID) (arrived, all int) {
+	there := in.rosters[link][at]
+	for viewer := range in.sendersRoster(link) {
+		if e := in.viewers[viewer]; e != nil && sealed(e.report) && e.report.Phase != plan.Idle && e.isUp(link) {
+			if _, listed := there[viewer]; listed {
+				arrived++
+			}
+			all++
+		}
+	}
+	return arrived, all
+}
+
 func (in *Intake) sendersRoster(link plan.LinkID) roster {
 	return in.rosters[link][in.sender(link).Edge]
 }

@@ -49,8 +49,7 @@ func Divide(p plan.Plan, reports []plan.Report) Parts {
 // Orders is an edge's part, as far as the plan has it. It uses the memory of spent orders again.
 func (ps Parts) Orders(edge plan.EdgeID, venue *topology.Topology, spent *proto.Orders) *proto.Orders {
 	orders, links := &proto.Orders{ID: ps.ID}, ps.links[edge]
-	own := venue.Link(plan.LinkID(edge))
-	if _, listed := slices.BinarySearch(venue.Edges(), edge); !listed && !own.Shared {
+	if own := venue.Link(plan.LinkID(edge)); !own.Shared && len(venue.SharedBy(edge)) == 0 {
 		links = []plan.LinkID{own.ID}
 	}
 	for _, link := range links {

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -13,7 +12,7 @@ import (
 //
 //	evenness * (the sum of the edges' loads squared) / (2 * their mean) + (the pairs of one phone's paths that share an edge)
 //
-// A link whose edge is unfit goes at once to its backup, where its phones already are. Any other moves only if that lowers the cost
+// A link whose edge is unfit goes to its backup, where its phones go too. Any other moves only if that lowers the cost
 // by more than the move itself is worth. The cost cannot fall for ever, so while the crowd stands still the moves come to an end.
 //
 // Backups are placed in the same way, once for each edge, in the venue as it would be without that edge. So its links would spread
@@ -24,158 +23,190 @@ const (
 	idleLoad = 32
 	// evenness makes a gap of a quarter of the mean load between two edges worth a shared edge for all of a link's viewers.
 	evenness = 4
-	// leastGain is what a move must gain for each of the link's viewers, who pay for it with a handshake and a slot without grants.
+	// leastGain is what a move must gain for each of the link's viewers, who pay for it with a handshake.
 	leastGain = 0.25
 	// One link in moveShare may move in a slot without need. An edge that returns to two others has its third of them in 4 s.
 	moveShare = 24
 )
 
-// balance chooses every link's edge and backup.
-func balance(in Input, crowd *topology.Crowd, h health) plan.Senders {
-	links := in.Topology.Links()
-	v := venue{crowd: crowd, health: h, on: make(map[plan.LinkID]plan.EdgeID, len(links)), loads: map[plan.EdgeID]int{}}
-	var movable []topology.Link
-	for _, l := range links {
-		if v.on[l.ID] = l.Edges[0]; len(l.Edges) > 1 {
-			movable, v.mean = append(movable, l), v.mean+float64(v.load(l.ID))/float64(len(l.Edges))
+// nowhere is no edge.
+const nowhere = -1
+
+// venue is one way of placing the links. It is kept from plan to plan only for its memory.
+type venue struct {
+	crowd *topology.Crowd
+	on    [1 << 16]int32 // by link: 1 + its edge, or 0
+	edges []edgeLoad     // by ID
+	mean  float64
+}
+
+type edgeLoad struct {
+	fitness fitness
+	load    int
+	shared  int // with the link that is being priced
+}
+
+// candidate is a link that is to be placed.
+type candidate struct {
+	*topology.Link
+	history *linkHistory
+	load    int
+	// kept are the edges that it would rather have, the first most. It may not have without. All may be nowhere.
+	kept    [2]int
+	without int
+	// pending links have phones that have just lost a sender, and are not moved again without need.
+	pending bool
+}
+
+// balance chooses the edge that each shared link should have, and its backup.
+func (v *venue) balance(in Input, crowd *topology.Crowd, h health, ms moves) plan.Senders {
+	links, edges := in.Topology.Shared(), in.Topology.Edges()
+	*v = venue{crowd: crowd, edges: make([]edgeLoad, int(edges[len(edges)-1])+1)}
+	for _, id := range edges {
+		v.edges[id].fitness = h[id].fitness
+	}
+	all, backups := make([]candidate, len(links)), make([]int, len(links))
+	for i, l := range links {
+		c := candidate{Link: &links[i], history: ms[l.ID], load: idleLoad + crowd.Viewers(l.ID), kept: [2]int{nowhere, nowhere}, without: nowhere}
+		if last, known := in.Last.Of(l.ID); known {
+			if c.kept, c.pending = [2]int{int(last.Edge), int(last.Backup)}, last.Pending; last.Stage != plan.Steady {
+				slices.Reverse(c.kept[:])
+			}
+		}
+		all[i], backups[i], v.mean = c, c.kept[1], v.mean+float64(c.load)/float64(len(l.Edges))
+	}
+	v.place(all)
+
+	senders, byEdge := make(plan.Senders, len(links)), map[int][]int{}
+	for i, l := range links {
+		edge := v.edgeOf(l.ID)
+		senders[i] = plan.Sender{Link: l.ID, Edge: plan.EdgeID(edge), Backup: plan.EdgeID(edge)}
+		if len(l.Edges) > 1 {
+			byEdge[edge] = append(byEdge[edge], i)
 		}
 	}
-	v.place(movable, topology.Link.AllEdges, func(link plan.LinkID) []plan.EdgeID {
-		if last, known := in.Last.Of(link); known {
-			return []plan.EdgeID{last.Edge, last.Backup}
+	for edge, places := range byEdge {
+		its := make([]candidate, len(places))
+		for j, i := range places {
+			its[j] = all[i]
+			its[j].kept, its[j].without = [2]int{backups[i], nowhere}, edge
+			v.put(&its[j], nowhere)
 		}
-		return nil
-	})
-	backups := v.backups(movable, in.Last)
-	senders := make(plan.Senders, len(links))
-	for i, l := range links {
-		senders[i] = plan.Sender{Link: l.ID, Edge: v.on[l.ID], Backup: v.on[l.ID]}
-		if backup, has := backups[l.ID]; has && h[backup].fitness < leaving {
-			senders[i].Backup = backup
+		v.place(its)
+		for j, i := range places {
+			if backup := v.edgeOf(its[j].ID); v.edges[backup].fitness < leaving {
+				senders[i].Backup = plan.EdgeID(backup)
+			}
+			v.put(&its[j], edge)
 		}
 	}
 	return senders
 }
 
-// venue is one way of placing the links.
-type venue struct {
-	crowd  *topology.Crowd
-	health health
-	on     map[plan.LinkID]plan.EdgeID
-	loads  map[plan.EdgeID]int // of the links that can move
-	mean   float64
-}
-
-func (v *venue) load(link plan.LinkID) int { return idleLoad + v.crowd.Viewers(link) }
-
-// backups places each edge's links again, without that edge.
-func (v *venue) backups(links []topology.Link, last plan.Senders) map[plan.LinkID]plan.EdgeID {
-	byEdge, backups := map[plan.EdgeID][]topology.Link{}, map[plan.LinkID]plan.EdgeID{}
-	for _, l := range links {
-		byEdge[v.on[l.ID]] = append(byEdge[v.on[l.ID]], l)
-	}
-	for edge, its := range byEdge {
-		without := venue{v.crowd, v.health, maps.Clone(v.on), maps.Clone(v.loads), v.mean}
-		others := func(l topology.Link) []plan.EdgeID {
-			return slices.DeleteFunc(l.AllEdges(), func(other plan.EdgeID) bool { return other == edge })
-		}
-		without.place(its, others, func(link plan.LinkID) []plan.EdgeID {
-			if was, known := last.Of(link); known {
-				return []plan.EdgeID{was.Backup}
-			}
-			return nil
-		})
-		for _, l := range its {
-			backups[l.ID] = without.on[l.ID]
-		}
-	}
-	return backups
-}
-
-// place puts each link on one of the edges that are allowed: on the first that it would rather keep, or else where it costs least.
+// place puts each link on the first edge that it would rather keep, if that is able, or else where it costs least.
 // It then makes the few moves that gain the most.
-func (v *venue) place(links []topology.Link, allowed func(topology.Link) []plan.EdgeID, kept func(plan.LinkID) []plan.EdgeID) {
-	var homeless []topology.Link
-	for _, l := range links {
-		delete(v.on, l.ID)
-		able := v.fittest(allowed(l), recovering)
-		if still := slices.DeleteFunc(kept(l.ID), func(e plan.EdgeID) bool { return !slices.Contains(able, e) }); len(still) > 0 {
-			v.put(l.ID, still[0])
+func (v *venue) place(links []candidate) {
+	var homeless []*candidate
+	for i := range links {
+		c := &links[i]
+		enough := max(v.bestFitness(c), recovering)
+		if kept := slices.IndexFunc(c.kept[:], func(edge int) bool {
+			return edge != nowhere && slices.Contains(c.Edges, plan.EdgeID(edge)) && v.fitness(c, edge) <= enough
+		}); kept >= 0 {
+			v.put(c, c.kept[kept])
 		} else {
-			homeless = append(homeless, l)
+			homeless = append(homeless, c)
 		}
 	}
-	for _, l := range homeless {
-		v.put(l.ID, v.cheapest(l.ID, v.fittest(allowed(l), fit)))
+	for _, c := range homeless {
+		v.put(c, v.cheapest(c))
 	}
 
 	var moves []move
-	for _, l := range links {
-		if m := v.bestMove(l, allowed(l)); m.gain > leastGain {
+	for i := range links {
+		if m := v.bestMove(&links[i]); m.gain > leastGain {
 			moves = append(moves, m)
 		}
 	}
 	slices.SortStableFunc(moves, func(a, b move) int { return cmp.Compare(b.gain, a.gain) })
 	left := 1 + len(links)/moveShare
 	for _, planned := range moves {
-		if m := v.bestMove(planned.link, allowed(planned.link)); left > 0 && m.gain > leastGain { // the moves before it have changed its gain
-			v.put(m.link.ID, m.to)
+		if m := v.bestMove(planned.link); left > 0 && m.gain > leastGain { // the moves before it have changed its gain
+			v.put(m.link, m.to)
 			left--
 		}
 	}
 }
 
-// fittest keeps the best of some edges, and any others that are good enough.
-func (v *venue) fittest(edges []plan.EdgeID, enough fitness) []plan.EdgeID {
-	best := absent
-	for _, e := range edges {
-		best = min(best, v.health[e].fitness)
+// fitness is an edge's for one link.
+func (v *venue) fitness(c *candidate, edge int) fitness {
+	switch {
+	case edge == c.without:
+		return absent + 1
+	case c.history.bars(plan.EdgeID(edge)):
+		return max(v.edges[edge].fitness, impaired)
 	}
-	return slices.DeleteFunc(edges, func(e plan.EdgeID) bool { return v.health[e].fitness > max(best, enough) })
+	return v.edges[edge].fitness
+}
+
+func (v *venue) bestFitness(c *candidate) fitness {
+	best := absent
+	for _, edge := range c.Edges {
+		best = min(best, v.fitness(c, int(edge)))
+	}
+	return best
 }
 
 type move struct {
-	link topology.Link
-	to   plan.EdgeID
+	link *candidate
+	to   int
 	gain float64
 }
 
 // bestMove gains nothing if no edge is fit.
-func (v *venue) bestMove(l topology.Link, edges []plan.EdgeID) move {
-	to := v.cheapest(l.ID, v.fittest(edges, fit))
-	if v.health[to].fitness != fit {
+func (v *venue) bestMove(c *candidate) move {
+	to := v.cheapest(c)
+	if c.pending || v.fitness(c, to) != fit {
 		return move{}
 	}
-	return move{l, to, v.cost(l.ID, v.on[l.ID]) - v.cost(l.ID, to)}
+	return move{c, to, v.cost(c, v.edgeOf(c.ID)) - v.cost(c, to)}
 }
 
-func (v *venue) cheapest(link plan.LinkID, edges []plan.EdgeID) plan.EdgeID {
-	return slices.MinFunc(edges, func(a, b plan.EdgeID) int { return cmp.Compare(v.cost(link, a), v.cost(link, b)) })
+// cheapest is among the fittest edges. It readies cost for the same link.
+func (v *venue) cheapest(c *candidate) int {
+	for _, edge := range c.Edges {
+		v.edges[edge].shared = 0
+	}
+	for _, n := range v.crowd.Neighbours(c.ID) {
+		if edge := v.edgeOf(n.Link); edge != nowhere {
+			v.edges[edge].shared += n.Viewers
+		}
+	}
+	found, best := nowhere, v.bestFitness(c)
+	for _, id := range c.Edges {
+		if edge := int(id); v.fitness(c, edge) == best && (found == nowhere || v.cost(c, edge) < v.cost(c, found)) {
+			found = edge
+		}
+	}
+	return found
 }
 
 // cost is what a link adds by being on an edge, for each unit of its load, but for a term that is the same on all.
-func (v *venue) cost(link plan.LinkID, edge plan.EdgeID) float64 {
-	others, shared := v.loads[edge], 0
-	if v.isOn(link, edge) {
-		others -= v.load(link)
+func (v *venue) cost(c *candidate, edge int) float64 {
+	others := v.edges[edge].load
+	if v.edgeOf(c.ID) == edge {
+		others -= c.load
 	}
-	for _, n := range v.crowd.Neighbours(link) {
-		if v.isOn(n.Link, edge) {
-			shared += n.Viewers
-		}
-	}
-	return evenness*float64(others)/v.mean + float64(shared)/float64(v.load(link))
+	return evenness*float64(others)/v.mean + float64(v.edges[edge].shared)/float64(c.load)
 }
 
-func (v *venue) isOn(link plan.LinkID, edge plan.EdgeID) bool {
-	on, placed := v.on[link]
-	return placed && on == edge
-}
+func (v *venue) edgeOf(link plan.LinkID) int { return int(v.on[link]) - 1 }
 
-func (v *venue) put(link plan.LinkID, edge plan.EdgeID) {
-	if from, placed := v.on[link]; placed {
-		v.loads[from] -= v.load(link)
+func (v *venue) put(c *candidate, edge int) {
+	if from := v.edgeOf(c.ID); from != nowhere {
+		v.edges[from].load -= c.load
 	}
-	v.on[link] = edge
-	v.loads[edge] += v.load(link)
+	if v.on[c.ID] = int32(edge) + 1; edge != nowhere {
+		v.edges[edge].load += c.load
+	}
 }

@@ -12,19 +12,19 @@ import (
 //
 //	If a stored plan has a link that is not Pending, no edge but that link's sender holds a grant for it from an earlier plan.
 //
-// So the stored plan is all that a new leader needs. An edge is known to hold nothing once either of these is true:
+// So the stored plan is all that a new leader needs. An edge is known to hold nothing once any of these is true:
 //
 //   - It has said that it accepted a plan which took the link from it. Its fence then refuses every older one.
+//   - It has said that it accepted the stored plan, that is the link's plan.Final one, and its short life is over.
 //   - The last plan that could have given it the link has expired. That takes no word from an edge, which may be cut off and still sending.
 //
 // A closed connection shows neither.
 
-const (
-	// expiry is plan.GrantLife on the slowest clock that an edge is taken to have, as read on the fastest that a leader is.
-	expiry = plan.GrantLife + plan.GrantLife/100
-	// followTime is how long a link's phones may take to reach its new sender and to say so, once they may have grants there.
-	followTime = 2 * plan.Slot
-)
+// followTime is how long a link's phones may take to reach its new sender and to say so, once they may have grants there.
+const followTime = 2 * plan.Slot
+
+// expiry is the life of a stage's grants on the slowest clock that an edge is taken to have, as read on the fastest that a leader is.
+func expiry(s plan.Stage) time.Duration { return s.GrantLife() + s.GrantLife()/100 }
 
 // handover is a link's change of sender.
 type handover struct {
@@ -45,24 +45,32 @@ type handovers struct {
 
 // fence marks the senders that must wait.
 func (hs *handovers) fence(now time.Duration, in Input, senders plan.Senders) {
-	for i, link := range in.Topology.Links() {
+	expiresAt := hs.datedBy + expiry(plan.Steady)
+	for i, link := range in.Topology.Shared() {
 		next := &senders[i]
 		last, known := in.Last.Of(link.ID)
 		h, begun := hs.all[link.ID]
 		switch {
-		case link.Shared && now < hs.lostUntil:
+		case now < hs.lostUntil:
 			h = handover{nil, in.Plan, hs.lostUntil}
 		case known && !last.Pending && last.Edge == next.Edge:
 			continue
+		case known && !last.Pending && hs.released(now, in, last):
+			h = handover{nil, in.Plan, now}
 		case known && !last.Pending:
-			h = handover{[]plan.EdgeID{last.Edge}, in.Plan, hs.datedBy + expiry}
+			h = handover{[]plan.EdgeID{last.Edge}, in.Plan, expiresAt}
 		case known && !begun: // an earlier leader began it, maybe from an edge that the venue no longer lists
-			h = handover{nil, in.Plan, hs.datedBy + expiry}
+			h = handover{nil, in.Plan, expiresAt}
 		case !known:
-			h = handover{link.Edges, in.Plan, hs.datedBy + expiry}
+			h = handover{link.Edges, in.Plan, expiresAt}
 		}
 		hs.all[link.ID], next.Pending = h, !h.over(now, next.Edge, in.Edges)
 	}
+}
+
+// released tells whether a link's sender has taken in its final grants, and they have ended.
+func (hs *handovers) released(now time.Duration, in Input, last plan.Sender) bool {
+	return last.Stage == plan.Final && in.Edges[last.Edge].Accepted == in.LastPlan && now >= hs.datedBy+expiry(plan.Final)
 }
 
 // over tells whether no edge but one can hold grants. If nobody knows which might, only their expiry shows that.

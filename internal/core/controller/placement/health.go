@@ -35,14 +35,20 @@ type history struct {
 	// It last seemed well at wellAt, and was last unfit at unfitAt.
 	wellAt, unfitAt time.Duration
 	rest            time.Duration // 0 if it has never been unfit
-	deserted        bool          // since it was last fit
+	deserted        bool          // since it last had a link while fit
 }
 
-// review judges every edge. settled tells whether a link's phones should by now be with its sender.
-func (h health) review(now time.Duration, in Input, settled func(plan.LinkID) bool) {
-	deserted, troubled := deserted(in, settled), 0
+// serves tells whether the edge's fans are well off until their links have moved.
+func (h *history) serves() bool { return h.fitness != impaired && h.fitness != absent }
+
+// review judges every edge.
+func (h health) review(now time.Duration, in Input, turnouts []turnout) {
+	byEdge, troubled := map[plan.EdgeID]turnout{}, 0
+	for _, t := range turnouts {
+		byEdge[t.Edge] = turnout{stayed: byEdge[t.Edge].stayed + t.stayed, left: byEdge[t.Edge].left + t.left}
+	}
 	for _, id := range in.Topology.Edges() {
-		if e := in.Edges[id]; !e.Alive || e.Leaving || e.Overloaded {
+		if e := in.Edges[id]; !e.Alive || e.Leaving || e.Overloaded || e.Slow {
 			troubled++
 		}
 	}
@@ -50,18 +56,21 @@ func (h health) review(now time.Duration, in Input, settled func(plan.LinkID) bo
 		if h[id] == nil {
 			h[id] = &history{wellAt: now}
 		}
+		phones, sends := byEdge[id]
+		deserted := phones.left > max(phones.stayed, leastDeserters)
 		switch e := in.Edges[id]; {
 		case !e.Alive:
 			h[id].seems(now, absent)
 		case e.Leaving:
 			h[id].seems(now, leaving)
 		// A venue has room for the loss of one edge. To empty a second that is only overloaded would overload the rest.
-		case e.Deaf, deserted[id], e.Overloaded && troubled == 1:
+		// If most are slow, the origins are.
+		case e.Deaf, deserted, e.Overloaded && troubled == 1, e.Slow && 2*troubled <= len(in.Topology.Edges()):
 			h[id].seems(now, impaired)
 		default:
 			h[id].seems(now, fit)
 		}
-		h[id].deserted = h[id].fitness != fit && h[id].fitness < leaving && (h[id].deserted || deserted[id])
+		h[id].deserted = !(h[id].fitness == fit && sends) && h[id].fitness < leaving && (h[id].deserted || deserted)
 	}
 }
 
@@ -89,9 +98,15 @@ func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
 	return min(max(2*h.rest, leastRest), mostRest)
 }
 
-// deserted finds the edges that most of their phones have left for another, as when one serves wrong bytes or has lost its way to
-// them. It cannot tell that itself. A link whose wire is dead counts for nothing, since no other edge reaches its phones either.
-func deserted(in Input, settled func(plan.LinkID) bool) map[plan.EdgeID]bool {
+// turnout counts the phones that use a link at its sender, and those that have left for another edge, as when the sender serves wrong
+// bytes or has lost its way to them. It cannot tell that itself. A link whose wire is dead has neither, since no edge reaches its phones.
+type turnout struct {
+	plan.Sender
+	stayed, left int
+}
+
+// turnouts has those of the links whose phones should by now be with their senders, as settled tells.
+func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 	type tally struct{ stayed, left int }
 	if len(in.Last) == 0 {
 		return nil
@@ -111,12 +126,11 @@ func deserted(in Input, settled func(plan.LinkID) bool) map[plan.EdgeID]bool {
 			}
 		}
 	}
-	byEdge, found := map[plan.EdgeID]tally{}, map[plan.EdgeID]bool{}
+	all := make([]turnout, 0, len(in.Last))
 	for _, s := range in.Last {
 		if !s.Pending && settled(s.Link) {
-			sum := tally{byEdge[s.Edge].stayed + byLink[s.Link].stayed, byEdge[s.Edge].left + byLink[s.Link].left}
-			byEdge[s.Edge], found[s.Edge] = sum, sum.left > max(sum.stayed, leastDeserters)
+			all = append(all, turnout{s, byLink[s.Link].stayed, byLink[s.Link].left})
 		}
 	}
-	return found
+	return all
 }

@@ -1,12 +1,13 @@
 // Package placement decides, for each plan, which edge sends on each link. It is pure. Times are on the leader's monotonic clock.
 //
-// Deadline order works only with one queue, so a link has one sender at a time. Three things are decided in turn:
+// Deadline order works only with one queue, so a link has one sender at a time. Four things are decided in turn:
 //
 //  1. Which edges are fit to send (health.go).
-//  2. Which of those gets each link, and which stands by for it (balance.go).
-//  3. Whether the plan may grant on a link that has changed hands (handover.go).
+//  2. Which of those should have each link, and which stands by for it (balance.go).
+//  3. How a link gets there without its fans noticing, if its sender still works (move.go).
+//  4. Whether the plan may grant on a link that has changed hands (handover.go).
 //
-// Promise 1 rests on the third alone. The first two only decide how well the hall is served.
+// Promise 1 rests on the last alone. The others only decide how well the hall is served.
 package placement
 
 import (
@@ -32,8 +33,11 @@ type Input struct {
 	// Edges lacks those that have never been heard.
 	Edges   map[plan.EdgeID]Edge
 	Reports []plan.Report
-	// Last is from the newest plan that is known to be stored.
-	Last plan.Senders
+	// Arrived is as in package intake.
+	Arrived func(plan.LinkID, plan.EdgeID) (arrived, all int)
+	// Last is from LastPlan, the newest that is known to be stored.
+	Last     plan.Senders
+	LastPlan plan.ID
 }
 
 // Placer serves one epoch.
@@ -43,23 +47,36 @@ type Placer struct {
 
 	survey    topology.Survey
 	health    health
+	moves     moves
+	venue     venue
 	handovers handovers
 }
 
 // New is for a leader whose claim has been acknowledged by now. behind says that an edge has shown a newer plan than the store had.
 func New(now time.Duration, behind bool) *Placer {
-	p := &Placer{health: health{}, handovers: handovers{datedBy: now, all: map[plan.LinkID]handover{}}}
+	p := &Placer{health: health{}, moves: moves{}, handovers: handovers{datedBy: now, all: map[plan.LinkID]handover{}}}
 	if behind {
-		p.handovers.lostUntil = now + expiry
+		p.handovers.lostUntil = now + expiry(plan.Steady)
 	}
 	return p
 }
 
-// Next returns the senders of a plan whose solve has begun by now. It has one for every link of the topology.
+// Next returns the senders of a plan whose solve has begun by now. It has one for every shared link.
 func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	p.survey.Take(in.Reports)
-	p.health.review(now, in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
-	senders := balance(in, &p.survey.Crowd, p.health)
+	if len(in.Topology.Shared()) == 0 {
+		return nil
+	}
+	turnouts := turnouts(in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
+	p.health.review(now, in, turnouts)
+	p.moves.review(now, turnouts)
+	senders := p.venue.balance(in, &p.survey.Crowd, p.health, p.moves)
+	for i, wanted := range senders {
+		last, known := in.Last.Of(wanted.Link)
+		if known && !last.Pending && last.Edge != wanted.Edge && in.Topology.MayServe(last.Edge, last.Link) && p.health[last.Edge].serves() {
+			senders[i] = p.moves.step(now, in, last, wanted, p.handovers.released(now, in, last))
+		}
+	}
 	p.handovers.fence(now, in, senders)
 	return senders
 }
@@ -70,7 +87,7 @@ func (p *Placer) Sending(dated time.Duration) { p.handovers.datedBy = max(p.hand
 // Crowd is where the viewers were when they were last counted.
 func (p *Placer) Crowd() *topology.Crowd { return &p.survey.Crowd }
 
-// Deserted lists the edges that have lost their links because most of their phones left them, and have not been tried again since.
+// Deserted lists the edges that have lost their links because most of their phones left them, and have been given none since.
 func (p *Placer) Deserted() (edges []plan.EdgeID) {
 	for id, h := range p.health {
 		if h.deserted {
@@ -88,8 +105,8 @@ type Problem struct {
 }
 
 // Pose is Next for what an intake holds. It tells the intake of the senders, and so leaves out the links that are pending.
-func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Senders) Problem {
-	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Last: last}
+func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Plan) Problem {
+	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Arrived: in.Arrived, Last: last.Senders, LastPlan: last.ID}
 	for id, e := range in.Edges() {
 		e.Leaving = e.Leaving || slices.Contains(p.Drained, id)
 		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now)}

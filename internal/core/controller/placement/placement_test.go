@@ -16,6 +16,8 @@ type leader struct {
 	Input
 	now   time.Duration
 	moves int
+	// unreached lists the edges that a link's phones cannot reach.
+	unreached map[plan.LinkID][]plan.EdgeID
 }
 
 func newLeader(edges, links, viewersPerLink int, seed uint64) *leader {
@@ -33,7 +35,13 @@ func newLeader(edges, links, viewersPerLink int, seed uint64) *leader {
 			l.Reports = append(l.Reports, plan.Report{Viewer: plan.ViewerID(len(l.Reports)), Paths: paths, Seal: plan.Seal{DateMs: 1}})
 		}
 	}
-	l.Topology = topology.New(all...)
+	l.Topology, l.unreached = topology.New(all...), map[plan.LinkID][]plan.EdgeID{}
+	l.Arrived = func(link plan.LinkID, at plan.EdgeID) (arrived, all int) {
+		if slices.Contains(l.unreached[link], at) {
+			return 0, viewersPerLink
+		}
+		return viewersPerLink, viewersPerLink
+	}
 	return l
 }
 
@@ -47,7 +55,7 @@ func (l *leader) run(d time.Duration) {
 				l.moves++
 			}
 		}
-		l.Last = next
+		l.Last, l.LastPlan = next, l.Plan
 		l.Sending(l.now)
 		for id, e := range l.Edges {
 			if e.Alive {
@@ -110,7 +118,7 @@ func TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire(t *tes
 		l.run(time.Minute)
 		before, lastGranted := l.Last, l.now
 		l.change(1, func(e *Edge) { e.Alive = false })
-		for l.run(plan.Slot); l.now <= lastGranted+plan.GrantLife; l.run(plan.Slot) {
+		for l.run(plan.Slot); l.now <= lastGranted+plan.Steady.GrantLife(); l.run(plan.Slot) {
 			for i, was := range before {
 				if is := l.Last[i]; was.Edge == 1 && (!is.Pending || l.now == lastGranted+plan.Slot && is.Edge != was.Backup) {
 					t.Fatalf("%d edges: %v after its last grants, %+v has become %+v", edges, l.now-lastGranted, was, is)
@@ -134,19 +142,69 @@ func TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire(t *tes
 	}
 }
 
-func TestAnEdgeThatStopsGivesItsLinksBackInOneSlot(t *testing.T) {
+func TestAnEdgeThatStopsGivesItsLinksBackWithNoPlanThatLacksThem(t *testing.T) {
 	l := newLeader(3, 12, 100, 1)
 	l.run(time.Minute)
 	l.change(2, func(e *Edge) { e.Leaving = true })
-	before := l.Last
-	if l.run(plan.Slot); l.on(2) > 0 || l.pending() == 0 {
-		t.Fatalf("it keeps %d links, and %d are pending", l.on(2), l.pending())
-	}
-	l.run(plan.Slot)
-	for i, was := range before {
-		if was.Edge == 2 && l.Last[i].Pending {
-			t.Errorf("%+v still waits, though its edge has accepted the plan", l.Last[i])
+	for range 2 {
+		if l.run(plan.Slot); l.pending() > 0 {
+			t.Errorf("%d links are pending", l.pending())
 		}
+	}
+	if l.on(2) > 0 {
+		t.Errorf("it keeps %d links", l.on(2))
+	}
+}
+
+func TestFinalGrantsThatTheEdgeHasNotAcceptedReleaseNothing(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	l.run(time.Minute)
+	had, accepted := l.on(2), l.Plan
+	for end := l.now + plan.Steady.GrantLife(); l.now+plan.Slot < end; {
+		l.change(2, func(e *Edge) { e.Leaving, e.Accepted = true, accepted })
+		if l.run(plan.Slot); l.on(2)+l.pending() < had {
+			t.Fatalf("of its %d links it keeps %d, and %d are pending", had, l.on(2), l.pending())
+		}
+	}
+}
+
+func TestALinkLeavesASenderThatItsPhonesCannotReachAndNeverGoesBack(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	l.run(time.Minute)
+	lost := l.Last[0].Edge
+	l.unreached[0] = []plan.EdgeID{lost}
+	for began := l.now; l.now < began+5*time.Minute; l.run(plan.Slot) {
+		state := plan.Up
+		if l.Last[0].Edge == lost {
+			state = plan.Elsewhere
+		}
+		if l.pending() > 0 || state != plan.Up && l.now > began+2*time.Second {
+			t.Fatalf("after %v: %+v", l.now-began, l.Last)
+		}
+		for _, r := range l.Reports {
+			if i := slices.IndexFunc(r.Paths, func(p plan.Path) bool { return p.Link == 0 }); i >= 0 {
+				r.Paths[i].State = state
+			}
+		}
+	}
+}
+
+func TestAnEdgeThatNoPhoneReachesIsGivenNoLink(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	l.change(0, func(e *Edge) { e.Alive = false })
+	l.run(time.Minute)
+	for _, s := range l.Last {
+		l.unreached[s.Link] = []plan.EdgeID{0}
+	}
+	l.change(0, func(e *Edge) { e.Alive = true })
+	for range 600 {
+		if l.run(plan.Slot); l.on(0) > 0 {
+			t.Fatalf("it has %d links", l.on(0))
+		}
+	}
+	clear(l.unreached)
+	if l.run(70 * time.Second); l.on(0) < 3 {
+		t.Errorf("once mended it has %d links", l.on(0))
 	}
 }
 
@@ -164,7 +222,7 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 				l.Last[i].Edge = 0
 			}
 		}
-		for l.run(plan.Slot); l.now <= claimed+plan.GrantLife; l.run(plan.Slot) {
+		for l.run(plan.Slot); l.now <= claimed+plan.Steady.GrantLife(); l.run(plan.Slot) {
 			for i, was := range before {
 				if was.Edge == 1 && !l.Last[i].Pending {
 					t.Fatalf("%s: %+v is granted %v after the claim", name, l.Last[i], l.now-claimed)
@@ -179,7 +237,7 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 
 func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
 	overload, deafen, kill := func(e *Edge) { e.Overloaded = true }, func(e *Edge) { e.Deaf = true }, func(e *Edge) { e.Alive = false }
-	well := func(*Edge) {}
+	well, slow := func(*Edge) {}, func(e *Edge) { e.Slow = true }
 	for name, c := range map[string]struct {
 		befall [3]func(*Edge)
 		keeps  bool
@@ -188,6 +246,8 @@ func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
 		"two are overloaded":                   {[3]func(*Edge){overload, overload, well}, true},
 		"it is overloaded and another is dead": {[3]func(*Edge){overload, kill, well}, true},
 		"it alone hears no origin":             {[3]func(*Edge){deafen, well, well}, false},
+		"it alone gets video slowly":           {[3]func(*Edge){slow, well, well}, false},
+		"most get video slowly":                {[3]func(*Edge){slow, slow, well}, true},
 		"none hears an origin":                 {[3]func(*Edge){deafen, deafen, deafen}, true},
 	} {
 		l := newLeader(3, 12, 100, 1)
@@ -235,9 +295,10 @@ func TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely(t *testing.T) {
 	}
 }
 
-func TestALinkWithAnEdgeOfItsOwnNeverWaits(t *testing.T) {
+// So it never waits, and the stored plans of a venue that shares no link can be read by every release.
+func TestALinkWithAnEdgeOfItsOwnHasNoSender(t *testing.T) {
 	in := Input{Plan: plan.ID{Epoch: 1, Slot: 1}, Topology: topology.New(topology.Own(7, 1000), topology.Own(3, 1000))}
-	if got, want := New(0, false).Next(0, in), (plan.Senders{{Link: 3, Edge: 3, Backup: 3}, {Link: 7, Edge: 7, Backup: 7}}); !slices.Equal(got, want) {
+	if got := New(0, false).Next(0, in); got != nil {
 		t.Errorf("got %+v", got)
 	}
 }
