@@ -12,8 +12,9 @@ type fitness int
 const (
 	fit        fitness = iota
 	recovering         // it keeps its links, but gets more only if no edge is fit
+	drained            // it is well, and operators want it empty, but not at the price of a stalled hall
 	impaired           // it runs, and fails its phones
-	leaving            // it is stopping or drained, or knows of no video yet
+	leaving            // it is stopping, or knows of no video yet
 	absent
 )
 
@@ -43,13 +44,19 @@ func (h *history) serves() bool { return h.fitness != impaired && h.fitness != a
 
 // review judges every edge.
 func (h health) review(now time.Duration, in Input, turnouts []turnout) {
-	byEdge, troubled := map[plan.EdgeID]turnout{}, 0
+	byEdge, troubled, supplied := map[plan.EdgeID]turnout{}, 0, 0 // supplied is the lead of those edges over the slow ones
 	for _, t := range turnouts {
 		byEdge[t.Edge] = turnout{stayed: byEdge[t.Edge].stayed + t.stayed, left: byEdge[t.Edge].left + t.left}
 	}
 	for _, id := range in.Topology.Edges() {
-		if e := in.Edges[id]; !e.Alive || e.Leaving || e.Overloaded || e.Slow {
+		e := in.Edges[id]
+		if !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Slow {
 			troubled++
+		}
+		if e.Alive && e.Slow {
+			supplied--
+		} else if e.Alive {
+			supplied++
 		}
 	}
 	for _, id := range in.Topology.Edges() {
@@ -61,11 +68,13 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 		switch e := in.Edges[id]; {
 		case !e.Alive:
 			h[id].seems(now, absent)
-		case e.Leaving:
+		case e.Leaving, e.Drained && (e.Deaf || e.Slow || deserted):
 			h[id].seems(now, leaving)
+		case e.Drained:
+			h[id].seems(now, drained)
 		// A venue has room for the loss of one edge. To empty a second that is only overloaded would overload the rest.
 		// If most are slow, the origins are.
-		case e.Deaf, deserted, e.Overloaded && troubled == 1, e.Slow && 2*troubled <= len(in.Topology.Edges()):
+		case e.Deaf, deserted, e.Overloaded && troubled == 1, e.Slow && supplied >= 0:
 			h[id].seems(now, impaired)
 		default:
 			h[id].seems(now, fit)
@@ -84,7 +93,7 @@ func (h *history) seems(now time.Duration, seen fitness) {
 	case seen == fit, seen == impaired && now < h.wellAt+doubtFor:
 		h.fitness = recovering
 	default:
-		if h.fitness < impaired {
+		if h.fitness < drained {
 			h.rest = h.nextRest(now, seen)
 		}
 		h.fitness, h.unfitAt = seen, now
@@ -92,7 +101,7 @@ func (h *history) seems(now time.Duration, seen fitness) {
 }
 
 func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
-	if seen == leaving || now > h.unfitAt+h.rest+mostRest {
+	if seen == leaving || seen == drained || now > h.unfitAt+h.rest+mostRest {
 		return leastRest
 	}
 	return min(max(2*h.rest, leastRest), mostRest)

@@ -24,6 +24,8 @@ type Edge struct {
 	plan.EdgeStatus
 	// Alive says that it said so lately, and is still connected.
 	Alive bool
+	// Drained says that operators want it emptied.
+	Drained bool
 }
 
 // Input is all that one plan's senders are chosen from.
@@ -42,7 +44,7 @@ type Input struct {
 
 // Placer serves one epoch.
 type Placer struct {
-	// Drained has the edges that operators want emptied. They count as leaving. The caller may change it between plans.
+	// Drained has the edges that operators want emptied. The caller may change it between plans.
 	Drained []plan.EdgeID
 
 	survey    topology.Survey
@@ -108,8 +110,7 @@ type Problem struct {
 func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Plan) Problem {
 	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Arrived: in.Arrived, Last: last.Senders, LastPlan: last.ID}
 	for id, e := range in.Edges() {
-		e.Leaving = e.Leaving || slices.Contains(p.Drained, id)
-		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now)}
+		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now), slices.Contains(p.Drained, id)}
 	}
 	senders := p.Next(now, input)
 	in.Place(now, senders)
