@@ -18,7 +18,9 @@ type Sender struct {
 	Backup EdgeID
 	// Pending says that another edge may still hold grants for the link, so that this plan gives none.
 	Pending bool
-	Stage   Stage
+	// Wait, unless it is 0, is the longest that it must stay so, from the plan's solve. Only the next leader needs it.
+	Wait  time.Duration
+	Stage Stage
 }
 
 // Stage is how far an orderly move of a link to its Backup has got. Edge sends, with grants, in all of them.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -64,12 +65,12 @@ func (w *writer) senders(all plan.Senders) {
 	w.tag(0, senders)
 	w.b = binary.AppendUvarint(w.b, uint64(len(all)))
 	for _, s := range all {
-		state := uint16(s.Stage) << 1
+		state := uint64(s.Wait)<<3 | uint64(s.Stage)<<1
 		if s.Pending {
 			state |= 1
 		}
-		for _, n := range []uint16{uint16(s.Link), uint16(s.Edge), uint16(s.Backup), state} {
-			w.b = binary.AppendUvarint(w.b, uint64(n))
+		for _, n := range []uint64{uint64(s.Link), uint64(s.Edge), uint64(s.Backup), state} {
+			w.b = binary.AppendUvarint(w.b, n)
 		}
 	}
 }
@@ -111,8 +112,11 @@ func (r *reader) senders(base plan.Senders) (all plan.Senders) {
 	}
 	for range r.number(uint64(len(r.b))) {
 		link, edge, backup := r.number(math.MaxUint16), r.number(math.MaxUint16), r.number(math.MaxUint16)
-		state := r.number(uint64(plan.Final)<<1 | 1)
-		all = append(all, plan.Sender{Link: plan.LinkID(link), Edge: plan.EdgeID(edge), Backup: plan.EdgeID(backup), Pending: state&1 == 1, Stage: plan.Stage(state >> 1)})
+		state := r.number(uint64(2*plan.GrantLife) << 3)
+		all = append(all, plan.Sender{
+			Link: plan.LinkID(link), Edge: plan.EdgeID(edge), Backup: plan.EdgeID(backup),
+			Pending: state&1 == 1, Stage: plan.Stage(state >> 1 & 3), Wait: time.Duration(state >> 3),
+		})
 	}
 	return all
 }

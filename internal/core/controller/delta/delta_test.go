@@ -21,6 +21,13 @@ func randomPlan(random *rand.Rand, slot uint64) plan.Plan {
 			p.Grants = append(p.Grants, g)
 		}
 	}
+	for link := range plan.LinkID(random.IntN(3)) {
+		s := plan.Sender{Link: link, Edge: 1, Backup: 65535, Stage: plan.Stage(random.IntN(3))}
+		if s.Pending = random.IntN(2) == 0; s.Pending {
+			s.Wait = plan.GrantLife
+		}
+		p.Senders = append(p.Senders, s)
+	}
 	return p
 }
 

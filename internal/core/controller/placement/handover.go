@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,8 +24,11 @@ import (
 // followTime is how long a link's phones may take to reach its new sender and to say so, once they may have grants there.
 const followTime = 2 * plan.Slot
 
-// expiry is the life of a stage's grants on the slowest clock that an edge is taken to have, as read on the fastest that a leader is.
-func expiry(s plan.Stage) time.Duration { return s.GrantLife() + s.GrantLife()/100 }
+// expiry is how long a leader waits for a stage's grants to end.
+func expiry(s plan.Stage) time.Duration { return onAnyClock(s.GrantLife()) }
+
+// onAnyClock is a time on the slowest clock that a node is taken to have, as read on the fastest.
+func onAnyClock(d time.Duration) time.Duration { return d + d/100 }
 
 // handover is a link's change of sender.
 type handover struct {
@@ -60,11 +64,13 @@ func (hs *handovers) fence(now time.Duration, in Input, senders plan.Senders) {
 		case known && !last.Pending:
 			h = handover{[]plan.EdgeID{last.Edge}, in.Plan, expiresAt}
 		case known && !begun: // an earlier leader began it, maybe from an edge that the venue no longer lists
-			h = handover{nil, in.Plan, expiresAt}
+			h = handover{nil, in.Plan, hs.datedBy + onAnyClock(cmp.Or(last.Wait, plan.Steady.GrantLife()))}
 		case !known:
 			h = handover{link.Edges, in.Plan, expiresAt}
 		}
-		hs.all[link.ID], next.Pending = h, !h.over(now, next.Edge, in.Edges)
+		if hs.all[link.ID], next.Pending = h, !h.over(now, next.Edge, in.Edges); next.Pending {
+			next.Wait = h.expiresAt - now
+		}
 	}
 }
 

@@ -215,21 +215,21 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 		l.change(1, func(e *Edge) { e.Alive = false })
 		before := l.Last
 		l.run(plan.Slot)
-		claimed := l.now
+		claimed, lastGranted := l.now, l.now-plan.Slot
 		if l.Placer, l.Plan.Epoch = New(claimed, lost), 2; lost {
-			l.Last = slices.Clone(before)
+			l.Last, lastGranted = slices.Clone(before), claimed
 			for i := range l.Last {
 				l.Last[i].Edge = 0
 			}
 		}
-		for l.run(plan.Slot); l.now <= claimed+plan.Steady.GrantLife(); l.run(plan.Slot) {
+		for l.run(plan.Slot); l.now <= lastGranted+plan.Steady.GrantLife(); l.run(plan.Slot) {
 			for i, was := range before {
 				if was.Edge == 1 && !l.Last[i].Pending {
 					t.Fatalf("%s: %+v is granted %v after the claim", name, l.Last[i], l.now-claimed)
 				}
 			}
 		}
-		if l.run(10 * time.Second); l.pending() > 0 {
+		if l.pending() > 0 {
 			t.Errorf("%s: %d links still wait", name, l.pending())
 		}
 	}
