@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -41,8 +42,9 @@ type remote struct {
 	http   *http.Client
 	checks *rate.Limiter
 
-	last    state // with only its genuine votes
-	failure error // of the last call
+	last    state  // with only its genuine votes
+	keys    []byte // the digest of those by which they were judged
+	failure error  // of the last call
 }
 
 // NewPanel dials nobody yet.
@@ -133,7 +135,10 @@ func (p *Panel) askAll(ctx context.Context, remotes []*remote, message register.
 // ask is nil if the call fails.
 func (p *Panel) ask(ctx context.Context, r *remote, body []byte) register.Votes {
 	p.mu.Lock()
-	known := r.last
+	known, keys := r.last, p.node.Keys.Digest()
+	if !bytes.Equal(keys, r.keys) { // a vote that is no longer trusted must be missed, so that it is signed again
+		known = state{}
+	}
 	p.mu.Unlock()
 	said, err := p.call(ctx, r, body, known)
 	p.mu.Lock()
@@ -141,7 +146,7 @@ func (p *Panel) ask(ctx context.Context, r *remote, body []byte) register.Votes 
 	if r.failure = cmp.Or(err, said.trouble); err != nil {
 		return nil
 	}
-	r.last = said
+	r.last, r.keys = said, keys
 	return said.votes
 }
 

@@ -55,10 +55,10 @@ func TestAWitnessAnswersOnlyWithWhatIsOnItsDisk(t *testing.T) {
 }
 
 // panelOf has one witness that runs, as o0.
-func panelOf(t *testing.T, w *Witness) *Panel {
+func panelOf(t *testing.T, w *Witness, dir string) *Panel {
 	server := httptest.NewUnstartedServer(w)
 	t.Cleanup(server.Close)
-	dir, v := t.TempDir(), venue.Default()
+	v := venue.Default()
 	for name, host := range map[string]string{"c0": "127.0.0.2", "c1": "127.0.0.3", "c2": "127.0.0.4"} {
 		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: host + ":1", Peer: host + venue.ListenOn(freeport.Address(t))})
 	}
@@ -73,7 +73,7 @@ func panelOf(t *testing.T, w *Witness) *Panel {
 
 func TestBugAWitnessThatCannotWriteCountsAsFailingThoughItAnswers(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
-	panel := panelOf(t, Open(dir))
+	panel := panelOf(t, Open(dir), t.TempDir())
 	for _, writable := range []bool{false, false, true} {
 		if writable && os.Mkdir(dir, 0o700) != nil {
 			t.Fatal("no folder")
@@ -111,7 +111,7 @@ func TestBugAVoteNeedsNoMoreRoomOnTheDisk(t *testing.T) {
 }
 
 func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
-	panel := panelOf(t, Open(t.TempDir()))
+	panel := panelOf(t, Open(t.TempDir()), t.TempDir())
 	client := panel.Client(nil)
 
 	sent := register.Votes{}
@@ -132,6 +132,24 @@ func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
 	for _, message := range []register.Votes{sent, nil} { // the second answer has no content
 		if got := slices.Collect(client.Ask(t.Context(), message)); !reflect.DeepEqual(got, []register.Votes{want}) {
 			t.Errorf("the controller believes %+v (%v)", got, panel.Failures())
+		}
+	}
+}
+
+func TestBugAVoteIsMissedOnceItsRootsAreDropped(t *testing.T) {
+	dir := t.TempDir()
+	panel := panelOf(t, Open(t.TempDir()), dir)
+	client, p := panel.Client(nil), register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
+	p.Signature = client.Sign("drain/1", p)
+	message := register.Votes{"drain/1": {Promised: p, Accepted: p}}
+	for _, change := range []trust.Changes{{}, {Roots: true}, {DropOldRoots: true}} {
+		v := panel.node.Venue()
+		err := trust.Change(filepath.Join(dir, node.AuthorityFolder), change, node.BrowserHosts(v), func() error { must(node.Init(v, dir)); return nil })
+		if err = errors.Join(err, panel.node.Reload()); err != nil {
+			t.Fatal(err)
+		}
+		if answers := slices.Collect(client.Ask(t.Context(), message)); len(answers) != 1 || (answers[0]["drain/1"].Accepted != p) != change.DropOldRoots {
+			t.Errorf("after %+v the controller believes %+v (%v)", change, answers, panel.Failures())
 		}
 	}
 }

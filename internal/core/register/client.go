@@ -12,7 +12,7 @@ import (
 // ErrOvertaken means that a write did not follow the key's newest version, and another record stands.
 var ErrOvertaken = errors.New("it has been changed again since that version was read")
 
-// mostRounds ends a contest between proposers. Each round takes two syncs, whose times vary enough to end most in one.
+// mostRounds ends a contest between proposers.
 const mostRounds = 8
 
 // Store is the controllers' replicated store. Its answers are confirmed by a majority.
@@ -52,7 +52,7 @@ func (c Client) Read(ctx context.Context) (map[string]Record, error) {
 		// The store has lost it, or its write has not ended. To repeat that write's last step does not disturb it.
 		chosen := newest.Record
 		if _, accepted := c.poll(ctx, key, Vote{newest, newest}); !accepted {
-			if chosen, err = c.choose(ctx, key, chosen); err != nil {
+			if chosen, err = c.choose(ctx, key, chosen, seen[key].Promised); err != nil {
 				return nil, err
 			}
 		}
@@ -73,7 +73,7 @@ func (c Client) Write(ctx context.Context, key string, after int64, value string
 		return ErrOvertaken
 	}
 	next := Record{after + 1, value}
-	chosen, err := c.choose(ctx, key, next)
+	chosen, err := c.choose(ctx, key, next, Proposal{})
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (c Client) Repair(ctx context.Context) error {
 		c.FirstRound = max(c.FirstRound, seen[key].Promised.Round+1) // so that every witness can accept, and not only a quorum
 		if best := seen[key]; !lacks(seen) && best.Accepted == best.Promised {
 			resend[key] = best // which costs the others no write
-		} else if _, err := c.choose(ctx, key, records[key]); err != nil {
+		} else if _, err := c.choose(ctx, key, records[key], Proposal{}); err != nil {
 			return err
 		}
 	}
@@ -130,11 +130,17 @@ func (c Client) survey(ctx context.Context) (Votes, error) {
 }
 
 // choose has a write quorum accept a record. If another of that version or a later one may have been chosen, it takes that instead.
-func (c Client) choose(ctx context.Context, key string, r Record) (Record, error) {
+//
+// Any proposer may carry on another's proposal, since that has its value in it. So one that meets a proposal of its own version joins it
+// and does not outbid it. Every read is a proposer while a write is unfinished, and reads that outbid each other would keep it so.
+func (c Client) choose(ctx context.Context, key string, r Record, underWay Proposal) (Record, error) {
 	if c.Witnesses == 0 {
 		return r, nil
 	}
 	p := Proposal{Round: c.FirstRound, Record: r}
+	if underWay.Version == r.Version {
+		p = underWay
+	}
 	for range mostRounds {
 		p.Signature = c.Sign(key, p)
 		seen, granted := c.poll(ctx, key, Vote{Promised: p})
@@ -145,14 +151,19 @@ func (c Client) choose(ctx context.Context, key string, r Record) (Record, error
 		if granted {
 			seen, granted = c.poll(ctx, key, Vote{p, p})
 		}
-		if granted {
+		switch outbid := seen.Promised.compare(p) > 0; {
+		case granted:
 			return p.Record, nil
-		}
-		if seen.Promised.compare(p) <= 0 {
+		case outbid && seen.Promised.Version == p.Version:
+			p = seen.Promised
+		case outbid:
+			p.Round = seen.Promised.Round + 1
+		case p.Round < c.FirstRound && ctx.Err() == nil: // it may have been outbid under a signature that is no longer trusted
+			p.Round = c.FirstRound
+		default:
 			_, quorum := Quorums(c.Witnesses)
 			return Record{}, fmt.Errorf("a write needs %d of the %d witnesses, and fewer could store it", quorum, c.Witnesses)
 		}
-		p.Round = seen.Promised.Round + 1
 	}
 	return Record{}, errors.New("other controllers are writing the same record")
 }
