@@ -90,6 +90,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Phones get nothing over {{ $labels.link }}." }
 
+      - alert: KestrelFansUnlocated
+        expr: sum(kestrel_hall_unlocated_viewers) > 0.1 * clamp_min(sum(kestrel_controller_viewers), 50)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} viewers on the Wi-Fi are on no known radio." }
+
       - alert: KestrelLinkDegraded
         expr: max by (link) (kestrel_hall_link_trouble{state="degraded"}) == 1
         for: 1m

@@ -208,3 +208,15 @@ tests:
         exp_alerts:
           - exp_labels: { job: kestrel, instance: e0, severity: warn }
             exp_annotations: { summary: "e0 has too few files left to take the phones of an edge that fails." }
+
+  - interval: 1m
+    input_series:
+      - { series: kestrel_controller_viewers, values: 1000+0x6 }
+      - { series: kestrel_hall_unlocated_viewers, values: 40 40 40 900+0x3 }
+    alert_rule_test:
+      - { alertname: KestrelFansUnlocated, eval_time: 2m }
+      - alertname: KestrelFansUnlocated
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "900 viewers on the Wi-Fi are on no known radio." }

@@ -240,6 +240,11 @@ func (l *leader) send(born, dated time.Duration) {
 	l.postcommit.Go(func() {
 		if time.Sleep(partsLeaveIn); whole {
 			names := l.linkNames()
+			for _, link := range d.venue.Links() {
+				if link.Unlocated {
+					names[link.ID] = topology.UnlocatedName
+				}
+			}
 			l.node.Records.Write(record.WholePlan(d.plan, func(link plan.LinkID) string { return names[link] }))
 		}
 		collectEarly()

@@ -56,6 +56,8 @@ type Viewers struct {
 	// same, on what a link can spare, and are in ByRung.
 	NoCapacity int `json:"no_capacity"`
 	Ungranted  int `json:"ungranted"`
+	// Unlocated are on the Wi-Fi, but the locator has not said on which radio.
+	Unlocated int `json:"unlocated,omitempty"`
 	// Waited were without video for a part of the last slot, mostly after a tap. Stalled had been playing, and were
 	// without it for the whole slot.
 	Waited  int `json:"waited"`

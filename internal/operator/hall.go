@@ -53,8 +53,28 @@ type Link struct {
 	GrantedKbps  plan.Kbps `json:"granted_kbps"`
 	// Unsupplied says that it hears no origin, or gets video too slowly. LowestOnly says that it has the supply or the
 	// processor time for no more than the lowest rung.
-	Unsupplied bool `json:"unsupplied,omitempty"`
-	LowestOnly bool `json:"lowest_only,omitempty"`
+	Unsupplied bool  `json:"unsupplied,omitempty"`
+	LowestOnly bool  `json:"lowest_only,omitempty"`
+	Radio      Radio `json:"radio,omitzero"`
+}
+
+// Radio is a link's airtime, in shares of all time. It is zero unless the link is a radio, and alive.
+type Radio struct {
+	// Declared is the venue file's. Other is what other traffic and interference take of that, and Bookable what a plan may grant of the rest.
+	Declared float64 `json:"declared"`
+	Other    float64 `json:"other"`
+	Bookable float64 `json:"bookable"`
+	Granted  float64 `json:"granted"`
+	Used     float64 `json:"used"`
+	QueueMs  int     `json:"queue_ms"`
+}
+
+// fullness is 1 for a link that has no more to grant.
+func (l Link) fullness() float64 {
+	if l.Radio.Declared > 0 {
+		return (l.Radio.Granted + 1e-6) / (l.Radio.Bookable + 1e-6)
+	}
+	return float64(l.GrantedKbps) / float64(max(l.DeclaredKbps, 1))
 }
 
 // Edge is a server of the shared links.
@@ -103,6 +123,5 @@ func (s Status) services() (all []Service) {
 
 // worstFirst orders links by their states, and then by how full they are.
 func worstFirst(a, b Link) int {
-	full := func(l Link) float64 { return float64(l.SentKbps) / float64(max(l.DeclaredKbps, 1)) }
-	return cmp.Or(slices.Index(LinkStates, b.State)-slices.Index(LinkStates, a.State), cmp.Compare(full(b), full(a)))
+	return cmp.Or(slices.Index(LinkStates, b.State)-slices.Index(LinkStates, a.State), cmp.Compare(b.fullness(), a.fullness()))
 }

@@ -64,6 +64,9 @@ func (s Status) printViewers(w io.Writer) {
 	if v.CutOff > 0 {
 		fmt.Fprintf(w, "%d more are cut off: they were watching when they lost their last link.\n", v.CutOff)
 	}
+	if v.Unlocated > 0 {
+		fmt.Fprintf(w, "%d are on the Wi-Fi, but on no known radio.\n", v.Unlocated)
+	}
 	if v.BehindMs > 0 {
 		fmt.Fprintf(w, "Live feeds play %.1f s behind the camera, and up to %.1f s.\n", float64(v.BehindMs)/1000, float64(v.FurthestMs)/1000)
 	}
@@ -103,9 +106,17 @@ func (s Status) printLinks(w io.Writer, all bool) {
 	if len(s.Edges) > 0 {
 		heading += "EDGE"
 	}
+	if slices.ContainsFunc(shown, func(l Link) bool { return l.Radio.Declared > 0 }) {
+		heading += "\tAIR GRANTED\tUSED\tOTHER\tQUEUE"
+	}
 	fmt.Fprintln(w, heading)
 	for _, l := range append([]Link{total}, shown...) {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", l.Name, l.Condition(), l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps), l.Edge)
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t", l.Name, l.Condition(), l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps), l.Edge)
+		if r := l.Radio; r.Declared > 0 {
+			fmt.Fprintf(w, "%.0f%% of %.0f%%\t%.0f%%\t%.0f%%\t%d ms\n", 100*r.Granted, 100*r.Bookable, 100*r.Used, 100*r.Other, r.QueueMs)
+		} else {
+			fmt.Fprintln(w, "\t\t\t")
+		}
 	}
 	if hidden := len(s.Links) - len(shown); hidden > 0 {
 		fmt.Fprintf(w, "and %d more that are no worse; --links shows all\n", hidden)

@@ -88,6 +88,9 @@ func (v *Verdict) judgeViewers(viewers Viewers) {
 	count(Bad, viewers.Stalled, "stalled")
 	count(Bad, viewers.NoCapacity, "waiting for capacity")
 	count(Warn, viewers.Ungranted, "playing without a grant")
+	if viewers.Unlocated*10 > viewers.Total { // a few have always only just come
+		count(Warn, viewers.Unlocated, "on no known radio")
+	}
 }
 
 func (v *Verdict) judgeEdges(edges []Edge) {

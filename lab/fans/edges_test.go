@@ -132,6 +132,7 @@ func TestAddingAnEdgeCostsNoStall(t *testing.T) {
 	h.signal(syscall.SIGHUP, h.Running()...)
 	h.start("e2")
 	h.until(30)
+	h.wantSenders("e0", "e1", "e2")
 	h.wantNoStall(fans, 9)
 	h.judge()
 }

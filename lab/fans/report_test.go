@@ -88,5 +88,12 @@ func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
 	h.Await("/healthz", "c1")
 	h.within(10, "P68", "it has the other's figures", h.says("24 fans watched", "report"))
 	h.wantReportOf(fans, h.report())
+
+	h.mustRun("new-event", "Final")
+	h.within(2, "P68", "a new event has no figures", h.says("Nobody has watched", "report"))
+	h.start("c2") // which has missed that
+	h.AwaitReady("c2")
+	h.kill("c0")
+	h.wantReportOf(fans, h.report("--back=1"))
 	h.verdict()
 }

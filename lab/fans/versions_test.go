@@ -16,17 +16,15 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// lastRelease is the commit of v0.3.0.
-const lastRelease = "3f2ec9e"
-
-func buildLastRelease(t *testing.T) string {
+func buildRelease(t *testing.T, commit string) string {
 	dir := t.TempDir()
 	script := `git -C ../.. archive "$1" | tar -xC "$2" && go build -C "$2" -buildvcs=false -trimpath ./cmd/kestrel`
-	if said, err := exec.Command("sh", "-c", script, "sh", lastRelease, dir).CombinedOutput(); err != nil {
-		t.Fatalf("building the last release needs the repository's history: %v: %s", err, said)
+	if said, err := exec.Command("sh", "-c", script, "sh", commit, dir).CombinedOutput(); err != nil {
+		t.Fatalf("building a release needs the repository's history: %v: %s", err, said)
 	}
 	return filepath.Join(dir, "kestrel")
 }
@@ -52,18 +50,23 @@ func (h *fansHall) fetchReplayWith(ticket string, from net.IP, link, name string
 	return video
 }
 
-// The last release founds a venue, which then goes to this version, back, and on again, each time with a stop of all nodes.
-// Each version films, cuts, withdraws and drains, and must find all that the others did. The last release's tickets have no key, so each version takes only its own.
-func TestNightVersions(t *testing.T) {
+// A release founds a venue, which then goes to this version, back, and on again, each time with a stop of all nodes.
+// Each version films, cuts, withdraws and drains, and must find all that the others did. Each takes the other's tickets.
+func TestNightVersions(t *testing.T) { playVersions(t, "f23da6c", true) }
+
+// The tickets of v0.3.0 have no key, so each version takes only its own.
+func TestNightVersionsWithKeylessTickets(t *testing.T) { playVersions(t, "3f2ec9e", false) }
+
+func playVersions(t *testing.T, release string, sameTickets bool) {
 	nightly(t)
-	older, h := buildLastRelease(t), fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true, dark: true})
+	older, h := buildRelease(t, release), fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true, dark: true})
 	newer, err := os.Readlink(h.bin)
 	rig.Must(t, err)
 	all := slices.Concat(h.names('c'), h.names('o'), h.names('L'))
 	for _, folder := range append([]string{node.AuthorityFolder, node.OperatorFolder, node.EncoderFolder}, all...) {
 		rig.Must(t, os.RemoveAll(h.path(folder)))
 	}
-	text, err := h.venue.Text()
+	text, err := (&venue.Venue{Ladder: h.ladder, Controllers: h.venue.Controllers, Origins: h.venue.Origins, Links: h.venue.Links}).Text() // with no newer key
 	rig.Must(t, err)
 	rig.Must(t, os.WriteFile(h.path("venue.yaml"), text, 0o600))
 	run := func(arguments ...string) string {
@@ -97,6 +100,9 @@ func TestNightVersions(t *testing.T) {
 		if status := run("status", "--json"); strings.Contains(strings.ReplaceAll(status, " ", ""), `"drain":true`) != (round%2 == 1) {
 			h.breach("P87", "in round %d the drain is not as it was left: %s", round, status)
 		}
+		if status := run("status"); strings.Contains(status, "may have been lost") {
+			h.breach("P102", "in round %d the last plan was not read: %s", round, status)
+		}
 		for _, name := range slices.Sorted(maps.Keys(replays)) {
 			if video := h.fetchReplayWith(tickets[program], nil, "L0", name); video != replays[name] {
 				h.breach("P87", "in round %d %s has %d bytes, which are not the %d that it had", round, name, len(video), len(replays[name]))
@@ -112,10 +118,10 @@ func TestNightVersions(t *testing.T) {
 		}
 		for maker, ticket := range tickets {
 			status, _, _ := fansGet(h.ctx, h.web(nil), h.url("L0")+"/hls/"+ticket+"/kept-0/0/0.m4s")
-			if (status == http.StatusOK) != (program == maker) {
+			if (status == http.StatusOK) != (sameTickets || program == maker) {
 				h.breach("P137", "in round %d a stock player is answered %d, with a ticket of %s", round, status, maker)
 			}
-			if program == newer && maker == newer {
+			if program == newer && (sameTickets || maker == newer) {
 				h.keys = h.keysOf("L0").ManifestKeys()
 				p := h.phoneWith(ticket, "L0")
 				p.tap("kept-0")

@@ -34,6 +34,8 @@ export interface Link extends Service {
   wire_kbps: number;
   declared_kbps: number;
   granted_kbps: number;
+  /** In shares of all time. */
+  radio?: { declared: number; other: number; bookable: number; granted: number; used: number; queue_ms: number };
 }
 
 export interface Edge extends Service {
@@ -62,6 +64,7 @@ export interface Status {
     cut_off: number;
     no_capacity: number;
     ungranted: number;
+    unlocated?: number;
     waited: number;
     stalled: number;
     without_video?: string[];

@@ -35,6 +35,7 @@ await page.locator('[data-name="e3"][data-state="draining"]').waitFor();
 
 await page.getByLabel("Find links").fill(" l5 ");
 await press("L5: up");
+await sees("56% of the time granted, 51% used, 30% other traffic, a queue of 12 ms");
 await page.getByLabel("Find links").fill("");
 await press("Drain");
 await page.locator('[data-name="L5"][data-state="draining"]').waitFor();

@@ -39,6 +39,12 @@ function figures(service: Link | Edge): string {
   const [phones, sent] = [`${count(service.phones)} phones`, `sent ${rate(service.sent_kbps)}`];
   if ("links" in service) return `${count(service.links)} links, ${phones}, ${sent}`;
   const sender = service.edge ? ` by ${service.edge}` : "";
+  if (service.radio) {
+    const { granted, used, other, queue_ms } = service.radio;
+    const percent = (share: number) => `${Math.round(100 * share)}%`;
+    const time = `${percent(granted)} of the time granted, ${percent(used)} used, ${percent(other)} other traffic`;
+    return `${phones}, ${time}, a queue of ${queue_ms} ms, ${sent}${sender}`;
+  }
   return `${phones}, declared ${rate(service.declared_kbps)}, granted ${rate(service.granted_kbps)}, ${sent}${sender}`;
 }
 

@@ -32,7 +32,9 @@ const FIGURES: Figure[] = [
     value: (s) => s.viewers.total,
     format: count,
     scale: 1,
-    note: (s) => `${rate(meanKbps(s))} on average`,
+    note: (s) =>
+      `${rate(meanKbps(s))} on average` +
+      (s.viewers.unlocated ? `, ${count(s.viewers.unlocated)} on no known radio` : ""),
   },
   {
     title: "Sent",

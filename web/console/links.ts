@@ -20,16 +20,18 @@ const tiles = new Tiles<Link>(map, (name) => {
     button,
     show(link, status) {
       show(link, status);
-      const widestKbps = Math.max(link.wire_kbps, link.declared_kbps);
-      stretch(declared, link.declared_kbps / widestKbps);
-      stretch(granted, link.granted_kbps / widestKbps);
-      stretch(sent, link.sent_kbps / widestKbps);
+      const { radio } = link;
+      const whole = radio?.declared ?? Math.max(link.wire_kbps, link.declared_kbps);
+      stretch(declared, (radio?.bookable ?? link.declared_kbps) / whole);
+      stretch(granted, (radio?.granted ?? link.granted_kbps) / whole);
+      stretch(sent, (radio?.used ?? link.sent_kbps) / whole);
     },
   };
 });
 
 function worstFirst(a: Link, b: Link): number {
-  const full = (link: Link) => link.sent_kbps / (link.declared_kbps || 1);
+  const full = ({ radio, granted_kbps, declared_kbps }: Link) =>
+    radio ? (radio.granted + 1e-6) / (radio.bookable + 1e-6) : granted_kbps / (declared_kbps || 1);
   return STATES.indexOf(b.state) - STATES.indexOf(a.state) || full(b) - full(a);
 }
 

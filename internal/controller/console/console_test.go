@@ -103,6 +103,7 @@ func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
 func TestThePageInABrowser(t *testing.T) {
 	s := serveStadium(t, 12, 2500, 100_000)
 	s.stadium.snapshot.Edges[9].Lapsed = true
+	s.stadium.snapshot.Links[5].Status.Radio = plan.Radio{Declared: 880_000, Free: 580_000, Bookable: 570_000, Granted: 560_000, Used: 510_000, QueueMs: 12}
 	authority, err := trust.OpenAuthority(s.Dir(node.AuthorityFolder))
 	rig.Must(t, err)
 	pictures := t.ArtifactDir()

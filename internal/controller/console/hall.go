@@ -1,6 +1,7 @@
 package console
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -76,6 +77,7 @@ func (s snapshot) links() []operator.Link {
 		if l.Alive {
 			link.DeclaredKbps, link.GrantedKbps, link.SentKbps = l.Status.DeclaredKbps, l.Status.GrantedKbps, l.Status.SentKbps
 			link.Phones, link.Unsupplied, link.LowestOnly = l.Status.Phones, l.Status.Unsupplied, l.Status.LowestOnly
+			link.Radio = radioOf(l.Status.Radio)
 		}
 		switch {
 		case led && link.Edge != "" && (sender.Pending || sender.Edge != l.Edge):
@@ -89,12 +91,20 @@ func (s snapshot) links() []operator.Link {
 			link.State = operator.Unreachable
 		case !led || s.expired(l.Status.Accepted):
 			link.State = operator.NoPlan
-		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5:
+		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5, link.Radio.Other > link.Radio.Declared*2/3:
 			link.State = operator.Degraded
 		}
 		links[i] = link
 	}
 	return links
+}
+
+func radioOf(r plan.Radio) operator.Radio {
+	share := func(air plan.Air) float64 { return math.Round(1000*air.Share()) / 1000 }
+	return operator.Radio{
+		Declared: share(r.Declared), Other: share(max(0, r.Declared-r.Free)), Bookable: share(r.Bookable),
+		Granted: share(r.Granted), Used: share(r.Used), QueueMs: r.QueueMs,
+	}
 }
 
 func (s snapshot) expired(accepted plan.ID) bool {

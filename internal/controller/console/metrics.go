@@ -21,6 +21,10 @@ var (
 	edgeLinksDesc = prometheus.NewDesc("kestrel_hall_edge_links", "Links that the plan has an edge send on.", []string{"edge"}, nil)
 	edgeSentDesc  = prometheus.NewDesc("kestrel_hall_edge_bytes_per_second", "The payload that an edge sends.", []string{"edge"}, nil)
 	feedDesc      = prometheus.NewDesc("kestrel_feed_viewers", "Fans who are watching a feed now.", []string{"feed"}, nil)
+	airDesc       = prometheus.NewDesc("kestrel_hall_radio_air_ratio", "A radio's time: bookable, granted, used, and taken by other traffic.", []string{"link", "air"}, nil)
+	queueDesc     = prometheus.NewDesc("kestrel_hall_radio_queue_seconds", "How long a radio needs for what it holds.", []string{"link"}, nil)
+	phonesDesc    = prometheus.NewDesc("kestrel_hall_link_phones", "Phones' connections over a link.", []string{"link"}, nil)
+	unlocatedDesc = prometheus.NewDesc("kestrel_hall_unlocated_viewers", "Viewers on the Wi-Fi whose radio is not known.", nil, nil)
 	ratesDesc     = prometheus.NewDesc("kestrel_hall_link_bytes_per_second", "A link's payload: declared, granted and sent.", []string{"link", "rate"}, nil)
 )
 
@@ -46,7 +50,9 @@ func newEventFigure(name, help string, value func(audience.Row) float64) eventFi
 
 // Describe implements prometheus.Collector.
 func (c *console) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{viewersDesc, linksDesc, troubleDesc, edgeDesc, edgeLinksDesc, edgeSentDesc, feedDesc, ratesDesc} {
+	for _, desc := range []*prometheus.Desc{
+		viewersDesc, linksDesc, troubleDesc, edgeDesc, edgeLinksDesc, edgeSentDesc, feedDesc, airDesc, queueDesc, phonesDesc, unlocatedDesc, ratesDesc,
+	} {
 		out <- desc
 	}
 	for _, figure := range eventFigures {
@@ -64,7 +70,9 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 	if s.leader() != c.node.Name {
 		return
 	}
-	for rung, count := range s.viewers().ByRung {
+	viewers := s.viewers()
+	gauge(unlocatedDesc, viewers.Unlocated)
+	for rung, count := range viewers.ByRung {
 		gauge(viewersDesc, count, strconv.Itoa(int(s.venue.Ladder[rung])))
 	}
 	event := c.counter.Summary()
@@ -91,6 +99,12 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 		gauge(ratesDesc, l.DeclaredKbps.Bytes(time.Second), l.Name, "declared")
 		gauge(ratesDesc, l.GrantedKbps.Bytes(time.Second), l.Name, "granted")
 		gauge(ratesDesc, l.SentKbps.Bytes(time.Second), l.Name, "sent")
+		if gauge(phonesDesc, l.Phones, l.Name); l.Radio.Declared > 0 {
+			for air, share := range map[string]float64{"bookable": l.Radio.Bookable, "granted": l.Radio.Granted, "used": l.Radio.Used, "other": l.Radio.Other} {
+				out <- prometheus.MustNewConstMetric(airDesc, prometheus.GaugeValue, share, l.Name, air)
+			}
+			out <- prometheus.MustNewConstMetric(queueDesc, prometheus.GaugeValue, float64(l.Radio.QueueMs)/1000, l.Name)
+		}
 	}
 	for _, state := range operator.LinkStates {
 		gauge(linksDesc, states[state], string(state))

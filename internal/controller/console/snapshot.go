@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -79,6 +80,9 @@ func (s snapshot) viewers() operator.Viewers {
 		}
 		if controller.Stalled(r) {
 			all.Stalled++
+		}
+		if len(s.venue.WiFi.Subnets) > 0 && slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return p.Link > topology.MaxWiFiLinkID }) {
+			all.Unlocated++
 		}
 		grant, _ := s.Plan.Grant(r.Viewer)
 		waits := grant.Waiting && !plays(r)

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
@@ -105,7 +106,7 @@ func (s *stadium) FreshSnapshot(ctx context.Context, _ bool) controller.Snapshot
 func (s *stadium) Contacts(context.Context, string) ([]string, error) { return nil, nil }
 
 func (s *stadium) Summary() audience.Report {
-	count, main := audience.New(audience.Event{}), plan.KeyOf("main")
+	count, main := audience.New(media.Event{}), plan.KeyOf("main")
 	names := audience.Venue{Ladder: plan.Ladder{800}, Feeds: map[plan.FeedKey]audience.Label{main: {Name: "main", Title: "<b>Pitch</b>"}}}
 	for viewer := range plan.ViewerID(1200) {
 		count.Take(time.Now(), plan.Tally{Viewer: viewer, Viewings: []plan.Viewing{{Feed: main, PlayedMs: []int{30_000}}}}, names)

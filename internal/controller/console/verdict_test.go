@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -112,5 +113,21 @@ func TestBugTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
 	want := []operator.Camera{{Name: "main", OnAir: true, State: "on the air"}, {Name: "absent", State: "off the air"}, {Name: "bench", State: "off the air for 1m30s"}}
 	if troubles := status.Judge().Troubles; !slices.Equal(status.Cameras, want) || !slices.Equal(troubles, []string{"off the air: absent, bench"}) {
 		t.Errorf("got %+v, and the verdict %q", status.Cameras, troubles)
+	}
+}
+
+func TestRadiosAreShownAndOrderedByTheirTime(t *testing.T) {
+	s := wellHall()
+	s.venue.WiFi.Subnets, s.Reports[1].Paths[0].Link = []string{"10.30.0.0/16"}, topology.MaxWiFiLinkID+1
+	s.Links[0].Status.GrantedKbps, s.Links[0].Status.Radio = 25_000, plan.Radio{Declared: 880_000, Free: 880_000, Bookable: 860_000, Granted: 200_000}
+	s.Links[1].Status.Radio = plan.Radio{Declared: 880_000, Free: 580_000, Bookable: 570_000, Granted: 560_000, Used: 510_000, QueueMs: 12}
+	var printed strings.Builder
+	if err := s.status().Print(&printed, false); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"! 1 on no known radio", "56% of 57% 51% 30% 12 ms L0 up"} {
+		if !strings.Contains(strings.Join(strings.Fields(printed.String()), " "), want) {
+			t.Errorf("no %q in:\n%s", want, &printed)
+		}
 	}
 }

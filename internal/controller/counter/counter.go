@@ -14,7 +14,9 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
@@ -54,7 +56,7 @@ type arrival struct {
 // New does nothing until Run, but adds its calls to the peer port.
 func New(n *node.Node, peers *peer.Peers) *Counter {
 	c := &Counter{node: n, peers: peers, origins: newOrigins(n), loaded: make(chan struct{})}
-	c.counts = []*audience.Count{audience.New(audience.Event{})}
+	c.counts = []*audience.Count{audience.New(media.Event{})}
 	peer.HandleLarge(peers, marksPath, func(context.Context) (marks, error) {
 		if !c.awaitDisk() {
 			return nil, errors.New("its disk does not answer")
@@ -107,6 +109,10 @@ func (c *Counter) count(ctx context.Context) {
 	event, feeds := c.origins.ask(ctx, queue)
 	file := c.node.Venue()
 	v := audience.Venue{Ladder: file.Ladder, Feeds: feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
+	if c.node.Topology().HasRadios() {
+		v.Links[unlocated] = topology.UnlocatedName
+		joinUnlocated(queue)
+	}
 	for _, l := range file.Links {
 		v.Links[l.ID] = l.Name
 	}
@@ -121,11 +127,24 @@ func (c *Counter) count(ctx context.Context) {
 	}
 }
 
+// unlocated stands for all the links that are no radio's.
+const unlocated = topology.MaxWiFiLinkID + 1
+
+func joinUnlocated(queue []arrival) {
+	for _, a := range queue {
+		for _, t := range a.tallies {
+			for i, link := range t.Links {
+				t.Links[i] = min(link, unlocated)
+			}
+		}
+	}
+}
+
 // current needs mu.
 func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
 
 // begin does nothing unless the event is a new one. It needs mu.
-func (c *Counter) begin(event audience.Event) {
+func (c *Counter) begin(event media.Event) {
 	if event.Started.After(c.current().Event.Started) {
 		c.counts = append(c.counts, c.current().Next(time.Now(), event))
 	}

@@ -39,12 +39,12 @@ func newOrigins(n *node.Node) origins {
 }
 
 // ask gives the newest event that any origin knows of, and names for the feeds in some tallies.
-func (o *origins) ask(ctx context.Context, queue []arrival) (event audience.Event, _ map[plan.FeedKey]audience.Label) {
+func (o *origins) ask(ctx context.Context, queue []arrival) (event media.Event, _ map[plan.FeedKey]audience.Label) {
 	ctx, cancel := context.WithTimeout(ctx, originTime)
 	defer cancel()
 	list := len(queue) > 0 && time.Since(o.listedAt) > listEvery || slices.ContainsFunc(queue, o.hasNewFeed)
 	all := o.node.Venue().Origins
-	events, lists := make([]audience.Event, len(all)), make([][]ingest.Status, len(all))
+	events, lists := make([]media.Event, len(all)), make([][]ingest.Status, len(all))
 	var asking sync.WaitGroup
 	for i, origin := range all {
 		get := func(path string, answer any) { // one that fails adds nothing
@@ -63,7 +63,10 @@ func (o *origins) ask(ctx context.Context, queue []arrival) (event audience.Even
 		}
 		o.feeds[plan.KeyOf(label.Name)] = label
 	}
-	return slices.MaxFunc(events, func(a, b audience.Event) int { return a.Started.Compare(b.Started) }), o.feeds
+	for _, e := range events {
+		event = event.Newer(e)
+	}
+	return event, o.feeds
 }
 
 func (o *origins) hasNewFeed(a arrival) bool {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -27,13 +28,6 @@ const (
 	// Other is the key under which feeds count that no origin has named.
 	Other plan.FeedKey = 0
 )
-
-// Event is a match or a show. The zero value is the time before the first.
-type Event struct {
-	Title string `json:"title"`
-	// Started tells events apart, and orders them.
-	Started time.Time `json:"started,omitzero"`
-}
 
 // Venue names what phones tell of by number.
 type Venue struct {
@@ -52,7 +46,7 @@ type Label struct {
 
 // Count is one event's. Its exported fields are all of its state, and only for an encoder to touch. It is not safe for concurrent use.
 type Count struct {
-	Event Event
+	Event media.Event
 	// Taken counts the tallies whose feeds were all known. Of two Counts of one event, the one with more has missed less.
 	Taken int64
 	// Full says that some fans were left out, beyond MaxFans.
@@ -74,7 +68,7 @@ type Count struct {
 }
 
 // New has counted nobody.
-func New(event Event) *Count {
+func New(event media.Event) *Count {
 	return &Count{
 		Event: event, Period: firstPeriod, MsByKbps: map[plan.Kbps]int64{}, Fans: map[plan.ViewerID]*fan{},
 		Feeds: map[plan.FeedKey]*sums{}, Links: map[plan.LinkID]*sums{}, Periods: map[int64]*sums{},
@@ -82,7 +76,7 @@ func New(event Event) *Count {
 }
 
 // Next ends the event, and returns the Count of the one that follows. What running viewings have played so far stays behind.
-func (c *Count) Next(now time.Time, event Event) *Count {
+func (c *Count) Next(now time.Time, event media.Event) *Count {
 	next := New(event)
 	for id, f := range c.Fans {
 		if now.Sub(time.UnixMilli(f.HeardMs)) < time.Hour {

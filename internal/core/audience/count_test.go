@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -35,7 +36,7 @@ func copyOf(t testing.TB, c *Count) (copied *Count) {
 }
 
 func TestOneFansEvening(t *testing.T) {
-	c := New(Event{})
+	c := New(media.Event{})
 	take := func(seconds int, session uint32, link plan.LinkID, viewings ...plan.Viewing) {
 		c.Take(at(seconds), plan.Tally{Viewer: 7, Session: session, Links: []plan.LinkID{link, link, 99}, Viewings: viewings}, hall)
 	}
@@ -99,7 +100,7 @@ func TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal(t *testing.T) {
 	for seed := range uint64(10) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		tallies, truth := evening(rng, 50, 300)
-		c, older := New(Event{}), New(Event{})
+		c, older := New(media.Event{}), New(media.Event{})
 		for i, s := range tallies {
 			if rng.IntN(4) > 0 {
 				c.Take(s.at, s.tally, hall)
@@ -131,9 +132,9 @@ func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
 	tally := func(ms int) plan.Tally {
 		return plan.Tally{Viewings: []plan.Viewing{{Feed: goal, Ended: true, PlayedMs: []int{6000}}, {Feed: camera, WaitedMs: 900, PlayedMs: []int{ms}}}}
 	}
-	first := New(Event{})
+	first := New(media.Event{})
 	first.Take(at(0), tally(30_000), hall)
-	second := first.Next(at(1), Event{Started: at(1)})
+	second := first.Next(at(1), media.Event{Started: at(1)})
 	second.Take(at(6), tally(36_000), hall)
 	if got := first.Report(at(7)).All; got.Minutes != 0.6 || got.Views != 2 || len(first.Fans) > 0 {
 		t.Errorf("the first has %+v, and the fans %v", got, first.Fans)
@@ -144,7 +145,7 @@ func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
 }
 
 func TestALiarWeighsLittleAndFillsNothing(t *testing.T) {
-	c := New(Event{})
+	c := New(media.Event{})
 	for i := range 7200 {
 		lie := plan.Viewing{Feed: plan.FeedKey(i), WaitedMs: math.MaxInt32, PlayedMs: slices.Repeat([]int{math.MaxInt32}, plan.MaxRungs)}
 		c.Take(at(i/2), plan.Tally{Session: uint32(i), First: i << 10, Links: []plan.LinkID{plan.LinkID(i)}, Viewings: slices.Repeat([]plan.Viewing{lie}, 8)}, hall)
@@ -156,7 +157,7 @@ func TestALiarWeighsLittleAndFillsNothing(t *testing.T) {
 }
 
 func TestAnEventOfAWeekKeepsFewPeriods(t *testing.T) {
-	c := New(Event{})
+	c := New(media.Event{})
 	for minute := range 7 * 24 * 60 {
 		c.Take(at(60*minute), plan.Tally{Viewings: []plan.Viewing{{Feed: camera, WaitedMs: minute, PlayedMs: []int{60_000 * minute}}}}, hall)
 	}
@@ -174,7 +175,7 @@ func BenchmarkAStadium(b *testing.B) {
 	var c *Count
 	b.Run("take", func(b *testing.B) {
 		for b.Loop() {
-			c = New(Event{})
+			c = New(media.Event{})
 			for _, s := range tallies[:500_000] {
 				c.Take(s.at, s.tally, hall)
 			}

@@ -8,13 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Report is the figures of one event, as docs/report.md describes them. Nothing in it is about any one fan.
 type Report struct {
-	Venue string `json:"venue"`
-	Event Event  `json:"event"`
+	Venue string      `json:"venue"`
+	Event media.Event `json:"event"`
 	// Earlier counts the events before this one whose reports are kept.
 	Earlier int `json:"earlier"`
 	// Doubts says why figures may be missing.

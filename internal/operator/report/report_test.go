@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 func stadium(title string, links, periods int) audience.Report {
 	row := audience.Row{Fans: 90_000, Peak: 40_000, Views: 1_000_000, Viewings: 1_200_000, Minutes: 2_100_000.5, MeanKbps: 2400, WaitP99S: 0.5}
-	r := audience.Report{Venue: "Hall", Event: audience.Event{Title: title, Started: time.Unix(1_900_000_000, 0)}, All: row, PeriodS: 15}
+	r := audience.Report{Venue: "Hall", Event: media.Event{Title: title, Started: time.Unix(1_900_000_000, 0)}, All: row, PeriodS: 15}
 	row.Label = audience.Label{Name: "goal", Title: title, Kind: "replay"}
 	r.Feeds, row.Label = []audience.Row{row}, audience.Label{}
 	r.Links = slices.Repeat([]audience.Row{row}, links)
@@ -47,7 +48,7 @@ func TestATitleStaysText(t *testing.T) {
 }
 
 func TestEveryFormatTellsOfADoubtInAnEmptyReport(t *testing.T) {
-	r := audience.New(audience.Event{}).Report(time.Now())
+	r := audience.New(media.Event{}).Report(time.Now())
 	r.Doubts = []string{"c0 is alone"}
 	for format := range Formats {
 		if out := render(t, format, r); !strings.Contains(out, "c0 is alone") || strings.Contains(out, "NaN") {
