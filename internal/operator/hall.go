@@ -14,11 +14,12 @@ type State string
 // The states.
 const (
 	Up          State = "up"
-	Moving      State = "moving"     // a link gets no grants until its last sender has let go of it
-	Degraded    State = "degraded"   // a link declares much less than the venue file says
-	Overloaded  State = "overloaded" // an edge is short of processor time
-	NoOrigin    State = "no origin"  // an edge hears none
-	NoPlan      State = "no plan"    // it serves only the lowest rung
+	Moving      State = "moving"      // a link gets no grants until its last sender has let go of it
+	Degraded    State = "degraded"    // a link declares much less than the venue file says
+	Overloaded  State = "overloaded"  // an edge is short of processor time
+	SlowSupply  State = "slow supply" // video reaches an edge slower than it plays
+	NoOrigin    State = "no origin"   // an edge hears none
+	NoPlan      State = "no plan"     // it serves only the lowest rung
 	Draining    State = "draining"
 	Unreachable State = "unreachable" // it runs, but phones get nothing from it
 	Down        State = "down"
@@ -27,7 +28,7 @@ const (
 // These list the states of each kind, with the worst last.
 var (
 	LinkStates = []State{Up, Moving, Degraded, NoPlan, Draining, Unreachable, Down}
-	EdgeStates = []State{Up, Overloaded, NoOrigin, NoPlan, Draining, Unreachable, Down}
+	EdgeStates = []State{Up, Overloaded, SlowSupply, NoOrigin, NoPlan, Draining, Unreachable, Down}
 )
 
 // Service is what links and edges have in common.

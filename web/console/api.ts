@@ -9,6 +9,7 @@ export const STATES = [
   "moving",
   "degraded",
   "overloaded",
+  "slow supply",
   "no origin",
   "no plan",
   "draining",

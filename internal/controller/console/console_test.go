@@ -125,12 +125,12 @@ func TestTheTerminalListsOnlyAStadiumsWorstLinks(t *testing.T) {
 	for i := range hall.Links[:900] {
 		hall.Links[i].Status.DeclaredKbps = 1000
 	}
-	hall.Links[2400].Alive, hall.Edges[1].Status.Overloaded = false, true
+	hall.Links[2400].Alive, hall.Edges[1].Status.Overloaded, hall.Edges[2].Status.Slow = false, true, true
 	status, err := s.operator(t).Status(t.Context())
 	rig.Must(t, err)
 	var printed strings.Builder
 	rig.Must(t, status.Print(&printed, false))
-	for _, want := range []string{"edge overloaded: e1", "e0 up 834", "L2400 down 0 - - - e0", "and 2468 more"} {
+	for _, want := range []string{"edge overloaded: e1", "edge slow supply: e2", "e0 up 834", "L2400 down 0 - - - e0", "and 2468 more"} {
 		if !strings.Contains(strings.Join(strings.Fields(printed.String()), " "), want) {
 			t.Errorf("no %q in:\n%s", want, &printed)
 		}

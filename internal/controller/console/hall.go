@@ -135,6 +135,8 @@ func (s snapshot) edges() []operator.Edge {
 			edge.State = operator.NoPlan
 		case e.Status.Deaf:
 			edge.State = operator.NoOrigin
+		case e.Status.Slow:
+			edge.State = operator.SlowSupply
 		case e.Status.Overloaded:
 			edge.State = operator.Overloaded
 		}
