@@ -2,6 +2,7 @@ package fans
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"flag"
 	"fmt"
@@ -81,7 +82,9 @@ func BenchmarkRushAtTheDoors(b *testing.B) {
 func (h *fansHall) scan(url string, from netip.Addr) error {
 	ctx, cancel := context.WithTimeout(h.ctx, 20*time.Second)
 	defer cancel()
-	transport := &http.Transport{TLSClientConfig: h.phoneTLS(), DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext}
+	trusting := h.phoneTLS()
+	trusting.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	transport := &http.Transport{TLSClientConfig: trusting, DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext}
 	defer transport.CloseIdleConnections()
 	site := discovery.Client{HTTP: &http.Client{Transport: transport}, URLs: []string{url}}
 	if err := fetchCompressed(ctx, site.HTTP, url+"/"); err != nil {
@@ -103,7 +106,7 @@ func (h *fansHall) scan(url string, from netip.Addr) error {
 	pictured := make(chan struct{})
 	picture := sync.OnceFunc(func() { close(pictured) })
 	config := viewer.Config{
-		Ticket: entry.Ticket, TLS: h.phoneTLS(), ManifestKeys: told.ManifestKeys, Paths: []viewer.Path{{LocalAddress: from}},
+		Ticket: entry.Ticket, TLS: trusting, ManifestKeys: told.ManifestKeys, Paths: []viewer.Path{{LocalAddress: from}},
 		OnPart: func(*viewer.Part) { picture() },
 	}
 	for _, e := range told.Edges {

@@ -41,11 +41,16 @@ type model struct {
 	init         []byte // of every rung
 	gone, unsure bool
 
+	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
 	handovers []stock.Handover
 }
 
 func (m *model) Venue() discovery.Venue {
 	v := discovery.Venue{Link: 1, Edge: 1}
+	if m.shared {
+		v.Links, v.Edges = []discovery.Link{{ID: 1, Shared: true}}, []discovery.Edge{{ID: 2, URL: "https://e2"}, {ID: 1, URL: "https://e1"}, {ID: 0, URL: "https://e0"}}
+		return v
+	}
 	for id := range plan.LinkID(4) {
 		v.Links = append(v.Links, discovery.Link{ID: id, URL: fmt.Sprint("https://l", id)})
 	}

@@ -19,6 +19,9 @@ import (
 // sentOn is in the query of a redirected request, so that draining links do not pass it round the hall.
 const sentOn = "sent-on"
 
+// steered is in the query of each address of a pathway to an edge.
+const steered = "steered"
+
 // neighbour is a server to which a player may be sent.
 type neighbour struct {
 	stock.Home
@@ -44,6 +47,10 @@ func (s *Server) neighbours() (all []neighbour) {
 // spare is where a request may be sent on, or nil. A player with no name is only ever sent to its link's sender, and only for a whole segment.
 func (s *Server) spare(c call, standing stock.Standing, whole bool) *neighbour {
 	if c.player == 0 && (!s.shared || !whole) || c.URL.Query().Has(sentOn) || standing.Sender == nil && standing.Spares == nil {
+		return nil
+	}
+	// A steered player comes to a spare only when its sender has failed it, which the plan may not know yet.
+	if standing.Sender != nil && *standing.Sender == c.player.Home().Edge() && c.URL.Query().Has(steered) {
 		return nil
 	}
 	for _, n := range s.neighbours() {

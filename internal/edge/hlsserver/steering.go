@@ -13,9 +13,10 @@ import (
 
 // route is a pathway: a server, and the player's name there. The one of the top playlist has no server.
 type route struct {
-	id   string
-	to   *neighbour
-	name stock.Player
+	id    string
+	to    *neighbour
+	name  stock.Player
+	query string
 }
 
 func (s *Server) serveSteering(w http.ResponseWriter, c call) {
@@ -43,7 +44,7 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 		clone.Replacement.URIs = map[string]string{}
 		if player != 0 { // another link could take one with no name for another
 			for _, v := range append(s.variants(c.feed, r.name), hls.Variant{ID: granted, Folder: folderOf(granted, r.name)}) {
-				clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", r.to.url, ticket, c.PathValue("feed"), v.Folder)
+				clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8%s", r.to.url, ticket, c.PathValue("feed"), v.Folder, r.query)
 			}
 		}
 		steering.Clones = append(steering.Clones, clone)
@@ -58,7 +59,7 @@ func (s *Server) toNeighbours(c call, base route, player stock.Player) (routes [
 	standing := s.link.Standing(c.viewer)
 	if c.hasKey() || standing.Draining { // a guest is one more viewer, so a fan cannot have one for the asking
 		for _, n := range s.neighbours() {
-			routes = append(routes, route{pathway(n.Home), &n, player})
+			routes = append(routes, route{pathway(n.Home), &n, player, ""})
 		}
 	}
 	if standing.Draining || standing.Grant.Waiting {
@@ -88,7 +89,7 @@ func (s *Server) toEdges(c call, base route, player stock.Player) (routes []rout
 		if name == player && n.Home == s.id && n.Home == player.Home() {
 			routes = append(routes, base)
 		} else {
-			routes = append(routes, route{fmt.Sprintf("%s-%08x", pathway(n.Home), name), &n, name})
+			routes = append(routes, route{fmt.Sprintf("%s-%08x", pathway(n.Home), name), &n, name, "?" + steered + "=1"})
 		}
 	}
 	return routes

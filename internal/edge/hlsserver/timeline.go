@@ -112,7 +112,11 @@ func (s *Server) media(c call) hls.Media {
 			m = m.Whole()
 		}
 	}
-	if query := c.named(c.player); len(query) > 0 {
+	query := c.named(c.player)
+	if c.URL.Query().Has(steered) {
+		query.Set(steered, "1")
+	}
+	if len(query) > 0 {
 		m.Suffix += "?" + query.Encode()
 	}
 	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: take}); id.String() != name {
