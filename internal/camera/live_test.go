@@ -163,3 +163,14 @@ func TestBugAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound(t *testing.T) {
+	filmed, _ := film(t, "rtsp://0.0.0.0:PORT", "-re"+flashes+"-re"+beeps+"-t 80"+x264+"-tune zerolatency -c:a aac -bsf:v noise=drop='lt(n,120)'"+
+		" -max_interleave_delta 1 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
+	select {
+	case m := <-filmed:
+		m.wantInStep(t, 2, 0)
+	case <-time.After(time.Minute):
+		t.Error("it is never taken")
+	}
+}

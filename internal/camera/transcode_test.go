@@ -262,6 +262,7 @@ func TestBugASquareStaysSquare(t *testing.T) {
 		square + "null" + x265,
 		square + "setfield=tff,separatefields,setsar=1/2" + x265 + ":interlace=bff",
 		square + "scale=720:576,setfield=tff,separatefields" + x265 + ":interlace=tff",
+		square + "scale=480:576,setfield=tff,separatefields" + x265 + ":interlace=tff",
 		square + "setfield=tff" + x264 + interlaced,
 		square + "scale=720:576" + x264,
 		square + "crop=480:360,scale=720:576" + x264,

@@ -35,7 +35,13 @@ func (c Cut) Settle(cameras []Camera) (Cut, error) {
 func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look func() ([][]Camera, error)) (_ Cut, short []string, err error) {
 	var decision cut.Decision
 	for cutter, began := c.cutter(delay), time.Now(); ; {
+		asked := time.Now()
 		views, err := look()
+		if err == nil && time.Since(asked) >= cut.GoodFor { // this process may have stood still since they answered
+			if fresh, err := look(); err == nil {
+				views = fresh
+			}
+		}
 		if err != nil && decision.Angles == nil {
 			return Cut{}, nil, err
 		} else if err != nil { // the last decision says what it lacks

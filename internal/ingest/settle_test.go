@@ -184,3 +184,18 @@ func TestBugACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet(t *testing.T) 
 		t.Error("it was settled")
 	}
 }
+
+// The process stands still just after the origins have answered.
+func TestBugACutIsNotSettledOnAnOldAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, pause := time.Now(), 6*time.Second
+		cut, _, err := Cut{Feed: "main", From: 1, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+			defer time.Sleep(pause)
+			pause = 0
+			return [][]Camera{{arriving("main", began, 0, time.Hour)}}, nil
+		})
+		if err != nil || *cut.FirstSeq != arriving("main", began, 0, time.Hour).Seqs[0] {
+			t.Errorf("it settled on %+v: %v", cut.Lead(), err)
+		}
+	})
+}

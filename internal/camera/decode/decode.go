@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -118,8 +119,9 @@ func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 }
 
 func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) error {
-	// ffmpeg refuses an output with no track. So that of the sound also gets a copy of the picture, of which every packet is dropped.
-	maps := fmt.Sprintf("-map 0:a:%d? -map 0:V:0 -c:v copy -bsf:v noise=dropamount=1", max(0, d.Choice.Track-1))
+	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
+	maps := fmt.Sprintf("-map 0:a:%d? -map 1 -c:v copy", max(0, d.Choice.Track-1))
+	input = slices.Concat(input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), d.soundArgs(maps)))
 	if err != nil {
 		return err
@@ -135,9 +137,9 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 // HEVC codes each field as a picture of its own, at half the height. Those are told by their shape and not deinterlaced.
 // So they alone are still marked as interlaced in the log.
 func (d *Decoder) pictureArgs() []string {
-	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=deint=interlaced:enable='lt(w/h,%v)+gt(h,%d)',settb=AVTB,showinfo=checksum=0,"+
+	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=deint=interlaced:enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)',settb=AVTB,showinfo=checksum=0,"+
 		"scale=%d:%d:in_range=tv:out_range=tv:flags=bicubic+accurate_rnd,format=yuv420p %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
-		widestFrame, sdHeight, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
+		widestFrame, sdHeight/2, sdHeight, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
 }
 
 // soundArgs uses the muxer rawvideo, which writes any packet as it is. Here as for pictures, setts hides the jumps from the muxer.

@@ -198,10 +198,10 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 		return id, true, err
 	case t.Claim == media.Settled && c.vouches(t) && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
 		return media.ID{Feed: id.Feed}, true, nil
-	case t.Claim != media.Settled && len(c.feeds[id.Feed]) > 1:
+	case t.Claim != media.Settled && c.rivalled(t):
 		return id, true, refuse(ErrConflict, "the name %s was given to another feed at the same time; this replay is kept as %v", id.Feed, id)
 	}
-	return id, !c.inTouch(), nil
+	return id, !c.inTouch() || t.Claim != media.Settled && len(c.feeds[id.Feed]) > 1, nil
 }
 
 // Withdraw removes a take for ever. A camera's short name removes all of its takes, and a lead takes its angles with it.
@@ -212,7 +212,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
-	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
+	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
 		takes = slices.DeleteFunc(takes, func(other *take) bool { return other != t && !t.SameCut(other.Description) })
 	} else if t != nil {
 		takes = slices.DeleteFunc(takes, isReplay)

@@ -179,7 +179,7 @@ func (c *Catalog) find(id media.ID) *take {
 
 // lookUp finds a take that has not been removed, by its short or its full name.
 func (c *Catalog) lookUp(name media.ID) (*take, error) {
-	t := c.find(name)
+	t := c.meant(name)
 	switch takes := c.feeds[name.Feed]; {
 	case t != nil && t.Removal == media.Kept:
 		return t, nil

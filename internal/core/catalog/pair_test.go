@@ -109,3 +109,19 @@ func TestBugAReplayOfAnotherLadderIsCopiedAndCountedButNotOffered(t *testing.T) 
 		t.Errorf("an encoder's seq of the present ladder: %v", err)
 	}
 }
+
+func TestBugTheTwoTakesOfOneCutAreNoRivals(t *testing.T) {
+	short := stamped("goal", 1, media.Pending)
+	short.Shot = media.Shot{End: 1, Key: "one request"}
+	long := short
+	long.Take, long.Shot.End = 2, 9
+	c := restored(short)
+	meet(t, c, long)
+	repeated, _ := c.CutAs("goal", short.Shot.Key)
+	if name, final, err := c.Name(repeated.ID()); name != long.ID() || !final || err != nil {
+		t.Errorf("a repeat is answered with %v, at once: %v: %v", name, final, err)
+	}
+	if removed, err := c.Withdraw(now, media.ID{Feed: "goal"}); len(removed) != 2 {
+		t.Errorf("its short name withdraws %v: %v", removed, err)
+	}
+}

@@ -134,12 +134,33 @@ func (c *Catalog) redate(camera *take) {
 
 // CutAs finds the replay that a request has made under a name, by its key.
 func (c *Catalog) CutAs(name, key string) (_ media.Description, found bool) {
-	for _, t := range c.feeds[name] {
-		if key != "" && t.Shot.Key == key {
-			return t.Description, true
-		}
+	if t := c.longestOf(name, key); t != nil {
+		return t.Description, true
 	}
 	return media.Description{}, false
+}
+
+// longestOf picks, among the takes that origins made of one request while they were apart, the one that fans are shown. It may be nil.
+func (c *Catalog) longestOf(name, key string) (longest *take) {
+	for _, t := range c.feeds[name] {
+		if key != "" && t.Shot.Key == key && (longest == nil || t.Outlasts(longest.Description)) {
+			longest = t
+		}
+	}
+	return longest
+}
+
+// rivalled tells whether a take's feed has one that was not made for the same request.
+func (c *Catalog) rivalled(t *take) bool {
+	return slices.ContainsFunc(c.feeds[t.Feed], func(other *take) bool { return other != t && !t.SameCut(other.Description) })
+}
+
+// meant is find, but a short name also stands for a cut that was made twice.
+func (c *Catalog) meant(name media.ID) *take {
+	if takes := c.feeds[name.Feed]; name.Take == 0 && len(takes) > 1 && !c.rivalled(takes[0]) {
+		return c.longestOf(name.Feed, takes[0].Shot.Key)
+	}
+	return c.find(name)
 }
 
 // Play lists a replay, and then its other angles by name.

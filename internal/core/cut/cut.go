@@ -28,6 +28,8 @@ const (
 	MaxAngles = 15
 	// DatingTime is the longest that a date may be provisional.
 	DatingTime = 10 * time.Second
+	// GoodFor is how long an origin can still cut what it has listed, since it keeps one segment more than its window.
+	GoodFor = plan.SegmentTime
 	// arrivalTime is the longest that pictures are waited for, beyond a request's Delay. An encoder that sends whole segments to one
 	// origin needs a segment's time, and so may the copy to the other.
 	arrivalTime = 2*plan.SegmentTime + copyTime
@@ -95,6 +97,7 @@ type Cutter struct {
 	end *end // nil until a look has had the lead
 	// last is the choice at the last look, which so many origins answered.
 	last     choice
+	lastAt   time.Duration
 	answered int
 }
 
@@ -114,11 +117,11 @@ func (c *Cutter) Look(origins []Origin, waited time.Duration) Decision {
 	}
 	chosen, err := l.choose(*c.end)
 	arriving := func(camera string) bool { return l.arriving(chosen, camera, c.Delay+arrivalTime-waited) }
-	leaving := len(origins) >= c.answered && l.leaving(c.last) // and not just missing with its origin
-	if leaving && !arriving(l.lead) {                          // the end of the play from the lead is worth more than its start
+	leaving := len(origins) >= c.answered && l.leaving(c.last)     // and not just missing with its origin
+	if leaving && waited-c.lastAt < GoodFor && !arriving(l.lead) { // the end of the play from the lead is worth more than its start
 		return c.last.decision()
 	}
-	c.last, c.answered = chosen, len(origins)
+	c.last, c.lastAt, c.answered = chosen, waited, len(origins)
 	copying := waited < copyTime && slices.ContainsFunc(chosen.lacks, func(lack Lack) bool { return lack.Why == Apart })
 	dating := waited < DatingTime && l.dating(chosen)
 	d := chosen.decision()

@@ -138,3 +138,12 @@ func TestBugALatePictureIsNotTakenForNow(t *testing.T) {
 		}
 	}
 }
+
+func TestBugACutThatStoodStillGoesByWhatIsLeft(t *testing.T) {
+	c := &Cutter{Request: Request{Feed: "main", From: kickOff + 52_000, To: kickOff + 60_000}}
+	c.Look([]Origin{{take("main1", 26, 27, 28, 29), take("side1", 26, 27, 28)}}, 0)
+	const want = "main1:29+10 side1:29+10 [main 52-58: the origins hold nothing older] [side 52-58: the origins hold nothing older]"
+	if d := c.Look([]Origin{{take("main1", 29, 30, 31, 32), take("side1", 29, 30, 31, 32)}}, 6*time.Second); d.String() != want {
+		t.Errorf("got %v", d)
+	}
+}

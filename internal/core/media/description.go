@@ -87,6 +87,11 @@ func (d Description) SameCut(other Description) bool {
 	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed
 }
 
+// Outlasts tells whether fans are shown this take rather than another of the same cut.
+func (d Description) Outlasts(other Description) bool {
+	return cmp.Or(cmp.Compare(d.End(), other.End()), cmp.Compare(d.Take, other.Take)) > 0
+}
+
 // CutsOff tells whether this is a Cutoff that withdraws a take of its feed.
 func (d Description) CutsOff(take Description) bool {
 	return d.Kind == Cutoff && take.Kind == Live && take.Feed == d.Feed && take.Stamps.High < uint64(d.Take)

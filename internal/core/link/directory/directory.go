@@ -217,7 +217,7 @@ func (d *Directory) Shown() []*Take {
 func (d *Directory) repeats(t *Take) bool {
 	return slices.ContainsFunc(d.feeds[t.Feed], func(other *Take) bool {
 		plays := !other.broken && !other.Broken
-		return plays && t.SameCut(other.Description) && cmp.Or(cmp.Compare(other.End(), t.End()), cmp.Compare(other.Take, t.Take)) > 0
+		return plays && t.SameCut(other.Description) && other.Outlasts(t.Description)
 	})
 }
 
