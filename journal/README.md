@@ -69,6 +69,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## From camera to link
 
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
+- [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole.
+- [Titles, events and clips](events-and-edits.md): changes that origins can merge, in whatever order they come.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.

@@ -33,6 +33,15 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [D21](bug-d21-angle-expires-alone.md) | While its lead's file was unreadable, an angle expired alone | Mended |
 | [D22](bug-d22-links-forget.md) | A loss went unreported if the links restarted too, and adding controllers raised a false alert | Mended |
 | [D23](bug-d23-mended-replay-hidden.md) | A link that reconnected to a cut-off origin hid a replay that the other had mended | Mended |
+| [W2, W7, W8](bugs/W2-stamps-sound-and-colours.md) | A jump in a camera's stamps destroyed the window, and sound, colours and shape were silently wrong | Mended |
+| [T5-7 to 9, 13, 15](bugs/T5-7-cuts-of-the-wrong-time.md) | Cuts took a late picture for now, old footage for the play, or footage that had gone | Mended |
+| [X6](bugs/X6-signatures.md) | Links that each asked for their allowed signatures could together take the cameras off the air | Mended |
+| [O1](bugs/O1-video-that-never-comes.md) | Two fans on a replay that would never be finished held all live fans at the lowest rung | Mended |
+| [O2](bugs/O2-origin-from-the-past.md) | An origin with an old venue file or disk deleted replays, or vouched for what it had not read | Mended |
+| [O3](bugs/O3-withdrawals-that-missed.md) | A withdrawal missed angles and takes that its origin did not know | Mended |
+| [O4](bugs/O4-offsets.md) | An upload muxed with `omit_tfhd_offset` lost its sound | Mended |
+| [O5](bugs/O5-not-known-yet.md) | A restarted edge answered 404 for a confirmed replay | Mended |
+| [O6](bugs/O6-ladders.md) | Nodes with different ladders worked together, and meant different bitrates by a rung | Mended |
 | [W9](bugs/W9-all-is-well.md) | The status and the console said that all was well with full disks or dead cameras | Mended |
 | [W11](bugs/W11-figures-in-a-fault.md) | The console's figures misled in a fault | Mended |
 | [W12](bugs/W12-live-but-behind.md) | The page said "Live" while seconds behind, skipped with no word, and lost places and tickets | Mended |

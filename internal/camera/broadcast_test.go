@@ -43,9 +43,7 @@ func TestAtTheVenuesFrameRateEveryPictureIsShownOnce(t *testing.T) {
 					t.Fatalf("frame %d shows picture %d of ten, want %d", frame, got, want)
 				}
 			}
-			sound := ff(t, m, "-i - -ac 1 -ar 8000 -f s16le -")
-			heard := onsets(len(sound)/2, 8000, func(i int) bool { return int16(binary.LittleEndian.Uint16(sound[2*i:])) > 2000 })
-			if len(heard) != 2 || math.Abs(heard[1]-3) > 0.02 {
+			if _, heard := m.flashesAndBeeps(t); len(heard) != 2 || math.Abs(heard[1]-3) > 0.02 {
 				t.Errorf("it beeps at %.3f, want 1 and 3", heard)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -169,7 +170,9 @@ func TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound(t *testing.T) {
 		" -max_interleave_delta 1 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
 	select {
 	case m := <-filmed:
-		m.wantInStep(t, 2, 0)
+		if seen, heard := m.flashesAndBeeps(t); len(seen) == 0 || len(heard) == 0 || math.Abs(seen[0]-heard[0]) > 0.045 {
+			t.Errorf("flashes at %.3f, and beeps at %.3f", seen, heard)
+		}
 	case <-time.After(time.Minute):
 		t.Error("it is never taken")
 	}

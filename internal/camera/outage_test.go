@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
@@ -76,4 +77,18 @@ func TestBugAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBugASourceCatchesUpWithTheTimeThatItTookToOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := transcoder{fps: frameRate, ladder: oneRung}.newFeeder(input{}, io.Discard, time.NewTimer(startTime))
+		time.Sleep(5 * time.Second)
+		opened := time.Now()
+		for range 6*frameRate + 1 {
+			rig.Must(t, f.show(t.Context()))
+		}
+		if took := time.Since(opened); took != time.Second {
+			t.Errorf("after 5 s to open, its first 6 s take %v more", took)
+		}
+	})
 }

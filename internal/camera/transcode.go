@@ -53,21 +53,14 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	watchdog := time.AfterFunc(startTime, func() { fail(errors.New("nothing arrives")) })
 	defer watchdog.Stop()
 
-	size := topSize(t.ladder)
 	encoder, err := ffmpeg.Start(ctx, encoderArgs(t.ladder, t.fps, t.preset), nil)
 	if err != nil {
 		return err
 	}
 	defer encoder.Close()
-	ffmpeg.Fit(encoder.In, size.Bytes())
-	f := &feeder{
-		transcoder: t, watchdog: watchdog, out: matroska{to: encoder.In, rate: t.fps}, began: time.Now(),
-		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
-		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Unpaced: t.frames > 0},
-		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
-	}
+	ffmpeg.Fit(encoder.In, topSize(t.ladder).Bytes())
+	f := t.newFeeder(in, encoder.In, watchdog)
 	defer f.converter.Close()
-	f.decoder.Choice = t.sound
 
 	// However the input ends, all that came before goes through the encoder.
 	decoded, encoded := make(chan error, 1), make(chan error, 1)
@@ -107,6 +100,18 @@ type feeder struct {
 	editor          soundEditor
 	heard           bool
 	jumps, refusals rate.Sometimes
+}
+
+func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer) *feeder {
+	size := topSize(t.ladder)
+	f := &feeder{
+		transcoder: t, watchdog: watchdog, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
+		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
+		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Unpaced: t.frames > 0},
+		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
+	}
+	f.decoder.Choice = t.sound
+	return f
 }
 
 // feed runs until the decoder has ended, and then returns what that did.

@@ -123,12 +123,18 @@ func onsets(count, rate int, on func(int) bool) (seconds []float64) {
 	return seconds
 }
 
+func (m movie) flashesAndBeeps(t *testing.T) (seen, heard []float64) {
+	t.Helper()
+	grey, sound := ff(t, m, "-i - -vf scale=1:1 -pix_fmt gray -f rawvideo -"), ff(t, m, "-i - -ac 1 -ar 8000 -f s16le -")
+	seen = onsets(len(grey), frameRate, func(i int) bool { return grey[i] > 50 })
+	heard = onsets(len(sound)/2, 8000, func(i int) bool { return int16(binary.LittleEndian.Uint16(sound[2*i:])) > 2000 })
+	return seen, heard
+}
+
 // wantInStep checks that there is a flash at each odd second, and that all but the first few have their beep.
 func (m movie) wantInStep(t *testing.T, seconds, silent int) {
 	t.Helper()
-	grey, sound := ff(t, m, "-i - -vf scale=1:1 -pix_fmt gray -f rawvideo -"), ff(t, m, "-i - -ac 1 -ar 8000 -f s16le -")
-	seen := onsets(len(grey), frameRate, func(i int) bool { return grey[i] > 50 })
-	heard := onsets(len(sound)/2, 8000, func(i int) bool { return int16(binary.LittleEndian.Uint16(sound[2*i:])) > 2000 })
+	seen, heard := m.flashesAndBeeps(t)
 	right := len(seen) == seconds/2 && len(heard) == len(seen)-silent
 	for i := 0; right && i < len(seen); i++ {
 		right = math.Abs(seen[i]-float64(2*i+1)) <= 0.1 && (i < silent || math.Abs(heard[i-silent]-seen[i]) <= 0.045)

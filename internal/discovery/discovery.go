@@ -21,6 +21,8 @@ type Venue struct {
 	Background string `json:"background,omitempty"`
 	Accent     string `json:"accent,omitempty"`
 	Logo       bool   `json:"logo,omitempty"`
+	// FrameRate is that of its cameras, in frames a second.
+	FrameRate int `json:"frameRate,omitempty"`
 	// Link is the asker's, and Edge is the server that answered.
 	Link plan.LinkID `json:"link"`
 	Edge plan.EdgeID `json:"edge"`

@@ -26,7 +26,7 @@ func (l *link) Venue() discovery.Venue {
 
 func describe(v *venue.Venue, asker plan.LinkID, self plan.EdgeID, senders plan.Senders) discovery.Venue {
 	told := discovery.Venue{
-		Name: v.Name, Background: v.Brand.Background, Accent: v.Brand.Accent, Logo: v.Brand.Logo != "",
+		Name: v.Name, Background: v.Brand.Background, Accent: v.Brand.Accent, Logo: v.Brand.Logo != "", FrameRate: v.FrameRate,
 		Link: asker, Edge: self, Links: []discovery.Link{}, Edges: []discovery.Edge{},
 	}
 	for _, l := range v.Links {

@@ -90,7 +90,7 @@ func TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode(t *testing.T) {
 	}
 }
 
-// The commands are those of docs/operating.md. All machines are lost, and the one on which kestrel init was run.
+// The steps are those of docs/operating.md, less the playbook. All machines are lost, and the one on which kestrel init was run.
 func TestAVenueIsRestoredFromItsBackup(t *testing.T) {
 	h := fansOpenDesk(t)
 	h.publish("old")

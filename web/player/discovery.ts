@@ -23,6 +23,8 @@ export interface Venue {
   background?: string;
   accent?: string;
   logo?: boolean;
+  /** That of its cameras, in frames a second. */
+  frameRate?: number;
   /** The asker's link. Unless that is among `links`, it is reached at `edges`, of which its sender is the first. */
   link: LinkID;
   links: Link[];

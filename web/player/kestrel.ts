@@ -102,6 +102,7 @@ export class Kestrel {
       goOn: (from) => this.playback === playback && this.viewer.watch(feed, from),
       rest: () => this.playback === playback && this.viewer.watch(""),
     });
+    playback.frameRate = this.venue.frameRate ?? playback.frameRate;
     playback.start(cue);
     return playback;
   }

@@ -105,3 +105,13 @@ test("TestBugAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
   page.player.add({ header, init, bytes: init, plays: now(), partTime: PART_TIME, skip: 0 } as Chunk);
   assert.deepEqual([playback.skippedMs(), playback.skippedMs()], [30_000, 0]);
 });
+
+test("a step is one frame at the venue's rate", (t) => {
+  const { play } = onCamera(t);
+  for (const rate of [25, 50]) {
+    const playback = play({ point: { take: 1, atMs: 90_000 } }, true);
+    playback.frameRate = rate;
+    playback.step(3);
+    assert.equal(playback.showing()!.atMs, 90_000 + 3500 / rate);
+  }
+});

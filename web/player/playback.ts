@@ -17,8 +17,6 @@ import { type Duration, MILLISECOND, SECOND, stretch } from "./plan";
 export type { Point };
 
 export const SEGMENT_MS = SEGMENT_TIME / MILLISECOND;
-/** Cameras are encoded at 30 frames a second. */
-const FRAME_MS = 1000 / 30;
 /** A paused viewing fetches until it has this much ahead, for its steps and for when it goes on. */
 const RESERVE_S = 1;
 /** A smaller jump than this is not worth a word, nor a new start. */
@@ -63,6 +61,7 @@ export interface Fetcher {
 export class Playback {
   speed = Speed.FullSpeed;
   paused = false;
+  frameRate = 30;
   /** Whether it is meant to keep up with its camera, if it has one. `behindMs` tells whether it does. */
   live = true;
 
@@ -152,7 +151,7 @@ export class Playback {
     if (!this.last && !this.sought) this.rest(); // it has no picture to stop at
     this.untime();
     const point = this.player.showing();
-    if (point) this.player.show(frameOf(point, 0)); // an element's clock and its picture may stop a frame apart
+    if (point) this.player.show(frameOf(point, 0, this.frameRate)); // an element's clock and its picture may stop a frame apart
   }
 
   resume(speed = this.speed): void {
@@ -174,7 +173,7 @@ export class Playback {
   step(frames: number): void {
     this.pause();
     const point = this.showing();
-    if (point) this.seek(frameOf(point, frames));
+    if (point) this.seek(frameOf(point, frames, this.frameRate));
   }
 
   /** It is quickest, and sharpest, to a multiple of 2 s, where the key frames are. */
@@ -257,7 +256,7 @@ export class Playback {
 const nowMs = () => now() / MILLISECOND;
 
 /** The middle of a frame, so many after the one at a point. */
-const frameOf = ({ take, atMs }: Point, frames: number): Point => ({
+const frameOf = ({ take, atMs }: Point, frames: number, rate: number): Point => ({
   take,
-  atMs: (Math.floor(atMs / FRAME_MS) + frames + 0.5) * FRAME_MS,
+  atMs: (Math.floor(atMs / (1000 / rate)) + frames + 0.5) * (1000 / rate),
 });

@@ -1,0 +1,15 @@
+# W2, W7, W8: a jump in a camera's stamps destroyed the window, and sound, colours and shape were silently wrong
+
+Found by the review of v0.4.0. [Following a source](../camera-sources.md) has the cause and the design. A tester then found these siblings:
+
+| | What happened | Mend | Test |
+|---|---|---|---|
+| T5-1 | After a gap, dates were early by its length, so a cut had the wrong footage | Allow for pictures that the decoder holds back | `TestBugAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack` |
+| T5-2 | A frozen frame was confirmed as the play | A gap is a hole | `TestBugAnOutageIsAHoleAndNotAFrozenPicture` |
+| T5-3 | RTMP stamps over 2^31 ms lost all sound | Clear their top bit | `TestBugSoundIsKeptIfTheStampsOfFLVBeginHigh` |
+| T5-4 | Untagged HD kept the colours of the format before it | Start the decoder again | `TestBugColoursComeOutAsTheyWereFilmed` |
+| T5-5 | A looped file with less sound than picture had its sound early | Loop outside ffmpeg | `TestBugAFileKeepsItsPaceAndItsSound` |
+| T5-6 | A live source by HTTP was dated 5 s late | Pace it from when it is opened | `TestBugASourceCatchesUpWithTheTimeThatItTookToOpen` |
+| T5-14 | RTSP whose picture began late was hung up on; narrow interlaced HEVC had half its height | No copy of the picture in the sound's output; a field is also told by its height | `TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound`, `TestBugASquareStaysSquare` |
+
+The first three bugs are held by `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugSoundStaysWithItsPicture`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump` and the tests of files above.
