@@ -21,6 +21,7 @@ class Video extends EventTarget {
   currentTime = 0;
   buffered = [];
   async play() {}
+  pause() {}
 }
 
 /** A viewing has two segments in hand when the wall clock gains an hour. The phone then hands over a third. */
