@@ -18,36 +18,42 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 var failovers = flag.Int("failovers", 20, "how many times BenchmarkFailover applies each fault")
 
-// delivery is one plan as the links saw it.
+var controllers = flag.Int("controllers", 3, "how many BenchmarkSlot runs; with 1, no standby shares the leader's cores")
+
+// delivery is one plan as the edges saw it.
 type delivery struct {
-	lastBatch, first, last time.Time
+	firstBatch, first, last time.Time
 }
 
 // deliveries lists the plans that first reached a link since a time, in order.
 func (h *hall) deliveries(since time.Time) []delivery {
-	plans := map[plan.ID]delivery{}
+	var all []arrival
 	for _, l := range h.links {
-		for _, a := range l.state().arrivals {
-			d, seen := plans[a.id]
-			if !seen || a.at.Before(d.first) {
-				d.first = a.at
-			}
-			if a.at.After(d.last) {
-				d.last = a.at
-			}
-			if a.batched.After(d.lastBatch) {
-				d.lastBatch = a.batched
-			}
-			plans[a.id] = d
-		}
+		all = append(all, l.state().arrivals...)
 	}
-	inOrder := slices.SortedFunc(maps.Values(plans), func(a, b delivery) int { return a.first.Compare(b.first) })
-	return slices.DeleteFunc(inOrder, func(d delivery) bool { return d.first.Before(since) })
+	return slices.DeleteFunc(deliveries(all), func(d delivery) bool { return d.first.Before(since) })
+}
+
+func deliveries(arrivals []arrival) []delivery {
+	plans := map[plan.ID]delivery{}
+	for _, a := range arrivals {
+		d, seen := plans[a.id]
+		if !seen || a.at.Before(d.first) {
+			d.first = a.at
+		}
+		if a.at.After(d.last) {
+			d.last = a.at
+		}
+		if !seen || a.batched.Before(d.firstBatch) {
+			d.firstBatch = a.batched
+		}
+		plans[a.id] = d
+	}
+	return slices.SortedFunc(maps.Values(plans), func(a, b delivery) int { return a.first.Compare(b.first) })
 }
 
 func longestGap(plans []delivery) (longest time.Duration) {
@@ -58,40 +64,44 @@ func longestGap(plans []delivery) (longest time.Duration) {
 }
 
 // metric reads one of a controller's metrics.
-func (h *hall) metric(name, metric string) float64 {
+func (h *hall) metric(name, metric string) float64 { return h.metrics(name, metric)[0] }
+
+func (h *hall) metrics(name string, metrics ...string) []float64 {
 	_, text := h.get(name, "/metrics")
-	var value float64
-	if match := regexp.MustCompile(`(?m)^` + metric + `(?:\{.*\})? (\S+)$`).FindStringSubmatch(text); match != nil {
-		value, _ = strconv.ParseFloat(match[1], 64)
+	values := make([]float64, len(metrics))
+	for i, metric := range metrics {
+		if match := regexp.MustCompile(`\n` + metric + `(?:\{.*\})? (\S+)\n`).FindStringSubmatch(text); match != nil {
+			values[i], _ = strconv.ParseFloat(match[1], 64)
+		}
 	}
-	return value
+	return values
 }
 
-// phase prints how the slots went while play ran: from the last batch leaving a link to the last link holding its grants.
-func (h *hall) phase(name string, play func()) (longest time.Duration) {
-	leader := h.leader()
-	read := func() (values []float64) {
-		for _, m := range []string{"slot_seconds_count", "solve_seconds_sum", "commit_seconds_sum", "commit_bytes_total"} {
-			values = append(values, h.metric(leader, "kestrel_controller_"+m))
-		}
-		return append(values, h.metric(leader, "process_cpu_seconds_total"))
+// phase prints how the slots went while play ran: from the first edge beginning its batch to the last one holding its grants.
+func (s *stadium) phase(name string, play func()) (slots []time.Duration) {
+	const own = "kestrel_controller_"
+	leader := s.leader()
+	read := func() []float64 {
+		return s.metrics(leader, own+"slot_seconds_count", own+"solve_seconds_sum", own+"commit_seconds_sum", own+"commit_bytes_total", "process_cpu_seconds_total")
 	}
 	began, before := time.Now(), read()
+	s.take()
 	play()
-	after, plans := read(), h.deliveries(began)
+	arrivals, sum := s.take()
+	after, plans := read(), deliveries(arrivals)
 	perSlot := func(i int) float64 { return (after[i] - before[i]) / (after[0] - before[0]) }
-	var slots []time.Duration
 	for _, d := range plans {
-		slots = append(slots, d.last.Sub(d.lastBatch).Round(time.Millisecond))
+		slots = append(slots, d.last.Sub(d.firstBatch).Round(time.Millisecond))
 	}
-	if len(slots) == 0 {
-		h.t.Fatalf("%s: no plans", name)
+	if len(slots) == 0 || sum.fans == 0 {
+		s.t.Fatalf("%s: no plans", name)
 	}
 	slices.Sort(slots)
-	fmt.Printf("  %-12s %3d slots: median %6v, worst %6v, gap %6v; mean solve %3.0f ms, commit %3.0f ms of %4.0f KB; leader %.2f cores, epoch %d\n",
+	fmt.Printf("  %-12s %3d slots: median %6v, worst %6v, gap %6v; mean solve %3.0f ms, commit %3.0f ms of %4.0f KB; leader %.2f cores, epoch %d;",
 		name, len(slots), slots[len(slots)/2], slices.Max(slots), longestGap(plans).Round(time.Millisecond),
-		1000*perSlot(1), 1000*perSlot(2), perSlot(3)/1000, (after[4]-before[4])/time.Since(began).Seconds(), h.newestTakeover().Epoch)
-	return slices.Max(slots)
+		1000*perSlot(1), 1000*perSlot(2), perSlot(3)/1000, (after[4]-before[4])/time.Since(began).Seconds(), s.newestTakeover().Epoch)
+	fmt.Printf(" %.1f%% of fans granted, %d%% on several links, %d kbit/s each\n", 100*float64(sum.granted)/float64(sum.fans), 100*sum.multipath/sum.fans, sum.kbps/sum.fans)
+	return slots
 }
 
 func (h *hall) diskBytes(name string) (bytes int64) {
@@ -104,50 +114,61 @@ func (h *hall) diskBytes(name string) (bytes int64) {
 	return bytes
 }
 
-// BenchmarkSlot feeds three real controllers from synthetic links, through a minute of what is hardest for them.
-// Beyond the stadium the links grow rather than multiply. Run it with -benchtime 1x.
+// BenchmarkSlot feeds real controllers from synthetic edges, through a minute of what is hardest for them. Run it with -benchtime 1x.
 func BenchmarkSlot(b *testing.B) {
-	for _, viewers := range []int{9000, 100_000, 150_000, 200_000, 300_000, 500_000} {
-		b.Run(fmt.Sprint(viewers, "-viewers"), func(b *testing.B) {
-			h := newHall(b, 3, min(viewers/150, 666), viewers, func(v *venue.Venue) { v.Profiling = true })
-			h.crowd.watchingPercent.Store(0)
-			h.open()
-			b.ReportMetric(float64(h.evening().Milliseconds()), "worst-slot-ms")
+	for _, size := range []struct{ viewers, links, edges int }{{9000, 60, 3}, {100_000, 2500, 8}, {250_000, 4000, 12}, {1_000_000, 16_000, 48}} {
+		b.Run(fmt.Sprint(size.viewers, "-viewers"), func(b *testing.B) {
+			s := newStadium(b, *controllers, size.edges, size.links, size.viewers)
+			s.start(s.names()...)
+			s.awaitReady(s.names()...)
+			slots := slices.Sorted(slices.Values(s.evening()))
+			b.ReportMetric(float64(slots[len(slots)/2].Milliseconds()), "median-slot-ms")
+			b.ReportMetric(float64(slots[len(slots)*99/100].Milliseconds()), "p99-slot-ms")
 			b.ReportMetric(0, "ns/op")
 
-			leader := h.leader()
-			b.ReportMetric(h.metric(leader, "process_resident_memory_bytes")/1e6, "leader-MB")
-			b.ReportMetric(float64(h.diskBytes(leader))/1e6, "disk-MB")
-			b.ReportMetric(h.gapAfter(func() { h.kill(leader) }).Seconds(), "failover-gap-s")
+			leader := s.leader()
+			b.ReportMetric(s.metric(leader, "process_resident_memory_bytes")/1e6, "leader-MB")
+			if b.ReportMetric(float64(s.diskBytes(leader))/1e6, "disk-MB"); *controllers > 1 {
+				s.rush(func() { s.kill(leader) })
+				arrivals, _ := s.take()
+				b.ReportMetric(longestGap(append(deliveries(arrivals), delivery{first: time.Now()})).Seconds(), "failover-gap-s")
+			}
 		})
 	}
 }
 
-func (h *hall) evening() (worst time.Duration) {
-	watching := &h.crowd.watchingPercent
+func (s *stadium) evening() (slots []time.Duration) {
+	s.await("plans flow", func() bool { arrivals, _ := s.take(); return len(arrivals) > 0 })
+	time.Sleep(plan.GrantLife) // for the edges to fall into step
 	fmt.Println()
-	return max(
-		h.phase("arrival", func() {
-			for percent := range int64(100) {
-				watching.Store(percent + 1)
-				time.Sleep(150 * time.Millisecond)
+	return slices.Concat(
+		s.phase("arrival", func() { s.fill(15*time.Second, func() {}) }),
+		s.phase("steady", func() { time.Sleep(20 * time.Second) }),
+		s.phase("metrics read", func() {
+			for began, leader := time.Now(), s.leader(); time.Since(began) < 10*time.Second; time.Sleep(rand.N(plan.Slot)) {
+				s.get(leader, "/metrics")
 			}
 		}),
-		h.phase("steady", func() { time.Sleep(15 * time.Second) }),
-		h.phase("links die", func() {
-			for _, l := range h.links[:5] {
-				l.stop()
-				time.Sleep(2 * time.Second)
-			}
-		}),
-		h.phase("80% tap", func() {
-			for range 2 {
-				watching.Store(20)
-				time.Sleep(5 * time.Second)
-				watching.Store(100)
-				time.Sleep(5 * time.Second)
-			}
-		}))
+		s.phase("80% tap", func() { s.rush(func() {}) }),
+		s.phase("an edge dies", func() { s.edges[0].stop(); time.Sleep(10 * time.Second) }))
+}
+
+// fill has all the fans who are not watching begin to, within some time.
+func (s *stadium) fill(within time.Duration, halfway func()) {
+	from := s.crowd.watchingPercent.Load()
+	for percent := from + 1; percent <= 100; percent++ {
+		if s.crowd.watchingPercent.Store(percent); percent == (from+100)/2 {
+			halfway()
+		}
+		time.Sleep(within / time.Duration(100-from))
+	}
+}
+
+func (s *stadium) rush(halfway func()) {
+	s.crowd.watchingPercent.Store(20)
+	time.Sleep(4 * time.Second)
+	s.fill(3*time.Second, halfway)
+	time.Sleep(4 * time.Second)
 }
 
 // gapAfter applies a fault at a random moment of a slot, and returns the longest time between two plans around it.

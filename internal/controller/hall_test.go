@@ -97,7 +97,9 @@ func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue
 	}
 	t.Cleanup(h.close)
 	for _, l := range h.venue.Links {
-		h.links = append(h.links, startLink(t, filepath.Join(h.dir, l.Name), h.crowd))
+		if !l.Shared() {
+			h.links = append(h.links, startLink(t, filepath.Join(h.dir, l.Name), h.crowd))
+		}
 	}
 	return h
 }
