@@ -143,7 +143,7 @@ func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
 	w.turn(now)
 	b.Status.Leaving = w.stopping || !w.config.Store.Informed()
 	b.Status.Deaf, _ = w.config.Store.Trouble()
-	b.Status.Slow = w.reviewSupply(now) || b.Status.Slow
+	w.reviewSupply(now, &b.Status)
 	for _, l := range w.links {
 		b.Links = append(b.Links, l.Batch(now))
 		rosters[l.ID] = l.Roster()

@@ -114,8 +114,10 @@ type EdgeStatus struct {
 	Leaving bool
 	// Overloaded says that the process is short of processor time, and Deaf that it hears no origin.
 	Overloaded, Deaf bool
-	// Slow says that video has reached it slower than it plays, and has not since been seen to keep up.
+	// Slow says that video reaches it slower than it plays.
 	Slow bool
+	// Lagging says that it is slow or has no fresh news of any camera, or has not kept up since. That is its own fault only if other edges are not.
+	Lagging bool
 }
 
 // Behind is how far behind the camera some phones play: the time from a picture's reaching an origin to its being on screen.

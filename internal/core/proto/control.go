@@ -87,6 +87,7 @@ func (m *Batch) code(c *coder) {
 	flag(c, &m.Status.Overloaded)
 	flag(c, &m.Status.Deaf)
 	flag(c, &m.Status.Slow)
+	flag(c, &m.Status.Lagging)
 	list(c, &m.Links, maxLinks, func(c *coder, l *LinkBatch) { l.code(c) })
 }
 

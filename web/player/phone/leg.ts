@@ -78,10 +78,11 @@ export class Leg extends Connection {
   }
 
   hearStatus(now: Duration, m: Status): void {
+    const granted = !m.granted.plan.epoch && this.status.placement?.moving ? this.status.granted : m.granted;
     this.status = {
       ...m,
       roundTrip: Math.min(Math.abs(m.roundTrip || this.status.roundTrip), MOST_QUIET),
-      granted: { ...m.granted, born: Math.min(m.granted.born, now) },
+      granted: { ...granted, born: Math.min(granted.born, now) },
       feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
       placement: m.placement && { ...m.placement, born: Math.min(m.placement.born, now) },
     };

@@ -44,16 +44,16 @@ func (h *history) serves() bool { return h.fitness != impaired && h.fitness != a
 
 // review judges every edge.
 func (h health) review(now time.Duration, in Input, turnouts []turnout) {
-	byEdge, troubled, supplied := map[plan.EdgeID]turnout{}, 0, 0 // supplied is the lead of those edges over the slow ones
+	byEdge, troubled, supplied := map[plan.EdgeID]turnout{}, 0, 0 // supplied is the lead of those edges over those that lag
 	for _, t := range turnouts {
 		byEdge[t.Edge] = turnout{stayed: byEdge[t.Edge].stayed + t.stayed, left: byEdge[t.Edge].left + t.left}
 	}
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
-		if !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Slow {
+		if !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Lagging {
 			troubled++
 		}
-		if e.Alive && e.Slow {
+		if e.Alive && e.Lagging {
 			supplied--
 		} else if e.Alive {
 			supplied++
@@ -68,13 +68,13 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 		switch e := in.Edges[id]; {
 		case !e.Alive:
 			h[id].seems(now, absent)
-		case e.Leaving, e.Drained && (e.Deaf || e.Slow || deserted):
+		case e.Leaving, e.Drained && (e.Deaf || e.Lagging || deserted):
 			h[id].seems(now, leaving)
 		case e.Drained:
 			h[id].seems(now, drained)
 		// A venue has room for the loss of one edge. To empty a second that is only overloaded would overload the rest.
-		// If most are slow, the origins are.
-		case e.Deaf, deserted, e.Overloaded && troubled == 1, e.Slow && supplied >= 0:
+		// If most lag, the origins or the cameras do.
+		case e.Deaf, deserted, e.Overloaded && troubled == 1, e.Lagging && supplied >= 0:
 			h[id].seems(now, impaired)
 		default:
 			h[id].seems(now, fit)

@@ -237,7 +237,7 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 
 func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
 	overload, deafen, kill := func(e *Edge) { e.Overloaded = true }, func(e *Edge) { e.Deaf = true }, func(e *Edge) { e.Alive = false }
-	well, slow := func(*Edge) {}, func(e *Edge) { e.Slow = true }
+	well, slow := func(*Edge) {}, func(e *Edge) { e.Lagging = true }
 	drain, drainDeaf := func(e *Edge) { e.Drained = true }, func(e *Edge) { e.Drained, e.Deaf = true, true }
 	for name, c := range map[string]struct {
 		befall [3]func(*Edge)
