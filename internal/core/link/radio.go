@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/capacity"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/solo"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -17,6 +18,7 @@ import (
 // radio is what a link keeps if it is one.
 type radio struct {
 	*capacity.Window
+	learner solo.Learner
 	// The plan in force takes load. steps are the ways in which its viewers could take less, the dearest first.
 	load  plan.Air
 	steps []step
@@ -39,7 +41,7 @@ func (l *Link) setAir(now time.Duration) {
 func (s Settings) onWiFi() bool { return s.Air > 0 || s.Unlocated }
 
 // TellSolo takes in what the Wi-Fi says of a path's solo rate, headers included.
-func (p *Path) TellSolo(kbps plan.Kbps) { p.solo.Tell(kbps) }
+func (p *Path) TellSolo(kbps plan.Kbps) { p.solo.Tell(p.link.tickedAt, kbps) }
 
 func (p *Path) soloKbps() plan.Kbps { return max(2, min(p.solo.Kbps(), p.link.settings.Kbps)) }
 
@@ -64,10 +66,7 @@ func (l *Link) radioStatus(now time.Duration) plan.Radio {
 	}
 }
 
-// bookableAir leaves a little, since a link that is booked to the full could never refill a buffer.
-func (l *Link) bookableAir() plan.Air {
-	return l.radio.Free() * 98 / 100 * plan.Air(l.settings.BookPercent) / 100
-}
+func (l *Link) bookableAir() plan.Air { return l.radio.Free() * plan.Air(l.settings.BookPercent) / 100 }
 
 // costOf is the time that a viewer's share would take at some rung. No two viewers' are quite the same, or all equals would give way at once.
 func (l *Link) costOf(g plan.Grant, rung plan.Rung) plan.Air {
@@ -113,4 +112,12 @@ func (l *Link) ceilingUnder(now time.Duration, v *viewer, air plan.Air) proto.Ce
 		rung--
 	}
 	return proto.CeilingAt(rung)
+}
+
+// airBudget keeps a quarter of the rest of the slot for taps. If rates are underestimated, the budget would otherwise be spent long before its end.
+func (l *Link) airBudget(now time.Duration, next owed) time.Duration {
+	if next.urgent(now) {
+		return l.ledger.AirBudget()
+	}
+	return max(0, l.ledger.AirBudget()-l.settings.Air.Of(l.ledger.SlotEnd()-now)/4)
 }

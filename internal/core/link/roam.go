@@ -43,6 +43,7 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 		p.solo = solo.Rate{}
 	}
 	p.meter.Join(l.wire)
+	p.meter.LeastFeed = 0
 	l.attach(p, v, plan.MaxPaths)
 	if p.greeting {
 		l.greeted = append(l.greeted, p)

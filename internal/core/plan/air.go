@@ -1,6 +1,8 @@
 package plan
 
-import "time"
+import (
+	"time"
+)
 
 // A radio shares time, and not bytes. A phone's solo rate is what it would get with all of its radio's time, so a bitrate takes
 // bitrate / solo of that time.
@@ -11,8 +13,9 @@ type Air int
 // AllAir is all of the time.
 const AllAir Air = 1_000_000
 
-// GuessSolo is a phone's solo rate until more is known. It is that of a weak signal on a 20 MHz channel.
-const GuessSolo Kbps = 60_000
+// GuessSolo is a phone's solo rate until more is known: that of a fair signal on a 20 MHz channel. A guess that is too high fills
+// the radio, and so is found out sooner than one that is too low.
+const GuessSolo Kbps = 120_000
 
 // AirOf is the time that a rate takes at a solo rate, rounded up.
 func AirOf(rate, solo Kbps) Air { return (AllAir*Air(rate) + Air(solo) - 1) / Air(max(solo, 1)) }

@@ -1,6 +1,7 @@
 package solver
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -17,6 +18,9 @@ const (
 	WeakSignal Cause = "its signal allows no more"
 	SlowPaths  Cause = "its paths were measured to carry no more"
 	FullLinks  Cause = "its links are full"
+	WeakRadio  Cause = "its signal is weak, so the next rung would take more than its share of the radio's time"
+	FullRadio  Cause = "its radio's time is used up"
+	Unlocated  Cause = "its radio is not known, so it gets a careful share"
 	LowBuffer  Cause = "its buffer is nearly empty"
 	Climbing   Cause = "it is still climbing"
 )
@@ -49,6 +53,9 @@ func Explain(ladder plan.Ladder, r plan.Report, links []plan.Status, p plan.Plan
 		return Explanation{Cause: Screen}
 	}
 	if e, ok := weakPaths(usable, r.Speed.Of(ladder[next])); ok {
+		return e
+	}
+	if e, ok := fullRadio(ladder, r, usable, links, p); ok {
 		return e
 	}
 	if e, ok := fullLinks(usable, grant, r.Speed.Of(ladder[next]), bookable, Loads(p)); ok {
@@ -116,4 +123,35 @@ func fullLinks(paths []plan.Path, grant plan.Grant, rate plan.Kbps, bookable, lo
 		}
 	}
 	return Explanation{FullLinks, full}, most < rate
+}
+
+// fullRadio explains why a viewer on the Wi-Fi has no more. Its signal is to blame if most of its neighbours have a higher base.
+func fullRadio(ladder plan.Ladder, r plan.Report, paths []plan.Path, links []plan.Status, p plan.Plan) (Explanation, bool) {
+	own, _ := p.Grant(r.Viewer)
+	for _, path := range paths {
+		status := links[slices.IndexFunc(links, func(s plan.Status) bool { return s.Link == path.Link })]
+		step := plan.AirOf(r.Speed.Of(ladder[min(own.Rung+1, ladder.Top())])-own.On(path.Link), cmp.Or(path.SoloKbps, plan.GuessSolo))
+		switch room := status.Radio.Bookable - status.Radio.Bookable/wobble - status.Radio.Granted; {
+		case status.Unlocated:
+			return Explanation{Cause: Unlocated}, true
+		case !status.OnWiFi() || step <= room:
+		case outranked(own, path.Link, p.Grants):
+			return Explanation{WeakRadio, []plan.LinkID{path.Link}}, true
+		default:
+			return Explanation{FullRadio, []plan.LinkID{path.Link}}, true
+		}
+	}
+	return Explanation{}, false
+}
+
+func outranked(own plan.Grant, link plan.LinkID, grants []plan.Grant) bool {
+	lead := 0
+	for _, g := range grants {
+		if g.On(link) > 0 && g.Base > own.Base {
+			lead++
+		} else if g.On(link) > 0 {
+			lead--
+		}
+	}
+	return lead > 0
 }

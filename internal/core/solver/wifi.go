@@ -10,7 +10,7 @@ import (
 // between a radio and another link. A viewer whom its radio cannot serve is planned over its other links, if it has any.
 //
 // A viewer whose radio is not known takes time from some radio, which sees that as other traffic. It is given no more than
-// an even share of all the radios' time.
+// three quarters of an even share of all the radios' time, since neither its solo rate nor its radio's crowd is known.
 
 // wifi is the solver's state for the viewers on the Wi-Fi. All but the history is one solve's.
 type wifi struct {
@@ -113,7 +113,7 @@ func (w *wifi) associate() {
 		if v := &w.stations[i]; v.radio >= 0 {
 			r := &w.radios[v.radio]
 			if r.stations = append(r.stations, v); r.unlocated {
-				r.room.air += air / max(stations, plan.Air(len(w.radios)))
+				r.room.air += air * 3 / 4 / max(stations, plan.Air(len(w.radios)))
 			}
 		}
 	}

@@ -78,7 +78,7 @@ func (t *Topology) SharedBy(edge plan.EdgeID) []plan.LinkID { return t.shared[ed
 func (t *Topology) Carried(edge plan.EdgeID) (kbps plan.Kbps) {
 	for _, l := range t.links {
 		if l.Air > 0 {
-			l.Kbps = min(l.Kbps, 2*plan.GuessSolo)
+			l.Kbps = min(l.Kbps, plan.GuessSolo)
 		}
 		if slices.Contains(l.Edges, edge) && !l.Unlocated {
 			kbps += l.Kbps / plan.Kbps(max(1, len(l.Edges)-1))

@@ -25,7 +25,7 @@ func (e *estimate) follow(now, queue time.Duration) {
 	}
 	towards := func(mean float64, memory time.Duration) float64 {
 		sample := max(mean, min(mean*params.probe, e.declared))
-		if e.tickedAt >= e.fullFrom {
+		if e.Full() {
 			sample = float64(e.arrived) / float64(passed)
 		}
 		return max(mean+(sample-mean)*float64(passed)/float64(memory+passed), e.declared*params.least)
@@ -41,3 +41,15 @@ func (e *estimate) Free() plan.Air { return plan.AirFrom(min(e.steady, e.declare
 
 // Queue is how long a write has lately waited at the bottleneck.
 func (e *estimate) Queue() time.Duration { return e.queue }
+
+// Full tells whether the link was never idle while it carried what this tick's polls have found.
+func (e *estimate) Full() bool { return e.tickedAt >= e.fullFrom }
+
+// Delivers is the time that the link is to be taken to have, in order to learn what its bytes cost. Cheaper bytes and less time look
+// alike, so it errs towards what was declared, or the two estimates would drift away together.
+func (e *estimate) Delivers() plan.Air {
+	if e.Full() {
+		return plan.AirFrom((min(e.quick, e.declared) + e.declared) / 2)
+	}
+	return plan.AirFrom(e.declared)
+}

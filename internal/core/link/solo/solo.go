@@ -1,24 +1,84 @@
-// Package solo estimates a phone's solo rate: what it would get with all of its radio's time. Its rates include headers.
+// Package solo estimates each phone's solo rate: what it would get with all of its radio's time. It does no I/O. Its rates include
+// headers, and its times are readings of one monotonic clock.
+//
+// Access points give that rate late, roughly or never. But while a radio is never idle, the airtimes of all that it delivers in some
+// period add up to that period. Each short period has a different few phones in it, so each is one more equation in their rates (learner.go).
+// An estimate is a logarithm with a variance, as in a Kalman filter, so those equations and the access point's word each count by how
+// well they have agreed so far.
 package solo
 
 import (
-	"cmp"
+	"math"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// Rate is one phone's, on one radio. The zero Rate knows nothing.
-type Rate struct {
-	told plan.Kbps
+// params has every number that the package depends on.
+var params = struct {
+	// guessDoubt and toldDoubt are the standard deviations of the logarithm of plan.GuessSolo, and of an access point's first word.
+	guessDoubt, toldDoubt float64
+	// Its wobble is a mean of wordMemory words. One that is moved standard deviations from the estimate shows that the phone has moved.
+	wordMemory, moved float64
+	// drift is how far a rate may wander in a second, likewise.
+	drift float64
+	// period is the shortest time for one equation: a few turns of the radio, so that it matters little when within one a poll came.
+	period time.Duration
+	// boundPeriod is the time for one bound, in which every phone is sent a part. A radio uses at most idleUse of the time in which it is not full.
+	boundPeriod time.Duration
+	idleUse     float64
+	// The noise is a mean of noiseMemory equations, and at least leastNoise of a period. One burst of other traffic sways several in
+	// a row, so it counts caution times.
+	noiseMemory, leastNoise, caution float64
+	// least is about the slowest that Wi-Fi sends at.
+	least plan.Kbps
+}{
+	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, drift: 0.02,
+	period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
+	noiseMemory: 64, leastNoise: 1.0 / 8, caution: 3, least: 5000,
 }
 
-// Tell takes in what the access point says. Its figures wobble, so one that is near the last is averaged with it.
-func (r *Rate) Tell(kbps plan.Kbps) {
-	if 3*kbps > 2*r.told && 2*kbps < 3*r.told {
-		kbps = (3*r.told + kbps) / 4
-	}
-	r.told = kbps
+// Rate is one phone's, on one radio. The zero Rate knows nothing.
+type Rate struct {
+	kbps float64
+	// variance is of the logarithm, as of at.
+	variance float64
+	at       time.Duration
+	// told is the access point's last word, and wobble the variance that its words have shown.
+	told, wobble float64
+	words        float64 // how many that is a mean of
 }
 
 // Kbps is the estimate.
-func (r *Rate) Kbps() plan.Kbps { return cmp.Or(r.told, plan.GuessSolo) }
+func (r *Rate) Kbps() plan.Kbps {
+	if r.kbps == 0 {
+		return plan.GuessSolo
+	}
+	return plan.Kbps(r.kbps)
+}
+
+// age brings the variance up to now.
+func (r *Rate) age(now time.Duration) {
+	if r.kbps == 0 {
+		r.kbps, r.variance = float64(plan.GuessSolo), math.Inf(1)
+	}
+	r.variance, r.at = min(r.variance+params.drift*params.drift*(now-r.at).Seconds(), params.guessDoubt*params.guessDoubt), now
+}
+
+// Tell takes in what the access point says.
+func (r *Rate) Tell(now time.Duration, kbps plan.Kbps) {
+	r.age(now)
+	told := float64(kbps)
+	if r.told == 0 {
+		r.kbps, r.told, r.wobble, r.variance = told, told, params.toldDoubt*params.toldDoubt, params.toldDoubt*params.toldDoubt
+		return
+	}
+	change, surprise := math.Log(told/r.told), math.Log(told/r.kbps)
+	if surprise*surprise > params.moved*params.moved*(r.variance+r.wobble) {
+		r.variance = surprise * surprise
+	}
+	r.words = min(r.words+1, params.wordMemory)
+	r.wobble += (min(change*change/2, params.toldDoubt*params.toldDoubt) - r.wobble) / r.words
+	gain := r.variance / (r.variance + r.wobble + 1e-9)
+	r.kbps, r.variance, r.told = r.kbps*math.Exp(gain*surprise), r.variance*(1-gain), told
+}

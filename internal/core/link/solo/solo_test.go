@@ -1,0 +1,67 @@
+package solo
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const tick = 4 * time.Millisecond
+
+func off(r *Rate, truth plan.Kbps) float64 {
+	return math.Abs(math.Log(float64(r.Kbps()) / float64(truth)))
+}
+
+// serve gives each turn of a radio to any phone, and has the polls see it up to a quarter too long or too short.
+func serve(l *Learner, rates []Rate, truths []plan.Kbps, used float64, duration time.Duration, random *rand.Rand) {
+	for i := range rates {
+		l.Guess(0, &rates[i])
+	}
+	for now := tick; now < duration; now += tick {
+		i := random.IntN(len(rates))
+		bytes := truths[i].Bytes(time.Duration(float64(tick) * used * (0.75 + random.Float64()/2)))
+		l.Arrived(&rates[i], rates[i].Kbps().Time(bytes))
+		l.Tick(now, plan.AllAir, used == 1)
+	}
+}
+
+func TestAFullRadioShowsEachPhonesRate(t *testing.T) {
+	for seed := range uint64(20) {
+		random, truths := rand.New(rand.NewPCG(seed, 0)), make([]plan.Kbps, 40)
+		for i := range truths {
+			truths[i] = plan.Kbps(15_000 * math.Exp(3*random.Float64()))
+		}
+		rates, sum := make([]Rate, len(truths)), 0.0
+		serve(&Learner{}, rates, truths, 1, 10*time.Second, random)
+		for i := range rates {
+			sum += off(&rates[i], truths[i])
+		}
+		if mean := sum / float64(len(rates)); mean > 0.15 {
+			t.Errorf("seed %d: the rates are off by %.2f on average", seed, mean)
+		}
+	}
+}
+
+func TestARadioThatNeverFillsShowsThatTheGuessIsLow(t *testing.T) {
+	var l Learner
+	rates, newcomer := make([]Rate, 2), &Rate{}
+	serve(&l, rates, []plan.Kbps{500_000, 500_000}, 0.5, 5*time.Second, rand.New(rand.NewPCG(1, 0)))
+	if l.Guess(0, newcomer); rates[0].Kbps() < 250_000 || rates[0].Kbps() > 500_000 || newcomer.Kbps() < 200_000 {
+		t.Errorf("a phone is taken to get %d, and a newcomer %d", rates[0].Kbps(), newcomer.Kbps())
+	}
+}
+
+func TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves(t *testing.T) {
+	r, random := &Rate{}, rand.New(rand.NewPCG(1, 0))
+	for second := range time.Duration(30) {
+		if r.Tell(second*time.Second, plan.Kbps(50_000*math.Exp(0.1*random.NormFloat64()))); second > 10 && off(r, 50_000) > 0.1 {
+			t.Errorf("at %d s it is %d", second, r.Kbps())
+		}
+	}
+	if r.Tell(30*time.Second, 15_000); off(r, 15_000) > 0.1 {
+		t.Errorf("after a fall it is %d", r.Kbps())
+	}
+}
