@@ -95,6 +95,14 @@ test-install: bin/nfpm ## Install, change and upgrade a venue of containers with
 	go test -c -o bin/test-install/install.test ./lab/install
 	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
 
+.PHONY: mobile
+mobile: ## Compile viewer/mobile for Android and iOS, test the client as 32-bit code, and play through its Java binding
+	@tools/install go gcc ffmpeg javac
+	tools/mobile
+	GOARCH=386 go test ./viewer ./internal/gateway ./internal/core/media
+	GOARCH=386 go test ./lab/fans -run TestAnAppWalksIn
+	cd lab/fans && go test -run TestTheJavaBinding -java $(CURDIR)/bin/mobile
+
 players: $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
 	@tools/install go node npm ffmpeg chromium Xvfb mpv vlc gst-play-1.0 firefox-esr WebKitWebDriver
 	@mkdir -p runs/players

@@ -153,7 +153,9 @@ func TestBugTheGatewayDoesNotAnswerAnotherSitesPage(t *testing.T) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer cancel()
-	serving.Go(func() { _ = gateway.Serve(ctx, listener, config) })
+	g, err := gateway.Open(ctx, config)
+	rig.Must(t, err)
+	serving.Go(func() { _ = g.Serve(ctx, listener) })
 
 	get := func(host string) error {
 		request, _ := http.NewRequest(http.MethodGet, "http://"+listener.Addr().String()+"/", nil)

@@ -50,6 +50,10 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	config.Host, _, _ = net.SplitHostPort(c.Listen) // Listen has parsed it
+	g, err := gateway.Open(ctx, config)
+	if err != nil {
+		return err
+	}
 	fmt.Printf("The feeds are listed at http://%s/\n", listener.Addr())
-	return gateway.Serve(ctx, listener, config)
+	return g.Serve(ctx, listener)
 }

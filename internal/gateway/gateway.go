@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -44,13 +45,20 @@ type Config struct {
 	Links []string
 	// Host is a name by which players may reach the gateway, besides localhost and its addresses.
 	Host string
+	// Prefix goes before every path at which it answers.
+	Prefix string
+	// Bind, unless it is nil, ties each socket to its link's radio, whose name then need be no interface's.
+	Bind func(radio string, socket uintptr) error
 }
 
-type gateway struct {
-	viewer  *viewer.Viewer
-	links   discovery.Client // those with addresses of their own
-	onEdges bool
-	keys    []ed25519.PublicKey
+// Gateway is safe for concurrent use.
+type Gateway struct {
+	config   Config
+	arrivals chan arrival
+	viewer   *viewer.Viewer
+	links    discovery.Client // those with addresses of their own
+	onEdges  bool
+	keys     []ed25519.PublicKey
 
 	mu      sync.Mutex        // guards the rest, and keeps it in step with the viewer
 	current *viewing          // nil when no player is watching
@@ -58,11 +66,15 @@ type gateway struct {
 	wanted  map[media.Ref]int // counts the open requests for each segment of a replay
 }
 
-// Serve answers players on listener until ctx ends. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	transport := &http.Transport{DialContext: dialOver(config.Links), TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}
+// Open finds the venue, and connects to it. The caller must then call Serve.
+func Open(ctx context.Context, config Config) (_ *Gateway, err error) {
+	transport := &http.Transport{DialContext: config.dialAny(), TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}
 	client := &http.Client{Transport: transport, Timeout: patience}
-	defer client.CloseIdleConnections()
+	defer func() {
+		if err != nil {
+			client.CloseIdleConnections()
+		}
+	}()
 	site := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}
 	venue, err := site.Venue(ctx)
 	if err == nil && config.Ticket == "" {
@@ -71,13 +83,14 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		config.Ticket = entry.Ticket
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	paths, err := choosePaths(venue, config.Links)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	g := &gateway{links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
+	arrivals := make(chan arrival, window*media.Parts)
+	g := &Gateway{config: config, arrivals: arrivals, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
 	for _, path := range paths {
 		if path.Address == "" {
 			g.onEdges = true
@@ -89,9 +102,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	for _, e := range venue.Edges {
 		edges = append(edges, viewer.Edge{ID: e.ID, Address: e.URL})
 	}
-	arrivals := make(chan arrival, window*media.Parts)
 	g.viewer, err = viewer.Open(viewer.Config{
 		Ticket: config.Ticket, TLS: config.TLS, ManifestKeys: g.keys, Paths: paths, Edges: edges,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return config.dialer(viewer.PathOf(ctx))(ctx, network, address)
+		},
 		OnPart: func(p *viewer.Part) {
 			select {
 			case arrivals <- arrival{p.Viewing, p.Header, p.AppendTo(nil)}:
@@ -99,9 +114,20 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			}
 		},
 	})
-	if err != nil {
-		return err
-	}
+	return g, err
+}
+
+// Ticket is the one in use.
+func (g *Gateway) Ticket() string { return g.config.Ticket }
+
+// Programme asks for all the feeds.
+func (g *Gateway) Programme(ctx context.Context) (discovery.Programme, error) {
+	return g.servers().Programme(ctx)
+}
+
+// Serve answers players on listener until ctx ends, and then hangs up. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer g.links.HTTP.CloseIdleConnections()
 	defer g.viewer.Close()
 
 	mux := http.NewServeMux()
@@ -109,14 +135,14 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	mux.HandleFunc("GET /{feed}/index.m3u8", g.servePlaylist)
 	mux.HandleFunc("GET /{feed}/{segment}", g.serveSegment)
 	mux.HandleFunc(replayRoute, g.serveReplay)
-	server := &http.Server{Handler: onlyFor(config.Host, mux), ReadHeaderTimeout: patience}
+	server := &http.Server{Handler: onlyFor(g.config.Host, http.StripPrefix(g.config.Prefix, mux)), ReadHeaderTimeout: patience}
 	defer server.Close()
 	stopped := make(chan error, 1)
 	go func() { stopped <- inbound.Serve(server, inbound.Port{Strangers: maxConnections}.On(listener)) }()
 
 	for check := time.Tick(time.Second); ; {
 		select {
-		case part := <-arrivals:
+		case part := <-g.arrivals:
 			if err := g.receive(ctx, part); err != nil {
 				slog.Warn("cannot pass a segment on", "segment", part.Ref, "error", err)
 			}
@@ -127,7 +153,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		case <-ctx.Done():
 			return nil
 		}
-		g.describe(arrivals)
+		g.describe()
 	}
 }
 
@@ -138,7 +164,7 @@ type arrival struct {
 	video []byte
 }
 
-func (g *gateway) receive(ctx context.Context, part arrival) error {
+func (g *Gateway) receive(ctx context.Context, part arrival) error {
 	g.mu.Lock()
 	v := g.current
 	g.mu.Unlock()
@@ -175,17 +201,17 @@ func (g *gateway) receive(ctx context.Context, part arrival) error {
 }
 
 // describe tells the viewing what the viewer knows of its feed, once it has every part so far.
-func (g *gateway) describe(arrivals chan arrival) {
+func (g *Gateway) describe() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if status := g.viewer.Status(); g.current != nil {
-		g.current.describe(status.Kind == media.Replay, status.Ended && len(arrivals) == 0)
+		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
 	}
 }
 
 // viewingOf is nil unless the gateway is watching that feed.
-func (g *gateway) viewingOf(feed string) *viewing {
+func (g *Gateway) viewingOf(feed string) *viewing {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.current != nil && g.current.feed == feed {
@@ -197,7 +223,7 @@ func (g *gateway) viewingOf(feed string) *viewing {
 var errNoFeed = errors.New("no such feed")
 
 // find looks for a feed that goes by all of some names. Any one link's word is enough, since another may be behind, or lie.
-func (g *gateway) find(ctx context.Context, names ...string) error {
+func (g *Gateway) find(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	is := func(f discovery.Feed) bool {
@@ -226,7 +252,7 @@ func (g *gateway) find(ctx context.Context, names ...string) error {
 }
 
 // watch changes to a feed, unless the gateway is watching it already. One ticket is one viewer, so the last player wins.
-func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
+func (g *Gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	was := g.viewingOf(feed)
 	if was != nil && !g.outdated(ctx, was) {
 		return was, nil
@@ -244,13 +270,13 @@ func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	if g.last != nil && g.last.feed == feed {
 		first = max(first, g.last.stop())
 	}
-	v.startAt(first, first*media.Parts)
+	v.startAt(first, int64(first)*media.Parts)
 	g.replace(v)
 	return v, nil
 }
 
 // outdated tells whether a replay has been withdrawn, or cut again under its name.
-func (g *gateway) outdated(ctx context.Context, v *viewing) bool {
+func (g *Gateway) outdated(ctx context.Context, v *viewing) bool {
 	ctx, cancel := context.WithTimeout(ctx, initWithin)
 	defer cancel()
 	take, replay, _ := v.state()
@@ -258,16 +284,16 @@ func (g *gateway) outdated(ctx context.Context, v *viewing) bool {
 }
 
 // replace needs the lock.
-func (g *gateway) replace(v *viewing) {
+func (g *Gateway) replace(v *viewing) {
 	if g.last != nil {
 		g.last.stop()
 	}
 	g.current, g.last = v, v
 }
 
-func (g *gateway) leaveIfAbandoned() { g.leaveIf((*viewing).abandoned) }
+func (g *Gateway) leaveIfAbandoned() { g.leaveIf((*viewing).abandoned) }
 
-func (g *gateway) leaveIf(over func(*viewing) bool) {
+func (g *Gateway) leaveIf(over func(*viewing) bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.current != nil && over(g.current) {
@@ -277,8 +303,8 @@ func (g *gateway) leaveIf(over func(*viewing) bool) {
 	}
 }
 
-func (g *gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
-	programme, err := g.servers().Programme(r.Context())
+func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
+	programme, err := g.Programme(r.Context())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return
@@ -289,7 +315,7 @@ func (g *gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	v, err := g.watch(ctx, r.PathValue("feed"))
@@ -305,7 +331,7 @@ func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return
 	} else if err != nil {
-		http.Error(w, g.whyNoVideo(), http.StatusServiceUnavailable)
+		http.Error(w, cmp.Or(g.Problem(), "the feed has no new pictures"), http.StatusServiceUnavailable)
 		return
 	}
 	if take, replay, _ := v.state(); replay {
@@ -317,19 +343,21 @@ func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, playlist)
 }
 
-func (g *gateway) whyNoVideo() string {
+// Problem says why the viewer gets no video, if it knows.
+func (g *Gateway) Problem() string {
 	switch status := g.viewer.Status(); {
+	case status.Err != nil:
+		return "no link has let this ticket in: " + status.Err.Error()
 	case status.Connected == 0:
 		return "no link has let this ticket in"
 	case status.Waiting:
 		return "waiting for capacity"
-	default:
-		return "the feed has no new pictures"
 	}
+	return ""
 }
 
 // serveSegment is for a camera.
-func (g *gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 	g.mu.Lock()
 	v := g.last // a player that was paused goes on with the segments that it knows of
 	g.mu.Unlock()

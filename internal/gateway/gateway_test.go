@@ -32,7 +32,7 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer v.Close()
-	g := &gateway{viewer: v, links: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
+	g := &Gateway{viewer: v, links: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
 
 	var got [2]*viewing
 	var requests sync.WaitGroup
@@ -62,7 +62,7 @@ func TestOneLinkCannotHideAFeed(t *testing.T) {
 				_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 			},
 		}
-		g := &gateway{links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://liar", "http://honest"}}}
+		g := &Gateway{links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://liar", "http://honest"}}}
 		if err := g.find(t.Context(), "main"); err != nil {
 			t.Error(err)
 		}
@@ -104,7 +104,7 @@ func TestBugTheGatewayFindsAFeedByItsFullName(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "goal", Take: 0x3f9a01c2b7e4, Length: 8}}})
 	}))
 	defer link.Close()
-	g := &gateway{links: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
+	g := &Gateway{links: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
 	for _, name := range []string{"goal", "goal~3f9a01c2b7e4"} {
 		if err := g.find(t.Context(), name); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -124,7 +124,7 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 		links := handlers{"link": func(w http.ResponseWriter, _ *http.Request) {
 			_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 		}}
-		g := &gateway{viewer: v, links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}}}
+		g := &Gateway{viewer: v, links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}}}
 		const count = 20 // more than the clock adds meanwhile
 		for first, round := int(time.Now().Unix()/2), 0; round < 3; first, round = first+count, round+1 {
 			watched, _ := g.watch(t.Context(), "main")
@@ -132,7 +132,7 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 				watched.add(0, []byte("video"))
 			}
 			watched.describe(false, false)
-			if playlist, _ := watched.playlist(t.Context()); playlist.First != first+count-window || watched.remuxer.parts != first*media.Parts {
+			if playlist, _ := watched.playlist(t.Context()); playlist.First != first+count-window || watched.remuxer.parts != int64(first)*media.Parts {
 				t.Errorf("after %d segments the playlist is %+v, and its time starts at part %d", first, playlist, watched.remuxer.parts)
 			}
 			time.Sleep(patience + time.Second)
@@ -149,7 +149,7 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 }
 
 func TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
-	g := &gateway{current: newViewing(1, "goal")}
+	g := &Gateway{current: newViewing(1, "goal")}
 	g.current.add(0, []byte("a"))
 	g.current.describe(true, false)
 	for _, want := range []int{http.StatusNotFound, http.StatusOK} {

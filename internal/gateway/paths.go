@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
@@ -32,8 +34,11 @@ func choosePaths(venue discovery.Venue, links []string) ([]viewer.Path, error) {
 		return nil, fmt.Errorf("a viewer uses 1 to %d links, not %d", plan.MaxPaths, len(links))
 	}
 	var paths []viewer.Path
-	for _, text := range links {
+	for place, text := range links {
 		name, path := parseLink(text)
+		if nearby := venue.Nearby(); name == "" && place < len(nearby) {
+			name = nearby[place].Name
+		}
 		i := slices.IndexFunc(venue.Links, func(l discovery.Link) bool { return l.Name == name })
 		switch {
 		case i >= 0 && !venue.Links[i].Shared:
@@ -59,16 +64,28 @@ func unusedID(venue discovery.Venue, paths []viewer.Path) (id plan.LinkID) {
 	return id
 }
 
-// dialOver connects over whichever of some links' radios does so first. An edge refuses an address that is on none of its links.
-func dialOver(links []string) func(ctx context.Context, network, address string) (net.Conn, error) {
+type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (c Config) dialer(radio viewer.Path) dialer {
+	if c.Bind == nil {
+		return radio.DialContext
+	}
+	return (&net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) (refused error) {
+		err := raw.Control(func(socket uintptr) { refused = c.Bind(radio.Interface, socket) })
+		return cmp.Or(err, refused)
+	}}).DialContext
+}
+
+// dialAny connects over whichever of the links' radios does so first. An edge refuses an address that is on none of its links.
+func (c Config) dialAny() dialer {
 	var radios []viewer.Path
-	for _, text := range links {
+	for _, text := range c.Links {
 		if _, radio := parseLink(text); !slices.Contains(radios, radio) {
 			radios = append(radios, radio)
 		}
 	}
 	if len(radios) < 2 {
-		return append(radios, viewer.Path{})[0].DialContext
+		return c.dialer(append(radios, viewer.Path{})[0])
 	}
 	return func(ctx context.Context, network, address string) (first net.Conn, err error) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -80,7 +97,7 @@ func dialOver(links []string) func(ctx context.Context, network, address string)
 		results := make(chan dialled)
 		for _, radio := range radios {
 			go func() {
-				conn, err := radio.DialContext(ctx, network, address)
+				conn, err := c.dialer(radio)(ctx, network, address)
 				results <- dialled{conn, err}
 			}()
 		}
@@ -98,7 +115,7 @@ func dialOver(links []string) func(ctx context.Context, network, address string)
 }
 
 // servers are those that the viewer may use.
-func (g *gateway) servers() discovery.Client {
+func (g *Gateway) servers() discovery.Client {
 	servers := g.links
 	if g.onEdges {
 		for _, e := range g.viewer.Edges() {

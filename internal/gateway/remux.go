@@ -32,7 +32,7 @@ type remuxer struct {
 	out          bytes.Buffer
 	writer       *mpegts.Writer // nil before the first part
 	video, audio *mpegts.Track
-	parts        int
+	parts        int64
 	// rest is the start of a CMAF chunk. A segment that was put whole is cut into parts with no regard for its chunks.
 	rest []byte
 }
@@ -62,7 +62,7 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 		}
 	}
 	r.out.Reset()
-	for _, f := range frames(header, parts, at.Seq(), int64(firstTick+(r.parts-at.Index())*ticksPerPart)) {
+	for _, f := range frames(header, parts, at.Seq(), firstTick+(r.parts-int64(at.Index()))*ticksPerPart) {
 		if err := r.write(f); err != nil {
 			return nil, err
 		}

@@ -22,7 +22,7 @@ const replayRoute = "GET /{feed}/replay/{segment}"
 func replayFolder(take media.ID) string { return fmt.Sprintf("../%v/replay/", take) }
 
 // serveReplay sends a whole segment or fails. It waits for as long as the player does, since ffmpeg leaves out a segment that has failed.
-func (g *gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 	seq, numbered := segmentOf(r)
 	take, begun := media.ParseID(r.PathValue("feed")), false
 	defer g.want(take, seq)()
@@ -47,7 +47,7 @@ func (g *gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 }
 
 // seek finds a segment. A viewing that is over hears of no withdrawal, so what it holds is good only while a link still has the replay.
-func (g *gateway) seek(ctx context.Context, take media.ID, seq int) (*viewing, *segment, error) {
+func (g *Gateway) seek(ctx context.Context, take media.ID, seq int) (*viewing, *segment, error) {
 	g.mu.Lock()
 	v, s, running := g.held(take, seq)
 	g.mu.Unlock()
@@ -73,14 +73,14 @@ func (g *gateway) seek(ctx context.Context, take media.ID, seq int) (*viewing, *
 		before += parts
 	}
 	v = newViewing(g.viewer.Seek(take.String(), viewer.Cue{Take: take.Take, At: time.Duration(from) * plan.SegmentTime}), take.String())
-	v.startAt(from, before)
+	v.startAt(from, int64(before))
 	v.replay, v.length = true, len(listed.Parts)
 	g.replace(v)
 	return v, v.segment(seq), nil
 }
 
 // want counts a request until done is called.
-func (g *gateway) want(take media.ID, seq int) (done func()) {
+func (g *Gateway) want(take media.ID, seq int) (done func()) {
 	count := func(by int) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -93,7 +93,7 @@ func (g *gateway) want(take media.ID, seq int) (done func()) {
 }
 
 // held needs the lock.
-func (g *gateway) held(take media.ID, seq int) (_ *viewing, _ *segment, running bool) {
+func (g *Gateway) held(take media.ID, seq int) (_ *viewing, _ *segment, running bool) {
 	if g.last != nil {
 		if of, replay, running := g.last.state(); of == take && replay {
 			return g.last, g.last.segment(seq), running
@@ -102,7 +102,7 @@ func (g *gateway) held(take media.ID, seq int) (_ *viewing, _ *segment, running 
 	return nil, nil, false
 }
 
-func (g *gateway) segmentsOf(ctx context.Context, take media.ID) (discovery.Segments, error) {
+func (g *Gateway) segmentsOf(ctx context.Context, take media.ID) (discovery.Segments, error) {
 	ctx, cancel := context.WithTimeout(ctx, initWithin)
 	defer cancel()
 	return g.servers().Segments(ctx, take.String())

@@ -63,7 +63,7 @@ func newViewing(id int, feed string) *viewing {
 }
 
 // startAt gives a new viewing its first number, and the time stamp of so many parts.
-func (v *viewing) startAt(number, parts int) { v.first, v.remuxer.parts = number, parts }
+func (v *viewing) startAt(number int, parts int64) { v.first, v.remuxer.parts = number, parts }
 
 // change calls edit under the lock, and wakes all who wait.
 func (v *viewing) change(edit func()) {

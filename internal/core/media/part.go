@@ -24,16 +24,16 @@ const (
 )
 
 // Position counts a take's parts, from the first of seq 0.
-type Position int
+type Position int64
 
 // PositionOf is the position of one part of a segment.
-func PositionOf(seq, index int) Position { return Position(seq*Parts + index) }
+func PositionOf(seq, index int) Position { return Position(seq)*Parts + Position(index) }
 
 // Seq is the segment that the position is in.
-func (p Position) Seq() int { return int(p) / Parts }
+func (p Position) Seq() int { return int(p / Parts) }
 
 // Index is its place in that segment.
-func (p Position) Index() int { return int(p) % Parts }
+func (p Position) Index() int { return int(p % Parts) }
 
 // Until is the playing time from p to another position.
 func (p Position) Until(other Position) time.Duration { return time.Duration(other-p) * PartTime }
@@ -174,17 +174,18 @@ func ReadHeader(signed []byte) (*Header, error) {
 
 func decodeHeader(b []byte) (_ *Header, err error) {
 	b = b[1:]
-	number := func(most uint64) int {
+	wide := func(most uint64) uint64 {
 		n, length := binary.Uvarint(b)
 		if length <= 0 || n > most {
 			err = ErrMalformed
 			return 0
 		}
 		b = b[length:]
-		return int(n)
+		return n
 	}
+	number := func(most uint64) int { return int(wide(most)) }
 	h := &Header{
-		Ref:   Ref{Take: Take(number(uint64(MaxTake))), Seq: number(MaxSeq), Rung: plan.Rung(number(plan.MaxRungs - 1))},
+		Ref:   Ref{Take: Take(wide(uint64(MaxTake))), Seq: number(MaxSeq), Rung: plan.Rung(number(plan.MaxRungs - 1))},
 		Index: number(Parts - 1), Length: number(MaxSeq), Offset: number(MaxBytes), Bytes: number(MaxBytes),
 	}
 	if err != nil || len(b) < 2*sha256.Size {
