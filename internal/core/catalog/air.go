@@ -3,6 +3,7 @@ package catalog
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -20,3 +21,9 @@ func OnAir(silence time.Duration) bool { return silence < OffAirAfter }
 
 // OnAir tells whether the take is a camera's that is on the air.
 func (s Status) OnAir(now time.Time) bool { return !s.Newest.IsZero() && OnAir(now.Sub(s.Newest)) }
+
+// bringsNoNews tells whether more of a begun seq, or of nil, shows nothing of whether the camera films. So it is if the seq only ends short,
+// or if the camera has gone off the air since: an encoder that gives a camera up sends the last that it had of it.
+func (b *begunSeq) bringsNoNews(more media.Announcement) bool {
+	return b != nil && (more.Filled() == b.Parts() || !OnAir(more.Born.Sub(b.Born)))
+}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,21 @@ func TestBugEndingASegmentShortDoesNotPutACameraBackOnTheAir(t *testing.T) {
 	err := errors.Join(c.Declare(now, d), c.Publish(now, []*media.Segment{begun}), c.Publish(givenUp, whole))
 	if s, _ := c.Status(d.ID()); err != nil || len(s.Seqs) != 1 || s.OnAir(givenUp) {
 		t.Errorf("it has the seqs %v, and its newest video is %v old: %v", s.Seqs, givenUp.Sub(s.Newest), err)
+	}
+}
+
+// An encoder that gives a camera up sends the parts that were waiting for their sound.
+func TestBugTheLastPartsOfADeadCameraDoNotPutItBackOnTheAir(t *testing.T) {
+	c, d, givenUp := alone(), run(1, now), now.Add(5*time.Second)
+	parts := func(seq, count int) []*media.Segment {
+		videos := slices.Repeat([][]byte{make([]byte, media.PartAlign)}, count)
+		return []*media.Segment{media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.ID().Ref(seq, 0), 0, nil, videos)}
+	}
+	err := errors.Join(c.Declare(now, d), c.Publish(now, parts(0, 1)))
+	for seq := range 2 {
+		err = errors.Join(err, c.Publish(givenUp, parts(seq, 2)))
+		if s, _ := c.Status(d.ID()); err != nil || s.OnAir(givenUp) != (seq == 1) {
+			t.Errorf("after parts of seq %d it is on the air: %v, %v", seq, s.OnAir(givenUp), err)
+		}
 	}
 }

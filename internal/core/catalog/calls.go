@@ -140,7 +140,7 @@ func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
 	a := media.Announce(rungs)
 	a.Born = now
 	t := c.find(a.ID)
-	if begun := t.begun[a.Seq]; begun != nil && a.Filled() == begun.Parts() { // it only ends short, which is no new video
+	if begun := t.begun[a.Seq]; begun.bringsNoNews(a) {
 		a.Born = begun.Born
 	}
 	switch {
