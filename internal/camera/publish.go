@@ -47,13 +47,17 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 	if err := c.checkName(ctx, client, v); err != nil {
 		return ingest.Listed{}, err
 	}
+	longest, err := roomFor(ctx, client, v)
+	if err != nil {
+		return ingest.Listed{}, err
+	}
 	file, err := os.CreateTemp("", "kestrel-clip")
 	if err != nil {
 		return ingest.Listed{}, err
 	}
 	defer file.Close()
 	s := &spool{file: file}
-	if err := cmp.Or(os.Remove(file.Name()), c.encode(ctx, v, s)); err != nil {
+	if err := cmp.Or(os.Remove(file.Name()), c.encode(ctx, v, longest, s)); err != nil {
 		return ingest.Listed{}, fmt.Errorf("cannot encode %s: %w", c.File, err)
 	}
 	name, length := media.ID{Feed: c.Name, Take: ingest.NewTake()}.String(), s.length()
@@ -83,13 +87,21 @@ func (c Clip) checkName(ctx context.Context, client *ingest.Client, v *venue.Ven
 	return cmp.Or(err, fmt.Errorf("the name %s is taken, by %s", c.Name, rival.FullName))
 }
 
-func (c Clip) encode(ctx context.Context, v *venue.Venue, s *spool) error {
+// roomFor is the longest clip that fits in what is free of replays_mb, or else in half of it. So none can make most replays expire.
+func roomFor(ctx context.Context, client *ingest.Client, v *venue.Venue) (time.Duration, error) {
+	feeds, err := client.Feeds(ctx)
+	all, used := v.ReplaysMB<<20/v.Window().SeqBytes(), 0
+	for _, f := range feeds {
+		used += f.Length
+	}
+	return time.Duration(min(max(all-used, all/2), media.MaxLength)) * plan.SegmentTime, err
+}
+
+func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration, s *spool) error {
 	length, indexed, err := probe(ctx, c.File)
 	if err != nil {
 		return err
 	}
-	// A longer one would make every other replay expire.
-	longest := time.Duration(min(media.MaxLength, v.ReplaysMB<<20/v.Window().SeqBytes())) * plan.SegmentTime
 	tooLong := fmt.Errorf("it is longer than %v, which is all that replays_mb has room for", longest)
 	if indexed && length > longest {
 		return tooLong
