@@ -95,11 +95,16 @@ test-install: bin/nfpm ## Install, change and upgrade a venue of containers with
 	go test -c -o bin/test-install/install.test ./lab/install
 	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
 
+.PHONY: rush
+rush: ## Have 9,000 fans scan the QR code within 30 s, half of them behind one router; takes about 12 cores
+	cd lab/fans && go test -run '^$$' -bench RushAtTheDoors -benchtime 1x
+
 .PHONY: mobile
 mobile: ## Compile viewer/mobile for Android and iOS, test the client as 32-bit code, and play through its Java binding
 	@tools/install go gcc ffmpeg javac
 	tools/mobile
 	GOARCH=386 go test ./viewer ./internal/gateway ./internal/core/media
+	test "$$(go run ./lab/vectors | sha256sum)" = "$$(GOARCH=386 go run ./lab/vectors | sha256sum)"
 	GOARCH=386 go test ./lab/fans -run TestAnAppWalksIn
 	cd lab/fans && go test -run TestTheJavaBinding -java $(CURDIR)/bin/mobile
 

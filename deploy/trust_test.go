@@ -76,7 +76,9 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...p
 	}
 }
 
-func hello(ticket string) *proto.Hello { return &proto.Hello{Version: proto.Version, Ticket: ticket} }
+func hello(ticket string) *proto.Hello {
+	return &proto.Hello{Version: proto.PhoneVersion, Ticket: ticket}
+}
 
 func (h *hall) badTickets(t *testing.T) {
 	stranger, err := trust.NewAuthority(t.TempDir())

@@ -30,7 +30,7 @@ func TestBugAGrantAgesWhileThePhoneSleeps(t *testing.T) {
 				v.clock.suspended, v.clock.counted, born = func() time.Duration { return slept }, 0, now
 				v.phone.Move(now, []phone.Reach{{Link: 0}}) // with no route, so nothing is dialled
 			})
-			receive(&proto.Welcome{Version: proto.Version, Ladder: plan.Ladder{800, 1400}})
+			receive(&proto.Welcome{Version: proto.PhoneVersion, Ladder: plan.Ladder{800, 1400}})
 			grant(1)
 			slept = sleep
 			grant(2)
@@ -63,7 +63,7 @@ func TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt(t *testing.T) {
 			v.phone.Move(now, []phone.Reach{{Link: 0, SignalKbps: 100_000}}) // with no route, so nothing is dialled
 		})
 		v.do(func(now time.Duration) {
-			v.phone.Receive(now, phone.Route{}, &proto.Welcome{Version: proto.Version, Ladder: plan.Ladder{800, 1400}})
+			v.phone.Receive(now, phone.Route{}, &proto.Welcome{Version: proto.PhoneVersion, Ladder: plan.Ladder{800, 1400}})
 			grant := plan.Grant{Rung: 1, Split: []plan.Share{{Kbps: 1400}}}
 			v.phone.Receive(now, phone.Route{}, &proto.Status{
 				Planned: true, PathKbps: 100_000, Ceiling: proto.NoCeiling, Granted: proto.Granted{Plan: plan.ID{Epoch: 1, Slot: 1}, Born: now, Grant: grant},

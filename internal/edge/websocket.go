@@ -89,11 +89,11 @@ func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest
 	if len(messages) > 0 {
 		hello, _ = messages[0].(*proto.Hello)
 	}
-	if hello != nil && hello.Version != proto.Version {
-		return pass, nil, nil, fmt.Errorf("this link speaks version %d, and this client version %d: upgrade the older", proto.Version, hello.Version)
+	if hello != nil && hello.Version != proto.PhoneVersion {
+		return pass, nil, nil, fmt.Errorf("this link speaks version %d, and this client version %d: upgrade the older", proto.PhoneVersion, hello.Version)
 	}
 	if err != nil || hello == nil {
-		return pass, nil, nil, fmt.Errorf("this link speaks version %d", proto.Version)
+		return pass, nil, nil, fmt.Errorf("this link speaks version %d", proto.PhoneVersion)
 	}
 	pass, err = l.verify(hello.Ticket)
 	return pass, hello, messages[1:], err

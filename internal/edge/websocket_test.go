@@ -49,7 +49,7 @@ func newHall(t *testing.T) hall {
 
 func (h hall) hello(viewer int) *proto.Hello {
 	ticket, _ := h.authority.Ticket(strconv.Itoa(viewer), time.Hour)
-	return &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, h.edge.id)}
+	return &proto.Hello{Version: proto.PhoneVersion, Ticket: proto.Shown(ticket, h.edge.id)}
 }
 
 func dialer(subprotocols []string) *websocket.Dialer {
@@ -141,7 +141,7 @@ func TestTheGreetingAloneBringsVideoOrAReason(t *testing.T) {
 	h := newHall(t)
 	greet := func(hello *proto.Hello) []string { return proto.Subprotocols(hello, tap(1)) }
 	for name, offered := range map[string][]string{
-		"good": greet(h.hello(1)), "bad ticket": greet(&proto.Hello{Version: proto.Version, Ticket: "x"}), "none": nil, "not base64": {proto.Subprotocol, "!"},
+		"good": greet(h.hello(1)), "bad ticket": greet(&proto.Hello{Version: proto.PhoneVersion, Ticket: "x"}), "none": nil, "not base64": {proto.Subprotocol, "!"},
 	} {
 		ws, _, err := dialer(offered).Dial(h.url, nil)
 		if err != nil {
@@ -163,7 +163,7 @@ func TestBugALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
 	h := newHall(t)
 	ticket, _ := h.authority.Ticket("1", time.Hour)
 	seen := proto.Shown(ticket, h.edge.id+1)
-	ws, _, err := dialer(proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: seen}, tap(1))).Dial(h.url, nil)
+	ws, _, err := dialer(proto.Subprotocols(&proto.Hello{Version: proto.PhoneVersion, Ticket: seen}, tap(1))).Dial(h.url, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -179,7 +179,7 @@ func TestBugALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
 func TestAPhoneOfAnotherVersionIsToldBothVersions(t *testing.T) {
 	t.Parallel()
 	h := newHall(t)
-	for _, version := range []int{proto.Version - 1, proto.Version + 1} {
+	for _, version := range []int{proto.PhoneVersion - 1, proto.PhoneVersion + 1} {
 		hello := h.hello(1)
 		hello.Version = version
 		ws, _, err := dialer(proto.Subprotocols(hello, tap(1))).Dial(h.url, nil)
@@ -187,7 +187,7 @@ func TestAPhoneOfAnotherVersionIsToldBothVersions(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = readVideo(ws, 1)
-		want := fmt.Sprintf("this link speaks version %d, and this client version %d: upgrade the older", proto.Version, version)
+		want := fmt.Sprintf("this link speaks version %d, and this client version %d: upgrade the older", proto.PhoneVersion, version)
 		if !websocket.IsCloseError(err, websocket.ClosePolicyViolation) || !strings.Contains(err.Error(), want) {
 			t.Errorf("version %d ended with %v", version, err)
 		}

@@ -43,7 +43,7 @@ func (a *arena) cutReplays(camera string, count int) (replays []ingest.Status) {
 // leaf is a phone that leafs through the replays. It asks for one slice of as many segments as it may, only ever at its
 // granted rung, and keeps under the limit on messages. It stops when ctx ends.
 func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
-	hello := &proto.Hello{Version: proto.Version, Ticket: proto.Shown(a.ticket(seat), plan.EdgeID(a.venue.Links[0].ID))}
+	hello := &proto.Hello{Version: proto.PhoneVersion, Ticket: proto.Shown(a.ticket(seat), plan.EdgeID(a.venue.Links[0].ID))}
 	dialer := websocket.Dialer{TLSClientConfig: a.phoneTLS(), Subprotocols: proto.Subprotocols(hello)}
 	ws, _, err := dialer.Dial("wss://"+a.venue.Links[0].Public+proto.PathURL, nil)
 	rig.Must(a.t, err)

@@ -158,7 +158,7 @@ func phonesFalseCamera(w http.ResponseWriter, r *http.Request) (answered bool) {
 			return true
 		}
 		defer ws.Close()
-		_ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, &proto.Welcome{Version: proto.Version, Link: 1, Ladder: thin}))
+		_ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, &proto.Welcome{Version: proto.PhoneVersion, Link: 1, Ladder: thin}))
 		for frame := proto.Greeting(websocket.Subprotocols(r)); err == nil; _, frame, err = ws.ReadMessage() {
 			_ = proto.Each(frame, func(m proto.Message) error {
 				if s, ok := m.(*proto.Subscription); ok && s.Feed == "false" {

@@ -178,7 +178,7 @@ func (n *night) floodOrigin(link string, origin int, seconds float64) {
 func (n *night) floodLink(link string, seconds float64) {
 	_, ticket, _ := n.newFan()
 	l, _ := n.venue.Link(link)
-	ws, answered := n.greet(link, &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, plan.EdgeID(l.ID))}), map[string]bool{}
+	ws, answered := n.greet(link, &proto.Hello{Version: proto.PhoneVersion, Ticket: proto.Shown(ticket, plan.EdgeID(l.ID))}), map[string]bool{}
 	together(func() {
 		defer ws.Close()
 		for end := n.now() + seconds; n.wait(0.08) && n.now() < end; {

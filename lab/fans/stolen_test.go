@@ -58,7 +58,7 @@ func (h *fansHall) steal(link string, alter func(proto.Message)) {
 
 // letsIn tells whether a link takes a token, on a path or from a stock player.
 func (h *fansHall) letsIn(link, token string) bool {
-	ws := h.greet(link, &proto.Hello{Version: proto.Version, Ticket: token}, &proto.Subscription{Feed: "main"})
+	ws := h.greet(link, &proto.Hello{Version: proto.PhoneVersion, Ticket: token}, &proto.Subscription{Feed: "main"})
 	defer ws.Close()
 	_ = ws.SetReadDeadline(time.Now().Add(2 * time.Second))
 	_, _, err := ws.ReadMessage()

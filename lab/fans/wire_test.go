@@ -148,7 +148,7 @@ func TestNightRudeCallers(t *testing.T) {
 		for i := range 2 * media.Parts {
 			wants.Wishes[i/media.Parts].Slices[i%media.Parts] = media.AllSlices
 		}
-		ws, from := n.greet("L0", &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, plan.EdgeID(n.venue.Links[0].ID))}, wants), n.now()
+		ws, from := n.greet("L0", &proto.Hello{Version: proto.PhoneVersion, Ticket: proto.Shown(ticket, plan.EdgeID(n.venue.Links[0].ID))}, wants), n.now()
 		for n.wait(0.25) && n.now() < from+14 && ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, wants)) == nil {
 		}
 		if n.note("a phone that reads nothing could write for %.2f s", n.now()-from); n.now() > from+11 { // it learns of the end by its second write
@@ -171,7 +171,7 @@ func TestNightRudeCallers(t *testing.T) {
 		rig.Must(t, err)
 		n.wait(3)
 		for promise, hellos := range map[string][]proto.Hello{
-			"P86": {{Version: proto.Version - 1, Ticket: ticket}, {Version: proto.Version + 1, Ticket: ticket}},
+			"P86": {{Version: proto.PhoneVersion - 1, Ticket: ticket}, {Version: proto.PhoneVersion + 1, Ticket: ticket}},
 			"P76": {{Version: proto.Version}, {Version: proto.Version, Ticket: ticket[:len(ticket)-8] + "AAAAAAAA"}, {Version: proto.Version, Ticket: expired}},
 		} {
 			for i, hello := range hellos {

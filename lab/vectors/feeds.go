@@ -40,7 +40,7 @@ func partsOf(ref media.Ref) []*media.Part {
 	}
 	describer, random := media.NewDescriber(ref, length), rand.NewChaCha8([32]byte{byte(ref.Seq), byte(ref.Rung)})
 	for index := range media.Parts {
-		bytes := ladder[ref.Rung].Bytes(media.PartTime) * (6 + (ref.Seq+index)*7%9) / 10
+		bytes := ladder[ref.Rung].Bytes(media.PartTime) * (6 + (ref.Seq+index)%9*7%9) / 10
 		if ref.Seq%13 < 4 && length == 0 {
 			bytes *= 3
 		}

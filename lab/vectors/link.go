@@ -279,7 +279,7 @@ func (l *link) statements(named media.Take) [][]byte {
 }
 
 func (l *link) welcome() {
-	welcome := &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: ladder}
+	welcome := &proto.Welcome{Version: proto.PhoneVersion, Link: l.id, Ladder: ladder}
 	switch l.fault {
 	case neverWelcomes:
 		return

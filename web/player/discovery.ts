@@ -12,6 +12,8 @@ export interface Link {
   url: string;
   /** The link has no address of its own, and url is one edge's. */
   shared?: boolean;
+  /** An edge has the venue's, of its id and url. */
+  signature?: string;
 }
 
 /** A server that sends on the other links. Its id is no such link's, and it answers as one does. */

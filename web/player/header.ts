@@ -58,6 +58,12 @@ export function continues(header: Header, previous: Header): boolean {
 export class Keys {
   constructor(private readonly keys: Uint8Array[]) {}
 
+  /** Whether one of the keys has signed an edge's address. */
+  signedEdge(id: number, url: string, signature: Uint8Array): boolean {
+    const text = new TextEncoder().encode(`kestrel edge ${id} at ${url}`);
+    return signature.length === SIGNATURE_BYTES && this.keys.some((key) => ed25519.verify(signature, text, key));
+  }
+
   /** Decodes a header that one of the keys has signed. Anything else gives undefined. A signature takes milliseconds to check. */
   open(signed: Uint8Array): Header | undefined {
     const [header, signature] = [readHeader(signed), signed.subarray(-SIGNATURE_BYTES)];

@@ -1,7 +1,8 @@
 // Which servers a page uses: the venue's edges, or else a few of the links that have addresses of their own.
-import { type Edge, type Link, type Venue, getVenue, reaches } from "./discovery";
+import { type Edge, type Link, type Venue, fromBase64, getVenue, reaches } from "./discovery";
 import { Finder } from "./finder";
 import { Grade } from "./generated";
+import { Keys } from "./header";
 import type { LinkID } from "./plan";
 import type { Viewer } from "./viewer";
 
@@ -48,16 +49,17 @@ export class Edges implements Servers {
     return this.fittestFirst();
   }
 
-  /** It takes only new edges from the answer. One edge's word must not move or remove another, which may be the page's only honest one. */
+  /** It takes only new edges, which the venue has signed. One edge's word must not move or remove another, which may be the page's only honest one. */
   async review(): Promise<void> {
     if (!this.viewer.status().unknownEdge || performance.now() < this.readAt + REREAD_MS) return;
     this.readAt = performance.now();
     const { edges } = this.venue;
     try {
-      for (const { id, name, url } of (await this.ask(this.fittestFirst()[0].url)).edges) {
-        const usable =
-          Number.isInteger(id) && new URL(url).protocol === new URL(edges[0].url).protocol && !url.includes("#");
-        if (usable && !edges.some((known) => known.id === id)) edges.push({ id, name: String(name), url });
+      const keys = new Keys(this.venue.manifestKeys.map(fromBase64));
+      for (const { id, name, url, signature } of (await this.ask(this.fittestFirst()[0].url)).edges) {
+        if (!Number.isInteger(id) || edges.some((known) => known.id === id)) continue;
+        if (!keys.signedEdge(id, url, fromBase64(signature ?? ""))) break;
+        edges.push({ id, name: String(name), url });
       }
     } catch {
       return; // it asks again

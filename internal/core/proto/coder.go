@@ -15,7 +15,11 @@ import (
 	"time"
 )
 
-// Version is sent in the first message of every connection. Peers of different versions refuse each other.
+// PhoneVersion is in a Hello and a Welcome. Apps are not upgraded with the venue, so it does not follow Version. Their messages may gain
+// kinds, and fields at their ends, since a reader passes over both. Read such a field only if bytes are left.
+const PhoneVersion = 10
+
+// Version is sent in the first message of every connection between nodes. Those of different versions refuse each other.
 const Version = 10
 
 // ErrMalformed is returned for bytes that are not a message.

@@ -77,7 +77,7 @@ func (t target) connect(ctx context.Context, signal plan.Kbps, use func(*line), 
 	l.tap()
 	dialer := websocket.Dialer{
 		NetDialTLSContext: t.dialTLS, HandshakeTimeout: patience,
-		Subprotocols: proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: t.config.Ticket}, l.subscribe(wishes...)),
+		Subprotocols: proto.Subprotocols(&proto.Hello{Version: proto.PhoneVersion, Ticket: t.config.Ticket}, l.subscribe(wishes...)),
 	}
 	ws, response, err := dialer.DialContext(ctx, "wss://"+t.path.Address+proto.PathURL, nil)
 	if err != nil {

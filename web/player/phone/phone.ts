@@ -13,7 +13,7 @@ import {
   type Piece as PieceMessage,
   type Subscription,
   UNLIMITED,
-  VERSION,
+  PHONE_VERSION,
 } from "../generated";
 import { type Header, type Keys, continues, readHeader } from "../header";
 import { type Piece, fits } from "../joiner";
@@ -183,7 +183,7 @@ export class Phone {
     const leg = a?.legTo(edge);
     if (leg) leg.heard = now;
     return [
-      { type: "hello", version: VERSION, ticket: shown(this.config.ticket, edge), stamp: now },
+      { type: "hello", version: PHONE_VERSION, ticket: shown(this.config.ticket, edge), stamp: now },
       ...(a && leg === a ? [this.subscription(now, a)] : []),
     ];
   }
