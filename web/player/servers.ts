@@ -59,7 +59,7 @@ export class Edges implements Servers {
       for (const { id, name, url, signature } of (await this.ask(this.fittestFirst()[0].url)).edges) {
         if (!Number.isInteger(id) || edges.some((known) => known.id === id)) continue;
         if (!keys.signedEdge(id, url, fromBase64(signature ?? ""))) break;
-        edges.push({ id, name: String(name), url });
+        edges.push({ id, name: String(name), url, signature });
       }
     } catch {
       return; // it asks again
