@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -26,13 +27,17 @@ func (e *edge) locate(phone netip.Addr, viewer plan.ViewerID) (at locator.Place,
 
 // followRoams comes between two ticks.
 func (w *worker) followRoams(now time.Duration) {
-	if venue := w.node.Topology(); now < w.locateAt || !venue.HasRadios() || len(venue.SharedBy(w.id)) == 0 {
+	venue := w.node.Topology()
+	if now < w.locateAt || len(venue.SharedBy(w.id)) == 0 {
 		return
 	}
-	w.locateAt = now + locateEvery
+	if w.locateAt = now + locateEvery; !venue.HasRadios() {
+		w.locateAt = math.MaxInt64 // only a new venue file can move a phone
+	}
 	for fd, phone := range w.phones {
 		switch at, placed := w.locate(phone.from, phone.pass.Viewer); {
 		case !placed || phone.path.Closed():
+			phone.core.Closed(phone.path)
 		case at.Radio == phone.link.id:
 			phone.rate(at)
 		default:

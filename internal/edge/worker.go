@@ -118,6 +118,7 @@ func (w *worker) run(ctx context.Context) {
 
 func (w *worker) settle() {
 	w.core.Set(w.settings())
+	w.locateAt = 0
 	for _, l := range w.links {
 		l.settle()
 	}

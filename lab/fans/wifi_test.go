@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -91,4 +92,19 @@ func TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt(t *testing.T)
 	h.wait(2)
 	h.awaitGrants("at an edge that the locator has told nothing", want)
 	h.verdict()
+}
+
+func TestBugFansFollowTheirSubnetToAnotherLinkAtAReload(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 2, links: 4, ladder: plan.Ladder{200, 600}})
+	h.film("main")
+	h.until(3)
+	for range 4 {
+		h.phone("L3").tap("main")
+	}
+	h.awaitGrants("at first", map[string]plan.Kbps{"L3": 2400})
+	links := h.venue.Links
+	links[1].Subnets, h.venue.Links = append(links[1].Subnets, links[3].Subnets...), links[:3]
+	h.saveVenues()
+	h.signal(syscall.SIGHUP, h.Running()...)
+	h.awaitGrants("after the reload", map[string]plan.Kbps{"L1": 2400})
 }

@@ -121,3 +121,12 @@ func (l *Link) airBudget(now time.Duration, next owed) time.Duration {
 	}
 	return max(0, l.ledger.AirBudget()-l.settings.Air.Of(l.ledger.SlotEnd()-now)/4)
 }
+
+// could is what a path would carry if it needed to. On a radio it is measured beside a few others, which says little unless it falls behind them.
+func (p *Path) could(measured plan.Kbps) plan.Kbps {
+	const few = 4
+	if !p.flow.Prompt(p.link.tickedAt) {
+		return measured
+	}
+	return max(measured, min(p.meter.LeastFeed, few*measured))
+}

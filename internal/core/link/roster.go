@@ -41,7 +41,7 @@ func (l *Link) Roster() Roster {
 			continue
 		}
 		newest := v.paths[len(v.paths)-1]
-		if kbps := newest.meter.Measured(); notable(listed.Kbps, kbps) && (kbps > 0 || newest.isPhone()) {
+		if kbps := newest.could(newest.meter.Measured()); notable(listed.Kbps, kbps) && (kbps > 0 || newest.isPhone()) {
 			listed.Kbps = kbps
 		}
 		if kbps := newest.soloKbps().Payload(); l.settings.onWiFi() && notable(listed.SoloKbps, kbps) {

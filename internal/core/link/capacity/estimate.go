@@ -7,15 +7,15 @@ import (
 )
 
 // estimate is the share of all time in which a link delivers. Each tick is one sample. A full link's is what it delivered. Any other's
-// is a little over the estimate, up to what was declared, so a plan that spares the link is soon told that there may be more.
+// is over the estimate, the more so the longer ago it was full, and up to what was declared. So a plan that spares the link is soon told that there may be more.
 type estimate struct {
 	declared      float64
 	quick, steady float64
 	queue         time.Duration
 
-	arrived            time.Duration // in this tick
-	tickedAt, fullFrom time.Duration
-	late               time.Duration
+	arrived                    time.Duration // in this tick
+	tickedAt, fullFrom, fullAt time.Duration
+	late                       time.Duration
 }
 
 func (e *estimate) follow(now, queue time.Duration) {
@@ -23,8 +23,12 @@ func (e *estimate) follow(now, queue time.Duration) {
 	if passed <= 0 {
 		return
 	}
+	if e.Full() {
+		e.fullAt = now
+	}
+	probe := params.probe + float64(now-e.fullAt)/float64(params.steady)
 	towards := func(mean float64, memory time.Duration) float64 {
-		sample := max(mean, min(mean*params.probe, e.declared))
+		sample := max(mean, min(mean*probe, e.declared))
 		if e.Full() {
 			sample = float64(e.arrived) / float64(passed)
 		}

@@ -10,10 +10,9 @@
 // idle, so what is acknowledged then is what it carries (estimate.go). The window does not shrink with that estimate: a radio
 // shares its time among those who have packets waiting, so a link that gave way would be given less still.
 //
-// A path may also be slow by itself: it has lost packets, is between radios, or its phone holds back acknowledgements. So a write counts
-// against the window for only a few times as long as the usual one takes. A phone's account bounds what is written to it, and so how much of the window it can hold.
-// But an overdue path may also be a weak one, which needs more than an equal turn. So it shortens the queue for the rest, which leaves the radio
-// as busy, with fewer phones on the air at once.
+// A path may also be slow by itself: it has lost packets, is between radios, or its phone holds back acknowledgements. Or it is a weak one, which
+// needs more than an equal turn. So writes that are far later than the usual one can take only some of the queue, all together, and none of the round trip. That
+// leaves the link as busy, with fewer phones on the air at once.
 package capacity
 
 import (
@@ -28,9 +27,9 @@ import (
 var params = struct {
 	// queue is how long a write may wait at the bottleneck. It covers a tick, a poll and ordinary jitter, and is what a tap finds in its way.
 	queue time.Duration
-	// A write stops counting once it has waited overdue times as long as the median, or for mostWait.
-	overdue, mostWait time.Duration
-	// yielded is the part of the queue that is given up while any path is overdue.
+	// A write is late, and then overdue, once it has waited so many times as long as the median. Any is overdue after mostWait.
+	late, overdue, mostWait time.Duration
+	// yielded is the part of the queue that late writes can take.
 	yielded float64
 	// memory is the airtime over which the link's round trip is averaged.
 	memory time.Duration
@@ -43,24 +42,28 @@ var params = struct {
 	// least is the part of the declared time under which no estimate falls.
 	least float64
 }{
-	queue: 24 * time.Millisecond, overdue: 4, mostWait: 400 * time.Millisecond, yielded: 0.75, memory: 200 * time.Millisecond,
+	queue: 24 * time.Millisecond, late: 2, overdue: 4, mostWait: 400 * time.Millisecond, yielded: 2.0 / 3, memory: 200 * time.Millisecond,
 	quick: time.Second, steady: 4 * time.Second, apart: 1.3, probe: 1.15, least: 1.0 / 16,
 }
 
 // Window is one link's. It is not safe for concurrent use.
 type Window struct {
-	held, overdue time.Duration // of all flows
-	roundTrip     time.Duration // a mean by airtime
-	wait          time.Duration // a running median by airtime, of how long writes take beyond their round trips
-	wider         float64
+	held, late time.Duration // of all flows
+	roundTrip  time.Duration // a mean by airtime
+	wait       time.Duration // a running median by airtime, of how long writes take beyond their round trips
+	wider      float64
 	estimate
 }
 
 // Flow is one path's part of a window. The zero Flow has nothing on its way.
 type Flow struct {
-	held, overdue time.Duration
-	writes        []write // those that still count, the oldest first
+	held, late time.Duration
+	writes     []write // those that still count, the oldest first
+	promptFrom time.Duration
 }
+
+// Prompt tells whether the path has lately been as quick as the link's others.
+func (f *Flow) Prompt(now time.Duration) bool { return now >= f.promptFrom }
 
 type write struct{ at, airtime time.Duration }
 
@@ -78,7 +81,7 @@ func (w *Window) size() time.Duration {
 func (w *Window) Open() bool {
 	size := w.size()
 	queue := size - time.Duration(w.quick*float64(w.roundTrip))
-	return w.held+min(w.overdue, time.Duration(params.yielded*float64(queue))) < size
+	return w.held+min(w.late, time.Duration(params.yielded*float64(queue))) < size
 }
 
 // LongestWrite is the airtime beyond which one write would keep the others waiting.
@@ -91,27 +94,32 @@ func (w *Window) Wrote(now time.Duration, f *Flow, airtime, roundTrip time.Durat
 	} else {
 		f.writes = append(f.writes, write{now, airtime})
 	}
-	w.hold(f, f.held+airtime, f.overdue)
+	w.hold(f, f.held+airtime, f.late)
 	believed := min(roundTrip, 2*w.roundTrip+params.queue) // a phone can lengthen its own
 	w.roundTrip += (believed - w.roundTrip) * min(airtime, params.memory) / params.memory
 }
 
 // Polled takes in how much of a path's airtime has been acknowledged since its last poll, and how much has yet to be.
 func (w *Window) Polled(now time.Duration, f *Flow, arrived, pending, roundTrip time.Duration) {
-	var counts time.Duration
-	first, overdue := len(f.writes), min(params.overdue*max(w.wait, params.queue), params.mostWait)
 	waited := func(i int) time.Duration { return now - f.writes[i].at - min(roundTrip, 2*w.roundTrip) }
-	for ; first > 0 && counts < pending && waited(first-1) < overdue; first-- {
-		counts += f.writes[first-1].airtime
+	var held, late time.Duration
+	first, usual := len(f.writes), max(w.wait, params.queue)
+	for ; first > 0 && pending-held-late > pending/8; first-- { // less is only rounding
+		airtime := min(f.writes[first-1].airtime, pending-held-late)
+		if waited(first-1) < params.late*usual {
+			held += airtime
+		} else {
+			late += airtime
+		}
+	}
+	if late > 0 && waited(first) > min(params.overdue*usual, params.mostWait) { // its rate may be far lower than it is taken to be
+		late, f.promptFrom = max(late, params.queue), now+plan.SegmentTime
 	}
 	for i, over := range f.writes[:first] {
 		w.wait += time.Duration(cmp.Compare(waited(i), w.wait)) * over.airtime / params.overdue
 	}
 	f.writes, w.arrived = slices.Delete(f.writes, 0, first), w.arrived+arrived
-	w.hold(f, min(pending, counts), pending-min(pending, counts))
-	if f.overdue > pending/8 { // more than rounding, and perhaps far more than its rate's estimate makes it
-		w.hold(f, f.held, max(f.overdue, params.queue))
-	}
+	w.hold(f, held, late)
 }
 
 // Awaits tells whether the window is shut, and a poll of a path might open it.
@@ -129,9 +137,9 @@ func (w *Window) Drop(f *Flow) {
 	f.writes = nil
 }
 
-func (w *Window) hold(f *Flow, held, overdue time.Duration) {
-	w.held, w.overdue = w.held+held-f.held, w.overdue+overdue-f.overdue
-	f.held, f.overdue = held, overdue
+func (w *Window) hold(f *Flow, held, late time.Duration) {
+	w.held, w.late = w.held+held-f.held, w.late+late-f.late
+	f.held, f.late = held, late
 }
 
 // End ends a tick. waiting says that the link has more to write, and late is how long the next tick may be kept from running.

@@ -42,8 +42,12 @@ func (l *Learner) Guess(now time.Duration, r *Rate) {
 	}
 }
 
-// Arrived takes in the airtime, by a rate, of the bytes that a poll has found acknowledged.
-func (l *Learner) Arrived(r *Rate, airtime time.Duration) {
+// Arrived takes in the airtime, by a rate, of the bytes that a poll has found acknowledged. Those of a phone that is not prompt may have come
+// at any time, and so seem to cost nothing. It is taken to be no faster than is usual.
+func (l *Learner) Arrived(r *Rate, airtime time.Duration, prompt bool) {
+	if !prompt {
+		r.kbps = min(r.kbps, max(r.told, float64(plan.GuessSolo)*math.Exp(l.usual)))
+	}
 	for _, p := range [...]*period{&l.exact, &l.bound} {
 		if i := slices.IndexFunc(p.terms, func(t term) bool { return t.Rate == r }); i >= 0 {
 			p.terms[i].took += airtime.Seconds()

@@ -23,7 +23,7 @@ func serve(l *Learner, rates []Rate, truths []plan.Kbps, used float64, duration 
 	for now := tick; now < duration; now += tick {
 		i := random.IntN(len(rates))
 		bytes := truths[i].Bytes(time.Duration(float64(tick) * used * (0.75 + random.Float64()/2)))
-		l.Arrived(&rates[i], rates[i].Kbps().Time(bytes))
+		l.Arrived(&rates[i], rates[i].Kbps().Time(bytes), true)
 		l.Tick(now, plan.AllAir, used == 1)
 	}
 }
