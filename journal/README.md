@@ -42,6 +42,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
 - [HLS across takes](hls-takes.md): a playlist is renumbered only when a new take's seqs go back.
+- [Airtime](airtime.md): planning and sending on radios, with one window for all of a radio's phones.
+- [Solo rates](solo-rates.md): two ways to learn each phone's rate without being told.
 
 ## The solver
 

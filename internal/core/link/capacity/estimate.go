@@ -15,7 +15,6 @@ type estimate struct {
 
 	arrived                    time.Duration // in this tick
 	tickedAt, fullFrom, fullAt time.Duration
-	late                       time.Duration
 }
 
 func (e *estimate) follow(now, queue time.Duration) {

@@ -51,6 +51,7 @@ type Window struct {
 	held, late time.Duration // of all flows
 	roundTrip  time.Duration // a mean by airtime
 	wait       time.Duration // a running median by airtime, of how long writes take beyond their round trips
+	lag        time.Duration
 	wider      float64
 	estimate
 }
@@ -74,7 +75,7 @@ func New(now time.Duration, declared plan.Air) *Window {
 }
 
 func (w *Window) size() time.Duration {
-	return time.Duration(w.declared * (1 + w.wider) * float64(w.roundTrip+params.queue+w.late))
+	return time.Duration(w.declared * (1 + w.wider) * float64(w.roundTrip+params.queue+w.lag))
 }
 
 // Open tells whether more may be written.
@@ -85,7 +86,7 @@ func (w *Window) Open() bool {
 }
 
 // LongestWrite is the airtime beyond which one write would keep the others waiting.
-func (w *Window) LongestWrite() time.Duration { return params.queue/2 + w.late }
+func (w *Window) LongestWrite() time.Duration { return params.queue/2 + w.lag }
 
 // Wrote counts a write to a path that has some round trip when nothing is queued.
 func (w *Window) Wrote(now time.Duration, f *Flow, airtime, roundTrip time.Duration) {
@@ -112,6 +113,7 @@ func (w *Window) Polled(now time.Duration, f *Flow, arrived, pending, roundTrip 
 			late += airtime
 		}
 	}
+	held = pending - late
 	if late > 0 && waited(first) > min(params.overdue*usual, params.mostWait) { // its rate may be far lower than it is taken to be
 		late, f.promptFrom = max(late, params.queue), now+plan.SegmentTime
 	}
@@ -142,9 +144,9 @@ func (w *Window) hold(f *Flow, held, late time.Duration) {
 	f.held, f.late = held, late
 }
 
-// End ends a tick. waiting says that the link has more to write, and late is how long the next tick may be kept from running.
-func (w *Window) End(now time.Duration, waiting bool, late time.Duration) {
-	if w.late = late; !waiting || w.Open() {
+// End ends a tick. waiting says that the link has more to write, and lag is how long the next tick may be kept from running.
+func (w *Window) End(now time.Duration, waiting bool, lag time.Duration) {
+	if w.lag = lag; !waiting || w.Open() {
 		w.fullFrom = now + w.roundTrip + params.queue/4 // the first acknowledgements are of a time when the link was not yet full
 	}
 	w.follow(now, max(0, time.Duration(float64(w.held)/w.quick)-w.roundTrip))
