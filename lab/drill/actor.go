@@ -189,9 +189,10 @@ func (a *actor) signal(signal syscall.Signal) {
 // stop sends a signal, waits for the process to end, and tells how it did.
 func (a *actor) stop(signal syscall.Signal) error {
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	p := a.process
-	if a.process = nil; p == nil {
+	a.process = nil
+	a.mu.Unlock() // an edge takes seconds to hand its links over, and the runner must go on measuring
+	if p == nil {
 		return nil
 	}
 	p.Signal(signal)
