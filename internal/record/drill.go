@@ -30,6 +30,8 @@ type Machine struct {
 	// In a drill on many machines: its place in the list, and the running count of what it has sent to the others.
 	Place     int   `json:"place,omitempty"`
 	SentBytes int64 `json:"sent_bytes,omitempty"`
+	// StolenCores is how many of the busy ones a virtual machine's host withheld.
+	StolenCores float64 `json:"stolen_cores,omitempty"`
 }
 
 // Ev implements Line.

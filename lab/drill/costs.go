@@ -133,10 +133,15 @@ func meanAndPeak(values []float64) (mean, peak float64) {
 
 func (a *Account) printLoad(w io.Writer) {
 	var shares, lates []float64
+	var stolenS float64
 	for _, m := range a.machines {
+		stolenS += m.StolenCores
 		shares, lates = append(shares, 100*m.BusyCores/float64(m.Cores)), append(lates, m.LateMs)
 	}
 	mean, peak := meanAndPeak(shares)
 	_, latest := meanAndPeak(lates)
 	fmt.Fprintf(w, "The cores were %.0f%% busy, %.0f%% at the peak. The crowd was held up for at most %.0f ms.\n", mean, peak, latest)
+	if stolenS >= 1 {
+		fmt.Fprintf(w, "The machine's host withheld %.0f core-seconds.\n", stolenS)
+	}
 }

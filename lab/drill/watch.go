@@ -62,8 +62,9 @@ func (g *gauge) read(t time.Time, crowd cue.Status, processes int) record.Machin
 	h, before := g.hall, g.delays
 	g.delays = h.delayStats()
 	overflowed := g.delays.Overflowed - before.Overflowed
+	busy, stolen := g.cores.Busy()
 	m := record.Machine{
-		T: h.records.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(g.cores.Busy(), g.ownCores), float64(g.cores.Cores())),
+		T: h.records.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(busy, g.ownCores), float64(g.cores.Cores())), StolenCores: stolen,
 		LateMs: crowd.Late.Seconds() * 1000, StalledShare: crowd.Stalled.Seconds() / float64(max(1, processes)),
 		DelayedPackets: g.delays.Packets - before.Packets + overflowed, LatePackets: g.delays.Late - before.Late + overflowed,
 	}

@@ -9,9 +9,9 @@ import (
 
 // Load measures how busy the cores that this process may use are, with anybody's work.
 type Load struct {
-	cores unix.CPUSet
-	at    time.Time
-	idleS float64
+	cores          unix.CPUSet
+	at             time.Time
+	idleS, stolenS float64
 }
 
 // NewLoad starts to measure.
@@ -25,23 +25,24 @@ func NewLoad() *Load {
 // Cores counts the cores.
 func (l *Load) Cores() int { return l.cores.Count() }
 
-// Busy is how many cores were busy, on average, since it was last asked. It is 0 where /proc cannot say.
-func (l *Load) Busy() float64 {
+// Busy is how many cores were busy, on average, since it was last asked, and how many of those a virtual machine's host withheld.
+// Both are 0 where /proc cannot say.
+func (l *Load) Busy() (busy, stolen float64) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	stat, err := proc.Stat()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	now, idleS := time.Now(), 0.0
+	before := *l
+	l.at, l.idleS, l.stolenS = time.Now(), 0, 0
 	for core, spent := range stat.CPU {
 		if l.cores.IsSet(int(core)) {
-			idleS += spent.Idle + spent.Iowait
+			l.idleS, l.stolenS = l.idleS+spent.Idle+spent.Iowait, l.stolenS+spent.Steal
 		}
 	}
-	busy := float64(l.Cores()) - (idleS-l.idleS)/now.Sub(l.at).Seconds()
-	l.at, l.idleS = now, idleS
-	return max(0, busy)
+	passedS := l.at.Sub(before.at).Seconds()
+	return max(0, float64(l.Cores())-(l.idleS-before.idleS)/passedS), (l.stolenS - before.stolenS) / passedS
 }
