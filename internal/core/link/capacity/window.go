@@ -48,10 +48,6 @@ var params = struct {
 
 // Window is one link's. It is not safe for concurrent use.
 type Window struct {
-	// Allowed is the queue.
-	Allowed time.Duration
-	// Scales has the window follow the estimate.
-	Scales     bool
 	held, late time.Duration // of all flows
 	roundTrip  time.Duration // a mean by airtime
 	wait       time.Duration // a running median by airtime, of how long writes take beyond their round trips
@@ -75,11 +71,11 @@ type write struct{ at, airtime time.Duration }
 // New returns the window of a link that is said to have some of all time.
 func New(now time.Duration, declared plan.Air) *Window {
 	share := declared.Share()
-	return &Window{Allowed: params.queue, estimate: estimate{declared: share, quick: share, steady: share, tickedAt: now}}
+	return &Window{estimate: estimate{declared: share, quick: share, steady: share, tickedAt: now}}
 }
 
 func (w *Window) size() time.Duration {
-	return time.Duration(w.scale() * (1 + w.wider) * float64(w.roundTrip+w.Allowed+w.lag))
+	return time.Duration(w.declared * (1 + w.wider) * float64(w.roundTrip+params.queue+w.lag))
 }
 
 // Open tells whether more may be written.
@@ -90,7 +86,7 @@ func (w *Window) Open() bool {
 }
 
 // LongestWrite is the airtime beyond which one write would keep the others waiting.
-func (w *Window) LongestWrite() time.Duration { return w.Allowed/2 + w.lag }
+func (w *Window) LongestWrite() time.Duration { return params.queue/2 + w.lag }
 
 // Wrote counts a write to a path that has some round trip when nothing is queued.
 func (w *Window) Wrote(now time.Duration, f *Flow, airtime, roundTrip time.Duration) {
@@ -100,7 +96,7 @@ func (w *Window) Wrote(now time.Duration, f *Flow, airtime, roundTrip time.Durat
 		f.writes = append(f.writes, write{now, airtime})
 	}
 	w.hold(f, f.held+airtime, f.late)
-	believed := min(roundTrip, 2*w.roundTrip+w.Allowed) // a phone can lengthen its own
+	believed := min(roundTrip, 2*w.roundTrip+params.queue) // a phone can lengthen its own
 	w.roundTrip += (believed - w.roundTrip) * min(airtime, params.memory) / params.memory
 }
 
@@ -108,7 +104,7 @@ func (w *Window) Wrote(now time.Duration, f *Flow, airtime, roundTrip time.Durat
 func (w *Window) Polled(now time.Duration, f *Flow, arrived, pending, roundTrip time.Duration) {
 	waited := func(i int) time.Duration { return now - f.writes[i].at - min(roundTrip, 2*w.roundTrip) }
 	var held, late time.Duration
-	first, usual := len(f.writes), max(w.wait, w.Allowed)
+	first, usual := len(f.writes), max(w.wait, params.queue)
 	for ; first > 0 && pending-held-late > pending/8; first-- { // less is only rounding
 		airtime := min(f.writes[first-1].airtime, pending-held-late)
 		if waited(first-1) < params.late*usual {
@@ -119,7 +115,7 @@ func (w *Window) Polled(now time.Duration, f *Flow, arrived, pending, roundTrip 
 	}
 	held = pending - late
 	if late > 0 && waited(first) > min(params.overdue*usual, params.mostWait) { // its rate may be far lower than it is taken to be
-		late, f.promptFrom = max(late, w.Allowed), now+plan.SegmentTime
+		late, f.promptFrom = max(late, params.queue), now+plan.SegmentTime
 	}
 	for i, over := range f.writes[:first] {
 		w.wait += time.Duration(cmp.Compare(waited(i), w.wait)) * over.airtime / params.overdue
@@ -158,10 +154,3 @@ func (w *Window) End(now time.Duration, waiting bool, lag time.Duration) {
 
 // Press widens the window, up to twice at 1. A short queue leaves other traffic more than its share, which viewers who are running dry cannot afford.
 func (w *Window) Press(need float64) { w.wider = need }
-
-func (w *Window) scale() float64 {
-	if w.Scales {
-		return min(w.declared, w.quick*params.probe)
-	}
-	return w.declared
-}

@@ -28,8 +28,7 @@ const AckCost = headerBytes
 // that share would pass for the path's rate. So once a wire has been found slow, the link writes just under what it carries. Every few
 // seconds it writes more, to see whether more arrives.
 type Wire struct {
-	given, full bool
-	ticks       Ticks
+	ticks Ticks
 	capacity
 	// pace is what the link was told, and rate what it writes at. That is raised at raiseAt.
 	pace, rate plan.Kbps
@@ -99,9 +98,6 @@ func (w *Wire) hasRoom() bool { return !w.holdsUp() && w.recentKbps() <= w.carri
 // holdsUp tells whether a path that waits may be waiting for the wire. It is not while the link writes under what that carries, nor
 // if a trial has just cleared the wire.
 func (w *Wire) holdsUp() bool {
-	if w.given {
-		return w.full
-	}
 	if w.trial.runs() {
 		return w.trial.during.time == 0
 	}
@@ -240,9 +236,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 		}
 		w.crowdedAt = now
 	}
-	if !w.given {
-		w.estimate(now)
-	}
+	w.estimate(now)
 }
 
 // hold keeps the link under its estimate for a while. That is short at first, since the first measurement is rough and many sags are soon over.
@@ -271,9 +265,4 @@ func (w *Wire) Pace() plan.Kbps { return w.pace }
 // Bookable is so many percent of what a plan could grant, allowing for what else the wire carries.
 func (w *Wire) Bookable(percent int) plan.Kbps {
 	return min(max(0, w.Kbps()-w.overheadKbps).Payload()*plan.Kbps(percent)/100, w.Declarable())
-}
-
-// Found takes in another's estimate, in place of its own.
-func (w *Wire) Found(kbps plan.Kbps, full bool) {
-	w.given, w.full, w.carried, w.announced = true, full, kbps, kbps
 }
