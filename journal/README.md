@@ -43,6 +43,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
 - [HLS across takes](hls-takes.md): a playlist is renumbered only when a new take's seqs go back.
 - [Airtime](airtime.md): planning and sending on radios, with one window for all of a radio's phones.
+- [The window on wires](window-on-wires.md): why wires keep their trials.
 - [Solo rates](solo-rates.md): two ways to learn each phone's rate without being told.
 
 ## The solver

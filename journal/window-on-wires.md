@@ -1,0 +1,25 @@
+# The radios' window, tried on wires
+
+The hope was that one estimator would serve both, and replace the trials by which a link tells a slow wire from many weak paths.
+It lost, and the trials stay. The experiment is 9a1963f5.
+
+Simulated, seed 1. Each cell is the covered wait at p99, the long stalls, and the quality.
+
+| | `sagging-wires` | `standing-crowd` | `thin-paths` | Four `any-night`s |
+|---|---|---|---|---|
+| The trials | 0.87 s, 0, 0.866 | 1.33 s, 1, 0.891 | 0.60 s, 0, 0.906 | 0.28 s, 0, 0.820 |
+| Neither | 15.5 s, 562, 0.894 | 1.33 s, 1, 0.891 | 0.58 s, 0, 0.907 | 0.31 s, 0, 0.822 |
+| A fixed window, 50 ms of queue | 10.2 s, 206, 0.860 | 2.86 s, 165, 0.789 | 0.54 s, 0, 0.832 | 0.25 s, 0, 0.808 |
+| One that follows the estimate, 50 ms | 1.56 s, 12, 0.841 | 3.94 s, 695, 0.727 | 0.63 s, 0, 0.851 | 0.26 s, 0, 0.806 |
+| The same, 100 ms | 10.9 s, 224, 0.878 | 1.79 s, 10, 0.878 | 4.34 s, 5, 0.907 | 0.27 s, 0, 0.820 |
+| The same, and no path is blamed while it is full | 2.43 s, 41, 0.872 | 2.13 s, 22, 0.868 | 3.91 s, 3, 0.906 | 0.28 s, 0, 0.820 |
+
+## Why
+
+These causes are inferred from the table, and were not traced. On a radio a weak path is what makes the link slow, so there is nothing to tell apart. On a wire
+each path has a ceiling of its own, and its bytes wait there without using the wire. A window that is short enough to fill in a sag also fills
+when the crowd stands up, and then idles a good wire. One that is long enough for weak paths never fills in a sag, since each path's estimate falls to its share, and its socket
+then takes less.
+
+So some test is needed of whether the paths speed up when fewer are served, and that is what a trial is. Not tried: making that test continuous, by shrinking
+the window for as long as no less is delivered.
