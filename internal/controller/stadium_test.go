@@ -62,7 +62,7 @@ func newStadium(t testing.TB, controllers, edges, links, viewers int) *stadium {
 		}
 	})
 	s.crowd.watchingPercent.Store(0)
-	keys, err := trust.Load(filepath.Join(s.dir, "c0"))
+	keys, err := trust.Load(filepath.Join(s.dir, "c0", node.KeysFolder))
 	s.must(err)
 	s.seat(viewers, keys.SealKey())
 	for _, e := range s.venue.Edges {

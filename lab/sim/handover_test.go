@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
 )
@@ -16,6 +20,42 @@ func TestNoHandoverBooksALinkTwice(t *testing.T) {
 	if *count >= 10 && (sum.handovers < 2**count || sum.granted*10 < sum.segments) {
 		t.Errorf("too little happened for the checks to mean much: %+v", sum)
 	}
+}
+
+// Operators drain one edge after another, and most final plans meet a fault of the leader, the old sender or the new.
+func TestNoHandoverThatIsStruckHalfwayBooksALinkTwice(t *testing.T) {
+	struck := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (struck int, _ error) {
+		p := runStormOn(2+int(seed%2), seed, story, func(w *world) { w.strikeMoves(plan.ID{}, &struck) })
+		return struck, p.broken
+	}, func(a, b int) int { return a + b })
+	if t.Logf("%d final plans were struck", struck); *count >= 10 && struck < *count {
+		t.Error("that is too few for the checks to mean much")
+	}
+}
+
+func (w *world) strikeMoves(seen plan.ID, struck *int) {
+	leader, newest, stormy := w.processes[w.store.newest.head.Leader], w.store.newest.plan, w.Now+plan.Slot < w.storm.until
+	for _, c := range w.controllers {
+		if c.placer != nil {
+			if c.placer.Drained = nil; stormy {
+				c.placer.Drained = []plan.EdgeID{plan.EdgeID(int(w.Now/(2*time.Second)) % len(w.edges))}
+			}
+		}
+	}
+	if !stormy {
+		return
+	}
+	if i := slices.IndexFunc(newest.Senders, func(s plan.Sender) bool { return s.Stage == plan.Final }); i >= 0 && newest.ID != seen && w.mishap(0.7) {
+		victim := []*process{leader, &w.edges[newest.Senders[i].Edge].process, &w.edges[newest.Senders[i].Backup].process}[w.random.IntN(3)]
+		fault := []scenario.Event{{Do: scenario.Kill}, {Do: scenario.Pause}, {Do: scenario.Cut, From: scenario.FromControllers}}[w.random.IntN(3)]
+		w.After(w.between(0, plan.Slot), func() {
+			lasts := min(w.between(10*ms, plan.GrantLife), w.storm.until-w.Now)
+			fault.ForS = lasts.Seconds()
+			w.After(lasts, w.apply(fault, victim))
+			*struck++
+		})
+	}
+	w.After(10*ms, func() { w.strikeMoves(newest.ID, struck) })
 }
 
 func TestEveryMutantOfTheHandoverIsCaught(t *testing.T) {

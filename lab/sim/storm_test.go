@@ -60,7 +60,7 @@ func tinyHall(random *rand.Rand) *scenario.Scenario {
 func runStorm(seed uint64, story func(string, ...any)) *promises { return runStormOn(0, seed, story) }
 
 // runStormOn has so many edges share the links. With none, each has its own.
-func runStormOn(edges int, seed uint64, story func(string, ...any)) *promises {
+func runStormOn(edges int, seed uint64, story func(string, ...any), more ...func(*world)) *promises {
 	random := rand.New(rand.NewPCG(seed, 1))
 	level := func() float64 { return []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)] }
 	from, until := zero+stormBeginsS*time.Second, zero+stormEndsS*time.Second
@@ -72,6 +72,9 @@ func runStormOn(edges int, seed uint64, story func(string, ...any)) *promises {
 		w.After(w.between(from, until-10*ms), w.strikeAnyone)
 	}
 	w.After(from+time.Duration(random.Int64N(int64(until-from-time.Second))), func() { w.replaceDisk(random) })
+	for _, add := range more {
+		add(w)
+	}
 	w.play()
 	if w.Fired > mostEvents {
 		w.promises.fail("no rest: messages are going round in circles")

@@ -72,8 +72,8 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	if l.ledger.Fresh(now) {
 		standing.Spares = l.control.spares
 	}
-	if at := l.control.placement; at != nil && at.Edge != l.Edge && now < at.Born+plan.GrantLife {
-		standing.Sender = &at.Edge
+	if l.sentElsewhere(now) {
+		standing.Sender = &l.control.placement.Edge
 	}
 	return standing
 }

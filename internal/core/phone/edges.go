@@ -53,9 +53,10 @@ type steering struct {
 	// placement is the one that it goes by, or nil.
 	placement *proto.Placement
 	// wantedAt is since when a standby has been wanted, if one is, and turn counts its dials since the path's own edge last answered.
-	wantedAt time.Duration
-	wanted   bool
-	turn     int
+	wantedAt    time.Duration
+	wanted      bool
+	turn        int
+	wasStranded bool
 
 	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
 	waryUntil, hastyAt time.Duration
@@ -127,7 +128,8 @@ func (p *Phone) steer(c *clock, a *path, watching bool) {
 		a.waryUntil = a.missedAt + waryFor
 	}
 	ready := a.standby != nil && a.standby.stage == connected
-	if ready && (failing || a.belongsAt(c.now, a.standby.edge) && a.standby.sends() || missed && c.reached(max(a.hastyAt, a.missedAt+proto.RepairTime))) {
+	better := ready && !a.standby.stranded() && (a.belongsAt(c.now, a.standby.edge) && a.standby.sends() || a.stranded() && a.standby.statusAt != 0)
+	if ready && (failing || better || missed && c.reached(max(a.hastyAt, a.missedAt+proto.RepairTime))) {
 		p.changeOver(c.now, a)
 		p.paths.grade(c, watching)
 		failing = false
@@ -135,6 +137,10 @@ func (p *Phone) steer(c *clock, a *path, watching bool) {
 	if !failing && !a.missesPlans() {
 		a.turn = 0
 	}
+	if a.stranded() && !a.wasStranded && a.standby != nil && a.standby.stage == idle { // it may have given up looking for plans
+		a.standby, a.turn = nil, 0
+	}
+	a.wasStranded = a.stranded()
 	delay, wanted := p.standbyDelay(c, a, failing)
 	if wanted && !a.wanted {
 		a.wantedAt = c.now
@@ -229,11 +235,14 @@ func (p *Phone) standbyDelay(c *clock, a *path, failing bool) (_ time.Duration, 
 	}
 	// If no path hears plans, one is enough to look for them.
 	first := slices.IndexFunc(p.paths.all, func(other *path) bool { return other.stage == connected })
-	return unhurried, a.missesPlans() && (a == p.paths.all[first] || slices.ContainsFunc(p.paths.all, (*path).hearsPlans))
+	return unhurried, a.missesPlans() && (a == p.paths.all[first] || a.stranded() || slices.ContainsFunc(p.paths.all, (*path).hearsPlans))
 }
 
 // missesPlans tells whether the leg's edge has lost the controllers. It then cannot say who has its link now.
 func (l *leg) missesPlans() bool { return l.stage == connected && !l.hearsPlans() }
+
+// stranded tells whether the leg's edge asks to be left, as when it gets no video, and no plan can name another.
+func (l *leg) stranded() bool { return l.missesPlans() && l.status.Draining }
 
 func (l *leg) hearsPlans() bool {
 	return l.status.Placement != nil && l.statusAt < l.status.Placement.Born+plan.GrantLife

@@ -143,6 +143,20 @@ func TestAFailingEdgeCostsNoStall(t *testing.T) {
 	}
 }
 
+func TestWithNoControllerAPhoneLeavesAnEdgeThatHasLostTheOrigins(t *testing.T) {
+	t.Parallel()
+	eachVenue(t, "stranded", func(t *testing.T, v *venue) {
+		v.senders[len(v.senders)-1].Edge = 10
+		v.run(4 * time.Second)
+		v.epoch = 0
+		v.run(6 * time.Second)
+		v.strike(10, func(n *node) { n.origin.Stopped = true })
+		if v.run(30 * time.Second); v.longestStall() > time.Second || v.endOf(v.last()) < v.now {
+			t.Error(v.story())
+		}
+	})
+}
+
 func TestAPhoneReturnsToASenderThatHasRecovered(t *testing.T) {
 	t.Parallel()
 	for name, fault := range edgeFaults {

@@ -95,6 +95,8 @@ type Status struct {
 	Draining bool
 	// Unsupplied says that it hears no origin, or gets even the lowest rung too slowly.
 	Unsupplied bool
+	// Pressed says that it sends its neediest viewers their parts with little time to spare.
+	Pressed bool
 	// Guest says that the edge which speaks is not, as far as it knows, the one to send on the link.
 	Guest  bool
 	Behind Behind

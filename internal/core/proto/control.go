@@ -102,6 +102,7 @@ func (m *LinkBatch) code(c *coder) {
 	flag(c, &m.Status.Draining)
 	flag(c, &m.Status.LowestOnly)
 	flag(c, &m.Status.Unsupplied)
+	flag(c, &m.Status.Pressed)
 	flag(c, &m.Status.Guest)
 	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
 	count(c, &m.Status.Behind.MedianMs)

@@ -67,8 +67,10 @@ const surveySlots = 8
 type Survey struct {
 	// Crowd is the last count that was finished.
 	Crowd
-	next Crowd
-	turn plan.ViewerID
+	// Counted is false until the first is.
+	Counted bool
+	next    Crowd
+	turn    plan.ViewerID
 }
 
 // Take counts a part of one slot's reports.
@@ -79,6 +81,6 @@ func (s *Survey) Take(reports []plan.Report) {
 		}
 	}
 	if s.turn++; s.turn == surveySlots {
-		*s = Survey{Crowd: s.next}
+		*s = Survey{Crowd: s.next, Counted: true}
 	}
 }

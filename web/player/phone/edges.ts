@@ -24,6 +24,7 @@ const hearsPlans = ({ status: { placement }, statusAt }: Leg) =>
   placement !== undefined && statusAt < placement.born + GRANT_LIFE;
 
 const missesPlans = (leg: Leg) => leg.connected && !hearsPlans(leg);
+const stranded = (leg: Leg) => missesPlans(leg) && leg.status.draining;
 
 export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
   if (m.type === "welcome") s.welcome(now, m);
@@ -63,12 +64,16 @@ export class Steerer {
     const missed = a.missedAt !== 0 && paths.best !== Grade.Good;
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
-    if (s?.connected && (failing || (belongsAt(a, c.now, s.edge) && sends(s)) || outlasts())) {
+    const better =
+      s && !stranded(s) && ((belongsAt(a, c.now, s.edge) && sends(s)) || (stranded(a) && s.statusAt !== 0));
+    if (s?.connected && (failing || better || outlasts())) {
       this.changeOver(a, s);
       paths.grade(c, watching);
       failing = false;
     }
     if (!failing && !missesPlans(a)) a.turn = 0;
+    if (stranded(a) && !a.wasStranded && a.standby?.dialer.stage === Stage.Idle) [a.standby, a.turn] = [undefined, 0];
+    a.wasStranded = stranded(a);
     const delay = this.standbyDelay(a, failing);
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
     a.wanted = delay !== undefined;

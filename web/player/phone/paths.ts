@@ -74,6 +74,7 @@ export class Path extends Leg {
   wantedAt: Duration = 0;
   wanted = false;
   turn = 0;
+  wasStranded = false;
   waryUntil: Duration = 0;
   hastyAt: Duration = 0;
   shunned: EdgeID = 0;

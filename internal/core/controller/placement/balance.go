@@ -54,22 +54,31 @@ type candidate struct {
 	// kept are the edges that it would rather have, the first most. It may not have without. All may be nowhere.
 	kept    [2]int
 	without int
-	// pending links have phones that have just lost a sender, and are not moved again without need.
-	pending bool
+	// stays says that it is not to be moved without need: the crowd has yet to be counted, its phones have just lost a sender, or it is
+	// pressed. A move loses what is in flight, and starts TCP and the estimates afresh.
+	stays bool
 }
 
 // balance chooses the edge that each shared link should have, and its backup.
-func (v *venue) balance(in Input, crowd *topology.Crowd, h health, ms moves) plan.Senders {
+func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) plan.Senders {
 	links, edges := in.Topology.Shared(), in.Topology.Edges()
-	*v = venue{crowd: crowd, edges: make([]edgeLoad, int(edges[len(edges)-1])+1)}
+	*v = venue{crowd: &crowd.Crowd, edges: make([]edgeLoad, int(edges[len(edges)-1])+1)}
 	for _, id := range edges {
 		v.edges[id].fitness = h[id].fitness
+	}
+	pressed := map[plan.LinkID]bool{}
+	for i := range in.Links {
+		if s := &in.Links[i]; s.Pressed {
+			last, _ := in.Last.Of(s.Link)
+			pressed[s.Link] = !in.Edges[last.Edge].Overloaded // or the move is the cure
+		}
 	}
 	all, backups := make([]candidate, len(links)), make([]int, len(links))
 	for i, l := range links {
 		c := candidate{Link: &links[i], history: ms[l.ID], load: idleLoad + crowd.Viewers(l.ID), kept: [2]int{nowhere, nowhere}, without: nowhere}
+		c.stays = !crowd.Counted || pressed[l.ID]
 		if last, known := in.Last.Of(l.ID); known {
-			if c.kept, c.pending = [2]int{int(last.Edge), int(last.Backup)}, last.Pending; last.Stage != plan.Steady {
+			if c.kept, c.stays = [2]int{int(last.Edge), int(last.Backup)}, c.stays || last.Pending; last.Stage != plan.Steady {
 				slices.Reverse(c.kept[:])
 			}
 		}
@@ -89,7 +98,7 @@ func (v *venue) balance(in Input, crowd *topology.Crowd, h health, ms moves) pla
 		its := make([]candidate, len(places))
 		for j, i := range places {
 			its[j] = all[i]
-			its[j].kept, its[j].without = [2]int{backups[i], nowhere}, edge
+			its[j].kept, its[j].without, its[j].stays = [2]int{backups[i], nowhere}, edge, !crowd.Counted
 			v.put(&its[j], nowhere)
 		}
 		v.place(its)
@@ -166,7 +175,7 @@ type move struct {
 // bestMove gains nothing if no edge is fit.
 func (v *venue) bestMove(c *candidate) move {
 	to := v.cheapest(c)
-	if c.pending || v.fitness(c, to) != fit {
+	if c.stays || v.fitness(c, to) != fit {
 		return move{}
 	}
 	return move{c, to, v.cost(c, v.edgeOf(c.ID)) - v.cost(c, to)}

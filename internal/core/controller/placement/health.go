@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
 // fitness says how well an edge could send. The lowest is the best.
@@ -24,6 +25,8 @@ const (
 	// An edge that has been unfit recovers for leastRest. An empty edge may only seem well, and each failure costs its phones a
 	// handshake and some bitrate. So the rest doubles with each, up to mostRest, until the edge has been fit for that long.
 	leastRest, mostRest = plan.GrantLife, time.Minute
+	// Only phones can show that an edge which has failed them is mended, and they shun one that sent wrong bytes for desertedRest.
+	desertedRest = 5 * plan.SegmentTime
 	// leastDeserters is how many paths may fail at once through no fault of their edge.
 	leastDeserters = 3
 )
@@ -45,8 +48,9 @@ func (h *history) serves() bool { return h.fitness != impaired && h.fitness != a
 // review judges every edge.
 func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 	byEdge, troubled, supplied := map[plan.EdgeID]turnout{}, 0, 0 // supplied is the lead of those edges over those that lag
+	var hall turnout
 	for _, t := range turnouts {
-		byEdge[t.Edge] = turnout{stayed: byEdge[t.Edge].stayed + t.stayed, left: byEdge[t.Edge].left + t.left}
+		byEdge[t.Edge], hall = byEdge[t.Edge].plus(t), hall.plus(t)
 	}
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
@@ -64,7 +68,7 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 			h[id] = &history{wellAt: now}
 		}
 		phones, sends := byEdge[id]
-		deserted := phones.left > max(phones.stayed, leastDeserters)
+		deserted := phones.left > max(phones.stayed, leastDeserters) || phones.choked(hall)
 		switch e := in.Edges[id]; {
 		case !e.Alive:
 			h[id].seems(now, absent)
@@ -80,6 +84,9 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 			h[id].seems(now, fit)
 		}
 		h[id].deserted = !(h[id].fitness == fit && sends) && h[id].fitness < leaving && (h[id].deserted || deserted)
+		if deserted && h[id].fitness == impaired {
+			h[id].rest = max(h[id].rest, desertedRest)
+		}
 	}
 }
 
@@ -112,11 +119,27 @@ func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
 type turnout struct {
 	plan.Sender
 	stayed, left int
+	// used counts the links that have phones, and narrow those of them that carry under half of what the venue file says.
+	used, narrow int
+}
+
+func (t turnout) plus(u turnout) turnout {
+	return turnout{stayed: t.stayed + u.stayed, left: t.left + u.left, used: t.used + u.used, narrow: t.narrow + u.narrow}
+}
+
+// choked tells whether nearly all of an edge's links are narrow, and few others of the hall's. An edge's links lie all over the hall, so
+// the fault is then in its own port.
+func (t turnout) choked(hall turnout) bool {
+	return t.narrow > 1 && 4*t.narrow > 3*t.used && 4*(hall.narrow-t.narrow) < hall.used-t.used
+}
+
+func narrow(s *plan.Status, venue *topology.Topology) bool {
+	return !s.Unlocated && 2*s.DeclaredKbps < venue.Link(s.Link).Kbps || 2*s.Radio.Free < s.Radio.Declared
 }
 
 // turnouts has those of the links whose phones should by now be with their senders, as settled tells.
 func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
-	type tally struct{ stayed, left int }
+	type tally struct{ stayed, left, narrow int }
 	if len(in.Last) == 0 {
 		return nil
 	}
@@ -135,10 +158,16 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 			}
 		}
 	}
+	for i := range in.Links {
+		if s := &in.Links[i]; int(s.Link) < len(byLink) && narrow(s, in.Topology) {
+			byLink[s.Link].narrow = 1
+		}
+	}
 	all := make([]turnout, 0, len(in.Last))
 	for _, s := range in.Last {
 		if !s.Pending && settled(s.Link) {
-			all = append(all, turnout{s, byLink[s.Link].stayed, byLink[s.Link].left})
+			t := byLink[s.Link]
+			all = append(all, turnout{s, t.stayed, t.left, min(t.stayed, 1), min(t.stayed, t.narrow)})
 		}
 	}
 	return all

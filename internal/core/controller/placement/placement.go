@@ -35,6 +35,7 @@ type Input struct {
 	// Edges lacks those that have never been heard.
 	Edges   map[plan.EdgeID]Edge
 	Reports []plan.Report
+	Links   []plan.Status
 	// Arrived is as in package intake.
 	Arrived func(plan.LinkID, plan.EdgeID) (arrived, all int)
 	// Last is from LastPlan, the newest that is known to be stored.
@@ -72,7 +73,7 @@ func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	turnouts := turnouts(in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
 	p.health.review(now, in, turnouts)
 	p.moves.review(now, turnouts)
-	senders := p.venue.balance(in, &p.survey.Crowd, p.health, p.moves)
+	senders := p.venue.balance(in, &p.survey, p.health, p.moves)
 	for i, wanted := range senders {
 		last, known := in.Last.Of(wanted.Link)
 		if known && !last.Pending && last.Edge != wanted.Edge && in.Topology.MayServe(last.Edge, last.Link) && p.health[last.Edge].serves() {
@@ -89,7 +90,7 @@ func (p *Placer) Sending(dated time.Duration) { p.handovers.datedBy = max(p.hand
 // Crowd is where the viewers were when they were last counted.
 func (p *Placer) Crowd() *topology.Crowd { return &p.survey.Crowd }
 
-// Deserted lists the edges that have lost their links because most of their phones left them, and have been given none since.
+// Deserted lists the edges that have lost their links because most of their phones left them or got little, and have been given none since.
 func (p *Placer) Deserted() (edges []plan.EdgeID) {
 	for id, h := range p.health {
 		if h.deserted {
@@ -108,7 +109,7 @@ type Problem struct {
 
 // Pose is Next for what an intake holds. It tells the intake of the senders, and so leaves out the links that are pending.
 func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Plan) Problem {
-	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Arrived: in.Arrived, Last: last.Senders, LastPlan: last.ID}
+	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Links: in.Statuses(now), Arrived: in.Arrived, Last: last.Senders, LastPlan: last.ID}
 	for id, e := range in.Edges() {
 		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now), slices.Contains(p.Drained, id)}
 	}

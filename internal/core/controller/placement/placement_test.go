@@ -29,7 +29,7 @@ func newLeader(edges, links, viewersPerLink int, seed uint64) *leader {
 	var all []topology.Link
 	ring := rand.New(rand.NewPCG(seed, 0)).Perm(links)
 	for i, id := range ring {
-		all = append(all, topology.Link{ID: plan.LinkID(id), Edges: ids, Shared: true})
+		all = append(all, topology.Link{ID: plan.LinkID(id), Kbps: 1000, Edges: ids, Shared: true})
 		for range viewersPerLink {
 			paths := []plan.Path{{Link: plan.LinkID(id)}, {Link: plan.LinkID(ring[(i+1)%links])}}
 			l.Reports = append(l.Reports, plan.Report{Viewer: plan.ViewerID(len(l.Reports)), Paths: paths, Seal: plan.Seal{DateMs: 1}})
@@ -283,6 +283,54 @@ func TestAnEdgeThatItsPhonesLeaveLosesItsLinksOnlyOnTheirSealedWord(t *testing.T
 		if l.run(3 * plan.Slot); (l.on(0) == 0) != sealed {
 			t.Errorf("with seals %v it has %d links", sealed, l.on(0))
 		}
+	}
+}
+
+func TestAnEdgeLosesItsLinksIfTheyAloneAreAllNarrow(t *testing.T) {
+	for name, c := range map[string]struct {
+		narrow func(plan.Sender) bool
+		keeps  bool
+	}{
+		"its port is slow":    {func(s plan.Sender) bool { return s.Edge == 0 }, false},
+		"one wire is slow":    {func(s plan.Sender) bool { return s.Link == 0 }, true},
+		"most wires are slow": {func(s plan.Sender) bool { return s.Edge != 2 }, true},
+	} {
+		l := newLeader(3, 12, 100, 1)
+		l.run(time.Minute)
+		for _, s := range l.Last {
+			if c.narrow(s) {
+				l.Links = append(l.Links, plan.Status{Link: s.Link, DeclaredKbps: 100})
+			}
+		}
+		before := l.moves
+		if l.run(2 * time.Second); c.keeps && l.moves > before || !c.keeps && l.on(0) > 0 {
+			t.Errorf("%s: it has %d links after %d moves", name, l.on(0), l.moves-before)
+		}
+	}
+}
+
+func TestANewLeaderMovesNothingInAnUnevenHall(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	for i := range 600 {
+		l.Reports[i].Paths = []plan.Path{{Link: 0}}
+	}
+	l.run(time.Minute)
+	l.Placer, l.moves = New(l.now, false), 0
+	if l.run(time.Minute); l.moves > 0 {
+		t.Errorf("%d links moved", l.moves)
+	}
+}
+
+func TestPressedLinksDoNotMoveForBalance(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	l.change(0, func(e *Edge) { e.Alive = false })
+	l.run(time.Minute)
+	for _, s := range l.Last {
+		l.Links = append(l.Links, plan.Status{Link: s.Link, DeclaredKbps: 1000, Pressed: true})
+	}
+	l.change(0, func(e *Edge) { e.Alive = true })
+	if l.run(time.Minute); l.on(0) > 0 {
+		t.Errorf("%d have", l.on(0))
 	}
 }
 
