@@ -206,3 +206,31 @@ func TestTheVenuesOwnTicketingPublishesItsKeys(t *testing.T) {
 		t.Error("after a restart with the ticketing away, the link does not have just its last key")
 	}
 }
+
+// The fan comes back with the ticket of an earlier evening. Only L2 has room, and it is no neighbour of L0's.
+func TestAPageWhoseTicketIsRefusedTakesANewOneAndStartsWhereItIsAdvised(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 4, ladder: plan.Ladder{100, 180}, realVideo: true, edit: func(v *venue.Venue) {
+		v.Doors.Open, v.Links[0].Kbps, v.Links[1].Kbps, v.Links[3].Kbps = true, 0, 0, 0
+	}})
+	h.filmPattern()
+	_, ticket, _ := h.newFan()
+	h.launch("page", "node", "testdata/watch.mjs", h.venue.FansURL()+"#ticket="+ticket+"X")
+	h.awaitFrames("page", 60)
+	if text, _ := h.Ops("L0", "/metrics"); !strings.Contains(text, "\nkestrel_link_phones 0\n") {
+		t.Error("the page has a path to the link that it came from")
+	}
+}
+
+func TestAPageWithNoTicketGetsOneFromTheVenuesTicketing(t *testing.T) {
+	var h atomic.Pointer[fansHall]
+	ticketing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, ticket, _ := h.Load().newFan()
+		http.Redirect(w, r, h.Load().venue.FansURL()+"#ticket="+ticket, http.StatusFound)
+	}))
+	defer ticketing.Close()
+	hall := fansOpen(t, fansSetup{links: 1, ladder: plan.Ladder{100, 180}, realVideo: true, edit: func(v *venue.Venue) { v.Doors.SignIn = ticketing.URL }})
+	h.Store(hall)
+	hall.filmPattern()
+	hall.launch("page", "node", "testdata/watch.mjs", hall.venue.FansURL())
+	hall.awaitFrames("page", 60)
+}

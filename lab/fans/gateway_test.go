@@ -2,11 +2,13 @@ package fans
 
 import (
 	"net/http"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -95,5 +97,24 @@ func TestBugARestartedGatewaysNumbersGoOn(t *testing.T) {
 	h.wait(4.5)
 	if after := end(gateway); after <= before {
 		t.Errorf("the playlist had reached number %d, and two segments after the restart it is at %d", before, after)
+	}
+}
+
+func TestFfmpegPlaysAReplayThroughTheGatewayWholeAndFromItsMiddle(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 1, ladder: plan.Ladder{100, 180}, realVideo: true})
+	h.filmPattern()
+	h.until(12)
+	rig.Must(t, h.cutReplay("main", "goal", 8))
+	t.Setenv("no_proxy", "*")
+	pictures := func(from ...string) int {
+		_, gateway := h.startGateway("L0")
+		out, err := exec.Command("ffmpeg", append(from, "-nostdin", "-v", "error", "-xerror", "-i", gateway+"/goal/index.m3u8", "-map", "0:v", "-f", "framecrc", "-")...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out[max(0, len(out)-400):])
+		}
+		return strings.Count(string(out), "\n0,")
+	}
+	if all, rest := pictures(), pictures("-ss", "5.9"); all < 240 || rest < all-180 || rest > all-177 {
+		t.Errorf("it decoded %d pictures, and %d from 5.9 s on", all, rest)
 	}
 }
