@@ -84,6 +84,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## Running a venue
 
+- [The report of the night](report-of-the-night.md): running totals, so that no loss or failover changes a count.
+- [What a yes of `can-stop` rests on](can-stop.md): only what was heard after the question.
 - [Installing](installing.md): the playbook asks each process what it runs, and the controllers whether a node can stop.
 
 ## How it is checked

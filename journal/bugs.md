@@ -270,3 +270,9 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [P1](bugs/P1-early-key-frame.md) | On the page, a seek lost 2 s of a take whose key frames are early | Mended |
 | [P2](bugs/P2-edge-without-controllers.md) | Fans stayed at an edge that had lost the controllers and the origins | Mended |
 | [P3](bugs/P3-instants-across-a-restart.md) | The page lost its place in time when an encoder restarted or returned | Mended |
+| [O1](bugs/O1-can-stop-says-yes.md) | `can-stop` said yes when the node that would take over was deaf, had no capacity, was renamed or had just gone | Mended |
+| [O2](bugs/O2-cookie-after-sign-out.md) | The console's cookie still worked after sign-out | Mended |
+| [O3](bugs/O3-drains-after-a-rollback.md) | Drains that v0.4.0 confirmed after a rollback were lost at the next upgrade | Mended |
+| [O4](bugs/O4-witnesses-livelock.md) | Two crossing drains could keep every drain from being read or set for over a minute | Mended |
+| [O5](bugs/O5-witnesses-on-bad-disks.md) | Two full origin disks stopped every drain, unnoticed; votes lapsed with the roots; a witness could take its own node's port | Mended |
+| [O6](bugs/O6-status-on-edges.md) | On edges, the status lost fans who were stuck at a lost edge, called a needed link safe to stop, and kept a removed link | Mended |

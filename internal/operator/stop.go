@@ -108,8 +108,13 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	}
 	states := map[string]State{}
 	for _, service := range s.services() {
-		if states[service.Name] = service.State; service.Name == name && service.isDrained() && service.Dependents > 0 {
+		states[service.Name] = service.State
+		switch {
+		case service.Name != name || service.State == Down:
+		case service.Dependents > 0 && (service.isDrained() || service.Drain == nil):
 			refuse("%s", service.stillNeeded())
+		case service.isDrained() && !service.SafeToStop:
+			refuse("%s is not safe to stop: its drain has not finished", name)
 		}
 	}
 	// These go by the operator's venue file. Controllers remember a node that has left it, and may not know of one that is new.

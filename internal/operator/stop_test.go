@@ -76,7 +76,9 @@ func TestCanStopOnEdges(t *testing.T) {
 		{e0: Service{State: Up}, e1: Service{State: Down}, stop: "c0", refusal: "e1 is out of service: down"},
 		{e0: Service{State: Up}, e1: Service{State: Overloaded}, stop: "e0", refusal: "e1 is out of service: overloaded"},
 		{e0: Service{State: Up}, e1: Service{State: Up}, stop: "e0", away: "e1", refusal: "the last edge"},
-		{e0: Service{State: Draining, Drain: new(true)}, e1: Service{State: Up}, stop: "e0"},
+		{e0: Service{State: Draining, Drain: new(true), SafeToStop: true}, e1: Service{State: Up}, stop: "e0"},
+		{e0: Service{State: Draining, Drain: new(true)}, e1: Service{State: Up}, stop: "e0", refusal: "has not finished"},
+		{e0: Service{State: Draining, Dependents: 2}, e1: Service{State: Up}, stop: "e0", refusal: "2 of its viewers"},
 		{e0: Service{State: Draining, Drain: new(true), Dependents: 2}, e1: Service{State: Up}, stop: "e0", refusal: "2 of its viewers"},
 	} {
 		v, status := inService(3)

@@ -9,11 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -22,7 +20,7 @@ const AudienceFile = "audience.json"
 
 // keepAudience leaves no file if no controller answers, which an evening's faults may see to.
 func (h *Hall) keepAudience(ctx context.Context) error {
-	if h.Machines != nil || !h.runsAController() || !sleep.For(ctx, plan.Slot) { // until the last tallies have been counted
+	if h.Machines != nil || !h.runsAController() {
 		return nil
 	}
 	keys, err := trust.Load(filepath.Join(h.Folder(node.OperatorFolder), node.KeysFolder))

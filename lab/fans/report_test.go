@@ -90,7 +90,7 @@ func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
 	h.wantReportOf(fans, h.report())
 
 	h.mustRun("new-event", "Final")
-	h.within(2, "P68", "a new event has no figures", h.says("Nobody has watched", "report"))
+	h.within(0, "P68", "a new event has no figures", h.says("Nobody has watched", "report"))
 	h.start("c2") // which has missed that
 	h.AwaitReady("c2")
 	h.kill("c0")

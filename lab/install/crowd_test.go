@@ -121,7 +121,7 @@ type crowd struct {
 func (h *hall) fill() *crowd {
 	c := &crowd{hall: h, tapper: h.newFan(seats)}
 	rig.Eventually(h.t, func() error { // until the camera has enough footage
-		if feeds, err := h.origins(h.venue.Origins...).Feeds(h.t.Context()); err != nil || len(feeds) == 0 || len(feeds[0].Seqs) <= replaySegments {
+		if feeds, err := h.origins(h.venue.Origins...).Feeds(h.t.Context()); err != nil || !slices.ContainsFunc(feeds, func(s ingest.Status) bool { return len(s.Seqs) > replaySegments }) {
 			return fmt.Errorf("the origins have %+v: %w", feeds, err)
 		}
 		return nil

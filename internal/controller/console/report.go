@@ -16,7 +16,7 @@ import (
 
 // Counter is what the console needs of the one in its controller.
 type Counter interface {
-	Report(ctx context.Context, back int) (audience.Report, error)
+	Report(ctx context.Context, back int, brief bool) (audience.Report, error)
 	Summary() audience.Report
 }
 
@@ -30,12 +30,9 @@ func (c *console) report(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refuse(http.StatusBadRequest, "back is %q, want a number of events, such as 1", query.Get("back"))
 	}
-	figures, err := c.counter.Report(r.Context(), int(back))
+	figures, err := c.counter.Report(r.Context(), int(back), query.Has("brief"))
 	if errors.Is(err, counter.ErrNoEvent) {
 		return nil, refuse(http.StatusNotFound, "%v", err)
-	}
-	if query.Has("brief") {
-		figures.Links, figures.Periods = figures.Links[:0], figures.Periods[:0]
 	}
 	var body bytes.Buffer
 	err = errors.Join(err, format.Write(&body, figures))

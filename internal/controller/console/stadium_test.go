@@ -114,7 +114,9 @@ func (s *stadium) Summary() audience.Report {
 	return count.Report(time.Now())
 }
 
-func (s *stadium) Report(context.Context, int) (audience.Report, error) { return s.Summary(), nil }
+func (s *stadium) Report(context.Context, int, bool) (audience.Report, error) {
+	return s.Summary(), nil
+}
 
 // drains needs the lock.
 func (s *stadium) drains() map[store.Target]*bool {

@@ -35,7 +35,8 @@ var ErrNoEvent = errors.New("no report goes back so many events")
 type Counter struct {
 	node     *node.Node
 	peers    *peer.Peers
-	origins  origins       // only count uses it
+	counting sync.Mutex // is held by count, and guards origins
+	origins  origins
 	loaded   chan struct{} // is closed once the disk has been read
 	catching sync.Mutex    // is held while counts are fetched, so that many callers fetch once
 
@@ -102,6 +103,8 @@ func (c *Counter) Run(ctx context.Context) {
 
 // count asks the origins after it has emptied the queue, so they can name every feed that those phones have played.
 func (c *Counter) count(ctx context.Context) {
+	c.counting.Lock()
+	defer c.counting.Unlock()
 	c.queueMu.Lock()
 	queue := c.queue
 	c.queue, c.queued = nil, 0
@@ -157,8 +160,10 @@ func (c *Counter) Summary() audience.Report {
 	return c.current().Summary(time.Now())
 }
 
-// Report is that of the current event, or of one so many back. It first catches up with the other controllers.
-func (c *Counter) Report(ctx context.Context, back int) (audience.Report, error) {
+// Report is that of the current event, or of one so many back. It first catches up with the origins and the other controllers.
+// A brief one is only its Summary.
+func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Report, error) {
+	c.count(context.WithoutCancel(ctx))
 	unheard := c.catchUp(ctx)
 	if !c.awaitDisk() {
 		unheard = append(unheard, "its own disk")
@@ -173,7 +178,11 @@ func (c *Counter) Report(ctx context.Context, back int) (audience.Report, error)
 	if back < 0 || earlier < 0 {
 		return audience.Report{}, fmt.Errorf("%w: %d are kept before the current one", ErrNoEvent, len(kept)-1)
 	}
-	r := kept[earlier].Report(time.Now())
+	render := kept[earlier].Report
+	if brief {
+		render = kept[earlier].Summary
+	}
+	r := render(time.Now())
 	r.Venue, r.Earlier = c.node.Venue().Name, earlier
 	if 2*len(unheard) >= len(c.peers.Names()) {
 		r.Doubts = append(r.Doubts, fmt.Sprintf("%s may have missed some of the event, and cannot compare with %s", c.node.Name, strings.Join(unheard, " or ")))

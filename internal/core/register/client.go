@@ -78,10 +78,17 @@ func (c Client) Write(ctx context.Context, key string, after int64, value string
 		return err
 	}
 	stands, err := c.Store.Advance(ctx, key, chosen)
-	if err == nil && stands != next {
+	switch {
+	case err != nil:
+		return err
+	case chosen.Version > next.Version:
+		return errors.New("it may have been stored, but has been changed again since")
+	case c.Witnesses > 0 && chosen == next && stands.Version > next.Version: // a read has finished it, and another write has followed
+		return nil
+	case stands != next:
 		return ErrOvertaken
 	}
-	return err
+	return nil
 }
 
 // Repair gives the store's records to the witnesses that lack them: those that were away, have forgotten, or are new.

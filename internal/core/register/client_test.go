@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -65,4 +66,18 @@ func TestBugReadsDoNotKeepAWriteUnfinished(t *testing.T) {
 			time.Sleep(30 * time.Millisecond)
 		}
 	})
+}
+
+func TestBugAWriteThatAnotherHasFollowedIsNotRefused(t *testing.T) {
+	store, votes := &memory{}, Votes{}
+	client := Client{Store: store, Witnesses: 4, FirstRound: 1, Sign: func(string, Proposal) string { return "" }}
+	client.Ask = func(_ context.Context, message Votes) iter.Seq[Votes] {
+		if votes.Take(message); votes["drain/1"].Accepted.Version == 1 {
+			store.Store("drain/1", Record{2, ""})
+		}
+		return slices.Values(slices.Repeat([]Votes{votes}, 4))
+	}
+	if err := client.Write(t.Context(), "drain/1", 0, "drained"); err != nil {
+		t.Error(err)
+	}
 }
