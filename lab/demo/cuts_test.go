@@ -93,7 +93,7 @@ func (d *faultyDesk) losesAnswers(t *testing.T) {
 	d.onAnswer.Store(new(func() bool { return false }))
 	d.press(t, "Third")
 	d.awaitWords(t, "“Third” is not confirmed yet")
-	d.press(t, "Third")
+	d.do(t, "eval", "cut.click()") // a tap within 0.3 s of the last would be a double one, which is one press
 	d.awaitWords(t, "“Third” is already being cut")
 	rig.Must(t, d.hall.Kill(d.hall.Venue.Controllers[0].Name))
 	rig.Must(t, d.hall.Kill(d.hall.Venue.Origins[0].Name))
