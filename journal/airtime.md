@@ -19,7 +19,7 @@ Radios are independent, so each is one bisection for the equal time, and then an
 grant on a radio is tight, so a phone does not spend promise 5's spare rung: the errors of rates and of free time need it.
 
 Phones whose radio is not known are spread over several links that stand for no radio. With one, the loss of the locator would put the whole
-hall on one core. They get three quarters of an even share, at a guessed rate.
+hall on one core. They get three quarters of the usual viewer's time, at a guessed rate.
 
 ## The sender: a window, and not a rate
 
@@ -61,6 +61,7 @@ These counts are noisy: settings that should be alike gave 47 to 108 long stalls
 - A margin in proportion to other traffic. It bought wait with quality at a worse rate than early shedding.
 - A slower estimate (15 s): fewer changes of rung, but twice the wait.
 - A window four times as wide when dry. Weak phones then starve, and the time that is borrowed from other traffic must be paid back: 4.7 s.
+- Up to 1.5 s more live delay on crowded radios with other traffic: 61 to 91 long stalls against 66. Only fans who tap afterwards get the buffer.
 - Admitting more than fits while buffers last: 49 long stalls against 69, which is within the noise.
 
 ## Liars

@@ -117,3 +117,14 @@ func TestWiresRadiosAndUnlocatedViewersShareAPlan(t *testing.T) {
 		t.Errorf("one whom its radio cannot serve gets %+v", g)
 	}
 }
+
+func TestEmptyRadiosGiveAnUnlocatedViewerNoMore(t *testing.T) {
+	reports, links := onRadio(slices.Repeat([]plan.Kbps{100_000}, 31)...), []plan.Status{{Link: 99, BookableKbps: 950_000, Unlocated: true}}
+	for id := range plan.LinkID(10) {
+		links = append(links, aRadio(id, 880_000))
+	}
+	reports[0].Paths[0].Link = 99
+	if grants := New(radioLadder).Next(plan.ID{Epoch: 1}, reports, links, plan.Plan{}).Grants; grants[0].Rung == 0 || grants[0].Rung > grants[1].Base {
+		t.Errorf("it gets %+v, beside %+v", grants[0], grants[1])
+	}
+}

@@ -10,7 +10,7 @@ import (
 // between a radio and another link. A viewer whom its radio cannot serve is planned over its other links, if it has any.
 //
 // A viewer whose radio is not known takes time from some radio, which sees that as other traffic. It is given no more than
-// three quarters of an even share of all the radios' time, since neither its solo rate nor its radio's crowd is known.
+// three quarters of the usual viewer's time, since neither its solo rate nor its radio's crowd is known.
 
 // wifi is the solver's state for the viewers on the Wi-Fi. All but the history is one solve's.
 type wifi struct {
@@ -104,17 +104,32 @@ func (w *wifi) associate() {
 			counts[place]++
 		}
 	}
-	var air, stations plan.Air
 	for i, count := range counts {
 		w.radios[i].stations, all = all[:0:count], all[count:]
-		air, stations = air+w.radios[i].room.air, stations+plan.Air(count)
 	}
+	careful := w.usualShare(counts) * 3 / 4
 	for i := range w.stations {
 		if v := &w.stations[i]; v.radio >= 0 {
 			r := &w.radios[v.radio]
 			if r.stations = append(r.stations, v); r.unlocated {
-				r.room.air += air * 3 / 4 / max(stations, plan.Air(len(w.radios)))
+				r.room.air += careful
 			}
 		}
 	}
+}
+
+// usualShare is an even share of all the radios' time. But fans sit together, so it is no more than those who are located have.
+func (w *wifi) usualShare(counts []int) plan.Air {
+	var air, all, located, crowding float64
+	for i, count := range counts {
+		n, own := float64(count), float64(w.radios[i].room.air)
+		if air, all = air+own, all+n; own > 0 {
+			located, crowding = located+n, crowding+n*n/own
+		}
+	}
+	even := air / max(all, float64(len(counts)), 1)
+	if located > 0 {
+		return plan.Air(min(even, located/crowding))
+	}
+	return plan.Air(even)
 }
