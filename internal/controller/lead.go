@@ -186,7 +186,11 @@ func (l *leader) solve(id plan.ID) {
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, problem.Reports, problem.Links, l.reign.Last())
 	p.Senders = problem.Senders
-	l.draft = draft{plan: p, venue: venue, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts { return parts.Divide(p, problem.Reports) })}
+	l.draft = draft{plan: p, venue: venue, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
+		divided := parts.Divide(p, problem.Reports)
+		divided.Estimates = problem.Estimates
+		return divided
+	})}
 	go l.draft.parts()
 }
 

@@ -64,11 +64,11 @@ func measureTwoSlowPaths(t *testing.T, seed uint64, topKbps plan.Kbps, note func
 		w.at(second, func() {
 			leader := slices.MaxFunc(w.controllers, func(a, b *controller) int { return cmp.Compare(a.draft.ID.Epoch, b.draft.ID.Epoch) })
 			epochs = append(epochs, leader.draft.ID.Epoch)
-			for i, r := range leader.reports {
+			for i, r := range leader.problem.Reports {
 				note(second, reading{r.Paths[0].MeasuredKbps, leader.draft.Grants[i].Rung})
 			}
-			if len(leader.reports) != 2 {
-				t.Errorf("at %v s the plan is made from %v", second, leader.reports)
+			if len(leader.problem.Reports) != 2 {
+				t.Errorf("at %v s the plan is made from %v", second, leader.problem.Reports)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -26,7 +27,8 @@ type promises struct {
 	leaders map[plan.Epoch]string
 	found   []takeover
 	edges   []edgeBook
-	senders map[plan.LinkID]plan.EdgeID // the last to hold grants
+	senders map[plan.LinkID]plan.EdgeID   // the last to hold grants
+	sent    map[plan.LinkID][]ledger.Slot // by all edges, in about the last four slots, with their ends in true time
 	viewers []viewerBook
 	tally   tally
 }
@@ -68,7 +70,7 @@ type viewerBook struct {
 
 func newPromises(w *world) promises {
 	return promises{
-		world: w, plans: map[plan.ID]*judgedPlan{}, leaders: map[plan.Epoch]string{},
+		world: w, sent: map[plan.LinkID][]ledger.Slot{}, plans: map[plan.ID]*judgedPlan{}, leaders: map[plan.Epoch]string{},
 		edges: make([]edgeBook, len(w.scenario.EdgeNames())), senders: map[plan.LinkID]plan.EdgeID{}, viewers: make([]viewerBook, len(w.scenario.Viewers)),
 	}
 }
@@ -148,6 +150,24 @@ func (p *promises) worked(e *edgeNode, l *link.Link, work link.Work) {
 	}
 	if b.sentBytes > b.most.Bytes(plan.Slot) {
 		p.fail("promise 1: over the budget: %s sent %d bytes in a slot of %d", e.name, b.sentBytes, b.most.Bytes(plan.Slot))
+	}
+	for _, slot := range work.Slots {
+		slot.End = e.trueTime(slot.End)
+		p.checkSharedBudget(l.ID, slot)
+	}
+}
+
+// checkSharedBudget adds up what all edges sent on a link in four slots. Theirs are not in phase, so they get a fifth.
+func (p *promises) checkSharedBudget(id plan.LinkID, ended ledger.Slot) {
+	p.sent[id] = slices.DeleteFunc(append(p.sent[id], ended), func(s ledger.Slot) bool { return s.End <= ended.End-4*plan.Slot+slowClock })
+	sent, budget := 0, 0
+	for _, s := range p.sent[id] {
+		if s.End <= ended.End {
+			sent, budget = sent+s.SentBytes, max(budget, s.DeclaredKbps.Bytes(5*plan.Slot))
+		}
+	}
+	if sent > budget {
+		p.fail("promise 1: over the shared budget: edges sent %d bytes on %s in four slots, and five have %d", sent, p.world.linkName(id), budget)
 	}
 }
 

@@ -7,9 +7,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// In an orderly handover the old sender's grants end a moment before the new one's begin. In that moment it begins no segment above
-// the lowest rung. If it told its phones so, they would ask for the lowest, although the next edge is about to send what they have
-// asked for. So it still says that there is a plan, and they keep the grants that they have, as promise 4 allows.
+// In an orderly handover the old sender's grants end a moment before the new one's begin. From then on it sends no video, so the two never
+// share the link's budget, and little is in flight on the connections that phones are about to close. If it told them that it had no plan,
+// they would ask for the lowest rung, although the next edge is about to send what they have asked for. So it still says that there is
+// one, and they keep the grants that they have, as promise 4 allows.
 
 // partingFor is how long after its final plan a link does so. That gives the next plan a whole slot to come.
 const partingFor = 2 * plan.Slot
@@ -29,7 +30,41 @@ func (l *Link) followSender(orders *proto.Orders) {
 	}
 }
 
+// parted tells whether the link has just been left to its successor.
+func (l *Link) parted(now time.Duration) bool {
+	return now < l.control.partsUntil && !l.ledger.Fresh(now)
+}
+
 // planned tells whether the link has grants in force, or its successor is about to.
 func (l *Link) planned(now time.Duration) bool {
-	return l.ledger.Fresh(now) || now < l.control.partsUntil
+	return l.ledger.Fresh(now) || l.parted(now)
+}
+
+// inherit starts from the last sender's estimates. On a slow wire or a busy radio, first guesses would overbook the link for seconds.
+func (l *Link) inherit(now time.Duration, from proto.Estimates) {
+	c := &l.control
+	if now > c.inheritsUntil {
+		c.inherited = nil
+	}
+	if from.WireKbps == 0 {
+		return
+	}
+	if l.wire.Inherit(now, from.WireKbps); l.radio != nil && from.FreeAir > 0 {
+		l.radio.Inherit(now, from.FreeAir)
+	}
+	c.inherited, c.inheritsUntil = map[plan.ViewerID]proto.Measurement{}, now+plan.GrantLife
+	for _, m := range from.Paths {
+		c.inherited[m.Viewer] = m
+	}
+	for _, p := range l.paths {
+		p.inherit(now)
+	}
+}
+
+// inherit takes the last sender's estimates in place of any first guesses.
+func (p *Path) inherit(now time.Duration) {
+	if m, has := p.link.control.inherited[p.viewer.id]; has {
+		p.meter.Inherit(now, m.Kbps)
+		p.solo.Inherit(now, m.SoloKbps*100/plan.Kbps(100).Payload())
+	}
 }

@@ -89,6 +89,8 @@ type Status struct {
 	LowestOnly bool
 	// DeclaredKbps is its byte budget, GrantedKbps the sum of the grants in force, SentKbps its last slot's payload.
 	DeclaredKbps, GrantedKbps, SentKbps Kbps
+	// WireKbps is what its wire is believed to carry, headers included.
+	WireKbps Kbps
 	// Accepted is the newest plan that it has accepted since it started.
 	Accepted ID
 	Phones   int

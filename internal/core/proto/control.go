@@ -97,6 +97,7 @@ func (m *LinkBatch) code(c *coder) {
 	count(c, &m.Status.DeclaredKbps)
 	count(c, &m.Status.GrantedKbps)
 	count(c, &m.Status.SentKbps)
+	count(c, &m.Status.WireKbps)
 	planID(c, &m.Status.Accepted)
 	count(c, &m.Status.Phones)
 	flag(c, &m.Status.Draining)
@@ -151,7 +152,11 @@ func (m *Roster) code(c *coder) {
 	linkID(c, &m.Link)
 	viewers(c, &m.Left)
 	viewers(c, &m.Joined)
-	list(c, &m.Measurements, MaxViewersPerLink, func(c *coder, p *Measurement) {
+	measurements(c, &m.Measurements)
+}
+
+func measurements(c *coder, all *[]Measurement) {
+	list(c, all, MaxViewersPerLink, func(c *coder, p *Measurement) {
 		upTo(c, &p.Viewer, math.MaxUint64)
 		count(c, &p.Kbps)
 		count(c, &p.SoloKbps)

@@ -64,6 +64,15 @@ type Table struct {
 	// Spares are the Neighbours that are up, and neither draining nor set aside.
 	Spares []plan.LinkID
 	Grants []plan.Grant // sorted by viewer
+	// Estimates is zero but in the first plan that gives a shared link to this edge.
+	Estimates Estimates
+}
+
+// Estimates are what a link's last sender had measured, from which the next one starts. Each is zero if it is not known.
+type Estimates struct {
+	WireKbps plan.Kbps
+	FreeAir  plan.Air
+	Paths    []Measurement // sorted by viewer
 }
 
 func (t *Table) code(c *coder) {
@@ -74,6 +83,9 @@ func (t *Table) code(c *coder) {
 	list(c, &t.Neighbours, MaxNeighbours, linkID)
 	list(c, &t.Sponsors, MaxSponsors, linkID)
 	list(c, &t.Spares, MaxNeighbours, linkID)
+	count(c, &t.Estimates.WireKbps)
+	upTo(c, &t.Estimates.FreeAir, plan.AllAir)
+	measurements(c, &t.Estimates.Paths)
 	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -134,21 +135,37 @@ func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
 	return s
 }
 
-// Place takes in the senders of the plan that is being made.
-func (in *Intake) Place(now time.Duration, senders plan.Senders) {
-	moved := map[plan.LinkID]bool{}
+// Place takes in the senders of the plan that is being made. It returns the estimates of the links that change hands in it, but for
+// those of an impaired edge, which has measured its own fault.
+func (in *Intake) Place(now time.Duration, senders plan.Senders, impaired func(plan.EdgeID) bool) map[plan.LinkID]proto.Estimates {
+	doubted, estimates := map[plan.LinkID]bool{}, map[plan.LinkID]proto.Estimates{}
 	for _, s := range senders {
-		if was := in.sender(s.Link); was.Edge != s.Edge || was.disputed {
-			moved[s.Link] = true
-			if old, next := in.link(s.Link), in.word(route{s.Link, s.Edge}); !s.Pending && old != nil && next != nil && next.Guest {
-				next.Status = old.Status // which stands until the new sender has heard that it is one
-			}
+		switch was := in.sender(s.Link); {
+		case was.disputed, was.Edge != s.Edge && (in.link(s.Link) == nil || impaired(was.Edge)):
+			doubted[s.Link] = true
+		case was.Edge != s.Edge:
+			estimates[s.Link] = in.handOver(s)
 		}
 		in.setSender(now, sender{Sender: s})
 	}
-	if in.placedUntil = now + plan.GrantLife; len(moved) > 0 {
-		in.remeasureAll(moved)
+	if in.placedUntil = now + plan.GrantLife; len(doubted) > 0 {
+		in.remeasureAll(doubted)
 	}
+	return estimates
+}
+
+// handOver lets the old sender's word on a link and its paths stand, until the new one has heard that it is one.
+func (in *Intake) handOver(to plan.Sender) proto.Estimates {
+	old := in.link(to.Link)
+	if next := in.word(route{to.Link, to.Edge}); !to.Pending && next != nil && next.Guest {
+		next.Status = old.Status
+	}
+	estimates := proto.Estimates{WireKbps: old.WireKbps, FreeAir: old.Radio.Free}
+	for viewer, rates := range in.sendersRoster(to.Link) {
+		estimates.Paths = append(estimates.Paths, proto.Measurement{Viewer: viewer, Kbps: rates.Kbps, SoloKbps: rates.SoloKbps})
+	}
+	slices.SortFunc(estimates.Paths, func(a, b proto.Measurement) int { return cmp.Compare(a.Viewer, b.Viewer) })
+	return estimates
 }
 
 // sender is who the controller takes to send on a link.

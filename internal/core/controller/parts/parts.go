@@ -12,8 +12,9 @@ import (
 // Parts is a divided plan. It does not change, so each edge's part can be gathered when its connection is ready for it.
 type Parts struct {
 	plan.Plan
-	links  map[plan.EdgeID][]plan.LinkID // that each sends on
-	places [][]int32                     // by link: the positions of its grants
+	Estimates map[plan.LinkID]proto.Estimates // the caller adds any
+	links     map[plan.EdgeID][]plan.LinkID   // that each sends on
+	places    [][]int32                       // by link: the positions of its grants
 }
 
 // Divide gives a viewer's grant to every link among its paths, share or no share, so that any one of them can tell it.
@@ -43,7 +44,7 @@ func Divide(p plan.Plan, reports []plan.Report) Parts {
 	for _, s := range p.Senders {
 		links[s.Edge] = append(links[s.Edge], s.Link)
 	}
-	return Parts{p, links, places}
+	return Parts{Plan: p, links: links, places: places}
 }
 
 // Orders is an edge's part, as far as the plan has it. It uses the memory of spent orders again.
@@ -54,7 +55,7 @@ func (ps Parts) Orders(edge plan.EdgeID, venue *topology.Topology, spent *proto.
 	}
 	for _, link := range links {
 		sender, _ := ps.Senders.Of(link)
-		table := proto.Table{Link: link, Withheld: sender.Pending}
+		table := proto.Table{Link: link, Withheld: sender.Pending, Estimates: ps.Estimates[link]}
 		if !sender.Pending {
 			table.Grants = ps.Append(spent.Table(link).Grants[:0], link)
 		}

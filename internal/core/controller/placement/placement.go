@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
@@ -105,6 +106,8 @@ type Problem struct {
 	Reports []plan.Report
 	Links   []plan.Status
 	Senders plan.Senders
+	// Estimates go to the new senders of the links that change hands.
+	Estimates map[plan.LinkID]proto.Estimates
 }
 
 // Pose is Next for what an intake holds. It tells the intake of the senders, and so leaves out the links that are pending.
@@ -114,6 +117,6 @@ func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *t
 		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now), slices.Contains(p.Drained, id)}
 	}
 	senders := p.Next(now, input)
-	in.Place(now, senders)
-	return Problem{input.Reports, in.Statuses(now), senders}
+	estimates := in.Place(now, senders, func(e plan.EdgeID) bool { return p.health[e] != nil && p.health[e].fitness == impaired })
+	return Problem{input.Reports, in.Statuses(now), senders, estimates}
 }

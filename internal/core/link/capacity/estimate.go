@@ -39,6 +39,11 @@ func (e *estimate) follow(now, queue time.Duration) {
 	e.arrived, e.tickedAt = 0, now
 }
 
+// Inherit starts from another edge's Free.
+func (e *estimate) Inherit(now time.Duration, free plan.Air) {
+	e.quick, e.steady, e.fullAt = free.Share(), free.Share(), now
+}
+
 // Free is the time that a plan can count on. It is never more than was declared.
 func (e *estimate) Free() plan.Air { return plan.AirFrom(min(e.steady, e.declared)) }
 

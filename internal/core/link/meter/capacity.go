@@ -82,6 +82,14 @@ func (w *Wire) forget() {
 	w.carried, w.announced, w.rate, w.trial, w.verdict.prior = w.pace, w.pace, w.pace, trial{}, 0
 }
 
+// Inherit takes another edge's word that the wire is slow.
+func (w *Wire) Inherit(now time.Duration, kbps plan.Kbps) {
+	if kbps < w.carried {
+		w.carried, w.announced = kbps, kbps
+		w.hold(now)
+	}
+}
+
 func (c *capacity) settle(now time.Duration) { c.running, c.settledAt, c.spent = spell{}, now, 0 }
 
 // count takes a tick into the measurement, if the link was busy.

@@ -65,6 +65,14 @@ func (r *Rate) age(now time.Duration) {
 	r.variance, r.at = min(r.variance+params.drift*params.drift*(now-r.at).Seconds(), params.guessDoubt*params.guessDoubt), now
 }
 
+// Inherit takes another edge's estimate, if there is one. It has had longer to learn, even from the same access point.
+func (r *Rate) Inherit(now time.Duration, kbps plan.Kbps) {
+	if kbps > 0 {
+		r.age(now)
+		r.kbps, r.variance = float64(kbps), min(r.variance, params.toldDoubt*params.toldDoubt)
+	}
+}
+
 // Tell takes in what the access point says.
 func (r *Rate) Tell(now time.Duration, kbps plan.Kbps) {
 	r.age(now)
