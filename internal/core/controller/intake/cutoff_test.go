@@ -56,7 +56,7 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 		"its edges are lost, and it does not follow its links": {func(e *evening) {
 			e.pass(2*time.Second, 2)
 			for range 10 {
-				e.Place(e.now, plan.Senders{{Link: 0, Edge: 2}, {Link: 1, Edge: 2}})
+				e.Place(e.now, plan.Senders{{Link: 0, Edge: 2}, {Link: 1, Edge: 2}}, func(plan.EdgeID) bool { return false })
 				e.takeLink(e.now, Link{Status: plan.Status{Link: 0}, Edge: 2})
 				e.pass(plan.Slot, 2)
 			}
