@@ -20,7 +20,10 @@ func (h *fansHall) wantRefusal(name, why string) {
 
 func (h *fansHall) awaitLeave(name string) {
 	h.t.Helper()
-	rig.Eventually(h.t, func() error { return h.console().CanStop(h.ctx, name, nil) })
+	rig.Eventually(h.t, func() error {
+		_, err := h.command(node.OperatorFolder, "can-stop", name)
+		return err
+	})
 }
 
 func TestBugCanStopWantsTheOtherLinkToCarryTheFans(t *testing.T) {
