@@ -50,7 +50,7 @@ export function runPanel(kestrel: Kestrel): void {
     byID("links").replaceChildren(
       ...status.paths.map(({ link, state }) => {
         const share = status.grant.split.find((s) => s.link === link);
-        const name = kestrel.venue.links.find((l) => l.id === link)?.name;
+        const name = kestrel.venue.links.find((l) => l.id === link && !l.shared)?.name;
         const detail = state === PathState.Up && share ? mbit(share.kbps) : STATES[state as PathState];
         return element(
           "li",
