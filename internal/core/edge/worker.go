@@ -143,6 +143,9 @@ func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
 	w.turn(now)
 	b.Status.Leaving = w.stopping || !w.config.Store.Informed()
 	b.Status.Deaf, _ = w.config.Store.Trouble()
+	if b.Status.BusyPercent = max(b.Status.BusyPercent, w.Governor.BusyPercent()); w.Governor.Thrifty() {
+		b.Status.BusyPercent = 100
+	}
 	w.reviewSupply(now, &b.Status)
 	for _, l := range w.links {
 		b.Links = append(b.Links, l.Batch(now))

@@ -159,7 +159,7 @@ func TestALinkThatIsGivenAwayHoldsNoGrantsAndIsSoonForgotten(t *testing.T) {
 		t.Fatalf("just after the plan: %+v", s)
 	}
 	before := b.slots[0]
-	if b.run(5*time.Second, link.TickEvery); len(b.Links()) != 1 || b.slots[0] != before+1 {
+	if b.run(5*time.Second, link.TickEvery); len(b.Links()) != 1 || b.slots[0] != before+2 { // the last with grants, and one to show that they have ended
 		t.Errorf("the worker has %d links, and recorded %d more slots of the one that left", len(b.Links()), b.slots[0]-before)
 	}
 }

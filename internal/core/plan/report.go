@@ -118,6 +118,8 @@ type EdgeStatus struct {
 	Leaving bool
 	// Overloaded says that the process is short of processor time, and Deaf that it hears no origin.
 	Overloaded, Deaf bool
+	// BusyPercent is of its busiest worker's time. It is 100 while one is giving way.
+	BusyPercent int
 	// Slow says that video reaches it slower than it plays.
 	Slow bool
 	// Lagging says that it is slow or has no fresh news of any camera, or has not kept up since. That is its own fault only if other edges are not.

@@ -86,6 +86,7 @@ func (m *Batch) code(c *coder) {
 	flag(c, &m.Status.Leaving)
 	flag(c, &m.Status.Overloaded)
 	flag(c, &m.Status.Deaf)
+	count(c, &m.Status.BusyPercent)
 	flag(c, &m.Status.Slow)
 	flag(c, &m.Status.Lagging)
 	list(c, &m.Links, maxLinks, func(c *coder, l *LinkBatch) { l.code(c) })

@@ -118,7 +118,10 @@ func (v *venue) place(links []candidate) {
 	var homeless []*candidate
 	for i := range links {
 		c := &links[i]
-		enough := max(v.bestFitness(c), recovering)
+		enough := recovering
+		if best := v.bestFitness(c); best != fit {
+			enough = max(best, overloaded)
+		}
 		if kept := slices.IndexFunc(c.kept[:], func(edge int) bool {
 			return edge != nowhere && slices.Contains(c.Edges, plan.EdgeID(edge)) && v.fitness(c, edge) <= enough
 		}); kept >= 0 {

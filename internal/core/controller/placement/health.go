@@ -12,7 +12,8 @@ type fitness int
 
 const (
 	fit        fitness = iota
-	recovering         // it keeps its links, but gets more only if no edge is fit
+	recovering         // it has lately been unfit, or has no room: it keeps its links, but gets more only if no edge is fit
+	overloaded         // it sheds links, but only to edges that are fit
 	drained            // it is well, and operators want it empty, but not at the price of a stalled hall
 	impaired           // it runs, and fails its phones
 	leaving            // it is stopping, or knows of no video yet
@@ -25,8 +26,11 @@ const (
 	// An edge that has been unfit recovers for leastRest. An empty edge may only seem well, and each failure costs its phones a
 	// handshake and some bitrate. So the rest doubles with each, up to mostRest, until the edge has been fit for that long.
 	leastRest, mostRest = plan.GrantLife, time.Minute
-	// Only phones can show that an edge which has failed them is mended, and they shun one that sent wrong bytes for desertedRest.
-	desertedRest = 5 * plan.SegmentTime
+	// Only phones can show that an edge which has failed them is mended, and they shun one that sent wrong bytes for unprovenRest.
+	unprovenRest = 5 * plan.SegmentTime
+	// An edge has room for one more link while it is under fullPercent busy, and for its part of another edge's under busyPercent.
+	// One that has lacked room within busyFor may soon do so again.
+	fullPercent, busyPercent, busyFor = 60, 40, 5 * plan.SegmentTime
 	// leastDeserters is how many paths may fail at once through no fault of their edge.
 	leastDeserters = 3
 )
@@ -38,8 +42,10 @@ type history struct {
 	fitness fitness
 	// It last seemed well at wellAt, and was last unfit at unfitAt.
 	wellAt, unfitAt time.Duration
-	rest            time.Duration // 0 if it has never been unfit
-	deserted        bool          // since it last had a link while fit
+	// It has lately been busy until busyUntil, and short of processor time until strainedUntil.
+	busyUntil, strainedUntil time.Duration
+	rest                     time.Duration // 0 if it has never been unfit
+	deserted                 bool          // since it last had a link while fit
 }
 
 // serves tells whether the edge's fans are well off until their links have moved.
@@ -47,47 +53,73 @@ func (h *history) serves() bool { return h.fitness != impaired && h.fitness != a
 
 // review judges every edge.
 func (h health) review(now time.Duration, in Input, turnouts []turnout) {
-	byEdge, troubled, supplied := map[plan.EdgeID]turnout{}, 0, 0 // supplied is the lead of those edges over those that lag
+	byEdge, all := map[plan.EdgeID]turnout{}, h.census(now, in)
 	var hall turnout
 	for _, t := range turnouts {
 		byEdge[t.Edge], hall = byEdge[t.Edge].plus(t), hall.plus(t)
 	}
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
-		if !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Lagging {
-			troubled++
-		}
-		if e.Alive && e.Lagging {
-			supplied--
-		} else if e.Alive {
-			supplied++
-		}
-	}
-	for _, id := range in.Topology.Edges() {
-		if h[id] == nil {
-			h[id] = &history{wellAt: now}
-		}
 		phones, sends := byEdge[id]
 		deserted := phones.left > max(phones.stayed, leastDeserters) || phones.choked(hall)
-		switch e := in.Edges[id]; {
+		// If most edges lag, the origins or the cameras do.
+		failing := e.Deaf || deserted || e.Lagging && 2*all.lagging <= all.alive
+		// Overload has all the same signs. If others are busy too, its links and their handshakes would only overload them in turn.
+		if now < h[id].strainedUntil && all.busy > 1 {
+			failing, deserted = false, false
+		}
+		switch {
 		case !e.Alive:
 			h[id].seems(now, absent)
-		case e.Leaving, e.Drained && (e.Deaf || e.Lagging || deserted):
+		case e.Leaving, e.Drained && (failing || e.Lagging):
 			h[id].seems(now, leaving)
 		case e.Drained:
 			h[id].seems(now, drained)
-		// A venue has room for the loss of one edge. To empty a second that is only overloaded would overload the rest.
-		// If most lag, the origins or the cameras do.
-		case e.Deaf, deserted, e.Overloaded && troubled == 1, e.Lagging && supplied >= 0:
+		case failing:
 			h[id].seems(now, impaired)
+		case e.Overloaded && all.troubled == 1: // a venue has room for the loss of one edge
+			h[id].seems(now, overloaded)
 		default:
 			h[id].seems(now, fit)
 		}
+		if e.reaches(fullPercent) {
+			h[id].fitness = max(h[id].fitness, recovering)
+		}
 		h[id].deserted = !(h[id].fitness == fit && sends) && h[id].fitness < leaving && (h[id].deserted || deserted)
-		if deserted && h[id].fitness == impaired {
-			h[id].rest = max(h[id].rest, desertedRest)
+		if deserted && h[id].fitness == impaired || h[id].fitness == overloaded {
+			h[id].rest = max(h[id].rest, unprovenRest)
 		}
 	}
+}
+
+func (e Edge) reaches(percent int) bool { return e.Overloaded || e.BusyPercent >= percent }
+
+// census counts the edges in each state.
+type census struct{ alive, lagging, busy, troubled int }
+
+func (h health) census(now time.Duration, in Input) (all census) {
+	count := func(of *int, is bool) {
+		if is {
+			*of++
+		}
+	}
+	for _, id := range in.Topology.Edges() {
+		e := in.Edges[id]
+		if h[id] == nil {
+			h[id] = &history{wellAt: now}
+		}
+		if e.Alive && e.reaches(100) {
+			h[id].strainedUntil = now + busyFor
+		}
+		if e.Alive && e.reaches(busyPercent) {
+			h[id].busyUntil = now + busyFor
+		}
+		count(&all.alive, e.Alive)
+		count(&all.lagging, e.Alive && e.Lagging)
+		count(&all.busy, now < h[id].busyUntil)
+		count(&all.troubled, !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Lagging)
+	}
+	return all
 }
 
 func (h *history) seems(now time.Duration, seen fitness) {
@@ -97,10 +129,10 @@ func (h *history) seems(now time.Duration, seen fitness) {
 	switch {
 	case seen == fit && now >= h.unfitAt+h.rest:
 		h.fitness = fit
-	case seen == fit, seen == impaired && now < h.wellAt+doubtFor:
+	case seen == fit, (seen == impaired || seen == overloaded) && now < h.wellAt+doubtFor:
 		h.fitness = recovering
 	default:
-		if h.fitness < drained {
+		if h.fitness <= recovering {
 			h.rest = h.nextRest(now, seen)
 		}
 		h.fitness, h.unfitAt = seen, now
@@ -119,7 +151,8 @@ func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
 type turnout struct {
 	plan.Sender
 	stayed, left int
-	// used counts the links that have phones, and narrow those of them that carry under half of what the venue file says.
+	// used counts the links that have phones, and narrow those of them that serve only the lowest rung, carry under half of what the venue file says, or
+	// most of whose paths carry under a quarter of their first guess.
 	used, narrow int
 }
 
@@ -134,12 +167,12 @@ func (t turnout) choked(hall turnout) bool {
 }
 
 func narrow(s *plan.Status, venue *topology.Topology) bool {
-	return !s.Unlocated && 2*s.DeclaredKbps < venue.Link(s.Link).Kbps || 2*s.Radio.Free < s.Radio.Declared
+	return s.LowestOnly || !s.Unlocated && 2*s.DeclaredKbps < venue.Link(s.Link).Kbps || 2*s.Radio.Free < s.Radio.Declared
 }
 
 // turnouts has those of the links whose phones should by now be with their senders, as settled tells.
 func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
-	type tally struct{ stayed, left, narrow int }
+	type tally struct{ stayed, left, poor, narrow int }
 	if len(in.Last) == 0 {
 		return nil
 	}
@@ -152,7 +185,9 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 			switch {
 			case int(p.Link) >= len(byLink):
 			case p.State == plan.Up:
-				byLink[p.Link].stayed++
+				if byLink[p.Link].stayed++; 4*p.Ceiling() < (plan.Path{SignalKbps: p.SignalKbps}).Ceiling() {
+					byLink[p.Link].poor++
+				}
 			case p.State == plan.Elsewhere:
 				byLink[p.Link].left++
 			}
@@ -167,6 +202,9 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 	for _, s := range in.Last {
 		if !s.Pending && settled(s.Link) {
 			t := byLink[s.Link]
+			if 2*t.poor > t.stayed {
+				t.narrow = 1
+			}
 			all = append(all, turnout{s, t.stayed, t.left, min(t.stayed, 1), min(t.stayed, t.narrow)})
 		}
 	}

@@ -13,8 +13,12 @@ import (
 // do not, the move is called off, which has cost them nothing, and that edge is barred from the link for a while. So is a sender that
 // most of the link's phones have left.
 
-// callFor is how long phones have to connect. It allows for one lost SYN.
-const callFor = 6 * plan.Slot
+const (
+	// callFor is how long phones have to connect. It allows for one lost SYN.
+	callFor = 6 * plan.Slot
+	// The phones of one link in callShare, or of leastCalls, may be called at a time. That bounds the handshakes and the second connections.
+	callShare, leastCalls = 12, 4
+)
 
 // moves has each link's history in this epoch, if there is any.
 type moves map[plan.LinkID]*linkHistory
@@ -58,6 +62,28 @@ func (ms moves) review(now time.Duration, turnouts []turnout) {
 			}
 		} else if h := ms[t.Link]; h != nil {
 			h.deserted = 0
+		}
+	}
+}
+
+// stage replaces each wanted sender by the next step towards it, where the link has one that still serves.
+func (p *Placer) stage(now time.Duration, in Input, senders plan.Senders) {
+	calls := max(leastCalls, 1+len(senders)/callShare)
+	for _, last := range in.Last {
+		if last.Stage == plan.Calling {
+			calls--
+		}
+	}
+	for i, wanted := range senders {
+		last, known := in.Last.Of(wanted.Link)
+		if !known || last.Pending || last.Edge == wanted.Edge || !in.Topology.MayServe(last.Edge, last.Link) || !p.health[last.Edge].serves() {
+			continue
+		}
+		senders[i] = p.moves.step(now, in, last, wanted, p.handovers.released(now, in, last))
+		if last.Stage == plan.Steady && senders[i].Stage == plan.Calling {
+			if calls--; calls < 0 {
+				senders[i].Stage = plan.Steady
+			}
 		}
 	}
 }

@@ -75,12 +75,7 @@ func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	p.health.review(now, in, turnouts)
 	p.moves.review(now, turnouts)
 	senders := p.venue.balance(in, &p.survey, p.health, p.moves)
-	for i, wanted := range senders {
-		last, known := in.Last.Of(wanted.Link)
-		if known && !last.Pending && last.Edge != wanted.Edge && in.Topology.MayServe(last.Edge, last.Link) && p.health[last.Edge].serves() {
-			senders[i] = p.moves.step(now, in, last, wanted, p.handovers.released(now, in, last))
-		}
-	}
+	p.stage(now, in, senders)
 	p.handovers.fence(now, in, senders)
 	return senders
 }

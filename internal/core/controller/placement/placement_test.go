@@ -238,22 +238,26 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
 	overload, deafen, kill := func(e *Edge) { e.Overloaded = true }, func(e *Edge) { e.Deaf = true }, func(e *Edge) { e.Alive = false }
 	well, slow := func(*Edge) {}, func(e *Edge) { e.Lagging = true }
+	fill := func(e *Edge) { e.BusyPercent = 70 }
 	drain, drainDeaf := func(e *Edge) { e.Drained = true }, func(e *Edge) { e.Drained, e.Deaf = true, true }
 	for name, c := range map[string]struct {
 		befall [3]func(*Edge)
 		keeps  bool
 	}{
-		"it alone is overloaded":               {[3]func(*Edge){overload, well, well}, false},
-		"two are overloaded":                   {[3]func(*Edge){overload, overload, well}, true},
-		"it is overloaded and another is dead": {[3]func(*Edge){overload, kill, well}, true},
-		"it alone hears no origin":             {[3]func(*Edge){deafen, well, well}, false},
-		"it alone gets video slowly":           {[3]func(*Edge){slow, well, well}, false},
-		"most get video slowly":                {[3]func(*Edge){slow, slow, well}, true},
-		"it is drained":                        {[3]func(*Edge){drain, overload, kill}, false},
-		"only drained edges hear an origin":    {[3]func(*Edge){deafen, drain, drain}, false},
-		"only drained edges get video in time": {[3]func(*Edge){slow, drain, kill}, false},
-		"drained edges hear no origin either":  {[3]func(*Edge){deafen, drainDeaf, drainDeaf}, true},
-		"none hears an origin":                 {[3]func(*Edge){deafen, deafen, deafen}, true},
+		"it alone is overloaded":                        {[3]func(*Edge){overload, well, well}, false},
+		"two are overloaded":                            {[3]func(*Edge){overload, overload, well}, true},
+		"it is overloaded and another is dead":          {[3]func(*Edge){overload, kill, well}, true},
+		"it alone hears no origin":                      {[3]func(*Edge){deafen, well, well}, false},
+		"it alone gets video slowly":                    {[3]func(*Edge){slow, well, well}, false},
+		"most get video slowly":                         {[3]func(*Edge){slow, slow, well}, true},
+		"it is drained":                                 {[3]func(*Edge){drain, overload, kill}, false},
+		"only drained edges hear an origin":             {[3]func(*Edge){deafen, drain, drain}, false},
+		"only drained edges get video in time":          {[3]func(*Edge){slow, drain, kill}, false},
+		"drained edges hear no origin either":           {[3]func(*Edge){deafen, drainDeaf, drainDeaf}, true},
+		"it is overloaded and the others are full":      {[3]func(*Edge){overload, fill, fill}, true},
+		"it lags for overload, and the others are full": {[3]func(*Edge){func(e *Edge) { overload(e); slow(e) }, fill, fill}, true},
+		"it hears no origin, and all are full":          {[3]func(*Edge){func(e *Edge) { fill(e); deafen(e) }, fill, fill}, false},
+		"none hears an origin":                          {[3]func(*Edge){deafen, deafen, deafen}, true},
 	} {
 		l := newLeader(3, 12, 100, 1)
 		l.run(time.Minute)

@@ -106,6 +106,9 @@ func (g *Governor) Woke(now time.Duration) meter.Ticks {
 	return meter.Ticks{Late: g.mayBeLate(), Most: g.tickTime(passed), Thrifty: g.thrifty, Overloaded: g.overloaded}
 }
 
+// BusyPercent is how much of the last slot the worker's ticks took.
+func (g *Governor) BusyPercent() int { return int(100 * g.lastSlot.busy / plan.Slot) }
+
 // Held says that a link has had to leave bytes unwritten in this tick.
 func (g *Governor) Held() { g.held = true }
 

@@ -86,6 +86,7 @@ func (w *Wire) forget() {
 func (w *Wire) Inherit(now time.Duration, kbps plan.Kbps) {
 	if kbps < w.carried {
 		w.carried, w.announced = kbps, kbps
+		w.wholeAt, w.verdict.provenUntil = now-8*holdTime, now+2*holdTime // it looks for more as gently as after a long sag
 		w.hold(now)
 	}
 }
