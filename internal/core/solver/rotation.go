@@ -72,7 +72,7 @@ func (s *Solver) groups(reports []plan.Report) (groups []group) {
 	return groups
 }
 
-// home is the lowest link that a viewer lists. It does not depend on signal or state, which change too often.
+// home is the lowest link that a viewer lists. Any of them would do, so long as it does not depend on signal or state, which change too often.
 func home(paths []plan.Path) plan.LinkID {
 	if len(paths) == 0 {
 		return 0

@@ -2,52 +2,80 @@ package solver
 
 import (
 	"math/bits"
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
 const (
-	// sectorSize is the most viewers in a sector. So many fit a core's cache, and span some 160 links.
-	sectorSize = 25_000
+	// sectorSize is the most viewers in a sector. So many fit a core's cache. A search costs by the links that it passes, so a venue that is
+	// cut at all gets a sector for every sectorLinks too.
+	sectorSize, sectorLinks = 25_000, 200
 	// samples is how many viewers are looked at to see whether a cut follows the lie of the venue.
 	samples = 1000
+	// The lie is learned from so many viewers a link, and again after so many slots.
+	lieSamples, lieSlots = 12, 120
 )
+
+// lie is an order of the links in which those that share viewers are near each other.
+type lie struct {
+	order []plan.LinkID
+	slot  uint64
+}
+
+// learn leaves out no link that has a group.
+func (l *lie) learn(slot uint64, reports []plan.Report, links int, groups []group) {
+	if len(l.order) >= len(groups) && slot-l.slot < lieSlots {
+		return
+	}
+	var crowd topology.Crowd
+	for i := 0; i < len(reports); i += 1 + len(reports)/(1+links*lieSamples) {
+		crowd.Add(reports[i].Paths)
+	}
+	l.order, l.slot = slices.DeleteFunc(crowd.Order(), func(link plan.LinkID) bool { return int(link) >= len(groups) }), slot
+	for link := range groups {
+		if crowd.Viewers(plan.LinkID(link)) == 0 {
+			l.order = append(l.order, plan.LinkID(link))
+		}
+	}
+}
 
 // cut puts each group in a sector, and returns the number of sectors.
 //
-// Sectors are runs of link numbers with equally many viewers, and are solved side by side. Room cannot cross their
-// borders, so the borders move by half a sector in every slot: what one plan could not even out, the next can.
-// This works where links that are near each other have numbers near each other. Any other venue stays whole.
+// Sectors are runs of the lie with equally many viewers, and are solved side by side. Room cannot cross their borders, so the borders
+// move by half a sector in every slot: what one plan could not even out, the next can. If too many viewers would straddle them, there are fewer.
 func (s *Solver) cut(groups []group, slot uint64, reports []plan.Report) int {
-	sectors := s.parts(len(reports))
-	if sectors == 1 {
+	if len(reports) <= s.sectorSize {
 		return 1
 	}
-	before := int(slot%2) * len(reports) / sectors / 2
-	for i := range groups {
-		groups[i].sector = int32(before * sectors / len(reports) % sectors)
-		before += int(groups[i].size)
-	}
-	straddling := 0
-	for i := range samples {
-		r := i * len(reports) / samples
-		for _, path := range reports[r].Paths {
-			if int(path.Link) < len(groups) && groups[path.Link].sector != groups[s.homes[r]].sector {
-				straddling++
-				break
+	s.lie.learn(slot, reports, len(s.links), groups)
+	for sectors := max((len(reports)+s.sectorSize-1)/s.sectorSize, len(s.links)/sectorLinks); ; sectors = sectors * 3 / 4 {
+		before := int(slot%2) * len(reports) / sectors / 2
+		for _, link := range s.lie.order {
+			if int(link) < len(groups) {
+				groups[link].sector = int32(before * sectors / len(reports) % sectors)
+				before += int(groups[link].size)
 			}
 		}
-	}
-	if straddling > samples/8 {
-		for i := range groups {
-			groups[i].sector = 0
+		if sectors == 1 || s.straddling(groups, reports) <= samples/8 {
+			return sectors
 		}
-		return 1
 	}
-	return sectors
+}
+
+// straddling counts the samples that reach a link of another sector.
+func (s *Solver) straddling(groups []group, reports []plan.Report) (count int) {
+	for i := range samples {
+		r := i * len(reports) / samples
+		if slices.ContainsFunc(reports[r].Paths, func(p plan.Path) bool {
+			return int(p.Link) < len(groups) && groups[p.Link].sector != groups[s.homes[r]].sector
+		}) {
+			count++
+		}
+	}
+	return count
 }
 
 // claim is what one sector's viewers ask of one link.
@@ -67,7 +95,7 @@ func (s *Solver) shareLinks() {
 		return
 	}
 	claims := make([][]claim, len(s.sectors))
-	together(len(s.sectors), func(i int) { claims[i] = s.sectors[i].claims() })
+	parallel.Do(len(s.sectors), func(i int) { claims[i] = s.sectors[i].claims() })
 	for l, whole := range s.links {
 		var all claim
 		for i := range claims {
@@ -101,28 +129,7 @@ func (c claim) part(all claim, capacityKbps int64) int64 {
 	return c.wishedKbps + (capacityKbps-all.wishedKbps)*c.paths/max(all.paths, 1)
 }
 
-// parts is how many goroutines share the work for so many viewers.
-func (s *Solver) parts(viewers int) int { return max((viewers+s.sectorSize-1)/s.sectorSize, 1) }
-
 // inParts cuts the viewers from 0 to count into runs that are not empty, and works on them side by side.
 func (s *Solver) inParts(count int, work func(first, end int)) {
-	if parts := s.parts(count); count > 0 {
-		together(parts, func(i int) { work(i*count/parts, (i+1)*count/parts) })
-	}
-}
-
-// together does work(0) to work(count-1) side by side, and waits for them. It leaves a core to the rest of the process.
-func together(count int, work func(i int)) {
-	var taken atomic.Int64
-	take := func() {
-		for i := int(taken.Add(1)); i <= count; i = int(taken.Add(1)) {
-			work(i - 1)
-		}
-	}
-	var others sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)-1) - 1 {
-		others.Go(take)
-	}
-	take()
-	others.Wait()
+	parallel.Runs(count, func(_, first, end int) { work(first, end) })
 }

@@ -2,14 +2,33 @@ package solver
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 func TestSectorsComeNearTheWholeAndStaySteady(t *testing.T) {
-	const viewers = 18_000
-	h := bowl(1, viewers, 120)
+	t.Run("numbered in order", func(t *testing.T) { checkSectors(t, bowl(1, 18_000, 120)) })
+	t.Run("numbered at random", func(t *testing.T) { checkSectors(t, renumbered(bowl(1, 18_000, 120))) })
+}
+
+func renumbered(h *hall) *hall {
+	number, links := h.rng.Perm(len(h.links)), slices.Clone(h.links)
+	for _, r := range h.reports {
+		for p := range r.Paths {
+			r.Paths[p].Link = plan.LinkID(number[r.Paths[p].Link])
+		}
+	}
+	for i, l := range links {
+		l.Link = plan.LinkID(number[i])
+		h.links[l.Link] = l
+	}
+	return h
+}
+
+func checkSectors(t *testing.T, h *hall) {
+	viewers := len(h.reports)
 	h.solver.sectorSize = viewers / 3
 	h.run(t, 1)
 	h.links[39].BookableKbps = 0
@@ -27,16 +46,15 @@ func TestSectorsComeNearTheWholeAndStaySteady(t *testing.T) {
 	}
 }
 
-func TestVenueNumberedAtRandomStaysWhole(t *testing.T) {
+func TestAVenueWhoseFansReachAnyLinksStaysWhole(t *testing.T) {
 	h := bowl(1, 9000, 60)
-	number := h.rng.Perm(len(h.links))
 	for _, r := range h.reports {
-		for p := range r.Paths {
-			r.Paths[p].Link = plan.LinkID(number[r.Paths[p].Link])
+		for p, link := range h.rng.Perm(len(h.links))[:len(r.Paths)] {
+			r.Paths[p].Link = plan.LinkID(link)
 		}
 	}
 	h.solver.sectorSize = 3000
-	if h.run(t, 1); len(h.solver.sectors) != 1 {
+	if h.run(t, 2); len(h.solver.sectors) != 1 {
 		t.Errorf("%d sectors", len(h.solver.sectors))
 	}
 }

@@ -18,7 +18,7 @@
 // links are full, room is brought to them by moving other viewers along a route in the small graph of links
 // (graph.go). The plan is feasible after every step, so a late solve can simply stop searching.
 //
-// All of that holds for a plan from cold, and for any plan of up to 25,000 viewers, which takes one core. The later
+// All of that holds for a plan from cold, and for any plan of up to 25,000 viewers. The later
 // plans of a larger venue are made in sectors, side by side, and are as fair only up to their borders (sectors.go).
 //
 // Viewers on the Wi-Fi are planned apart, by airtime (wifi.go).
@@ -28,6 +28,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -44,6 +45,7 @@ type Solver struct {
 	rate       rates
 	sectorSize int
 	history    history
+	lie        lie
 	wifi       wifi
 
 	// The rest is one solve's, and is kept only to save allocations.
@@ -92,7 +94,7 @@ func (s *Solver) overWires(id plan.ID, reports []plan.Report, links []plan.Statu
 	s.seat(id.Slot, reports, cold)
 	s.readViewers(id.Slot, reports, last.Grants)
 	s.shareLinks()
-	together(len(s.sectors), func(i int) {
+	parallel.Do(len(s.sectors), func(i int) {
 		s.sectors[i].fill(rung(s.ladder.Top()))
 		s.sectors[i].spread()
 		s.sectors[i].lowerHopes(rung(s.ladder.Top()))

@@ -10,8 +10,13 @@ import (
 // Crowd is where the viewers are: how many reach each link, and how many reach each pair. Two links are neighbours if somebody
 // reaches both. The zero Crowd is empty.
 type Crowd struct {
-	viewers    map[plan.LinkID]int
-	neighbours map[plan.LinkID][]Neighbour
+	links   []linkCrowd // by ID
+	reached []plan.LinkID
+}
+
+type linkCrowd struct {
+	viewers    int
+	neighbours []Neighbour
 }
 
 // Neighbour is a link that so many viewers reach besides another.
@@ -22,11 +27,13 @@ type Neighbour struct {
 
 // Add counts one viewer. A path that is down counts too, since its link may be the one that has just lost its edge.
 func (c *Crowd) Add(paths []plan.Path) {
-	if c.viewers == nil {
-		c.viewers, c.neighbours = map[plan.LinkID]int{}, map[plan.LinkID][]Neighbour{}
-	}
 	for _, p := range paths {
-		c.viewers[p.Link]++
+		if more := int(p.Link) + 1 - len(c.links); more > 0 {
+			c.links = append(c.links, make([]linkCrowd, more)...)
+		}
+		if c.links[p.Link].viewers++; c.links[p.Link].viewers == 1 {
+			c.reached = append(c.reached, p.Link)
+		}
 		for _, other := range paths {
 			if other.Link != p.Link {
 				c.join(p.Link, other.Link)
@@ -39,23 +46,30 @@ func (c *Crowd) Add(paths []plan.Path) {
 const mostNeighbours = 64
 
 func (c *Crowd) join(link, other plan.LinkID) {
-	all := c.neighbours[link]
+	all := c.links[link].neighbours
 	if i := slices.IndexFunc(all, func(n Neighbour) bool { return n.Link == other }); i >= 0 {
 		all[i].Viewers++
 	} else if len(all) < mostNeighbours {
-		c.neighbours[link] = append(all, Neighbour{other, 1})
+		c.links[link].neighbours = append(all, Neighbour{other, 1})
 	}
 }
 
+func (c *Crowd) of(link plan.LinkID) linkCrowd {
+	if int(link) < len(c.links) {
+		return c.links[link]
+	}
+	return linkCrowd{}
+}
+
 // Viewers counts those who reach a link.
-func (c *Crowd) Viewers(link plan.LinkID) int { return c.viewers[link] }
+func (c *Crowd) Viewers(link plan.LinkID) int { return c.of(link).viewers }
 
 // Neighbours lists a link's, in no order. The list must not be changed.
-func (c *Crowd) Neighbours(link plan.LinkID) []Neighbour { return c.neighbours[link] }
+func (c *Crowd) Neighbours(link plan.LinkID) []Neighbour { return c.of(link).neighbours }
 
 // Nearest lists a link's neighbours, the one that shares the most viewers first.
 func (c *Crowd) Nearest(link plan.LinkID) []Neighbour {
-	return slices.SortedFunc(slices.Values(c.neighbours[link]), func(a, b Neighbour) int {
+	return slices.SortedFunc(slices.Values(c.of(link).neighbours), func(a, b Neighbour) int {
 		return cmp.Or(b.Viewers-a.Viewers, cmp.Compare(a.Link, b.Link))
 	})
 }
