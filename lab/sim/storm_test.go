@@ -176,7 +176,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 			"switch outcome = Acknowledged; {\n\tcase outcome == Refused:", "promise 1: not acknowledged"},
 		{"age counted from arrival", ledger, "part, min(born, now),", "part, now,", "promise 4"},
 		{"pieces not checked", core + "media/join.go", "checker.Matches(j.Header, runs)", "len(runs) > 0", "promise 2"},
-		{"a grant that never expires", core + "phone/paths.go", "now < g.Born+plan.GrantLife", "now < never", "promise 4"},
+		{"a grant that never expires", core + "phone/paths/told.go", "now < g.Born+plan.GrantLife", "now < g.Born+time.Hour", "promise 4"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "Storm", 300)

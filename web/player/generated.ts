@@ -74,14 +74,21 @@ export const OVERLOADED_HANG_UP = 8000000000;
 export const MOST_BUFFER = 6000000000;
 export const LEAST_LIVE_DELAY = 600000000;
 
-export const MOST_ANSWERS = 2;
-export const OFF_AIR_SEQS = 3;
-export const MOST_CREDIT = 4;
-export const IN_THE_WAY = 6144;
+export const LEAVE_AFTER = 500000000;
+export const DISPUTE_TIME = 1000000000;
+export const MOST_LAG = 2000000000;
+export const SEEK_LAG = 6000000000;
+export const REPORT_WITHIN = 531250000;
+export const RESTING_REPORT = 1062500000;
+export const SETTLE_TIME = 8000000000;
+export const TOLD_ENDED = 3;
+export const LINGER = 4000000000;
+
 export const CONNECT_WITHIN = 250000000;
 export const PATIENT_EVERY = 4;
 export const PATIENT_WITHIN = 950000000;
 export const LONGEST_EVERY = 12;
+export const QUICK_FOR = 8000000000;
 export const GREET_WITHIN = 8000000000;
 export const REDIAL_PAUSE = 150000000;
 export const REJECTED_PAUSE = 3000000000;
@@ -95,38 +102,39 @@ export const ANSWER_WITHIN = 500000000;
 export const SHUN_FOR = 10000000000;
 export const UNHURRIED = 1000000000;
 export const WARY_FOR = 10000000000;
-export const LEAVE_AFTER = 500000000;
-export const DISPUTE_TIME = 1000000000;
-export const MOST_LAG = 2000000000;
-export const SEEK_LAG = 6000000000;
 export const PROBE_INDEX = 1;
 export const PEAK_TIME = 1000000000;
+export const GRACE = 20000000;
 export enum Grade {
   Good = 0,
   Benched = 1,
   Down = 2,
 }
-export const LEAST_PART_TIME = 182000000;
-export const MOST_RAISE = 1000000000;
-export const AIM_FADE = 60;
-export const REPORT_WITHIN = 531250000;
-export const RESTING_REPORT = 1062500000;
-export const RESCUE_LEAD = 600000000;
-export const GRACE = 20000000;
-export const STRAYED = 8;
-export const START_WITHIN = 45000000;
-export const SETTLE_TIME = 8000000000;
 export const MOST_SLOTS = 5;
 export const ANSWER_TIME = 2000000000;
 export const HEAL_TIME = 4000000000;
 export const PROVEN_BYTES = 32768;
-export const TOLD_ENDED = 3;
-export const FEW_PARTS = 2;
-export const MOST_STUCK = 5;
-export const MOST_UNEARNED = 2;
-export const LINGER = 4000000000;
+
+export const MOST_ANSWERS = 2;
+export const OFF_AIR_SEQS = 3;
+
+export const START_WITHIN = 45000000;
+export const BEARABLE = 500000000;
+export const IN_GOOD_TIME = 600000000;
 export const NOMINAL = 100;
 export const MOST_WEIGHT = 2000;
+
+export const FEW_PARTS = 2;
+export const MOST_CREDIT = 4;
+export const IN_THE_WAY = 6144;
+export const RESCUE_LEAD = 600000000;
+export const STRAYED = 8;
+
+export const MOST_STUCK = 5;
+export const MOST_UNEARNED = 2;
+export const LEAST_PART_TIME = 182000000;
+export const MOST_RAISE = 1000000000;
+export const AIM_FADE = 60;
 
 export const Hello = c.message("hello", 1, c.record({ version: c.count, ticket: c.text(4096), stamp: c.millis }));
 export type Hello = c.Value<typeof Hello>;

@@ -24,3 +24,15 @@ test("no files import each other in a circle, even for types", () => {
   }
   assert.ok(imports("player/phone/phone.ts").includes("player/phone/viewing.ts"), "the imports were not found");
 });
+
+test("the phone's folders import each other only as the Go packages do", () => {
+  const allowed = { paths: [], playout: [], abr: [], programme: ["paths"], fetch: ["paths", "playout", "abr"] };
+  for (const [folder, others] of Object.entries(allowed)) {
+    const within = [folder, ...others, "clock.ts", "feed.ts"];
+    for (const name of readdirSync(join("player/phone", folder))) {
+      for (const to of imports(join("player/phone", folder, name)).filter((to) => to.startsWith("player/phone/"))) {
+        assert.ok(within.includes(to.split("/")[2]), `${folder}/${name} imports ${to}`);
+      }
+    }
+  }
+});

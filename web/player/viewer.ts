@@ -3,7 +3,7 @@ import type { Edge, Link } from "./discovery";
 import { now } from "./clock";
 import { Malformed } from "./coder";
 import { PATH_URL } from "./generated";
-import type { Route } from "./phone/leg";
+import type { Route } from "./phone/paths/leg";
 import { type Config, type Part, Phone, type PhoneStatus } from "./phone/phone";
 import type { Cue } from "./phone/seek";
 import { type EdgeID, type LinkID, MILLISECOND } from "./plan";

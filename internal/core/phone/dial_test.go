@@ -139,3 +139,20 @@ func dialsUntilAnswered(roundTrip time.Duration) (now time.Duration) {
 	}
 	return now
 }
+
+func TestBugALinkThatWasDarkForSecondsIsFoundAtOnce(t *testing.T) {
+	t.Parallel()
+	for dark := 2200 * ms; dark < 9*time.Second; dark += 330 * ms {
+		h := newHall(t, 1, live(1, 0, 0))
+		h.tap("main")
+		for range 2 {
+			h.run(3 * time.Second)
+			h.links[0].cut = true
+			h.run(dark)
+			h.links[0].cut = false
+			if h.run(300 * ms); h.status().Paths[0].State != plan.Up {
+				t.Errorf("0.3 s after %v in the dark, the path is still down", dark)
+			}
+		}
+	}
+}

@@ -365,3 +365,14 @@ func TestWithNoControllersAPhoneSeldomLooksForThem(t *testing.T) {
 	v.run(6 * time.Second)
 	v.wantSettled()
 }
+
+func TestBugWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 1, 10*time.Second)
+	v.epoch = 0
+	v.run(6 * time.Second)
+	v.links[0].origin.Stopped = true
+	if v.run(20 * time.Second); v.longestStall() > time.Second {
+		t.Error(v.story())
+	}
+}

@@ -1,16 +1,20 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/fetch"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // These are all the ways in which a viewing moves other than by playing. It goes only where an origin's statement says that
-// there is something to play (takes.go), and only a statement ends it early.
+// there is something to play, and only a statement ends it early.
 
 const (
 	// leaveAfter is how long a viewing waits before it gives up what it was waiting for.
@@ -24,124 +28,159 @@ const (
 
 // identify takes the first word of any link for what the tap was for, if that fits what is signed, and tells whether this is that.
 func (v *viewing) identify(feed proto.Feed) bool {
-	if !v.takes.fits(feed) {
+	if !v.takes.Fits(feed) {
 		return false
 	}
-	first, live := v.feed.Take == 0 && feed.Take == v.takes.current, feed.Kind == media.Live
+	first, live := v.Feed.Take == 0 && feed.Take == v.takes.Current, feed.Kind == media.Live
 	if first {
-		v.feed = feed
+		v.Feed = feed
 	}
 	if first && live {
-		v.next = media.PositionOf(min(feed.Start, feed.End.Seq()), 0)
+		v.Next = media.PositionOf(min(feed.Start, feed.End.Seq()), 0)
 	}
 	// A link that heard the tap a moment later is sending the next segment for it.
-	if live && len(v.segments) == 1 && feed.Take == v.feed.Take && feed.Start == v.next.Seq()+1 {
-		v.set(1, v.segments[0].Choice)
+	if live && len(v.Segments) == 1 && feed.Take == v.Feed.Take && feed.Start == v.Next.Seq()+1 {
+		v.Set(1, v.Segments[0].Choice)
 	}
 	return first
 }
 
-// follow keeps the viewing on its feed. If it moves, it returns the bytes that it has dropped.
-func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, moved bool) {
-	v.feed = v.takes.describe(c.now, v.feed, ps)
-	stale := slices.IndexFunc(v.segments, func(s *segment) bool {
-		at := v.start(slices.Index(v.segments, s))
-		return at >= v.next && s.parts[0].Whole && v.plays(c.now, at) > s.parts[0].done+proto.MostBuffer-proto.MostQuiet
+// hearFeed reads a path's statements, and then its link's word on the feed.
+func (p *Phone) hearFeed(c *clock.Clock, from *paths.Path) {
+	if v := &p.viewing; v.takes.ReadStatements(c, from) && v.identify(from.Status.Feed) {
+		v.doubted = v.doubts(c)
+		p.paths.Outdate()
+	}
+}
+
+func (v *viewing) doubts(c *clock.Clock) bool { return v.takes.Doubts(c, v.progress(c.Now)) }
+
+// follow keeps the viewing on its feed.
+func (p *Phone) follow(c *clock.Clock) {
+	p.aim.Venue = cmp.Or(p.paths.LiveDelay(), p.aim.Venue)
+	v := &p.viewing
+	v.takes.Review(c.Now)
+	v.doubted = v.doubts(c) || v.doubted && v.superseded()
+	take := v.Feed.Take
+	if v.move(c, p.paths, p.aim.At(c.Now)) {
+		p.paths.Outdate()
+	}
+	if v.Feed.Take == take {
+		return
+	}
+	if v.doubted = v.doubts(c); !v.Started { // a link that answered the tap with another take counts as lacking this one, until its next status
+		for _, a := range p.paths.All {
+			named := a.Status.Feed.Take // a link that names this one lacked, if anything, the one that was left
+			a.Status.Lacks = named == take || a.Status.Lacks && named != v.Feed.Take
+		}
+		p.paths.Regrade(c, true)
+	}
+}
+
+// move tells whether the viewing has had to.
+func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
+	v.Feed = v.takes.Describe(c.Now, v.Feed, ps)
+	stale := slices.IndexFunc(v.Segments, func(s *fetch.Segment) bool {
+		at := v.Start(slices.Index(v.Segments, s))
+		return at >= v.Next && s.Parts[0].Whole && v.Plays(c.Now, at) > s.Parts[0].Done+proto.MostBuffer-proto.MostQuiet
 	})
-	n, stated := len(v.segments), v.takes.stated[v.feed.Take]
+	n, stated := len(v.Segments), v.takes.Stated[v.Feed.Take]
 	switch {
 	case v.leaves(c):
-		v.left[v.feed.Take] = v.played
-		dropped = v.drop(0, n)
-		staysBehind, filmed := v.rewound && v.started && v.feed.Kind == media.Live, v.feed.FilmedAt(v.next)
-		v.feed = v.takes.describe(c.now, proto.Feed{Take: v.takes.current}, ps)
-		v.played, v.cued, v.trustedUntil = v.left[v.feed.Take], false, 0
-		seq := v.liveStart(c.now, aim)
-		if same := v.feed.End - media.Position((v.feed.EndAt-filmed)/media.PartTime); staysBehind {
-			seq = min(seq, max(same.Seq(), v.feed.Oldest))
+		v.left[v.Feed.Take] = v.played
+		v.Drop(0, n)
+		staysBehind, filmed := v.Rewound && v.Started && v.Feed.Kind == media.Live, v.Feed.FilmedAt(v.Next)
+		v.Feed = v.takes.Describe(c.Now, proto.Feed{Take: v.takes.Current}, ps)
+		v.played, v.Cued, v.takes.TrustedUntil = v.left[v.Feed.Take], false, 0
+		seq := v.liveStart(c.Now, aim)
+		if same := v.Feed.End - media.Position((v.Feed.EndAt-filmed)/media.PartTime); staysBehind {
+			seq = min(seq, max(same.Seq(), v.Feed.Oldest))
 		}
-		v.skip(max(seq, (v.played + media.Parts - 1).Seq()))
-		return dropped, true
-	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take
-		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (v.started || v.informed(c, ps))
-		return v.drop(0, n), n > 0
+		v.Skip(max(seq, (v.played + media.Parts - 1).Seq()))
+		return true
+	case v.takes.Removed(v.Feed.Take): // a camera that is watched by its short name will have another take
+		v.ended = (stated.Kind == media.Replay || v.takes.Name.Take != 0) && (v.Started || v.informed(c, ps))
+		v.Drop(0, n)
+		return n > 0
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
-		return v.set(stale, v.segments[stale].Choice), true
-	case v.feed.Take == 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
-		v.number, v.blind = v.number+1, nil
-		return v.skip(0), true
-	case v.feed.Kind == media.Replay: // it plays in order, and so can only wait
-		v.ended = v.next >= v.feed.End
+		v.Set(stale, v.Segments[stale].Choice)
+		return true
+	case v.Feed.Take == 0 && n > 0 && c.Reached(v.Due) && c.Reached(v.Segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
+		v.TapAgain()
+		return true
+	case v.Feed.Kind == media.Replay: // it plays in order, and so can only wait
+		v.ended = v.Next >= v.Feed.End
 	case stated != nil:
-		if seq := v.belongsAt(c, ps, stated, aim); seq != v.next.Seq() {
-			return v.skip(seq), true
+		if seq := v.belongsAt(c, ps, stated, aim); seq != v.Next.Seq() {
+			v.Skip(seq)
+			return true
 		}
 	}
-	return 0, false
+	return false
 }
 
 // superseded tells whether the viewing is to fetch no more of its take. One that the fan chose, and a replay that has begun, are played out.
 func (v *viewing) superseded() bool {
-	chosen := v.cued && (v.rewound || !v.started) || v.feed.Kind == media.Replay && v.started
-	return v.feed.Take != 0 && !chosen && v.takes.supersedes(v.feed.Take)
+	chosen := v.Cued && (v.Rewound || !v.Started) || v.Feed.Kind == media.Replay && v.Started
+	return v.Feed.Take != 0 && !chosen && v.takes.Supersedes(v.Feed.Take)
 }
 
 // leaves tells whether to go to the feed's current take now. What is in hand is played first, unless it is in doubt.
-func (v *viewing) leaves(c *clock) bool {
+func (v *viewing) leaves(c *clock.Clock) bool {
 	switch {
 	case v.superseded():
-		return v.doubted || len(v.segments) == 0 || !v.segments[0].parts[v.next.Index()].Whole
-	case !v.takes.supersedes(v.feed.Take) || v.feed.Kind == media.Replay && v.started:
+		return v.doubted || !v.HasNext()
+	case !v.takes.Supersedes(v.Feed.Take) || v.Feed.Kind == media.Replay && v.Started:
 		return false
-	case v.started:
-		return c.reached(v.due)
+	case v.Started:
+		return c.Reached(v.Due)
 	}
-	return c.reached(v.due + leaveAfter)
+	return c.Reached(v.Due + leaveAfter)
 }
 
 // informed tells whether the links have had their say. Until then the only statement in hand may be an old one, by which the
 // camera has not got so far, or one of a take that is not the name's.
-func (v *viewing) informed(c *clock, ps *paths) bool {
-	return ps.answered() || c.reached(v.due+leaveAfter)
+func (v *viewing) informed(c *clock.Clock, ps *paths.Set) bool {
+	return ps.Answered() || c.Reached(v.Due+leaveAfter)
 }
 
 // liveStart is the seq at which a tap would start, if it came when the player has played all that it has.
 func (v *viewing) liveStart(now, aim time.Duration) int {
-	return v.feed.StartAt(now, max(0, aim-max(0, v.due-now)))
+	return v.Feed.StartAt(now, max(0, aim-max(0, v.Due-now)))
 }
 
 // belongsAt is the seq that a viewing of a camera should be playing. One that was rewound stays where it is, unless that is not
 // yet filmed, or the origins no longer have it. A live seek is held to its point until that is on the screen, or 8 s behind a tap's start.
-func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim time.Duration) int {
-	seq, live := v.next.Seq(), v.liveStart(c.now, aim)
-	stays := v.rewound || v.cued && !v.started && live <= seq+proto.MaxWishes
-	stalled, lag := c.reached(v.due), v.next.Until(media.PositionOf(stated.Front, 0))+max(0, v.due-c.now)-aim
-	if v.started && !v.rewound && lag <= 0 { // a live seek has caught up, and is now like a tap
-		v.cued = false
+func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Statement, aim time.Duration) int {
+	seq, live := v.Next.Seq(), v.liveStart(c.Now, aim)
+	stays := v.Rewound || v.Cued && !v.Started && live <= seq+proto.MaxWishes
+	stalled, lag := c.Reached(v.Due), v.Next.Until(media.PositionOf(stated.Front, 0))+max(0, v.Due-c.Now)-aim
+	if v.Started && !v.Rewound && lag <= 0 { // a live seek has caught up, and is now like a tap
+		v.Cued = false
 	}
-	if v.cued {
+	if v.Cued {
 		lag -= seekLag
 	}
 	// A fan who waits for a place keeps to where a tap would start. One let in on an older segment would soon give that up, and start twice.
-	queues := v.stalled(c.now) >= plan.SegmentTime && ps.granted(c.now).Grant.Waiting
+	queues := v.stalled(c.Now) >= plan.SegmentTime && ps.Granted(c.Now).Grant.Waiting
 	switch {
 	case !stays && (live > seq+1 && (stalled || lag > mostLag) || live > seq && queues):
 		return stated.HeldFrom(live)
-	case !stalled || len(v.segments) > 0 && v.segments[0].parts[v.next.Index()].Whole:
+	case !stalled || v.HasNext():
 	case stated.HeldFrom(seq) > seq:
 		return v.pastGap(c, ps, stated, live)
-	case !v.started && seq > stated.Front+1 && ps.filming(c.now, v.feed.Take) && v.informed(c, ps): // a stopped camera is waited for
+	case !v.Started && seq > stated.Front+1 && ps.Filming(c.Now, v.Feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
-	case v.started && v.next.Index() > 0 && v.segments[0].Rung > 0 && v.feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
+	case v.Started && v.Next.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.End.Seq() > seq && c.Reached(v.Due+leaveAfter-v.Stalls):
 		return seq + 1 // its rung cannot change, but the next segment's can
 	}
 	return seq
 }
 
 // pastGap is where to go from a seq that the best statement lacks. That is one origin's word, so any other's is heard first.
-func (v *viewing) pastGap(c *clock, ps *paths, stated *media.Statement, live int) int {
-	seq, wait := v.next.Seq(), disputeTime
-	if v.started { // it has asked ahead
+func (v *viewing) pastGap(c *clock.Clock, ps *paths.Set, stated *media.Statement, live int) int {
+	seq, wait := v.Next.Seq(), disputeTime
+	if v.Started { // it has asked ahead
 		wait = leaveAfter
 	} else if !v.informed(c, ps) {
 		return seq
@@ -150,21 +189,8 @@ func (v *viewing) pastGap(c *clock, ps *paths, stated *media.Statement, live int
 	if seq < stated.Oldest { // the oldest is about to leave the window too
 		past = stated.HeldFrom(min(stated.Oldest+1, live))
 	}
-	if d := v.takes.dissents[v.feed.Take]; d.Disputes(stated) && d.StillFrom(seq, stated) < d.Front && !c.reached(v.due+wait) {
+	if d := v.takes.Dissents[v.Feed.Take]; d.Disputes(stated) && d.StillFrom(seq, stated) < d.Front && !c.Reached(v.Due+wait) {
 		return min(past, d.StillFrom(seq, stated))
 	}
 	return past
-}
-
-// skip moves to the start of a seq, and returns the bytes that it has dropped. Only a move forwards keeps any segment.
-func (v *viewing) skip(seq int) (dropped int) {
-	passed := len(v.segments)
-	if seq > v.next.Seq() {
-		passed = min(passed, seq-v.next.Seq())
-	}
-	dropped = v.drop(0, passed)
-	v.lost -= max(0, v.next.Until(media.PositionOf(seq, 0)))
-	v.undealt = v.undealt || v.cut != 0
-	v.next, v.stalls, v.lead, v.cut = media.PositionOf(seq, 0), 0, 0, 0
-	return dropped
 }

@@ -300,3 +300,16 @@ func TestBugASegmentThatAFallenGrantCannotBringBeginsAgain(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+// Where places are short, all who have one are at the lowest rung.
+func TestBugAFanWhoseReplayHasEndedGivesUpAPlaceAtTheLowestRung(t *testing.T) {
+	t.Parallel()
+	for rung, phase := range map[plan.Rung]plan.Phase{0: plan.Idle, 2: plan.Playing} {
+		h := newHall(t, 1, replay(1, 4))
+		h.grant = plan.Grant{Rung: rung, Base: rung, Split: []plan.Share{{Kbps: ladder[rung]}}}
+		h.tap("main")
+		if h.run(9 * time.Second); h.reports[len(h.reports)-1].Phase != phase {
+			t.Errorf("at rung %d it reports %+v", rung, h.reports[len(h.reports)-1])
+		}
+	}
+}

@@ -3,6 +3,8 @@ package phone
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -25,33 +27,33 @@ type reporter struct {
 }
 
 // carrier is the path that is to take a report now, or nil.
-func (r *reporter) carrier(c *clock, ps *paths, wants bool) *path {
+func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool) *paths.Path {
 	if !wants && !r.inPlan {
 		return nil
 	}
-	var next *path
-	within, resting := reportWithin, ps.resting()
+	var next *paths.Path
+	within, resting := reportWithin, ps.Resting()
 	if resting {
 		within = restingReport
 	}
-	for i := range ps.all {
-		a := ps.all[(r.turn+1+i)%len(ps.all)]
+	for i := range ps.All {
+		a := ps.All[(r.turn+1+i)%len(ps.All)]
 		switch {
-		case a.stage != connected || !a.rests && (resting || a.grade > ps.best):
-		case a.subscribes() && c.now >= r.sentAt+plan.Slot/2:
+		case !a.IsConnected() || !a.Rests && (resting || a.Grade > ps.Best):
+		case a.Subscribes() && c.Now >= r.sentAt+plan.Slot/2:
 			return a
 		case next == nil:
 			next = a
 		}
 	}
-	if wants != r.inPlan || c.reached(r.sentAt+within) {
+	if wants != r.inPlan || c.Reached(r.sentAt+within) {
 		return next
 	}
 	return nil
 }
 
 // report makes and seals one. stalled is for how long the fan has now been waiting.
-func (r *reporter) report(c *clock, config Config, wants bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
+func (r *reporter) report(c *clock.Clock, config Config, wants bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
 	report := plan.Report{
 		MaxRung: top, Speed: s.Speed, Held: s.Grant.Rung, Paths: s.Paths,
 		BufferMs: int(s.Buffer.Milliseconds()), WaitedMs: int(max(0, r.waited+stalled-r.told).Milliseconds()),
@@ -63,9 +65,9 @@ func (r *reporter) report(c *clock, config Config, wants bool, s Status, top pla
 		report.Phase = plan.Starting
 	}
 	if secret, _ := proto.SplitTicket(config.Ticket); secret != "" {
-		report.Seal = proto.SealOf(report, secret, config.ZeroMs+c.now.Milliseconds())
+		report.Seal = proto.SealOf(report, secret, config.ZeroMs+c.Now.Milliseconds())
 	}
-	r.sentAt, r.turn, r.inPlan, r.told = c.now, r.turn+1, wants, r.waited+stalled
-	c.reached(c.now + reportWithin)
-	return &proto.Report{Stamp: c.now, Report: report}
+	r.sentAt, r.turn, r.inPlan, r.told = c.Now, r.turn+1, wants, r.waited+stalled
+	c.Reached(c.Now + reportWithin)
+	return &proto.Report{Stamp: c.Now, Report: report}
 }

@@ -1,10 +1,11 @@
 package phone
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/fetch"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/playout"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -31,12 +32,15 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	if p.tallier.end(now + max(cue.In, 0)); name != "" {
 		p.tallier.begin(now+max(cue.In, 0), feed, cue.Take != 0)
 	}
-	p.tap(now, name)
-	v.due, v.speed = now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed)
-	v.rewound, v.cued = !cue.Live || v.speed != plan.FullSpeed, cue.Take != 0
-	v.pace(0)
+	p.paths.Tap(now, v.name != "")
+	v.takes.Tap(name)
+	p.chooser.disturb(now)
+	p.taps, p.reporter.waited = p.taps+1, p.reporter.waited+v.stalled(now)
+	head := playout.New(now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed))
+	*v = viewing{Buffer: fetch.New(head, v.Number+1, feed, p.paths, &p.wasted), name: name, takes: v.takes, left: map[media.Take]media.Position{}}
+	v.Rewound, v.Cued = !cue.Live || v.Speed != plan.FullSpeed, cue.Take != 0
 	if at := max(cue.At, 0); cue.Take != 0 {
-		v.feed, v.next, v.lead = proto.Feed{Take: cue.Take}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
+		v.Feed, v.Next, v.Lead = proto.Feed{Take: cue.Take}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
 		v.sought = Cue{Take: cue.Take, At: at}
 	}
 }
@@ -45,41 +49,11 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 // that has shown nothing yet is still at its point, even if the viewing has given that up: the fan has seen no other.
 func (p *Phone) Showing(now time.Duration) Cue {
 	v := &p.viewing
-	cue := Cue{Take: v.feed.Take, At: media.Position(0).Until(v.next) + v.lead, Speed: v.speed, Live: !v.rewound}
-	if len(v.screen) > 0 {
-		cue.Take, cue.At = v.screen.showing(now)
+	cue := Cue{Take: v.Feed.Take, At: media.Position(0).Until(v.Next) + v.Lead, Speed: v.Speed, Live: !v.Rewound}
+	if len(v.Screen) > 0 {
+		cue.Take, cue.At = v.Screen.Showing(now)
 	} else if v.sought.Take != 0 {
 		cue.Take, cue.At = v.sought.Take, v.sought.At
 	}
 	return cue
-}
-
-// screen has the parts that the player has been given and has yet to show, and always the last. Only they say what is on the screen:
-// the playhead also passes parts with no bytes, and may have moved elsewhere.
-type screen []stint
-
-// stint is the time for which one part is shown.
-type stint struct {
-	take                  media.Take
-	end                   media.Position
-	from, until, partTime time.Duration
-}
-
-func (s *screen) add(now time.Duration, next stint) {
-	if next.until > next.from {
-		*s = append(slices.DeleteFunc(*s, func(shown stint) bool { return shown.until <= now }), next)
-	}
-}
-
-func (s screen) showing(now time.Duration) (take media.Take, at time.Duration) {
-	for len(s) > 1 && s[0].until <= now {
-		s = s[1:]
-	}
-	left := max(0, s[0].until-max(now, s[0].from))
-	return s[0].take, media.Position(0).Until(s[0].end) - left*(media.PartTime/time.Microsecond)/(s[0].partTime/time.Microsecond)
-}
-
-// firstBytes is about how much must come at some bitrate before a fan who is waiting sees a picture.
-func (h *playhead) firstBytes(bitrate plan.Kbps) int {
-	return media.UsualBytes(bitrate, 0, media.AllSlices) + int(h.lead/media.PartTime)*media.UsualBytes(bitrate, 1, media.AllSlices)
 }

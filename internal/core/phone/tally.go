@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -28,6 +29,8 @@ type tallied struct {
 	// played is all that was handed to the player, by rung. Of that, ahead has what may not be over.
 	played []time.Duration
 	ahead  []shown
+	// skipped is the live picture that it has left out. Beyond its stalls, that counts as wait too.
+	skipped time.Duration
 	// By the last tally it had passed so many of those three times, and ends counts the tallies that had it ended.
 	passed, ends int
 }
@@ -47,13 +50,13 @@ func (t *tallier) end(at time.Duration) {
 func (t *tallier) begin(at time.Duration, feed string, cued bool) {
 	sought := cued && feed == t.feed
 	t.feed = feed
-	t.viewings = append(t.viewings, &tallied{feed: plan.KeyOf(feed), sought: sought, from: at, startsAt: never, until: never})
+	t.viewings = append(t.viewings, &tallied{feed: plan.KeyOf(feed), sought: sought, from: at, startsAt: clock.Never, until: clock.Never})
 	if len(t.viewings) > plan.MaxTallied {
 		t.first, t.viewings = t.first+1, t.viewings[1:]
 	}
 }
 
-func (t *tallier) play(now time.Duration, s shown) {
+func (t *tallier) play(now time.Duration, s shown, skipped time.Duration) {
 	if s.until <= s.from {
 		return
 	}
@@ -61,6 +64,7 @@ func (t *tallier) play(now time.Duration, s shown) {
 	for int(s.rung) >= len(v.played) {
 		v.played = append(v.played, 0)
 	}
+	v.skipped += skipped
 	v.played[s.rung] += s.until - s.from
 	v.startsAt, v.ahead = min(v.startsAt, s.from), append(slices.DeleteFunc(v.ahead, func(s shown) bool { return s.until <= now }), s)
 }
@@ -104,8 +108,11 @@ func (v *tallied) at(now time.Duration) plan.Viewing {
 				played -= max(0, s.until-max(s.from, at))
 			}
 		}
-		told.PlayedMs, waited = append(told.PlayedMs, int(played.Milliseconds())), waited-played
+		told.PlayedMs, waited = append(told.PlayedMs, millis(played)), waited-played
 	}
-	told.WaitedMs, told.StartMs = int(waited.Milliseconds()), int((min(v.startsAt, at) - v.from).Milliseconds())
+	start := min(v.startsAt, at) - v.from
+	told.WaitedMs, told.StartMs = millis(max(waited, start+v.skipped)), millis(start)
 	return told
 }
+
+func millis(d time.Duration) int { return int(d.Round(time.Millisecond).Milliseconds()) }

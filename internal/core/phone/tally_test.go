@@ -63,3 +63,17 @@ func TestTalliesAddUpToWhatTheFanSaw(t *testing.T) {
 		t.Errorf("it told of %+v, and of their ends %v times, and the fan saw %+v", told, ends, want)
 	}
 }
+
+func TestLivePictureThatIsSkippedCountsAsWait(t *testing.T) {
+	t.Parallel()
+	camera := live(1, 0, 0)
+	camera.Lost = []int{30}
+	h := newHall(t, 1, camera)
+	told, _ := h.tallied()
+	h.run(5 * time.Second)
+	h.seek(phone.Cue{Take: 1, At: 58 * time.Second, Live: true})
+	h.run(8 * time.Second)
+	if _, stalls := h.stalls(); stalls > time.Second || told[0].WaitedMs != told[0].StartMs+int(max(leftOut(h.played), plan.SegmentTime)/ms) {
+		t.Errorf("it told of %+v, after %s", told, h.story())
+	}
+}

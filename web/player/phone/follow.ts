@@ -17,8 +17,8 @@ import { type Duration, div } from "../plan";
 import { type Statement, disputes, heldFrom, stillFrom } from "../statement";
 import type { Clock } from "./clock";
 import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
-import type { Paths } from "./paths";
-import { Segment } from "./segment";
+import { Segment } from "./fetch/segment";
+import type { Paths } from "./paths/set";
 import type { Viewing } from "./viewing";
 
 export function identify(v: Viewing, feed: Feed): boolean {
@@ -43,10 +43,9 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     v.left.set(v.feed.take, v.played);
     const [staysBehind, filmed] = [v.rewound && v.started && v.feed.kind === Kind.Live, filmedAt(v.feed, v.next)];
     v.feed = v.takes.describe(c.now, { ...NO_FEED, take: v.takes.current }, paths);
-    [v.segments, v.played, v.cued, v.trustedUntil] = [[], v.left.get(v.feed.take) ?? 0, false, 0];
+    [v.segments, v.played, v.cued, v.takes.trustedUntil] = [[], v.left.get(v.feed.take) ?? 0, false, 0];
     const same = Math.max(seqOf(v.feed.end - div(v.feed.endAt - filmed, PART_TIME)), v.feed.oldest);
-    return skip(
-      v,
+    return v.skip(
       Math.max(Math.min(liveStart(v, c.now, aim), staysBehind ? same : Infinity), seqOf(v.played + PARTS - 1)),
     );
   }
@@ -60,19 +59,16 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     return true;
   }
   if (v.feed.take === 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].choice.requested + SEGMENT_TIME)) {
-    [v.number, v.blind] = [v.number + 1, []];
-    return skip(v, 0);
+    return v.tapAgain();
   }
   if (v.feed.kind === Kind.Replay) v.ended = v.next >= v.feed.end;
   if (v.feed.kind === Kind.Replay || !stated) return false;
   const seq = belongsAt(v, c, paths, stated, aim);
-  return seq !== seqOf(v.next) && skip(v, seq);
+  return seq !== seqOf(v.next) && v.skip(seq);
 }
 
-const nextIsWhole = (v: Viewing) => v.segments.length > 0 && v.segments[0].parts[indexOf(v.next)].whole;
-
 function leaves(v: Viewing, c: Clock): boolean {
-  if (v.superseded) return v.doubted || !nextIsWhole(v);
+  if (v.superseded) return v.doubted || !v.hasNext;
   if (!v.takes.supersedes(v.feed.take) || (v.feed.kind === Kind.Replay && v.started)) return false;
   return c.reached(v.started ? v.due : v.due + LEAVE_AFTER);
 }
@@ -93,7 +89,7 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   if (!stays && ((live > seq + 1 && (stalled || lag > MOST_LAG)) || (live > seq && queues))) {
     return heldFrom(stated, live);
   }
-  if (!stalled || nextIsWhole(v)) return seq;
+  if (!stalled || v.hasNext) return seq;
   if (heldFrom(stated, seq) > seq) return pastGap(v, c, paths, stated, live);
   const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
@@ -108,13 +104,4 @@ function pastGap(v: Viewing, c: Clock, paths: Paths, stated: Statement, live: nu
   const held = d && disputes(d, stated) && stillFrom(d, seq, stated) < d.front;
   const waits = held && !c.reached(v.due + (v.started ? LEAVE_AFTER : DISPUTE_TIME));
   return waits ? Math.min(past, stillFrom(d, seq, stated)) : past;
-}
-
-/** Moves to the start of a seq. */
-export function skip(v: Viewing, seq: number): true {
-  v.segments = seq > seqOf(v.next) ? v.segments.slice(seq - seqOf(v.next)) : [];
-  v.lost -= Math.max(0, positionOf(seq) - v.next) * PART_TIME;
-  v.undealt ||= v.cut !== 0;
-  [v.next, v.stalls, v.lead, v.cut] = [positionOf(seq), 0, 0, 0];
-  return true;
 }

@@ -9,7 +9,7 @@ import { fromBase64 } from "../discovery";
 import { type Header, Keys } from "../header";
 import { fullName } from "../media";
 import { type FromPhone, decode, encode } from "../proto";
-import type { Reach } from "./paths";
+import type { Reach } from "./paths/path";
 import { type Part, Phone } from "./phone";
 import type { Cue } from "./seek";
 

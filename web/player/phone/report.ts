@@ -3,7 +3,8 @@ import { Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT } from "../gene
 import { type Duration, MILLISECOND, type Rung, div } from "../plan";
 import { sealed } from "../seal";
 import type { Clock } from "./clock";
-import type { Path, Paths } from "./paths";
+import type { Path } from "./paths/path";
+import type { Paths } from "./paths/set";
 import type { Viewing } from "./viewing";
 
 export class Reporter {

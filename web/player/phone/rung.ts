@@ -1,22 +1,11 @@
-// The choice of rung, as in rung.go.
-import {
-  GRANT_LIFE,
-  Grade,
-  LEAVE_AFTER,
-  MAX_RUNGS,
-  MOST_BUFFER,
-  NO_CEILING,
-  PART_TIME,
-  REPAIR_TIME,
-  RESCUE_LEAD,
-  SEGMENT_TIME,
-  SETTLE_TIME,
-  START_WITHIN,
-} from "../generated";
-import { type Duration, type Grant, type Kbps, type Rung, bytesIn, div, shareOn, timeFor } from "../plan";
-import { ONE_RUNG, type Paths } from "./paths";
-import { firstBytes } from "./seek";
-import { Segment } from "./segment";
+// Gathers what the choice of rung needs, as in rung.go.
+import { GRANT_LIFE, Grade, MAX_RUNGS, MOST_BUFFER, NO_CEILING, SETTLE_TIME, START_WITHIN } from "../generated";
+import { type Duration, type Grant, type Kbps, type Rung, div, shareOn } from "../plan";
+import { chooseRung } from "./abr/abr";
+import { Segment } from "./fetch/segment";
+import { ONE_RUNG } from "./paths/path";
+import type { Paths } from "./paths/set";
+import type { Aim } from "./playout/playhead";
 import type { Viewing } from "./viewing";
 
 export class Chooser {
@@ -25,6 +14,8 @@ export class Chooser {
   constructor(
     private readonly rungs: number,
     private readonly seed: number,
+    private readonly paths: Paths,
+    private readonly aim: Aim,
   ) {}
 
   disturb(now: Duration): void {
@@ -35,8 +26,20 @@ export class Chooser {
     return Math.max(1, Math.min(ladder.length, this.rungs || MAX_RUNGS)) - 1;
   }
 
-  choose(now: Duration, paths: Paths, v: Viewing, aim: Duration): Segment {
-    const [granted, ladder, inHand] = [paths.granted(now).grant, paths.ladder(), v.inHand(now)];
+  reconsider(now: Duration, v: Viewing, late: boolean): void {
+    if (!late && (v.inHand(now) >= div(2 * this.aim.at(now), 3) || this.paths.best === Grade.Down)) return;
+    v.segments.forEach(({ rung }, i) => {
+      if (v.start(i) < v.next || rung === 0) return;
+      const fresh = this.choose(now, v, i, late);
+      if (fresh.rung >= rung) return;
+      v.set(i, fresh);
+      this.paths.outdate();
+    });
+  }
+
+  choose(now: Duration, v: Viewing, i: number, late: boolean): Segment {
+    const { paths } = this;
+    const [granted, ladder] = [paths.granted(now).grant, paths.ladder()];
     if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now }, v.weight);
     const grant = { ...granted, rung: Math.min(granted.rung, this.top(ladder)) };
     for (const { grade, status } of paths.all) {
@@ -44,18 +47,30 @@ export class Chooser {
       if (grade !== Grade.Down && plan.epoch !== 0 && now < born + GRANT_LIFE)
         grant.rung = Math.min(grant.rung, told.rung);
     }
-    let rung = Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung]));
-    if (!paths.planned()) {
-      rung = 0;
-    } else if (now >= this.settledAt) {
-      rung = steady(now, paths, v, grant, rung, aim);
-    } else if (paths.bring(SEGMENT_TIME) === 0) {
-      rung = 0;
-    } else if (inHand === 0) {
-      while (rung > 0 && firstBytes(v, ladder[rung]) > paths.bring(START_WITHIN)) rung--;
-    } else if (inHand < div(aim, 3) || drains(now, paths, v, grant, ladder[rung], aim)) {
-      rung = Math.max(0, rung - 1);
-    }
+    const [planned, settled, begun] = [paths.planned(), now >= this.settledAt, v.segments.at(i)];
+    const goesOn = begun && (planned || begun.parts[0].whole) && begun.rung < ladder.length;
+    const rung = chooseRung({
+      ladder,
+      weight: v.weight,
+      speed: v.speed,
+      room: planned ? Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung])) : 0,
+      floor: planned && settled ? Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1)) : 0,
+      settled,
+      paths: paths.reach(),
+      peak: paths.peak(),
+      granted: Math.ceil(ladder[grant.rung] / 2 ** v.speed),
+      sure: paths.dependable(grant, (rate) => v.weight.of(rate)),
+      most: paths.most((bitrate) => v.needs(bitrate)),
+      burst: paths.bring(START_WITHIN),
+      inHand: v.inHand(now),
+      aim: this.aim.at(now),
+      stalled: v.stalls + v.stalled(now),
+      lead: v.plays(now, v.start(i)) - now,
+      skip: v.lead,
+      parts: v.kept(i),
+      late,
+      begun: goesOn ? { rung: begun.rung, have: begun.parts.map(({ have }) => have) } : undefined,
+    });
     return new Segment({ rung, bitrate: ladder[rung], requested: now }, v.weight);
   }
 
@@ -69,46 +84,4 @@ export class Chooser {
     }
     return div(div(sum, Math.max(shares, 1)) + ((this.seed + div(now, MOST_BUFFER)) % ONE_RUNG), ONE_RUNG);
   }
-}
-
-/** The rung of a viewer that has settled, whose links have room for some rung. */
-function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Rung, aim: Duration): Rung {
-  const [ladder, inHand] = [paths.ladder(), v.inHand(now)];
-  let floor = Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1));
-  const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
-  const stalled = v.stalls + v.stalled(now) >= LEAVE_AFTER;
-  if (heavy && floor > room && floor === Math.min(grant.base, grant.rung) && inHand < div(3 * aim, 4)) floor--;
-  const granted = Math.ceil(ladder[grant.rung] / 2 ** v.speed);
-  const share = div(11 * granted, 10);
-  const carried = paths.peak() < div(7 * granted, 8) ? div(7 * paths.peak(), 8) : paths.peak();
-  for (let least = -PART_TIME; floor > 0; floor--) {
-    const needs = v.needs(ladder[floor]);
-    const wouldStall = heavy && needs > share && leftAfter(now, v, ladder[floor], share) < least;
-    const pathsShort = needs > carried && (stalled || inHand < div(aim, 2));
-    if (!pathsShort && !(floor > room && (stalled || wouldStall))) break;
-    least = Math.min(2 * PART_TIME, div(aim, 2));
-  }
-  let rung = Math.max(room, floor);
-  while (rung > floor && drains(now, paths, v, grant, ladder[rung], aim)) rung--;
-  return rung;
-}
-
-function drains(now: Duration, paths: Paths, v: Viewing, grant: Grant, bitrate: Kbps, aim: Duration): boolean {
-  return leftAfter(now, v, bitrate, paths.dependable(grant, v.weight)) < div(2 * aim, 3);
-}
-
-function leftAfter(now: Duration, v: Viewing, bitrate: Kbps, rate: Kbps): Duration {
-  return v.inHand(now) + SEGMENT_TIME - timeFor(Math.max(1, rate), bytesIn(v.needs(bitrate), SEGMENT_TIME));
-}
-
-/** Whether a segment that plays after some lead should begin again as a fresh one. */
-export function better(fresh: Segment, than: Segment, lead: Duration, inHand: Duration, paths: Paths): boolean {
-  if (fresh.rung >= than.rung) return false;
-  if (!than.parts[0].whole && !paths.planned()) return true;
-  const pressed = paths.all.some((a) => inHand <= REPAIR_TIME + 10 * a.status.roundTrip);
-  if (!pressed && paths.planned() && than.parts.some((part) => part.have !== 0)) return false;
-  const [then, now] = [than.afresh(fresh.choice), than].map((segment) => segment.lacks(div(paths.reach(), 2)));
-  const whole = than.afresh(than.choice).lacks(1).bytes;
-  if (inHand > 0 && paths.planned() && whole - now.bytes > now.bytes - then.bytes) return false;
-  return then.bytes < now.bytes && then.lead <= Math.max(lead - RESCUE_LEAD, now.lead);
 }

@@ -12,11 +12,14 @@ interface Shown {
 const keyOf = (name: string) =>
   new TextEncoder().encode(name).reduce((hash, byte) => Math.imul(hash ^ byte, 16777619) >>> 0, 2166136261);
 
+const millis = (span: Duration) => div(span + MILLISECOND / 2, MILLISECOND);
+
 class Tallied {
   startsAt = Infinity;
   until = Infinity;
   readonly played: Duration[] = [];
   ahead: Shown[] = [];
+  skipped: Duration = 0;
   passed = 0;
   ends = 0;
 
@@ -30,16 +33,15 @@ class Tallied {
     const [{ feed, sought, from }, at] = [this, Math.max(this.from, Math.min(now, this.until))];
     const played = [...this.played];
     for (const s of this.ahead) played[s.rung] -= Math.max(0, s.until - Math.max(s.from, at));
+    const start = Math.min(this.startsAt, at) - from;
+    const waited = played.reduce((rest, span) => rest - span, at - from);
     return {
       feed,
       sought,
       ended: this.until <= now,
-      waitedMs: div(
-        played.reduce((waited, span) => waited - span, at - from),
-        MILLISECOND,
-      ),
-      startMs: div(Math.min(this.startsAt, at) - from, MILLISECOND),
-      playedMs: played.map((span) => div(span, MILLISECOND)),
+      waitedMs: millis(Math.max(waited, start + this.skipped)),
+      startMs: millis(start),
+      playedMs: played.map(millis),
     };
   }
 }
@@ -62,10 +64,11 @@ export class Tallier {
     if (this.viewings.push(new Tallied(keyOf(feed), sought, at)) > MAX_TALLIED) this.forget();
   }
 
-  play(now: Duration, s: Shown): void {
+  play(now: Duration, s: Shown, skipped: Duration): void {
     if (s.until <= s.from) return;
     const v = this.viewings.at(-1)!;
     while (s.rung >= v.played.length) v.played.push(0);
+    v.skipped += skipped;
     v.played[s.rung] += s.until - s.from;
     [v.startsAt, v.ahead] = [Math.min(v.startsAt, s.from), [...v.ahead.filter(({ until }) => until > now), s]];
   }

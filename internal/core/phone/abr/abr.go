@@ -1,0 +1,140 @@
+// Package abr chooses a segment's rung. It forecasts the buffer for each, and takes the highest that is granted and safe.
+//
+// Three loops act on a viewer's bitrate, and each owns one question:
+//
+//   - The plan says what is fair, and follows a change within about a second.
+//   - The links say what they have room for just now. Their ceilings follow heavy scenes and drained buffers within a slot.
+//   - The phone says what would keep its own fan waiting: once a segment, and again until that begins to play if it is in trouble.
+//
+// So the phone only ever goes under the other two. Above its floor, which is promise 5, a rung must be safe at the rate that the phone can
+// depend on. From the floor down, a rung is given up only if it is unsafe at the best rate that the phone can hope for.
+// journal/one-choice-of-rung.md has what each rule buys.
+package abr
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	// StartWithin is how long a fan who is waiting may wait for the bytes of a key frame, and for those ahead of them.
+	StartWithin = 45 * time.Millisecond
+	// bearable is the stall after which a live viewing gives a segment up.
+	bearable = plan.Slot
+	// inGoodTime leaves a segment that begins again the time for a rescue.
+	inGoodTime = 3 * proto.RepairTime
+)
+
+// Situation is all that a choice is made from.
+type Situation struct {
+	Ladder plan.Ladder
+	Weight Weight
+	Speed  plan.Speed
+	// Room is the highest granted rung that the links have room for. Floor is the grant's, once the viewer has Settled, and 0 before.
+	Room, Floor plan.Rung
+	Settled     bool
+	Rates
+	// InHand is for how long the viewing can play on with what it has, and Aim what that should be.
+	InHand, Aim time.Duration
+	// Stalled is how long the fan has waited during the segment that is playing.
+	Stalled time.Duration
+	// The segment plays after Lead and has so many Parts. After a seek its first Skip of media time is needed at once.
+	Lead, Skip time.Duration
+	Parts      int
+	// Begun is nil unless it already has a rung. Late says that a part is overdue, or has lost its path.
+	Late  bool
+	Begun *Begun
+}
+
+// Rates is what the phone's paths carry together.
+type Rates struct {
+	// Paths is their measured rate, and Peak the same but for passing dips. Neither counts how full the links are.
+	Paths, Peak plan.Kbps
+	// Granted is what the plan has set aside. Given the links' ceilings, the phone can depend on Sure, and hope for Most.
+	Granted, Sure, Most plan.Kbps
+	// Burst is how many bytes can come in StartWithin.
+	Burst int
+}
+
+// Begun is a rung, and what has come of each part.
+type Begun struct {
+	Rung plan.Rung
+	Have [media.Parts]media.Slices
+}
+
+// Choose returns the rung. One that has been begun is only ever lowered.
+func Choose(s *Situation) plan.Rung {
+	fresh := Begun{Rung: max(s.Room, s.Floor)}
+	for fresh.Rung > s.Floor && !s.safe(&fresh) {
+		fresh.Rung--
+	}
+	for fresh.Rung > 0 && fresh.Rung <= s.Floor && !s.possible(&fresh) {
+		fresh.Rung--
+	}
+	if s.Begun != nil && (fresh.Rung >= s.Begun.Rung || !s.worthBeginning(&fresh)) {
+		return s.Begun.Rung
+	}
+	return fresh.Rung
+}
+
+// safe tells whether a rung will come in time, and leave two thirds of the aim in hand.
+func (s *Situation) safe(b *Begun) bool {
+	if s.InHand == 0 {
+		bitrate, skipped := s.Ladder[b.Rung], int(s.Skip/media.PartTime)
+		return media.UsualBytes(bitrate, 0, media.AllSlices)+skipped*media.UsualBytes(bitrate, 1, media.AllSlices) <= s.Burst
+	}
+	// Until the viewer has settled its rates may be guesses. So it heeds jammed links and a short buffer, whatever they say.
+	if !s.Settled && (s.Burst == 0 || b.Rung == s.Room && s.InHand < s.Aim/3) {
+		return false
+	}
+	f := s.forecast(b, s.Sure)
+	return f.lead <= s.InHand && f.left >= s.Aim*2/3
+}
+
+// possible tells whether the paths and the links might carry a rung that the viewer is promised.
+func (s *Situation) possible(b *Begun) bool {
+	peak := s.Peak
+	if peak < s.Granted*7/8 { // the paths are fading faster than the plan follows, and their rates lag too
+		peak = peak * 7 / 8
+	}
+	if s.forecast(b, peak).left < min(s.InHand, s.Aim/2) {
+		return false
+	}
+	// Ceilings also keep room to refill buffers, so the phone follows them under its floor only for a stall. It then goes far enough to have none.
+	var least time.Duration
+	if b.Rung < s.Floor {
+		least = 2 * media.PartTime
+	}
+	share := s.Granted * 11 / 10 // links are not booked to the full
+	return b.Rung <= s.Room || s.Stalled < bearable && s.forecast(b, share).left >= min(s.InHand, least)
+}
+
+// worthBeginning tells whether the segment should begin again at a lower rung. That is so if it would otherwise stall for long, even at the best
+// rate. It is also so after a late part, if that saves more bytes than it throws away, and is no later at half of the paths' rate.
+func (s *Situation) worthBeginning(fresh *Begun) bool {
+	if s.forecast(s.Begun, s.Most).lead > max(s.Lead, s.forecast(fresh, s.Most).lead)+bearable {
+		return true
+	}
+	goingOn, afresh := s.forecast(s.Begun, s.Paths/2), s.forecast(fresh, s.Paths/2)
+	saved, thrown := goingOn.bytes-afresh.bytes, s.forecast(&Begun{Rung: s.Begun.Rung}, s.Paths).bytes-goingOn.bytes
+	return s.Late && saved > 0 && (thrown <= saved || s.InHand == 0) && afresh.lead <= max(s.Lead-inGoodTime, goingOn.lead)
+}
+
+// forecast is how a segment would go. So many bytes are yet to come. They must begin to by lead before it plays, and leave so much in hand.
+type forecast struct {
+	bytes      int
+	lead, left time.Duration
+}
+
+func (s *Situation) forecast(b *Begun, rate plan.Kbps) (f forecast) {
+	var plays time.Duration
+	for i := range s.Parts {
+		f.bytes += s.Weight.Bytes(s.Ladder[b.Rung], i, ^b.Have[i])
+		f.lead, plays = max(f.lead, rate.Time(f.bytes)-plays), plays+s.Speed.Stretch(media.PartTime)
+	}
+	f.left = s.InHand + plays - rate.Time(f.bytes)
+	return f
+}

@@ -1,0 +1,35 @@
+package abr
+
+import (
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Weights are in percent. No encoder makes a part of over mostWeight, so that can only come of a link's false ladder.
+const nominal, mostWeight = 100, 2000
+
+// Weight says, for each index, by how much the viewing's last such part was over its usual length. A scene lasts for several segments,
+// so the next is taken to be as heavy. It is never taken to be light, since a light scene ends without warning.
+type Weight [media.Parts]int
+
+// See goes by a signed header.
+func (w *Weight) See(h *media.Header, ladder plan.Ladder) {
+	if h.Bytes > 0 && int(h.Ref.Rung) < len(ladder) {
+		usual := media.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices)
+		w[h.Index] = min(nominal*h.Bytes/max(usual, 1), mostWeight) - nominal
+	}
+}
+
+// Of is what a nominal rate really comes to. The first part is usually as long as two.
+func (w *Weight) Of(rate plan.Kbps) plan.Kbps {
+	over := w[0]
+	for _, part := range w {
+		over += part
+	}
+	return rate * plan.Kbps(nominal+max(over, 0)/(media.Parts+1)) / nominal
+}
+
+// Bytes is about how long some slices of a part are at a bitrate.
+func (w *Weight) Bytes(bitrate plan.Kbps, index int, some media.Slices) int {
+	return media.UsualBytes(bitrate, index, some) * (nominal + max(w[index], 0)) / nominal
+}

@@ -1,0 +1,105 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/paths"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A phone does not guess when a piece will come. It knows when the piece must be there, and waits for as long as another path
+// could still bring it. It then asks that path as well, and takes whichever comes first, so a false alarm costs only some bytes.
+// The late path is benched for a slot, and its later parts are dealt again. A link that is merely busy is not benched unless one has helped.
+//
+// If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
+// link says that it would serve the part at once, and clearly sooner than the first. That does not hold for a part that has strayed
+// to a link with next to none of the split. The link that the plan meant it for has room for it, and is asked as soon as its path is idle.
+
+const (
+	// rescueLead is the most time that is kept for a rescue, besides that of the bytes: a round trip, and two lost packets.
+	rescueLead = 3 * proto.RepairTime
+	// A part has strayed if another link has over so many times the share of the one that owes it.
+	strayed = 8
+)
+
+// debt is the first part that one path alone owes slices of.
+type debt struct {
+	segment *Segment // nil if there is none
+	at      media.Position
+	slices  media.Slices
+	overdue time.Duration
+}
+
+// debtOf gives a path two thirds of the time that it had, or all but the lead for a rescue if that is more. It never gives less than
+// twice what a round trip and the part's bytes should take.
+func (b *Buffer) debtOf(now time.Duration, a *paths.Path) debt {
+	for at, s := range b.pending {
+		p := &s.Parts[at.Index()]
+		if alone := p.owed[a.Slot] &^ p.owedExcept(a.Slot); alone != 0 {
+			reach, plays := b.paths.Reach(), b.Plays(now, at)
+			since := max(p.dealt, min(b.Feed.FilmedAt(at+1), b.Due+b.Next.Until(at)))
+			needs := 2*(a.Status.RoundTrip+reach.Time(s.bytes(at, media.AllSlices))) + paths.Grace
+			lead := rescueLead + max(reach-a.Kbps(), a.Kbps()/4).Time(s.bytes(at, alone))
+			return debt{s, at, alone, max(since+min(needs, proto.SilentAfter), plays-min((plays-since)/3, lead))}
+		}
+	}
+	return debt{overdue: clock.Never}
+}
+
+// Rescue sees to the parts of paths that are down or late, and tells whether any was late.
+func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
+	now := c.Now
+	for _, a := range b.paths.All {
+		d, refuses := b.debtOf(now, a), false
+		for at, s := range b.pending { // whether it owes them alone or not, since the other path may refuse too
+			refuses = refuses || a.IsConnected() && s.Parts[at.Index()].owed[a.Slot] != 0 && !a.Serves(s.Rung, at.Index())
+		}
+		if refuses || a.OnProbation() || a.Grade == paths.Down && a.IsConnected() && b.paths.Best < paths.Down {
+			b.Withdraw(a, 0)
+			continue
+		}
+		if now < d.overdue {
+			continue
+		}
+		busy := a.Status.Slack < b.Plays(now, d.at)-now+rescueLead/2 && now < a.Heard+proto.MostQuiet
+		if a.Status.Viewing != b.Number || !busy && d.at < a.Status.Feed.End {
+			b.paths.Miss(c, a)
+		}
+		part, helper := &d.segment.Parts[d.at.Index()], b.helperFor(now, a, d, busy)
+		if helper != nil {
+			part.owed[helper.Slot], helper.Outdated = part.owed[helper.Slot]|d.slices, true
+			b.Withdraw(a, d.at+1)
+		} else {
+			part.dealt = now
+		}
+		late = true
+		if helper != nil || !busy && d.at < a.Status.Feed.End && !a.Status.Lacks {
+			b.paths.Bench(c, a)
+		}
+	}
+	return late
+}
+
+// helperFor is the fittest and fastest other path that can help with a debt, or nil.
+func (b *Buffer) helperFor(now time.Duration, late *paths.Path, d debt, busy bool) (best *paths.Path) {
+	lead, grant := b.Plays(now, d.at)-now, b.paths.Granted(now).Grant
+	for _, a := range b.paths.All {
+		sooner := a.Status.Slack >= lead && (!busy || a.Status.Slack >= late.Status.Slack+rescueLead/2)
+		able := a != late && a.Grade != paths.Down && a.MissedAt == 0 && a.Serves(d.segment.Rung, d.at.Index()) && b.debtOf(now, a).overdue > now
+		entitled := grant.On(a.Crosses) > strayed*grant.On(late.Crosses) && !a.Status.Overloaded && b.debtOf(now, a).segment == nil
+		if (sooner || entitled) && able && (best == nil || a.Grade < best.Grade || a.Grade == best.Grade && a.Kbps() > best.Kbps()) {
+			best = a
+		}
+	}
+	return best
+}
+
+// WatchDebts has the phone wake when the next debt is overdue.
+func (b *Buffer) WatchDebts(c *clock.Clock) {
+	now := c.Now
+	for _, a := range b.paths.All {
+		c.Reached(max(now+time.Millisecond, b.debtOf(now, a).overdue))
+	}
+}

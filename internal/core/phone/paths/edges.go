@@ -1,0 +1,312 @@
+package paths
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A shared link can be reached at any of the venue's edges, and the plan names the one that is to send on it. So a path follows that
+// sender, and leaves it for the backup if it fails. Every move is made in the same way: the path opens a second connection, its
+// standby, and changes over once that has been welcomed. Until then it keeps what it has, so no word of an edge can cost it a
+// connection that works. A standby subscribes to nothing, and is told only of changes of the sender.
+//
+// Silence alone shows a failed edge only after proto.SilentAfter, which is too long for a fan who has just tapped. So a path also dials when
+// a part is overdue, its edge is silent and no other path is good. It changes over if the silence outlasts TCP's repair of a lost packet.
+// A path that is well keeps no standby (journal/standby-connection.md).
+
+const (
+	// answerWithin is how long a first dial has to itself.
+	answerWithin = proto.MostQuiet
+	// shunFor is how long a path stays away from an edge that has sent it wrong bytes. The plan moves the link sooner, if most phones agree.
+	shunFor = 5 * plan.SegmentTime
+	// unhurried is the mean delay of a dial that can wait. It outlasts the slot by which edges may hear of one plan apart.
+	unhurried = 2 * plan.Slot
+	// waryFor is how long a path keeps a standby after its edge has missed a part, and the least time between two changes for that alone.
+	waryFor = 5 * plan.SegmentTime
+)
+
+// Route names one connection: the path, by its Reach's Link, and the edge that it leads to.
+type Route struct {
+	Link plan.LinkID
+	Edge plan.EdgeID
+}
+
+// leg is a path's connection to one edge, from its dial on.
+type leg struct {
+	edge plan.EdgeID
+	// Crosses is the link as plans name it, by the edge's last word. It changes when the phone roams.
+	Crosses plan.LinkID
+	dialer
+	connection
+}
+
+// steering is what a path keeps in order to choose its edge.
+type steering struct {
+	standby *leg
+	// placement is the one that it goes by, or nil.
+	placement *proto.Placement
+	// wantedAt is since when a standby has been wanted, if one is, and turn counts its dials since the path's own edge last answered.
+	wantedAt    time.Duration
+	wanted      bool
+	turn        int
+	wasStranded bool
+
+	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
+	waryUntil, hastyAt time.Duration
+
+	shunned      plan.EdgeID
+	shunnedUntil time.Duration
+}
+
+// Route names its connection.
+func (a *Path) Route() Route { return Route{a.Link, a.edge} }
+
+// legTo is nil if the path has no connection to an edge.
+func (a *Path) legTo(edge plan.EdgeID) *leg {
+	switch {
+	case a.edge == edge:
+		return &a.leg
+	case a.standby != nil && a.standby.edge == edge:
+		return a.standby
+	}
+	return nil
+}
+
+// find gives no leg for a route that the phone has left.
+func (ps *Set) find(r Route) (*Path, *leg) {
+	if a := ps.To(r.Link); a != nil {
+		return a, a.legTo(r.Edge)
+	}
+	return nil, nil
+}
+
+// welcome takes in a leg's first message. An edge knows a shared link by the phone's address, so its word on which one counts.
+func (a *Path) welcome(now time.Duration, l *leg, m *proto.Welcome) {
+	if (a.Shared || m.Link == a.Link) && len(m.Ladder) > 0 && l.stage != idle && l.stage != connected {
+		l.welcomed()
+		l.ladder, l.Status.RoundTrip, l.Crosses = m.Ladder, now-l.Heard, m.Link
+	}
+}
+
+// hearPlacement follows a leg's status. For a moment after a roam, two edges may each name the other. So the path goes by its own edge's
+// word, unless that is of a clearly older plan.
+func (a *Path) hearPlacement(l *leg) {
+	told := l.Status.Placement
+	if told == nil || !a.Shared {
+		return
+	}
+	l.Crosses = told.Link
+	if a.placement == nil || told.Born > a.placement.Born+unhurried || l != a.standby && told.Born >= a.placement.Born-unhurried {
+		a.placement = told
+	}
+}
+
+// hearStandby keeps what the path will need if it changes over.
+func (a *Path) hearStandby(now time.Duration, message proto.Message) {
+	switch s := a.standby; m := message.(type) {
+	case *proto.Welcome:
+		a.welcome(now, s, m)
+	case *proto.Cameras:
+		s.Cameras = m
+	case *proto.Latest:
+		s.Latest = slices.Clone(m.Statement)
+	case *proto.Status:
+		s.hearStatus(now, m)
+		a.hearPlacement(s)
+	}
+}
+
+// Steer grades the paths, and sees to the standbys of those to shared links.
+func (ps *Set) Steer(c *clock.Clock, watching bool) {
+	ps.Regrade(c, watching)
+	for _, a := range ps.All {
+		if a.Shared {
+			ps.steerOne(c, a, watching)
+		}
+	}
+}
+
+func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
+	failing, missed := a.failing(c, watching), a.MissedAt != 0 && ps.Best != Good
+	if missed {
+		a.waryUntil = a.MissedAt + waryFor
+	}
+	ready := a.standby != nil && a.standby.stage == connected
+	if ready && (failing || a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime))) {
+		ps.changeOver(c.Now, a)
+		ps.Regrade(c, watching)
+		failing = false
+	}
+	if !failing && !a.missesPlans() {
+		a.turn = 0
+	}
+	if a.stranded() && !a.wasStranded && a.standby != nil && a.standby.stage == idle { // it may have given up looking for plans
+		a.standby, a.turn = nil, 0
+	}
+	a.wasStranded = a.stranded()
+	delay, wanted := ps.standbyDelay(c, a, failing)
+	if wanted && !a.wanted {
+		a.wantedAt = c.Now
+	}
+	if a.wanted = wanted; wanted || a.standby != nil {
+		ps.dialStandby(c, a, failing || missed && a.MissedAt != 0, delay)
+	}
+}
+
+// dialStandby keeps to the best other edge, or tries each in turn if the path's own is failing, or if no edge has told it of a fresh plan.
+func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Duration) {
+	others := a.otherEdges(c.Now, ps.Config.Edges)
+	wanted := a.wanted && len(others) > 0
+	seeks := a.missesPlans() && (a.placement == nil || c.Now >= a.placement.Born+plan.GrantLife)
+	if s := a.standby; s != nil && (!wanted || !failing && !seeks && s.edge != others[0]) {
+		ps.Hangups, a.standby = append(ps.Hangups, Route{a.Link, s.edge}), nil
+	}
+	if wanted && a.standby == nil && c.Reached(a.wantedAt+a.spread(delay)) {
+		a.standby = &leg{edge: others[0], dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
+	}
+	s := a.standby
+	if s == nil {
+		return
+	}
+	if seeks && !failing && s.statusAt != 0 && s.missesPlans() {
+		pause := redialPause
+		if a.turn >= len(others) { // most likely there are no controllers, and every phone is looking
+			pause = waryFor
+		}
+		s.lost(c.Now, pause)
+		ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge})
+	}
+	if failing && s.stage == idle { // it may have been pausing for long, while the path was well
+		s.dialAt = min(s.dialAt, c.Now+s.spread(redialPause))
+	}
+	if s.giveUp(c, false) {
+		ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge})
+	}
+	if s.dial(c, &a.leg) {
+		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
+		ps.Dials = append(ps.Dials, Route{a.Link, s.edge})
+	}
+}
+
+// failing tells whether the path's edge does not answer, or answers wrongly.
+func (a *Path) failing(c *clock.Clock, watching bool) bool {
+	if a.stage != connected {
+		return a.failed || c.Reached(a.dialAt+answerWithin)
+	}
+	return a.blamed || watching && c.Reached(a.silentAt())
+}
+
+// Miss follows a part that is overdue for no known reason. If nothing has come from its edge either, on any link, that edge may have failed.
+func (ps *Set) Miss(c *clock.Clock, late *Path) {
+	lives := func(a *Path) bool { return a.edge == late.edge && c.Now < a.Heard+2*a.Status.RoundTrip+Grace }
+	if !late.Shared || late.Status.Overloaded || late.Status.Granted.Grant.Waiting || slices.ContainsFunc(ps.All, lives) {
+		return
+	}
+	for _, a := range ps.All {
+		if a.edge == late.edge && a.stage == connected {
+			a.MissedAt = cmp.Or(a.MissedAt, c.Now)
+		}
+	}
+	ps.Regrade(c, true)
+	c.Reached(c.Now + time.Millisecond) // to steer
+}
+
+// belongsAt tells whether the plan has an edge send on the path's link, and the path is willing.
+func (a *Path) belongsAt(now time.Duration, edge plan.EdgeID) bool {
+	return a.placement != nil && a.placement.Edge == edge && !a.shuns(now, edge)
+}
+
+// prefers tells whether a standby's edge is the sender, by its own word too, or has the video that the path's own lacks.
+func (a *Path) prefers(now time.Duration, s *leg) bool {
+	sends := s.Status.Placement != nil && s.Status.Placement.Edge == s.edge
+	return s.statusAt != 0 && !s.stranded() && (a.belongsAt(now, s.edge) && sends || a.stranded())
+}
+
+func (a *Path) shuns(now time.Duration, edge plan.EdgeID) bool {
+	return edge == a.shunned && now < a.shunnedUntil
+}
+
+// standbyDelay tells whether the path wants a standby, and about how long it can wait for one. When an edge fails, a third of the hall
+// may dial at once, so those who have other paths let the rest go first.
+func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Duration, wanted bool) {
+	astray := a.placement != nil && a.placement.Edge != a.edge && slices.Contains(ps.Config.Edges, a.placement.Edge) &&
+		(a.placement.Edge != a.shunned || c.Reached(a.shunnedUntil))
+	switch {
+	case (failing || astray) && ps.Best == Good:
+		return redialPause, true
+	case failing || astray || !c.Reached(a.waryUntil):
+		return 0, true
+	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
+		return unhurried / 2, true
+	}
+	// If no path hears plans, one is enough to look for them.
+	first := slices.IndexFunc(ps.All, func(other *Path) bool { return other.stage == connected })
+	return unhurried, a.missesPlans() && (a == ps.All[first] || a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans))
+}
+
+// missesPlans tells whether the leg's edge has lost the controllers. It then cannot say who has its link now.
+func (l *leg) missesPlans() bool { return l.stage == connected && !l.hearsPlans() }
+
+// stranded tells whether the leg's edge asks to be left, as when it has lost the origins, and no plan can see to that.
+func (l *leg) stranded() bool { return l.missesPlans() && l.Status.Draining }
+
+func (l *leg) hearsPlans() bool {
+	return l.Status.Placement != nil && l.statusAt < l.Status.Placement.Born+plan.GrantLife
+}
+
+// otherEdges lists those that a standby could go to: first the sender, then the backup, and a shunned one last.
+func (a *Path) otherEdges(now time.Duration, all []plan.EdgeID) []plan.EdgeID {
+	rank := func(edge plan.EdgeID) int {
+		switch {
+		case a.shuns(now, edge):
+			return 3
+		case a.belongsAt(now, edge):
+			return 0
+		case a.placement != nil && a.placement.Backup == edge:
+			return 1
+		}
+		return 2
+	}
+	own := slices.Index(all, a.edge)
+	others := slices.Concat(all[own+1:], all[:max(own, 0)])
+	slices.SortStableFunc(others, func(x, y plan.EdgeID) int { return rank(x) - rank(y) })
+	return others
+}
+
+// changeOver makes the standby the path's connection.
+func (ps *Set) changeOver(now time.Duration, a *Path) {
+	if a.blamed {
+		a.shunned, a.shunnedUntil, a.probe, a.blamed = a.edge, now+shunFor, nil, false
+		ps.fetcher.Disown(a) // or the new edge would be blamed for them
+	}
+	if a.MissedAt != 0 {
+		a.hastyAt = now + waryFor
+	}
+	a.waryUntil = 0
+	ps.hangUp(a)
+	a.leg, a.standby, a.wanted, a.benchedUntil = *a.standby, nil, false, 0
+	a.Heard, a.hadAt, a.Outdated = now, now, true
+	a.forgetViewing()
+	a.hearPlacement(&a.leg)
+}
+
+// isTwin tells whether an earlier path crosses the same link, as when a phone has two addresses on one radio. The two would carry no more
+// than one. Only one edge's word on its own connections counts, so that no edge can take another's out of use.
+func (ps *Set) isTwin(a *Path) bool {
+	return slices.ContainsFunc(ps.All[:slices.Index(ps.All, a)], func(first *Path) bool {
+		return first.edge == a.edge && first.Crosses == a.Crosses && (first.Grade != Down || first.Rests)
+	})
+}
+
+// UnknownEdge tells whether the plan names an edge that is not in the Config.
+func (ps *Set) UnknownEdge() bool {
+	known := ps.Config.Edges
+	return slices.ContainsFunc(ps.All, func(a *Path) bool {
+		return a.placement != nil && (!slices.Contains(known, a.placement.Edge) || !slices.Contains(known, a.placement.Backup))
+	})
+}

@@ -1,0 +1,81 @@
+package paths
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// These are what the paths carry together.
+
+// Reach is what the paths that are not down carry together.
+func (ps *Set) Reach() (kbps plan.Kbps) {
+	for _, a := range ps.All {
+		if a.Grade != Down {
+			kbps += a.Kbps()
+		}
+	}
+	return kbps
+}
+
+// Peak is reach, but for passing dips.
+func (ps *Set) Peak() (kbps plan.Kbps) {
+	for _, a := range ps.All {
+		if a.Grade != Down {
+			kbps += max(a.high, a.Kbps())
+		}
+	}
+	return kbps
+}
+
+// Most is the best that a viewing can hope for: each path's peak, or else the rung that its link has room for, rounded up.
+func (ps *Set) Most(needs func(bitrate plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
+	ladder := ps.Ladder()
+	for _, a := range ps.All {
+		switch room := plan.Rung((a.Status.Ceiling + proto.CeilingAt(1) - 1) / proto.CeilingAt(1)); {
+		case a.Grade == Down:
+		case room < ladder.Top():
+			kbps += min(max(a.high, a.Kbps()), needs(ladder[room]))
+		default:
+			kbps += max(a.high, a.Kbps())
+		}
+	}
+	return max(1, kbps)
+}
+
+// Dependable is what the phone can count on, with a grant and a picture of some weight. A link that is short of room has its own
+// ceiling for the phone's share, and little to give beyond that, however fast the path to it is.
+func (ps *Set) Dependable(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
+	for _, a := range ps.All {
+		switch {
+		case a.Grade == Down:
+		case a.jammed() || a.Status.Ceiling < proto.CeilingAt(g.Rung):
+			kbps += min(a.Kbps(), weigh(g.On(a.Crosses))*3/2)
+		default:
+			kbps += a.Kbps()
+		}
+	}
+	return max(1, kbps)
+}
+
+// Bring is about how many bytes of a key frame above the lowest rung could be had within some time, behind what is already queued on the paths.
+func (ps *Set) Bring(within time.Duration) (bytes int) {
+	for _, a := range ps.All {
+		if a.Grade != Down && !a.jammed() && a.Status.Planned {
+			bytes += a.Kbps().Bytes(max(within-a.Status.RoundTrip+a.leastRoundTrip, within/4))
+		}
+	}
+	return bytes
+}
+
+// Planned tells whether any link will begin a segment above the lowest rung. Paths that crawl beside better ones do not count for that.
+func (ps *Set) Planned() bool {
+	var kbps plan.Kbps
+	for _, a := range ps.All {
+		if a.Grade != Down && a.Status.Planned {
+			kbps += a.Kbps()
+		}
+	}
+	return kbps > 0 && (2*kbps >= ps.Reach() || kbps >= ps.Ladder()[0])
+}

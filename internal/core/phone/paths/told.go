@@ -1,0 +1,77 @@
+package paths
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// Nothing that a link says is signed. Where links differ, these take the word that no one link can do harm with.
+
+// missingAfter is longer than a link that has just started takes to hear from the origins.
+const missingAfter = 8 * time.Second
+
+// Ladder is the shortest that any link has told of, so every link has each of its rungs. Of equals it is the lowest, since
+// a false high one would have the phone wait long for every part.
+func (ps *Set) Ladder() (shortest plan.Ladder) {
+	for _, a := range ps.All {
+		if shortest == nil || a.ladder != nil && cmp.Or(len(a.ladder)-len(shortest), slices.Compare(a.ladder, shortest)) < 0 {
+			shortest = a.ladder
+		}
+	}
+	return shortest
+}
+
+// Granted is the youngest fresh grant, and zero if there is none. It goes by age and not by the plan's number, since epochs
+// start again when a venue is founded again.
+func (ps *Set) Granted(now time.Duration) (best proto.Granted) {
+	for _, a := range ps.All {
+		if g := &a.Status.Granted; g.Plan.Epoch != 0 && now < g.Born+plan.GrantLife && (best.Plan.Epoch == 0 || g.Born > best.Born) {
+			best = *g
+		}
+	}
+	for _, a := range ps.All { // a link that has lowered its declaration tells its own share shrunk, which the others cannot know
+		if own := a.Status.Granted.Grant.On(a.Crosses); a.Status.Granted.Plan == best.Plan && own < best.Grant.On(a.Crosses) {
+			best.Grant.Split = slices.Clone(best.Grant.Split)
+			best.Grant.Split[slices.IndexFunc(best.Grant.Split, func(s plan.Share) bool { return s.Link == a.Crosses })].Kbps = own
+		}
+	}
+	return best
+}
+
+// Answered tells whether every link that works, or is about to, has spoken of the viewing's feed.
+func (ps *Set) Answered() bool {
+	return !slices.ContainsFunc(ps.Used(), func(a *Path) bool {
+		return a.stage == handshaking || a.Grade != Down && (a.Status.Feed.Take == 0 || a.Statements != nil)
+	})
+}
+
+// AllLack tells whether every link in reach says that it lacks the viewing's take, and has for missingAfter.
+func (ps *Set) AllLack(now time.Duration) bool {
+	return len(ps.All) > 0 && !slices.ContainsFunc(ps.Used(), func(a *Path) bool { return !a.Status.Lacks || now < a.hadAt+missingAfter })
+}
+
+// AllBlank is allLack for a tap that has no take. Links name none for a camera that has stopped either, but they still list that.
+func (ps *Set) AllBlank(now time.Duration, name media.ID) bool {
+	named := func(c proto.Camera) bool { return c.Feed == name.Feed && (name.Take == 0 || c.Take == name.Take) }
+	return len(ps.All) > 0 && !slices.ContainsFunc(ps.Used(), func(a *Path) bool {
+		return a.blankSince == 0 || now < a.blankSince+missingAfter || a.Cameras == nil || slices.ContainsFunc(a.Cameras.Takes, named)
+	})
+}
+
+// Filming tells whether any link says that a take is still being filmed.
+func (ps *Set) Filming(now time.Duration, take media.Take) bool {
+	return slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Status.Feed.Take == take && now < a.Status.Feed.EndAt+proto.SilentAfter })
+}
+
+// LiveDelay is the venue's setting, and 0 if no link has told it. It is the longest that any tells, since a short one costs stalls.
+func (ps *Set) LiveDelay() (longest time.Duration) {
+	for _, a := range ps.All {
+		longest = max(longest, a.Status.LiveDelay)
+	}
+	return longest
+}

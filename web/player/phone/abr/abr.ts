@@ -1,0 +1,76 @@
+// Chooses a segment's rung, as in abr.go.
+import { ALL_SLICES, BEARABLE, IN_GOOD_TIME, PART_TIME, type Speed } from "../../generated";
+import { type Slices, usualBytes, without } from "../../media";
+import { type Duration, type Kbps, type Rung, div, stretch, timeFor } from "../../plan";
+import type { Weight } from "./weight";
+
+export interface Situation {
+  ladder: Kbps[];
+  weight: Weight;
+  speed: Speed;
+  room: Rung;
+  floor: Rung;
+  settled: boolean;
+  paths: Kbps;
+  peak: Kbps;
+  granted: Kbps;
+  sure: Kbps;
+  most: Kbps;
+  burst: number;
+  inHand: Duration;
+  aim: Duration;
+  stalled: Duration;
+  lead: Duration;
+  skip: Duration;
+  parts: number;
+  late: boolean;
+  begun?: Begun;
+}
+
+interface Begun {
+  rung: Rung;
+  have?: Slices[];
+}
+
+export function chooseRung(s: Situation): Rung {
+  let rung = Math.max(s.room, s.floor);
+  while (rung > s.floor ? !safe(s, rung) : rung > 0 && !possible(s, rung)) rung--;
+  return s.begun && (rung >= s.begun.rung || !worthBeginning(s, s.begun, rung)) ? s.begun.rung : rung;
+}
+
+function safe(s: Situation, rung: Rung): boolean {
+  const usual = (index: number) => usualBytes(s.ladder[rung], index, ALL_SLICES);
+  if (s.inHand === 0) return usual(0) + div(s.skip, PART_TIME) * usual(1) <= s.burst;
+  if (!s.settled && (s.burst === 0 || (rung === s.room && s.inHand < div(s.aim, 3)))) return false;
+  const { lead, left } = forecast(s, { rung }, s.sure);
+  return lead <= s.inHand && left >= div(2 * s.aim, 3);
+}
+
+function possible(s: Situation, rung: Rung): boolean {
+  const leaves = (rate: Kbps, least: Duration) => forecast(s, { rung }, rate).left >= Math.min(s.inHand, least);
+  if (!leaves(s.peak < div(7 * s.granted, 8) ? div(7 * s.peak, 8) : s.peak, div(s.aim, 2))) return false;
+  return (
+    rung <= s.room || (s.stalled < BEARABLE && leaves(div(11 * s.granted, 10), rung < s.floor ? 2 * PART_TIME : 0))
+  );
+}
+
+function worthBeginning(s: Situation, begun: Begun, rung: Rung): boolean {
+  if (forecast(s, begun, s.most).lead > Math.max(s.lead, forecast(s, { rung }, s.most).lead) + BEARABLE) return true;
+  const [goingOn, afresh, whole] = [begun, { rung }, { rung: begun.rung }].map((b) => forecast(s, b, div(s.paths, 2)));
+  const [saved, thrown] = [goingOn.bytes - afresh.bytes, whole.bytes - goingOn.bytes];
+  return (
+    s.late &&
+    saved > 0 &&
+    (thrown <= saved || s.inHand === 0) &&
+    afresh.lead <= Math.max(s.lead - IN_GOOD_TIME, goingOn.lead)
+  );
+}
+
+function forecast(s: Situation, { rung, have }: Begun, rate: Kbps): { bytes: number; lead: Duration; left: Duration } {
+  let [bytes, lead, plays] = [0, 0, 0];
+  for (let i = 0; i < s.parts; i++) {
+    bytes += s.weight.bytes(s.ladder[rung], i, without(ALL_SLICES, have?.[i] ?? 0));
+    [lead, plays] = [Math.max(lead, timeFor(rate, bytes) - plays), plays + stretch(s.speed, PART_TIME)];
+  }
+  return { bytes, lead, left: s.inHand + plays - timeFor(rate, bytes) };
+}

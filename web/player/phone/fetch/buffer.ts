@@ -1,0 +1,177 @@
+// What one viewing is fetching, or has yet to play, as in buffer.go.
+import {
+  ALL_SLICES,
+  FEW_PARTS,
+  Grade,
+  MAX_WISHES,
+  MOST_BUFFER,
+  PART_TIME,
+  SEGMENT_TIME,
+  type Speed,
+  type Status,
+  type Subscription,
+} from "../../generated";
+import { type Header, type Keys, readHeader } from "../../header";
+import { fits } from "../../joiner";
+import { type Position, indexOf, positionOf, seqOf } from "../../media";
+import { type Duration, type Kbps, shareOn, stretch } from "../../plan";
+import type { FromLink } from "../../proto";
+import { Weight } from "../abr/weight";
+import type { Clock } from "../clock";
+import { filmedAt } from "../feed";
+import type { Path } from "../paths/path";
+import type { Paths } from "../paths/set";
+import { Playhead } from "../playout/playhead";
+import type { Choice, Fetch, Segment } from "./segment";
+
+export class PartBuffer extends Playhead {
+  segments: Segment[] = [];
+  undealt = false;
+  weight = new Weight();
+  private blind: Choice[] = [];
+
+  constructor(
+    due: Duration,
+    speed: Speed,
+    public number: number,
+    private readonly feedName: string,
+    readonly paths: Paths,
+  ) {
+    super(due, speed);
+  }
+
+  get hasNext(): boolean {
+    return this.segments.length > 0 && this.segments[0].parts[indexOf(this.next)].whole;
+  }
+
+  /** Moves past the playhead's part, and returns when that plays. */
+  pass(now: Duration): Duration {
+    const plays = this.step(now, this.segments[0].parts[indexOf(this.next)].header!.bytes === 0);
+    if (indexOf(this.next) === 0) this.segments.shift();
+    return plays;
+  }
+
+  /** Moves to the start of a seq. */
+  skip(seq: number): true {
+    this.segments = seq > seqOf(this.next) ? this.segments.slice(seq - seqOf(this.next)) : [];
+    this.undealt ||= this.cut !== 0;
+    this.jump(seq);
+    return true;
+  }
+
+  tapAgain(): true {
+    [this.number, this.blind] = [this.number + 1, []];
+    return this.skip(0);
+  }
+
+  needs(bitrate: Kbps): Kbps {
+    return this.weight.of(Math.ceil(bitrate / 2 ** this.speed));
+  }
+
+  /** The parts that the player has not been given, in order. */
+  pending(): { at: Position; segment: Segment; part: Fetch }[] {
+    return this.segments
+      .flatMap((segment, i) => segment.parts.map((part, index) => ({ at: this.start(i) + index, segment, part })))
+      .filter(({ at }) => at >= this.next && this.leftOut(at + 1) === this.leftOut(at));
+  }
+
+  find(h: Header, sender: Status): Fetch | undefined {
+    const segment = this.segments[h.seq - seqOf(this.next)];
+    const mine = h.feed === this.feedName && h.take === this.feed.take;
+    if (!mine || positionOf(h.seq, h.index) < this.next || segment?.rung !== h.rung) return undefined;
+    const tap = this.blind.find(({ rung }) => rung === segment.rung);
+    if (tap && sender.feed.start === h.seq && h.seq > 0) {
+      segment.choice = { ...segment.choice, requested: tap.requested };
+    }
+    return segment.parts[h.index];
+  }
+
+  inHand(now: Duration): Duration {
+    const end =
+      this.pending().find(({ part }) => !part.whole)?.at ?? Math.max(this.next, this.start(this.segments.length));
+    return Math.max(0, this.plays(now, end) - now);
+  }
+
+  playable(c: Clock): Fetch | undefined {
+    const part = this.segments[0]?.parts[indexOf(this.next)];
+    if (!part?.whole) return undefined;
+    return indexOf(this.next) > 0 || this.segments[0].final(this.paths.ladder()) || c.reached(this.due - PART_TIME)
+      ? part
+      : undefined;
+  }
+
+  private idles(now: Duration): boolean {
+    if (this.segments.length !== 1 || !this.started || this.undealt) return false;
+    if (now <= filmedAt(this.feed, this.start(1) + 1)) return false;
+    const [{ parts, choice }, { grant }] = [this.segments[0], this.paths.granted(now)];
+    return this.paths.all.some(
+      (a) =>
+        a.grade !== Grade.Down &&
+        3 * shareOn(grant, a.crosses) > choice.bitrate &&
+        parts.every((part) => part.owed[a.slot] === 0),
+    );
+  }
+
+  wantsAnother(c: Clock): boolean {
+    const [n, lacking] = [this.segments.length, this.pending().filter(({ part }) => !part.whole).length];
+    return (
+      n < MAX_WISHES &&
+      (lacking <= FEW_PARTS || this.idles(c.now)) &&
+      c.reached(
+        this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
+      ) &&
+      c.reached(filmedAt(this.feed, this.start(n)) - SEGMENT_TIME / 2)
+    );
+  }
+
+  set(i: number, segment: Segment): void {
+    if (this.feed.take === 0) this.blind.push(segment.choice);
+    [this.segments[i], this.undealt] = [segment, true];
+  }
+
+  withdraw(a: Path, from: Position): void {
+    for (const { at, part } of this.pending()) {
+      if (at >= from && part.owed[a.slot] !== 0) [part.owed[a.slot], a.outdated, this.undealt] = [0, true, true];
+    }
+  }
+
+  disown(a: Path): void {
+    for (const { part } of this.pending()) {
+      if (part.whole || ![...part.pieces, ...(part.doubted ?? [])].some(({ link }) => link === a.link)) continue;
+      [part.header, part.pieces, part.have, part.doubted, this.undealt] = [undefined, [], 0, undefined, true];
+    }
+  }
+
+  takePiece(
+    now: Duration,
+    from: Path,
+    { slices, video, signed }: Extract<FromLink, { type: "piece" }>,
+    keys: Keys,
+  ): void {
+    const [piece, header] = [{ link: from.link, slices, video }, readHeader(signed)];
+    const probing = from.probe !== undefined;
+    if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece, keys))) return from.blame(now);
+    const part = this.find(header, from.status);
+    if (!part || probing || !part.wants(piece, from)) return;
+    if (!part.vouched(header, keys)) return from.blame(now);
+    this.weight = this.weight.see(header, this.paths.ladder());
+    part.take(header, piece, from, this.paths);
+    if (part.have !== ALL_SLICES) return;
+    for (const link of part.check()) this.paths.to(link)?.blame(now);
+    part.done = now;
+    this.undealt ||= !part.whole;
+  }
+
+  wishes(now: Duration, a: Path): Subscription["wishes"] {
+    return this.segments.flatMap(({ rung, parts }, i) => {
+      const wish = {
+        seq: seqOf(this.start(i)),
+        rung,
+        plays: this.plays(now, this.start(i)),
+        slices: parts.map((part) => part.owed[a.slot]),
+      };
+      a.try(wish, i === 0);
+      return wish.slices.some(Boolean) ? wish : [];
+    });
+  }
+}

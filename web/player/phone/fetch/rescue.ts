@@ -1,0 +1,113 @@
+// Asks a second path for a part that is late, as in rescue.go.
+import {
+  ALL_SLICES,
+  GRACE,
+  Grade,
+  MOST_QUIET,
+  PART_TIME,
+  RESCUE_LEAD,
+  SILENT_AFTER,
+  SLOT,
+  STRAYED,
+} from "../../generated";
+import { type Position, type Slices, indexOf, union, without } from "../../media";
+import { type Duration, MILLISECOND, type Rung, div, shareOn, timeFor } from "../../plan";
+import type { Clock } from "../clock";
+import { filmedAt } from "../feed";
+import { miss } from "../paths/edges";
+import type { Path } from "../paths/path";
+import type { Paths } from "../paths/set";
+import type { PartBuffer } from "./buffer";
+import type { Fetch } from "./segment";
+
+/** The first part that one path alone owes slices of. */
+interface Debt {
+  part: Fetch;
+  rung: Rung;
+  at: Position;
+  slices: Slices;
+  overdue: Duration;
+}
+
+export class Rescuer {
+  constructor(
+    private readonly clock: Clock,
+    private readonly v: PartBuffer,
+    private readonly paths: Paths,
+  ) {}
+
+  /** Tells whether any path was late. */
+  rescue(): boolean {
+    const { clock, v, paths } = this;
+    let late = false;
+    for (const a of paths.all) {
+      const d = this.debtOf(a);
+      const refuses =
+        a.connected &&
+        v.pending().some(({ at, segment, part }) => part.owed[a.slot] !== 0 && !a.serves(segment.rung, indexOf(at)));
+      if (refuses || a.probe || (a.grade === Grade.Down && a.connected && paths.best < Grade.Down)) {
+        v.withdraw(a, 0);
+        continue;
+      }
+      if (!d || clock.now < d.overdue) continue;
+      const lead = v.plays(clock.now, d.at) - clock.now;
+      const busy = a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
+      if (a.status.viewing !== v.number || (!busy && d.at < a.status.feed.end)) miss(clock, paths, a);
+      const helper = this.helperFor(a, d, lead, busy);
+      if (helper) {
+        [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];
+        v.withdraw(a, d.at + 1);
+      } else {
+        d.part.dealt = clock.now;
+      }
+      late = true;
+      if (helper || (!busy && d.at < a.status.feed.end && !a.status.lacks)) {
+        a.benchedUntil = clock.now + SLOT;
+        paths.grade(clock, true);
+      }
+    }
+    return late;
+  }
+
+  watch(): void {
+    for (const a of this.paths.all) this.clock.reached(Math.max(this.clock.now + MILLISECOND, this.overdue(a)));
+  }
+
+  private overdue(a: Path): Duration {
+    return this.debtOf(a)?.overdue ?? Infinity;
+  }
+
+  private debtOf(a: Path): Debt | undefined {
+    const { v } = this;
+    for (const { at, segment, part } of v.pending()) {
+      const slices = without(part.owed[a.slot], part.owedExcept(a.slot));
+      if (slices === 0) continue;
+      const [{ rung }, reach, plays] = [segment, this.paths.reach(), v.plays(this.clock.now, at)];
+      const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * PART_TIME));
+      const needs = 2 * (a.status.roundTrip + timeFor(reach, segment.bytes(at, ALL_SLICES))) + GRACE;
+      const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), segment.bytes(at, slices));
+      const overdue = Math.max(since + Math.min(needs, SILENT_AFTER), plays - Math.min(div(plays - since, 3), lead));
+      return { part, rung, at, slices, overdue };
+    }
+  }
+
+  private helperFor(late: Path, d: Debt, lead: Duration, busy: boolean): Path | undefined {
+    const { now } = this.clock;
+    const { grant } = this.paths.granted(now);
+    const sooner = ({ status }: Path) =>
+      status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2);
+    const entitled = (a: Path) =>
+      shareOn(grant, a.crosses) > STRAYED * shareOn(grant, late.crosses) && !a.status.overloaded && !this.debtOf(a);
+    return this.paths.all
+      .filter((a) => sooner(a) || entitled(a))
+      .filter(
+        (a) =>
+          a !== late &&
+          a.grade !== Grade.Down &&
+          a.missedAt === 0 &&
+          a.serves(d.rung, indexOf(d.at)) &&
+          this.overdue(a) > now,
+      )
+      .sort((a, b) => a.grade - b.grade || b.kbps - a.kbps)[0];
+  }
+}

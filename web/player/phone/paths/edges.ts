@@ -1,0 +1,141 @@
+// Keeps each path to a shared link at the edge that sends on it, as in edges.go.
+import {
+  ANSWER_WITHIN,
+  GRACE,
+  GRANT_LIFE,
+  Grade,
+  REDIAL_PAUSE,
+  REPAIR_TIME,
+  SHUN_FOR,
+  Stage,
+  UNHURRIED,
+  WARY_FOR,
+} from "../../generated";
+import type { Duration, EdgeID } from "../../plan";
+import type { FromLink } from "../../proto";
+import type { Clock } from "../clock";
+import { Leg } from "./leg";
+import type { Path } from "./path";
+import type { Paths } from "./set";
+
+const shuns = (a: Path, now: Duration, edge: EdgeID) => edge === a.shunned && now < a.shunnedUntil;
+const belongsAt = (a: Path, now: Duration, edge: EdgeID) => a.placement?.edge === edge && !shuns(a, now, edge);
+const sends = ({ status, edge }: Leg) => status.placement?.edge === edge;
+const hearsPlans = ({ status: { placement }, statusAt }: Leg) =>
+  placement !== undefined && statusAt < placement.born + GRANT_LIFE;
+
+const missesPlans = (leg: Leg) => leg.connected && !hearsPlans(leg);
+const stranded = (leg: Leg) => missesPlans(leg) && leg.status.draining;
+const prefers = (a: Path, now: Duration, s: Leg) =>
+  s.statusAt !== 0 && !stranded(s) && ((belongsAt(a, now, s.edge) && sends(s)) || stranded(a));
+
+export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
+  if (m.type === "welcome") s.welcome(now, m);
+  if (m.type === "cameras") s.cameras = m;
+  if (m.type === "latest") s.latest = m.statement;
+  if (m.type !== "status") return;
+  s.hearStatus(now, m);
+  a.hearPlacement(s);
+}
+
+export function miss(c: Clock, paths: Paths, late: Path): void {
+  const there = paths.all.filter((a) => a.edge === late.edge);
+  const lives = there.some((a) => c.now < a.heard + 2 * a.status.roundTrip + GRACE);
+  if (!late.shared || late.status.overloaded || late.status.granted.grant.waiting || lives) return;
+  for (const a of there) if (a.connected) a.missedAt ||= c.now;
+  paths.grade(c, true);
+  c.reached(c.now + 1e6);
+}
+
+export const unknownEdge = ({ all, config: { edges: known } }: Paths) =>
+  all.some(({ placement: p }) => p && !(known.includes(p.edge) && known.includes(p.backup)));
+
+export class Steerer {
+  constructor(
+    private readonly c: Clock,
+    private readonly paths: Paths,
+  ) {}
+
+  steer(a: Path, watching: boolean): void {
+    const [{ c, paths }, s] = [this, a.standby];
+    let failing = a.connected
+      ? a.blamed || (watching && c.reached(a.silentAt))
+      : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
+    const missed = a.missedAt !== 0 && paths.best !== Grade.Good;
+    if (missed) a.waryUntil = a.missedAt + WARY_FOR;
+    const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
+    if (s?.connected && (failing || prefers(a, c.now, s) || outlasts())) {
+      this.changeOver(a, s);
+      paths.grade(c, watching);
+      failing = false;
+    }
+    if (!failing && !missesPlans(a)) a.turn = 0;
+    if (stranded(a) && !a.wasStranded && a.standby?.dialer.stage === Stage.Idle) [a.standby, a.turn] = [undefined, 0];
+    a.wasStranded = stranded(a);
+    const delay = this.standbyDelay(a, failing);
+    if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
+    a.wanted = delay !== undefined;
+    if (a.wanted || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), delay ?? 0);
+  }
+
+  private standbyDelay(a: Path, failing: boolean): Duration | undefined {
+    const [{ c, paths }, sender] = [this, a.placement?.edge ?? a.edge];
+    const astray =
+      sender !== a.edge &&
+      this.paths.config.edges.includes(sender) &&
+      (sender !== a.shunned || c.reached(a.shunnedUntil));
+    if ((failing || astray) && paths.best === Grade.Good) return REDIAL_PAUSE;
+    if (failing || astray || !c.reached(a.waryUntil)) return 0;
+    if (a.placement?.moving && sender === a.edge && paths.config.edges.includes(a.placement.backup))
+      return UNHURRIED / 2;
+    const first = paths.all.find(({ connected }) => connected);
+    return missesPlans(a) && (a === first || stranded(a) || paths.all.some(hearsPlans)) ? UNHURRIED : undefined;
+  }
+
+  private dialStandby(a: Path, failing: boolean, delay: Duration): void {
+    const [{ c, paths }, { link }, others] = [this, a, this.otherEdges(a)];
+    const wanted = a.wanted && others.length > 0;
+    const seeks = missesPlans(a) && (!a.placement || c.now >= a.placement.born + GRANT_LIFE);
+    if (a.standby && (!wanted || (!failing && !seeks && a.standby.edge !== others[0]))) {
+      paths.hangups.push({ link, edge: a.standby.edge });
+      a.standby = undefined;
+    }
+    if (wanted && !a.standby && c.reached(a.wantedAt + a.dialer.spread(delay)))
+      a.standby = new Leg(others[0], 0, a.dialer.another());
+    const s = a.standby;
+    if (!s) return;
+    const { dialer } = s;
+    if (seeks && !failing && s.statusAt !== 0 && missesPlans(s)) {
+      dialer.lost(c.now, a.turn >= others.length ? WARY_FOR : REDIAL_PAUSE);
+      paths.hangups.push({ link, edge: s.edge });
+    }
+    if (failing && dialer.stage === Stage.Idle)
+      dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(REDIAL_PAUSE));
+    if (dialer.giveUp(c, false)) paths.hangups.push({ link, edge: s.edge });
+    if (!dialer.dial(c, a.dialer)) return;
+    s.forgetConnection();
+    s.edge = others[a.turn++ % others.length];
+    paths.dials.push({ link, edge: s.edge });
+  }
+
+  private otherEdges(a: Path): EdgeID[] {
+    const [{ now }, own] = [this.c, this.paths.config.edges.indexOf(a.edge)];
+    const rank = (edge: EdgeID) =>
+      shuns(a, now, edge) ? 3 : belongsAt(a, now, edge) ? 0 : a.placement?.backup === edge ? 1 : 2;
+    return [...this.paths.config.edges.slice(own + 1), ...this.paths.config.edges.slice(0, Math.max(own, 0))].sort(
+      (x, y) => rank(x) - rank(y),
+    );
+  }
+
+  private changeOver(a: Path, standby: Leg): void {
+    const { now } = this.c;
+    if (a.missedAt !== 0) a.hastyAt = now + WARY_FOR;
+    if (a.blamed) this.paths.fetcher().disown(a);
+    this.paths.hangUp(a);
+    if (a.blamed) [a.shunned, a.shunnedUntil, a.probe, a.blamed] = [a.edge, now + SHUN_FOR, undefined, false];
+    Object.assign(a, standby);
+    [a.standby, a.wanted, a.benchedUntil, a.waryUntil, a.heard, a.outdated] = [undefined, false, 0, 0, now, true];
+    a.forgetViewing();
+    a.hearPlacement(a);
+  }
+}

@@ -1,0 +1,166 @@
+// The way to one link, as in path.go.
+import {
+  ALL_SLICES,
+  Grade,
+  HANG_UP_AFTER,
+  MAX_RUNGS,
+  MOST_QUIET,
+  NO_CEILING,
+  OVERLOADED_HANG_UP,
+  PEAK_TIME,
+  PROBE_INDEX,
+  PROVEN_BYTES,
+  RESTING_QUIET,
+  SILENT_AFTER,
+  type Status,
+  type Subscription,
+  UNHURRIED,
+} from "../../generated";
+import type { Header, Keys } from "../../header";
+import { Joiner, type Piece } from "../../joiner";
+import { type Duration, type EdgeID, type Kbps, type LinkID, type Rung, ceiling, div } from "../../plan";
+import type { FromLink } from "../../proto";
+import { NO_FEED } from "../feed";
+import type { Dialer } from "./dial";
+import { Leg, type Route } from "./leg";
+
+/** A signalKbps of zero means that the phone cannot read the signal. */
+export interface Reach {
+  link: LinkID;
+  signalKbps: Kbps;
+  shared?: boolean;
+}
+
+/** A link's ceiling is in hundredths of a rung. */
+export const ONE_RUNG = NO_CEILING / MAX_RUNGS;
+
+export class Path extends Leg {
+  grade = Grade.Down;
+  rests = false;
+  benchedUntil: Duration = 0;
+  probe?: Joiner;
+  probeAt: Duration = 0;
+  checkAt: Duration = 0;
+  offerAt: Duration = 0;
+  answers = 0;
+  once: Kbps = 0;
+  assumed: Kbps = 0;
+  brought = 0;
+  toBring = 0;
+
+  blamed = false;
+
+  // These are for edges.ts.
+  standby?: Leg;
+  placement?: Status["placement"];
+  wantedAt: Duration = 0;
+  wanted = false;
+  turn = 0;
+  wasStranded = false;
+  waryUntil: Duration = 0;
+  hastyAt: Duration = 0;
+  shunned: EdgeID = 0;
+  shunnedUntil: Duration = 0;
+
+  constructor(
+    readonly link: LinkID,
+    public signalKbps: Kbps,
+    readonly shared: boolean,
+    readonly slot: number,
+    edge: EdgeID,
+    dialer: Dialer,
+  ) {
+    super(edge, link, dialer);
+  }
+
+  get route(): Route {
+    return { link: this.link, edge: this.edge };
+  }
+
+  legTo(edge: EdgeID): Leg | undefined {
+    return [this, this.standby].find((leg) => leg?.edge === edge);
+  }
+
+  get proven(): boolean {
+    return this.brought >= PROVEN_BYTES;
+  }
+
+  get kbps(): Kbps {
+    return Math.max(1, ceiling(this.signalKbps, this.status.pathKbps));
+  }
+
+  get silentAt(): Duration {
+    return this.heard + SILENT_AFTER + 2 * this.status.roundTrip + (this.status.resting ? RESTING_QUIET : 0);
+  }
+
+  get hangUpAt(): Duration {
+    return this.heard + (this.status.overloaded ? OVERLOADED_HANG_UP : HANG_UP_AFTER);
+  }
+
+  get subscribes(): boolean {
+    return this.connected && this.outdated && !this.status.resting;
+  }
+
+  get jammed(): boolean {
+    return this.status.slack < div(this.status.liveDelay, 8);
+  }
+
+  forgetViewing(): void {
+    [this.status.lacks, this.status.feed, this.statements] = [false, NO_FEED, []];
+  }
+
+  hear(now: Duration, m: FromLink, viewing: number): boolean {
+    if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
+    if (!this.connected) return false;
+    [this.heard, this.missedAt] = [now, 0];
+    if (m.type === "piece") [this.seen, this.brought] = [m.number, this.brought + m.video.length];
+    if (m.type === "cameras") this.cameras = m;
+    if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
+    if (m.type === "status") {
+      this.hearStatus(now, m);
+      this.hearPlacement(this);
+      if (this.kbps >= div(7 * this.high, 8) || now > this.highAt + PEAK_TIME)
+        [this.high, this.highAt] = [this.kbps, now];
+      if (m.viewing !== viewing) this.forgetViewing();
+      else if (m.statements.length > 0) this.statements = m.statements;
+      if (this.status.lacks) this.benchedUntil = 0;
+      this.outdated ||= m.resting || this.brought < this.toBring;
+    }
+    return true;
+  }
+
+  hearPlacement(leg: Leg): void {
+    const told = leg.status.placement;
+    if (!told || !this.shared) return;
+    leg.crosses = told.link;
+    const newer = told.born - (this.placement?.born ?? -Infinity);
+    if (newer > UNHURRIED || (leg === this && newer >= -UNHURRIED)) this.placement = told;
+  }
+
+  blame(now: Duration): void {
+    [this.probe, this.probeAt, this.outdated, this.blamed] = [new Joiner(), now + MOST_QUIET, true, true];
+  }
+
+  /** False if the path is still wrong. */
+  takeProbe(header: Header, piece: Piece, keys: Keys): boolean {
+    const probe = this.probe!;
+    if (this.probeAt !== Infinity || header.rung > 0 || header.index !== PROBE_INDEX) return true;
+    if (!probe.vouched(header, keys)) return false;
+    probe.put(header, piece);
+    if (probe.have !== ALL_SLICES) return true;
+    if (probe.check().length > 0) return false;
+    [this.probe, this.blamed] = [undefined, false];
+    return true;
+  }
+
+  serves(rung: Rung, index: number): boolean {
+    return !this.status.resting && (this.status.planned || rung === 0 || index > 0);
+  }
+
+  /** Alters a wish if the path is to bring its probe, or to show its rate as a candidate. */
+  try(wish: Subscription["wishes"][number], first: boolean): void {
+    if (first && this.probe && this.probeAt === Infinity)
+      [this.probe, wish.rung, wish.slices[PROBE_INDEX]] = [new Joiner(), 0, ALL_SLICES];
+    if (this.brought < this.toBring) [wish.rung, wish.slices] = [0, wish.slices.fill(ALL_SLICES)];
+  }
+}

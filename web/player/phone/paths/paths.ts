@@ -1,0 +1,83 @@
+// Keeps a phone's connections, as in paths.go.
+import { Grade, REDIAL_PAUSE, REJECTED_PAUSE, Stage, UNHURRIED } from "../../generated";
+import type { Duration, Kbps } from "../../plan";
+import type { FromLink } from "../../proto";
+import type { Clock } from "../clock";
+import { Steerer, hearStandby } from "./edges";
+import type { Route } from "./leg";
+import type { Path, Reach } from "./path";
+import { Paths } from "./set";
+import { Spares } from "./spares";
+
+export class Connections extends Paths {
+  private readonly spares = new Spares();
+
+  move(now: Duration, reach: Reach[]): void {
+    if (this.candidate) this.leave(this.spares.giveUp(now, this, this.candidate));
+    for (const left of this.replace(this.spares.sort(now, reach, this))) this.leave(left);
+  }
+
+  tap(now: Duration, wasWatching: boolean): void {
+    for (const a of this.all) {
+      a.forgetViewing();
+      [a.outdated, a.checkAt, a.greeted] = [true, 0, false];
+      if (!wasWatching) a.heard = now;
+    }
+  }
+
+  /** Returns the path, unless the route is a standby or has been left. */
+  greet(now: Duration, { link, edge }: Route): Path | undefined {
+    const a = this.to(link);
+    const leg = a?.legTo(edge);
+    if (leg) leg.heard = now;
+    return leg === a ? a : undefined;
+  }
+
+  /** Returns the path, if the message is also for the rest of the phone. */
+  hear(now: Duration, { link, edge }: Route, m: FromLink, viewing: number): Path | undefined {
+    const a = this.to(link);
+    if (a?.standby?.edge === edge) return void hearStandby(a, a.standby, now, m);
+    return a?.edge === edge && a.hear(now, m, viewing) ? a : undefined;
+  }
+
+  trySpare(c: Clock, wanted: Kbps): void {
+    if (this.candidate) {
+      const loser = this.spares.settle(c, this, this.candidate);
+      if (loser) this.leave(loser);
+    } else if (wanted > 0) {
+      this.spares.begin(c.now, this, wanted);
+    }
+  }
+
+  dial(c: Clock, watching: boolean, overslept: Duration): void {
+    for (const a of this.all) {
+      a.heard = Math.min(c.now, a.heard + overslept);
+      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) this.hangUp(a);
+      if (a.dialer.dial(c, a.standby?.dialer)) this.dials.push(a.route);
+    }
+  }
+
+  steer(c: Clock, watching: boolean): void {
+    this.grade(c, watching);
+    for (const a of this.all) if (a.shared) new Steerer(c, this).steer(a, watching);
+  }
+
+  accepted({ link, edge }: Route): void {
+    const dialer = this.to(link)?.legTo(edge)?.dialer;
+    if (dialer?.stage === Stage.Connecting) dialer.stage = Stage.Handshaking;
+  }
+
+  lost(now: Duration, { link, edge }: Route, rejected: boolean): void {
+    const a = this.to(link);
+    const leg = a?.legTo(edge);
+    if (!a || !leg || leg.dialer.stage === Stage.Idle) return;
+    const canWait = leg !== a && a.grade !== Grade.Down && a.missedAt === 0;
+    leg.dialer.lost(now, rejected ? REJECTED_PAUSE : canWait ? UNHURRIED : REDIAL_PAUSE);
+    if (leg === a) this.disconnected(a);
+  }
+
+  private leave(a: Path): void {
+    this.hangUp(a);
+    if (a.standby) this.hangups.push({ link: a.link, edge: a.standby.edge });
+  }
+}

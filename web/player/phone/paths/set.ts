@@ -1,0 +1,211 @@
+// All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
+import { GRANT_LIFE, Grade, MAX_PATHS, PathState, SILENT_AFTER, Stage } from "../../generated";
+import type { Position } from "../../media";
+import {
+  type Duration,
+  type EdgeID,
+  type Grant,
+  type Granted,
+  type Kbps,
+  type LinkID,
+  type PathReport,
+  bytesIn,
+  div,
+  shareOn,
+} from "../../plan";
+import type { Clock } from "../clock";
+import { Dialer } from "./dial";
+import { NO_GRANT, type Route } from "./leg";
+import { ONE_RUNG, Path, type Reach } from "./path";
+
+export interface Dialling {
+  blindDial: boolean;
+  seed: number;
+  edges: EdgeID[];
+}
+
+/** It is told when what a path was asked for will not come. */
+interface Fetcher {
+  withdraw(a: Path, from: Position): void;
+  disown(a: Path): void;
+}
+
+export class Paths {
+  all: Path[] = [];
+  best = Grade.Good;
+  hangups: Route[] = [];
+  dials: Route[] = [];
+
+  constructor(
+    readonly config: Dialling,
+    readonly fetcher: () => Fetcher,
+  ) {}
+
+  hangUp(a: Path): void {
+    this.hangups.push(a.route);
+    this.disconnected(a);
+  }
+
+  protected disconnected(a: Path): void {
+    a.forgetConnection();
+    this.fetcher().withdraw(a, 0);
+  }
+
+  get used(): Path[] {
+    return this.all.slice(0, MAX_PATHS);
+  }
+
+  get candidate(): Path | undefined {
+    return this.all[MAX_PATHS];
+  }
+
+  to(link: LinkID): Path | undefined {
+    return this.all.find((a) => a.link === link);
+  }
+
+  /** Returns the paths that are no longer in reach. */
+  replace(reach: Reach[]): Path[] {
+    const left = this.all.filter(
+      (a) => !reach.some(({ link, shared = false }) => link === a.link && shared === a.shared),
+    );
+    this.all = this.all.filter((a) => !left.includes(a));
+    for (const r of reach) {
+      const a = this.to(r.link) ?? this.add(r);
+      if (a.signalKbps !== r.signalKbps)
+        [a.signalKbps, a.status.pathKbps, a.once, a.outdated] = [r.signalKbps, 0, 0, true];
+    }
+    return left;
+  }
+
+  add({ link, signalKbps, shared = false }: Reach): Path {
+    const { blindDial, seed, edges } = this.config;
+    let slot = 0;
+    while (this.all.some((a) => a.slot === slot)) slot++;
+    const edge = shared ? edges[link % edges.length] : link;
+    const a = new Path(link, signalKbps, shared, slot, edge, new Dialer(blindDial, seed + link));
+    this.all.push(a);
+    return a;
+  }
+
+  isTwin(a: Path): boolean {
+    const same = (first: Path) =>
+      first.edge === a.edge && first.crosses === a.crosses && (first.grade !== Grade.Down || first.rests);
+    return this.all.slice(0, this.all.indexOf(a)).some(same);
+  }
+
+  outdate(): void {
+    for (const a of this.all) a.outdated = true;
+  }
+
+  grade(c: Clock, watching: boolean): void {
+    for (const a of this.all) {
+      if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
+      const { lacks, resting, planned, draining } = a.status;
+      const failed =
+        !a.connected ||
+        a === this.candidate ||
+        a.probe !== undefined ||
+        lacks ||
+        this.isTwin(a) ||
+        (watching && c.reached(a.silentAt));
+      a.rests = !failed && resting;
+      if (failed || a.rests) a.grade = Grade.Down;
+      else
+        a.grade =
+          !c.reached(a.benchedUntil) || a.missedAt !== 0 || !planned || draining || a.jammed
+            ? Grade.Benched
+            : Grade.Good;
+    }
+    this.best = Math.min(Grade.Down, ...this.all.map((a) => a.grade));
+  }
+
+  resting(): boolean {
+    return this.best === Grade.Down && this.all.some((a) => a.rests);
+  }
+
+  reach(): Kbps {
+    return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : a.kbps), 0);
+  }
+
+  peak(): Kbps {
+    return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : Math.max(a.high, a.kbps)), 0);
+  }
+
+  most(needs: (bitrate: Kbps) => Kbps): Kbps {
+    const ladder = this.ladder();
+    let kbps = 0;
+    for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {
+      const [peak, room] = [Math.max(a.high, a.kbps), Math.ceil(a.status.ceiling / ONE_RUNG)];
+      kbps += room < ladder.length - 1 ? Math.min(peak, needs(ladder[room])) : peak;
+    }
+    return Math.max(1, kbps);
+  }
+
+  dependable(grant: Grant, weigh: (rate: Kbps) => Kbps): Kbps {
+    let kbps = 0;
+    for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {
+      const short = a.jammed || a.status.ceiling < ONE_RUNG * grant.rung;
+      kbps += short ? Math.min(a.kbps, div(3 * weigh(shareOn(grant, a.crosses)), 2)) : a.kbps;
+    }
+    return Math.max(1, kbps);
+  }
+
+  bring(within: Duration): number {
+    return this.all
+      .filter((a) => a.grade !== Grade.Down && !a.jammed && a.status.planned)
+      .map((a) => bytesIn(a.kbps, Math.max(within - a.status.roundTrip + a.leastRoundTrip, div(within, 4))))
+      .reduce((sum, bytes) => sum + bytes, 0);
+  }
+
+  planned(): boolean {
+    const kbps = this.all.reduce((sum, a) => sum + (a.grade !== Grade.Down && a.status.planned ? a.kbps : 0), 0);
+    return kbps > 0 && (2 * kbps >= this.reach() || kbps >= this.ladder()[0]);
+  }
+
+  ladder(): Kbps[] {
+    const told = this.all.map((a) => a.ladder).filter((ladder) => ladder.length > 0);
+    const lower = (a: Kbps[], b: Kbps[]) => a.map((kbps, i) => kbps - b[i]).find(Boolean) ?? 0;
+    return told.sort((a, b) => a.length - b.length || lower(a, b))[0] ?? [];
+  }
+
+  granted(now: Duration): Granted {
+    let best = NO_GRANT;
+    for (const { granted: g } of this.all.map((a) => a.status)) {
+      if (g.plan.epoch !== 0 && now < g.born + GRANT_LIFE && (best === NO_GRANT || g.born > best.born)) best = g;
+    }
+    for (const { crosses: link, status } of this.all) {
+      const { plan, grant } = status.granted;
+      const own = grant.split.find((share) => share.link === link)?.kbps ?? 0;
+      const i = best.grant.split.findIndex((share) => share.link === link);
+      if (plan.epoch !== best.plan.epoch || plan.slot !== best.plan.slot || i < 0 || own >= best.grant.split[i].kbps)
+        continue;
+      const split = best.grant.split.map((share, j) => (j === i ? { link, kbps: own } : share));
+      best = { ...best, grant: { ...best.grant, split } };
+    }
+    return best;
+  }
+
+  answered(): boolean {
+    const silent = (a: Path) => a.grade !== Grade.Down && (a.status.feed.take === 0 || a.statements.length > 0);
+    return !this.used.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
+  }
+
+  filming(now: Duration, take: number): boolean {
+    return this.all.some(({ status: { feed } }) => feed.take === take && now < feed.endAt + SILENT_AFTER);
+  }
+
+  liveDelay(): Duration {
+    return Math.max(0, ...this.all.map((a) => a.status.liveDelay));
+  }
+
+  describe(): PathReport[] {
+    const stateOf = ({ probe, grade, rests, placement, edge }: Path) => {
+      if (probe) return PathState.Corrupt;
+      if (grade === Grade.Down && !rests) return PathState.Down;
+      return placement && placement.edge !== edge ? PathState.Elsewhere : PathState.Up;
+    };
+    return this.used
+      .filter((a) => !this.isTwin(a))
+      .map((a) => ({ link: a.crosses, signalKbps: a.signalKbps || (a.proven ? 0 : a.assumed), state: stateOf(a) }));
+  }
+}
