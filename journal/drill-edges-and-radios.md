@@ -43,6 +43,8 @@ is the Go runtime's monitor thread, which was left, since it does not grow with 
 - **One thread for 500 phones' handshakes.** A dial costs the crowd 1.3 ms, and an edge's death brings 400 at once to each process, which was then full for half a
   second. It now borrows three more threads while many phones dial. In `make restart` the crowd's longest hold-up fell from 54 to 13 ms.
 - **The runner stopped measuring while an edge drained**, and then reported full cores.
+- **The runner collected its garbage every second**, which stopped the radios for up to 8 ms. It now does so a tenth as often. That gain was not measured by itself.
+- A wrong guess: that hold-ups of 1 to 2 s, once a minute, were the crowd's collections. Those take 20 to 50 ms, and six drills side by side were held up at the same moments.
 
 ## Radios taken for wires, and nginx
 
@@ -72,3 +74,10 @@ The host withholds processor time from a machine that is nearly full.
 | | busy-wifi 1 | 2.3 | 6.2 | 0.772 | 163 | 31 | 145 core-seconds withheld. Promise 5 broke. |
 | | blind-wifi 1 | 0.31 | 0.77 | 0.554 | 14 | 0 | Rates were not yet learned. Promise 5 broke. |
 | | wifi-hall 1 | 2.2 | 2.5 | 0.673 | 1,394 | 48 | Promise 5 broke. |
+| `0a24176c` | edge-faults 2 | 0.19 | 0.26 | 0.906 | 0 | 2 | |
+| | edge-night 1, at 4,500 seats | 0.24 | 0.34 | 0.926 | 4 | 1 | Promise 5 broke for one viewer, 9 s after the edge's death. |
+| | wifi-hall 1, at 4,500 seats | 0.17 | 0.28 | 0.921 | 1 | 0 | Promise 5 broke for one viewer, with no fault. |
+| | busy-wifi 1, 2 | 0.51, 0.62 | 3.4, 2.1 | 0.871, 0.867 | 14, 10 | 0 | Promise 5 broke 1 and 3 times, in the interference. |
+| | wifi-night 1 to 3 | 1.8 to 2.7 | 1.4 to 3.3 | 0.889 to 0.919 | 251 to 621 | 13 to 15 | Six drills at once, with the next row. Promise 5 broke. |
+| | blind-wifi 1 to 3 | 1.5 to 1.9 | 1.7 to 5.6 | 0.880 to 0.901 | 230 to 295 | 12 to 18 | Likewise. |
+| | wifi-night 2, 3 with nginx | 2.4, 5.6 | 2.7, 6.6 | 0.842, 0.860 | 170, 382 | Up to 2 | |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ func Run(ctx context.Context, setup Setup) error {
 		return err
 	}
 	defer h.Close()
+	// Each collection stops the threads that hold packets, for up to 8 ms on a busy machine.
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	return h.Play(ctx)
 }
 
