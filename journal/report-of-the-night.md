@@ -30,10 +30,12 @@ A feed is told as a hash of its name. The controller asks the origins for names 
 | `match-night`, 70 s, whose phones vanish at the end | exact | −0.4% | **−1.8%**, a feed −3.6% | 0.0% | 0.292 / 0.292 s |
 | The same, with phones that leave as a closed page does | exact | exact | +0.1% | −0.1% | **0.246 / 0.282 s** |
 | `edge-faults`, 120 s | exact | exact | 0.0% | +0.2% | **0.688 / 1.039 s** |
+| The same with 150 seats, and another seed | exact | exact | 0.0% | −0.1% | 0.440 / 0.440 s |
+| `wifi-night`, 60 seats | exact | exact | 0.0% | 0.0% | 0.078 / 0.079 s |
 
 - A phone that vanishes leaves out half a tally's time. That could be added as a guess, and is not. The drill's crowd now leaves at the end.
-- In the last two the machine did not keep up. Records date a tap by the scenario, and a phone by when it was made, so a late crowd shows only in the records. Medians differ by 1 to 3 ms for the same reason.
-- The judge also counts live picture that was skipped. Without that the last row's records give 0.690 s.
-- A feed's peak, which is sampled, was up to 2 fans of 49 short.
+- In rows 2 to 4 the machine did not keep up. Records date a tap by the scenario, and a phone by when it was made, so a late crowd shows only in the records. Medians differ by 1 to 3 ms for the same reason.
+- The judge also counts live picture that was skipped. Without that the third row's records give 0.690 s.
+- A feed's peak, which is sampled, was up to 4% short: 2 fans of 49.
 
 For 100,000 fans, counting takes 0.04 cores. Encoding the state takes 170 ms every 15 s, off the plans' path. With 2,500 links and 1,440 periods, JSON takes 4 ms, CSV 7 and the page 75.

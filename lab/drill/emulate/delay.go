@@ -20,6 +20,7 @@ func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 	// An edge has a device for every link, so a map leads from a packet's device to its queue.
 	q, err := d.space.addQueue(func(c *nftables.Conn, first, own *nftables.Chain) error {
 		devices := &nftables.Set{Table: own.Table, Name: "devices", IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
+		devices.ID = 1 // or the library would draw one from a counter that has no lock
 		err := c.AddSet(devices, []nftables.SetElement{{Key: nl.Uint32Attr(uint32(d.index)), VerdictData: goTo(own)}})
 		if isFirst {
 			c.AddRule(&nftables.Rule{Table: own.Table, Chain: first, Exprs: []expr.Any{
