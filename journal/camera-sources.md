@@ -31,6 +31,8 @@ After a gap of 3 s with a jump in it, by RTMP, dates were 0.16 s late both befor
 - **That ffmpeg reports each picture's own colour tags.** Its decoders keep the last tags when new parameters have none. The track now starts again where the tags change.
 - **That half a second is enough to wait for sound.** A file that is read as fast as can be outruns the start of the sound's decoder, and a published clip of MPEG-TS had no sound. Nothing is lost by waiting there, so it waits 5.5 s.
 
-## Left
+## When only the pictures jump
 
-An RTSP camera whose clock steps has its sound out of step until both tracks' sender reports have come: 0.5 s for 5 s in a tester's trial.
+An RTSP camera's clock step reaches each track with its own sender report, and sound was 0.5 s early for the 5 s between them. Sound cannot simply keep its old offset: a sender that drops
+pictures to catch up looks the same to the clock, and its sound would be late for ever. What tells them apart is whether sound still arrives as far ahead of its pictures as before.
+A step of under 0.2 s is within the noise of that, and still shows until the second report. So does a step ahead, of under a second, that reaches the sound first: it passes for lost sound.

@@ -43,10 +43,17 @@ func (t *Timeline) matchUnbroken(c chunk) run {
 	if r.from > s.end()-usualSkew {
 		return run{number: s.run, offset: s.offset}
 	}
-	if !t.credible(c, r, usualSkew) { // one track has jumped alone
+	if !t.credible(c, r, usualSkew) || t.leadsAsBefore(r) { // one track has jumped alone
 		r.offset = s.offset
 	}
 	return r
+}
+
+// leadsAsBefore tells whether a live source's sound, at its old offset, still arrives beside its pictures as it did before a run began.
+// Then only their stamps have moved. The mean cannot show a small move, nor any in a source's first burst.
+func (t *Timeline) leadsAsBefore(r run) bool {
+	move, change := t.sound.offset-r.offset, t.sound.lead-r.soundLead
+	return t.Live && r.from > 2*burstTime && move.Abs() > 2*maxJitter && change.Abs() < move.Abs()/2
 }
 
 // matchAfterStep is for sound that has had a gap or a jump.

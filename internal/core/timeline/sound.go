@@ -57,6 +57,7 @@ type sound struct {
 
 	jitter time.Duration // the mean overlap of chunks. Loss leaves gaps, and only unsteady stamps leave overlaps too
 	trail  time.Duration // how far it has lately come behind its pictures
+	lead   time.Duration // by how much it comes before them, in the mean
 	lost   time.Duration // how much has been dropped since any was kept
 }
 
@@ -169,6 +170,7 @@ func (s *sound) place(c chunk, r run) {
 	if overlap := max(0, s.end()-at); s.last.samples != nil && overlap < maxJitter {
 		s.jitter += (overlap - s.jitter) / memory
 	}
+	s.lead += (at - c.beside - s.lead) / memory
 	s.trail = min(max(0, c.beside-at, s.trail-c.length()/memory), MaxSkew)
 	s.last, s.offset, s.run = c, r.offset, r.number
 }

@@ -67,9 +67,10 @@ type Timeline struct {
 
 // run is a stretch of pictures with no jump.
 type run struct {
-	number int
-	from   time.Duration // the feed's time of its first picture
-	offset time.Duration // from a stamp to the feed's time
+	number    int
+	from      time.Duration // the feed's time of its first picture
+	offset    time.Duration // from a stamp to the feed's time
+	soundLead time.Duration // as it was just before
 }
 
 // prompt tells when the feed's time 0 was, if the picture at some time of the feed had no delay.
@@ -138,7 +139,7 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 		}
 	}
 	from := t.newest() + passed
-	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp})
+	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp, t.sound.lead})
 	return step - passed
 }
 

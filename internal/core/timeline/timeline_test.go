@@ -49,6 +49,7 @@ type source struct {
 	drift          float64       // by which the microphone's clock is slow
 	jitter         time.Duration // of the sound's stamps
 	stall          span          // what would arrive in it comes at its end
+	skipped        span          // its sender was behind by that long, and catches up there
 	recording      bool
 	held           int // how many pictures the decoder holds back until later ones come
 }
@@ -109,6 +110,7 @@ type feed struct {
 func (c source) play(t *testing.T) feed {
 	f, line := feed{source: c}, Timeline{FrameRate: 30, Live: !c.recording}
 	for _, e := range c.events() {
+		e.arrives -= min(max(e.arrives, c.skipped.from), c.skipped.to) - c.skipped.from
 		if c.stall.has(e.arrives) {
 			e.arrives = c.stall.to
 		}
@@ -241,6 +243,26 @@ func TestBugAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack(t *testing.T) {
 				c.held = held
 				c.play(t).want(t, ms, 250*ms)
 			})
+		}
+	}
+}
+
+// An RTSP camera's clock is set, and each track's stamps follow at its own next report.
+func TestBugSoundStaysInStepThoughItsStampsJumpSecondsAfterThePictures(t *testing.T) {
+	for _, by := range []time.Duration{-900 * ms, -300 * ms, 300 * ms, 500 * ms} {
+		source{picture: track{jumps: []jump{{10 * s, by}}}, sound: track{jumps: []jump{{15 * s, by}}}}.play(t).want(t, ms, 100*ms)
+	}
+}
+
+// To the clock that too is a jump of the pictures alone.
+func TestSoundStaysInStepThoughTheSenderDropsPicturesToCatchUp(t *testing.T) {
+	for _, by := range []time.Duration{300 * ms, 500 * ms, 900 * ms} {
+		gap := span{20 * s, 20*s + by}
+		f := source{picture: track{lost: gap}, skipped: gap}.play(t)
+		for i := 22 * 30; i < len(f.pictures); i++ {
+			if late := f.pictures[i] - f.madeAt(f.heard(i*SampleRate/30)); late.Abs() > inStep {
+				t.Fatalf("after it has dropped %v, the sound of %v is %v late", by, f.pictures[i], late)
+			}
 		}
 	}
 }
