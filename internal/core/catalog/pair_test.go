@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
@@ -123,5 +124,17 @@ func TestBugTheTwoTakesOfOneCutAreNoRivals(t *testing.T) {
 	}
 	if removed, err := c.Withdraw(now, media.ID{Feed: "goal"}); len(removed) != 2 {
 		t.Errorf("its short name withdraws %v: %v", removed, err)
+	}
+}
+
+func TestOriginsAgreeOnWhenAReplayWasMade(t *testing.T) {
+	first, second := stamped("goal", 1, media.Settled), stamped("goal", 1, media.Settled)
+	first.Created, second.Created = now, now.Add(time.Second)
+	for _, pair := range [][2]media.Description{{first, second}, {second, first}} {
+		c := restored(pair[0])
+		meet(t, c, pair[1])
+		if d, _ := c.Description(goal); !d.Created.Equal(now) {
+			t.Errorf("an origin that had %v has %v", pair[0].Created, d.Created)
+		}
 	}
 }

@@ -26,7 +26,7 @@ type Description struct {
 	Kind  Kind
 	// Length is a replay's number of segments, and 0 for a live feed.
 	Length int
-	// Created is read from a wall clock, and never orders replays.
+	// Created is read from a wall clock, and never orders replays. A replay's is the earliest of any origin.
 	Created time.Time
 	Stamps  Stamps
 	Claim   Claim
@@ -190,6 +190,9 @@ func (d *Description) Merge(other Description) (changed bool) {
 	}
 	if other.Retitled > 0 && cmp.Or(cmp.Compare(other.Retitled, d.Retitled), cmp.Compare(other.Title, d.Title)) > 0 {
 		d.Title, d.Retitled, changed = other.Title, other.Retitled, true
+	}
+	if made := InstantOf(other.Created); d.Kind == Replay && 0 < made && made < InstantOf(d.Created) {
+		d.Created, changed = other.Created, true
 	}
 	if other.Event > d.Event {
 		d.Event, changed = other.Event, true
