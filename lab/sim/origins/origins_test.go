@@ -84,7 +84,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
 		{"a merge drops a withdrawal", segment + "description.go", "max(d.Removal, other.Removal)", "max(d.Removal, other.Removal&Expired)", "withdrawn, and back"},
 		{"a link takes a withdrawn replay back", core + "link/directory/directory.go", "known && t.Removal == media.Expired", "known && t.Removal != media.Kept", "withdrawn, and back"},
-		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due {", "t == nil {", "withdrawn, and back"},
+		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due &&", "t == nil &&", "withdrawn, and back"},
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
