@@ -33,6 +33,7 @@ var layers = map[string]int{
 	"internal/controller": nodes,
 	"internal/edge":       nodes,
 	"internal/origin":     nodes,
+	"internal/locator":    nodes,
 	"internal/camera":     nodes,
 	"cmd/kestrel":         product,
 

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
@@ -28,22 +30,35 @@ var ErrRefused = errors.New("refused")
 type Client struct {
 	node *node.Node
 	http *http.Client
+
+	lives     sync.Map // of each edge, by its address
+	restarted atomic.Bool
 }
 
 // NewClient takes the locator's folder.
-func NewClient(n *node.Node) *Client { return &Client{n, clientOf(n)} }
+func NewClient(n *node.Node) *Client { return &Client{node: n, http: clientOf(n)} }
 
 func clientOf(n *node.Node) *http.Client {
 	return &http.Client{Timeout: callWithin, Transport: &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Link), MaxConnsPerHost: 4, MaxIdleConnsPerHost: 4}}
 }
 
 // Tell sends some stations to every edge, and returns once one has them. An edge that misses them learns their places from the others.
-func (c *Client) Tell(ctx context.Context, stations []Station) (err error) {
-	for some := range slices.Chunk(stations, perRequest) {
-		err = errors.Join(err, c.tell(ctx, some))
+func (c *Client) Tell(ctx context.Context, stations []Station) (refusals error) {
+	if len(stations) == 0 {
+		return c.tell(ctx, nil)
 	}
-	return err
+	for some := range slices.Chunk(stations, perRequest) {
+		if err := c.tell(ctx, some); errors.Is(err, ErrRefused) {
+			refusals = errors.Join(refusals, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return refusals
 }
+
+// Restarted tells whether, since the last call, an edge has answered that may lack what it was told before.
+func (c *Client) Restarted() bool { return c.restarted.Swap(false) }
 
 func (c *Client) tell(ctx context.Context, stations []Station) (failures error) {
 	body, err := json.Marshal(Request{stations})
@@ -70,7 +85,13 @@ func (c *Client) post(ctx context.Context, address string, body []byte) error {
 	if err == nil {
 		err = response.Decode(&answer)
 	}
-	if err == nil && answer.Refused > 0 {
+	if err != nil {
+		return err
+	}
+	if last, _ := c.lives.Swap(address, answer.Life); last != answer.Life {
+		c.restarted.Store(true)
+	}
+	if answer.Refused > 0 {
 		err = fmt.Errorf("%d stations were %w: %s", answer.Refused, ErrRefused, strings.Join(answer.Reasons, "; "))
 	}
 	return err

@@ -47,10 +47,21 @@ type Answer struct {
 	Refused int `json:"refused"`
 	// Reasons has the first few.
 	Reasons []string `json:"reasons,omitempty"`
+	// Life changes when the edge restarts. A source that sees a new one should repeat all that it knows.
+	Life string `json:"life"`
 }
 
-// errUnlisted is of news that is taken nonetheless: the phone is no longer where it was.
-var errUnlisted = errors.New("is neither the name nor an alias of a radio in the venue file")
+// ErrUnlisted is of news that is taken nonetheless: the phone is no longer where it was.
+var ErrUnlisted = errors.New("is neither the name nor an alias of a radio in the venue file")
+
+// TellTo checks a station, and passes on what is news. A radio that is not listed is both news and an error.
+func (s Station) TellTo(tell func(time.Time, locator.News) error, now time.Time, radios venue.Radios) error {
+	news, err := s.news(now, radios)
+	if err == nil || errors.Is(err, ErrUnlisted) {
+		err = errors.Join(err, tell(now, news))
+	}
+	return err
+}
 
 func (s Station) news(now time.Time, radios venue.Radios) (n locator.News, err error) {
 	if s.Address != "" {
@@ -79,7 +90,7 @@ func (s Station) news(now time.Time, radios venue.Radios) (n locator.News, err e
 	}
 	id, listed := radios.Find(s.Radio)
 	if n.Place = (&locator.Place{Known: listed && !s.Left, Radio: id, Kbps: min(s.Kbps, 100*plan.Unlimited)}); !listed {
-		return n, fmt.Errorf("radio: %.60q %w", s.Radio, errUnlisted)
+		return n, fmt.Errorf("radio: %.60q %w", s.Radio, ErrUnlisted)
 	}
 	return n, nil
 }

@@ -3,7 +3,6 @@ package locations
 import (
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -58,14 +57,11 @@ func (s *Server) serveNews(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf(`want {"stations": [...]} in at most %d MiB: %v`, MaxRequestBytes>>20, err), http.StatusBadRequest)
 		return
 	}
-	var answer Answer
+	answer := Answer{Life: s.life}
 	now, radios := time.Now(), s.node.Addresses().Radios
 	for i, station := range request.Stations {
-		news, err := station.news(now.Add(time.Duration(i)), radios) // of two that are undated, the later in the list stands
-		if err == nil || errors.Is(err, errUnlisted) {
-			err = errors.Join(err, s.tell(now, news))
-		}
-		if err == nil {
+		// Of two that are undated, the later in the list stands.
+		if err := station.TellTo(s.tell, now.Add(time.Duration(i)), radios); err == nil {
 			answer.Taken++
 		} else if answer.Refused++; answer.Refused <= mostReasons {
 			answer.Reasons = append(answer.Reasons, fmt.Sprintf("stations[%d]: %v", i, err))

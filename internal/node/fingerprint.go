@@ -62,6 +62,9 @@ func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	if id.Role != trust.Link {
 		v.CacheMB, v.CongestionControl = 0, ""
 	}
+	if id.Role != trust.Locator {
+		v.WiFi.Locator = venue.Locator{}
+	}
 	if id.Role != trust.Encoder {
 		v.Feeds, v.FrameRate = nil, 0
 	}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -24,6 +26,8 @@ const (
 	EncoderFolder   = venue.EncoderName
 	// LocatorFolder is made only for a venue with radios.
 	LocatorFolder = venue.LocatorName
+	// RadiusSecretFile is in the locator's folder.
+	RadiusSecretFile = KeysFolder + "/radius-secret"
 )
 
 // Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.
@@ -126,7 +130,11 @@ func members(v *venue.Venue) []member {
 		{Identity: trust.Identity{Role: trust.Encoder, Name: EncoderFolder}},
 	}
 	if slices.ContainsFunc(v.Links, venue.Link.IsRadio) {
-		all = append(all, member{Identity: trust.Identity{Role: trust.Locator, Name: LocatorFolder}})
+		locator := member{Identity: trust.Identity{Role: trust.Locator, Name: LocatorFolder}}
+		if port := v.WiFi.Locator.OpsPort; port != 0 {
+			locator.ops = fmt.Sprint(":", port)
+		}
+		all = append(all, locator)
 	}
 	for _, c := range v.Controllers {
 		all = append(all, member{trust.Identity{Role: trust.Controller, Name: c.Name}, []string{c.Address, c.Peer, c.Console}, c.Ops, nil})
@@ -157,6 +165,11 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 			return err
 		}
 	}
+	if m.Role == trust.Locator {
+		if err := makeSecret(filepath.Join(dir, RadiusSecretFile)); err != nil {
+			return err
+		}
+	}
 	if err := atomicfile.WriteDurably(filepath.Join(dir, VenueFile), venueText); err != nil {
 		return err
 	}
@@ -167,6 +180,14 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 		return atomicfile.WriteDurably(filepath.Join(dir, DataFolder, mark), nil)
 	}
 	return nil
+}
+
+// makeSecret keeps one that is there, since access points have it.
+func makeSecret(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return atomicfile.WriteDurably(path, []byte(rand.Text()+"\n"))
 }
 
 func (m member) hosts() []string {

@@ -2,6 +2,8 @@ package venue
 
 import (
 	"fmt"
+	"math"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,6 +16,20 @@ import (
 type WiFi struct {
 	// Subnets has the addresses of their phones, as the edges see them.
 	Subnets []string `yaml:"subnets,omitempty,flow"`
+	Locator Locator  `yaml:"locator,omitempty"`
+}
+
+// Locator is what `kestrel locator` listens to. The secret for RADIUS is among its keys, since every node gets the venue file.
+type Locator struct {
+	// Hosts are where the playbook runs one.
+	Hosts []string `yaml:"hosts,omitempty,flow"`
+	// OpsPort serves metrics and health, and RadiusPort takes accounting. Zero means none.
+	OpsPort    int `yaml:"ops_port,omitempty"`
+	RadiusPort int `yaml:"radius_port,omitempty"`
+	// Leases has the paths of dnsmasq's or Kea's files.
+	Leases []string `yaml:"leases,omitempty,flow"`
+	// Hostapd has control interfaces: the path of a socket, or host:port for UDP.
+	Hostapd []string `yaml:"hostapd,omitempty"`
 }
 
 // LocatorName is that of the locator's folder and certificate.
@@ -77,6 +93,7 @@ func (m *mistakes) checkWiFi(v *Venue, subnets taken) {
 	} else if !hasRadios && len(v.WiFi.Subnets) > 0 {
 		m.add("wifi", "has no radios: a link is one if it has air, such as 0.88")
 	}
+	m.checkLocator(v.WiFi.Locator, hasRadios)
 	for i, e := range v.Edges {
 		if hasRadios && e.Address == "" {
 			m.add(fmt.Sprintf("edges[%d].address", i), "is missing, and the locator needs it")
@@ -91,6 +108,26 @@ func (m *mistakes) checkWiFi(v *Venue, subnets taken) {
 			m.add(key+"name", "is %q, which stands for the phones whose radio is not known", l.Name)
 		}
 		m.checkRadio(key, l, aliases)
+	}
+}
+
+func (m *mistakes) checkLocator(l Locator, hasRadios bool) {
+	const key = "wifi.locator."
+	if !hasRadios && len(l.Hosts) > 0 {
+		m.add(key+"hosts", "would have nothing to do, since no link is a radio")
+	}
+	m.checkRange(key+"ops_port", l.OpsPort, 0, math.MaxUint16)
+	m.checkRange(key+"radius_port", l.RadiusPort, 0, math.MaxUint16)
+	for i, file := range l.Leases {
+		if !path.IsAbs(file) {
+			m.add(fmt.Sprintf("%sleases[%d]", key, i), "is %q, want a full path, such as /var/lib/misc/dnsmasq.leases", file)
+		}
+	}
+	addresses := taken{}
+	for i, address := range l.Hostapd {
+		if !path.IsAbs(address) {
+			m.checkAddress(fmt.Sprintf("%shostapd[%d]", key, i), address, addresses)
+		}
 	}
 }
 

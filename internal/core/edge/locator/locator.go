@@ -7,6 +7,7 @@
 package locator
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net/netip"
@@ -74,7 +75,7 @@ func New() *Table { return &Table{leases: map[netip.Addr]lease{}, stations: map[
 
 // Tell takes in some news.
 func (t *Table) Tell(now time.Time, n News) error {
-	n.Address = n.Address.Unmap().WithZone("")
+	n.Address, n.Since = n.Address.Unmap().WithZone(""), n.Since.Round(0) // other tables have only the wall clock
 	if n.Station == "" {
 		n.Station = n.Address.String()
 	}
@@ -93,7 +94,7 @@ func (t *Table) Tell(now time.Time, n News) error {
 }
 
 func (t *Table) lease(now time.Time, n News) {
-	if l := t.leases[n.Address]; !n.Since.Before(l.since) || l.station == n.Station {
+	if l := t.leases[n.Address]; cmp.Or(n.Since.Compare(l.since), cmp.Compare(n.Station, l.station)) > 0 || l.station == n.Station {
 		t.leases[n.Address] = lease{t.renew(l.fact, now, n.Since, l.station != n.Station), n.Station}
 	}
 }
@@ -101,7 +102,8 @@ func (t *Table) lease(now time.Time, n News) {
 func (t *Table) associate(now time.Time, n News) {
 	a, told := t.stations[n.Station], *n.Place
 	same := a.Known && told.Known && a.Radio == told.Radio // two sources may date one association differently
-	if ends := !told.Known && n.Since.Equal(a.since); !same && !ends && !n.Since.After(a.since) {
+	winsTie := !told.Known || a.Known && told.Radio > a.Radio
+	if !same && !n.Since.After(a.since) && (!n.Since.Equal(a.since) || !winsTie) {
 		return
 	}
 	if t.ratings++; same && told.Kbps == 0 {
@@ -114,7 +116,7 @@ func (t *Table) associate(now time.Time, n News) {
 
 func (t *Table) renew(f fact, now, since time.Time, changed bool) fact {
 	if f.heard = now; since.After(f.since) {
-		f.since = since
+		f.since, changed = since, true // another table may have heard of a roam in between
 	}
 	if changed {
 		t.version++

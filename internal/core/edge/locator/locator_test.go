@@ -78,3 +78,27 @@ func TestOnlyChangesOfPlaceArePassedOn(t *testing.T) {
 		t.Errorf("a new rate gives %+v", p)
 	}
 }
+
+func TestTablesThatHeardDifferentNewsComeToAgree(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		tables, versions, whole := [2]*Table{New(), New()}, [2]uint64{}, New()
+		for range 8 {
+			n := News{Address: four, Station: string(rune('a' + random.IntN(2))), Since: at(random.Int64N(6))}
+			n.Place = &Place{Known: random.IntN(4) > 0, Radio: plan.LinkID(random.IntN(3))}
+			_, _ = tables[random.IntN(2)].Tell(now, n), whole.Tell(now, n)
+			for i, from := range tables {
+				var news []News
+				news, versions[i] = from.After(versions[i])
+				for _, n := range news {
+					_ = tables[1-i].Tell(now, n)
+				}
+			}
+			for _, table := range tables {
+				if got, want := table.Find(four), whole.Find(four); got.Known != want.Known || got.Known && got.Radio != want.Radio {
+					t.Fatalf("seed %d: found %+v, but all the news gives %+v", seed, got, want)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package locator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+	"layeh.com/radius"
+	"layeh.com/radius/rfc2865"
+	"layeh.com/radius/rfc2866"
+	"layeh.com/radius/rfc6911"
+
+	core "github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
+	"github.com/kestrel-fabric/kestrel/internal/locations"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+)
+
+// serveRadius takes packets one at a time, so that a session's stay in order.
+func (s *source) serveRadius(ctx context.Context, conn *net.UDPConn) {
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_ = conn.SetReadBuffer(4 << 20) // access points repeat what is dropped
+	var secret []byte
+	rereads, buffer := rate.Sometimes{Interval: time.Second}, make([]byte, radius.MaxPacketLength)
+	for ctx.Err() == nil {
+		n, from, err := conn.ReadFromUDP(buffer)
+		if err != nil {
+			continue
+		}
+		rereads.Do(func() { secret, _ = os.ReadFile(filepath.Join(filepath.Dir(s.node.DataDir), node.RadiusSecretFile)) }) // with none, no packet is authentic
+		if response, err := s.account(buffer[:n], bytes.TrimSpace(secret)); err != nil {
+			s.fail(fmt.Errorf("from %v: %w", from.IP, err))
+		} else {
+			_, _ = conn.WriteToUDP(response, from)
+		}
+	}
+}
+
+func (s *source) account(request, secret []byte) ([]byte, error) {
+	p, err := radius.Parse(request, secret)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.Code != radius.CodeAccountingRequest:
+		return nil, fmt.Errorf("%v is not accounting", p.Code)
+	case !radius.IsAuthenticRequest(request, secret):
+		return nil, errors.New("the secret is not the one in " + node.RadiusSecretFile)
+	}
+	if e, ok := s.eventOf(time.Now(), p); ok {
+		s.mu.Lock()
+		station := s.sessions.date(e)
+		s.mu.Unlock()
+		s.tell(station)
+		addresses, _ := rfc6911.FramedIPv6Address_Gets(p)
+		for _, address := range append(addresses, rfc2865.FramedIPAddress_Get(p)) {
+			if address != nil && !address.IsUnspecified() {
+				s.tell(locations.Station{Address: address.String(), MAC: e.mac, Since: station.Since})
+			}
+		}
+	}
+	response := p.Response(radius.CodeAccountingResponse)
+	states, _ := rfc2865.ProxyState_Gets(p)
+	for _, state := range states {
+		response.Add(rfc2865.ProxyState_Type, state)
+	}
+	return response.Encode()
+}
+
+// event is what one packet says of a session.
+type event struct {
+	status              rfc2866.AcctStatusType
+	session, mac, radio string
+	at                  time.Time
+	age                 time.Duration // of the session, at most
+}
+
+const (
+	start   = rfc2866.AcctStatusType_Value_Start
+	interim = rfc2866.AcctStatusType_Value_InterimUpdate
+	stop    = rfc2866.AcctStatusType_Value_Stop
+)
+
+// eventOf does not use Event-Timestamp, since access points' clocks differ.
+func (s *source) eventOf(now time.Time, p *radius.Packet) (e event, ofSession bool) {
+	e = event{
+		status: rfc2866.AcctStatusType_Get(p), session: rfc2866.AcctSessionID_GetString(p), mac: rfc2865.CallingStationID_GetString(p),
+		radio: s.radioAmong(radioNames(rfc2865.CalledStationID_GetString(p), rfc2865.NASIdentifier_GetString(p))),
+		at:    now.Add(-time.Duration(rfc2866.AcctDelayTime_Get(p)) * time.Second),
+	}
+	if e.status != start {
+		e.age = (time.Duration(rfc2866.AcctSessionTime_Get(p)) + 1) * time.Second // it is rounded down
+	}
+	return e, e.status == start || e.status == interim || e.status == stop
+}
+
+// radioNames lists what may name the radio, the longest first. Called-Station-Id is a MAC address or a name, with or without
+// a colon and the SSID, and either may have colons of its own.
+func radioNames(called, nas string) []string {
+	names := []string{called}
+	for i := strings.LastIndex(called, ":"); i > 0; i = strings.LastIndex(called[:i], ":") {
+		names = append(names, called[:i])
+	}
+	return append(names, nas)
+}
+
+// sessions gives all packets of one association the same date. The key is a station's MAC address and its session's ID.
+type sessions map[string]session
+
+type session struct {
+	Radio        string
+	Since, Heard time.Time
+	Ended        bool
+}
+
+func (all sessions) date(e event) locations.Station {
+	key := e.mac + " " + e.session
+	s, known := all[key]
+	if !e.at.Before(s.Heard) { // or else a later packet has overtaken it
+		switch {
+		case !known:
+			s.Since = e.at.Add(-e.age)
+		case e.radio != s.Radio, s.Ended && e.status == start: // a controller keeps one session through roams, and some use an ID again
+			s = session{Since: e.at}
+		}
+		s.Radio, s.Heard, s.Ended = e.radio, e.at, s.Ended || e.status == stop
+	}
+	if known || len(all) < core.Most {
+		all[key] = s
+	}
+	return locations.Station{MAC: e.mac, Radio: s.Radio, Since: s.Since, Left: s.Ended}
+}
+
+// sweep keeps a session that has ended for as long as its packets may be repeated.
+func (all sessions) sweep(now time.Time) {
+	maps.DeleteFunc(all, func(_ string, s session) bool {
+		return now.Sub(s.Heard) > core.KeptFor || s.Ended && now.Sub(s.Heard) > time.Minute
+	})
+}
