@@ -63,6 +63,13 @@ links:
 
 wifi:
   subnets: [] # the addresses of the phones on all the radios, such as [10.30.0.0/16]
+  # Where `kestrel locator` learns which phone is on which radio (docs/wifi.md).
+  locator:
+    hosts: [] # where the playbook runs one: the DHCP servers, if it is to read their leases
+    ops_port: 0 # for metrics and health, such as 7409
+    radius_port: 0 # for accounting, usually 1813. The secret is in the locator's keys/radius-secret
+    leases: [] # dnsmasq's or Kea's files, such as [/var/lib/misc/dnsmasq.leases]
+    hostapd: [] # control interfaces, such as [/run/hostapd/wlan0, "ap7.hall.example:8877"]
 
 # The cameras. `kestrel camera` runs all that have a source, and `kestrel camera NAME` one.
 feeds:

@@ -8,7 +8,7 @@ hall: "{{ venue | realpath | dirname }}/hall"
 packages: dist
 # Nodes to leave alone, with commas between them, such as one whose machine is away. They count as lost.
 skip: ""
-# Nodes to restart even if nothing has changed: names, or controllers, origins, edges, links, cameras or nodes.
+# Nodes to restart even if nothing has changed: names, or controllers, origins, edges, links, locators, cameras or nodes.
 restart: ""
 # Stops the whole venue first. It is for changes that cannot be made one node at a time.
 # It has no gain to measure, and is off because every fan loses the picture. Turn it on between events, when the playbook asks for

@@ -9,7 +9,7 @@ camera: "{{ role == 'encoder' }}"
 unit: "{{ 'kestrel-' ~ inventory_hostname if camera else 'kestrel@' ~ role }}"
 user: "{{ 'kestrel-edge' if role == 'edge' else 'kestrel' }}"
 folder: /var/lib/kestrel/{{ role }}
-hall_folder: "{{ hall | realpath }}/{{ 'encoder' if camera else inventory_hostname }}"
+hall_folder: "{{ hall | realpath }}/{{ role if role in ['encoder', 'locator'] else inventory_hostname }}"
 operator: "--dir={{ hall | realpath }}/operator"
 # It exists while a drain of the node is the playbook's own, so that the next run undoes the drain of one that was cut short.
 drain_mark: "{{ hall_folder }}/drained-by-playbook"

@@ -38,6 +38,16 @@
   when: ('camera@' ~ item.name) not in skip.split(',')
   changed_when: false
 
+- name: List the locators
+  ansible.builtin.add_host:
+    name: locator@{{ item }}
+    groups: [nodes, locators]
+    role: locator
+    ansible_host: "{{ item }}"
+  loop: "{{ listed.wifi.locator.hosts | default([]) }}"
+  when: ('locator@' ~ item) not in skip.split(',')
+  changed_when: false
+
 - name: Check that no machine has two nodes of one role
   ansible.builtin.fail: { msg: "Two {{ item }} have the same host. A machine has one folder and one unit for each role." }
   loop: [controllers, origins, edges, links]

@@ -2,10 +2,10 @@
 
 # Once before its disk is changed, and again at the last moment.
 - ansible.builtin.import_tasks: spare.yml
-  when: not camera
+  when: role not in ['encoder', 'locator']
 - ansible.builtin.import_tasks: deliver.yml
 - ansible.builtin.import_tasks: spare.yml
-  when: not camera
+  when: role not in ['encoder', 'locator']
 
 # This returns once the new process is ready. If that takes too long, the next task says what it waits for.
 - name: Restart the node
