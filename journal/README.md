@@ -22,6 +22,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
+- [The locator's sources](locator.md): dating facts by when they began.
+- [What messages cost on the air](cost-of-messages-on-air.md): 14% of a narrow radio and 35% of a wide one, in ns-3, and what would cut it.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.

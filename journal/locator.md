@@ -1,0 +1,10 @@
+# The locator's sources
+
+Real hostapd under qemu showed that a Start has no address, that the old access point sends no Stop and goes on with updates, and that an 802.11r roam has no accounting.
+So the newest packet cannot decide. Each source dates a fact by when it began, rounded towards the past, on the locator's clock, and keeps that date. The one that began last stands.
+
+Then telling twice is harmless, so there is no election and no backlog: after a failure, or when an edge's `life` changes, the locator sends its whole table.
+It saves the table every 10 s, since accounting may be silent for minutes. No other design was built.
+
+`layeh.com/radius` reads the packets. It has had no release since 2023. hostapd's five commands are sent directly. Its UDP form has met only a mock, and Kea's files only samples written by hand.
+`make hwsim` runs the rest against hostapd 2.10 and dnsmasq.
