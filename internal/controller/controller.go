@@ -49,6 +49,7 @@ type Controller struct {
 	sessions map[plan.EdgeID]*session // the connections that are open
 	callers  map[plan.EdgeID]caller   // all edges that ever connected
 	leading  bool
+	gathered gathered
 	slot     Slot          // the last that this controller led
 	plan     plan.Plan     // the newest that it made or read
 	deserted []plan.EdgeID // as of slot

@@ -44,6 +44,12 @@ type leader struct {
 	postcommit sync.WaitGroup
 }
 
+// gathered is the reports that a solve began with.
+type gathered struct {
+	reports []plan.Report
+	at      time.Duration
+}
+
 // draft is the plan under way.
 type draft struct {
 	plan    plan.Plan
@@ -182,6 +188,7 @@ func (l *leader) solve(id plan.ID) {
 	began := l.now()
 	venue := l.node.Topology()
 	problem, taken := l.placer.Pose(began, id, &l.intake, venue, l.reign.Last()), l.intake.Taken()
+	l.gathered = gathered{problem.Reports, began}
 	unlock()
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, problem.Reports, problem.Links, l.reign.Last())

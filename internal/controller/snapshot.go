@@ -20,7 +20,7 @@ const (
 	othersLife = 3*time.Second + plan.Slot
 )
 
-// Snapshot is what one controller knows, whether it leads or not. Its plan and its reports' paths are shared, and must
+// Snapshot is what one controller knows, whether it leads or not. Its plan and its reports are shared, and must
 // not be changed.
 type Snapshot struct {
 	Epoch plan.Epoch
@@ -85,7 +85,7 @@ type Link struct {
 	Drain bool
 }
 
-// Snapshot copies the reports, and on a standby reads the plan from its replica if there is a newer one.
+// Snapshot on a standby copies the reports, and reads the plan from its replica if there is a newer one.
 func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	return c.snapshot(ctx, c.now()-phonesHeardWithin)
 }
@@ -101,7 +101,11 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 
 	c.mu.Lock()
 	now := c.now()
-	s.Reports, s.Edges = c.intake.Reports(now), c.edges(now, phonesSince, state.DrainedEdges)
+	// A solve would wait for the copying, so the last one's copy serves while it is new enough.
+	if s.Reports = c.gathered.reports; c.gathered.at <= max(0, phonesSince, now-plan.Slot*3/2) {
+		s.Reports = c.intake.Reports(now)
+	}
+	s.Edges = c.edges(now, phonesSince, state.DrainedEdges)
 	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
 	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
 	heardOf := 0

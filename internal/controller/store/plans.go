@@ -136,12 +136,10 @@ func (s *Store) rebuild(a answer) (plan.Plan, error) {
 		}
 		way, id = append(way, record), base
 	}
-	var p plan.Plan
-	for _, record := range slices.Backward(way) {
-		var err error
-		if p, err = delta.Apply(p, record); err != nil {
-			return plan.Plan{}, fmt.Errorf("the store's records of plan %v: %w", a.state.Head.Plan, err)
-		}
+	slices.Reverse(way)
+	p, err := delta.Apply(plan.Plan{}, way...)
+	if err != nil {
+		return plan.Plan{}, fmt.Errorf("the store's records of plan %v: %w", a.state.Head.Plan, err)
 	}
 	p.ID = a.state.Head.Plan
 	return p, nil

@@ -29,12 +29,15 @@ const (
 	senders   = 0x80
 )
 
+// usualBytes is the length of a change with two or three shares.
+const usualBytes = 20
+
 // ErrMalformed is returned for bytes that are not a record.
 var ErrMalformed = errors.New("malformed plan record")
 
 // Encode is the record that turns base into next.
 func Encode(base, next plan.Plan) []byte {
-	w := writer{b: make([]byte, 0, 32+16*max(len(next.Grants)-len(base.Grants), 0))}
+	w := writer{b: make([]byte, 0, 32+usualBytes*max(len(next.Grants)-len(base.Grants), 0))}
 	w.b = binary.AppendUvarint(binary.AppendUvarint(w.b, uint64(base.ID.Epoch)), base.ID.Slot)
 	if !slices.Equal(base.Senders, next.Senders) {
 		w.senders(next.Senders)
@@ -96,13 +99,41 @@ func Base(record []byte) (plan.ID, error) {
 	return r.base(), r.err
 }
 
-// Apply is a record's plan but for its ID, given its base, which it leaves as it is.
-func Apply(base plan.Plan, record []byte) (next plan.Plan, err error) {
-	r := reader{b: record}
-	r.base()
-	next.Senders = r.senders(base.Senders)
-	next.Grants, err = r.grants(base.Grants)
-	return next, err
+// Apply is the plan that some records lead to but for its ID, given the first one's base, which it leaves as it is.
+func Apply(base plan.Plan, records ...[]byte) (plan.Plan, error) {
+	next, all := plan.Plan{Senders: base.Senders}, make([][]plan.Grant, len(records))
+	for i, record := range records {
+		r := reader{b: record}
+		r.base()
+		if next.Senders, all[i] = r.senders(next.Senders), r.changes(); r.err != nil {
+			return plan.Plan{}, r.err
+		}
+	}
+	for _, older := range slices.Backward(all) { // the later ones are short, so a whole plan is copied once and not for each
+		next.Grants = overlay(older, next.Grants)
+	}
+	next.Grants = slices.DeleteFunc(overlay(base.Grants, next.Grants), func(g plan.Grant) bool { return g.Rung == goneRung })
+	return next, nil
+}
+
+// goneRung marks a change that takes a grant away.
+const goneRung = -1
+
+// overlay merges two lists that are sorted by viewer. It may return the newer, but never the older.
+func overlay(older, newer []plan.Grant) []plan.Grant {
+	if len(older) == 0 && newer != nil {
+		return newer
+	}
+	all := make([]plan.Grant, 0, len(older)+len(newer))
+	for _, g := range newer {
+		for ; len(older) > 0 && older[0].Viewer <= g.Viewer; older = older[1:] {
+			if older[0].Viewer < g.Viewer {
+				all = append(all, older[0])
+			}
+		}
+		all = append(all, g)
+	}
+	return append(all, older...)
 }
 
 func (r *reader) senders(base plan.Senders) (all plan.Senders) {
@@ -121,26 +152,20 @@ func (r *reader) senders(base plan.Senders) (all plan.Senders) {
 	return all
 }
 
-func (r *reader) grants(base []plan.Grant) ([]plan.Grant, error) {
-	next := make([]plan.Grant, 0, len(base))
-	for viewer, first := plan.ViewerID(0), true; len(r.b) > 0; first = false {
+func (r *reader) changes() []plan.Grant {
+	all := make([]plan.Grant, 0, len(r.b)/usualBytes)
+	for viewer := plan.ViewerID(0); len(r.b) > 0; {
 		gap := plan.ViewerID(r.number(math.MaxUint64 - uint64(viewer)))
-		if gap == 0 && !first {
-			return nil, ErrMalformed
+		if viewer += gap; gap == 0 && len(all) > 0 {
+			r.fail()
 		}
-		for viewer += gap; len(base) > 0 && base[0].Viewer <= viewer; base = base[1:] {
-			if base[0].Viewer < viewer {
-				next = append(next, base[0])
-			}
-		}
-		if tag := r.byte(); tag != gone {
-			next = append(next, r.grant(viewer, tag))
+		if tag := r.byte(); tag == gone {
+			all = append(all, plan.Grant{Viewer: viewer, Rung: goneRung})
+		} else {
+			all = append(all, r.grant(viewer, tag))
 		}
 	}
-	if r.err != nil {
-		return nil, r.err
-	}
-	return append(next, base...), nil
+	return all
 }
 
 // reader takes fields from b. After a failure b is empty and every field reads as zero.

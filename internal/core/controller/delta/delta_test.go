@@ -48,6 +48,44 @@ func TestChangesRebuildThePlan(t *testing.T) {
 	}
 }
 
+func TestSeveralRecordsAtOnceRebuildTheLastPlan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		base := randomPlan(random, 0)
+		last, records := base, [][]byte{}
+		for slot := range 1 + random.Uint64N(10) {
+			next := randomPlan(random, slot+1)
+			last, records = next, append(records, Encode(last, next))
+		}
+		if got, err := Apply(base, records...); err != nil || !reflect.DeepEqual(got.Grants, last.Grants) || !slices.Equal(got.Senders, last.Senders) {
+			t.Fatalf("got %+v, %v; want %+v", got, err, last)
+		}
+	}
+}
+
+// BenchmarkTakeover replays a stadium's whole plan and ten slots' changes.
+func BenchmarkTakeover(b *testing.B) {
+	var last plan.Plan
+	var records [][]byte
+	for slot := range 11 {
+		next := plan.Plan{Grants: make([]plan.Grant, 100_000)}
+		for i := range next.Grants {
+			next.Grants[i] = plan.Grant{Viewer: plan.ViewerID(i) << 40, Split: []plan.Share{{Link: 200, Kbps: 900}, {Link: 300, Kbps: plan.Kbps(200 + (i%25+slot)/25)}, {Link: 400, Kbps: 300}}}
+		}
+		last, records = next, append(records, Encode(last, next))
+	}
+	for name, atOnce := range map[string]int{"one by one": 1, "together": len(records)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				var p plan.Plan
+				for some := range slices.Chunk(records, atOnce) {
+					p, _ = Apply(p, some...)
+				}
+			}
+		})
+	}
+}
+
 func FuzzApply(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 1))
 	base := randomPlan(random, 1)

@@ -99,7 +99,7 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 		in.settledAt = max(in.settledAt, now+shortSettling)
 	}
 	in.lastBatch, edge.late = now, now-edge.Sent >= lateAfter
-	in.edges[id] = edge
+	in.edges[id], in.counted = edge, false
 }
 
 // Drop notes that an edge's connection has closed.
@@ -178,8 +178,8 @@ type sender struct {
 
 // sender is at first the link's own edge, which only a link that is not shared has.
 func (in *Intake) sender(link plan.LinkID) sender {
-	if s, known := in.senders[link]; known {
-		return s
+	if int(link) < len(in.senders) {
+		return in.senders[link]
 	}
 	return sender{Sender: plan.Sender{Link: link, Edge: plan.EdgeID(link)}}
 }
@@ -189,8 +189,8 @@ func (in *Intake) setSender(now time.Duration, s sender) {
 	if s.since = now; was.Edge == s.Edge {
 		s.since = was.since
 	}
-	if in.senders == nil {
-		in.senders = map[plan.LinkID]sender{}
+	for len(in.senders) <= int(s.Link) {
+		in.senders = append(in.senders, in.sender(plan.LinkID(len(in.senders))))
 	}
 	in.senders[s.Link] = s
 }

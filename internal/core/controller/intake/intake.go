@@ -36,7 +36,7 @@ type Link struct {
 	// Serves is how many viewers its wire can serve at the lowest rung, by the venue file.
 	Serves int
 
-	reporting  int           // how many of the reports that are held came through it
+	reporting  int64         // how many of the reports that are held came through it
 	suppliedAt time.Duration // when it was last supplied, or first said that it was not
 }
 
@@ -53,7 +53,7 @@ type Intake struct {
 	SealKey func() string
 	edges   map[plan.EdgeID]Edge
 	rosters map[plan.LinkID]map[plan.EdgeID]roster
-	senders map[plan.LinkID]sender
+	senders []sender // by link
 	// Until placedUntil the senders are those of this controller's own plan.
 	placedUntil time.Duration
 
@@ -66,12 +66,11 @@ type Intake struct {
 	sorted, newcomers []*entry
 	taken             int
 	cutOff            map[plan.ViewerID]*absence
-	// ahead and touched are prefetch's.
-	ahead   []*entry
-	touched plan.Kbps
+	shards            []shard // TakeReports's
 
 	lastBatch, settledAt time.Duration
 	commonUntil          time.Duration // most links have lately been unsupplied
+	counted              bool          // they have been for this batch
 }
 
 // takeLink takes in one link's part of the batch that its edge was last heard with.
@@ -88,18 +87,6 @@ func (in *Intake) takeLink(now time.Duration, link Link) {
 	link.reporting = in.links[i].reporting
 	in.noteSupply(now, &link, &in.links[i])
 	in.links[i] = link
-}
-
-// TakeReports takes in those of an edge's newest batch, after CheckSeals and TakeBatch. It keeps their paths.
-func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
-	for _, link := range all {
-		via := in.word(route{link.Link, edge})
-		in.prefetch(link.Reports)
-		for _, r := range link.Reports {
-			in.takeReport(r, via)
-		}
-		in.taken += len(link.Reports)
-	}
 }
 
 // Repeat takes in the newest plan that a link has been sent or, with slot 0, the epoch that it was fenced at. It is

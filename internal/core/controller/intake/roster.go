@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"slices"
-
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -94,15 +92,13 @@ func (in *Intake) sendersRoster(link plan.LinkID) roster {
 	return in.rosters[link][in.sender(link).Edge]
 }
 
-// remeasure changes a copy of the report's paths, since a solve may be reading them.
 func (in *Intake) remeasure(link plan.LinkID, viewer plan.ViewerID, rates plan.Rates) {
 	e := in.viewers[viewer]
 	if e == nil {
 		return
 	}
 	for i, p := range e.report.Paths {
-		if p.Link == link && (p.MeasuredKbps != rates.Kbps || p.SoloKbps != rates.SoloKbps) {
-			e.report.Paths = slices.Clone(e.report.Paths)
+		if p.Link == link {
 			e.report.Paths[i].MeasuredKbps, e.report.Paths[i].SoloKbps = rates.Kbps, rates.SoloKbps
 		}
 	}

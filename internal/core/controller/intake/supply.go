@@ -24,7 +24,10 @@ func (in *Intake) noteSupply(now time.Duration, link, last *Link) {
 		link.suppliedAt = link.Sent
 		return
 	}
-	if in.mostUnsupplied(now) {
+	if in.counted {
+		return
+	}
+	if in.counted = true; in.mostUnsupplied(now) {
 		in.commonUntil = now + commonFor
 	}
 }
@@ -72,7 +75,6 @@ func (in *Intake) avoidSetAside(now time.Duration, reports []plan.Report) {
 		if !slices.ContainsFunc(r.Paths, isAside) || !slices.ContainsFunc(r.Paths, isGood) {
 			continue
 		}
-		reports[i].Paths = slices.Clone(r.Paths) // they are the entry's
 		for j, p := range r.Paths {
 			if isAside(p) {
 				reports[i].Paths[j].State = plan.Down

@@ -3,8 +3,10 @@ package intake
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -40,7 +42,8 @@ type entry struct {
 	report plan.Report
 	via    route
 	sent   time.Duration
-	downAt time.Duration // when the paths that are still taken to be up were first reported down; 0 if there are none
+	downAt time.Duration            // when the paths that are still taken to be up were first reported down; 0 if there are none
+	paths  [plan.MaxPaths]plan.Path // the memory of the report's
 }
 
 func sealed(r plan.Report) bool { return r.Seal.DateMs > 0 }
@@ -57,34 +60,10 @@ func (in *Intake) CheckSeals(reports []plan.Report) {
 	}
 }
 
-// prefetch has the processor load what is held for a batch's viewers, and changes nothing.
-//
-// Batches are taken in one at a time, and a solve waits for them. Nearly all of that time went on three reads from memory for
-// each report, each of which needs the one before: the map, the entry and its paths. In a loop that does only one of them,
-// those of many reports are under way at once.
-func (in *Intake) prefetch(reports []plan.Report) {
-	in.ahead = in.ahead[:0]
-	for i := range reports {
-		in.ahead = append(in.ahead, in.viewers[reports[i].Viewer])
-	}
-	for _, e := range in.ahead {
-		if e != nil {
-			in.touched += plan.Kbps(e.viewer) + plan.Kbps(e.report.Seal.DateMs) + plan.Kbps(e.downAt)
-		}
-	}
-	for _, e := range in.ahead {
-		if e != nil {
-			for i := range e.report.Paths {
-				in.touched += e.report.Paths[i].MeasuredKbps
-			}
-		}
-	}
-}
-
-func (in *Intake) takeReport(r plan.Report, via *Link) {
-	e := in.viewers[r.Viewer]
+// takeReport is given the viewer's entry, or nil.
+func (in *Intake) takeReport(r plan.Report, via *Link, e *entry) {
 	switch {
-	case e == nil && via.reporting < Quota(via.Serves):
+	case e == nil && int(via.reporting) < Quota(via.Serves):
 		e = &entry{viewer: r.Viewer}
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 	case e != nil && in.givesWay(e, r, via):
@@ -92,11 +71,11 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 		if e.via != via.route() {
 			holder = in.word(e.via)
 		}
-		holder.reporting--
+		atomic.AddInt64(&holder.reporting, -1)
 	default:
 		return
 	}
-	via.reporting++
+	atomic.AddInt64(&via.reporting, 1)
 
 	sent := via.Sent
 	if sealed(r) {
@@ -114,6 +93,7 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 			r.Paths[i].State = plan.Down
 		}
 	}
+	r.Paths = keepIn(e.paths[:0], r.Paths)
 	e.report, e.via, e.sent = r, via.route(), sent
 }
 
@@ -124,7 +104,7 @@ func (in *Intake) givesWay(e *entry, r plan.Report, via *Link) bool {
 		return r.Seal.DateMs >= e.report.Seal.DateMs
 	case e.via == via.route():
 		return true
-	case via.late && via.Sent < e.sent || via.reporting >= Quota(via.Serves):
+	case via.late && via.Sent < e.sent || int(via.reporting) >= Quota(via.Serves):
 		return false
 	}
 	holder := in.word(e.via)
@@ -153,15 +133,42 @@ func (in *Intake) Taken() int { return in.taken }
 // Viewers counts those that have reported lately.
 func (in *Intake) Viewers() int { return len(in.viewers) }
 
-// Reports has one report for every viewer that is watching, sorted by viewer.
+// keepIn copies some paths to the spare capacity of others.
+func keepIn(memory, paths []plan.Path) []plan.Path {
+	if len(paths) == 0 {
+		return nil
+	}
+	return slices.Clip(append(memory[len(memory):], paths...))
+}
+
+// Reports is a copy of the report of every viewer that is watching, sorted by viewer. Their paths lie in the same order, so that later passes
+// over them do not wait for memory.
 func (in *Intake) Reports(now time.Duration) []plan.Report {
 	in.Sweep(now)
-	reports := make([]plan.Report, 0, len(in.sorted))
-	for _, e := range in.sorted {
-		if e.report.Phase != plan.Idle {
-			reports = append(reports, e.report)
+	type count struct{ reports, paths int }
+	starts := make([]count, parallel.Count(len(in.sorted))+1)
+	parallel.Runs(len(in.sorted), func(run, first, end int) {
+		var n count
+		for _, e := range in.sorted[first:end] {
+			if e.report.Phase != plan.Idle {
+				n = count{n.reports + 1, n.paths + len(e.report.Paths)}
+			}
 		}
+		starts[run+1] = n
+	})
+	for i := range starts[1:] {
+		starts[i+1].reports += starts[i].reports
 	}
+	reports := make([]plan.Report, starts[len(starts)-1].reports)
+	parallel.Runs(len(in.sorted), func(run, first, end int) {
+		next, paths := starts[run].reports, make([]plan.Path, 0, starts[run+1].paths)
+		for _, e := range in.sorted[first:end] {
+			if r := e.report; r.Phase != plan.Idle {
+				r.Paths = keepIn(paths, r.Paths)
+				reports[next], next, paths = r, next+1, paths[:len(paths)+len(r.Paths)]
+			}
+		}
+	})
 	in.avoidSetAside(now, reports)
 	return reports
 }
@@ -169,16 +176,20 @@ func (in *Intake) Reports(now time.Duration) []plan.Report {
 // Sweep forgets the viewers that have stopped reporting. A controller that never asks for Reports must call it.
 func (in *Intake) Sweep(now time.Duration) {
 	in.sortNewcomers()
-	var gone []*entry
-	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool {
-		expired := now-e.sent > reportLife
-		if expired {
-			in.word(e.via).reporting--
-			delete(in.viewers, e.viewer)
-			gone = append(gone, e)
+	expired := make([][]*entry, parallel.Count(len(in.sorted)))
+	parallel.Runs(len(in.sorted), func(run, first, end int) {
+		for i := first; i < end; i++ {
+			if e := in.sorted[i]; now-e.sent > reportLife {
+				expired[run], in.sorted[i] = append(expired[run], e), nil
+			}
 		}
-		return expired
 	})
+	gone := slices.Concat(expired...)
+	for _, e := range gone {
+		in.word(e.via).reporting--
+		delete(in.viewers, e.viewer)
+	}
+	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool { return e == nil })
 	in.noteAbsences(now, gone)
 }
 

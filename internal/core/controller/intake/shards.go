@@ -1,0 +1,75 @@
+package intake
+
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Batches are taken in one at a time, and a solve waits for them. Nearly every report is a sealed one that replaces another, which
+// changes only that viewer's entry and two counts. So a large batch is cut by viewer, and those are taken in side by side. The rest depend
+// on quotas, and follow in turn.
+
+// shardSize is about how many reports a shard has.
+const shardSize = 2048
+
+// shard has a batch's reports of some of the viewers.
+type shard struct {
+	arrivals []arrival
+	touched  plan.Kbps // see prefetch
+}
+
+type arrival struct {
+	report *plan.Report
+	via    *Link
+	held   *entry
+}
+
+// TakeReports takes in those of an edge's newest batch, after CheckSeals and TakeBatch. It may change their paths.
+func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
+	count := 0
+	for _, link := range all {
+		count += len(link.Reports)
+	}
+	shards := slices.Grow(in.shards[:0], 1+count/shardSize)[:1+count/shardSize]
+	in.shards, in.taken = shards, in.taken+count
+	for _, link := range all {
+		via := in.word(route{link.Link, edge})
+		for i := range link.Reports {
+			s := &shards[link.Reports[i].Viewer%plan.ViewerID(len(shards))]
+			s.arrivals = append(s.arrivals, arrival{report: &link.Reports[i], via: via})
+		}
+	}
+	parallel.Do(len(shards), func(i int) {
+		s := &shards[i]
+		s.prefetch(in.viewers)
+		s.arrivals = slices.DeleteFunc(s.arrivals, func(a arrival) (taken bool) {
+			if taken = a.held != nil && sealed(a.held.report) && sealed(*a.report); taken {
+				in.takeReport(*a.report, a.via, a.held)
+			}
+			return taken
+		})
+	})
+	for i := range shards {
+		for _, a := range shards[i].arrivals {
+			in.takeReport(*a.report, a.via, in.viewers[a.report.Viewer])
+		}
+		shards[i].arrivals = slices.Delete(shards[i].arrivals, 0, len(shards[i].arrivals))
+	}
+}
+
+// prefetch finds the entries, and has the processor load them. Most of a report's time goes on those two reads from memory, the second
+// of which needs the first. In a loop that does only one of them, those of many reports are under way at once.
+func (s *shard) prefetch(viewers map[plan.ViewerID]*entry) {
+	for i := range s.arrivals {
+		s.arrivals[i].held = viewers[s.arrivals[i].report.Viewer]
+	}
+	var touched plan.Kbps
+	for _, a := range s.arrivals {
+		if e := a.held; e != nil {
+			touched += plan.Kbps(e.viewer) + plan.Kbps(e.downAt) + e.paths[1].SoloKbps + e.paths[2].SoloKbps
+		}
+	}
+	s.touched = touched
+}
