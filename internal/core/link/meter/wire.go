@@ -12,8 +12,6 @@ const (
 	burstTime = 10 * time.Millisecond
 	// While a fall is being measured, a path is fed as if so many shared what the wire delivers.
 	fallShares = 32
-	// yieldPercent of a slow wire's estimate is under what it carries, though the estimate be a little high.
-	yieldPercent = 93
 	// LeastWitnesses is how many phones may well be slow at once, however few a link has.
 	LeastWitnesses = 3
 )
@@ -30,8 +28,7 @@ const AckCost = headerBytes
 // that share would pass for the path's rate. So once a wire has been found slow, the link writes just under what it carries. Every few
 // seconds it writes more, to see whether more arrives.
 type Wire struct {
-	ticks  Ticks
-	yields bool
+	ticks Ticks
 	capacity
 	// pace is what the link was told, and rate what it writes at. That is raised at raiseAt.
 	pace, rate plan.Kbps
@@ -163,17 +160,10 @@ func (w *Wire) Begin(now time.Duration, ticks Ticks) {
 	if now < w.verdict.provenUntil && w.flight.pending > w.mostPending { // writing more has only built a queue
 		rate = min(rate, w.carried*99/100)
 	}
-	if w.yields && w.slow() && !w.trial.runs() && !ticks.Thrifty {
-		rate = min(rate, w.carried*yieldPercent/100)
-	}
 	if more := rate.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
 		w.tokens, w.filledAt = min(w.tokens+more, w.rate.Bytes(burstTime+w.ticks.Late)+packetBytes), now
 	}
 }
-
-// Yield says whether one path is falling behind the rest. A wire with a standing queue gives every path an equal share, whatever
-// its deadline, so the link then lets that queue drain.
-func (w *Wire) Yield(straggler bool) { w.yields = straggler }
 
 // Open tells whether the link may write more video in this tick.
 func (w *Wire) Open() bool { return min(w.tokens, w.tickBytes) > 0 }
