@@ -23,3 +23,18 @@ then takes less.
 
 So some test is needed of whether the paths speed up when fewer are served, and that is what a trial is. Not tried: making that test continuous, by shrinking
 the window for as long as no less is delivered.
+
+## One part of it may yet serve wires
+
+A slow wire's estimate can be 2% high. Its queue then stands, every path gets an equal share whatever its deadline, and a fan who needs more runs dry
+while the link has over a second of slack. a83e6cb9 has the link write 7% less while the first path in its queue is far behind the rest, as a radio does.
+
+| The mean of each evening's wait at p99, and the evenings that broke promise 5 | Without | With |
+|---|---|---|
+| A sag to a third over mixed paths, 200 networks | 0.83 s, 3 | 0.30 s, 0 |
+| A wire that is slow from the start, over far paths, 80 networks | 1.25 s, 3 | 1.04 s, 5 |
+
+It is not in the tree, because `TestBugFansOutlastFadesOnASlowWire` then failed on one of its networks, and that was not traced.
+
+Those counts also show that these tests pass on their own few networks partly by luck. At f23da6c the first evening broke on 1 network of 100, and the second on 5 of 80.
+So any change of timing can turn one red.
