@@ -21,6 +21,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
+- [One choice of rung](one-choice-of-rung.md): one forecast of the buffer in place of four sets of rules, and what each remaining rule buys.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The locator's sources](locator.md): dating facts by when they began.
 - [What messages cost on the air](cost-of-messages-on-air.md): 14% of a narrow radio and 35% of a wide one, in ns-3, and what would cut it.

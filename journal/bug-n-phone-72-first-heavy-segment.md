@@ -1,6 +1,6 @@
 # N-phone-72: the first segment of a much heavier scene stalls a fan whose path has little room
 
-**This is open.** [F-9](bug-f-9-heavy-scene.md) mended the segments that follow it.
+[The one choice of rung](one-choice-of-rung.md) mended it, since that always forecasts by the newest headers. Nights 53295 and 53259 have not been played again. [F-9](bug-f-9-heavy-scene.md) mended the segments that follow it.
 
 ## How it showed
 
@@ -31,4 +31,4 @@ None.
 
 ## Tests
 
-`TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan` is expected to fail.
+`TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan`.

@@ -210,7 +210,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-phone-69](bug-n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | **Open** |
 | [N-phone-70](bug-n-phone-70-small-full-links.md) | On small, full links, fans wait when the picture grows heavier | **Open** |
 | [N-phone-71](bug-n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | **Open** |
-| [N-phone-72](bug-n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | **Open** |
+| [N-phone-72](bug-n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | Mended |
 | [N-plan-1](bug-n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](bug-n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
 | [N-plan-3](bug-n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |

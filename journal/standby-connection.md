@@ -40,6 +40,7 @@ A false alarm costs a handshake. The standby then stays for 10 s, and the phone 
 | A miss counts against every path at that edge. Before, one rescued the other, and both then waited for the silence | Several links, 8 ms, cut | 0.46 | 0.28 |
 | A tap's rung counts only paths that will serve its key frame, which a backup does not | Several links, 8 ms, kill | 0.131 | 0.086 |
 | Only one of a path's two dials is patient at a time | Scripted gaps between radios; the longest wait after one | 0.96 | under 0.5 |
+| A path that has gone dark has no patient dial for 8 s | 60 phones, heavy loss, links of their own; slowest 1%, mean of 32 and 80 networks | 1.20 | 1.07 |
 | A path that works dials a sender that refuses it every second, and not every 0.15 s | Scripted; dials in 20 s | 125 | at most 25 |
 
 ## Tried and dropped

@@ -74,7 +74,7 @@ func (p *Phone) choose(now time.Duration, i int, late bool) Choice {
 	}
 	if ps.Planned() { // or else no link begins a segment above the lowest rung
 		if s.Room = min(g.Rung, c.ceiling(now, ps, g, ladder[g.Rung])); s.Settled {
-			s.Floor = g.Floor()
+			s.Floor, s.Tight = g.Floor(), g.Tight
 		}
 	}
 	if i < len(v.Segments) && (ps.Planned() || v.Segments[i].Parts[0].Whole) && v.Segments[i].Rung <= ladder.Top() {
@@ -83,7 +83,7 @@ func (p *Phone) choose(now time.Duration, i int, late bool) Choice {
 			s.Begun.Have[j] = v.Segments[i].Parts[j].Have
 		}
 	}
-	choice.Rung = abr.Choose(&s)
+	choice.Rung = abr.Choose(s)
 	choice.Bitrate = ladder[choice.Rung]
 	return choice
 }

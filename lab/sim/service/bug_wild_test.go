@@ -39,9 +39,6 @@ func TestBugFansWhomTheWindowOvertakesDoNotWait(t *testing.T) {
 // and most of that is its key frame. The lowest rung would have come in time.
 func TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-72") {
-		return
-	}
 	h := newHall(26, scenario.Link{ID: "L0", Kbps: 30_000, DelayMs: 5, LossPercent: 5})
 	h.Ladder = plan.Ladder{800, 1650, 3000}
 	h.SizeFactors = append(slices.Repeat([]float64{1}, 11), 0.5, 2.2, 1.8, 1, 1)

@@ -56,6 +56,7 @@ export class Chooser {
       room: planned ? Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung])) : 0,
       floor: planned && settled ? Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1)) : 0,
       settled,
+      tight: grant.tight,
       paths: paths.reach(),
       peak: paths.peak(),
       granted: Math.ceil(ladder[grant.rung] / 2 ** v.speed),

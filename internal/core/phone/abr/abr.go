@@ -35,7 +35,8 @@ type Situation struct {
 	Speed  plan.Speed
 	// Room is the highest granted rung that the links have room for. Floor is the grant's, once the viewer has Settled, and 0 before.
 	Room, Floor plan.Rung
-	Settled     bool
+	// Tight says that the Floor is what its equals were granted, and so only a precaution.
+	Settled, Tight bool
 	Rates
 	// InHand is for how long the viewing can play on with what it has, and Aim what that should be.
 	InHand, Aim time.Duration
@@ -66,7 +67,11 @@ type Begun struct {
 }
 
 // Choose returns the rung. One that has been begun is only ever lowered.
-func Choose(s *Situation) plan.Rung {
+func Choose(s Situation) plan.Rung {
+	// In a picture that is heavier than a step of the ladder, a late step down would have to be a long one. So a tight floor gives way early.
+	if s.Tight && s.Floor > s.Room && s.InHand < s.Aim*3/4 && s.Weight.Of(s.Ladder[s.Floor]) > s.Ladder[min(s.Floor+1, s.Ladder.Top())] {
+		s.Floor--
+	}
 	fresh := Begun{Rung: max(s.Room, s.Floor)}
 	for fresh.Rung > s.Floor && !s.safe(&fresh) {
 		fresh.Rung--
@@ -104,7 +109,7 @@ func (s *Situation) possible(b *Begun) bool {
 		return false
 	}
 	// Ceilings also keep room to refill buffers, so the phone follows them under its floor only for a stall. It then goes far enough to have none.
-	var least time.Duration
+	least := -media.PartTime
 	if b.Rung < s.Floor {
 		least = 2 * media.PartTime
 	}

@@ -27,7 +27,7 @@ func TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess(t *testing.T) {
 		for i := range c.parts {
 			s.Begun.Have[1+i] = media.AllSlices
 		}
-		if rung := abr.Choose(&s); rung != c.want {
+		if rung := abr.Choose(s); rung != c.want {
 			t.Errorf("with %d parts come and %v in hand, it takes rung %d", c.parts, c.inHand, rung)
 		}
 	}
@@ -40,7 +40,7 @@ func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 			Ladder: plan.Ladder{300, 2000}, Rates: carrying(1000, 300), InHand: time.Second, Aim: 3 * time.Second,
 			Lead: time.Second, Parts: parts, Begun: &abr.Begun{Rung: 1},
 		}
-		if rung := abr.Choose(&s); rung != want {
+		if rung := abr.Choose(s); rung != want {
 			t.Errorf("with %d parts, the segment has rung %d", parts, rung)
 		}
 	}
@@ -56,7 +56,7 @@ func TestBugAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall(t *testing.T) {
 		for i := range s.Weight {
 			s.Weight[i] = 130
 		}
-		if rung := abr.Choose(&s); rung != want {
+		if rung := abr.Choose(s); rung != want {
 			t.Errorf("with %v in hand it takes rung %d, not %d", inHand, rung, want)
 		}
 	}
@@ -65,7 +65,7 @@ func TestBugAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall(t *testing.T) {
 func TestAFasterPathOrALongerBufferNeverLowersTheRung(t *testing.T) {
 	ladder := plan.Ladder{800, 1400, 2400, 4000, 7000, 12000}
 	at := func(kbps plan.Kbps, inHand time.Duration) plan.Rung {
-		return abr.Choose(&abr.Situation{
+		return abr.Choose(abr.Situation{
 			Ladder: ladder, Room: 4, Floor: 3, Settled: true, Rates: carrying(kbps, 7000), InHand: inHand, Aim: 2500 * time.Millisecond, Parts: media.Parts,
 		})
 	}

@@ -11,6 +11,7 @@ export interface Situation {
   room: Rung;
   floor: Rung;
   settled: boolean;
+  tight: boolean;
   paths: Kbps;
   peak: Kbps;
   granted: Kbps;
@@ -33,6 +34,8 @@ interface Begun {
 }
 
 export function chooseRung(s: Situation): Rung {
+  const heavy = s.weight.of(s.ladder[s.floor]) > s.ladder[Math.min(s.floor + 1, s.ladder.length - 1)];
+  if (s.tight && s.floor > s.room && s.inHand < div(3 * s.aim, 4) && heavy) s = { ...s, floor: s.floor - 1 };
   let rung = Math.max(s.room, s.floor);
   while (rung > s.floor ? !safe(s, rung) : rung > 0 && !possible(s, rung)) rung--;
   return s.begun && (rung >= s.begun.rung || !worthBeginning(s, s.begun, rung)) ? s.begun.rung : rung;
@@ -50,7 +53,8 @@ function possible(s: Situation, rung: Rung): boolean {
   const leaves = (rate: Kbps, least: Duration) => forecast(s, { rung }, rate).left >= Math.min(s.inHand, least);
   if (!leaves(s.peak < div(7 * s.granted, 8) ? div(7 * s.peak, 8) : s.peak, div(s.aim, 2))) return false;
   return (
-    rung <= s.room || (s.stalled < BEARABLE && leaves(div(11 * s.granted, 10), rung < s.floor ? 2 * PART_TIME : 0))
+    rung <= s.room ||
+    (s.stalled < BEARABLE && leaves(div(11 * s.granted, 10), rung < s.floor ? 2 * PART_TIME : -PART_TIME))
   );
 }
 
