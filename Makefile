@@ -121,6 +121,11 @@ netem: ## Test delay and loss on a kernel that has netem, under qemu
 	@tools/install go cpio qemu-system-x86_64
 	tools/netem
 
+.PHONY: hwsim
+hwsim: ## Have a phone play through roams between real hostapds, which the locator hears of from each source, under qemu
+	@tools/install go cpio qemu-system-x86_64
+	tools/hwsim
+
 lint: deps bin/golangci-lint bin/promtool ## Run the linters
 	nice -n 19 bin/golangci-lint run
 	bin/promtool check config deploy/prometheus/prometheus.yml

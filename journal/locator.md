@@ -8,3 +8,6 @@ It saves the table every 10 s, since accounting may be silent for minutes. No ot
 
 `layeh.com/radius` reads the packets. It has had no release since 2023. hostapd's five commands are sent directly. Its UDP form has met only a mock, and Kea's files only samples written by hand.
 `make hwsim` runs the rest against hostapd 2.10 and dnsmasq.
+
+In its first whole run a phone played through two 802.11r roams with no stall, and its grant had moved within about 4 s of each. The RADIUS half failed before
+any roam: no link had a grant, not even `unlocated`. The host was so busy that the guest's test was held up for half of the time. The cause is not proven.
