@@ -20,8 +20,7 @@ func (p *Path) Viewer() plan.ViewerID { return p.viewer.id }
 // Release takes an open path off the link, between two ticks. Nothing may be done with it until another has adopted it.
 func (l *Link) Release(p *Path) {
 	l.detach(p)
-	is := func(other *Path) bool { return other == p }
-	l.greeted, l.inFlight = slices.DeleteFunc(l.greeted, is), slices.DeleteFunc(l.inFlight, is)
+	l.greeted = slices.DeleteFunc(l.greeted, func(other *Path) bool { return other == p })
 	l.challenges.release(p)
 	p.meter.Leave()
 	if v := p.viewer; v.newest == p { // what was measured here stays, for the grant that the link still holds
@@ -47,9 +46,8 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 	l.attach(p, v, plan.MaxPaths)
 	if p.greeting {
 		l.greeted = append(l.greeted, p)
-	}
-	if p.inFlight {
-		l.inFlight = append(l.inFlight, p)
+	} else {
+		p.track()
 	}
 	l.challenges.adopt(p)
 	p.roamed, p.told.changes = true, -1
