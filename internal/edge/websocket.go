@@ -13,6 +13,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -31,7 +32,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // Upgrade has answered
 	}
-	s, conn := socketOf(r), ws.NetConn()
+	s, conn := socketOf(r), inbound.Accepted(ws.NetConn())
 	pass, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
 	if err == nil && !l.placed() {
 		err = l.refuseUnplaced(r)
@@ -52,15 +53,17 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	if _, own := l.ownLink(); shared && !own {
 		l = l.link(at.Radio)
 	}
-	s.detached = &detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
+	phone := &webSocket{link: l, from: s.from, tls: conn, pass: pass}
+	phone.detachedSocket = detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
+	s.detached = &phone.detachedSocket
 	l.arrive(s, pass.Viewer, func(now time.Duration) {
-		w := &webSocket{detachedSocket: s.detached, link: l, core: l.core, from: s.from, tls: conn, pass: pass}
-		if l.worker.Load().watch(w) != nil {
+		phone.core = l.core
+		if l.worker.Load().watch(phone) != nil {
 			fd.Abort()
 			return
 		}
-		w.path = l.core.Open(now, pass.Viewer, hello, w, rest...)
-		w.rate(at)
+		phone.path = l.core.Open(now, pass.Viewer, hello, phone, rest...)
+		phone.rate(at)
 	})
 }
 
@@ -102,7 +105,7 @@ func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest
 // webSocket is the conn to a phone. The library opens it, but can read only by blocking and copies all that it writes, so
 // the frames are made and read in frames.go.
 type webSocket struct {
-	*detachedSocket
+	detachedSocket
 	link   *link
 	core   *core.Link // which stays for as long as it has a path
 	tls    net.Conn
@@ -146,7 +149,7 @@ func (w *webSocket) send(send core.Send) {
 		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
 	}
 	worker := w.link.worker.Load()
-	record := appendHeader(worker.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
+	record := appendHeader(worker.scratch[:0], websocket.BinaryMessage, send.MessageBytes)
 	for i, m := range send.Messages {
 		var video []byte
 		record, video = proto.AppendFields(record, m)

@@ -3,6 +3,7 @@ package link
 import (
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -14,8 +15,10 @@ import (
 // the later ones off it, and keeps no other memory of what it has sent. A phone can thus ask again for a piece that it had
 // to drop, and is never sent one twice unless it does.
 type wishes struct {
-	viewing  int
-	feed     string
+	viewing int
+	feed    string
+	// name is feed without a take. All paths share its bytes, so they are in the cache whenever a segment is looked up.
+	name     unique.Handle[string]
 	behind   time.Duration
 	rewound  bool
 	partTime time.Duration
@@ -61,6 +64,7 @@ const mostUnseen = 2 * proto.MaxWishes * media.Parts
 // replace takes in a subscription. toLink turns its times into the link's.
 func (ws *wishes) replace(now time.Duration, m *proto.Subscription, toLink time.Duration) {
 	if m.Viewing != ws.viewing || m.Feed != ws.feed {
+		ws.name = unique.Make(media.ParseID(m.Feed).Feed)
 		ws.tappedAt, ws.uncached, ws.lackingSince = now, false, 0
 		ws.viewing, ws.feed, ws.tapped, ws.unseen = m.Viewing, m.Feed, proto.Feed{}, nil
 	}
@@ -112,7 +116,12 @@ func (ws *wishes) subtractUnseen() {
 	}
 }
 
-func (ws *wishes) id() media.ID { return media.ID{Feed: media.ParseID(ws.feed).Feed, Take: ws.take} }
+func (ws *wishes) id() media.ID {
+	if ws.feed == "" {
+		return media.ID{Take: ws.take}
+	}
+	return media.ID{Feed: ws.name.Value(), Take: ws.take}
+}
 
 func (ws *wishes) ref(w *wish) media.Ref { return ws.id().Ref(ws.start+w.Seq, w.Rung) }
 
