@@ -113,6 +113,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
 	go paceCollector(running)
+	go keepHugePages(running, e)
 	select {
 	case <-running.Done():
 	case <-ctx.Done():

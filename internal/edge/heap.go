@@ -5,6 +5,10 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -41,6 +45,22 @@ func paceCollector(ctx context.Context) {
 		}
 		if !sleep.For(ctx, every) {
 			return
+		}
+	}
+}
+
+// keepHugePages has the kernel put the heap in huge pages, again and again until ctx ends. A write touches a dozen objects that
+// nothing has touched for a tenth of a second, and in small pages each misses the TLB too. It is done here and not at a page fault, where
+// a tick would wait for it. Kernels before 6.1 refuse.
+func keepHugePages(ctx context.Context, onHeap *edge) {
+	const arenaBits = 36 // Go's heap grows upwards from one address, far from any other mapping
+	for sleep.For(ctx, 2*plan.SegmentTime) {
+		self, _ := procfs.Self()
+		mappings, _ := self.ProcMaps()
+		for _, m := range mappings {
+			if m.Perms.Write && m.Inode == 0 && m.StartAddr>>arenaBits == uintptr(unsafe.Pointer(onHeap))>>arenaBits {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.StartAddr, m.EndAddr-m.StartAddr, unix.MADV_COLLAPSE)
+			}
 		}
 	}
 }
