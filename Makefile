@@ -113,9 +113,10 @@ players: $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, F
 	@mkdir -p runs/players
 	cd lab/demo && go test -v -run 'TestPlayers|TestBug(WebKitGTK|VLC|Shaka)' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
 
-throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
-	@tools/install go
-	go test ./cmd/kestrel-lab -run '^$$' -bench OneLink -benchtime 1x
+throughput: build ## Find the most that one edge serves on 1, 2, 4 and 8 cores, beside nginx; then time handshakes, pages and stock HLS
+	@tools/install nginx ffmpeg
+	bin/kestrel-lab throughput --out runs/throughput
+	go test ./lab/fans -run '^$$' -bench AnEdge -benchtime 1x
 
 netem: ## Test delay and loss on a kernel that has netem, under qemu
 	@tools/install go cpio qemu-system-x86_64

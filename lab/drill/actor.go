@@ -113,7 +113,7 @@ func (h *Hall) threadsOf(edge plan.EdgeID) int {
 			load += kbps / plan.Kbps(max(1, s.Edges-1))
 		}
 	}
-	return 1 + int(load/kbpsPerThread)
+	return cmp.Or(h.EdgeThreads, 1+int(load/kbpsPerThread))
 }
 
 func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }
@@ -135,6 +135,9 @@ func (a *actor) start() error {
 	defer log.Close()
 	if cmd.Stderr = log; cmd.Stdout == nil {
 		cmd.Stdout = log
+	}
+	if a.hall.ShortTrains && a.role == string(trust.Link) {
+		a.hall.fail(a.space.ShortenTrains())
 	}
 	var cores emulate.Cores
 	if links := a.hall.linkCores.Load(); links != nil && a.role == string(trust.Link) {

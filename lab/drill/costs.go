@@ -21,6 +21,7 @@ type Account struct {
 	machines load
 	notes    []record.Note
 	wires    []record.Wire
+	starts   []record.Start
 }
 
 // ReadAccount reads a drill's folder.
@@ -30,7 +31,7 @@ func ReadAccount(dir string) (*Account, error) {
 	return a, runners.Next(func(name string, _ int64, lines []byte) error {
 		for line := range bytes.Lines(lines) {
 			if !collect(line, &a.usage) || !collect(line, (*[]record.Machine)(&a.machines)) || !collect(line, &a.notes) ||
-				!collect(line, &a.wires) {
+				!collect(line, &a.wires) || !collect(line, &a.starts) {
 				return fmt.Errorf("%s: cannot read %s", name, line)
 			}
 		}

@@ -46,6 +46,10 @@ type Setup struct {
 	// NoDelay leaves out the links' delay, jitter and loss.
 	NoDelay bool
 	Squeeze Squeeze
+	// EdgeThreads, if set, is how many each edge has.
+	EdgeThreads int
+	// ShortTrains leaves the length of the edges' trains to Linux's defaults.
+	ShortTrains bool
 	// Machines, if set, runs only this machine's share of the hall.
 	Machines *Machines
 	// Disks is where the nodes' folders go. The default is Dir.

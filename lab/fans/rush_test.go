@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -63,12 +62,7 @@ func BenchmarkRushAtTheDoors(b *testing.B) {
 	}
 	fans.Wait()
 	slices.Sort(waits)
-	var busy float64
-	for _, name := range h.names('e') {
-		process, _ := procfs.NewProc(h.Pid(name))
-		stat, _ := process.Stat()
-		busy += stat.CPUTime()
-	}
+	busy := h.edgeSeconds()
 	p99 := waits[len(waits)*99/100]
 	b.ReportMetric(p99, "p99-s")
 	b.Logf("median %.3f s, p99 %.3f s, longest %.3f s; the edges took %.1f core-seconds", waits[len(waits)/2], p99, waits[len(waits)-1], busy)
