@@ -112,8 +112,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
-	go paceCollector(running)
-	go keepHugePages(running, e)
+	go paceCollector(running, e.paths)
+	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
+		go keepHugePages(running, e)
+	}
 	select {
 	case <-running.Done():
 	case <-ctx.Done():

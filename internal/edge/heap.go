@@ -25,20 +25,20 @@ const (
 	rateMemory, garbageTime     = 10 * time.Second, 4 * time.Second
 )
 
-// What a collection does cost is to scan the phones' state. An edge with thousands of phones may have so many times that in garbage.
-const garbagePerScanned = 4
+// What a collection does cost is to scan the paths' state. So an edge may have garbagePerPath for each, and collects no more often for having thousands.
+const garbagePerPath = 32 << 10
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
-func paceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context, paths func() int) {
 	const every = plan.Slot / 5
-	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	for percent, allocated, rate := 0, 0, 0; ; {
 		runtimemetrics.Read(heap)
 		live, before := max(int(heap[0].Value.Uint64()), roomyBytes/8), allocated
 		allocated = int(heap[1].Value.Uint64())
 		rate += ((allocated-before)*int(time.Second/every) - rate) / int(rateMemory/every)
 		garbage := min((rate-usualRate)*int(garbageTime/time.Second), mostGarbageBytes)
-		garbage = max(garbage, garbagePerScanned*min(int(heap[2].Value.Uint64()), live/2)) // that figure grows with the garbage
+		garbage = max(garbage, garbagePerPath*paths())
 		if next := max(leastGrowthPercent, 100*max(roomyBytes-live, garbage)/live); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
