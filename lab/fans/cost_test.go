@@ -67,6 +67,7 @@ func BenchmarkAnEdgesStockPlayers(b *testing.B) {
 			h := fansOpen(b, fansSetup{links: 1, linkKbps: 600_000, ladder: plan.Ladder{1800}})
 			h.film("main")
 			h.until(8)
+			h.phone("L0").tap("main") // the judge needs one
 			for range players {
 				h.stock("L0", "main", "0", by == "parts")
 				h.wait(0.02)
@@ -76,7 +77,6 @@ func BenchmarkAnEdgesStockPlayers(b *testing.B) {
 			h.wait(seconds)
 			b.ReportMetric(players*seconds/(h.edgeSeconds()-before), "players/core")
 			h.judge()
-			h.verdict()
 		})
 	}
 }
