@@ -19,7 +19,8 @@ func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 	isFirst := d.space.queues == 0
 	// An edge has a device for every link, so a map leads from a packet's device to its queue.
 	q, err := d.space.addQueue(func(c *nftables.Conn, first, own *nftables.Chain) error {
-		devices := &nftables.Set{Table: own.Table, Name: "devices", IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
+		// With no ID, the library takes one from a counter that has no lock.
+		devices := &nftables.Set{Table: own.Table, ID: 1, Name: "devices", IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
 		devices.ID = 1 // or the library would draw one from a counter that has no lock
 		err := c.AddSet(devices, []nftables.SetElement{{Key: nl.Uint32Attr(uint32(d.index)), VerdictData: goTo(own)}})
 		if isFirst {
