@@ -22,6 +22,9 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [One choice of rung](one-choice-of-rung.md): one forecast of the buffer in place of four sets of rules, and what each remaining rule buys.
+- [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
+- [Placement](placement.md): which edge sends on a link, judged by what its phones get; overload; roaming.
+- [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The locator's sources](locator.md): dating facts by when they began.
 - [What messages cost on the air](cost-of-messages-on-air.md): 14% of a narrow radio and 35% of a wide one, in ns-3, and what would cut it.
@@ -62,6 +65,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
 - [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
 - [Witnesses](witnesses.md): drains are chosen by quorums that share two machines, so one restored snapshot loses none.
+- [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.

@@ -13,7 +13,7 @@ could meet the target: reading the reports and writing the grants alone took abo
 | Sectors of 125,000, side by side (43c4590) | 245 ms | Exact up to the stadium, which stays on one core: 58 to 79 ms. |
 | **Sectors of 25,000** (c872bc4) | 111 to 367 ms | Also helps the stadium: 24 to 43 ms. |
 
-A sector is a run of link numbers. A link on a border is divided as in the last plan, and the borders move by half a
+A sector is a run of link numbers (since replaced by [a learned order](controller-slot.md)). A link on a border is divided as in the last plan, and the borders move by half a
 sector in every slot. I expected that to cost fairness. At 1,000,000 viewers it cost under 0.001% of quality, and nobody
 was under the fair rung: little can flow across any one cut of a bowl, so nothing needs to flow far. The worst seen was
 the first plan after 80,000 of 100,000 arrived at once. With very unequal links 156 viewers were one rung low, and none

@@ -36,6 +36,7 @@ type bench struct {
 	*edge.Worker
 	origin  *relaytest.Origin
 	senders []plan.EdgeID // by link
+	stage   plan.Stage
 	now     time.Duration
 	slot    uint64
 	heard   map[*link.Path][]proto.Message
@@ -78,7 +79,7 @@ func (b *bench) plan() {
 	orders := &proto.Orders{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now}
 	for i, sender := range b.senders {
 		id := plan.LinkID(i)
-		if orders.Senders = append(orders.Senders, plan.Sender{Link: id, Edge: sender, Backup: 1 - sender}); sender == here {
+		if orders.Senders = append(orders.Senders, plan.Sender{Link: id, Edge: sender, Backup: 1 - sender, Stage: b.stage}); sender == here {
 			orders.Tables = append(orders.Tables, proto.Table{Link: id, Grants: []plan.Grant{{Viewer: 99, Rung: 1, Split: []plan.Share{{Link: id, Kbps: 90_000}}}}})
 		}
 	}
@@ -148,6 +149,27 @@ func TestAGuestGivesAPhoneNoMoreThanTheLowestRungNeeds(t *testing.T) {
 		if kbps := plan.RateOf(bytes, segments*plan.SegmentTime); !ok(kbps) {
 			t.Errorf("with edge %d as the sender it got %d kbit/s", sender, kbps)
 		}
+	}
+}
+
+func TestALinkThatHasPartedSendsNoVideoAndTellsNoGrant(t *testing.T) {
+	b := newBench(here)
+	p := b.open(0, 99)
+	b.stage = plan.Final
+	b.run(plan.Slot, link.TickEvery)
+	b.stage, b.senders[0] = plan.Steady, there
+	b.run(plan.Final.GrantLife(), link.TickEvery)
+	clear(b.heard)
+	wish := proto.Wish{Plays: b.now, Slices: [media.Parts]media.Slices{media.AllSlices}}
+	_ = b.Link(b.now, 0).Receive(b.now, p, &proto.Subscription{Stamp: b.now, Feed: "main", Take: take, PartTime: media.PartTime, Wishes: []proto.Wish{wish}})
+	b.run(plan.Slot, link.TickEvery)
+	statuses := heard[*proto.Status](b, p)
+	wrong := slices.ContainsFunc(statuses, func(s *proto.Status) bool { return !s.Planned || s.Granted.Plan.Epoch != 0 })
+	if pieces := len(heard[*proto.Piece](b, p)); pieces > 0 || len(statuses) == 0 || wrong {
+		t.Errorf("it sent %d pieces and %d statuses; one has a grant or no plan: %v", pieces, len(statuses), wrong)
+	}
+	if b.run(plan.Slot, link.TickEvery); len(heard[*proto.Piece](b, p)) == 0 {
+		t.Error("a phone that has stayed behind is not served again")
 	}
 }
 

@@ -99,7 +99,7 @@ func (ms moves) step(now time.Duration, in Input, last, wanted plan.Sender, rele
 	switch {
 	case called && last.Stage == plan.Final && (released || late):
 		return wanted
-	case 8*arrived >= 7*all || late && 2*arrived > all: // the rest have one more slot
+	case 8*arrived >= 7*all || late && (2*arrived > all || in.Edges[last.Edge].Leaving): // the rest have one more slot
 		next.Stage = plan.Final
 	case late:
 		h.bar(now, wanted.Edge)

@@ -156,6 +156,16 @@ func TestAnEdgeThatStopsGivesItsLinksBackWithNoPlanThatLacksThem(t *testing.T) {
 	}
 }
 
+func TestAnEdgeThatStopsGivesItsLinksBackThoughPhonesAreSlowToFollow(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	l.run(time.Minute)
+	l.Arrived = func(plan.LinkID, plan.EdgeID) (arrived, all int) { return 1, 100 }
+	l.change(2, func(e *Edge) { e.Leaving = true })
+	if l.run(callFor + 2*plan.Slot); l.on(2)+l.pending() > 0 {
+		t.Errorf("it keeps %d links, and %d are pending", l.on(2), l.pending())
+	}
+}
+
 func TestFinalGrantsThatTheEdgeHasNotAcceptedReleaseNothing(t *testing.T) {
 	l := newLeader(3, 12, 100, 1)
 	l.run(time.Minute)

@@ -1,0 +1,50 @@
+# Handing a link from one edge to another
+
+## The fence
+
+A ledger knows nothing of another edge's. So the stored plan carries the invariant: unless a link is pending, no edge but its sender holds grants for it.
+The old sender is released by its word that it has accepted a plan without the link, or by the expiry of its grants. A closed connection is neither, since an edge that is cut off goes on sending.
+
+The simulation checks at every acceptance that no other edge holds grants, and at every slot's end that all edges together kept to one budget. Each rule has a mutant that it catches.
+One storm aims its faults at planned moves: 1,000 seeds struck 2,146 final plans.
+
+## A planned move
+
+At first (5d111189) every move had one plan with no grants on the link. One-link fans fell to the lowest rung, the others were squeezed onto their other links, and all climbed back a rung a slot.
+
+| Option | |
+|---|---|
+| The old edge releases the link by a message, and the leader passes that on | Not built. The gap would be shortest, but there are two more messages, and a pending plan could have grants at either edge. |
+| An extra plan as soon as it has released | Not built. The plan before it still lacks the link. |
+| **The final grants last just under one slot** | Chosen. The next plan needs only the batch that it waits for anyway. The gap is 25 ms, plus the solve and the commit. |
+
+Phones are called to the next edge first, and the final plan waits until seven in eight are there.
+
+Simulated, seed 1, by quality:
+
+| | A small hall, one kill and return | `edge-faults` | `wifi-night` |
+|---|---|---|---|
+| Before | 0.909 | 0.897 | 0.910 |
+| Planned moves with no gap, and shared grants that end 40 ms early, so that a dead edge's are over by the fourth plan and not the fifth | 0.920 | 0.915 | 0.915 |
+| The stored plan says how long a link must still wait, so a new leader does not begin again | | | 0.917 |
+
+**A wrong guess:** that the solver's slow climb was the cost of a kill. The hall's grants are back within a second of the links'. The solver was left alone.
+
+## Under load
+
+That was enough in a quiet hall, and not in a full one. Here each edge in turn is drained, every 8 s, through a goal. Each cell is the wait at p99, the stalls of over 1 s, and the quality.
+
+| | 900 fans on full wires | The same, one wire at a third | 300 on Wi-Fi that tells no rates |
+|---|---|---|---|
+| No drains | 0.06 s, 0, 0.898 | 0.07 s, 0, 0.899 | 0.83 s, 2, 0.860 |
+| As above | 0.97 s, 14, 0.864 | 1.64 s, 43, 0.858 | 0.63 s, 9, 0.823 |
+| The next edge inherits the link's capacity | 1.15 s, 22, 0.862 | 1.39 s, 30, 0.859 | 0.65 s, 12, 0.838 |
+| And the paths' rates | 0.89 s, 12, 0.860 | 1.45 s, 36, 0.856 | 0.18 s, 0, 0.835 |
+| **And the old edge sends no video once its grants have ended** | 0.10 s, 0, 0.890 | 0.11 s, 0, 0.887 | 0.24 s, 0, 0.845 |
+
+The forgotten estimates were the suspect. They did triple the grants on the slow wire for 5 s, but were not the main cost. The old edge went on finishing segments while the new one began, at 132% of the wire in a drill, so
+every new connection started into a full queue. A full-size drill also broke the shared budget once, and this overlap is the likely cause.
+
+The Wi-Fi column is noisy: its last row read 0.66 s, 10, 0.826 after later changes to the radios and to placement.
+
+For a time the old edge repeated its final grants to phones during the gap. A tester pointed out that it told of grants that it did not honour. Now the phone keeps the one that it has.
