@@ -33,7 +33,7 @@ const (
 	// The house has come in and climbed by steadyFromS.
 	throughputS, steadyFromS = 36, 22
 	// A hall is served if fans wait no longer than mostWaitS, and the edge keeps so much of its links full.
-	mostWaitS, leastFill = 0.25, 0.85
+	mostWaitS, leastFill = 0.25, 0.95
 	// Each hall of a search differs from the last by sizeStep.
 	sizeStep = 1.25
 )
