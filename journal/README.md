@@ -3,7 +3,7 @@
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures are from the commit and machine that the entry names, and are not kept up to date. Start with the first.
 
-[The bugs](bugs.md) have an index of their own. [What their mends cost](cost-of-the-mends.md) and [the errors of the judge](judge-errors.md) have a page each.
+[The bugs](bugs/README.md) have an index of their own. [What their mends cost](cost-of-the-mends.md) and [the errors of the judge](judge-errors.md) have a page each.
 
 ## The aim, and the research
 

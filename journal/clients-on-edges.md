@@ -13,7 +13,7 @@ These options were weighed from how the players behave. Only the last was built.
 | List the sender's addresses in the playlist | hls.js gives up when a listed segment's address changes. |
 | Any edge serves playlists, and redirects video | It costs ffmpeg two handshakes a segment. With one DNS name for all edges, no edge is needed. |
 
-Only one place may send a player single parts ([why](bug-d9-link-joins-two-contents.md)), so steered players used to get whole segments. On edges that would be most of them.
+Only one place may send a player single parts ([why](bugs/d9-link-joins-two-contents.md)), so steered players used to get whole segments. On edges that would be most of them.
 Now the steering manifest gives the sender's pathway a new name at each change of sender, and carries it in `RELOAD-URI`. No edge remembers anything, and no old name is offered again.
 
 | Longest still, s, in four runs on loopback | Sender stops | Edge with the playlist stops | Sender is killed |

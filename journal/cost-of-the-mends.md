@@ -1,4 +1,4 @@
-# What the mends of [the bugs](bugs.md) cost
+# What the mends of [the bugs](bugs/README.md) cost
 
 Each bug's file has its own cost. This page has them together, against `9105861`.
 
@@ -65,7 +65,7 @@ Small halls lose more quality. With 90 seats, drilled once each, `34d1b8f` and `
 
 A standing crowd, sagging wires and thin paths were each drilled on seeds 54001 to 54003, and the machine kept up. `9105861` broke promise 5 in six of the nine evenings, and v0.4.0 in none. Simulated, v0.4.0 held in all nine too.
 
-Of 600 unseen ordinary evenings, simulated just before the last mends to cameras' dates, one broke promise 5 ([N-plan-16](bug-n-plan-16-tight-by-a-poorer-link.md)).
+Of 600 unseen ordinary evenings, simulated just before the last mends to cameras' dates, one broke promise 5 ([N-plan-16](bugs/n-plan-16-tight-by-a-poorer-link.md)).
 
 Twelve more, 55001 to 55012, were drilled six at a time, which filled the machine. `9105861` broke seven, and v0.4.0 ten, with longer waits on ten of the twelve. So the mends seem to do worse without processor time to spare.
 Four at a time, v0.4.0 broke promise 5 in three: 55001 and 55004 with 19 and one segments two rungs under fair, and 55008 with a steady wait of 1.2 s.
@@ -95,7 +95,7 @@ Later mends were measured on other unseen seeds. The judge of the later commits 
 | 53001 to 53400 | `0febb10` | 0 | 22 | 11 | 5 | 0.31 |
 
 So all the mends together about halve the broken evenings. Those since `34d1b8f` shorten the waits, but hardly change how many evenings break. Those since `217afed` mend silent sags, which few of these evenings have, and show no gain here.
-Some evenings are worse for the mends: see N-meter-9, N-phone-34, N-plan-10 and N-plan-14 in [the index](bugs.md).
+Some evenings are worse for the mends: see N-meter-9, N-phone-34, N-plan-10 and N-plan-14 in [the index](bugs/README.md).
 
 ## Availability and formats
 

@@ -18,7 +18,7 @@ Halls of 360 to 600 phones, two to four seeds, and the wait of the slowest 1% in
 | Begin again after a late part | Mean of eight halls | 0.78 | 0.56 |
 | Do so however much is in hand, and not only under 0.2 s | Thin paths; sagging wires | 0.92; 0.80 | 0.63; 0.50 (under 1 s and ten round trips) |
 | Every part must be forecast to come in time, and not only the segment's end | A standing crowd | 0.66 | 0.39, for 0.8 more changes of rung a minute |
-| Forecast a begun segment by the newest headers | [N-phone-72](bug-n-phone-72-first-heavy-segment.md) | Stalls | None |
+| Forecast a begun segment by the newest headers | [N-phone-72](bugs/n-phone-72-first-heavy-segment.md) | Stalls | None |
 | Under the floor only for a stall of a part or more; then also a tight floor giving way early | Wild night 21029, segments two rungs under fair | 51 | 19; then 0 |
 
 Four rules are held by scripted tests alone: one rung less on a short buffer before settling, the lowest rung at jammed links, an eighth off fading paths, and beginning again a segment that cannot come.

@@ -134,5 +134,5 @@ A review of those mends found three more faults.
 | Each replay in a peer's list widened every pending one again. With 100 on each side, 4,954 descriptions were queued for each link at once | That news waits until the subscriber has time |
 | A mistyped full name was reported as withdrawn, with no warning, if every origin answered: while they were apart, or at a second try | An origin names only takes that it knew, and the command fails if none did |
 
-**Left at first, and [since mended](bug-d23-mended-replay-hidden.md).** A link heeded the last word on whether a replay is broken, from whichever origin. An origin that is cut off
+**Left at first, and [since mended](bugs/d23-mended-replay-hidden.md).** A link heeded the last word on whether a replay is broken, from whichever origin. An origin that is cut off
 keeps its word, so a link that reconnected to it could hide a replay that another had mended.

@@ -88,4 +88,4 @@ When the squeeze ended, all played again within 6 s in every run. Their bitrate 
 **The aims are missed.** They were no long stall after the first 5 s and a wait of under 3 s on half the cores, no stall for those who play on a quarter, and all back within 5 s. The
 lowest rung for everybody takes about half of a full house's time, so there is nothing over with which to refill buffers. On a quarter, the fans who wait take most of the
 time that is left: their phones go on subscribing, and hang up unless each path hears something. The controllers also changed epoch 6 to 8 times there.
-What is missing is a status that tells a phone to keep quiet, and to expect silence, on a path that it is not to use. [That came later](bug-f-o-overload.md).
+What is missing is a status that tells a phone to keep quiet, and to expect silence, on a path that it is not to use. [That came later](bugs/f-o-overload.md).

@@ -61,7 +61,7 @@ VLC drops what it has decoded ahead when it rebuilds its output. We found nothin
 
 The fan page stopped in WebKitGTK in three ways. A seek across the 21 ms or less before the first sound sometimes never ended, so the page no longer makes it. `changeType` is missing, and
 is not needed. And the element paused itself after an underrun. We first blamed our seek of 2 ms, and then tried playing again at once, which was refused: the element had unmuted itself, and
-so needed a tap. We put that down to the machine having no sound card, and did not confirm it on one that has. [It was a change of rate](bug-h18-vlc-and-webkit.md).
+so needed a tap. We put that down to the machine having no sound card, and did not confirm it on one that has. [It was a change of rate](bugs/h18-vlc-and-webkit.md).
 
 ## How hard to hold a player to its grant
 

@@ -12,8 +12,8 @@ Of the first 84 promises, 68 held, 15 were broken and one was not checked. Of th
 | Run | Result |
 |---|---|
 | 47 nights | All passed. |
-| Five drills of up to 120 seats | Promises 1 to 4 held in all, and promise 5 in four. **`lossy` broke 5b** with one segment: [N-check-8](bug-n-check-8-full-lossy-links.md), since mended. |
-| Six fans with round trips of 0.8, 1.4 and 1.93 s | All connected and played, but **the drill broke promise 5**, with waits of up to 35 s in a minute: [N-check-9](bug-n-check-9-very-far-paths.md). |
+| Five drills of up to 120 seats | Promises 1 to 4 held in all, and promise 5 in four. **`lossy` broke 5b** with one segment: [N-check-8](bugs/n-check-8-full-lossy-links.md), since mended. |
+| Six fans with round trips of 0.8, 1.4 and 1.93 s | All connected and played, but **the drill broke promise 5**, with waits of up to 35 s in a minute: [N-check-9](bugs/n-check-9-very-far-paths.md). |
 | `herd`, with 450 seats on three cores | **Failed**, with 13 steady waits and stalls of up to 1.83 s. The machine fell behind for 83 s. |
 | The same evening again, on eight cores | Passed, with no stall over 0.3 s. |
 | The five drills of `make supply`, the histories of drains and replays, the page, the desk, the tests of `deploy` and of disks, and the lab's own | Passed. |
@@ -40,7 +40,7 @@ It ran on that round's last code, with seed 60217. Each run but `herd` was made 
 | The same evening again, alone on 32 cores | Passed, with no stall. |
 | Histories of drains (15 rounds) and of replays (twice 60 s), amid random faults | Passed. |
 | The page amid faults, 4 minutes of its random use, its controls, the desk, a certificate that runs out, and `TestAnEvening` | Passed. |
-| The tests in `deploy`, with their marks off | 30 passed. **One failed**, for [N-venue-1](bug-n-venue-1-edited-and-cut.md), since mended in part. |
+| The tests in `deploy`, with their marks off | 30 passed. **One failed**, for [N-venue-1](bugs/n-venue-1-edited-and-cut.md), since mended in part. |
 | The lab: a planted breach, an interrupt, a kill, and two evenings simulated twice | Passed. |
 | `make hostile`, alone | [Held with 4,500 seats](../docs/threat-model.md#measured). The machine fell behind with 9,000 and with 6,300. |
 
@@ -58,8 +58,8 @@ It ran on three cores, on several builds, while bugs were still being mended. By
 
 | Run | Result |
 |---|---|
-| 21 nights, seed 31337 | 15 passed. **Two failed** on [N-check-1](bug-n-check-1-live-viewing-stays-behind.md), since mended, and **two** on [N-check-2](bug-n-check-2-healed-link-turns-players-away.md), since mended. **Two failed** while builds filled the cores, and passed on idle ones with another seed. |
-| Nine nights, seed 4242 | Eight passed. **One failed** on [N-check-3](bug-n-check-3-origin-beside-a-hung-peer.md), since mended. |
+| 21 nights, seed 31337 | 15 passed. **Two failed** on [N-check-1](bugs/n-check-1-live-viewing-stays-behind.md), since mended, and **two** on [N-check-2](bugs/n-check-2-healed-link-turns-players-away.md), since mended. **Two failed** while builds filled the cores, and passed on idle ones with another seed. |
+| Nine nights, seed 4242 | Eight passed. **One failed** on [N-check-3](bugs/n-check-3-origin-beside-a-hung-peer.md), since mended. |
 | Five drills, seed 31337 | Promises 1 to 4 held in all. **`long-faults` broke 5b** on a machine that kept up, with 6 segments two rungs under, which was not traced. The other four fell behind: `outage` passed, **`fences` had 71 steady waits and 218 segments under, `lossy` 236 under and `seeks` 133**. |
 | `herd` with 135 seats, both histories, the page, its controls, the certificate, `deploy` and the lab | Passed. |
 
@@ -110,7 +110,7 @@ delay, and every phone was taped. **The judge and the witness both found all fiv
 - **Promise 5 without processor time to spare.** It broke in six of seven runs of an earlier build on cores that other work had filled.
 - Few segments were steady, and these halls are so full that the fair rung is mostly a low one. So they test promise 5 only lightly, and 5b least.
 - A full hall, real browsers and many machines were taped only under the protocol before this one. The gateway and stock players never were.
-- The tapes hold no reports, and no link lied. No backhaul was slow, no encoder restarted, no replay was withdrawn and no origin was brought to its limits. Tests were said to cover those, but a later check found [bugs](bugs.md) there.
+- The tapes hold no reports, and no link lied. No backhaul was slow, no encoder restarted, no replay was withdrawn and no origin was brought to its limits. Tests were said to cover those, but a later check found [bugs](bugs/README.md) there.
 - A message's time of sending is known only from below: after its tap, and after its part was filmed. So on a replay the tapes could miss a link that is late to drop an old epoch or an expired plan.
 
 ### What reading found

@@ -35,7 +35,7 @@ The generator also drew two things that it now does not. Parts under 64 bytes co
 
 ## Open
 
-The causes below were traced again later, and most were wrong beliefs of a link: see [F-1](bug-f-1-small-link.md), [F-2](bug-f-2-weak-phones-jam.md), [F-5](bug-f-5-jitter.md) and [F-9](bug-f-9-heavy-scene.md).
+The causes below were traced again later, and most were wrong beliefs of a link: see [F-1](bugs/f-1-small-link.md), [F-2](bugs/f-2-weak-phones-jam.md), [F-5](bugs/f-5-jitter.md) and [F-9](bugs/f-9-heavy-scene.md).
 
 These are the ten worst of the last sweep, by breaches of promise 5 for each seat.
 
@@ -58,14 +58,14 @@ Each broken night was sorted by its oddities, and by the records of one or two o
 
 | Cause | Nights | Traced | Alike |
 |---|---|---|---|
-| [N-phone-71](bug-n-phone-71-overtaken-by-the-window.md), new: the origins' window overtakes a rewound fan | 5 | 53056, 53083, 53255, 53305 | 53304 |
-| [N-phone-20](bug-n-phone-20-crawling-paths.md): the lowest rung needs several paths, of which some or all crawl | 5 | 53365 | 53165, 53183, 53293, 53358 |
-| [N-phone-70](bug-n-phone-70-small-full-links.md), new: a heavier picture on small, full links | 3 | 53032, 53166, 53379 | |
-| [N-phone-72](bug-n-phone-72-first-heavy-segment.md), new: the first segment of a heavy scene | 3 | 53035 | 53169, 53295 |
-| [F-5](bug-f-5-jitter.md): a small link misses its sag, here with little jitter | 1 | 53099 | |
-| [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md): a weak path reads too high near the camera, here under 24 ms of jitter | 1 | 53132 | |
-| [F-C](bug-f-c-thin-paths.md): a fan who needs all its weak paths is two rungs under | 1 | | 53172 |
-| [N-check-13](bug-n-check-13-fifth-weak-path.md): the fifth path, here the only good one, is taken late | 1 | | 53272 |
+| [N-phone-71](bugs/n-phone-71-overtaken-by-the-window.md), new: the origins' window overtakes a rewound fan | 5 | 53056, 53083, 53255, 53305 | 53304 |
+| [N-phone-20](bugs/n-phone-20-crawling-paths.md): the lowest rung needs several paths, of which some or all crawl | 5 | 53365 | 53165, 53183, 53293, 53358 |
+| [N-phone-70](bugs/n-phone-70-small-full-links.md), new: a heavier picture on small, full links | 3 | 53032, 53166, 53379 | |
+| [N-phone-72](bugs/n-phone-72-first-heavy-segment.md), new: the first segment of a heavy scene | 3 | 53035 | 53169, 53295 |
+| [F-5](bugs/f-5-jitter.md): a small link misses its sag, here with little jitter | 1 | 53099 | |
+| [N-plan-10](bugs/n-plan-10-weak-paths-under-jitter.md): a weak path reads too high near the camera, here under 24 ms of jitter | 1 | 53132 | |
+| [F-C](bugs/f-c-thin-paths.md): a fan who needs all its weak paths is two rungs under | 1 | | 53172 |
+| [N-check-13](bugs/n-check-13-fifth-weak-path.md): the fifth path, here the only good one, is taken late | 1 | | 53272 |
 | Cause not found | 4 | | 53080, 53242, 53248, 53259 |
 
 Those four have links of a few Mbit/s or less, and all but 53242 have weak paths. Night 53242 still broke when its sag was told to the link, and 53259 nearly held with segments of the usual size.

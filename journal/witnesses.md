@@ -1,6 +1,6 @@
 # Witnesses for drains
 
-[N-controllers-3](bug-n-controllers-3-machine-snapshot.md): a machine that is restored with its memory shows no sign of it, and two majorities of three may have only that machine in common.
+[N-controllers-3](bugs/n-controllers-3-machine-snapshot.md): a machine that is restored with its memory shows no sign of it, and two majorities of three may have only that machine in common.
 We had concluded that this could not be mended. The review of v0.4.0 pointed out that the argument counted only links as witnesses, and made plans wait for them.
 Quorums that share two machines survive one that forgets, and from four machines on they also survive one that is down.
 
@@ -11,7 +11,7 @@ Only the first and the last were built.
 | Design | Finding |
 |---|---|
 | Most links witness each drain | Tried before: 0.8 s a drain, and no plans with half of the links down. |
-| Versioned records, confirmed at four of five and read from three, the newest winning | The review's sketch. A try that was given up and a later undo can get the same version, and the try may win the tie. That is [D4](bug-d4-late-drain.md) again. |
+| Versioned records, confirmed at four of five and read from three, the newest winning | The review's sketch. A try that was given up and a later undo can get the same version, and the try may win the tie. That is [D4](bugs/d4-late-drain.md) again. |
 | The store numbers each write, and witnesses keep copies | A store that was put back deals a number twice, with the same tie. |
 | Paxos on the witnesses alone | Safe against one that forgets. But five controllers now survive two lost disks, and a change of the venue file can replace every witness. |
 | **Paxos on the witnesses, and then a copy in the store, which wins a tie** | Chosen. Either half keeps a record when the other loses it. Old drains and new witnesses need no migration, since the leader offers the store's records to any witness that lacks them. |

@@ -55,7 +55,7 @@ type drillCmd struct {
 	Disks       string  `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
 
 	// Hostile shows what honest fans keep under attack: 97.9% of their bitrate at 5%, with 4,500 seats. It is off because the attack
-	// nearly doubles the links' processor time. Turn it on after a change to a link's limits (journal/bug-s11-hostile-drill.md).
+	// nearly doubles the links' processor time. Turn it on after a change to a link's limits (journal/bugs/s11-hostile-drill.md).
 	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel-lab check --against."`
 	HostileKinds []string `group:"With hostile phones" placeholder:"KIND" help:"Only these kinds. A wrong name lists them."`
 

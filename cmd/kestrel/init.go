@@ -36,11 +36,11 @@ type initCmd struct {
 	// hand renews every certificate. Turn it on where init runs at each deployment, as the playbook does (journal/installing.md).
 	KeepCertificates bool `help:"Keep each certificate that still fits its node and has half a year left."`
 	// These two allow a change that cannot be undone, and have no gain to measure. They are off because a slip or a file that was cut
-	// short looks the same. Give one for the single run that means it (journal/bug-d3-cut-venue-file.md).
+	// short looks the same. Give one for the single run that means it (journal/bugs/d3-cut-venue-file.md).
 	ExpireReplays bool `help:"Allow a lower max_replays or replays_mb, by which the origins delete replays."`
 	Unrevoke      bool `help:"Allow a name to leave revoked, by which its node can connect again."`
 	// Each of the rest is a step in making a stolen key worthless, with no gain to measure. They are off because tickets, cameras or
-	// nodes must then be renewed. Give them after a theft, or to retire a key (journal/bug-s5-thief-stays.md).
+	// nodes must then be renewed. Give them after a theft, or to retire a key (journal/bugs/s5-thief-stays.md).
 	NewTicketKey bool `help:"Sign tickets with a new key from now on. Older tickets stay good."`
 	NewSealKey   bool `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
 	NewPassword  bool `help:"Replace the console's password."`

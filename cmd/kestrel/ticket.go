@@ -16,7 +16,7 @@ type ticketCmd struct {
 	Authority string        `required:"" type:"existingdir" placeholder:"DIR" help:"The folder authority that kestrel init made."`
 	Life      time.Duration `default:"12h" help:"How long they are good."`
 	// For keeps the key from the player's first link too, a gain with no figure. It is off because such a ticket opens no page, and its player is offered
-	// no spare until its link drains. Set it for a stock player whose link may be stolen (journal/bug-n-security-9-stock-player-sent-on.md).
+	// no spare until its link drains. Set it for a stock player whose link may be stolen (journal/bugs/n-security-9-stock-player-sent-on.md).
 	For *plan.EdgeID `placeholder:"ID" help:"Write them for stock HLS players, to be good only at the link with this id."`
 }
 

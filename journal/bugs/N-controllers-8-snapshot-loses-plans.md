@@ -1,6 +1,6 @@
 # N-controllers-8: a snapshot of a whole machine loses acknowledged plans
 
-This is what is left of [N-controllers-3](../bug-n-controllers-3-machine-snapshot.md), split off by the author while giving drains their [witnesses](../witnesses.md).
+This is what is left of [N-controllers-3](n-controllers-3-machine-snapshot.md), split off by the author while giving drains their [witnesses](../witnesses.md).
 c2 is away, c0's machine is saved, and c0 and c1 go on planning. Then c1 goes, c0 is put back with no sign of it, and c2 returns.
 
 - **Promise 3 is broken** if no link that they hear has one of the later plans. In the test, epoch 6 found plan 3.1 though 4.2 was acknowledged. The next plan is solved from

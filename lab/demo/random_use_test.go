@@ -30,7 +30,7 @@ import (
 
 var (
 	// randomFor tries the controls in random orders; no gain was measured. It is off because go test should stay quick. Turn it on after
-	// a change to the fan page (journal/bug-n-players-8-stale-pause-button.md).
+	// a change to the fan page (journal/bugs/n-players-8-stale-pause-button.md).
 	randomFor    = flag.Duration("random-for", 0, "for how long TestRandomUseOfThePage works the page")
 	randomSeed   = flag.Uint64("random-seed", 1, "draws its moves and faults")
 	randomFaults = flag.Bool("random-faults", true, "without faults, it also checks that the controls keep the instant")

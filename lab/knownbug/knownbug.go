@@ -9,7 +9,7 @@
 // A marked test is not skipped. Go has no way to take a failure back, so the mark runs the test in a process of its own,
 // where the mark does nothing, and reads the verdict. That also contains a bug that crashes.
 //
-// The id is the bug's in the README's known issues and in the journal.
+// The id is the bug's in docs/known-issues.md and in the journal.
 package knownbug
 
 import (
@@ -24,7 +24,7 @@ import (
 
 // Unmarked is the environment variable under which marks do nothing, so that the tests of open bugs fail. `make bugs` sets it.
 // That shows how each fails; no gain was measured. It is off because the suite must pass. Turn it on while you mend one
-// (journal/bugs.md).
+// (journal/bugs/README.md).
 const Unmarked = "KESTREL_BUGS_FAIL"
 
 // Fails marks a test that fails every time while its bug is open. Once it passes, the mark fails the build, so that the mark
@@ -54,7 +54,7 @@ func expect(t *testing.T, id string, surprised func(format string, args ...any))
 	case !says("=== RUN   " + t.Name() + "\n"):
 		t.Errorf("the test of bug %s did not run:\n%s", id, output)
 	case says("--- PASS: " + t.Name() + " "):
-		surprised("bug %s did not show. If it is mended, take this mark away, and its line out of the README's known issues", id)
+		surprised("bug %s did not show. If it is mended, take this mark away, and its line out of docs/known-issues.md", id)
 	case says("--- SKIP: " + t.Name() + " "):
 		surprised("the test of bug %s skipped itself:\n%s", id, quote(output))
 	default:

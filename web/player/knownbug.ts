@@ -7,7 +7,7 @@ import type { TestContext } from "node:test";
 export function knownBug(id: string, body: (t: TestContext) => unknown) {
   return async (t: TestContext) => {
     // This shows how an open bug fails; no gain was measured. It is off because the suite must pass. Turn it on
-    // while you mend one (journal/bugs.md).
+    // while you mend one (journal/bugs/README.md).
     if (process.env.KESTREL_BUGS_FAIL) return void (await body(t));
     try {
       await body(t);

@@ -148,5 +148,7 @@ func (s *Space) Close() {
 
 // ShortenTrains gives the namespace Linux's own settings for the length of TCP's trains.
 func (s *Space) ShortenTrains() error {
-	return s.Do(func() error { return errors.Join(sysctl("ipv4/tcp_tso_rtt_log", "9"), sysctl("ipv4/tcp_min_tso_segs", "2")) })
+	return s.Do(func() error {
+		return errors.Join(sysctl("ipv4/tcp_tso_rtt_log", "9"), sysctl("ipv4/tcp_min_tso_segs", "2"))
+	})
 }

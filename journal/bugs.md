@@ -1,278 +1,0 @@
-# The bugs, by id
-
-Each file says how the bug showed, what caused it, how it was mended or what was tried, what that cost, and which tests show it.
-Those that are open, wholly or in part, are in [the README's known issues](../README.md#known-issues).
-
-## Lost data and wrong answers
-
-| Id | What happened | State |
-|---|---|---|
-| [D1](bug-d1-old-disk.md) | One old disk lost acknowledged plans and a drain while another controller was away | Mended |
-| [D2](bug-d2-flipped-bit.md) | One flipped bit on one disk spread to all controllers | Mended |
-| [D3](bug-d3-cut-venue-file.md) | A venue file that was cut short destroyed confirmed replays | Mended |
-| [D4](bug-d4-late-drain.md) | A confirmed undo was overwritten by an earlier try of the drain | Mended |
-| [D5](bug-d5-short-angles.md) | Confirmed angles lacked the end of the play, with no warning | Mended |
-| [D6](bug-d6-saved-but-refused.md) | A cut was reported as not saved, though one origin had saved it | Mended |
-| [D7](bug-d7-withdrawn-footage.md) | A withdrawn camera's footage came back, and links did not sync their withdrawals | Mended |
-| [D8](bug-d8-two-players-one-ticket.md) | Two stock players on one ticket got the parts of one segment at two rungs | Mended |
-| [D9](bug-d9-link-joins-two-contents.md) | A link joined the parts of two contents into one segment | Mended |
-| [D9](bug-d9-phone-joins-two-contents.md) | A phone joined the parts of two contents into one segment | Mended |
-| [D10](bug-d10-page-drops-segments.md) | The page dropped whole segments of a replay | Mended |
-| [D11](bug-d11-stale-drains.md) | A controller's status gave wrong drains after a restart, a cut or a pause | Mended |
-| [D12](bug-d12-clock-put-back.md) | One old disk outranked two good ones after the clocks had been put back | Mended |
-| [D13](bug-d13-grants-above-the-declaration.md) | Phones held grants of 16,000 kbit/s on a link that declared 4,875 | Mended |
-| [D14](bug-d14-queued-past-the-plan.md) | A link began a segment above the lowest rung after its plan had expired | Mended |
-| [D14](bug-d14-sleeping-phone.md) | A grant lasted 3.6 s on a phone that had slept | Mended |
-| [D15](bug-d15-camera-dates.md) | A camera whose sound stopped was dated half a second late | Mended |
-| [D15](bug-d15-showing.md) | Showing and Pause were 1.8 s ahead of the screen before a short segment | Mended |
-| [D16](bug-d16-edge-of-the-window.md) | A cut at the window's edge failed, or lost an angle | Mended |
-| [D17](bug-d17-read-only-disk-and-bad-sector.md) | Saved replays did not play from a read-only disk, and a file on a bad sector was never replaced | Mended |
-| [D18](bug-d18-earlier-ladder.md) | After the ladder had changed, a settled name went to a second replay, and old files never expired | Mended |
-| [D19](bug-d19-failed-init.md) | A failed `init --new-roots` replaced the roots, and the next locked the operator out | Mended |
-| [D20](bug-d20-key-frame-mark.md) | Whole segments from ffmpeg lost the mark of their key frame | Mended |
-| [D21](bug-d21-angle-expires-alone.md) | While its lead's file was unreadable, an angle expired alone | Mended |
-| [D22](bug-d22-links-forget.md) | A loss went unreported if the links restarted too, and adding controllers raised a false alert | Mended |
-| [D23](bug-d23-mended-replay-hidden.md) | A link that reconnected to a cut-off origin hid a replay that the other had mended | Mended |
-| [W2, W7, W8](bugs/W2-stamps-sound-and-colours.md) | A jump in a camera's stamps destroyed the window, and sound, colours and shape were silently wrong | Mended |
-| [T5-7 to 9, 13, 15](bugs/T5-7-cuts-of-the-wrong-time.md) | Cuts took a late picture for now, old footage for the play, or footage that had gone | Mended |
-| [X6](bugs/X6-signatures.md) | Links that each asked for their allowed signatures could together take the cameras off the air | Mended |
-| [O1](bugs/O1-video-that-never-comes.md) | Two fans on a replay that would never be finished held all live fans at the lowest rung | Mended |
-| [O2](bugs/O2-origin-from-the-past.md) | An origin with an old venue file or disk deleted replays, or vouched for what it had not read | Mended |
-| [O3](bugs/O3-withdrawals-that-missed.md) | A withdrawal missed angles and takes that its origin did not know | Mended |
-| [O4](bugs/O4-offsets.md) | An upload muxed with `omit_tfhd_offset` lost its sound | Mended |
-| [O5](bugs/O5-not-known-yet.md) | A restarted edge answered 404 for a confirmed replay | Mended |
-| [O6](bugs/O6-ladders.md) | Nodes with different ladders worked together, and meant different bitrates by a rung | Mended |
-| [W9](bugs/W9-all-is-well.md) | The status and the console said that all was well with full disks or dead cameras | Mended |
-| [W11](bugs/W11-figures-in-a-fault.md) | The console's figures misled in a fault | Mended |
-| [W12](bugs/W12-live-but-behind.md) | The page said "Live" while seconds behind, skipped with no word, and lost places and tickets | Mended |
-| [X3](bugs/X3-first-camera.md) | New fans opened on a dead camera | Mended |
-| [W10](bugs/W10-full-disks-called-absent.md) | Controllers with full disks were called absent, with advice that would have wiped a majority | Mended |
-
-## Crashes and hangs
-
-| Id | What happened | State |
-|---|---|---|
-| [H1](bug-h1-stampede-at-the-origins.md) | A 2 s stop of the origins blacked out the hall | Mended |
-| [H2](bug-h2-slow-parent.md) | A slow relay that answered its probes was never left | Mended |
-| [H3](bug-h3-viewings-end.md) | Every live viewing ended for good when both origins restarted | Mended |
-| [H4](bug-h4-link-without-supply.md) | A link that had lost the origins stayed in the plan | Mended |
-| [H5](bug-h5-hung-disk.md) | One hung disk and one routine restart stopped all plans | Mended |
-| [H6](bug-h6-removed-controller.md) | Removing or renaming a controller crashed the others at every start | Mended |
-| [H7](bug-h7-malformed-boxes.md) | A malformed part of 24 bytes made both origins loop and grow without end | Mended |
-| [H8](bug-h8-lost-footage.md) | A rewound fan froze for 10 to 54 s at footage that the origins had lost | Mended |
-| [H9](bug-h9-hung-origin-disk.md) | An origin's hung disk took it past its memory, stalled replays and stopped live video | Mended |
-| [H10](bug-h10-playlist-fails-at-a-new-take.md) | Ffmpeg exited when an encoder restarted, and a playlist's numbers could go back | Mended |
-| [H11](bug-h11-stock-player-left-hanging.md) | A stock player hung for 6 s when the controllers went, and an overloaded link refused it | Mended |
-| [H12](bug-h12-links-leak-paths.md) | Links kept phones that had left, and paths that had closed | Mended |
-| [H13](bug-h13-page-stops.md) | The page stopped after a decoder error, hung on a withdrawn angle, and took video while hidden | Mended |
-| [H13](bug-h13-seek-to-the-end.md) | A seek to a replay's end never ended | Mended |
-| [H14](bug-h14-gateway-numbers-and-names.md) | The gateway's numbers went back after a pause, and it found no feed by its full name | Mended |
-| [H15](bug-h15-far-behind.md) | An encoder that was away for 1 s cost 3.7 s, and a phone that had been stopped stayed far behind | Mended |
-| [H16](bug-h16-venues-that-cannot-run.md) | A link hung on the fan page after a reload, and `init` accepted venues that cannot run | Mended |
-| [H17](bug-h17-window-and-abandoned-upload.md) | `window_mb` counted nominal sizes, and an abandoned upload stayed listed | Mended |
-| [H18](bug-h18-vlc-and-webkit.md) | VLC loses a second at each change of rung, and WebKitGTK waited for a tap after an underrun | **Open** |
-| [X1](bugs/X1-slow-takeovers.md) | Controllers on too few cores evicted each other, and sent no plan | Mended |
-
-## Security
-
-| Id | What happened | State |
-|---|---|---|
-| [S1](bug-s1-tiny-fields.md) | A stranger with no ticket took a link from 29 to 607 MB | Mended |
-| [S2](bug-s2-empty-keys.md) | An empty password file signed anyone in | Mended |
-| [S3](bug-s3-free-headers.md) | One ticket took half a link with pieces that had no video | Mended |
-| [S4](bug-s4-stolen-links-fetches.md) | One stolen link hung the origins and other links, and filled their memory | Mended |
-| [S5](bug-s5-thief-stays.md) | A thief could not be put out | Mended |
-| [S6](bug-s6-lying-link.md) | One lying link stopped every tap and seek of a phone that had an honest link | Mended |
-| [S7](bug-s7-old-footage.md) | A liar showed old footage as live without end, served a withdrawn replay, or ended a viewing | Mended |
-| [S8](bug-s8-bad-signatures.md) | One frame of bad signatures froze the page for 12 s | Mended |
-| [S9](bug-s9-idle-connections.md) | Idle connections locked out the console, the metrics and cameras | Mended |
-| [S10](bug-s10-old-ticket-any-host.md) | A path outlasted its ticket, and the gateway answered any host | Mended |
-| [S11](bug-s11-hostile-drill.md) | `make hostile` failed at full size, and could not say whose fault that was | Mended |
-| [S12](bug-s12-claimed-slow-motion.md) | A phone that claimed slow motion could burst and fetch by two rungs more | Mended |
-| [S12](bug-s12-keys-folder-and-ticket-key.md) | The keys' folder was not ignored, and tickets were signed that no link would take | Mended |
-
-## Promise 5 on honest evenings
-
-| Id | What happened | State |
-|---|---|---|
-| [F-1](bug-f-1-small-link.md) | A small link never said that it was busy | Mended |
-| [F-2](bug-f-2-weak-phones-jam.md) | Weak phones made an idle link say that it was jammed | Mended |
-| [F-3](bug-f-3-fast-path-full-link.md) | A phone counts on a fast path to a full link | Mended |
-| [F-4](bug-f-4-weak-path-believed-fast.md) | A weak path was believed to be fast | **Open** |
-| [F-5](bug-f-5-jitter.md) | Jitter was taken for a slow wire | **Open** |
-| [F-6](bug-f-6-long-round-trip.md) | A path with a round trip of over 250 ms never connected | Mended |
-| [F-7](bug-f-7-phone-unsettles-itself.md) | A phone unsettles itself | Mended |
-| [F-8](bug-f-8-estimate-stays-low.md) | A path's estimate stayed too low | Mended |
-| [F-9](bug-f-9-heavy-scene.md) | A fan stalls where one rung under fair does not fit | Mended |
-| [F-A](bug-f-a-standing-crowd.md) | A crowd that stood up was taken for a slow wire | Mended |
-| [F-B](bug-f-b-wire-stays-slow.md) | A wire that stayed slow was declared fast again | **Open** |
-| [F-C](bug-f-c-thin-paths.md) | Phones that needed all their weak paths fell two rungs under | **Open** |
-| [F-O](bug-f-o-overload.md) | Fans who are told to wait made the others stall | Mended |
-
-## Found while those were mended and checked
-
-| Id | What happened | State |
-|---|---|---|
-| [N-check-1](bug-n-check-1-live-viewing-stays-behind.md) | A live viewing stays 7 s behind the camera after an outage | Mended |
-| [N-check-2](bug-n-check-2-healed-link-turns-players-away.md) | A link whose backhaul was well again turned stock players away for up to a minute | Mended |
-| [N-check-3](bug-n-check-3-origin-beside-a-hung-peer.md) | An origin that starts beside a hung peer takes over a second to carry live video | Mended |
-| [N-check-4](bug-n-check-4-one-link-hides-angles.md) | One lying link could hide a replay's angles from the page | Mended |
-| [N-check-5](bug-n-check-5-cached-replay-stalls.md) | With no origin, a phone stalls on a replay that its links hold at the lowest rung | Mended |
-| [N-check-6](bug-n-check-6-seek-skips-a-gap.md) | A change of angle skipped footage that one origin still held | Mended |
-| [N-check-7](bug-n-check-7-slow-wire-in-an-ordinary-hall.md) | In an ordinary hall, a fan who needs a slow wire falls two rungs under fair | **Open** |
-| [N-check-8](bug-n-check-8-full-lossy-links.md) | On full, lossy links, a fan has a segment two rungs under fair while another link hangs | Mended |
-| [N-check-9](bug-n-check-9-very-far-paths.md) | Over a round trip of a second or more, a live fan mostly waits | **Open** |
-| [N-check-10](bug-n-check-10-expiry-never-outdone.md) | One old expiry ended every viewing, once the origins' time had passed it | Mended |
-| [N-check-11](bug-n-check-11-expiry-while-a-link-is-away.md) | One old expiry ended a viewing while the honest link was away for a moment | Mended |
-| [N-check-12](bug-n-check-12-spare-written-off.md) | A good spare whose link stopped during its trial was given up for good | Mended |
-| [N-check-13](bug-n-check-13-fifth-weak-path.md) | A fifth weak path makes a fan wait | **Open** |
-| [N-check-14](bug-n-check-14-fast-taps.md) | Beside a dead link, fast taps wait for up to half a second | **Open** |
-| [N-check-15](bug-n-check-15-lost-window.md) | A fan in slow motion stalls for over a second when both origins lose their windows | **Open** |
-| [N-check-16](bug-n-check-16-nights-in-the-wrong-folder.md) | `make promises` could not pass the nights `Alerts` and `Versions` | Mended |
-| [N-check-17](bug-n-check-17-stall-as-a-new-venue-fills.md) | A fan stalled for 38 ms as a new venue filled | **Open** |
-| [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
-| [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
-| [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back, and lost a drain | Mended by [witnesses](witnesses.md), given four machines |
-| [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md) | The same snapshot loses acknowledged plans | **Open** |
-| [N-controllers-4](bug-n-controllers-4-origin-spared-too-soon.md) | `kestrel can-stop` spared an origin while the other was taking stock | Mended |
-| [N-controllers-5](bug-n-controllers-5-a-test-raced-its-link.md) | A test raced with its own link | Mended |
-| [N-controllers-6](bug-n-controllers-6-a-restored-leader-wrote.md) | A restored leader wrote to its log before it exited | Mended |
-| [N-controllers-7](bug-n-controllers-7-generation-zero.md) | A hypervisor's count of zero passed for no count | Mended |
-| [N-deploy-1](bug-n-deploy-1-raced-phones.md) | The night in an installed venue failed now and then, on stalls in its first seconds | Mended |
-| [N-lab-1](bug-n-lab-1-fallen-grant.md) | A phone went on with a segment that its fallen grant could not bring | Mended |
-| [N-lab-2](bug-n-lab-2-restarts-waste.md) | Under loss, a phone threw away most of a segment to save a little | Mended |
-| [N-lab-3](bug-n-lab-3-rough-seek-lands-far-off.md) | A rough seek in a hall that was short of capacity landed 14 s from its instant | Mended |
-| [N-lab-4](bug-n-lab-4-greeting-not-yet-sent.md) | The test of certificates looked for a greeting before the link was back | Mended |
-| [N-lab-5](bug-n-lab-5-edge-port-in-use.md) | A test's proxy could not listen on the port that had been found free for it | Mended |
-| [N-lab-6](bug-n-lab-6-slow-parent-wins-by-a-moment.md) | A slow relay that beat the origin by a moment got its whole second again | Mended |
-| [N-lab-7](bug-n-lab-7-a-thread-took-controllers-with-it.md) | The test of power cuts could kill the controllers of the tests beside it | Mended |
-| [N-lab-8](bug-n-lab-8-replay-ran-out-while-judged.md) | A test's replay ran out while the test waited for the origins' records | Mended |
-| [N-lab-9](bug-n-lab-9-camera-taken-for-the-replay.md) | The desk's test took the camera's first picture for a replay's last | Mended |
-| [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) | A slow wire that filled little by little was never seen | Mended |
-| [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) | A wire that is slow from the start was seen late, or never, where paths were far | Mended |
-| [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md) | On a busy link with under 12 viewers, one lying phone lowered its neighbours' ceiling | Mended |
-| [N-meter-4](bug-n-meter-4-one-phone-outvotes.md) | One phone could still outvote the probes of neighbours who rest seldom | Mended |
-| [N-meter-5](bug-n-meter-5-strong-path-under-jitter.md) | Under long jitter a strong path delivers only a few Mbit/s | **Open** |
-| [N-meter-6](bug-n-meter-6-lost-link-skips.md) | Fans who lost their main link stalled, and then left out more picture than they had stalled | Mended |
-| [N-meter-7](bug-n-meter-7-hang-before-a-segment.md) | A link that hangs just before a segment plays can cost a fan just over a second | **Open** |
-| [N-meter-8](bug-n-meter-8-far-sag.md) | Over far, lossy paths a silent sag is blamed on the paths | Mended |
-| [N-meter-9](bug-n-meter-9-restart-beside-weak-paths.md) | A link that restarts beside very weak paths takes its wire for slow | **Open** |
-| [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md) | Under a little loss, a link misses a silent sag for as long as it lasts | Mended |
-| [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md) | On an ordinary evening, a fan waited 1.8 s long after its link had silently sagged | Mended |
-| [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) | One or two phones can hide the sag of a very small link | Mended |
-| [N-meter-13](bug-n-meter-13-two-liars-keep-a-wire-slow.md) | Two phones could keep a healed wire paced | Mended |
-| [N-meter-14](bug-n-meter-14-trials-under-fades.md) | Where most paths have faded, trials of a whole wire cost fans a rung | **Open** |
-| [N-meter-15](bug-n-meter-15-every-path-crawls.md) | A whole wire is underrated while every path over it crawls | **Open** |
-| [N-meter-16](bug-n-meter-16-weak-paths-hide-a-sag.md) | Where most paths are weak, a link misses a sag of its wire | Mended |
-| [N-meter-17](bug-n-meter-17-a-liar-beside-weak-paths.md) | Beside many weak paths, one lying phone can hide a sag | **Open** |
-| [N-meter-18](bug-n-meter-18-a-twelfth-sways-a-trial.md) | Where every path has faded, a twelfth of the phones can make a whole wire seem slow | **Open** |
-| [N-origins-1](bug-n-origins-1-late-file-forgotten.md) | A confirmed replay whose file was read late did not play until the next restart | Mended |
-| [N-origins-1](bug-n-origins-1-tombstones-at-the-start.md) | An origin's start waited for its disk to take tombstones | Mended |
-| [N-origins-2](bug-n-origins-2-first-answer.md) | A stolen link that answers a tap first can start it with footage that no statement yet shows to be wrong | Mended |
-| [N-origins-3](bug-n-origins-3-time-at-its-limit.md) | A stolen origin key could stop every camera, beyond the cure of new keys | Mended |
-| [N-origins-4](bug-n-origins-4-young-window.md) | A seek skipped the oldest footage of an origin whose window was not yet full | Mended |
-| [N-origins-5](bug-n-origins-5-provisional-date.md) | Two cuts gave one segment two dates | Mended |
-| [N-origins-6](bug-n-origins-6-lost-dates.md) | In a long window, footage from before a drop was given the wrong date | Mended |
-| [N-origins-7](bug-n-origins-7-first-seconds.md) | In a camera's first seconds, a change of angle shows another instant | Mended |
-| [N-origins-8](bug-n-origins-8-more-drops-than-dates.md) | A replay that was cut over more than 16 drops was misdated | Mended |
-| [N-origins-9](bug-n-origins-9-short-source.md) | A source that drops before ffmpeg has caught up stays dated too late | Mended |
-| [N-origins-10](bug-n-origins-10-seems-caught-up.md) | A short source that only seemed to have caught up stayed dated too late | Mended |
-| [N-phone-1](bug-n-phone-1-empty-probe.md) | A path that had been wrong once stayed down for good at a segment that ends short | Mended |
-| [N-phone-2](bug-n-phone-2-old-footage-in-a-break.md) | A stolen link filled a camera's break with old footage | Mended |
-| [N-phone-3](bug-n-phone-3-old-expiry.md) | A stolen link stopped every tap on a replay that had once expired | Mended |
-| [N-phone-4](bug-n-phone-4-lost-replay.md) | The Go client and the gateway waited without a word for a replay that the origins had lost | Mended |
-| [N-phone-5](bug-n-phone-5-first-segment.md) | A stolen link that answers a tap first can start it with old footage | Mended |
-| [N-phone-6](bug-n-phone-6-old-rival.md) | After the origins had restarted in turn, an old take outranked the camera's | Mended |
-| [N-phone-7](bug-n-phone-7-clocks-set-back.md) | After the origins lose everything with their clocks set back, a stolen link can keep a phone from the camera | Mended |
-| [N-phone-8](bug-n-phone-8-one-link-holds-the-name.md) | One link can keep a feed's name from passing to a take of a lower order | Mended |
-| [N-phone-9](bug-n-phone-9-expired-replay-served.md) | A stolen link can go on serving a replay that has expired | Mended |
-| [N-phone-10](bug-n-phone-10-old-footage-goes-on.md) | Old footage that begins while no honest link answers goes on when one is back | Mended |
-| [N-phone-11](bug-n-phone-11-gateway-holds-a-lost-replay.md) | A player that kept asking held the gateway to a lost replay | Mended |
-| [N-phone-12](bug-n-phone-12-statement-in-a-reused-buffer.md) | The Go client read a statement from a buffer that another message had taken | Mended |
-| [N-phone-20](bug-n-phone-20-crawling-paths.md) | Fans who need several crawling paths wait | **Open** |
-| [N-phone-30](bug-n-phone-30-picture-left-out-wrongly.md) | A viewing leaves out picture of a replay, or on one link's word | Mended |
-| [N-phone-31](bug-n-phone-31-far-link-sags.md) | A fan who needs a far link does not get its share after a silent sag | Mended |
-| [N-phone-32](bug-n-phone-32-rescue-idles-main-path.md) | A rescue by an unmeasured path idles the main one | **Open** |
-| [N-phone-33](bug-n-phone-33-needless-shedding.md) | Fans go two rungs under fair in a heavy scene that their buffers would outlast | Mended |
-| [N-phone-34](bug-n-phone-34-weak-paths-shed-too-far.md) | Fans on weak paths go further under fair than they must | **Open** |
-| [N-phone-40](bug-n-phone-40-slow-motion-begins-again.md) | Slow motion threw away segments that would have come in time | Mended |
-| [N-phone-50](bug-n-phone-50-cache-too-small.md) | A fast link drops segments that it is still sending | Mended |
-| [N-phone-51](bug-n-phone-51-under-the-floor-and-still-stalling.md) | A fan who went under its floor went only to a rung that still stalled it | Mended |
-| [N-phone-52](bug-n-phone-52-restart-for-cut-parts.md) | A segment began again at a lower rung for the sake of parts that would not play | Mended |
-| [N-phone-60](bug-n-phone-60-silent-at-the-tap.md) | A good path that was silent at the tap was given up for good | Mended |
-| [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md) | Trials of a dead link stalled a fan who needed all its other paths | Mended |
-| [N-phone-62](bug-n-phone-62-spare-written-off.md) | A spare whose link failed before it had shown a rate was never tried again | Mended |
-| [N-phone-63](bug-n-phone-63-first-trial.md) | The first trial of a weak spare can stall a fan who needs all its paths | **Open** |
-| [N-phone-64](bug-n-phone-64-old-statement-outdates-expiry.md) | A statement from before the clocks were set back kept an expired replay playing | Mended |
-| [N-phone-66](bug-n-phone-66-far-spare.md) | A spare with a round trip of half a second or more was never taken | Mended |
-| [N-phone-67](bug-n-phone-67-attested-expiry-undone.md) | A stock of old statements undid an attested expiry | Mended |
-| [N-phone-68](bug-n-phone-68-tap-on-a-replay-that-is-gone.md) | A tap on a replay that is gone neither ended nor said so | Mended |
-| [N-phone-69](bug-n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | **Open** |
-| [N-phone-70](bug-n-phone-70-small-full-links.md) | On small, full links, fans wait when the picture grows heavier | **Open** |
-| [N-phone-71](bug-n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | **Open** |
-| [N-phone-72](bug-n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | Mended |
-| [N-plan-1](bug-n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
-| [N-plan-2](bug-n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
-| [N-plan-3](bug-n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |
-| [N-plan-4](bug-n-plan-4-estimate-too-high.md) | Paths were measured about a tenth too high | Mended |
-| [N-plan-5](bug-n-plan-5-fade-on-a-slow-wire-with-room.md) | A fade was put down to a slow wire that had room | Mended |
-| [N-plan-6](bug-n-plan-6-fades-on-a-slow-wire.md) | Fans wait where paths fade on a wire that has sagged | Mended |
-| [N-plan-7](bug-n-plan-7-hope-told-as-a-rate.md) | Phones were told that a faded path had healed, and waited for it | Mended |
-| [N-plan-8](bug-n-plan-8-fifth-link.md) | A phone that reached more than four links never tried the others | Mended |
-| [N-plan-9](bug-n-plan-9-late-admission.md) | A fan who was told to wait started late | Mended |
-| [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md) | Under long jitter, weak paths read too high | **Open** |
-| [N-plan-11](bug-n-plan-11-good-path-given-up.md) | A good path that failed for a moment was given up for good | Mended |
-| [N-plan-12](bug-n-plan-12-one-phone-fakes-jitter.md) | One phone could make a wire seem to have jitter | Mended |
-| [N-plan-13](bug-n-plan-13-strong-spare-found-late.md) | A strong fifth or sixth path was found late | Mended |
-| [N-plan-14](bug-n-plan-14-after-a-blackout.md) | Long after a blackout, a fan on a lossy link is two rungs under fair | **Open** |
-| [N-plan-15](bug-n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
-| [N-plan-16](bug-n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | **Open** |
-| [N-players-1](bug-n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
-| [N-players-2](bug-n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |
-| [N-players-3](bug-n-players-3-grant-in-a-sleeping-phone.md) | A phone woke up with a grant that had run out while it slept | Mended |
-| [N-players-4](bug-n-players-4-sent-to-a-dead-neighbour.md) | A draining link sends stock players to a neighbour that is down | Mended |
-| [N-players-5](bug-n-players-5-webkit-hangs-in-a-seek.md) | WebKitGTK once took 12 s over a seek | **Open** |
-| [N-players-6](bug-n-players-6-alerts-night.md) | The night of alerts did not apply the fault of `KestrelSlotsSlow` | Mended |
-| [N-players-7](bug-n-players-7-renamed-segments.md) | Hls.js gave up its link when a drain redirected its playlist | Mended |
-| [N-players-8](bug-n-players-8-stale-pause-button.md) | A page that was seen again said "Play" for a moment, while it played | Mended |
-| [N-players-9](bug-n-players-9-webkit-stops-after-its-first-picture.md) | WebKitGTK once stopped just after its first picture | **Open** |
-| [N-security-1](bug-n-security-1-repeated-nonce.md) | A thief that repeated a fan's nonce took its answer, and kept it black | Mended |
-| [N-security-2](bug-n-security-2-challenge-not-passed-on.md) | A tap waited for up to 2 s, since its challenge had reached no origin | Mended |
-| [N-security-3](bug-n-security-3-answer-passed-over.md) | A thief could have a phone pass over the honest link's answer | Mended |
-| [N-security-4](bug-n-security-4-dealt-to-the-wrong-link.md) | A tap that left a thief's take asked the thief for the true one | Mended |
-| [N-security-5](bug-n-security-5-pushed-out.md) | A thief with a fan's ticket can keep the fan off an honest link | Mended |
-| [N-security-6](bug-n-security-6-old-expiry.md) | After a total loss with the clocks set back, a thief's old expiry ends a replay | Mended |
-| [N-security-7](bug-n-security-7-left-as-lacking.md) | A tap that came back to the camera's take counted the honest link as lacking it | Mended |
-| [N-security-8](bug-n-security-8-ticket-with-no-key.md) | A thief can pose as a fan whose ticket has no key | Mended |
-| [N-security-9](bug-n-security-9-stock-player-sent-on.md) | A stock player that is sent on to a stolen link shows it the ticket's key | Mended |
-| [X2](bugs/X2-rush-for-the-page.md) | A rush for the page failed on an idle link | Mended |
-| [X4](bugs/X4-tickets-at-the-controllers.md) | Controllers were sent whole tickets | Mended |
-| [N-supply-1](bug-n-supply-1-slow-link-tries-again.md) | A fan beside a link whose backhaul stayed slow could stall for over a second | Mended |
-| [N-supply-2](bug-n-supply-2-slow-return-of-the-origins.md) | Beside a link that is cut off, fans took nearly 5 s to play again after the origins had stopped | Mended |
-| [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md) | On links with hardly any processor time, the few fans who play still stall | **Open** |
-| [N-supply-4](bug-n-supply-4-overloaded-links-keep-a-useless-leader.md) | Overloaded or stuttering links kept a useless leader in place | Mended |
-| [N-supply-5](bug-n-supply-5-busy-link-stays-at-the-lowest-rung.md) | A link that is usually busy stayed at the lowest rung after an overload | Mended |
-| [N-supply-6](bug-n-supply-6-stock-player-neither-served-nor-refused.md) | A stock player that waited was neither served nor refused while the plan was late | Mended |
-| [N-supply-7](bug-n-supply-7-crawling-link-tells-late.md) | A badly overloaded link tells late of a leader that it has lost | Mended |
-| [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md) | On a machine that always wakes it late, a link stays at the lowest rung after an overload | Mended |
-| [N-supply-9](bug-n-supply-9-deaf-link-fed-by-its-parent.md) | A link that hears no origin lowers a fan to whom it could send the higher rung | Mended |
-| [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then had too many fans wait, or cost an epoch | **Open** |
-| [N-supply-11](bug-n-supply-11-stale-time-after-an-input.md) | A phone that was held up chose a rung by a grant that had expired meanwhile | Mended |
-| [N-supply-12](bug-n-supply-12-late-machine-recovers-slowly.md) | On a late machine, a link recovers ever more slowly from repeated overloads | **Open** |
-| [W1, W3, W6](bugs/W1-cut-loses-the-play.md) | A cut silently lost the start of the play, took a dead camera's old footage for it, or kept a provisional date | Mended |
-| [W4](bugs/W4-cut-dropped-or-doubled.md) | A press of Cut was dropped, or made two replays | Mended |
-| [W13](bugs/W13-short-segments.md) | Short segments were listed as 2 s, and an upload that ended with one was refused | Mended, but [not for cameras](bugs/T5-12-hlsjs-after-a-drop.md) |
-| [W14](bugs/W14-misread-venue-file.md) | `init` silently misread numbers, colours and titles | Mended |
-| [N-venue-1](bug-n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | Mended |
-| [N-venue-2](bug-n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | Mended |
-| [N-venue-3](bug-n-venue-3-older-default.md) | `init` took a whole venue file of v0.3.0 for one that was cut short | Mended |
-| [N-venue-4](bug-n-venue-4-second-document.md) | `init` passes over what follows `---` in a venue file | Mended |
-| [P1](bugs/P1-early-key-frame.md) | On the page, a seek lost 2 s of a take whose key frames are early | Mended |
-| [P2](bugs/P2-edge-without-controllers.md) | Fans stayed at an edge that had lost the controllers and the origins | Mended |
-| [P3](bugs/P3-instants-across-a-restart.md) | The page lost its place in time when an encoder restarted or returned | Mended |
-| [O1](bugs/O1-can-stop-says-yes.md) | `can-stop` said yes when the node that would take over was deaf, had no capacity, was renamed or had just gone | Mended |
-| [O2](bugs/O2-cookie-after-sign-out.md) | The console's cookie still worked after sign-out | Mended |
-| [O3](bugs/O3-drains-after-a-rollback.md) | Drains that v0.4.0 confirmed after a rollback were lost at the next upgrade | Mended |
-| [O4](bugs/O4-witnesses-livelock.md) | Two crossing drains could keep every drain from being read or set for over a minute | Mended |
-| [O5](bugs/O5-witnesses-on-bad-disks.md) | Two full origin disks stopped every drain, unnoticed; votes lapsed with the roots; a witness could take its own node's port | Mended |
-| [O6](bugs/O6-status-on-edges.md) | On edges, the status lost fans who were stuck at a lost edge, called a needed link safe to stop, and kept a removed link | Mended |
