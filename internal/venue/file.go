@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"reflect"
 	"regexp"
-	"slices"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
@@ -21,8 +18,7 @@ import (
 )
 
 // The first part of a venue file is often a good venue file, with other values: 2 for 200, or the default. An origin
-// that took it would expire replays. So the copy that a node gets opens with a checksum of the rest. That is a comment,
-// which older versions pass over.
+// that took it would expire replays. So the copy that a node gets opens with a checksum of the rest.
 const checksumLine = "# Made by kestrel init. Do not edit. sha256:%x"
 
 var (
@@ -32,39 +28,26 @@ var (
 )
 
 // Load reads and validates a node's copy of the venue file, and refuses one that is not whole.
-func Load(path string) (*Venue, error) {
-	v, summed, err := load(path)
-	if err == nil && !summed && v.Etcd.mayUseTLS() && v.Etcd.Key == "" && !v.Profiling {
-		return nil, fmt.Errorf("%s has no checksum, and ends where etcd's ca, cert or key may have been cut off: "+
-			"run this version's kestrel init, and copy the file again", path)
-	}
-	return v, err
-}
+func Load(path string) (*Venue, error) { return load(path, fitsChecksum) }
 
-// LoadToCompare is Load for a file that nothing will run on. One with no checksum may then lack etcd's files.
+// LoadToCompare is Load for a file that nothing will run on. It also reads one from before there was a checksum, so that
+// init keeps that venue's bounds on replays and its revoked nodes.
 func LoadToCompare(path string) (*Venue, error) {
-	v, _, err := load(path)
-	return v, err
+	return load(path, func(text []byte) bool {
+		return fitsChecksum(text) || !hasChecksum.Match(text) && lastKey.Match(text) && bytes.HasSuffix(text, []byte("\n"))
+	})
 }
 
-func (e Etcd) mayUseTLS() bool {
-	return slices.ContainsFunc(e.Endpoints, func(url string) bool { return !strings.HasPrefix(url, "http://") })
-}
-
-func load(path string) (v *Venue, summed bool, err error) {
+func load(path string, whole func(text []byte) bool) (*Venue, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	switch summed = fitsChecksum(text); {
-	case summed:
-	case !hasChecksum.Match(text) && lastKey.Match(text) && bytes.HasSuffix(text, []byte("\n")):
-		slog.Warn("the venue file has no checksum: run this version's kestrel init, and copy the file again", "file", path)
-	default:
-		return nil, false, fmt.Errorf("%s is cut short, or is not as kestrel init made it: make any change in the venue's own file, run init, and copy this one again", path)
+	if !whole(text) {
+		return nil, fmt.Errorf("%s is cut short, or is not as this version's kestrel init made it: make any change in the venue's own file, run init, and copy this one again", path)
 	}
-	v, err = Parse(text)
-	return v, summed, inFile(path, err)
+	v, err := Parse(text)
+	return v, inFile(path, err)
 }
 
 func fitsChecksum(text []byte) bool {

@@ -108,10 +108,8 @@ func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
 	}
 	whole, _ := v.Text()
 	_, older, _ := bytes.Cut(whole, []byte("\n")) // as versions with no checksum wrote it
-	for _, text := range [][]byte{whole, older} {
-		if got, err := load(text); err != nil || !reflect.DeepEqual(got, v) {
-			t.Errorf("a whole file loads as %+v, %v", got, err)
-		}
+	if got, err := load(whole); err != nil || !reflect.DeepEqual(got, v) {
+		t.Errorf("a whole file loads as %+v, %v", got, err)
 	}
 	for end := range whole {
 		if _, err := load(whole[:end]); err == nil {
@@ -121,6 +119,9 @@ func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
 	for end := range older {
 		if got, err := load(older[:end]); err == nil {
 			t.Errorf("the first %d bytes of an older file load, as %+v", end, got)
+		}
+		if got, err := LoadToCompare(path); err == nil {
+			t.Errorf("init compares with the first %d bytes of an older file, as %+v", end, got)
 		}
 	}
 	if _, err := load(bytes.Replace(whole, []byte("max_replays: 200"), []byte("max_replays: 20 "), 1)); err == nil {
@@ -147,12 +148,13 @@ func TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates(t *testing.T) {
 	}
 }
 
+// They load for init to compare with, and for nothing else.
 func TestWholeOlderFilesWithAnOutsideEtcdLoad(t *testing.T) {
-	for etcd, loads := range map[string]bool{
-		"{endpoints: ['http://etcd:2379']}":                                  true,
-		"{endpoints: ['https://etcd:2379'], cert: /cert.pem, key: /key.pem}": true,
-		"{endpoints: ['https://etcd:2379'], ca: /ca.pem}\nprofiling: true":   true,
-		"{endpoints: ['https://etcd:2379'], ca: /ca.pem}":                    false, // it is the first part of another
+	for _, etcd := range []string{
+		"{endpoints: ['http://etcd:2379']}",
+		"{endpoints: ['https://etcd:2379'], cert: /cert.pem, key: /key.pem}",
+		"{endpoints: ['https://etcd:2379'], ca: /ca.pem}\nprofiling: true",
+		"{endpoints: ['https://etcd:2379'], ca: /ca.pem}",
 	} {
 		v, err := Parse([]byte(smallest + "etcd: " + etcd))
 		if err != nil {
@@ -164,11 +166,11 @@ func TestWholeOlderFilesWithAnOutsideEtcdLoad(t *testing.T) {
 		if err := errors.Join(os.WriteFile(path, older, 0o600), v.Save(newer)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Load(path); (err == nil) != loads {
-			t.Errorf("%s: %v", etcd, err)
+		if _, err := Load(path); err == nil {
+			t.Errorf("%s: a node runs on a file with no checksum", etcd)
 		}
-		_, errOlder := LoadToCompare(path)
-		if _, err := Load(newer); err != nil || errOlder != nil {
+		last, errOlder := LoadToCompare(path)
+		if _, err := Load(newer); err != nil || errOlder != nil || !reflect.DeepEqual(last, v) {
 			t.Errorf("%s: %v, %v", etcd, err, errOlder)
 		}
 	}
