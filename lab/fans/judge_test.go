@@ -20,7 +20,7 @@ const (
 	afterOutageS = 3
 )
 
-// judge holds all that was recorded against the promises, by their ids in docs/promise-list.md. The night must have ended calmly.
+// judge holds all that was recorded against the promises, by their ids in journal/promise-list.md. The night must have ended calmly.
 func (h *fansHall) judge() {
 	h.t.Helper()
 	// The hall plays on meanwhile. So the tapes are copied before the plans are read, or they could name plans that were made later.

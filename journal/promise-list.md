@@ -1,13 +1,13 @@
 # The list of promises
 
 Everything that the customer's brief and the documents promised when this list was drawn up, before v0.4.0, in the words of that time.
-The ids are stable: add to the end, and never renumber. [Promises, and what guards them](promises.md) says how to check them.
+The ids are stable: add to the end, and never renumber. [Promises, and what guards them](../docs/promises.md) says how to check them.
 
 - **Source** is the brief, the README, a page of `docs/`, or the venue file in `deploy/`.
 - **Exception** is where the documents then narrowed a promise or took it back. The promise stands all the same. **W** marks wording that was
   weakened, or a limit that was added, after a run had failed.
-- **Result** is of [the newest check](promises.md#results), of this version.
-  - **Broken** means that a run broke it, or that an open bug with a marked test does. [The journal](../journal/bugs/README.md) has each bug by its id.
+- **Result** is of [the newest check](check-of-v0.4.0.md#results), of v0.4.0.
+  - **Broken** means that a run broke it, or that an open bug with a marked test does. [The journal](bugs/README.md) has each bug by its id.
   - **Held** means only that no breach was seen in that check's runs: real processes, in small halls on one machine, with one seed. It says where only a part was tried.
     "Tests" marks one for which the project's own tests on real processes stood in.
 
@@ -138,7 +138,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P76 | Nobody watches without a signed ticket that has not expired. | threat-model | Tickets cannot be revoked, and a connection outlasts its ticket. | Paths and HLS with no, forged and expired tickets. | held |
 | P77 | The console, the API, ingest and cameras' ports need their password, key or role, and other origins' requests are refused. | threat-model; api | `ops` ports have no sign-in. RTMP and RTSP are not encrypted. | Call each without. | held (tests) |
 | P78 | No input crashes a node, and a peer that floods or never reads holds up only its own connection. | threat-model; protocol "Limits" | Floods under TLS, and strangers behind the same router or on many addresses. | `make fuzz`, `make hostile`. | mended, and not checked again. No node crashed, with no fuzzing |
-| P79 | A ticket gets one viewer's share of a link and idle capacity for one screen, whatever it claims. With 5% hostile phones, honest fans wait under 0.5 s and keep 95% of their bitrate. | threat-model | On each link, not in the whole venue. **W** One row kept 94.9%, and the full size failed on full cores. | `make hostile`. | **broken**: in a run of 450 seats, honest fans waited 1.67 s, at 94.6% of their bitrate. The machine fell behind, and [the cause is not settled](promises.md#the-last-check). It held in the check before |
+| P79 | A ticket gets one viewer's share of a link and idle capacity for one screen, whatever it claims. With 5% hostile phones, honest fans wait under 0.5 s and keep 95% of their bitrate. | threat-model | On each link, not in the whole venue. **W** One row kept 94.9%, and the full size failed on full cores. | `make hostile`. | **broken**: in a run of 450 seats, honest fans waited 1.67 s, at 94.6% of their bitrate. The machine fell behind, and [the cause is not settled](check-of-v0.4.0.md#the-last-check). It held in the check before |
 | P80 | A stolen link cannot alter video, mint tickets, send plans, publish, operate, or raise the epoch. | threat-model | It can show old footage as live, and serve a withdrawn replay. | Use a link's keys against each. | held (tests), and in the night `ForgedReports` |
 | P81 | A stolen link cannot forge or overrule a sealed report, or book another link. | threat-model; controllers | It can with the ticket's secret, and can speak for stock players. | Forge reports, and read the plan. | held |
 | P82 | A phone with one honest link plays on, whatever another sends. | protocol; threat-model | At any rung. **W** "a few lies do stop a phone". | A link that lies, beside an honest one. | held in the night `StolenTickets` |
@@ -158,7 +158,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P86 | A bad greeting, or one of another version, is closed with status 1008 and its reason. An HTTP request must arrive whole within 10 s. | protocol "Connecting", "Limits" |  | Send each. | held |
 | P87 | A replay that an older version saved still plays, and the playbook takes a venue to a newer version and back. | video-in "What is kept"; operating | Not across a change of protocol without `stop_all`, nor under another ladder. | Start on an old disk; `make test-install`. | held, in the night `Versions` and in `make test-install` |
 | P88 | A certificate that runs out touches no data and is named. Phones play on over the other links, and a reload mends it. | operating; players "Limits" | The page cannot be opened from such a link. | Let one run out under a page. | held |
-| P89 | The replay desk shows every camera at one instant, and cuts what was marked. A replay has a small picture of at most 3,000 bytes. | video-in "Replays" | An uploaded replay has no picture. | `make desk`. | held. `make desk` failed once, by [a mistake in its test](../journal/bugs/README.md) (N-lab-9), and passed after that was mended |
+| P89 | The replay desk shows every camera at one instant, and cuts what was marked. A replay has a small picture of at most 3,000 bytes. | video-in "Replays" | An uploaded replay has no picture. | `make desk`. | held. `make desk` failed once, by [a mistake in its test](bugs/README.md) (N-lab-9), and passed after that was mended |
 | P90 | The page finds other links when one has been of no use for 2 s, and one bad link can hide no feed from it. | players; threat-model | That link can add false feeds. | Put its links out of reach; have one lie. | held |
 | P91 | The page loads nothing from elsewhere, and each control has a name and a state for a screen reader. | players | No screen reader has been tried. | `make page`. | held |
 | P92 | The venue's ticketing system can sign tickets of its own, by EdDSA, ES256 or RS256, and seal them. | operating "Tickets" |  | Watch with one of each. | held |
@@ -223,3 +223,64 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P141 | One or two phones that stall on purpose cannot hide the sag of a wire. | sending "What is measured"; changelog | **W** Not if they and the very weak paths are half of those compared (sending). | `go test ./internal/core/link/meter -run Sag`. | **broken**: N-meter-17. Not checked on real processes |
 | P142 | A phone that reaches more than four links gives up a path only once the other link has answered. Until then the fifth path is dealt nothing. | protocol "Path"; changelog | A weak spare that answers is tried once (README). | Drill fans with four weak paths, and a strong one that dies or alters bytes. | held in part: in a drill of 12 such fans none had a steady wait or fell two rungs under fair |
 | P143 | On a machine that always wakes it a little late, a link recovers as fast after a later overload as after the first. | sending "Overload"; changelog | Not if that comes before its phones have been back at their rungs for 4 s (README). | The night `RepeatedOverloads`. | **broken**: N-supply-12. Held for overloads 25 s apart |
+
+## The tests that guard what the documents promise
+
+| Where | Promise | Guarded by |
+|---|---|---|
+| [controllers](../docs/controllers.md) | Another leads when the leader is killed, paused or stopped. | `TestAnotherLeadsWhenTheLeaderIsKilledPausedOrStopped` |
+| | Or when it is cut from its peers or its links. | `TestWhenAStandbyClaims`; with real cuts, only drills |
+| | Or when it is short of processor time, and controllers that all are do not take turns. | `TestAnotherLeadsWhenTheLeaderIsShortOfProcessorTime`, `TestWhoLeadsWhenControllersAreTired`, `TestControllersThatAreEquallyTiredDoNotTakeTurnsForEver` |
+| | It does so before grants expire. | `TestAFailoverEndsBeforeTheGrantsDo`, in `make faults`. `TestReplicasDoNotWaitOnConnectionsThatWereCut` guards the one known cause of a slow one, and on some kernels runs only as root. `BenchmarkFailover` and a drill's `plan_gap_max_s` measure it. |
+| | A replica with an old or empty disk catches up before it votes. **[One kind of snapshot](bugs/N-controllers-8-snapshot-loses-plans.md) passes for a good disk.** | `TestNoReplicaStartsWithoutThePlan`, `TestAReplicaKnowsThatAnothersDiskIsOld`, `TestADamagedDiskCountsAsEmpty`, `TestBugNoRollbackBehindAHiddenNoteLosesAnEntry`, and those of promise 3 |
+| | A majority of good disks resumes by itself, after any order of restarts of their processes. All must answer after a restart of their machines, a step of a wall clock since that replica last committed, or a stop of every one of them for over 10 s. | `TestRandomFaults`, and the tests in `kept_disks_test.go` |
+| | Controllers that must wait say for what, and an operator can overrule them. | `TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem` |
+| | A full, slow, hung or damaged disk costs one replica. | `TestAFullDiskCostsOneReplica`, `TestASlowDiskCostsOneReplica`, `TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs`, `TestBugNoFlippedBitIsBelieved` |
+| | A link cannot overrule a sealed report, and one with no seal counts only for the link that brought it. | `TestALinkCannotOverruleAnothersReport`, `TestAReportWithNoSealCountsOnlyForTheLinkThatBroughtIt`, `TestAPlayerMayTurnToAnotherLink` |
+| | With every controller running, planning resumes above the links' epoch whatever the disks hold, and a loss is reported. | `TestFoundingAgainStartsAboveTheLinks` |
+| [protocol](../docs/protocol.md) | No clocks are compared, and delay only shortens a grant. | `simulation`, `TestAClockNeverRunsAheadOfItsPeer`, `TestAStopWhileALinkReadsMakesNoGrantYounger`; the witness. `TestStepsOfTheWallClocksStopNoPlansAndLoseNothing` steps those of running controllers, and no test steps a running link's or origin's. |
+| | A tap needs no controller. | The phone's trace `tap`; the witness |
+| | A greeting alone brings video, and a tap takes one round trip. | `TestTheGreetingAloneBringsVideoOrAReason`, `TestRoundTripsFromATapToItsFirstPart`, `TestATapIsForTheFeedsCurrentTake` |
+| | The newest subscription replaces all others, and sending it twice does no harm. | `TestTheNewestSubscriptionReplacesAllOthers`, `TestASubscriptionThatIsSentTwiceDoesNoHarm`; the witness |
+| | A part is pushed as soon as it is filmed, and can be checked alone. | `TestALivePartIsPushedAsSoonAsItIsFilmed`, `TestEachPartIsCheckedAloneAndAllAddUpToTheSegment` |
+| | A part continues the one before, also for a stock player that leaves a link in mid-segment and returns. | `TestBugAPhoneNeverJoinsThePartsOfTwoContents`, `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAStockPlayerIsNeverSentPartsOfTwoContents`, `TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart` |
+| | A live viewing settles at the venue's delay, and plays on past a segment that ends short. On full links it leaves out some picture to do so. | `TestALiveViewingCatchesUpUnnoticedAndStaysAtTheVenuesDelay`, `TestALiveViewingPlaysOnAfterASegmentThatEndsShort` |
+| | A full name stands for one take. | `TestAFullNameStandsForOneTake`, `TestALinkCannotPassAnotherTakeOffUnderAFullName` |
+| | The newest sealed report stands, whichever link carries it. | `TestTheNewestSealedReportStandsAtOnceWhoeverCarriesIt`, `TestALinkCannotAgeASealedReport`, `TestAStolenHomeLinkCannotRewriteReports` |
+| | The limits on a ticket and an address. | `internal/core/link/limits_test.go`, `internal/edge/admission_test.go` |
+| | A link drops a phone that acknowledges nothing for 8 s. | `TestAPhoneThatAcknowledgesNothingIsClosed`, `TestATapGoesAheadOfABusyQueueAndAStuckPhone` |
+| | It is never quiet for over 0.5 s on a watching path, unless it is short of processor time. | `TestALinkIsNeverQuietForLongOnAWatchedPath` |
+| | One lying link cannot stop a phone that has an honest one. **It can if the fan began at that link.** | `TestEachLieLeavesThePhonePlaying`, `TestRandomLiesLeaveThePhonePlaying`, with liars that are nearer, as near and further. The [threat model](../docs/threat-model.md#what-is-not-defended) has what a liar can still do. |
+| | A seek starts at its point and plays at its speed, and slow motion is granted only the rate that it plays at. | `TestASeekStartsAtItsPointAndPlaysAtItsSpeed`, `TestAHouseThatRewindsGetsWhatItAskedFor`, `TestALinkThatNamesAFalseTakeCannotStopASeek`; the witness |
+| | Readers skip what they do not know. | `TestANewerPeerIsUnderstood` |
+| [architecture](../docs/architecture.md) | Phones move their pieces off a failing link. | `TestAFailingLinkCostsNoStall`, the phone's trace `rescue` |
+| | A link measures its wire, and a fading path is found. **[Not always](../docs/known-issues.md), where paths are far, weak, lossy or jittery.** | `link/meter`, `TestASagIsSeenThoughFewPathsAreServedAtOnce` |
+| [sending](../docs/sending.md) | Loss and jitter cost round trips, and are not taken for a slow wire or a weak phone. | `TestLossCostsRoundTripsAndNoCollapse`, `TestALostPacketIsNotAWeakPhone`; the witness |
+| | The earliest deadline goes first. | `TestTheEarliestDeadlineGoesFirst` |
+| | An overloaded link sheds bitrate, and recovers within 5 s. [The journal](bugs/f-o-overload.md) has the drills, and what is left. | `TestAnOverloadedLinkShedsBitrateAndRecovers`, `TestALinkThatCannotSendTheLowestRungOffersWhatItCan`, `TestAPhoneKeepsUnderItsLinksCeiling`; with real processes, only drills |
+| [architecture](../docs/architecture.md) | Losing an origin loses no segment, and it catches up. | `TestLosingAnOriginOrAParentLosesNoSegment`, `TestAnOriginCatchesUpWhateverItsDiskHolds` |
+| | An origin or relaying link that is slow or short of processor time is passed by. | `TestHowLongAParentIsWaitedFor`, `TestAParentThatSaysItIsWorkingCannotStretchASegment`, `TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers` |
+| | Links recover after the origins have fallen behind, and go back to the tree. | `TestOriginsThatAreSlowAreNotAskedByEveryLink`, `TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins`; `make supply` |
+| | Fans leave a link that has lost the origins, or whose backhaul is slow. | `TestBugFansPlayOnBesideALinkThatHasLostTheOrigins`, `TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow` |
+| | A link keeps only parts that an origin signed, and loses none with a source. | `TestWhateverAParentSendsALinkGetsTheSignedBytes`, `TestLosingAnOriginOrAParentInMidSegmentLosesNoPart` |
+| | An origin's load is flat as links are added. | `TestEveryLinkReachesTheOriginsAndTheirLoadIsFlat` |
+| [video in](../docs/video-in.md) | A confirmed replay survives a power cut, and a damaged one is copied again. | `TestWhatWasConfirmedSurvivesAPowerCut`, `TestBytesThatRotOnDiskAreCopiedAgain` |
+| | Nothing confirmed is lost, nothing withdrawn comes back, and no name has two contents, whatever the order of crashes, cuts, clock jumps and bad disks. | `lab/sim/origins` |
+| | Each angle keeps all that its camera filmed of the play, and the answer says exactly what it lacks. A cut with no end runs up to now. | `TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestBugNowMeansNow`, `TestBugACutOverAnEncodersRestartSaysWhatItLacks`, `TestBugACutThatGivesUpOnADateSaysSo` |
+| | A cut is made once, however often it is repeated, or is refused in words. | `TestBugEachPressOfCutMakesOneReplay`, `TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestBugACutThatOriginsMadeApartIsShownOnceAndWithdrawnOnce` |
+| | Every angle covers the marks, is on disk when the cut is confirmed, and goes with its lead. | `TestEveryAngleCoversTheMarksWhereverItsKeyFramesAre`, `TestBugACutWaitsForTheCamerasThatAreOnTheAir`, `TestEveryAngleOfAConfirmedCutSurvivesAPowerCut`, `TestAReplayAndItsAnglesCountAsOneAndExpireTogether`. `lab/sim/origins` also cuts angles amid its random faults. |
+| | A restarted encoder is a new take, and fans follow it. | `TestAnEncoderThatNumbersAgainIsANewTake`, `TestALiveViewingFollowsARestartOnce` |
+| | A settled name stands for one replay, and a withdrawal lasts. | `TestTwoCutsAtOnceNeverShareAName`, `TestAWithdrawalOutlastsTheOnlyOriginThatHeardIt` |
+| | Replays expire in the order made, whatever the wall clock says. | `TestReplaysExpireInTheOrderMadeWhateverTheClockSays`, `lab/sim/origins`. Neither uses real files. |
+| | An origin keeps within `window_mb` and `replays_mb`. | `TestMemoryAndDiskAreBoundedInBytes`, `TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge`, `TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory`, `TestUnfinishedReplaysAreBoundedAndPushOutNothing` |
+| | The later of two encoders keeps the feed, and a replay with no good copy is not listed. | `TestTheLaterOfTwoEncodersKeepsTheFeedWhenEveryOriginRestarts`, `TestAReplayWithNoGoodCopyIsBrokenUntilOneReturns` |
+| | A camera may drop and return, a stranger cannot push, and a bad segment stops no feed. | `TestAPushedFeedReachesAViewerAlsoAfterItsCameraDropsAndReturns`, `TestBadSegmentsAreRefusedAndTheFeedGoesOn` |
+| [operating](../docs/operating.md) | Nodes restart in turn, keys are replaced, and links are added and drained, while fans play. | `TestANightInAnInstalledVenue`; at real rates, `make restart` |
+| | The status, the console and the fan page say what is true in a fault, or that they do not know. | `TestBugTheVerdictIsTrueInAFault`, `TestBugBothPagesTellTheTruthInAFault`, `TestBugThePageSaysWhereInTimeItIs` |
+| | The roots are replaced during a match, and the old ones then open nothing. | The same; `TestRootsAreReplacedOneNodeAtATime`, `TestNothingThatARetiredKeySignedStaysHeld` |
+| | A bad reload is ignored. | `TestABadReloadChangesNothing` |
+| | Under overload those who watch go on, and newcomers wait. **A [lack of processor time](bugs/f-o-overload.md) first stalls nearly every fan once, and [a severe one](bugs/n-supply-3-hardly-any-processor-time.md) goes on doing so.** | `TestOverloadSparesThoseWatchingAndThoseElsewhere`, `TestANewcomerIsToldToWaitAndStartsOnceThereIsRoom` |
+| [players](../docs/players.md) | The page keeps the five promises, as far as the Go client does; a stock player all but the fifth. | `TestAnEvening`, `TestThePageAmidFaults`, and `npm test` against the Go phone |
+| [threat model](../docs/threat-model.md) | Each defence in its table. | The tests that it names |
+| [drill](../docs/drill.md) | It leaves no process behind. | `TestDrillLeavesNoProcessBehind` |
+| | Phones get the scenario's delay, jitter and loss. | `TestAPhoneGetsTheRoundTripAndTheJitter`, `TestAPhoneGetsTheLossEachWay` |
