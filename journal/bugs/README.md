@@ -8,6 +8,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | Id | What happened | State |
 |---|---|---|
 | [D1](d1-old-disk.md) | One old disk lost acknowledged plans and a drain while another controller was away | Mended |
+| [N-link-1](n-link-1-guests-beside-the-sender.md) | Edges that were not a link's sender sent beside its whole budget | Mended, but for an edge that hears no plans |
 | [D2](d2-flipped-bit.md) | One flipped bit on one disk spread to all controllers | Mended |
 | [D3](d3-cut-venue-file.md) | A venue file that was cut short destroyed confirmed replays | Mended |
 | [D4](d4-late-drain.md) | A confirmed undo was overwritten by an earlier try of the drain | Mended |

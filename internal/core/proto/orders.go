@@ -64,7 +64,7 @@ type Table struct {
 	// Spares are the Neighbours that are up, and neither draining nor set aside.
 	Spares []plan.LinkID
 	Grants []plan.Grant // sorted by viewer
-	// Estimates is zero but in the first plan that gives a shared link to this edge.
+	// But for GuestKbps, Estimates is zero except in the first plan that gives a shared link to this edge.
 	Estimates Estimates
 }
 
@@ -73,6 +73,8 @@ type Estimates struct {
 	WireKbps plan.Kbps
 	FreeAir  plan.Air
 	Paths    []Measurement // sorted by viewer
+	// GuestKbps is the payload that other edges have just sent on the link.
+	GuestKbps plan.Kbps
 }
 
 func (t *Table) code(c *coder) {
@@ -86,6 +88,7 @@ func (t *Table) code(c *coder) {
 	count(c, &t.Estimates.WireKbps)
 	upTo(c, &t.Estimates.FreeAir, plan.AllAir)
 	measurements(c, &t.Estimates.Paths)
+	count(c, &t.Estimates.GuestKbps)
 	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

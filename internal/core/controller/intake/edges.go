@@ -148,10 +148,23 @@ func (in *Intake) Place(now time.Duration, senders plan.Senders, impaired func(p
 		}
 		in.setSender(now, sender{Sender: s})
 	}
+	in.countGuests(now, estimates)
 	if in.placedUntil = now + plan.GrantLife; len(doubted) > 0 {
 		in.remeasureAll(doubted)
 	}
 	return estimates
+}
+
+// countGuests adds up what is sent on each link beside its sender. Just after a handover that is the last sender's, and is over.
+func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto.Estimates) {
+	for i := range in.links {
+		l := &in.links[i]
+		if s := in.sender(l.Link); l.SentKbps > 0 && l.Guest && s.Edge != l.Edge && l.Alive(now) && now >= s.since+plan.GrantLife {
+			e := estimates[l.Link]
+			e.GuestKbps += min(l.SentKbps, plan.Unlimited-e.GuestKbps)
+			estimates[l.Link] = e
+		}
+	}
 }
 
 // handOver lets the old sender's word on a link and its paths stand, until the new one has heard that it is one.

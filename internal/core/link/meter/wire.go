@@ -131,8 +131,11 @@ func (w *Wire) Declarable() plan.Kbps {
 	if w.ticks.Overloaded {
 		kbps *= 2
 	}
-	return min(w.pace*98/100, kbps)
+	return min(w.MostDeclarable(), kbps)
 }
+
+// MostDeclarable is Declarable for a wire that is whole.
+func (w *Wire) MostDeclarable() plan.Kbps { return w.pace * 98 / 100 }
 
 // Ticks is how a link's worker is running. Readings and writes that come seldom must be taken and sized differently.
 type Ticks struct {
@@ -182,6 +185,12 @@ func (w *Wire) Video(cost int) {
 func (w *Wire) Overhead(cost int) {
 	w.Video(cost)
 	w.overheadBytes += cost
+}
+
+// Foreign counts payload that another edge has put on the wire.
+func (w *Wire) Foreign(bytes int) {
+	w.Overhead(framed(bytes))
+	w.written -= int64(framed(bytes))
 }
 
 // pend follows the bytes that are written and have not arrived. What the wire has delivered is all that was spent on it,

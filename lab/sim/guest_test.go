@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// strays is a link of 100 Mbit/s that honest fans fill, and some hostile phones. Those stay at edges that are not its sender, and report nothing.
+type strays struct {
+	phones   int
+	edges    []plan.EdgeID
+	wireKbps plan.Kbps // what the wire would really carry
+	faults   []scenario.Event
+}
+
+// play fails the test if a promise breaks, and returns the longest that an honest fan waits in all.
+func (h strays) play(t *testing.T) float64 {
+	const honest = 60
+	s := &scenario.Scenario{
+		Name: "strays", DurationS: 45, Ladder: plan.Ladder{800, 1400, 2400, 4000}, SizeFactors: []float64{1, 0.9, 1.1}, Controllers: 3, Origins: 2, Edges: 3,
+		Feeds: []scenario.Feed{{ID: "main", Kind: scenario.Live}, {ID: "goal", Kind: scenario.Replay, Segments: 40}},
+		Links: []scenario.Link{{ID: "L0", Kbps: 100_000, DelayMs: 5}}, Events: slices.Clone(h.faults),
+	}
+	for i := range honest + h.phones {
+		first, second := scenario.Event{AtS: 1 + float64(i)/20, Feed: "main"}, scenario.Event{AtS: 25 + float64(i)/20, Feed: "goal"}
+		if i >= honest {
+			first.AtS, first.Feed, second.AtS = 15, "goal", 26
+		}
+		first.Do, first.Viewer, second.Do, second.Viewer = scenario.Watch, i, scenario.Watch, i
+		s.Viewers, s.Events = append(s.Viewers, scenario.Viewer{ID: i, Paths: scenario.Paths{"L0": 30_000}}), append(s.Events, first, second)
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	_, gaps := playJudged(t, s, 0.01, func(w *world) {
+		w.links[0].wire.Kbps = h.wireKbps
+		for i, f := range w.fans[honest:] {
+			f.knows = []plan.EdgeID{h.edges[i%len(h.edges)]}
+		}
+		w.tamper = func(c *controller, b *proto.LinkBatch) {
+			if b.Reports = slices.DeleteFunc(b.Reports, func(r plan.Report) bool { return r.Viewer >= honest }); c.placer != nil {
+				c.placer.Drained = []plan.EdgeID{1, 2} // so that the link stays where it is
+			}
+		}
+	})
+	waits := make([]float64, honest)
+	for _, g := range slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.Viewer >= honest }) {
+		waits[g.Viewer] += g.ToS - g.FromS
+	}
+	t.Logf("beside %d hostile phones the slowest fan waits %.2f s", h.phones, slices.Max(waits))
+	return slices.Max(waits)
+}
+
+var cutFromControllers = []scenario.Event{{AtS: 10, Do: scenario.Cut, Node: "e1", From: scenario.FromControllers, ForS: 30}}
+
+// The wire would carry twice what the venue file allows, so nothing but the edges keeps the sum down.
+func TestBugGuestsAndTheSenderKeepToOneBudget(t *testing.T) {
+	t.Parallel()
+	for _, phones := range []int{12, 30, 60} {
+		strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 200_000}.play(t)
+	}
+	strays{phones: 12, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
+}
+
+func TestBugHostilePhonesAtGuestsDoNotMakeFansWait(t *testing.T) {
+	t.Parallel()
+	for _, phones := range []int{3, 6, 60} {
+		if (strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 100_000}).play(t) > 0.5 {
+			t.Error("that is over 0.5 s")
+		}
+	}
+}
+
+// The edge cannot tell that from a venue with no controllers whose sender has failed, where it owes every phone the lowest rung.
+func TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-1") {
+		return
+	}
+	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
+}
