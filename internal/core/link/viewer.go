@@ -96,7 +96,8 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	}
 	v.waits = l.Governor.LowestOnly() && (g.Waiting || !granted && v.waits)
 	var share plan.Kbps
-	full := l.ledger.TurnsAway(now) && (l.radio != nil || l.ledger.Granted(now) >= l.bookable()*9/10)
+	// A link that is drained turns viewers away too.
+	full := l.ledger.TurnsAway(now) && (l.radio != nil && !l.leaving(now) || l.ledger.Granted(now) >= l.bookable()*9/10)
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 	}

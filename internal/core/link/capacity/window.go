@@ -12,7 +12,7 @@
 //
 // A path may also be slow by itself: it has lost packets, is between radios, or its phone holds back acknowledgements. Or it is a weak one, which
 // needs more than an equal turn. So writes that are far later than the usual one can take only some of the queue, all together, and none of the round trip. That
-// leaves the link as busy, with fewer phones on the air at once.
+// leaves the link as busy, with fewer phones on the air at once. Where the usual write hardly waits, the link is about to go idle, so they take less.
 package capacity
 
 import (
@@ -82,7 +82,8 @@ func (w *Window) size() time.Duration {
 func (w *Window) Open() bool {
 	size := w.size()
 	queue := size - time.Duration(w.quick*float64(w.roundTrip))
-	return w.held+min(w.late, time.Duration(params.yielded*float64(queue))) < size
+	yielded := params.yielded * min(1, float64(max(w.wait, 0))/float64(params.queue))
+	return w.held+min(w.late, time.Duration(yielded*float64(queue))) < size
 }
 
 // LongestWrite is the airtime beyond which one write would keep the others waiting.
