@@ -82,7 +82,7 @@ func (w *Window) size() time.Duration {
 func (w *Window) Open() bool {
 	size := w.size()
 	queue := size - time.Duration(w.quick*float64(w.roundTrip))
-	yielded := params.yielded * min(1, float64(max(w.wait, 0))/float64(params.queue))
+	yielded := params.yielded * min(1, float64(max(w.wait, 0))/float64(params.queue/2))
 	return w.held+min(w.late, time.Duration(yielded*float64(queue))) < size
 }
 
