@@ -133,6 +133,10 @@ type storeHost struct{ *Controller }
 
 func (c storeHost) NoteLoss(why string) { c.loss.write(why) }
 
+func (c storeHost) Testimony(ctx context.Context) rejoin.Testimony {
+	return rejoin.Testimony{Witnesses: len(c.node.Venue().Witnesses()), Newest: c.store.Witnesses.NewestPlans(ctx)}
+}
+
 func (c storeHost) Links() rejoin.Links {
 	c.mu.Lock()
 	defer c.mu.Unlock()

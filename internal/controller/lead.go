@@ -52,11 +52,12 @@ type gathered struct {
 
 // draft is the plan under way.
 type draft struct {
-	plan    plan.Plan
-	venue   *topology.Topology
-	parts   func() parts.Parts // ready by the time that the commit is
-	taken   int
-	receipt store.Receipt
+	plan      plan.Plan
+	venue     *topology.Topology
+	parts     func() parts.Parts // ready by the time that the commit is
+	taken     int
+	receipt   store.Receipt
+	signature string // made once the store has the plan
 	// solved and committed are on the controller's clock.
 	solved, committed time.Duration
 }
@@ -129,6 +130,10 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 	case leadership.Commit:
 		var err error
 		l.draft.receipt, err = l.reign.Commit(ctx, step.Head, l.draft.plan)
+		if err == nil {
+			l.draft.signature = l.node.Keys.SignPlan(l.draft.plan.ID)
+			l.tellWitnesses(ctx, l.draft.plan.ID, l.draft.signature)
+		}
 		l.draft.committed = l.now()
 		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
 	case leadership.Send:
@@ -168,7 +173,7 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	if reign.Unreadable != nil {
 		l.loss.write(reign.Unreadable.Error())
 	} else if found.ID.Before(acknowledged) {
-		l.loss.write(fmt.Sprintf("a link has accepted plan %v, but the store ended at plan %v", acknowledged, found.ID))
+		l.loss.write(fmt.Sprintf("a link or a witness knows of plan %v, but the store ended at plan %v", acknowledged, found.ID))
 	}
 	if l.node.Records != nil { // the digest is a pass over every grant
 		l.node.Records.Write(record.Takeover{
@@ -233,13 +238,13 @@ func (l *leader) send(born, dated time.Duration) {
 		CommitMs: slot.Commit.Seconds() * 1000, CommitBytes: slot.CommitBytes,
 	})
 	l.node.Records.Sync()
-	divided, signature := d.parts(), l.node.Keys.SignPlan(d.plan.ID)
+	divided := d.parts()
 	state, _ := l.store.State()
 
 	l.mu.Lock()
 	notes := l.notes(born, state.Draining)
 	for _, s := range l.sessions {
-		s.offer(part{of: divided, venue: d.venue, signature: signature, born: s.clock.OnPeer(dated), notes: notes})
+		s.offer(part{of: divided, venue: d.venue, signature: d.signature, born: s.clock.OnPeer(dated), notes: notes})
 	}
 	slot.Whole = l.now() - born
 	l.slot, l.plan, l.deserted = slot, d.plan, l.placer.Deserted()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// witnessWait is how long after the start of its solve a plan waits for the witnesses. Plans never depend on them.
+	// witnessWait is how long a plan waits for the witnesses: from the start of its solve, and again once it is stored. Plans never depend on them.
 	witnessWait = plan.Slot / 5
 	// repairTime allows for a witness that hangs, and then for many writes.
 	repairTime = 10 * time.Second
@@ -34,6 +34,17 @@ func (c *Controller) recoverRecords(ctx context.Context) (done <-chan struct{}) 
 		}
 	}()
 	return waiting.Done()
+}
+
+// tellWitnesses has them keep the name of a plan that the store has acknowledged, so that they can vouch for its disks after a power
+// cut. One that knows of a newer plan counts as a link that does: the leader must climb above it.
+func (c *Controller) tellWitnesses(ctx context.Context, id plan.ID, signature string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
+	defer cancel()
+	newest := c.store.Witnesses.KeepPlan(ctx, id, signature)
+	if id.Before(newest) {
+		c.post(func(time.Duration) { c.intake.Repeat(newest, func() bool { return true }) }) // the panel has checked it
+	}
 }
 
 // keepWitnesses has the leader repair them once a second. A standby only reads, which keeps its connections open for a takeover.

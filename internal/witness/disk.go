@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -22,13 +23,21 @@ const (
 	reserveBytes = 64 << 10
 )
 
-// disk is not safe for concurrent use.
+// disk keeps one text. Only the caller that is using it may read or write.
 type disk struct {
-	dir    string
-	writes uint64
+	dir, name string
+	reserve   int
+	writes    uint64
+	inUse     chan struct{} // holds a token meanwhile
 }
 
-func (d *disk) path(write uint64) string { return filepath.Join(d.dir, fmt.Sprint("votes.", write%2)) }
+func newDisk(dir, name string, reserve int) *disk {
+	return &disk{dir: dir, name: name, reserve: reserve, inUse: make(chan struct{}, 1)}
+}
+
+func (d *disk) path(write uint64) string {
+	return filepath.Join(d.dir, fmt.Sprint(d.name, ".", write%2))
+}
 
 // read returns the newest text that is whole, or nil.
 func (d *disk) read() (text []byte) {
@@ -46,6 +55,16 @@ func (d *disk) read() (text []byte) {
 	return text
 }
 
+// use waits for a disk that may hang for as long as ctx lasts. The caller must then call done.
+func (d *disk) use(ctx context.Context) (done func(), err error) {
+	select {
+	case d.inUse <- struct{}{}:
+		return func() { <-d.inUse }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 // write returns nil once the text would outlast a power cut.
 func (d *disk) write(text []byte) error {
 	rest := append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.writes+1), uint64(len(text))), text...)
@@ -55,7 +74,7 @@ func (d *disk) write(text []byte) error {
 		return err
 	}
 	if _, err = file.Write(append(sum[:], rest...)); err == nil {
-		_, _ = file.Write(make([]byte, reserveBytes)) // on a full disk, the reserve that there is must do
+		_, _ = file.Write(make([]byte, d.reserve)) // on a full disk, the reserve that there is must do
 	}
 	if err = errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncFolder(d.dir)); err == nil {
 		d.writes++

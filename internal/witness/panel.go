@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -45,6 +46,8 @@ type remote struct {
 	last    state  // with only its genuine votes
 	keys    []byte // the digest of those by which they were judged
 	failure error  // of the last call
+
+	untrusted plan.ID // the plan that it last named with no trusted signature
 }
 
 // NewPanel dials nobody yet.
@@ -150,13 +153,21 @@ func (p *Panel) ask(ctx context.Context, r *remote, body []byte) register.Votes 
 	return said.votes
 }
 
-func (p *Panel) call(ctx context.Context, r *remote, body []byte, known state) (state, error) {
-	answer, err := httpcall.Do(ctx, r.http, http.MethodPost, "https://"+r.Address+path+"?known="+known.tag, body, maxBytes)
+func (r *remote) post(ctx context.Context, query string, body []byte) (httpcall.Answer, error) {
+	answer, err := httpcall.Do(ctx, r.http, http.MethodPost, "https://"+r.Address+path+"?"+query, body, maxBytes)
 	if err != nil {
-		return state{}, err
+		return answer, err
 	}
 	if from, err := trust.PeerOf(*answer.TLS); err != nil || from.Name != r.Node {
-		return state{}, fmt.Errorf("%q answers at %s", from.Name, r.Address)
+		return answer, fmt.Errorf("%q answers at %s", from.Name, r.Address)
+	}
+	return answer, nil
+}
+
+func (p *Panel) call(ctx context.Context, r *remote, body []byte, known state) (state, error) {
+	answer, err := r.post(ctx, "known="+known.tag, body)
+	if err != nil {
+		return state{}, err
 	}
 	if known.trouble = nil; answer.Header.Get(troubleHeader) != "" {
 		known.trouble = errors.New(answer.Header.Get(troubleHeader))

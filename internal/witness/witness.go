@@ -1,4 +1,5 @@
 // Package witness gives the witnesses of package register a disk (disk.go) and a port (witness.go), and controllers a way to them (panel.go).
+// They also keep the name of the newest plan (plans.go).
 package witness
 
 import (
@@ -36,8 +37,8 @@ const (
 
 // Witness answers a message of register.Votes with all of its own, or with no content if the query's "known" is still their tag.
 type Witness struct {
-	writing chan struct{} // holds a token while disk is in use; a caller can give up waiting for a disk that hangs
-	disk    disk
+	plans   *planKeeper
+	disk    *disk
 	synced  atomic.Pointer[state] // nil until the disk has been read
 	trouble atomic.Pointer[error] // nil unless the last write has failed
 }
@@ -64,10 +65,14 @@ func tagOf(text []byte) string {
 // Open does not touch the disk before the first call, so one that hangs holds up nothing else of the node. Votes that cannot be read are
 // forgotten, and the leader gives them back.
 func Open(dataDir string) *Witness {
-	return &Witness{disk: disk{dir: dataDir}, writing: make(chan struct{}, 1)}
+	return &Witness{disk: newDisk(dataDir, "votes", reserveBytes), plans: &planKeeper{disk: newDisk(dataDir, "witnessed", 0)}}
 }
 
 func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has(planQuery) {
+		w.plans.ServeHTTP(answer, r)
+		return
+	}
 	var message register.Votes
 	if err := json.NewDecoder(http.MaxBytesReader(answer, r.Body, maxBytes)).Decode(&message); err != nil {
 		http.Error(answer, err.Error(), http.StatusBadRequest)
@@ -91,12 +96,11 @@ func (w *Witness) take(ctx context.Context, message register.Votes) error {
 	if len(message) == 0 && w.synced.Load() != nil && w.trouble.Load() == nil {
 		return nil
 	}
-	select {
-	case w.writing <- struct{}{}:
-		defer func() { <-w.writing }()
-	case <-ctx.Done():
-		return ctx.Err()
+	done, err := w.disk.use(ctx)
+	if err != nil {
+		return err
 	}
+	defer done()
 	if w.synced.Load() == nil {
 		w.load()
 	}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -151,5 +152,38 @@ func TestBugAVoteIsMissedOnceItsRootsAreDropped(t *testing.T) {
 		if answers := slices.Collect(client.Ask(t.Context(), message)); len(answers) != 1 || (answers[0]["drain/1"].Accepted != p) != change.DropOldRoots {
 			t.Errorf("after %+v the controller believes %+v (%v)", change, answers, panel.Failures())
 		}
+	}
+}
+
+func TestAWitnessKeepsTheNewestPlanThatIsSigned(t *testing.T) {
+	data, dir := t.TempDir(), t.TempDir()
+	w := Open(data)
+	panel := panelOf(t, w, dir)
+	keep := func(slot uint64) uint64 {
+		id := plan.ID{Epoch: 1, Slot: slot}
+		return panel.KeepPlan(t.Context(), id, panel.node.Keys.SignPlan(id)).Slot
+	}
+	newest := func() uint64 {
+		w.plans = Open(data).plans // as after a restart
+		return panel.NewestPlans(t.Context())["o0"].Slot
+	}
+	if len(panel.NewestPlans(t.Context())) > 0 || keep(9) != 9 || keep(8) != 9 || newest() != 9 {
+		t.Fatalf("after plans 9 and 8 the witness has %d", newest())
+	}
+
+	panel.KeepPlan(t.Context(), plan.ID{Epoch: 1, Slot: 99}, "forged")
+	if newest() != 0 || keep(10) != 10 || newest() != 10 {
+		t.Fatalf("after a forgery and plan 10 the witness has %d", newest())
+	}
+
+	for _, change := range []trust.Changes{{Roots: true}, {DropOldRoots: true}} {
+		v := panel.node.Venue()
+		err := trust.Change(filepath.Join(dir, node.AuthorityFolder), change, node.BrowserHosts(v), func() error { must(node.Init(v, dir)); return nil })
+		if err = errors.Join(err, panel.node.Reload()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if newest() != 0 || keep(1) != 1 {
+		t.Errorf("a plan that was signed under dropped roots stays: %d", newest())
 	}
 }

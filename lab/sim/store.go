@@ -48,8 +48,9 @@ type store struct {
 	term    uint64      // the leader's
 	electAt time.Duration
 	newest  state // as of the last write
-	// forgiven says that a replica has started without an entry, and has reported the loss.
-	forgiven bool
+	// forgiven says that a replica has started without an entry, and has reported the loss, or was vouched for. Plans must survive all the same.
+	forgiven  bool
+	witnesses []*witness // only a test of power cuts has any
 }
 
 // replica is one controller's part in the store.
@@ -57,9 +58,12 @@ type replica struct {
 	disk, oldDisk state
 	used          bool // its disk is no longer a new venue's
 	voting        bool
-	note          note
-	inTouch       time.Duration // until when it believes that it has a leader
-	glimpsed      state         // what its controller has seen
+	starts        int // of the replica
+	// forked says that it has entries that a later leader lacks. Raft cannot mend that.
+	forked   bool
+	note     note
+	inTouch  time.Duration // until when it believes that it has a leader
+	glimpsed state         // what its controller has seen
 	// These are as in package store.
 	telling, surveyed time.Duration
 	overruled         bool
@@ -72,7 +76,7 @@ func (c *controller) stopVoting() {
 	if c.voting {
 		c.note.log = c.disk.log
 	}
-	c.voting, c.inTouch = false, 0
+	c.voting, c.inTouch, c.forked = false, 0, false
 }
 
 func (c *controller) reaches(other *controller) bool {
@@ -82,7 +86,7 @@ func (c *controller) reaches(other *controller) bool {
 // following lists the voters that would follow a controller, if they are a majority.
 func (s *store) following(c *controller) (voters []*controller) {
 	for _, v := range s.controllers {
-		if c != nil && c.voting && v.voting && c.reaches(v) {
+		if c != nil && c.voting && v.voting && c.reaches(v) && !v.fencedBy(c) && !c.fencedBy(v) {
 			voters = append(voters, v)
 		}
 	}
@@ -108,6 +112,7 @@ func (s *store) tick() {
 			c.oldDisk = c.disk
 		}
 	}
+	s.fence()
 	if s.leader != nil && (!s.leader.voting || s.mishap(0.001)) {
 		s.leader = nil
 	}
@@ -116,10 +121,28 @@ func (s *store) tick() {
 	}
 }
 
+// fence stops the voters that hear of a resumption that they have missed.
+func (s *store) fence() {
+	for _, c := range s.controllers {
+		if c.voting && slices.ContainsFunc(s.controllers, c.fencedBy) {
+			c.tell("%s's replica is fenced", c.name)
+			c.stopVoting()
+			c.later(askEvery, c.rejoin)
+		}
+	}
+}
+
+func (c *controller) fencedBy(o *controller) bool {
+	return o.voting && c.reaches(o) && rejoin.Fenced(c.disk.log.Term, o.disk.log.Term)
+}
+
 // replicate copies the leader's log to its followers, and tells whether they are a majority.
 func (s *store) replicate() bool {
 	voters := s.following(s.leader)
 	for _, v := range voters {
+		if v.forked {
+			s.promises.fail("promise 3: %s follows a leader that lacks entries that it has committed", v.name)
+		}
 		v.disk, v.inTouch = s.leader.disk, s.Now+2*electionTime
 		if !s.mishap(s.storm.delay) {
 			v.glimpsed = v.disk
@@ -153,6 +176,9 @@ func (s *store) seat(c *controller) {
 	if c.disk.entries < s.newest.entries && !s.forgiven {
 		s.promises.fail("promise 3: %s leads the store with %d of its %d entries", c.name, c.disk.entries, s.newest.entries)
 	}
+	for _, v := range s.controllers {
+		v.forked = v.voting && (v.forked || v.disk.entries > c.disk.entries && s.forgiven)
+	}
 	s.leader, s.term = c, highestTerm(s.following(c))+1
 	c.disk.log.Term = s.term
 	c.disk.grow()
@@ -181,7 +207,7 @@ func (s *store) swapDisk(name, disk string) {
 
 func (c *controller) survey() rejoin.Survey {
 	c.exchangeIncarnations()
-	s := rejoin.Survey{Self: c.name, Controllers: c.controllerNames(), Uptime: c.clock(), Date: c.date(), Telling: c.telling}
+	s := rejoin.Survey{Self: c.name, Controllers: c.controllerNames(), Uptime: c.clock(), Date: c.date(), Telling: c.telling, Testimony: c.testimony()}
 	for _, o := range c.controllers {
 		if c.reaches(o) {
 			s.Present = append(s.Present, rejoin.Replica{
@@ -218,14 +244,19 @@ func (c *controller) rejoin() {
 		c.tell("%s's replica starts on a log of %v, which ends at plan %v. %s", c.name, d.From, copied.log.Plan, d.Loss)
 		copied.log.Term = max(d.Term, copied.log.End.Term)
 		c.disk, c.used, c.voting, c.note.tookPart = copied, true, true, true
-		c.store.forgiven = c.store.forgiven || d.Loss != "" && copied.entries < c.store.newest.entries
+		c.starts++
+		c.store.forgiven = c.store.forgiven || (d.Loss != "" || d.Vouched) && copied.entries < c.store.newest.entries
 		c.checkIn(leadership.Head{}, c.Now)
 	})
 }
 
 // checkIn tells the store, once a slot if the Head has moved, how much the disk holds.
 func (c *controller) checkIn(checked leadership.Head, succeeded time.Duration) {
+	start := c.starts
 	c.later(plan.Slot, func() {
+		if !c.voting || c.starts != start {
+			return
+		}
 		head, held := c.disk.head, c.disk.log.End
 		if c.store.commitFor(c, func(s *state) {
 			if head != checked {

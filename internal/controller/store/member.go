@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -66,6 +67,7 @@ type member struct {
 	client  *clientv3.Client
 	handler http.Handler
 	sums    *summingIndexer
+	fence   *fence
 	// checkedHead is the Head as of the last checkIn, which alone uses it, and nil before the first.
 	checkedHead *string
 
@@ -112,6 +114,9 @@ func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	*log = &notedLog{Storage: *log, proof: p}
 	out := private[rafthttp.Transporter](server, "r", "transport")
 	*out = guardedTransport{Transporter: *out, proof: p}
+	in := private[raft.Node](server, "r", "Node")
+	fence := &fence{Node: *in, proof: p}
+	*in = fence
 
 	database := server.Backend().BatchTx()
 	database.LockOutsideApply()
@@ -121,7 +126,7 @@ func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	database.Unlock()
 
 	server.Start()
-	return &member{server: server, sums: sums, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
+	return &member{server: server, sums: sums, fence: fence, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
 }
 
 // private is a field that etcd does not export. It has no other way to learn of a write between the disk and the acknowledgement.
@@ -153,7 +158,7 @@ func (m *member) use(ctx context.Context, f func(context.Context) error) error {
 	case <-m.server.StoppingNotify():
 		return errStopped
 	default:
-		if m.stopped {
+		if m.stopped || m.fence.fenced.Load() {
 			return errStopped
 		}
 	}

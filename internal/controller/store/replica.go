@@ -61,6 +61,8 @@ func (w Waiting) Error() string { return w.Why }
 type Controller interface {
 	// Links is their word on which plans have been acknowledged.
 	Links() rejoin.Links
+	// Testimony asks the witnesses the same, for as long as ctx lasts.
+	Testimony(ctx context.Context) rejoin.Testimony
 	// NoteLoss tells the operators that acknowledged plans may have been lost.
 	NoteLoss(why string)
 }
@@ -161,6 +163,7 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if err := r.readDisk(); err != nil {
 		return nil, err
 	}
+	testimony := r.askWitnesses(ctx)
 	others, faulty, err := r.survey(ctx)
 	if err != nil {
 		return nil, err
@@ -169,10 +172,14 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := rejoin.Decide(rejoin.Survey{
+	survey := rejoin.Survey{
 		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Faulty: faulty,
 		Uptime: time.Since(r.started), Date: time.Now(), Telling: r.telling,
-	})
+	}
+	if survey.NeedsTestimony() {
+		survey.Testimony = testimony()
+	}
+	d := rejoin.Decide(survey)
 	confirmed := d.Loss == r.suspected
 	if r.suspected = d.Loss; d.Action == rejoin.Wait {
 		return nil, Waiting{d.Why, d.Missing}
@@ -188,10 +195,24 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 		}
 		slog.Info("copied the store", "from", from, "led", d.Action == rejoin.Follow, "end", copied.Log.end(), "had", self.Log.End)
 	}
+	if d.Vouched {
+		slog.Warn("going on without the controllers that do not answer, since the witnesses vouch for this disk", "witnesses", survey.Testimony.Newest)
+	}
 	if d.Loss != "" { // before the evidence for it is overwritten
 		r.controller.NoteLoss(d.Loss)
 	}
 	return r.start(copied, d.Term, r.proof.nextLineage(self.Proven))
+}
+
+// askWitnesses starts to, so that those that are silent cost no more time than a controller that is.
+func (r *replica) askWitnesses(ctx context.Context) func() rejoin.Testimony {
+	testimony := sync.OnceValue(func() rejoin.Testimony {
+		ctx, cancel := context.WithTimeout(ctx, askTime)
+		defer cancel()
+		return r.controller.Testimony(ctx)
+	})
+	go testimony()
+	return testimony
 }
 
 // survey asks the others what they hold. The question tells them this replica's incarnation, and the answers tell it everyone's.
@@ -304,6 +325,8 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 		made := readClocks()
 		err := m.checkIn(ctx)
 		switch {
+		case m.fence.fenced.Load():
+			return Waiting{Why: errFenced.Error()}
 		case errors.Is(err, errStopped):
 			return err
 		case err != nil:

@@ -45,8 +45,9 @@ func (d *deaf) member() *member {
 // linkless is a controller that hears no links.
 type linkless struct{}
 
-func (linkless) Links() rejoin.Links { return rejoin.Links{} }
-func (linkless) NoteLoss(string)     {}
+func (linkless) Links() rejoin.Links                        { return rejoin.Links{} }
+func (linkless) Testimony(context.Context) rejoin.Testimony { return rejoin.Testimony{} }
+func (linkless) NoteLoss(string)                            {}
 
 func must[T any](value T, err error) T {
 	if err != nil {

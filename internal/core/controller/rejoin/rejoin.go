@@ -5,7 +5,7 @@
 // Replication. It stays a member meanwhile: the members are always the venue's controllers, so every majority is one of
 // them. Its disk stays as it is until the log that it takes is on that disk, whole.
 //
-// There are three ways to such a log.
+// There are four ways to such a log.
 //
 //  1. Another replica has a leader. It commits an entry, and the returning replica copies its log. The entry was made after
 //     the replica stopped and is on a majority without it. So the copy holds all that the replica ever acknowledged, and any
@@ -15,8 +15,10 @@
 //     lost there is nothing better to wait for, so this is also how a cluster is founded, and founded again.
 //  3. There is no leader, and some do not answer. They may hold the only copy of a plan, so the replica takes the best log only
 //     if a majority can prove that their disks have all that they ever acknowledged (Replica.Proven). One of any such majority has
-//     each acknowledged entry. No evidence short of that will do: an old disk beside a replica that was behind can look just like
+//     each acknowledged entry. The disks alone cannot show that: an old one beside a replica that was behind looks just like
 //     two kept ones, and links know nothing of drains or claims.
+//  4. The same, but the proofs are gone, as after a power cut. The replica takes the best log if witnesses on other machines vouch
+//     for a majority of disks (witnesses.go). It first gives the absent time to start, and it fences them.
 //
 // Taking a better log never harms Raft. If the replica's own log held a committed entry, the better one is either longer in
 // the same term or comes from a later leader, and has that entry too. The replica then starts in a term that no replica that
@@ -95,6 +97,8 @@ type Survey struct {
 	Present     []Replica
 	// Faulty has the controllers that are running but cannot say what they hold, each with its reason. They count as not present.
 	Faulty map[string]string
+	// Testimony may be left out unless NeedsTestimony.
+	Testimony Testimony
 	// Uptime is the age of the process, and Date is by the wall clock.
 	Uptime time.Duration
 	Date   time.Time
@@ -125,6 +129,8 @@ type Decision struct {
 	Term uint64
 	// Loss is empty unless resuming may lose acknowledged plans, and then says why.
 	Loss string
+	// Vouched says that resuming rests on the witnesses' word.
+	Vouched bool
 
 	// Why is for Wait. Missing is the controllers that it waits for.
 	Why     string
@@ -141,7 +147,7 @@ const (
 // Decide is called again and again, until its decision has been carried out.
 func Decide(s Survey) Decision {
 	d := s.chooseLog()
-	if untold := s.untold(); d.Action != Wait && len(untold) > 0 {
+	if untold := s.untold(); d.Action != Wait && !d.Vouched && len(untold) > 0 {
 		why := fmt.Sprintf("%s must first hear that this controller has started with no proof of its disk", list(untold))
 		if s.overruled() {
 			why += fmt.Sprintf(", or be silent for %v", silentTime)
@@ -176,7 +182,15 @@ func (s Survey) chooseLog() Decision {
 		return Decision{Missing: missing, Why: s.advice("the rest are no majority")}
 	case s.overruled():
 		d.Loss = "an operator went on without " + list(missing)
-		return d
+		return d.fencing()
+	case s.Testimony.Witnesses == 0 || s.lacking() != "":
+	case s.unvouched() != "":
+		doubt += ", and " + s.unvouched()
+	case s.Telling <= silentTime:
+		return Decision{Missing: missing, Why: fmt.Sprintf("the witnesses vouch for this disk, so it goes on without %s after %v of silence", list(missing), silentTime)}
+	default:
+		d.Vouched = true
+		return d.fencing()
 	}
 	return Decision{Missing: missing, Why: s.advice(doubt) +
 		fmt.Sprintf(". Failing that, switch %s off and run `kestrel resume` here, which may lose the newest plans", list(missing))}
@@ -231,14 +245,13 @@ func (s Survey) resume() Decision {
 	return d
 }
 
-// doubt is empty if the controllers that answer may go on without the others. Evidence cannot stand in for proof, but it can
+// doubt is empty if the controllers that answer may go on without the others by their proofs. Evidence can
 // overturn one, as of a controller that has run on another machine meanwhile.
 func (s Survey) doubt() string {
-	links, best := s.links(), s.best()
 	proven, longStopped := s.proven()
 	switch {
-	case best.Plan.Before(links.Newest):
-		return fmt.Sprintf("a link has accepted plan %v, but the best log here ends at plan %v", links.Newest, best.Plan)
+	case s.lacking() != "":
+		return s.lacking()
 	case !s.majority(proven):
 		doubt := fmt.Sprintf("only %d of the %d controllers can prove that their disks are not old", len(proven), len(s.Controllers))
 		if longStopped {

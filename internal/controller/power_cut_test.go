@@ -1,0 +1,153 @@
+package controller_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// These halls have three servers and an encoder. When a test ends, its hall holds the records against promise 3.
+
+const (
+	// returnsWithin is how soon after two servers start there must be plans.
+	returnsWithin = 30 * time.Second
+	// neverResumes is well past the time at which disks that are vouched for go on.
+	neverResumes = 20 * time.Second
+)
+
+// powerOff ends every node that runs. The links lose their disks too, so that only the witnesses know of any plan.
+func (h *hall) powerOff() {
+	h.kill(h.names(h.absent()...)...)
+	h.switchOff("o0", "o1", venue.EncoderName)
+	h.reboot(h.names()...)
+	for i := range h.links {
+		h.restartLink(i)
+	}
+}
+
+// powerOn starts the encoder's machine, and the servers but for one.
+func (h *hall) powerOn(but string) {
+	for _, machine := range threeServers {
+		if !slices.Contains(machine, but) {
+			h.switchOn(machine...)
+		}
+	}
+}
+
+// Unsynced writes are lost too. The server that stays off is the leader's, or the only one besides the leader's to have the last plans.
+func TestAPowerCutNeedsNobody(t *testing.T) {
+	t.Parallel()
+	for _, absent := range []string{"the leader", "a standby, and the other was behind"} {
+		t.Run(absent, func(t *testing.T) {
+			t.Parallel()
+			h := threeServers.hall(t, 3, 30)
+			loseUnsynced := h.giveVolumes()
+			h.open()
+			off := h.leader()
+			if standbys := h.names(off); absent != "the leader" {
+				off = standbys[0]
+				h.kill(standbys[1])
+			}
+			confirmDrain(h, "L1", true)
+			for range 6 {
+				h.awaitPlans()
+			}
+			h.powerOff()
+			loseUnsynced()
+
+			began := time.Now()
+			if h.powerOn(off); !plansFlow(h, returnsWithin) {
+				t.Fatalf("no plan for %v\n%s", returnsWithin, readiness(h))
+			}
+			t.Log("plans after", time.Since(began).Round(100*time.Millisecond))
+			newConsoleAPI(h).wantDrains(h.names(off), "L1")
+			confirmDrain(h, "L2", true)
+			h.start(off)
+			h.awaitReady(off)
+			if newConsoleAPI(h).wantDrains(h.names(), "L1", "L2"); h.logged(lossLine) > 0 {
+				t.Error("a loss was reported")
+			}
+		})
+	}
+}
+
+// c0 and c1 store plans while c2 is down. After the power cut c1 stays off, and c0 has a disk that may lack some of those.
+func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		spoil      func(h *hall) (afterwards func())
+		encoderOff bool // after the cut
+		why        string
+	}{
+		"one plan old": {spoil: func(h *hall) func() { return h.copyDisk(oldOne) }, why: "the witness encoder knows of plan"},
+		"empty":        {spoil: func(h *hall) func() { return func() { h.wipe(oldOne) } }, why: "the witness encoder knows of plan"},
+		"old, and the encoder stays off": {
+			spoil: func(h *hall) func() { return h.copyDisk(oldOne) }, encoderOff: true, why: "only 2 of the 4 witnesses say which plan was the newest",
+		},
+		"old, and the encoder has lost its disk": {why: "only 2 of the 4 witnesses say which plan was the newest", spoil: func(h *hall) func() {
+			restore := h.copyDisk(oldOne)
+			return func() { restore(); h.wipe(venue.EncoderName) }
+		}},
+		"old, from a time with no witnesses": {why: "no other machine vouches for the disk of c0", spoil: func(h *hall) func() {
+			h.switchOff(venue.EncoderName)
+			for range 6 {
+				h.awaitPlans()
+			}
+			return h.copyDisk(oldOne)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := threeServers.hall(t, 3, 30).open()
+			h.kill(behindOne)
+			h.awaitPlans()
+			afterwards := c.spoil(h)
+			h.awaitPlans()
+			h.powerOff()
+			afterwards()
+			if h.start(oldOne, behindOne); !c.encoderOff {
+				h.switchOn(venue.EncoderName)
+			}
+			h.awaitWaiting(behindOne, c.why)
+			h.wantNoPlans(neverResumes)
+			h.start(awayOne)
+			h.awaitPlans()
+		})
+	}
+}
+
+// No plan is made after the copy, so nothing shows that c0's disk is old. The others go on, and the witnesses give the drain back. But c1
+// was only paused, and wakes with committed entries that the new leader lacks.
+func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {
+	t.Parallel()
+	h := threeServers.hall(t, 3, 30).open()
+	for _, l := range h.links {
+		l.stop()
+	}
+	time.Sleep(2 * time.Second)
+	h.kill(behindOne)
+	restore := h.copyDisk(oldOne)
+	for i := range 41 {
+		confirmDrain(h, "L1", i%2 == 0)
+	}
+	h.pause(awayOne)
+	h.kill(oldOne)
+	restore()
+	h.reboot(oldOne, behindOne)
+	for _, l := range h.links {
+		h.reconnect(l)
+	}
+	h.start(oldOne, behindOne)
+	h.awaitPlans()
+	h.await("plans have the drain", func() bool { return h.links[1].state().draining })
+
+	h.signal(syscall.SIGCONT, awayOne)
+	h.await("it is fenced", func() bool { return h.logged("have resumed without this replica") > 0 })
+	h.awaitReady(awayOne)
+	h.kill(oldOne)
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names(oldOne), "L1")
+}

@@ -1,0 +1,91 @@
+package rejoin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+)
+
+// A power cut ends every proof. What is left is on other machines' disks: the witnesses of package register, whose quorums share two
+// machines. The leader has a write quorum of them sync each plan's name after the store has the plan, and before anyone else hears of it.
+// So a read quorum knows of every acknowledged plan, even if one of its machines was put back, and a log that has the newest plan that they
+// name lacks none. Drains need nothing more, since the same quorum holds them.
+//
+// Plans go on without a write quorum. Nobody can then say whether a disk is old, and that shows: it has plans that no other machine has
+// heard of. Such a disk is not vouched for. Only a copy from the moment at which the witnesses were lost looks like a power cut at that moment.
+//
+// Witnesses know nothing of the other entries, such as claims and pulses. To lose those harms nobody, unless an absent replica still runs
+// on a log that has them. That one is fenced: a resumption leaps to a far later term, and a replica that sees such a leap must stop and copy.
+
+// Testimony is what the witnesses say.
+type Testimony struct {
+	// Witnesses is how many the venue has. With none, nobody vouches for anything.
+	Witnesses int
+	// Newest is the newest plan for which each has shown a controller's signature, by the name of its node. One that has shown none is left out.
+	Newest map[string]plan.ID
+}
+
+const (
+	// unheardSlots is how many plans a disk may be ahead of a witness that was running until the power failed. One may have been
+	// stored but not yet named, and the rest allows for commits that timed out as the machines went, one after the other.
+	unheardSlots = uint64(plan.GrantLife / plan.Slot)
+	// fenceTerms is more than elections ever add while a replica is away. Terms start at the date, so it is also 10 s.
+	fenceTerms = 10_000
+)
+
+// Fenced tells whether a replica that runs in one term, and is sent a message of another, has missed a resumption. It must then
+// stop without taking that message in.
+func Fenced(own, sent uint64) bool { return sent > own+fenceTerms }
+
+// fencing has a resumption fence the absent even if the clocks have gone back, as they may in a power cut.
+func (d Decision) fencing() Decision {
+	d.Term = max(d.Term, d.End.Term+2*fenceTerms)
+	return d
+}
+
+// NeedsTestimony tells whether the witnesses' word could change the decision.
+func (s Survey) NeedsTestimony() bool {
+	return len(s.missing()) > 0 && !slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Led })
+}
+
+// lacking is empty unless a link or a witness knows of a plan that the best log lacks.
+func (s Survey) lacking() string {
+	best := s.best().Plan
+	if newest := s.links().Newest; best.Before(newest) {
+		return fmt.Sprintf("a link has accepted plan %v, but the best log here ends at plan %v", newest, best)
+	}
+	for _, witness := range slices.Sorted(maps.Keys(s.Testimony.Newest)) {
+		if newest := s.Testimony.Newest[witness]; best.Before(newest) {
+			return fmt.Sprintf("the witness %s knows of plan %v, but the best log here ends at plan %v", witness, newest, best)
+		}
+	}
+	return ""
+}
+
+// unvouched is empty if the witnesses vouch for a majority of disks, Self's among them. Otherwise it says what is missing.
+func (s Survey) unvouched() string {
+	if read, _ := register.Quorums(s.Testimony.Witnesses); len(s.Testimony.Newest) < read {
+		return fmt.Sprintf("only %d of the %d witnesses say which plan was the newest, where %d must", len(s.Testimony.Newest), s.Testimony.Witnesses, read)
+	}
+	if vouched := s.names(s.vouchedFor); !s.majority(vouched) || !slices.Contains(vouched, s.Self) {
+		return "no other machine vouches for the disk of " + list(s.names(func(r Replica) bool { return !s.vouchedFor(r) }))
+	}
+	return ""
+}
+
+// vouchedFor tells whether another machine heard of plans for as long as a disk took them, and nothing shows that disk to be old.
+func (s Survey) vouchedFor(r Replica) bool {
+	if r.Log.empty() || s.contradicted(r) {
+		return false
+	}
+	for witness, heard := range s.Testimony.Newest {
+		justBefore := heard.Slot <= r.Log.Plan.Slot && r.Log.Plan.Slot <= heard.Slot+unheardSlots
+		if witness != r.Name && (justBefore || !heard.Before(r.Log.Plan)) {
+			return true
+		}
+	}
+	return false
+}

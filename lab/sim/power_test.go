@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
+	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
+)
+
+// powerCuts is a hall of controllers, one edge and one more machine, all of which but the edge are witnesses. The edge remembers no
+// plan, so nothing but the witnesses can show that a disk is old.
+type powerCuts struct {
+	rollbacks
+	encoder *process
+}
+
+// powerTally counts the rounds by how they went.
+type powerTally struct{ returned, waited, lostEntries int }
+
+func newPowerCuts(seed uint64, story seeds.Story) powerCuts {
+	hall := &scenario.Scenario{
+		Ladder: plan.Ladder{64}, Controllers: []int{3, 3, 3, 5}[rand.New(rand.NewPCG(seed, 1)).IntN(4)], Origins: 1, Links: []scenario.Link{{ID: "L0", Kbps: 400}},
+	}
+	p := powerCuts{rollbacks{newWorld(hall, seed, storm{}, "")}, &process{}}
+	p.story = story
+	p.encoder.launch(p.world, "encoder", func() {}, nil)
+	for _, c := range p.controllers {
+		p.store.witnesses = append(p.store.witnesses, &witness{process: &c.process})
+	}
+	p.store.witnesses = append(p.store.witnesses, &witness{process: p.encoder})
+	p.store.tick()
+	p.RunUntil(zero)
+	return p
+}
+
+func (p powerCuts) play(least, most time.Duration) { p.RunUntil(p.Now + p.between(least, most)) }
+
+func (p powerCuts) chance(oneIn int) bool { return p.random.IntN(oneIn) == 0 }
+
+func (p powerCuts) set(on bool, some ...*process) {
+	for _, node := range some {
+		if on != node.alive() {
+			p.tell("%s is on: %v", node.name, on)
+			map[bool]func(){true: node.boot, false: node.kill}[on]()
+		}
+	}
+}
+
+// copyDisk is for a controller and its witness.
+func (p powerCuts) copyDisk(c *controller) (restore func()) {
+	w := p.store.witnesses[slices.Index(p.controllers, c)]
+	disk, newest := c.disk, w.newest
+	if p.chance(6) {
+		disk, newest = state{}, plan.ID{}
+	}
+	p.tell("%s's disk is copied at plan %v", c.name, disk.log.Plan)
+	return func() { c.disk, w.newest = disk, newest }
+}
+
+// round has a minority fall behind, and the power fail. Another minority stays off, or was on other mains and only cut off or paused. Of the
+// majority that is left, one may have an old disk.
+func (p powerCuts) round(tally *powerTally) {
+	all, edge := slices.Clone(p.controllers), &p.edges[0].process
+	p.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	minority := len(all) / 2
+	old, behind, absent, returning := all[minority], all[:p.random.IntN(minority+1)], all[minority+1:], all[:minority+1]
+	encoderDown, idle, restored, encoderStaysOff := p.chance(3), p.chance(4), p.chance(2), p.chance(6)
+
+	p.set(!encoderDown, p.encoder)
+	p.set(!idle, edge)
+	p.play(ms, 4*time.Second)
+	p.away(behind, false)
+	unwitnessed := encoderDown && len(behind) > 0 || len(behind) > 1
+	if unwitnessed { // a copy from the very moment at which the witnesses were lost cannot be told from a power cut
+		p.play(3*plan.GrantLife, 4*plan.GrantLife)
+	}
+	if idle {
+		p.play(plan.GrantLife, 2*plan.GrantLife)
+	}
+	p.play(0, time.Second)
+	restore := p.copyDisk(old)
+	p.play(ms, []time.Duration{600 * ms, 5 * time.Second}[p.random.IntN(2)])
+
+	p.tell("the power fails")
+	var wake []func()
+	for _, i := range p.random.Perm(len(all) + 1) {
+		switch {
+		case i == len(all):
+			p.set(false, p.encoder, edge)
+		case slices.Contains(absent, all[i]) && p.chance(2):
+			wake = append(wake, all[i].pause())
+		default:
+			p.away(all[i:i+1], false)
+			all[i].note = note{}
+		}
+		p.play(0, 200*ms)
+	}
+	if restored {
+		restore()
+	}
+	p.play(ms, 20*time.Second)
+	p.set(!encoderStaysOff, p.encoder)
+	p.set(true, edge)
+	for _, c := range returning {
+		p.play(0, 3*time.Second)
+		p.back([]*controller{c})
+	}
+	plans := p.promises.tally.plans
+	switch p.play(30*time.Second-ms, 30*time.Second); {
+	case p.promises.tally.plans > plans:
+		tally.returned++
+	case !restored && !unwitnessed && !encoderStaysOff:
+		p.promises.fail("no recovery: the disks are good and have their witnesses, and there is no plan")
+	default:
+		tally.waited++
+	}
+	if p.store.forgiven {
+		tally.lostEntries++
+	}
+
+	for _, resume := range wake {
+		resume()
+	}
+	p.back(absent)
+	p.set(true, p.encoder)
+	if p.play(2*stopAfter, 3*stopAfter); slices.ContainsFunc(all, func(c *controller) bool { return !c.ready() }) {
+		p.promises.fail("no recovery: every controller runs, and one is not ready")
+	}
+	p.store.forgiven = false
+}
+
+func TestAPowerCutNeedsNobodyAndLosesNoPlan(t *testing.T) {
+	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally powerTally, _ error) {
+		p := newPowerCuts(seed, story)
+		for range 3 {
+			p.round(&tally)
+		}
+		return tally, p.promises.broken
+	}, func(a, b powerTally) powerTally {
+		return powerTally{a.returned + b.returned, a.waited + b.waited, a.lostEntries + b.lostEntries}
+	})
+	if *count >= 60 && (sum.returned < *count || sum.waited < *count || sum.lostEntries == 0) {
+		t.Errorf("too little happened for the checks to mean much: %+v", sum)
+	}
+}
+
+func TestEveryMutantOfTheWitnessesIsCaught(t *testing.T) {
+	if !*mutants {
+		t.Skip("needs -mutants, as make simulate gives")
+	}
+	for _, m := range []struct{ name, rule, without, breach string }{
+		{"what witnesses know does not count", "s.Testimony.Newest[witness]; best.Before(newest)", "s.Testimony.Newest[witness]; false", "promise 3"},
+		{"any number of witnesses will do", "len(s.Testimony.Newest) < read", "len(s.Testimony.Newest) < 0*read", "promise 3"},
+		{"a machine vouches for itself", "witness != r.Name &&", `witness != "" &&`, "promise 3"},
+		{"a witness that was down vouches", "r.Log.Plan.Slot <= heard.Slot+unheardSlots", "true", "promise 3"},
+		{"nobody is fenced", "return sent > own+fenceTerms", "return false", "promise 3"},
+		{"the last plan must have been named", "heard.Slot+unheardSlots", "heard.Slot", "no recovery"},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			mutant.MustFail(t, "../../internal/core/controller/rejoin/witnesses.go", m.rule, m.without, m.breach, "PowerCut", 2000)
+		})
+	}
+}
