@@ -145,7 +145,7 @@ func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
 	}
 }
 
-// The disk is backed up, and the controller then runs once where it cannot see its proof: as v0.3.0, as another user, or in a container
+// The disk is backed up, and the controller then runs once where it cannot see its proof: as another user, or in a container
 // with a /dev/shm of its own. That leaves a proof that fits the backup, which lacks a drain.
 func TestBugAProofFromBeforeARunWithoutItProvesNoBackup(t *testing.T) {
 	t.Parallel()
@@ -311,14 +311,24 @@ func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 // Here plans are made after the snapshot, and the one link that had them loses its disk. The hall holds the records against promise 3.
 func TestBugASnapshotOfAWholeMachineLosesNoPlan(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-controllers-8") {
-		return
+	putBackBeforeSomePlans(t)
+}
+
+// Nor does any witness that answers know of those plans.
+func TestBugASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Fails(t, "N-controllers-8") {
+		putBackBeforeSomePlans(t, "o0", "o1")
 	}
+}
+
+func putBackBeforeSomePlans(t *testing.T, thenOff ...string) {
 	h := ownMachines.hall(t, 3, 30).open()
 	putBack(h, func() {
 		unaware := h.links[0]
 		h.restartLink(0)
 		h.awaitPlans()
+		h.switchOff(thenOff...)
 		h.links[0].stop()
 		h.wipe("L0")
 		h.links[0] = unaware

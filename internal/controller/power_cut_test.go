@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // These halls have three servers and an encoder. When a test ends, its hall holds the records against promise 3.
@@ -117,6 +118,24 @@ func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
 			h.awaitPlans()
 		})
 	}
+}
+
+// The copy is from the very moment at which c2 and the encoder's machine went, so it looks as it would after a power cut at that moment.
+func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-controllers-8") {
+		return
+	}
+	h := threeServers.hall(t, 3, 30).open()
+	h.switchOff(behindOne, venue.EncoderName)
+	restore := h.copyDisk(oldOne)
+	for range 3 {
+		h.awaitPlans()
+	}
+	h.powerOff()
+	restore()
+	h.powerOn(awayOne)
+	plansFlow(h, returnsWithin)
 }
 
 // No plan is made after the copy, so nothing shows that c0's disk is old. The others go on, and the witnesses give the drain back. But c1

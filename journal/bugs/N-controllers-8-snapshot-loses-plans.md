@@ -17,4 +17,7 @@ These were reasoned, and not built.
 
 Both give up plans in common faults for data that is recomputed twice a second.
 
-`TestBugASnapshotOfAWholeMachineLosesNoPlan` is marked as expected to fail.
+## Narrowed
+
+That judged the names by what they stop, and missed what they allow: [a return from a power cut](../power-cut.md). Witnesses now keep them, and a plan waits 100 ms at most for that.
+`TestBugASnapshotOfAWholeMachineLosesNoPlan` passes. It still takes two marked tests to say what is left: the same with no witness answering that knows of the plans, and a copy from the moment at which the witnesses were lost.

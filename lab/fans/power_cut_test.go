@@ -45,6 +45,7 @@ func TestTwoServersOfThreeReturnFromAPowerCutByThemselves(t *testing.T) {
 	fans := h.seat(12, "main")
 	h.until(9)
 
+	over := h.trouble("controllers")
 	stopEncoder()
 	h.kill(slices.Concat(h.names('c'), h.names('o'), h.names('e'))...)
 	for _, name := range h.names('c') {
@@ -66,6 +67,7 @@ func TestTwoServersOfThreeReturnFromAPowerCutByThemselves(t *testing.T) {
 	}
 	h.within(back+10-h.now(), "P12", "every fan has a picture", all(func(fansPlayed) bool { return true }))
 	h.within(back+30-h.now(), "P12", "every fan is above the lowest rung", all(func(part fansPlayed) bool { return part.source.rung > 0 }))
+	over()
 	h.judgeControl(h.records("c", "plan"))
 	h.verdict()
 }

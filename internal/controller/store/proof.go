@@ -35,8 +35,8 @@ const sharedMemory = "/dev/shm"
 // therefore holds every entry and every vote that the replica has ever acknowledged, however the process ended.
 //
 // The note may be lost, as when the machine restarts, and the disk is then unproven. It may also be left behind, by a process that
-// cannot see it. Package rejoin says how the other controllers find that out, for which their notes hold what they were told. A
-// process of v0.3.0 tells them nothing, so a note also proves only the very folder that it has watched, and no copy of its files.
+// cannot see it. Package rejoin says how the other controllers find that out, for which their notes hold what they were told. In
+// case such a process has told nobody, a note also proves only the very folder that it has watched, and no copy of its files.
 type proof struct {
 	path, self string
 

@@ -50,8 +50,7 @@ func (s Survey) untold() []string {
 		return nil
 	}
 	own := self.Incarnations[s.Self]
-	// A replica of v0.3.0 has no proof, and so is in no proven majority.
-	untold := append(s.missing(), s.names(func(r Replica) bool { return r.Incarnations != nil && r.Incarnations[s.Self] != own })...)
+	untold := append(s.missing(), s.names(func(r Replica) bool { return r.Incarnations[s.Self] != own })...)
 	// Another that is new may have left a note behind too, and neither old note has heard of the other's successor.
 	newToo := s.names(func(r Replica) bool { return r.FirstStart && r.Name != s.Self && !slices.Contains(untold, r.Name) })
 	if len(untold) == 0 || !s.majority(slices.Concat(untold, newToo, []string{s.Self})) {

@@ -61,7 +61,6 @@ func TestWhoNeedsToBeToldOfAnIncarnation(t *testing.T) {
 		want   Action
 	}{
 		"both were told":       {[]Replica{led("b", self.Incarnations), led("c", self.Incarnations)}, Follow},
-		"both are of v0.3.0":   {[]Replica{led("b", nil), led("c", nil)}, Follow},
 		"one does not answer":  {[]Replica{led("b", self.Incarnations)}, Wait},
 		"one knows an earlier": {[]Replica{led("b", self.Incarnations), led("c", Incarnations{"a": 1})}, Wait},
 	} {

@@ -76,7 +76,7 @@ type Replica struct {
 	Log Log
 	// Proven says that this disk has all that the replica ever acknowledged: it is running on it, or its machine remembers how much that was.
 	Proven bool
-	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led, and is nil from v0.3.0.
+	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led.
 	Incarnations Incarnations
 	// FirstStart says that its own has never taken part in Raft.
 	FirstStart bool

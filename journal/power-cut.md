@@ -1,0 +1,43 @@
+# A power cut needs nobody
+
+## The problem
+
+A controller's proof of its disk is in memory, so a power cut ends all three. If one server then stayed off, the other two waited for `kestrel resume`, and fans stayed at the lowest rung.
+The wait guards against one case: c2 was behind, c0 and c1 stored plans, c0 came back on an old disk, and c1 is away. From inside, that looks like two good disks.
+
+## Options
+
+Only the last was built.
+
+| Design | Finding |
+|---|---|
+| Go on after a timer | Fails `TestBugACopyThatIsOneDrainOldMakesNoMajority` by design, and loses a confirmed drain where there are no witnesses. |
+| The two servers vouch for each other, with no fourth machine | A copy of c0 from the moment at which c2 went fits all that c2 knows. The drain that followed is then only on c1. So such a venue keeps the wait. |
+| Each replica tells the witnesses its position once a second | A copy that is under a second old passes, and plans were sent in that second. |
+| No plan without a write quorum of witnesses | Exact. But plans would stop while one server and the encoder are down, which is a common fault. |
+| **Witnesses sync each plan's name before it is sent, if they can. A disk with plans that no other machine heard of is not vouched for** | Chosen. It is exact while the quorum answers within 100 ms, and otherwise shows that it was not. |
+
+The name is written after the commit, and not beside the solve. A name that came first would, after about one power cut in ten, be of a plan that no disk has, and the controllers would wait for good.
+
+**The fence** needs no new state. A resumption starts in a term that is the date in milliseconds, and elections add only one each. So a message from 10,000 terms ahead shows a resumption, and a running replica
+that gets one stops and copies. A lease would have needed a clock that runs through a pause. A generation in the term's high bits would have let a log from before a loss outrank one from after it.
+It also catches a replica that ran, leaderless, beside an ordinary resumption, which costs that one a copy.
+
+## What it costs
+
+- Every witness syncs about 1 KB twice a second, and each plan waits for a quorum of those syncs.
+- One case that used to wait now loses plans: two witnesses go down, a disk is copied within 2 s of that, the two controllers plan on, and after a power cut the copy is put back while the other stays off.
+  No witness can tell that from a power cut at the moment of the copy. It is the loss of two controllers of three, and drains are safe. It is listed under [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md).
+- In return, a witness's word now also overturns a proof, which mends that bug's first test.
+
+## Checks
+
+| | Result |
+|---|---|
+| Real controllers on ext4 volumes that drop unsynced writes, with the leader's server or a standby's left off | Plans after 14.4 s, 2 of 2, with the drain kept |
+| A whole venue of real processes and 18 phones, killed (no writes dropped) | A picture for all within 2 s, plans after 15.7 s |
+| Real controllers: a disk that is one plan old or empty, the encoder off or wiped, plans with no witness | All five wait |
+| A paused controller wakes with 41 drains' entries that the new leader lacks | It is fenced, and the drains are kept |
+| The simulation, 400 seeds of three power cuts | 606 returned by themselves and 594 waited. In 58, entries other than plans were lost. No acknowledged plan was |
+
+Six mutants of the rules are in `TestEveryMutantOfTheWitnessesIsCaught`.
