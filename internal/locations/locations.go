@@ -20,6 +20,8 @@ const (
 	MaxRequestBytes = 4 << 20
 	// mostAhead is how wrong a source's clock may be. Nothing could replace a fact from the future.
 	mostAhead = time.Minute
+	// mostNameBytes bounds the name of a session, or of a radio that is not listed. RADIUS has no longer attribute.
+	mostNameBytes = 253
 )
 
 // Request is the body of a POST.
@@ -39,6 +41,8 @@ type Station struct {
 	Kbps plan.Kbps `json:"kbps,omitempty"`
 	// Since is when the association began or, with no Radio, the lease. Zero means now.
 	Since time.Time `json:"since,omitzero"`
+	// Sighting is for a source whose sessions last through roams.
+	locator.Sighting
 }
 
 // Answer says what an edge made of a Request. A station that it refuses does not keep it from taking the others.
@@ -73,7 +77,7 @@ func (s Station) news(now time.Time, radios venue.Radios) (n locator.News, err e
 	if n.Station, isMAC = venue.ParseMAC(s.MAC); !isMAC && s.MAC != "" {
 		return n, fmt.Errorf("mac: %.60q is not a MAC address", s.MAC)
 	}
-	switch n.Since = s.Since; {
+	switch n.Since, n.Sighting = s.Since, s.Sighting; {
 	case s.Address == "" && s.MAC == "", s.Radio == "" && (s.Address == "" || s.MAC == ""):
 		return n, errors.New("needs two of address, mac and radio")
 	case s.Radio == "" && (s.Left || s.Kbps != 0):
@@ -82,6 +86,12 @@ func (s Station) news(now time.Time, radios venue.Radios) (n locator.News, err e
 		return n, fmt.Errorf("kbps: %d is negative", s.Kbps)
 	case s.Since.After(now.Add(mostAhead)):
 		return n, fmt.Errorf("since: is %v ahead of the edge's clock", s.Since.Sub(now).Round(time.Second))
+	case s.Seen.After(now.Add(mostAhead)):
+		return n, fmt.Errorf("seen: is %v ahead of the edge's clock", s.Seen.Sub(now).Round(time.Second))
+	case (s.Session == "") != s.Seen.IsZero():
+		return n, errors.New("session and seen need each other")
+	case max(len(s.Session), len(s.Radio)) > mostNameBytes:
+		return n, fmt.Errorf("session or radio: is over %d bytes long", mostNameBytes)
 	case s.Since.IsZero():
 		n.Since = now
 	}
@@ -90,6 +100,9 @@ func (s Station) news(now time.Time, radios venue.Radios) (n locator.News, err e
 	}
 	id, listed := radios.Find(s.Radio)
 	if n.Place = (&locator.Place{Known: listed && !s.Left, Radio: id, Kbps: min(s.Kbps, 100*plan.Unlimited)}); !listed {
+		if !s.Left {
+			n.Place.Unlisted = s.Radio
+		}
 		return n, fmt.Errorf("radio: %.60q %w", s.Radio, ErrUnlisted)
 	}
 	return n, nil

@@ -31,8 +31,12 @@ func NewServer(n *node.Node) *Server {
 // Find tells where an address is.
 func (s *Server) Find(address netip.Addr) locator.Place {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.table.Find(address)
+	at := s.table.Find(address)
+	s.mu.RUnlock()
+	if at.Unlisted != "" {
+		at.Radio, at.Known = s.node.Addresses().Radios.Find(at.Unlisted)
+	}
+	return at
 }
 
 // tell takes the lock for one piece of news at a time, since workers wait for it.

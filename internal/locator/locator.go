@@ -123,10 +123,12 @@ func (l *locator) all() []locations.Station {
 	}
 	stations := make([]locations.Station, len(news))
 	for i, n := range news {
-		s := locations.Station{MAC: n.Station, Since: n.Since}
+		s := locations.Station{MAC: n.Station, Since: n.Since, Sighting: n.Sighting}
 		switch {
 		case n.Place == nil:
 			s.Address = n.Address.String()
+		case n.Place.Unlisted != "":
+			s.Radio = n.Place.Unlisted
 		case n.Place.Known && names[int(n.Place.Radio)] != "":
 			s.Radio = names[int(n.Place.Radio)]
 		default:

@@ -18,6 +18,8 @@ import (
 	"layeh.com/radius/rfc2866"
 	"layeh.com/radius/rfc6911"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -114,6 +116,19 @@ func TestEachAssociationOfASessionKeepsOneDate(t *testing.T) {
 		got := all.date(event{status: c.status, radio: c.radio, at: time.Unix(c.at, 0), age: time.Duration(c.age) * time.Second})
 		if got != (locations.Station{Radio: c.wantRadio, Since: time.Unix(c.since, 0), Left: c.left}) {
 			t.Errorf("%+v gives %+v", c, got)
+		}
+	}
+}
+
+// Each packet goes to one of two locators, neither of which knows what the other has heard.
+func TestBugARoamCountsWhicheverLocatorHearsOfIt(t *testing.T) {
+	both, edge, phone := [2]sessions{{}, {}}, core.New(), netip.MustParseAddr("10.0.0.1")
+	for i, c := range []struct{ locator, radio int }{{0, 0}, {1, 1}, {0, 0}, {1, 1}, {1, 2}} {
+		e := event{status: interim, session: "s", radio: fmt.Sprint(c.radio), at: time.Unix(int64(100+10*i), 0), age: time.Duration(10*i+c.locator) * time.Second}
+		s := both[c.locator].date(e)
+		_ = edge.Tell(e.at, core.News{Address: phone, Place: &core.Place{Known: true, Radio: plan.LinkID(c.radio)}, Since: s.Since, Sighting: s.Sighting})
+		if found := edge.Find(phone).Radio; int(found) != c.radio {
+			t.Errorf("after packet %d the phone is on radio %d, want %d", i, found, c.radio)
 		}
 	}
 }

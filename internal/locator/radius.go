@@ -3,6 +3,7 @@ package locator
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -134,7 +135,11 @@ func (all sessions) date(e event) locations.Station {
 	if known || len(all) < core.Most {
 		all[key] = s
 	}
-	return locations.Station{MAC: e.mac, Radio: s.Radio, Since: s.Since, Left: s.Ended}
+	station := locations.Station{MAC: e.mac, Radio: s.Radio, Since: s.Since, Left: s.Ended}
+	if e.session != "" { // the station may have roamed while another locator was listening, or none
+		station.Sighting = core.Sighting{Session: fmt.Sprintf("%.8x", sha256.Sum256([]byte(e.session))), Seen: s.Heard}
+	}
+	return station
 }
 
 // sweep keeps a session that has ended for as long as its packets may be repeated.

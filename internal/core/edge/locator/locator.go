@@ -4,6 +4,9 @@
 // sources, late, repeated and out of order, and an access point goes on speaking of a station that has left it. So each fact has the time at
 // which it began, and the one that began last stands, whichever was heard last. Tables that have heard the same news in any order therefore
 // agree, and one can be rebuilt from another's.
+//
+// A session that lasts through roams is the exception. A source that first hears of it halfway cannot know when the station came to its
+// radio. So of two words on one session, the one that was seen last stands.
 package locator
 
 import (
@@ -35,6 +38,13 @@ type News struct {
 	Place *Place
 	// Since is when the lease or the association began.
 	Since time.Time
+	Sighting
+}
+
+// Sighting names the session that a Place is of, and says when the station was seen there. It is zero if the source has no sessions.
+type Sighting struct {
+	Session string    `json:"session,omitempty"`
+	Seen    time.Time `json:"seen,omitzero"`
 }
 
 // Place is where a station is.
@@ -42,9 +52,24 @@ type Place struct {
 	// Known is false once it has left Radio, or if it is on one that the venue does not list.
 	Known bool
 	Radio plan.LinkID
+	// Unlisted is the name of such a radio, since the venue may list it later.
+	Unlisted string `json:",omitempty"`
 	// Kbps is its solo rate, headers included, or 0. Rating differs each time that one is told.
 	Kbps   plan.Kbps
 	Rating uint64
+}
+
+func (p Place) left() bool { return !p.Known && p.Unlisted == "" }
+
+// beats settles a tie between two different places. The word that a station has left comes last, and one that is listed says more than a name.
+func (p Place) beats(o Place) bool {
+	switch {
+	case p.left() || o.left():
+		return !o.left()
+	case p.Known != o.Known:
+		return p.Known
+	}
+	return cmp.Or(cmp.Compare(p.Radio, o.Radio), cmp.Compare(p.Unlisted, o.Unlisted)) > 0
 }
 
 // fact is what each entry has.
@@ -61,6 +86,7 @@ type lease struct {
 type association struct {
 	fact
 	Place
+	Sighting
 }
 
 // Table is not safe for concurrent use, except by readers alone.
@@ -75,7 +101,7 @@ func New() *Table { return &Table{leases: map[netip.Addr]lease{}, stations: map[
 
 // Tell takes in some news.
 func (t *Table) Tell(now time.Time, n News) error {
-	n.Address, n.Since = n.Address.Unmap().WithZone(""), n.Since.Round(0) // other tables have only the wall clock
+	n.Address, n.Since, n.Seen = n.Address.Unmap().WithZone(""), n.Since.Round(0), n.Seen.Round(0) // other tables have only the wall clock
 	if n.Station == "" {
 		n.Station = n.Address.String()
 	}
@@ -101,17 +127,24 @@ func (t *Table) lease(now time.Time, n News) {
 
 func (t *Table) associate(now time.Time, n News) {
 	a, told := t.stations[n.Station], *n.Place
-	same := a.Known && told.Known && a.Radio == told.Radio // two sources may date one association differently
-	winsTie := !told.Known || a.Known && told.Radio > a.Radio
-	if !same && !n.Since.After(a.since) && (!n.Since.Equal(a.since) || !winsTie) {
+	same := !told.left() && a.Known == told.Known && a.Radio == told.Radio && a.Unlisted == told.Unlisted // two sources may date one association differently
+	order, sighting := n.Since.Compare(a.since), a.Sighting
+	if n.Session != "" && n.Session == a.Session {
+		order = cmp.Or(n.Seen.Compare(a.Seen), order)
+	}
+	switch {
+	case !same && (order < 0 || order == 0 && !told.beats(a.Place)):
 		return
+	case !same || order > 0 || a.Session == "":
+		sighting = n.Sighting
 	}
 	if t.ratings++; same && told.Kbps == 0 {
 		told = a.Place
 	} else {
 		told.Rating = t.ratings
 	}
-	t.stations[n.Station] = association{t.renew(a.fact, now, n.Since, !same && (a.Known || told.Known)), told}
+	changed := !same && !(a.left() && told.left()) || sighting.Session != a.Session || sighting.Seen.After(a.Seen)
+	t.stations[n.Station] = association{t.renew(a.fact, now, n.Since, changed), told, sighting}
 }
 
 func (t *Table) renew(f fact, now, since time.Time, changed bool) fact {
@@ -142,7 +175,7 @@ func (t *Table) After(version uint64) (news []News, next uint64) {
 	}
 	for station, a := range t.stations {
 		if a.version > version {
-			news = append(news, News{Station: station, Place: &a.Place, Since: a.since})
+			news = append(news, News{Station: station, Place: &a.Place, Since: a.since, Sighting: a.Sighting})
 		}
 	}
 	return news, t.version

@@ -102,3 +102,36 @@ func TestTablesThatHeardDifferentNewsComeToAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestBugARadioThatWasNotListedIsNoDeparture(t *testing.T) {
+	unlisted, listed := News{Address: four, Place: &Place{Unlisted: "new"}, Since: at(1)}, News{Address: four, Place: on(0, 0), Since: at(1)}
+	if !told(unlisted, listed).Find(four).Known || !told(listed, unlisted).Find(four).Known {
+		t.Error("a table that does not list the radio overrules one that does")
+	}
+	if left := (News{Address: four, Place: &Place{}, Since: at(1)}); told(left, unlisted).Find(four).Unlisted != "" {
+		t.Error("a late update brings it back")
+	}
+}
+
+func TestTablesAgreeOnASessionsLastSighting(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		tables, versions, last := [2]*Table{New(), New()}, [2]uint64{}, plan.LinkID(0)
+		for _, seen := range random.Perm(6) {
+			n := News{Address: four, Place: on(plan.LinkID(random.IntN(3)), 0), Since: at(random.Int64N(3)), Sighting: Sighting{"s", at(int64(10 + seen))}}
+			if _ = tables[random.IntN(2)].Tell(now, n); seen == 5 {
+				last = n.Place.Radio
+			}
+		}
+		var news []News
+		for i := range 8 {
+			news, versions[i%2] = tables[i%2].After(versions[i%2])
+			for _, n := range news {
+				_ = tables[1-i%2].Tell(now, n)
+			}
+		}
+		if a, b := tables[0].Find(four), tables[1].Find(four); a.Radio != last || b.Radio != last || news != nil {
+			t.Fatalf("seed %d: found %+v and %+v, want radio %d, and %+v is still passed on", seed, a, b, last, news)
+		}
+	}
+}
