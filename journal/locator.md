@@ -12,3 +12,8 @@ It saves the table every 10 s, since accounting may be silent for minutes. No ot
 In its first whole run a phone played through two 802.11r roams with no stall, and its grant had moved within about 4 s of each. The RADIUS half failed before
 any roam: no link had a grant, not even `unlocated`. The host was so busy that the guest's test was held up for half of the time. The cause is not proven.
 A run made to get the nodes' logs did not repeat it: the RADIUS half played through both roams, also in about 4 s each. That run was stopped there.
+
+## Passing on changes
+
+To answer another edge, a table went through all its facts, and workers waited for it. With 100,000 phones that took 9.6 ms, and five peers ask twice a second.
+It now keeps its changes in order, and gives them a page at a time. A hundred roams and the answer together take 0.2 ms (`BenchmarkAfter`).

@@ -43,9 +43,11 @@ func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
 		after = 0
 	}
 	answer := changes{cursor: cursor{Life: s.life}}
-	s.mu.RLock()
-	answer.News, answer.Version = s.table.After(after)
-	s.mu.RUnlock()
+	answer.News, answer.Version = locator.CatchUp(after, func(version uint64) ([]locator.News, uint64) {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return s.table.After(version)
+	})
 	_ = json.NewEncoder(w).Encode(answer)
 }
 

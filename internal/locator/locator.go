@@ -113,7 +113,7 @@ func (l *locator) send(ctx context.Context) {
 // all leaves out the rates, which may be old.
 func (l *locator) all() []locations.Station {
 	l.mu.Lock()
-	news, _ := l.table.After(0)
+	news, _ := core.CatchUp(0, l.table.After)
 	l.mu.Unlock()
 	names, anyRadio := map[int]string{}, ""
 	for _, link := range l.node.Venue().Links {

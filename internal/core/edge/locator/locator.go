@@ -93,6 +93,7 @@ type association struct {
 type Table struct {
 	leases           map[netip.Addr]lease
 	stations         map[string]association
+	log              log
 	version, ratings uint64
 }
 
@@ -121,7 +122,7 @@ func (t *Table) Tell(now time.Time, n News) error {
 
 func (t *Table) lease(now time.Time, n News) {
 	if l := t.leases[n.Address]; cmp.Or(n.Since.Compare(l.since), cmp.Compare(n.Station, l.station)) > 0 || l.station == n.Station {
-		t.leases[n.Address] = lease{t.renew(l.fact, now, n.Since, l.station != n.Station), n.Station}
+		t.leases[n.Address] = lease{t.renew(l.fact, key{address: n.Address}, now, n.Since, l.station != n.Station), n.Station}
 	}
 }
 
@@ -144,15 +145,17 @@ func (t *Table) associate(now time.Time, n News) {
 		told.Rating = t.ratings
 	}
 	changed := !same && !(a.left() && told.left()) || sighting.Session != a.Session || sighting.Seen.After(a.Seen)
-	t.stations[n.Station] = association{t.renew(a.fact, now, n.Since, changed), told, sighting}
+	t.stations[n.Station] = association{t.renew(a.fact, key{station: n.Station}, now, n.Since, changed), told, sighting}
 }
 
-func (t *Table) renew(f fact, now, since time.Time, changed bool) fact {
+func (t *Table) renew(f fact, of key, now, since time.Time, changed bool) fact {
 	if f.heard = now; since.After(f.since) {
 		f.since, changed = since, true // another table may have heard of a roam in between
 	}
 	if changed {
 		t.version++
+		t.log.forget(f.version)
+		t.log.add(t.version, of)
 		f.version = t.version
 	}
 	return f
@@ -163,26 +166,43 @@ func (t *Table) Find(address netip.Addr) Place {
 	return t.stations[t.leases[address.Unmap().WithZone("")].station].Place
 }
 
-// After returns the news by which a table that has had this one's up to some version catches up, and the version that it then has.
+// After returns the next news by which a table that has had this one's up to some version catches up, and the version that it then has.
+// It looks at no more than PageSize changes: see CatchUp.
 func (t *Table) After(version uint64) (news []News, next uint64) {
-	if version == t.version {
-		return nil, version
-	}
-	for address, l := range t.leases {
-		if l.version > version {
-			news = append(news, News{Address: address, Station: l.station, Since: l.since})
+	page, last := t.log.after(version)
+	for _, c := range page {
+		if l, ok := t.leases[c.address]; ok {
+			news = append(news, News{Address: c.address, Station: l.station, Since: l.since})
+		} else if a, ok := t.stations[c.station]; ok {
+			news = append(news, News{Station: c.station, Place: &a.Place, Since: a.since, Sighting: a.Sighting})
 		}
 	}
-	for station, a := range t.stations {
-		if a.version > version {
-			news = append(news, News{Station: station, Place: &a.Place, Since: a.since, Sighting: a.Sighting})
-		}
+	if last {
+		return news, t.version
 	}
-	return news, t.version
+	return news, page[len(page)-1].version
+}
+
+// CatchUp calls after, which is a table's After under that table's lock, until it has all the news.
+func CatchUp(version uint64, after func(uint64) ([]News, uint64)) (all []News, next uint64) {
+	for {
+		news, next := after(version)
+		if all = append(all, news...); next == version {
+			return all, next
+		}
+		version = next
+	}
 }
 
 // Sweep forgets what has not been told for KeptFor.
 func (t *Table) Sweep(now time.Time) {
-	maps.DeleteFunc(t.leases, func(_ netip.Addr, l lease) bool { return now.Sub(l.heard) > KeptFor })
-	maps.DeleteFunc(t.stations, func(_ string, a association) bool { return now.Sub(a.heard) > KeptFor })
+	expires := func(f fact) bool {
+		old := now.Sub(f.heard) > KeptFor
+		if old {
+			t.log.forget(f.version)
+		}
+		return old
+	}
+	maps.DeleteFunc(t.leases, func(_ netip.Addr, l lease) bool { return expires(l.fact) })
+	maps.DeleteFunc(t.stations, func(_ string, a association) bool { return expires(a.fact) })
 }

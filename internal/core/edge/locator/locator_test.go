@@ -135,3 +135,53 @@ func TestTablesAgreeOnASessionsLastSighting(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeTableIsPassedOnAPageAtATimeWhileItChanges(t *testing.T) {
+	const phones = 5 * PageSize
+	from, random, seconds := New(), rand.New(rand.NewPCG(1, 1)), int64(0)
+	address := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}) }
+	roam := func(count int) {
+		for range count {
+			seconds++
+			_ = from.Tell(now, News{Address: address(random.IntN(phones)), Place: on(plan.LinkID(random.IntN(9)), 0), Since: at(seconds)})
+		}
+	}
+	roam(10 * phones)
+	roams := phones
+	all, _ := CatchUp(0, func(version uint64) ([]News, uint64) {
+		roam(roams)
+		roams /= 2
+		news, next := from.After(version)
+		if len(news) > PageSize {
+			t.Errorf("a page has %d", len(news))
+		}
+		return news, next
+	})
+	to := told(all...)
+	for i := range phones {
+		if got, want := to.Find(address(i)), from.Find(address(i)); got.Known != want.Known || got.Radio != want.Radio {
+			t.Fatalf("phone %d is at %+v, want %+v", i, got, want)
+		}
+	}
+	if from.Sweep(now.Add(KeptFor + 1)); len(from.log.changes) > 0 {
+		t.Errorf("%d changes outlast their facts", len(from.log.changes))
+	}
+}
+
+// BenchmarkAfter has a hundred of a stadium's phones roam between two calls. Workers wait for the table meanwhile.
+func BenchmarkAfter(b *testing.B) {
+	const phones = 100_000
+	table, version, roams := New(), uint64(0), 0
+	roam := func(count int) {
+		for range count {
+			address := netip.AddrFrom4([4]byte{10, byte(roams % phones >> 16), byte(roams % phones >> 8), byte(roams % phones)})
+			_ = table.Tell(now, News{Address: address, Place: on(plan.LinkID(roams%1201), 0), Since: at(int64(roams))})
+			roams++
+		}
+	}
+	roam(phones)
+	for b.Loop() {
+		roam(100)
+		_, version = table.After(max(version, table.version-200))
+	}
+}
