@@ -13,6 +13,7 @@ func radioBench(t *testing.T) *bench {
 	s.Air = plan.AirFrom(0.88)
 	b.Set(s)
 	_ = b.Control(0, &proto.Fence{Epoch: 1})
+	b.wait(ms) // to hear the origin
 	return b
 }
 

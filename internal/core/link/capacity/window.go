@@ -12,7 +12,7 @@
 //
 // A path may also be slow by itself: it has lost packets, is between radios, or its phone holds back acknowledgements. Or it is a weak one, which
 // needs more than an equal turn. So writes that are far later than the usual one can take only some of the queue, all together, and none of the round trip. That
-// leaves the link as busy, with fewer phones on the air at once. Where the usual write hardly waits, the link is about to go idle, so they take less.
+// leaves the link as busy, with fewer phones on the air at once.
 package capacity
 
 import (
@@ -82,8 +82,7 @@ func (w *Window) size() time.Duration {
 func (w *Window) Open() bool {
 	size := w.size()
 	queue := size - time.Duration(w.quick*float64(w.roundTrip))
-	yielded := params.yielded * min(1, float64(max(w.wait, 0))/float64(params.queue/2))
-	return w.held+min(w.late, time.Duration(yielded*float64(queue))) < size
+	return w.held+min(w.late, time.Duration(params.yielded*float64(queue))) < size
 }
 
 // LongestWrite is the airtime beyond which one write would keep the others waiting.
@@ -147,7 +146,8 @@ func (w *Window) hold(f *Flow, held, late time.Duration) {
 
 // End ends a tick. waiting says that the link has more to write, and lag is how long the next tick may be kept from running.
 func (w *Window) End(now time.Duration, waiting bool, lag time.Duration) {
-	if w.lag = lag; !waiting || w.Open() {
+	// If late writes have shut the window and the others hardly wait, the link may be idle, and has not shown what it carries.
+	if w.lag = lag; !waiting || w.Open() || w.late > 0 && w.wait < params.queue/2 {
 		w.fullFrom = now + w.roundTrip + params.queue/4 // the first acknowledgements are of a time when the link was not yet full
 	}
 	w.follow(now, max(0, time.Duration(float64(w.held)/w.quick)-w.roundTrip))
