@@ -110,9 +110,14 @@ func newAdmission(refusals *refusals) *admission {
 // expect sizes the lobby and the common allowance for the pages of so many viewers.
 func (a *admission) expect(viewers int) {
 	links := max(1, viewers/usualViewers)
-	a.common.dials.SetLimit(rate.Limit(links * commonDialsPerSecond))
-	a.common.dials.SetBurst(links * commonDialBurst)
-	a.common.bytes.SetLimit(rate.Limit(links * commonBytesPerSecond))
+	size := func(limit *rate.Limiter, perSecond, burst int) {
+		limit.SetLimit(rate.Limit(links * perSecond))
+		limit.SetBurst(links * burst)
+	}
+	size(a.common.dials, commonDialsPerSecond, commonDialBurst)
+	a.common.bytes.SetLimit(rate.Limit(links * commonBytesPerSecond)) // past its burst, an answer takes from the pages' allowance
+	size(a.ipv6.dials, ipv6DialsPerSecond, ipv6DialBurst)
+	size(a.ipv6.bytes, ipv6BytesPerSecond, ipv6AnswerBurstBytes)
 	a.places.Store(int64(max(leastLobby, lobbyPerViewer*viewers)))
 }
 

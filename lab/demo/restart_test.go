@@ -1,6 +1,7 @@
 package demo_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -47,13 +48,15 @@ func (f fan) followsRestart(t *testing.T) {
 			return f.Encoder.Put(t.Context(), feed, seq, [][]byte{segments[seq], segments[seq], segments[seq]})
 		})
 	}
-	rig.Must(t, takes[0](0))
-	rig.Must(t, takes[0](1))
 	address := freeport.Address(t)
 	background(t, exec.Command(f.Program("kestrel"), "gateway", "--ticket", f.ticket(t), "--listen", address, f.door+"/L1"))
 	playlist := "http://" + address + "/restarts/index.m3u8"
-	f.watch(t, "restarts")
-	f.awaitHeight(t, lowestHeight)
+	rig.Eventually(t, func() error {
+		if status, text := get("http://" + address); status != http.StatusOK {
+			return errors.New(text)
+		}
+		return nil
+	})
 	awaitSegments := func(count int) {
 		rig.Eventually(t, func() error {
 			if _, text := get(playlist); strings.Count(text, ".ts") < count {
@@ -62,6 +65,11 @@ func (f fan) followsRestart(t *testing.T) {
 			return nil
 		})
 	}
+	rig.Must(t, takes[0](0))
+	awaitSegments(1) // a tap that came 1.5 s after the second segment would rightly start there
+	rig.Must(t, takes[0](1))
+	f.watch(t, "restarts")
+	f.awaitHeight(t, lowestHeight)
 	awaitSegments(2)
 
 	for seq := 0; seq < footageLength && sleep.For(t.Context(), plan.SegmentTime); seq++ {

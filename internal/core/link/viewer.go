@@ -43,6 +43,7 @@ type viewer struct {
 	// level differs whenever the grant does in a way that the phone should hear of at once.
 	level      int
 	keptUntil  time.Duration // a segment after it last had a share in a plan
+	cameAt     time.Duration
 	reportedAt time.Duration
 	offersAt   time.Duration // the earliest that it may next offer a statement
 	playing    bool          // by its last report
@@ -65,7 +66,7 @@ func (h *recentHigh) note(now time.Duration, kbps plan.Kbps) {
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 	return &viewer{
-		id: id, reportedAt: now - proto.GiveUpAfter,
+		id: id, cameAt: now, reportedAt: now - proto.GiveUpAfter,
 		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
 		fetches:  rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
 	}
@@ -105,6 +106,11 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
 	v.account.entitle(now, share, v.rate.kbps)
+}
+
+// isNewcomer tells whether the viewer has no share in a plan, and came so lately that the plan may not have heard of it.
+func (v *viewer) isNewcomer(now time.Duration) bool {
+	return now >= v.keptUntil && now <= v.cameAt+plan.GrantLife
 }
 
 func (v *viewer) mayUseIdle(now time.Duration) bool {
