@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -123,12 +125,13 @@ func (st *site) buildNetwork(s *scenario.Scenario) error {
 	if err := st.giveSubnets(s, emulate.WiredRange); err != nil {
 		return err
 	}
-	for i, link := range s.Links {
+	// Wires that are added one after the other, and have the same delay, share the work of it.
+	for _, link := range slices.SortedStableFunc(slices.Values(s.Links), func(a, b scenario.Link) int { return cmp.Compare(a.DelayMs, b.DelayMs) }) {
 		var err error
 		if subnet, shared := st.subnets[link.ID]; shared {
 			st.wires[link.ID], err = st.network.AddSharedWire(edges, subnet, ports.front, link.Kbps, st.airOf(link))
 		} else if !link.IsRadio() {
-			st.wires[link.ID], err = st.network.AddWire(edges[i], ports.front, link.Kbps, st.airOf(link))
+			st.wires[link.ID], err = st.network.AddWire(st.places[link.ID].emulated, ports.front, link.Kbps, st.airOf(link))
 		}
 		if err != nil {
 			return err

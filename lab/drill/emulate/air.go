@@ -72,14 +72,11 @@ func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device, fronts [
 	case n.delayer == Netem:
 		return far.delayByNetem(air)
 	case n.delayer == NFQueue:
-		var queues []queue
-		defer func() { n.serve(queues, rate, air) }()
+		t := n.tickerFor(rate, air)
 		for _, front := range fronts {
-			q, err := front.delayByQueue(air)
-			if err != nil {
+			if err := t.delay(front, air); err != nil {
 				return err
 			}
-			queues = append(queues, q)
 		}
 		return nil
 	}

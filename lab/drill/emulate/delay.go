@@ -8,30 +8,50 @@ import (
 	"github.com/vishvananda/netlink/nl"
 )
 
-// delayQueue delays the packets that come in by one device, on a kernel with no netem.
+// delayQueue delays the packets that come in by some devices of one namespace, on a kernel with no netem.
+//
+// Devices share a queue where they can. Each queue costs two system calls a tick, and the kernel resizes its table of packets, with an
+// interrupt, whenever their number halves or doubles, which that of one link does all the time.
 type delayQueue struct {
 	*nfQueue
-	air  Air
-	held *timetable
+	space *Space
+	air   Air
+	held  *timetable
 }
 
-func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
+// delay has the ticker hold what comes in by a device.
+func (t *ticker) delay(d *Device, air Air) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, q := range t.queues {
+		if q, ok := q.(*delayQueue); ok && q.space == d.space && q.air == air {
+			return d.space.changeRules(func(c *nftables.Conn) error { return d.leadTo(c, q.chain) })
+		}
+	}
 	isFirst := d.space.queues == 0
-	// An edge has a device for every link, so a map leads from a packet's device to its queue.
 	q, err := d.space.addQueue(func(c *nftables.Conn, first, own *nftables.Chain) error {
-		// With no ID, the library takes one from a counter that has no lock.
-		devices := &nftables.Set{Table: own.Table, ID: 1, Name: "devices", IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
-		devices.ID = 1 // or the library would draw one from a counter that has no lock
-		err := c.AddSet(devices, []nftables.SetElement{{Key: nl.Uint32Attr(uint32(d.index)), VerdictData: goTo(own)}})
+		err := d.leadTo(c, own)
 		if isFirst {
 			c.AddRule(&nftables.Rule{Table: own.Table, Chain: first, Exprs: []expr.Any{
 				&expr.Meta{Key: expr.MetaKeyIIF, Register: 1},
-				&expr.Lookup{SourceRegister: 1, IsDestRegSet: true, SetName: devices.Name, SetID: devices.ID},
+				&expr.Lookup{SourceRegister: 1, IsDestRegSet: true, SetName: devicesMap, SetID: devicesMapID},
 			}})
 		}
 		return err
 	})
-	return &delayQueue{q, air, newTimetable(tick)}, err
+	if err == nil {
+		t.queues = append(t.queues, &delayQueue{q, d.space, air, newTimetable(tick)})
+	}
+	return err
+}
+
+// An edge has a device for every link, so a map leads from a packet's device to its queue. With no ID, the library would take one from a
+// counter that has no lock.
+const devicesMap, devicesMapID = "devices", 1
+
+func (d *Device) leadTo(c *nftables.Conn, queue *nftables.Chain) error {
+	devices := &nftables.Set{Table: queue.Table, ID: devicesMapID, Name: devicesMap, IsMap: true, KeyType: nftables.TypeIFIndex, DataType: nftables.TypeVerdict}
+	return c.AddSet(devices, []nftables.SetElement{{Key: nl.Uint32Attr(uint32(d.index)), VerdictData: goTo(queue)}})
 }
 
 func goTo(chain *nftables.Chain) *expr.Verdict {

@@ -18,8 +18,9 @@ import (
 // come, we send back a verdict. The libraries for this wake for each packet and make a system call for each verdict.
 type nfQueue struct {
 	socket int
-	number uint16 // among those of its namespace
-	newest uint32 // the number of the last packet that came
+	number uint16          // among those of its namespace
+	chain  *nftables.Chain // whose packets it gets
+	newest uint32          // the number of the last packet that came
 
 	// Kept from step to step to spare the collector:
 	messages [batch][512]byte
@@ -57,12 +58,10 @@ func (s *Space) addQueue(lead func(c *nftables.Conn, first, own *nftables.Chain)
 		q.vectors[i].SetLen(len(q.messages[i]))
 		q.headers[i].Iov, q.headers[i].Iovlen = &q.vectors[i], 1
 	}
-	err := s.Do(func() error {
-		if err := q.bind(); err != nil {
-			return err
-		}
-		return q.addRules(lead)
-	})
+	err := s.Do(q.bind)
+	if err == nil {
+		err = s.changeRules(func(c *nftables.Conn) error { return q.addRules(c, lead) })
+	}
 	if err != nil {
 		_ = unix.Close(q.socket)
 		return nil, fmt.Errorf("add a netfilter queue: %w", err)
@@ -102,25 +101,30 @@ func (q *nfQueue) bind() (err error) {
 	return nil
 }
 
-// addRules works in the calling thread's namespace. The target is the one that iptables uses, since some kernels are built without
-// nftables' own.
-func (q *nfQueue) addRules(lead func(c *nftables.Conn, first, own *nftables.Chain) error) error {
-	c, err := nftables.New()
-	if err != nil {
-		return err
-	}
+func (s *Space) changeRules(change func(*nftables.Conn) error) error {
+	return s.Do(func() error {
+		c, err := nftables.New()
+		if err != nil {
+			return err
+		}
+		if err := change(c); err != nil {
+			return err
+		}
+		return c.Flush()
+	})
+}
+
+// addRules uses the target that iptables does, since some kernels are built without nftables' own.
+func (q *nfQueue) addRules(c *nftables.Conn, lead func(c *nftables.Conn, first, own *nftables.Chain) error) error {
 	table := c.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "air"})
 	first := c.AddChain(&nftables.Chain{
 		Table: table, Name: "first", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
 	})
-	own := c.AddChain(&nftables.Chain{Table: table, Name: fmt.Sprint("queue", q.number)})
+	q.chain = c.AddChain(&nftables.Chain{Table: table, Name: fmt.Sprint("queue", q.number)})
 	queue := make(xt.Unknown, 8)
 	binary.NativeEndian.PutUint16(queue, q.number)
-	c.AddRule(&nftables.Rule{Table: table, Chain: own, Exprs: []expr.Any{&expr.Target{Name: "NFQUEUE", Info: &queue}}})
-	if err := lead(c, first, own); err != nil {
-		return err
-	}
-	return c.Flush()
+	c.AddRule(&nftables.Rule{Table: table, Chain: q.chain, Exprs: []expr.Any{&expr.Target{Name: "NFQUEUE", Info: &queue}}})
+	return lead(c, first, q.chain)
 }
 
 // read returns the packets that have come, which are good until the next call.

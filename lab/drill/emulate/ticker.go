@@ -41,8 +41,8 @@ const (
 	tick = 2 * time.Millisecond
 	// LateAfter is well beyond what the ticks explain.
 	LateAfter = 5 * time.Millisecond
-	// A ticker takes on links up to maxTickerLoad, which keeps its core under half busy.
-	maxTickerLoad = 4_000_000
+	// A ticker takes on links up to maxTickerLoad, which keeps its core under a third busy. A goal and a failed edge together double that.
+	maxTickerLoad = 2_500_000
 	// Phones report and acknowledge on a thin link too, so each counts for at least leastLoad.
 	leastLoad = 200_000
 	// A link with short trains, or with loss, costs up to so many times what one with long trains does.
@@ -75,8 +75,8 @@ func (n *Network) DelayStats() (sum DelayStats) {
 	return sum
 }
 
-// serve gives a link's queues to the newest ticker, or to a new one if that has enough.
-func (n *Network) serve(queues []queue, rate plan.Kbps, air Air) {
+// tickerFor gives a link to the newest ticker, or to a new one if that has enough.
+func (n *Network) tickerFor(rate plan.Kbps, air Air) *ticker {
 	switch {
 	case air.LossPercent > 0:
 		rate *= lossyCost
@@ -87,9 +87,8 @@ func (n *Network) serve(queues []queue, rate plan.Kbps, air Air) {
 		n.addTicker(tick)
 	}
 	t := n.tickers[len(n.tickers)-1]
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.load, t.queues = t.load+rate, append(t.queues, queues...)
+	t.load += rate
+	return t
 }
 
 func (n *Network) addTicker(tick time.Duration, queues ...queue) *ticker {
