@@ -153,6 +153,7 @@ func (c *conn) connect(ctx context.Context, to *url.URL) (net.Conn, error) {
 	}
 	config := cmp.Or(v.config.TLS, &tls.Config{MinVersion: tls.VersionTLS12}).Clone()
 	config.ServerName = cmp.Or(config.ServerName, to.Hostname())
+	config.ClientSessionCache = cmp.Or(config.ClientSessionCache, v.sessions)
 	secure := tls.Client(socket, config)
 	return secure, secure.HandshakeContext(ctx)
 }

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -103,6 +104,8 @@ type Config struct {
 // Viewer is one phone. Its methods are safe for concurrent use.
 type Viewer struct {
 	config Config
+	// sessions lets a path that changes edge resume what another has begun there, which spares both ends the certificate and its signatures.
+	sessions tls.ClientSessionCache
 
 	mu    sync.Mutex // guards everything below, and the connections' sockets for writing
 	clock clock
@@ -146,16 +149,28 @@ func Open(config Config) (*Viewer, error) {
 	}
 	clock := newClock()
 	v := &Viewer{
-		config: config, clock: clock, edges: slices.Clone(config.Edges), leadsToEdge: map[string]bool{},
+		config: config, sessions: tls.NewLRUClientSessionCache(0), clock: clock, edges: slices.Clone(config.Edges), leadsToEdge: map[string]bool{},
 		phone: phone.New(phone.Config{
 			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: clock.zero.UnixMilli(),
 			Entropy: cryptorand.Text(), Edges: edges,
 		}),
 	}
-	v.timer = time.AfterFunc(time.Hour, func() { v.do(func(time.Duration) { v.timerAt = 0 }) })
+	v.timer = time.AfterFunc(time.Hour, func() {
+		growStack()
+		v.do(func(time.Duration) { v.timerAt = 0 })
+	})
 	countViewers(1)
 	v.Move(config.Paths)
 	return v, nil
+}
+
+// growStack makes room for the phone's calls while a new goroutine's stack is empty. To grow it by steps, from deep within them, cost a third
+// as much as they do.
+//
+//go:noinline
+func growStack() {
+	var room [10 << 10]byte
+	runtime.KeepAlive(&room)
 }
 
 // Watch ends the last viewing and starts one of feed, by its short or full name, at once. It
