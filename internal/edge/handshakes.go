@@ -1,5 +1,11 @@
 package edge
 
+import "crypto/tls"
+
+// keyExchanges leaves out ML-KEM, which makes a handshake a third dearer, and thousands come at once when an edge fails. It guards a
+// recording against the computers of years to come, and what crosses these connections is public video and tickets for one evening.
+var keyExchanges = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384}
+
 // handshakesPerTick take about as long as a tick lasts. Go runs goroutines in turn, so without a bound a storm of them would keep
 // the tick from running, and the silence would make more phones dial.
 const handshakesPerTick = 8

@@ -69,7 +69,7 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 		_, _ = server.Shutdown(finishing), server.Close()
 	})()
 	config := e.node.Keys.PhoneTLS().Clone()
-	config.DynamicRecordSizingDisabled = true
+	config.DynamicRecordSizingDisabled, config.CurvePreferences = true, keyExchanges
 	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -181,7 +181,8 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 	if err != nil {
 		return err
 	}
-	secure := &tls.Config{RootCAs: authority.PhoneRoots(), MinVersion: tls.VersionTLS13}
+	// Edges choose X25519, so a share for ML-KEM would only cost the crowd.
+	secure := &tls.Config{RootCAs: authority.PhoneRoots(), MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}}
 	var edges []viewer.Edge
 	for _, e := range c.Edges {
 		edges = append(edges, viewer.Edge{ID: e.ID, Address: e.Public})
