@@ -59,6 +59,7 @@ type steering struct {
 	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
 	waryUntil, hastyAt time.Duration
 
+	left plan.EdgeID
 	shunned      plan.EdgeID
 	shunnedUntil time.Duration
 }
@@ -132,7 +133,7 @@ func (ps *Set) Steer(c *clock.Clock, watching bool) {
 }
 
 func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
-	failing, missed := a.failing(c, watching), a.MissedAt != 0 && ps.Best != Good
+	failing, missed := a.failing(c, watching), a.MissedAt != 0 && ps.Best != Good && c.Reached(a.doubtsAt())
 	if missed {
 		a.waryUntil = a.MissedAt + waryFor
 	}
@@ -166,7 +167,7 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	if s := a.standby; s != nil && (!wanted || !failing && !seeks && s.edge != others[0]) {
 		ps.Hangups, a.standby = append(ps.Hangups, Route{a.Link, s.edge}), nil
 	}
-	if wanted && a.standby == nil && c.Reached(a.wantedAt+a.spread(delay)) {
+	if wanted && a.standby == nil && c.Reached(a.wantedAt+delay) {
 		a.standby = &leg{edge: others[0], dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
 	}
 	s := a.standby
@@ -191,6 +192,22 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
 		ps.Dials = append(ps.Dials, Route{a.Link, s.edge})
 	}
+}
+
+// doubtsAt is the last moment after a missed part at which a dial still ends before the path could change over. At a goal most edges that
+// seem silent are only busy, and are heard again by then. Dials for all of those would make them busier, and bring more.
+func (a *Path) doubtsAt() time.Duration {
+	const roundTripsOfADial = 4 // one each for TCP, TLS and the greeting, and one to spare
+	return a.MissedAt + max(0, proto.RepairTime-roundTripsOfADial*a.Status.RoundTrip-Grace)
+}
+
+// covers tells whether the phone can well do without a path for a while, since another at another edge answers and carries the lowest rung twice
+// over. That one may be late. If its edge is short of processor time, handshakes would only make it later.
+func (ps *Set) covers(now time.Duration, a *Path) bool {
+	return slices.ContainsFunc(ps.All, func(other *Path) bool {
+		answers := other.edge != a.edge && other.Grade != Down && (other.MissedAt == 0 || now < other.doubtsAt())
+		return answers && other.Kbps() >= 2*other.ladder[0] && (!other.jammed() || other.Status.Overloaded)
+	})
 }
 
 // failing tells whether the path's edge does not answer, or answers wrongly.
@@ -231,22 +248,24 @@ func (a *Path) shuns(now time.Duration, edge plan.EdgeID) bool {
 	return edge == a.shunned && now < a.shunnedUntil
 }
 
-// standbyDelay tells whether the path wants a standby, and about how long it can wait for one. When an edge fails, a third of the hall
+// standbyDelay tells whether the path wants a standby, and how long it is to wait for one. When an edge fails, a third of the hall
 // may dial at once, so those who have other paths let the rest go first.
 func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Duration, wanted bool) {
 	astray := a.placement != nil && a.placement.Edge != a.edge && slices.Contains(ps.Config.Edges, a.placement.Edge) &&
 		(a.placement.Edge != a.shunned || c.Reached(a.shunnedUntil))
 	switch {
+	case (failing || astray) && ps.covers(c.Now, a) && (failing || a.placement.Edge == a.left): // anywhere from now until the plan can have given the link's grants to another edge
+		return 2*a.spread(unhurried) - unhurried, true
 	case (failing || astray) && ps.Best == Good:
-		return redialPause, true
+		return a.spread(redialPause), true
 	case failing || astray || !c.Reached(a.waryUntil):
 		return 0, true
 	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
-		return unhurried / 2, true
+		return a.spread(unhurried / 2), true
 	}
 	// If no path hears plans, one is enough to look for them.
 	first := slices.IndexFunc(ps.All, func(other *Path) bool { return other.stage == connected })
-	return unhurried, a.missesPlans() && (a == ps.All[first] || a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans))
+	return a.spread(unhurried), a.missesPlans() && (a == ps.All[first] || a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans))
 }
 
 // missesPlans tells whether the leg's edge has lost the controllers. It then cannot say who has its link now.
@@ -287,6 +306,7 @@ func (ps *Set) changeOver(now time.Duration, a *Path) {
 	if a.MissedAt != 0 {
 		a.hastyAt = now + waryFor
 	}
+	a.left = a.edge
 	a.waryUntil = 0
 	ps.hangUp(a)
 	a.leg, a.standby, a.wanted, a.benchedUntil = *a.standby, nil, false, 0

@@ -91,7 +91,7 @@ func (ps *Set) Lost(now time.Duration, r Route, rejected bool) {
 	pause := redialPause
 	if rejected {
 		pause = rejectedPause
-	} else if l == a.standby && a.Grade != Down && a.MissedAt == 0 {
+	} else if l == a.standby && a.Grade != Down && a.MissedAt == 0 || l != a.standby && a.Shared && ps.covers(now, a) {
 		pause = unhurried
 	}
 	if l.lost(now, pause); l != a.standby {
