@@ -130,7 +130,7 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 	}
 	if c.Emulation != nil {
 		go reserveHeap(c.Emulation.HeapBytes).keep(ctx)
-		if c.receiver, err = receiver.New(); err != nil {
+		if c.receiver, err = receiver.New(c.threads.behind); err != nil {
 			return err
 		}
 	}

@@ -44,9 +44,6 @@ func (f *fan) dialer() dialFunc {
 		if f.Stays != nil { // a radio lets no train go before it has had its time
 			dial, ceiling = viewer.Path{LocalAddress: f.address()}.DialContext, func() plan.Kbps { return math.MaxInt32 }
 		}
-		if c.Emulation != nil {
-			c.threads.dialling()
-		}
 		tcp, err := dial(ctx, network, address)
 		if err != nil || c.Emulation == nil {
 			return tcp, err

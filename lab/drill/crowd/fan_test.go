@@ -143,7 +143,7 @@ func TestAFansConnectionsKeepToTheTrueCeilingAfterASilentMove(t *testing.T) {
 	const bytes, ceiling = 20_000, plan.Kbps(1000)
 	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, bytes)) }))
 	defer link.Close()
-	r, err := receiver.New()
+	r, err := receiver.New(nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,29 +6,32 @@ import (
 	"time"
 )
 
-// threads lends the process more threads while many of its phones dial.
+// threads lends the process more threads while it is behind.
 //
-// A crowd process has one thread, since more would mostly spin. But when an edge fails, a third of its paths dial at once, at over 1 ms
-// each. Real phones do that side by side. Here it would keep all of them from reading for half a second, which would count as their wait.
+// A crowd process has one thread, since more would mostly spin. But at a goal its phones have twice the work, when an edge fails they
+// shake hands too, and a virtual machine's host may take that one core away. Real phones work side by side. Here each would wait
+// for all the others, and that would count as its wait.
 type threads struct {
-	mu    sync.Mutex
-	dials int // that began in the last dialTime
-	usual int
+	mu     sync.Mutex
+	usual  int         // 0 while none are lent
+	giving *time.Timer // them back
 }
 
-const manyDials, dialTime, lentThreads = 8, 200 * time.Millisecond, 4
+const lentThreads, lentFor = 3, 500 * time.Millisecond
 
-func (t *threads) dialling() {
+// behind says that the sockets have been read late.
+func (t *threads) behind() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.dials++; t.dials == manyDials {
-		t.usual = runtime.GOMAXPROCS(min(lentThreads, runtime.NumCPU()))
+	if t.usual > 0 {
+		t.giving.Reset(lentFor)
+		return
 	}
-	time.AfterFunc(dialTime, func() {
+	t.usual = runtime.GOMAXPROCS(min(lentThreads, runtime.NumCPU()))
+	t.giving = time.AfterFunc(lentFor, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.dials--; t.dials == manyDials-1 {
-			runtime.GOMAXPROCS(t.usual)
-		}
+		runtime.GOMAXPROCS(t.usual)
+		t.usual = 0
 	})
 }

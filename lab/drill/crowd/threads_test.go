@@ -7,18 +7,20 @@ import (
 	"time"
 )
 
-func TestThreadsAreLentOnlyWhileManyPhonesDial(t *testing.T) {
+func TestThreadsAreLentForAsLongAsTheProcessIsBehind(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var lender threads
-		for _, c := range []struct{ dials, want int }{{manyDials - 1, 1}, {3 * manyDials, min(lentThreads, runtime.NumCPU())}, {0, 1}} {
-			for range c.dials {
-				lender.dialling()
+		for range 2 {
+			for range 3 {
+				lender.behind()
+				if time.Sleep(lentFor * 3 / 4); runtime.GOMAXPROCS(0) != min(lentThreads, runtime.NumCPU()) {
+					t.Errorf("it is behind, and has %d threads", runtime.GOMAXPROCS(0))
+				}
 			}
-			if got := runtime.GOMAXPROCS(0); got != c.want {
-				t.Errorf("%d threads for %d dials, want %d", got, c.dials, c.want)
+			if time.Sleep(lentFor); runtime.GOMAXPROCS(0) != 1 {
+				t.Errorf("it has caught up, and has %d threads", runtime.GOMAXPROCS(0))
 			}
-			time.Sleep(2 * dialTime)
 		}
 	})
 }

@@ -52,7 +52,7 @@ func (r rig) connect(t *testing.T, viewer int, ceiling plan.Kbps) *net.TCPConn {
 }
 
 func received(t *testing.T, tcp *net.TCPConn, ceiling plan.Kbps) net.Conn {
-	r, err := receiver.New()
+	r, err := receiver.New(nil)
 	must(t, err)
 	conn, err := r.Adopt(tcp, receiver.Path{Ceiling: func() plan.Kbps { return ceiling }, Lossy: true})
 	must(t, err)

@@ -52,6 +52,7 @@ func NewSpace() (*Space, error) {
 		// BBR ignores the least train length below, and over any real round trip it sends trains of two packets, which
 		// cost twice the CPU. This makes every round trip count as short. Kernels before 5.18 do not have it.
 		_ = sysctl("ipv4/tcp_tso_rtt_log", "31")
+		_ = sysctl("core/somaxconn", "8192") // as in kestrel-link.sysctl; some kernels do not let a user's namespace have its own
 		return errors.Join(
 			// A path is idle between segments, and must not start from nothing for each.
 			sysctl("ipv4/tcp_slow_start_after_idle", "0"),

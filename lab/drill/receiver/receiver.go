@@ -39,8 +39,8 @@ type Receiver struct {
 	events   []unix.EpollEvent
 }
 
-// New starts a receiver.
-func New() (*Receiver, error) {
+// New starts a receiver. It calls behind, unless that is nil, whenever it has missed two ticks.
+func New(behind func()) (*Receiver, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("make an epoll: %w", err)
@@ -55,7 +55,7 @@ func New() (*Receiver, error) {
 	if err := unix.TimerfdSettime(timer, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil); err != nil {
 		return nil, errors.Join(fmt.Errorf("set a timer: %w", err), r.Close())
 	}
-	go r.run()
+	go r.run(behind)
 	return r, nil
 }
 
@@ -65,14 +65,17 @@ func (r *Receiver) Close() error { return errors.Join(r.timer.Close(), unix.Clos
 // run ticks until the timer is closed.
 //
 // The calls here and in conn.go never block, so they are made raw, for the reason that internal/net/rawsock gives.
-func (r *Receiver) run() {
+func (r *Receiver) run(behind func()) {
 	raw, err := r.timer.SyscallConn()
 	for err == nil {
+		var expirations uint64
 		err = raw.Read(func(fd uintptr) bool {
-			var expirations uint64
 			_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&expirations)), unsafe.Sizeof(expirations))
 			return errno == 0
 		})
+		if expirations > 2 && behind != nil {
+			behind()
+		}
 		if err == nil {
 			r.tick()
 		}

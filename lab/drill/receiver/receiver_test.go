@@ -27,7 +27,7 @@ func must(t *testing.T, err error) {
 
 // pair connects over loopback, where every byte arrives at once: the largest gift that a shaper could make.
 func pair(t *testing.T, ceiling plan.Kbps) (phone *Conn, link net.Conn) {
-	r, err := New()
+	r, err := New(nil)
 	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
