@@ -26,7 +26,7 @@ const (
 )
 
 // What a collection does cost is to scan the paths' state. So an edge may have garbagePerPath for each, and collects no more often for having thousands.
-const garbagePerPath = 32 << 10
+const garbagePerPath = 12 << 10
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
 func paceCollector(ctx context.Context, paths func() int) {
