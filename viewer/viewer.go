@@ -318,8 +318,8 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	input(v.clock.now())
 	now := v.clock.now() // a grant may have expired meanwhile
 	// Only playing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
-	// links for late, ask others for the same bytes, and fall further behind.
-	next := now + time.Millisecond
+	// links for late, ask others for the same bytes, and fall further behind. The path's reader will call again, so the timer need not hurry.
+	next := now + catchUpEvery/2
 	if now < v.wake || !slices.ContainsFunc(v.routes, func(r *route) bool { return r.behind(now) }) {
 		v.carryOut(v.phone.Advance(now))
 		next = v.wake
