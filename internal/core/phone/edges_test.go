@@ -2,6 +2,7 @@ package phone_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -374,5 +375,52 @@ func TestBugWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins(t *testing.
 	v.links[0].origin.Stopped = true
 	if v.run(20 * time.Second); v.longestStall() > time.Second {
 		t.Error(v.story())
+	}
+}
+
+// A third of the hall's paths end with an edge, and the other two must shake hands for them all while they send.
+func TestPhonesWithAnotherPathSpreadTheirDialsWhenAnEdgeDies(t *testing.T) {
+	t.Parallel()
+	const phones, step = 40, 250 * ms
+	var taken [10]int
+	refused := 0
+	for seed := range uint32(phones) {
+		v := newVenue(t, 2, live(1, 0, 0))
+		v.phone = phone.New(phone.Config{Checker: countingChecker{opened: &v.opened}, Edges: edges, Seed: seed * 2654435761})
+		v.phone.Move(v.now, []phone.Reach{{Link: 0, SignalKbps: 2000, Shared: true}, {Link: 1, SignalKbps: 2000, Shared: true}})
+		v.work()
+		v.tap("main")
+		v.run(10 * time.Second)
+		v.strike(10, edgeFaults["killed"])
+		for i := range taken {
+			v.dials = nil
+			v.run(step)
+			for _, to := range v.dials {
+				if to.Edge == 10 {
+					refused++
+				} else {
+					taken[i]++
+				}
+			}
+		}
+		if v.links[1].conn == nil || v.longestStall() > 0 {
+			t.Errorf("seed %d: at the backup: %v; %s", seed, v.links[1].conn != nil, v.story())
+		}
+	}
+	if slices.Max(taken[:]) > phones/3 || refused > 3*phones {
+		t.Errorf("%d phones dialled the dead edge %d times, and the others so often in each %v: %v", phones, refused, step, taken)
+	}
+}
+
+// At a goal a busy edge answers late, and so does every other that the phone reaches.
+func TestAnEdgeThatAnswersATapLateCostsNoDial(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 1, 20*time.Second)
+	v.strike(10, edgeFaults["paused"])
+	v.tap("main")
+	v.run(150 * ms)
+	v.strike(10, func(n *node) { n.paused = false })
+	if v.run(3 * time.Second); len(v.dials) > 0 || v.startedIn() > 400*ms {
+		t.Errorf("it dialled %v, and had %s", v.dials, v.story())
 	}
 }

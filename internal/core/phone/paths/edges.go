@@ -18,6 +18,9 @@ import (
 // Silence alone shows a failed edge only after proto.SilentAfter, which is too long for a fan who has just tapped. So a path also dials when
 // a part is overdue, its edge is silent and no other path is good. It changes over if the silence outlasts TCP's repair of a lost packet.
 // A path that is well keeps no standby (journal/standby-connection.md).
+//
+// A failed edge has a third of the hall's paths, and a handshake costs as much as 20 parts. Dials that make the other edges late bring more
+// dials. So a path dials no sooner than its fan needs it to (journal/dial-storm.md).
 
 const (
 	// answerWithin is how long a first dial has to itself.
@@ -59,7 +62,6 @@ type steering struct {
 	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
 	waryUntil, hastyAt time.Duration
 
-	left plan.EdgeID
 	shunned      plan.EdgeID
 	shunnedUntil time.Duration
 }
@@ -186,7 +188,9 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 		s.dialAt = min(s.dialAt, c.Now+s.spread(redialPause))
 	}
 	if s.giveUp(c, false) {
-		ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge})
+		if ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge}); !failing { // that edge may have more dials than it can queue
+			s.lost(c.Now, unhurried)
+		}
 	}
 	if s.dial(c, &a.leg) {
 		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
@@ -201,12 +205,12 @@ func (a *Path) doubtsAt() time.Duration {
 	return a.MissedAt + max(0, proto.RepairTime-roundTripsOfADial*a.Status.RoundTrip-Grace)
 }
 
-// covers tells whether the phone can well do without a path for a while, since another at another edge answers and carries the lowest rung twice
-// over. That one may be late. If its edge is short of processor time, handshakes would only make it later.
+// covers tells whether the phone can well do without a path for a while, since another at another edge answers and carries the highest rung.
+// That one may be late. If its edge is short of processor time, handshakes would only make it later.
 func (ps *Set) covers(now time.Duration, a *Path) bool {
 	return slices.ContainsFunc(ps.All, func(other *Path) bool {
 		answers := other.edge != a.edge && other.Grade != Down && (other.MissedAt == 0 || now < other.doubtsAt())
-		return answers && other.Kbps() >= 2*other.ladder[0] && (!other.jammed() || other.Status.Overloaded)
+		return answers && other.Kbps() >= other.ladder[other.ladder.Top()] && (!other.jammed() || other.Status.Overloaded)
 	})
 }
 
@@ -254,7 +258,7 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	astray := a.placement != nil && a.placement.Edge != a.edge && slices.Contains(ps.Config.Edges, a.placement.Edge) &&
 		(a.placement.Edge != a.shunned || c.Reached(a.shunnedUntil))
 	switch {
-	case (failing || astray) && ps.covers(c.Now, a) && (failing || a.placement.Edge == a.left): // anywhere from now until the plan can have given the link's grants to another edge
+	case failing && ps.covers(c.Now, a): // anywhere from now until the plan can have given the link's grants to another edge
 		return 2*a.spread(unhurried) - unhurried, true
 	case (failing || astray) && ps.Best == Good:
 		return a.spread(redialPause), true
@@ -306,7 +310,6 @@ func (ps *Set) changeOver(now time.Duration, a *Path) {
 	if a.MissedAt != 0 {
 		a.hastyAt = now + waryFor
 	}
-	a.left = a.edge
 	a.waryUntil = 0
 	ps.hangUp(a)
 	a.leg, a.standby, a.wanted, a.benchedUntil = *a.standby, nil, false, 0

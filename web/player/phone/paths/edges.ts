@@ -29,6 +29,18 @@ const stranded = (leg: Leg) => missesPlans(leg) && leg.status.draining;
 const prefers = (a: Path, now: Duration, s: Leg) =>
   s.statusAt !== 0 && !stranded(s) && ((belongsAt(a, now, s.edge) && sends(s)) || stranded(a));
 
+const doubtsAt = (a: Path) => a.missedAt + Math.max(0, REPAIR_TIME - 4 * a.status.roundTrip - GRACE);
+
+export const covers = (now: Duration, paths: Paths, a: Path) =>
+  paths.all.some(
+    (other) =>
+      other.edge !== a.edge &&
+      other.grade !== Grade.Down &&
+      (other.missedAt === 0 || now < doubtsAt(other)) &&
+      other.kbps >= other.ladder[other.ladder.length - 1] &&
+      (!other.jammed || other.status.overloaded),
+  );
+
 export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
   if (m.type === "welcome") s.welcome(now, m);
   if (m.type === "cameras") s.cameras = m;
@@ -61,7 +73,7 @@ export class Steerer {
     let failing = a.connected
       ? a.blamed || (watching && c.reached(a.silentAt))
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
-    const missed = a.missedAt !== 0 && paths.best !== Grade.Good;
+    const missed = a.missedAt !== 0 && paths.best !== Grade.Good && c.reached(doubtsAt(a));
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
     if (s?.connected && (failing || prefers(a, c.now, s) || outlasts())) {
@@ -84,12 +96,15 @@ export class Steerer {
       sender !== a.edge &&
       this.paths.config.edges.includes(sender) &&
       (sender !== a.shunned || c.reached(a.shunnedUntil));
-    if ((failing || astray) && paths.best === Grade.Good) return REDIAL_PAUSE;
+    if (failing && covers(c.now, paths, a)) return 2 * a.dialer.spread(UNHURRIED) - UNHURRIED;
+    if ((failing || astray) && paths.best === Grade.Good) return a.dialer.spread(REDIAL_PAUSE);
     if (failing || astray || !c.reached(a.waryUntil)) return 0;
     if (a.placement?.moving && sender === a.edge && paths.config.edges.includes(a.placement.backup))
-      return UNHURRIED / 2;
+      return a.dialer.spread(UNHURRIED / 2);
     const first = paths.all.find(({ connected }) => connected);
-    return missesPlans(a) && (a === first || stranded(a) || paths.all.some(hearsPlans)) ? UNHURRIED : undefined;
+    return missesPlans(a) && (a === first || stranded(a) || paths.all.some(hearsPlans))
+      ? a.dialer.spread(UNHURRIED)
+      : undefined;
   }
 
   private dialStandby(a: Path, failing: boolean, delay: Duration): void {
@@ -100,8 +115,7 @@ export class Steerer {
       paths.hangups.push({ link, edge: a.standby.edge });
       a.standby = undefined;
     }
-    if (wanted && !a.standby && c.reached(a.wantedAt + a.dialer.spread(delay)))
-      a.standby = new Leg(others[0], 0, a.dialer.another());
+    if (wanted && !a.standby && c.reached(a.wantedAt + delay)) a.standby = new Leg(others[0], 0, a.dialer.another());
     const s = a.standby;
     if (!s) return;
     const { dialer } = s;
@@ -111,7 +125,10 @@ export class Steerer {
     }
     if (failing && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(REDIAL_PAUSE));
-    if (dialer.giveUp(c, false)) paths.hangups.push({ link, edge: s.edge });
+    if (dialer.giveUp(c, false)) {
+      paths.hangups.push({ link, edge: s.edge });
+      if (!failing) dialer.lost(c.now, UNHURRIED);
+    }
     if (!dialer.dial(c, a.dialer)) return;
     s.forgetConnection();
     s.edge = others[a.turn++ % others.length];

@@ -3,7 +3,7 @@ import { Grade, REDIAL_PAUSE, REJECTED_PAUSE, Stage, UNHURRIED } from "../../gen
 import type { Duration, Kbps } from "../../plan";
 import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
-import { Steerer, hearStandby } from "./edges";
+import { Steerer, covers, hearStandby } from "./edges";
 import type { Route } from "./leg";
 import type { Path, Reach } from "./path";
 import { Paths } from "./set";
@@ -71,7 +71,7 @@ export class Connections extends Paths {
     const a = this.to(link);
     const leg = a?.legTo(edge);
     if (!a || !leg || leg.dialer.stage === Stage.Idle) return;
-    const canWait = leg !== a && a.grade !== Grade.Down && a.missedAt === 0;
+    const canWait = leg === a ? a.shared && covers(now, this, a) : a.grade !== Grade.Down && a.missedAt === 0;
     leg.dialer.lost(now, rejected ? REJECTED_PAUSE : canWait ? UNHURRIED : REDIAL_PAUSE);
     if (leg === a) this.disconnected(a);
   }
