@@ -205,12 +205,13 @@ func (a *Path) doubtsAt() time.Duration {
 	return a.MissedAt + max(0, proto.RepairTime-roundTripsOfADial*a.Status.RoundTrip-Grace)
 }
 
-// covers tells whether the phone can well do without a path for a while, since another at another edge answers and carries the highest rung.
-// That one may be late. If its edge is short of processor time, handshakes would only make it later.
+// covers tells whether the phone can well do without a path for a while, since another at another edge answers and carries the granted rung, and more
+// than the lowest. That one may be late. If its edge is short of processor time, handshakes would only make it later.
 func (ps *Set) covers(now time.Duration, a *Path) bool {
+	rung := ps.Granted(now).Grant.Rung
 	return slices.ContainsFunc(ps.All, func(other *Path) bool {
 		answers := other.edge != a.edge && other.Grade != Down && (other.MissedAt == 0 || now < other.doubtsAt())
-		return answers && other.Kbps() >= other.ladder[other.ladder.Top()] && (!other.jammed() || other.Status.Overloaded)
+		return answers && other.Kbps() >= other.ladder[min(max(1, rung), other.ladder.Top())] && (!other.jammed() || other.Status.Overloaded)
 	})
 }
 

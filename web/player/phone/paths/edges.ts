@@ -37,7 +37,7 @@ export const covers = (now: Duration, paths: Paths, a: Path) =>
       other.edge !== a.edge &&
       other.grade !== Grade.Down &&
       (other.missedAt === 0 || now < doubtsAt(other)) &&
-      other.kbps >= other.ladder[other.ladder.length - 1] &&
+      other.kbps >= other.ladder[Math.min(Math.max(1, paths.granted(now).grant.rung), other.ladder.length - 1)] &&
       (!other.jammed || other.status.overloaded),
   );
 
