@@ -76,9 +76,11 @@ func (l *link) closeStock(s *socket) {
 }
 
 // respond writes the pieces of so many parts as they come. If it has written nothing, it fails with stock.ErrNoSegment.
+// So it does for a part after the end of a short segment, which a playlist has hinted at. Shaka would count that, and skip the next key frame.
 func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn, parts int) error {
 	gap := time.NewTimer(longestGap)
 	defer gap.Stop()
+	wrote := false
 	for left := parts * media.SlicesPerPart; left > 0; {
 		var pieces []*proto.Piece
 		var over, begun bool
@@ -103,14 +105,19 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		}
 		l.tellBitrate(w, rung) // which may have been lowered since the request
 		for _, piece := range pieces {
-			_, _ = w.Write(piece.Video) // a failure ends ctx
+			if len(piece.Video) > 0 {
+				_, _ = w.Write(piece.Video) // a failure ends ctx
+				wrote = true
+			}
 			left -= piece.Slices.Len()
 			gap.Reset(longestGap)
 		}
-		if len(pieces) > 0 && left > 0 {
+		if wrote && len(pieces) > 0 && left > 0 {
 			_ = http.NewResponseController(w).Flush()
 		}
 	}
-	l.tell(func(time.Duration) { c.unfinished = false })
+	if l.tell(func(time.Duration) { c.unfinished = false }); !wrote {
+		return stock.ErrNoSegment
+	}
 	return nil
 }

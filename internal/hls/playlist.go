@@ -88,6 +88,10 @@ type Media struct {
 	// Begun is how many parts there are of the next segment, which is being filmed.
 	Begun int
 	whole bool
+	// Dates says when a camera's segments were filmed.
+	Dates media.Dates
+	// Others has the addresses of the other variants' playlists, which all end where this one does.
+	Others []string
 }
 
 // Whole lists each segment of a low-latency playlist as one part, whose address is the segment's. With no parts at all, hls.js would pass
@@ -114,10 +118,9 @@ func (m Media) partURI(number, index int) string {
 // End is the position after the playlist's last part, by media sequence number.
 func (m Media) End() media.Position { return media.PositionOf(m.First+m.Shift+m.Count, m.Begun) }
 
-// duration is that of the segment at an index. Where parts are listed, those with no video are gaps, and count: hls.js stops for good
-// if the durations disagree with the parts and the time stamps.
+// duration is that of the segment at an index.
 func (m Media) duration(i int) time.Duration {
-	if i >= len(m.Filled) || m.HoldBack > 0 {
+	if i >= len(m.Filled) {
 		return plan.SegmentTime
 	}
 	length := time.Duration(m.Filled[i]) * media.PartTime
@@ -152,14 +155,19 @@ func (m Media) String() string {
 		if m.MarksGaps && i > 0 && m.duration(i-1) < plan.SegmentTime {
 			b.WriteString("#EXT-X-DISCONTINUITY\n")
 		}
+		m.date(&b, i)
 		if m.HoldBack > 0 && i >= m.Count-partsListed {
-			m.listParts(&b, m.First+i, int(plan.SegmentTime/m.partTime()), m.Filled[i])
+			m.listParts(&b, m.First+i, m.duration(i))
 		}
 		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", m.duration(i).Seconds(), m.Folder, m.First+i, m.Suffix)
 	}
 	if next := m.First + m.Count; m.HoldBack > 0 {
-		m.listParts(&b, next, m.Begun, m.Begun)
+		if m.Begun > 0 {
+			m.date(&b, m.Count)
+		}
+		m.listParts(&b, next, time.Duration(m.Begun)*media.PartTime)
 		fmt.Fprintf(&b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\"\n", m.partURI(next, m.Begun))
+		m.reportOthers(&b)
 	}
 	if m.Ended {
 		b.WriteString("#EXT-X-ENDLIST\n")
@@ -167,14 +175,40 @@ func (m Media) String() string {
 	return b.String()
 }
 
-func (m Media) listParts(b *strings.Builder, number, count, filled int) {
-	for i := range count {
-		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", m.partTime().Seconds(), m.partURI(number, i))
-		if i >= filled {
-			b.WriteString(",GAP=YES")
-		} else if i == 0 {
+// filmed is when the segment at an index began, or zero.
+func (m Media) filmed(i int) media.Instant {
+	return m.Dates.FilmedAt(time.Duration(m.First+i) * plan.SegmentTime)
+}
+
+// date dates the segment at an index, unless its date follows from the one before.
+func (m Media) date(b *strings.Builder, i int) {
+	if at := m.filmed(i); at != 0 && (i == 0 || at != m.filmed(i-1).Add(m.duration(i-1))) {
+		fmt.Fprintf(b, "#EXT-X-PROGRAM-DATE-TIME:%s\n", time.UnixMilli(int64(at)).UTC().Format("2006-01-02T15:04:05.000Z"))
+	}
+}
+
+// partsIn counts the parts of a segment that has lasted so long.
+func (m Media) partsIn(length time.Duration) int {
+	return int((length + m.partTime() - 1) / m.partTime())
+}
+
+// listParts lists only the parts that have video. hls.js does not go on from a part that is marked as a gap.
+func (m Media) listParts(b *strings.Builder, number int, length time.Duration) {
+	for i := range m.partsIn(length) {
+		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", min(length, m.partTime()).Seconds(), m.partURI(number, i))
+		if i == 0 {
 			b.WriteString(",INDEPENDENT=YES")
 		}
 		b.WriteByte('\n')
+	}
+}
+
+func (m Media) reportOthers(b *strings.Builder) {
+	number, parts := m.End().Seq(), m.Begun
+	if parts == 0 {
+		number, parts = number-1, m.partsIn(m.duration(m.Count-1))
+	}
+	for _, uri := range m.Others {
+		fmt.Fprintf(b, "#EXT-X-RENDITION-REPORT:URI=%q,LAST-MSN=%d,LAST-PART=%d\n", uri, number, parts-1)
 	}
 }

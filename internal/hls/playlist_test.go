@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 func TestBugAPlaylistStatesTrueDurations(t *testing.T) {
@@ -20,9 +22,29 @@ func TestBugAPlaylistStatesTrueDurations(t *testing.T) {
 	}
 }
 
-func TestBugACamerasSegmentLastsAsLongAsItsListedParts(t *testing.T) {
-	text := Media{Count: 1, Filled: []int{2}, HoldBack: time.Second}.String()
-	if strings.Count(text, "PART:DURATION=0.2,") != 10 || strings.Count(text, "GAP=YES") != 8 || !strings.Contains(text, "#EXTINF:2.000,") {
-		t.Error(text)
+func TestBugACamerasShortSegmentAndItsPartsLastAsLongAsItsVideo(t *testing.T) {
+	tags := regexp.MustCompile(`(?:INF:|PART:DURATION=)([\d.]+)|GAP`)
+	m := Media{Count: 1, Filled: []int{2}, HoldBack: time.Second}
+	for want, m := range map[string]Media{"PART:DURATION=0.2 PART:DURATION=0.2 INF:0.400": m, "PART:DURATION=0.4 INF:0.400": m.Whole()} {
+		if got := strings.Join(tags.FindAllString(m.String(), -1), " "); got != want {
+			t.Errorf("want %q in\n%v", want, m)
+		}
+	}
+}
+
+func TestBugEachSegmentWhoseDateDoesNotFollowFromTheLastIsDated(t *testing.T) {
+	tags := regexp.MustCompile(`(?m)DATE-TIME:.*|^\d+$`)
+	const noon = media.Instant(12 * time.Hour / time.Millisecond)
+	for want, dates := range map[string]media.Dates{
+		"5 6 7":                             nil,
+		"12:00:02.000Z 5 6 12:00:06.000Z 7": {{Seq: 4, Filmed: noon}},
+		"5 12:00:00.000Z 6 12:00:30.000Z 7 12:00:32.050Z": {
+			{Seq: 0, Filmed: media.Undated}, {Seq: 6, Filmed: noon}, {Seq: 7, Filmed: noon + 30_000}, {Seq: 8, Filmed: noon + 32_050},
+		},
+	} {
+		m := Media{First: 5, Count: 3, Filled: []int{10, 3, 10}, Begun: 1, Shift: 9, HoldBack: time.Second, Dates: dates}
+		if got := strings.Join(tags.FindAllString(m.String(), -1), " "); strings.ReplaceAll(got, "DATE-TIME:1970-01-01T", "") != want {
+			t.Errorf("want %q in\n%v", want, m)
+		}
 	}
 }

@@ -24,6 +24,9 @@ func TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments(t *testing.T) 
 #EXTINF:2.000,
 5.m4s
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="6.m4s"
+#EXT-X-RENDITION-REPORT:URI="../0_30000000a/index.m3u8",LAST-MSN=5,LAST-PART=0
+#EXT-X-RENDITION-REPORT:URI="../1_30000000a/index.m3u8",LAST-MSN=5,LAST-PART=0
+#EXT-X-RENDITION-REPORT:URI="../3_30000000a/index.m3u8",LAST-MSN=5,LAST-PART=0
 `
 	if !strings.HasSuffix(playlist, want) {
 		t.Errorf("it is given\n%s", playlist)

@@ -263,10 +263,14 @@ func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
+	wanted, err := awaitedEnd(c.URL.Query())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
 	if s.movePlaylist(w, c) {
 		return
 	}
-	wanted := awaitedEnd(c.URL.Query())
 	held, cancel := context.WithTimeout(c.Context(), longestHold)
 	defer cancel()
 	for {
@@ -292,16 +296,16 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 }
 
 // awaitedEnd is the position, by media sequence number, that a request wants its playlist to have reached, or 0.
-func awaitedEnd(query url.Values) media.Position {
-	number, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 48)
-	if err != nil {
-		return 0
+func awaitedEnd(query url.Values) (media.Position, error) {
+	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
+		return 0, nil
 	}
-	index, err := strconv.ParseUint(query.Get("_HLS_part"), 10, 16)
-	if err != nil {
-		index = media.Parts - 1
+	number, badNumber := strconv.ParseUint(query.Get("_HLS_msn"), 10, 48)
+	index, badIndex := strconv.ParseUint(cmp.Or(query.Get("_HLS_part"), strconv.Itoa(media.Parts-1)), 10, 16)
+	if badNumber != nil || badIndex != nil {
+		return 0, errors.New("_HLS_msn must be a segment's number, and _HLS_part may only add a part's")
 	}
-	return media.PositionOf(int(number), min(int(index), media.Parts)+1)
+	return media.PositionOf(int(number), min(int(index), media.Parts)+1), nil
 }
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {

@@ -39,6 +39,7 @@ type model struct {
 	standing     link.Standing
 	downloading  bool
 	init         []byte // of every rung
+	dates        media.Dates
 	gone, unsure bool
 
 	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
@@ -98,7 +99,7 @@ func (m *model) Describe(feed string) (media.Description, bool) {
 		return media.Description{}, false
 	}
 	renditions := slices.Repeat([]media.Rendition{{Init: m.init, Codecs: "avc1.42c00c"}}, 4)
-	return media.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: renditions}, true
+	return media.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: renditions, Dates: m.dates}, true
 }
 
 func (m *model) open() (get func(path string) *httptest.ResponseRecorder) {
@@ -382,7 +383,7 @@ func (m *model) list(take media.Take, entries ...media.Entry) {
 	m.server.Published("camera")
 }
 
-var lowLatencyTags = regexp.MustCompile("#EXT-X-(PART|PRELOAD|SERVER).*")
+var lowLatencyTags = regexp.MustCompile("#EXT-X-(PART|PRELOAD|SERVER|RENDITION).*")
 
 func TestALivePlaylistListsItsNewestParts(t *testing.T) {
 	m := &model{}
@@ -393,7 +394,7 @@ func TestALivePlaylistListsItsNewestParts(t *testing.T) {
 	for _, want := range []string{
 		"MEDIA-SEQUENCE:3\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.000\n#EXT-X-PART-INF:PART-TARGET=0.2\n",
 		"init.mp4\"\n#EXTINF:2.000,\n3.m4s\n#EXT-X-PART:DURATION=0.2,URI=\"4.0.m4s\",INDEPENDENT=YES\n",
-		"5.7.m4s\"\n#EXT-X-PART:DURATION=0.2,URI=\"5.8.m4s\",GAP=YES\n",
+		"5.7.m4s\"\n#EXTINF:1.600,\n5.m4s\n",
 		"6.1.m4s\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"6.2.m4s\"\n",
 	} {
 		if !strings.Contains(playlist, want) {
@@ -402,6 +403,39 @@ func TestALivePlaylistListsItsNewestParts(t *testing.T) {
 	}
 	if get("good/camera/1/6.2.m4s"); m.last.Ref.Seq != 6 || m.last.First != 2 || m.last.Count != 1 {
 		t.Errorf("a part was served as %+v", m.last)
+	}
+}
+
+func TestBugALivePlaylistHasADateAndReportsTheOtherRungs(t *testing.T) {
+	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header()), dates: media.Dates{{Seq: 5, Filmed: 1500}}}
+	get := m.open()
+	reports := regexp.MustCompile(`RENDITION-REPORT:URI="../(\d)_10000000a/index.m3u8",LAST-MSN=(\d+),LAST-PART=(\d+)`)
+	for want, entries := range map[string][]media.Entry{
+		"[0 5 3][2 5 3][3 5 3]": {{Seq: 5, Parts: 4}},
+		"[0 6 1][2 6 1][3 6 1]": {{Seq: 5, Parts: 4}, {Seq: 6, Parts: 2, Open: true}},
+	} {
+		m.list(1, entries...)
+		got, playlist := "", get("good/camera~000000000001/1_10000000a/index.m3u8").Body.String()
+		for _, report := range reports.FindAllStringSubmatch(playlist, -1) {
+			got += fmt.Sprint(report[1:])
+		}
+		if got != want || !strings.Contains(playlist, "DATE-TIME:1970-01-01T00:00:01.500Z\n") {
+			t.Errorf("want a date, and the reports %s in\n%s", want, playlist)
+		}
+	}
+	if led := get("good/camera/granted/index.m3u8").Body.String(); strings.Contains(led, "REPORT") || !strings.Contains(led, "DATE-TIME") {
+		t.Errorf("the only variant has\n%s", led)
+	}
+}
+
+func TestBugARequestThatNamesAPartOfNoSegmentIsRefused(t *testing.T) {
+	m := &model{}
+	get := m.open()
+	m.publish(1, 5)
+	for _, query := range []string{"_HLS_part=1", "_HLS_msn=x", "_HLS_msn=5&_HLS_part=-1"} {
+		if code := get("good/camera/0/index.m3u8?" + query).Code; code != http.StatusBadRequest {
+			t.Errorf("%s has the status %d", query, code)
+		}
 	}
 }
 

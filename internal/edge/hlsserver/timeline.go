@@ -100,9 +100,14 @@ func (s *Server) media(c call) hls.Media {
 	defer s.mu.Unlock()
 	l := s.follow(name)
 	m, take := playable(l), l.Take
-	m.Shortfall = c.feed.Shot.Shortfall
+	var dates media.Dates
+	if l.Kind == media.Live { // c.feed is as old as the request, which may have been held since before the camera returned
+		now, _ := s.catalogue.Describe(media.ID{Feed: c.feed.Feed, Take: l.Take}.String())
+		dates = now.Dates
+	}
+	m.Shortfall, m.Dates = c.feed.Shot.Shortfall, dates
 	if t, followed := s.timelines[name]; followed && l.Kind != media.Replay {
-		m, take = t.show(l)
+		m, take = t.show(l, dates)
 		t.described = c.feed
 		s.timelines[name] = t
 	}
@@ -110,6 +115,11 @@ func (s *Server) media(c call) hls.Media {
 		m.HoldBack = s.link.LiveDelay()
 		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
+		}
+		if _, own := parseFolder(variant); !c.led {
+			for _, other := range slices.Delete(s.variants(c.feed, own), int(c.rung), int(c.rung)+1) {
+				m.Others = append(m.Others, "../"+other.Folder+"/index.m3u8")
+			}
 		}
 	}
 	query := c.named(c.player)
@@ -126,9 +136,10 @@ func (s *Server) media(c call) hls.Media {
 }
 
 // show returns the playlist for a listing that it has followed, and the take that this is of. It has no segment if there is none to give.
-func (t *timeline) show(l media.Listing) (hls.Media, media.Take) {
+func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Take) {
 	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
 	m := playable(l)
+	m.Dates = dates
 	m.Shift, m.Discontinuities, m.Discontinuous = t.shift, t.breaks, t.breaks > 0 && m.First+t.shift == t.broken
 	switch {
 	case m.Count > 0 && m.End() >= t.shown.End():
