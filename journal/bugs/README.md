@@ -262,7 +262,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-supply-12](n-supply-12-late-machine-recovers-slowly.md) | On a late machine, a link recovers ever more slowly from repeated overloads | **Open** |
 | [W1, W3, W6](W1-cut-loses-the-play.md) | A cut silently lost the start of the play, took a dead camera's old footage for it, or kept a provisional date | Mended |
 | [W4](W4-cut-dropped-or-doubled.md) | A press of Cut was dropped, or made two replays | Mended |
-| [W13](W13-short-segments.md) | Short segments were listed as 2 s, and an upload that ended with one was refused | Mended, but [not for cameras](T5-12-hlsjs-after-a-drop.md) |
+| [W13](W13-short-segments.md) | Short segments were listed as 2 s, and an upload that ended with one was refused | Mended, [also for cameras](T5-12-hlsjs-after-a-drop.md) |
 | [W14](W14-misread-venue-file.md) | `init` silently misread numbers, colours and titles | Mended |
 | [N-venue-1](n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | Mended |
 | [N-venue-2](n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | Mended |

@@ -182,6 +182,9 @@ func (c *Catalog) knowsDisk() bool { return c.loaded && len(c.unread) == 0 }
 
 // Restore takes in a description that was read from the disk. It may come late, if its file was at first unreadable.
 func (c *Catalog) Restore(now time.Time, d media.Description) {
+	if !c.loaded { // after that, it would be called broken until its seqs had followed
+		now = beforeRestart(now)
+	}
 	t := c.learn(now, d)
 	c.own = append(c.own, t)
 	c.early = slices.DeleteFunc(c.early, func(other *take) bool { return other == t })
@@ -193,6 +196,7 @@ func (c *Catalog) Restore(now time.Time, d media.Description) {
 
 // RestoreSet takes in a seq that is on the disk. It returns false if it must come again, once its take is known.
 func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
+	a.Born = beforeRestart(a.Born)
 	switch t := c.find(a.ID); {
 	case t == nil:
 		return false

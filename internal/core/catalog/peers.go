@@ -179,7 +179,10 @@ func (c *Catalog) Informed() bool { return c.informed }
 func (c *Catalog) inform(now time.Time) {
 	awaited := func(p *peer) bool { return !p.heard && (!p.tried || p.listing || now.Sub(c.started) < aloneAfter) }
 	c.awaitsDisk = !c.loaded && now.Sub(c.started) < hungAfter
-	c.informed = c.informed || !c.awaitsDisk && !slices.ContainsFunc(c.peers, awaited)
+	if !c.informed && !c.awaitsDisk && !slices.ContainsFunc(c.peers, awaited) {
+		c.informed = true
+		c.findBroken() // before any link hears of a replay
+	}
 	c.open = c.informed || now.Sub(c.started) >= openAfter
 	c.tellAll()
 }

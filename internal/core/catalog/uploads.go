@@ -10,6 +10,9 @@ import (
 //
 // One that stops short of that would leave fans stuck. It is called broken as soon as one of its seqs is refused, or when none has come for
 // media.Abandoned, and stays so until it is whole. That goes with its description, so a link that starts later does not list it either.
+// The disk does not say whether an upload was refused. So nothing that is read from it counts as having come lately.
+
+func beforeRestart(at time.Time) time.Time { return at.Add(-media.Abandoned - 1) }
 
 // Ends says where an upload ends. It comes before the last seq is published, so that it is on the disk before that is.
 func (c *Catalog) Ends(id media.ID, end media.Position, shortfall time.Duration) {

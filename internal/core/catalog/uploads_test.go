@@ -41,3 +41,18 @@ func TestBugNobodyWaitsForTheRestOfAnAbandonedReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAnUnfinishedUploadIsBrokenFromTheMomentOfARestart(t *testing.T) {
+	d := media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2, Created: now}
+	for saved := range d.Length + 1 {
+		c := New(now, alone().config)
+		c.Restore(now, d)
+		for seq := range saved {
+			c.RestoreSet(now, media.Announcement{ID: d.ID(), Seq: seq, Born: now, Sizes: []int{seqBytes}})
+		}
+		c.Loaded(now, true, nil)
+		if got, err := c.Description(d.ID()); err != nil || got.Broken != (saved < d.Length) {
+			t.Errorf("with %d seqs on the disk, broken is %v: %v", saved, got.Broken, err)
+		}
+	}
+}
