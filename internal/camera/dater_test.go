@@ -88,6 +88,7 @@ func (l link) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) { yield("main", l.Find("main").Current()) }
 }
 
+func (l link) Earlier() iter.Seq2[string, media.Description]   { return l.Feeds() }
 func (link) Unsure(string) bool                                { return false }
 func (link) Describe(string) (_ media.Description, found bool) { return }
 

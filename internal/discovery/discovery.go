@@ -91,6 +91,8 @@ type Programme struct {
 	// Version is a hash of the cameras and the newest replays, so it means the same on every link, and after a restart.
 	Version string `json:"version"`
 	Feeds   []Feed `json:"feeds"`
+	// Earlier has, with ?all, the replays of earlier events. They play, but are not offered.
+	Earlier []Feed `json:"earlier,omitempty"`
 }
 
 // Change says how to make a programme's feeds from those of the version that was asked after.

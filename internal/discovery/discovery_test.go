@@ -26,7 +26,15 @@ var (
 	keys      = []ed25519.PublicKey{originKey.Public().(ed25519.PublicKey)}
 )
 
-type catalogue struct{ sync.Map }
+// oneEvent is part of a catalogue that has had no earlier one.
+type oneEvent struct{}
+
+func (oneEvent) Earlier() iter.Seq2[string, media.Description] { return new(catalogue).Feeds() }
+
+type catalogue struct {
+	oneEvent
+	sync.Map
+}
 
 func (c *catalogue) add(feed string) {
 	signed := media.Vouch(originKey, media.InitRef(media.ParseID(feed), 0), []byte(feed))
@@ -146,6 +154,7 @@ func FuzzClient(f *testing.F) {
 
 // archive is a camera and so many replays, each cut by a clock that was further behind.
 type archive struct {
+	oneEvent
 	replays atomic.Int32
 	read    atomic.Int32 // feeds that it has yielded
 }
@@ -240,6 +249,8 @@ func TestTheCatalogueIsReadOnlyAfterAChangeAndOnlyAsFarAsNeeded(t *testing.T) {
 
 // plays is a catalogue in the order in which it is shown.
 type plays []media.Description
+
+func (*plays) Earlier() iter.Seq2[string, media.Description] { return oneEvent{}.Earlier() }
 
 func (p *plays) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {

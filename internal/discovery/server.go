@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"iter"
 	"net/http"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,8 @@ type Catalogue interface {
 	// Feeds yields each feed with the name to watch it by, in the order to show: the cameras, then the replays, the
 	// newest first, each just after its other angles. A camera has a FinalAt only until that seq has begun.
 	Feeds() iter.Seq2[string, media.Description]
+	// Earlier yields the replays of earlier events in the same way.
+	Earlier() iter.Seq2[string, media.Description]
 	Describe(feed string) (media.Description, bool)
 	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
 	Unsure(feed string) bool
@@ -62,15 +65,15 @@ type reply struct{ plain, zipped []byte }
 type archiveCopy struct {
 	fresh atomic.Bool
 
-	mu    sync.Mutex // guards the fields below
-	feeds []Feed
-	text  []byte
+	mu   sync.Mutex // guards the fields below
+	all  Programme
+	text []byte
 }
 
 // NewServer returns a server, which must then hear whenever the catalogue has Changed.
 func NewServer(venue func(asker *http.Request) Venue, catalogue Catalogue) *Server {
 	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[string]reply{}}
-	s.past = []Programme{programmeOf(s.feeds)}
+	s.past = []Programme{programmeOf(playable(catalogue.Feeds()))}
 	return s
 }
 
@@ -96,7 +99,7 @@ func (s *Server) refresh() {
 	s.read = time.Now()
 	s.due.Store(false) // before the reading, so that no change is missed
 	s.archive.fresh.Store(false)
-	if p := programmeOf(s.feeds); p.Version != s.past[len(s.past)-1].Version {
+	if p := programmeOf(playable(s.catalogue.Feeds())); p.Version != s.past[len(s.past)-1].Version {
 		s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
 		clear(s.replies)
 		close(s.outdated)
@@ -153,8 +156,9 @@ func (s *Server) all() []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.fresh.Swap(true) {
-		if feeds := slices.AppendSeq([]Feed{}, s.feeds); a.text == nil || !slices.EqualFunc(feeds, a.feeds, Feed.equal) {
-			a.feeds, a.text = feeds, encode(Programme{programmeOf(slices.Values(feeds)).Version, feeds})
+		feeds, earlier := slices.AppendSeq([]Feed{}, playable(s.catalogue.Feeds())), slices.Collect(playable(s.catalogue.Earlier()))
+		if all := (Programme{programmeOf(slices.Values(feeds)).Version, feeds, earlier}); !reflect.DeepEqual(all, a.all) {
+			a.all, a.text = all, encode(all)
 		}
 	}
 	return a.text
@@ -182,28 +186,30 @@ func (s *Server) replyTo(version string) reply {
 	return s.replies[version]
 }
 
-// feeds yields the catalogue's feeds that have pictures, and can be played to the end.
-func (s *Server) feeds(yield func(Feed) bool) {
-	var angles []Angle
-	for name, d := range s.catalogue.Feeds() {
-		playable, endMs := len(d.Renditions) > 0 && !d.Broken, int(d.Duration().Milliseconds())
-		if d.IsAngle() {
-			if playable {
-				angles = append(angles, Angle{Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates})
+// playable yields those of a catalogue's feeds that have pictures, and can be played to the end.
+func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
+	return func(yield func(Feed) bool) {
+		var angles []Angle
+		for name, d := range all {
+			plays, endMs := len(d.Renditions) > 0 && !d.Broken, int(d.Duration().Milliseconds())
+			if d.IsAngle() {
+				if plays {
+					angles = append(angles, Angle{Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates})
+				}
+				continue
 			}
-			continue
+			f := Feed{
+				Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
+				EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles, OffAir: d.OffAir,
+			}
+			if d.FinalAt > 0 {
+				f.Dates, f.Provisional = nil, d.Dates
+			}
+			if plays && !yield(f) {
+				return
+			}
+			angles = nil
 		}
-		f := Feed{
-			Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
-			EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles, OffAir: d.OffAir,
-		}
-		if d.FinalAt > 0 {
-			f.Dates, f.Provisional = nil, d.Dates
-		}
-		if playable && !yield(f) {
-			return
-		}
-		angles = nil
 	}
 }
 

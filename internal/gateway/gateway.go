@@ -234,7 +234,7 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 	for _, url := range urls {
 		go func() {
 			programme, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
-			if err == nil && !slices.ContainsFunc(programme.Feeds, is) {
+			if err == nil && !slices.ContainsFunc(slices.Concat(programme.Feeds, programme.Earlier), is) {
 				err = errNoFeed
 			}
 			answers <- err

@@ -129,3 +129,17 @@ func TestAVenueIsRestoredFromItsBackup(t *testing.T) {
 		t.Error("the goal is not what it was")
 	}
 }
+
+func TestBugTheGatewayPlaysAReplayOfAnEarlierEventButDoesNotOfferIt(t *testing.T) {
+	h := fansOpenDesk(t)
+	h.publish("goal")
+	h.wantOffered("L0", "goal")
+	h.mustRun("new-event")
+	h.wantOffered("L0")
+	_, gateway := h.startGateway("L0")
+	for path, listed := range map[string]bool{"/": false, "/goal/index.m3u8": true} {
+		if status, text, err := fansGet(h.ctx, http.DefaultClient, gateway+path); status != http.StatusOK || strings.Contains(text, "goal") != listed {
+			t.Errorf("%s is answered with %d %q: %v", path, status, text, err)
+		}
+	}
+}

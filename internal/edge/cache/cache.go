@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -342,10 +343,15 @@ func (c *Cache) Listing(name string) media.Listing {
 
 // Feeds yields what a fan can pick, each with the name to watch: the cameras in the venue's order, and then the replays, the
 // newest first, each just after its other angles. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
-func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
+func (c *Cache) Feeds() iter.Seq2[string, media.Description] { return c.feeds(c.core.Shown) }
+
+// Earlier yields the replays of earlier events in the same way.
+func (c *Cache) Earlier() iter.Seq2[string, media.Description] { return c.feeds(c.core.Earlier) }
+
+func (c *Cache) feeds(list func() []*directory.Take) iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {
 		defer c.lock()()
-		for _, t := range c.core.Shown() {
+		for _, t := range list() {
 			if !yield(c.core.Name(t), t.Current()) {
 				return
 			}

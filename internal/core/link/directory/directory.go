@@ -199,18 +199,28 @@ func (d *Directory) Name(t *Take) string {
 // A replay's other angles come just before it, and are not shown without it.
 func (d *Directory) Shown() []*Take {
 	if d.shown == nil {
-		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == media.Live && d.Find(t.Feed) != t })
-		d.shown = slices.DeleteFunc(d.shown, func(t *Take) bool { return d.repeats(t) || d.event.Follows(t.Description) })
-		slices.SortFunc(d.shown, func(a, b *Take) int {
-			if a.Kind != b.Kind || a.Kind == media.Live {
-				return cmp.Or(cmp.Compare(a.Kind, b.Kind), d.compareCameras(a.Feed, b.Feed))
-			}
-			// A replay is pending while an origin is away, and its stamps may be low if the other has an empty disk.
-			return cmp.Or(cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), b.Compare(a.Description))
-		})
-		d.shown = byPlay(d.shown)
+		d.shown = d.list(func(t *Take) bool { return !d.event.Follows(t.Description) })
 	}
 	return d.shown
+}
+
+// Earlier lists, as Shown does, the replays of earlier events.
+func (d *Directory) Earlier() []*Take {
+	return d.list(func(t *Take) bool { return t.IsAngle() || d.event.Follows(t.Description) })
+}
+
+func (d *Directory) list(wanted func(*Take) bool) []*Take {
+	takes := slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool {
+		return !wanted(t) || t.broken || t.Kind == media.Live && d.Find(t.Feed) != t || d.repeats(t)
+	})
+	slices.SortFunc(takes, func(a, b *Take) int {
+		if a.Kind != b.Kind || a.Kind == media.Live {
+			return cmp.Or(cmp.Compare(a.Kind, b.Kind), d.compareCameras(a.Feed, b.Feed))
+		}
+		// A replay is pending while an origin is away, and its stamps may be low if the other has an empty disk.
+		return cmp.Or(cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), b.Compare(a.Description))
+	})
+	return byPlay(takes)
 }
 
 // repeats tells whether a replay was made twice, and the other take is the one to show: the longer.
