@@ -118,6 +118,8 @@ doors:
   address: ""
   # Open doors give a ticket to any device on the venue's network.
   open: false
+  # Leave this as it is. In the nodes' copies it says when the doors were last closed, which ended the tickets that they had given.
+  closed_at: 0
   # The most that an edge then makes for one link, at once and in each minute. Addresses that take many, such as routers', share as many
   # again. 0 is as many fans as the link carries at the lowest rung.
   tickets_per_minute: 0

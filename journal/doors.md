@@ -33,8 +33,13 @@ A fan costs an edge about 5 ms, two fifths of it in five handshakes. HTTP/2 woul
 The router was refused because a browser opens connections that it never uses. Nothing gave those dials back, and the allowance for them was 5 a second on a link of any size. It now grows with the link, and each ticket gives one back.
 A browser also keeps its connections for a minute, which for a whole house is more than 20,000 files. An edge now closes them after each answer once they take half of its files.
 
+## Closing the doors
+
+A tester found that closing them only suspended their tickets. `init` now dates each closing in the nodes' files, and a ticket carries the date that its edge knew. No two clocks are compared.
+
 ## A flood of newcomers
 
 `TestAFloodOfTicketsIsBoundedAndPushesNobodyOff` puts 64 newcomers on a link with room for 19. Until the plan had turned them away they were all overdue, and so ahead of the four who were watching.
 Those stalled for 0.41 to 1.49 s in nine runs. Now viewers with no grant who are a part's time behind give way to granted ones who are about to run dry, and the stall is 0.19 to 0.30 s in six.
 To put all granted viewers first would delay those who tap from cold at a goal. Two simulated evenings, one on Wi-Fi and one with faults, have the same waits and quality as before.
+A viewer is a newcomer only for a grant's life. With no such limit, a fan who was waiting for room never started on one of 200 simulated networks.

@@ -50,7 +50,7 @@ func (c *qrCmd) Run() error {
 type revokeCmd struct {
 	operatorFlags
 	Subjects []string `arg:"" optional:"" name:"subject" help:"A ticket's subject, or a viewer's number from kestrel status. With none, the revoked are listed."`
-	Ticket   ticket   `help:"A whole ticket, in place of its subject."`
+	Ticket   ticket   `help:"A whole ticket, or an address that holds one, in place of its subject."`
 	Undo     bool     `help:"Make the tickets good again."`
 }
 
@@ -60,7 +60,11 @@ func (c *revokeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Ticket != "" {
-		c.Subjects = append(c.Subjects, string(c.Ticket))
+		viewer, err := trust.HolderOf(string(c.Ticket))
+		if err != nil {
+			return fmt.Errorf("--ticket: %w", err)
+		}
+		c.Subjects = append(c.Subjects, fmt.Sprint(uint64(viewer)))
 	}
 	for _, subject := range c.Subjects {
 		viewer, err := trust.ViewerNamed(strings.TrimSpace(subject))

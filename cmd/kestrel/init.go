@@ -67,6 +67,7 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	v.DateBounds(time.Now(), last)
+	v.DateClosing(time.Now(), last)
 	for i, link := range v.Links {
 		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
 			fmt.Printf("Warning: links[%d].kbps is 0, so %s will carry nothing.\n", i, link.Name)

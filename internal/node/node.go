@@ -106,7 +106,7 @@ func (n *Node) loadVenue() error {
 	n.addresses.Store(new(sync.OnceValue(v.Addresses)))
 	n.venue.Store(v)
 	n.Keys.Revoke(v.Revoked)
-	n.Keys.SetDoors(v.Doors.Open)
+	n.Keys.SetDoors(v.Doors.Open, v.Doors.ClosedAt)
 	return nil
 }
 

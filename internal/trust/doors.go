@@ -7,9 +7,9 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -21,14 +21,17 @@ import (
 // With open doors an edge signs tickets under its own certificate, which each ticket carries. So it needs no other node for that,
 // and no folder lists the edges' keys. The invariants:
 //
-//   - Such a ticket is good only while the doors are open, and its signer is trusted.
+//   - Such a ticket is good only until the doors are next closed, and while its signer is trusted.
 //   - It is for one of its signer's own viewers (proto.WalkIn). A stolen edge can pose as no fan whom it did not let in.
 
 // WalkInLife is how long such a ticket is good.
 const WalkInLife = 12 * time.Hour
 
-// SetDoors says whether edges' tickets are good.
-func (k *Keys) SetDoors(open bool) { k.doorsOpen.Store(open) }
+// SetDoors says whether edges' tickets are good, and when the doors were last closed.
+func (k *Keys) SetDoors(open bool, closedAt int64) {
+	k.doorsClosedAt.Store(closedAt)
+	k.doorsOpen.Store(open)
+}
 
 // WalkInTicket signs one for the edge's viewer of some number.
 func (k *Keys) WalkInTicket(number uint32, now time.Time) (string, error) {
@@ -37,7 +40,9 @@ func (k *Keys) WalkInTicket(number uint32, now time.Time) (string, error) {
 		return "", fmt.Errorf("this edge's folder has no %s: run kestrel init, and apply it", doorSealKeyFile)
 	}
 	viewer := proto.WalkIn(ring.identity.Edge, number)
-	token := jwt.NewWithClaims(jwt.SigningMethodES256, newClaims(fmt.Sprint(uint64(viewer)), key, now.Add(WalkInLife)))
+	claims := newClaims(fmt.Sprint(uint64(viewer)), key, now.Add(WalkInLife))
+	claims.DoorsClosedAt = k.doorsClosedAt.Load()
+	token := jwt.NewWithClaims(jwt.SigningMethodES256, claims)
 	token.Header[doorHeader] = base64.StdEncoding.EncodeToString(ring.node.Leaf.Raw)
 	signed, err := token.SignedString(ring.node.PrivateKey)
 	return proto.JoinTicket(proto.Secret(ring.doorSealKey, viewer), signed+"."+key), err
@@ -52,11 +57,14 @@ type door struct {
 	key crypto.PublicKey
 }
 
-// door checks a certificate, in base64. Only the first check after a reload costs anything.
-func (k *Keys) door(certificate string) (door, error) {
-	ring := k.current.Load()
+// door checks the signer of a pass. Only the first check after a reload costs anything.
+func (k *Keys) door(pass Pass) (door, error) {
+	ring, certificate := k.current.Load(), pass.door
 	if !k.doorsOpen.Load() {
 		return door{}, errors.New("the venue's doors are not open")
+	}
+	if pass.doorsClosedAt < k.doorsClosedAt.Load() {
+		return door{}, errors.New("the venue's doors have been closed since it was made")
 	}
 	if known, ok := ring.doors.Load(certificate); ok {
 		return known.(door), k.checkRevoked(known.(door).Name)
@@ -99,15 +107,24 @@ func (k *Keys) isRevoked(pass Pass) bool {
 	})
 }
 
+// A JWT's header and its claims are each a JSON object, in base64. jwtWords finds both, and ticketWords the start of either.
+var jwtWords, ticketWords = regexp.MustCompile(`eyJ[\w-]*\.eyJ[\w-]*\.`), regexp.MustCompile(`(^|\W|%7[Ee])eyJ`)
+
+var errNoTicket = errors.New("that holds no ticket, or one that is cut short: give all of it, or its subject")
+
+// HolderOf is the viewer of the ticket in some text, such as a page's or a playlist's address.
+func HolderOf(text string) (plan.ViewerID, error) {
+	var claims ticketClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(jwtWords.FindString(text), &claims); err != nil {
+		return 0, errNoTicket
+	}
+	return ViewerOf(claims.Subject), nil
+}
+
 // ViewerNamed is the one that an operator means by a whole ticket, by a ticket's subject, or by a number from the status.
 func ViewerNamed(text string) (plan.ViewerID, error) {
-	_, token := proto.SplitTicket(text[strings.LastIndex(text, "=")+1:]) // it may be a page's whole address
-	token, _ = proto.SplitToken(token)
-	var claims ticketClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err == nil {
-		return ViewerOf(claims.Subject), nil
-	} else if text == "" || strings.HasPrefix(token, "eyJ") { // as every JWT begins
-		return 0, errors.New("the ticket is empty or cut short: give all of it, or its subject")
+	if text == "" || ticketWords.MatchString(text) {
+		return HolderOf(text)
 	}
 	if hashed, err := strconv.ParseUint(text, 10, 64); err == nil && hashed >= 1<<63 {
 		return plan.ViewerID(hashed), nil

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func openVenue(t *testing.T) (a *Authority, all []*Keys) {
 		if err != nil || unread != nil {
 			t.Fatal(err, unread)
 		}
-		k.SetDoors(true)
+		k.SetDoors(true, 0)
 		all = append(all, k)
 	}
 	return a, all
@@ -36,7 +37,8 @@ func openVenue(t *testing.T) (a *Authority, all []*Keys) {
 func TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation(t *testing.T) {
 	viewer := proto.WalkIn(1, 5)
 	for name, end := range map[string]func(*Keys){
-		"the doors close":     func(k *Keys) { k.SetDoors(false) },
+		"the doors close":     func(k *Keys) { k.SetDoors(false, 0) },
+		"they open again":     func(k *Keys) { k.SetDoors(true, 8) },
 		"its edge is revoked": func(k *Keys) { k.Revoke([]string{"n1"}) },
 		"it is revoked":       func(k *Keys) { k.SetRevocations([]proto.Revocation{{Viewer: viewer}}) },
 	} {
@@ -85,7 +87,10 @@ func TestATicketIsRevokedByAnyOfItsNamesAlsoAsAGuest(t *testing.T) {
 		_, token := proto.SplitTicket(ticket)
 		signed, _ := proto.SplitToken(token)
 		guest, _ := keys[1].Vouch(signed, 0)
-		for _, name := range []string{"another", subject, ticket, "https://hall/#ticket=" + ticket, fmt.Sprint(uint64(ViewerOf(subject)))} {
+		for _, name := range []string{
+			"another", subject, ticket, "https://hall/#ticket=" + ticket, fmt.Sprint(uint64(ViewerOf(subject))),
+			"https://hall/hls/" + ticket + "/main/index.m3u8?a=b", strings.Replace(ticket, "~", "%7E", 1), ticket[5:],
+		} {
 			viewer, _ := ViewerNamed(name)
 			keys[0].SetRevocations([]proto.Revocation{{Viewer: viewer, At: time.Now().Unix()}})
 			for _, shown := range []string{ticket, guest} {
@@ -94,8 +99,24 @@ func TestATicketIsRevokedByAnyOfItsNamesAlsoAsAGuest(t *testing.T) {
 				}
 			}
 		}
-		if _, err := ViewerNamed(ticket[:60]); err == nil {
-			t.Error("a ticket that is cut short passes for a subject")
+		for _, cut := range []string{ticket[:60], token[5:]} {
+			if _, err := ViewerNamed(cut); err == nil {
+				t.Error("a ticket that is cut short passes for a subject")
+			}
+		}
+		if _, err := HolderOf(ticket[:10]); err == nil {
+			t.Error("the start of a secret passes for a ticket")
+		}
+	}
+}
+
+func TestBugATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge(t *testing.T) {
+	_, keys := openVenue(t)
+	keys[1].SetDoors(true, 8)
+	ticket, _ := keys[1].WalkInTicket(5, time.Now())
+	for _, k := range keys[:2] { // the first has yet to be reloaded
+		if _, err := k.CheckTicket(ticket, time.Now()); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -30,9 +30,10 @@ type Keys struct {
 	refusals refusals
 	changed  atomic.Pointer[chan struct{}] // closed and replaced at each change of current or revoked
 
-	doorsOpen atomic.Bool
-	published atomic.Pointer[[]PublishedKey]
-	revokedAt atomic.Pointer[map[plan.ViewerID]int64]
+	doorsOpen     atomic.Bool
+	doorsClosedAt atomic.Int64
+	published     atomic.Pointer[[]PublishedKey]
+	revokedAt     atomic.Pointer[map[plan.ViewerID]int64]
 
 	reloading sync.Mutex // guards storeDir, and keeps its files in step with current
 	storeDir  string     // see StoreFiles

@@ -26,10 +26,15 @@ type ticketClaims struct {
 	jwt.RegisteredClaims
 	// PublicHalf names the ticket's key (see proto.Shown).
 	PublicHalf string `json:"kestrel_key,omitempty"`
+	// DoorsClosedAt is that of the venue file of the edge that made it.
+	DoorsClosedAt int64 `json:"kestrel_closed,omitempty"`
 }
 
 func newClaims(subject, key string, until time.Time) ticketClaims {
-	return ticketClaims{jwt.RegisteredClaims{Subject: subject, Audience: jwt.ClaimStrings{ticketAudience}, ExpiresAt: jwt.NewNumericDate(until)}, proto.PublicHalf(key)}
+	return ticketClaims{
+		RegisteredClaims: jwt.RegisteredClaims{Subject: subject, Audience: jwt.ClaimStrings{ticketAudience}, ExpiresAt: jwt.NewNumericDate(until)},
+		PublicHalf:       proto.PublicHalf(key),
+	}
 }
 
 // ErrUnknownSigner is why a ticket is bad that no known key has signed.
@@ -63,8 +68,9 @@ type Pass struct {
 	Sponsor *plan.EdgeID
 	until   time.Time
 	// Either signer or door, which is an edge's certificate, has signed it.
-	signer crypto.PublicKey
-	door   string
+	signer        crypto.PublicKey
+	door          string
+	doorsClosedAt int64
 	// holder is the ticket's own viewer, and named is the one that an operator means by its subject.
 	holder, named plan.ViewerID
 	issued        int64 // in Unix seconds, or 0
@@ -123,7 +129,8 @@ func (k *Keys) checkJWT(token string, now time.Time, claims *ticketClaims) (pass
 	kid, _ := unchecked.Header["kid"].(string)
 	signers := k.ticketKeys(kid)
 	if pass.door, _ = unchecked.Header[doorHeader].(string); pass.door != "" {
-		door, err := k.door(pass.door)
+		pass.doorsClosedAt = claims.DoorsClosedAt
+		door, err := k.door(pass)
 		if err != nil {
 			return pass, err
 		}
@@ -168,7 +175,7 @@ func (k *Keys) Honours(pass Pass, now time.Time) bool {
 		return false
 	}
 	if pass.door != "" {
-		_, err := k.door(pass.door)
+		_, err := k.door(pass)
 		return err == nil
 	}
 	return hasKey(k.current.Load().ticketKeys, pass.signer) || hasKey(k.ticketKeys(""), pass.signer)

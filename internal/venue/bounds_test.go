@@ -1,6 +1,7 @@
 package venue
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -13,5 +14,16 @@ func TestBoundsAreDatedAnewOnlyWhenTheyChangeAndNeverEarlier(t *testing.T) {
 	changed.DateBounds(now.Add(-time.Hour), same)
 	if first.BoundsSetAt != now.UnixMilli() || same.BoundsSetAt != first.BoundsSetAt || changed.BoundsSetAt <= same.BoundsSetAt {
 		t.Errorf("they were set at %d, %d and %d", first.BoundsSetAt, same.BoundsSetAt, changed.BoundsSetAt)
+	}
+}
+
+func TestBugOnlyClosingTheDoorsIsDatedAndOpeningThemKeepsThat(t *testing.T) {
+	var last *Venue
+	for i, step := range []struct{ open, closes bool }{{false, false}, {true, false}, {true, false}, {false, true}, {false, false}, {true, false}, {false, true}} {
+		v, was := &Venue{Doors: Doors{Open: step.open, ClosedAt: 99}}, cmp.Or(last, &Venue{}).Doors.ClosedAt
+		if v.DateClosing(time.UnixMilli(int64(50-i)), last); v.Doors.ClosedAt < was || v.Doors.ClosedAt > was != step.closes {
+			t.Errorf("at step %d, %d follows %d", i, v.Doors.ClosedAt, was)
+		}
+		last = v
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // Doors is how fans get in.
@@ -14,11 +15,22 @@ type Doors struct {
 	// Open has edges give a ticket to any device that asks, so fans need only the one address. It is off because anyone on the
 	// venue's network can then watch. Turn it on where the video is for the whole house (journal/doors.md).
 	Open bool `yaml:"open,omitempty"`
+	// ClosedAt is when kestrel init last closed them, in milliseconds of Unix time, and rises even if its clock goes back. Tickets that
+	// edges made under a lower one are not good.
+	ClosedAt int64 `yaml:"closed_at,omitempty"`
 	// TicketsPerMinute bounds those that an edge makes for one link. Zero is as many as that has room for at the lowest rung.
 	TicketsPerMinute int `yaml:"tickets_per_minute,omitempty"`
 	// JWKS is the URL of the keys with which the venue's own ticketing signs, and SignIn is where a fan with no ticket gets one.
 	JWKS   string `yaml:"jwks,omitempty"`
 	SignIn string `yaml:"sign_in,omitempty"`
+}
+
+// DateClosing sets Doors.ClosedAt. last is the venue as the nodes were last given it, or nil.
+func (v *Venue) DateClosing(now time.Time, last *Venue) {
+	was := cmp.Or(last, &Venue{}).Doors
+	if v.Doors.ClosedAt = was.ClosedAt; was.Open && !v.Doors.Open {
+		v.Doors.ClosedAt = max(now.UnixMilli(), was.ClosedAt+1)
+	}
 }
 
 // FansURL is the one address for all fans.
