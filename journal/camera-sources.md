@@ -35,4 +35,13 @@ After a gap of 3 s with a jump in it, by RTMP, dates were 0.16 s late both befor
 
 An RTSP camera's clock step reaches each track with its own sender report, and sound was 0.5 s early for the 5 s between them. Sound cannot simply keep its old offset: a sender that drops
 pictures to catch up looks the same to the clock, and its sound would be late for ever. What tells them apart is whether sound still arrives as far ahead of its pictures as before.
-A step of under 0.2 s is within the noise of that, and still shows until the second report. So does a step ahead, of under a second, that reaches the sound first: it passes for lost sound.
+A step of under 0.2 s is within the noise of that.
+
+A step ahead that reached the sound first passed for lost sound. We wrote that this lasted until the second report, but a test with a real RTSP stream showed 0.6 s still wrong at its end.
+The cause is before the timeline: ffmpeg applies each report as it comes. Package `rtsp` now holds back a report that shows a step until every track has made a later one.
+Dropping all reports but the first would be simpler, but the tracks' clocks drift apart. A pulled camera is therefore reached through a port on loopback, which no real camera has yet been tried with.
+
+## When only the sound jumps
+
+A tester stepped only the sound's stamps by 0.2 to 0.5 s, and it stayed out by that much. Lost sound leaves a pause in its arrival, and a step of the stamps does not.
+So a step of over 0.1 s is now held against the promptest sound of the last 10 s, as the pictures' are.

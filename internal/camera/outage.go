@@ -41,6 +41,16 @@ func (q *outages) take(part int) (o outage, found bool) {
 	return o, found
 }
 
+// later is by how much the outages that are still in the encoder were longer than their filler. It may be negative.
+func (q *outages) later() (sum time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, o := range q.queue {
+		sum += o.later
+	}
+	return sum
+}
+
 // around has one run of the encoder sent, but for its filler.
 func (q *outages) around(s *sender, send func(*footage) error) func(*footage) error {
 	first, part, resumeAt := s.next, -1, 0
@@ -54,6 +64,7 @@ func (q *outages) around(s *sender, send func(*footage) error) func(*footage) er
 			_, err := f.take(first + media.Position(part))
 			return err
 		}
+		s.ahead = q.later()
 		return send(f)
 	}
 }

@@ -79,6 +79,19 @@ func TestBugAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 	}
 }
 
+// The last part before a gap of 0.7 s has waited for its sound, and 1.8 s of filler and a part of new pictures have come behind it.
+func TestBugFillerDoesNotMakeThePartBeforeAnOutageSeemEarly(t *testing.T) {
+	const gap, filler = 700 * time.Millisecond, 1800 * time.Millisecond
+	s, ahead := &sender{queue: make(chan parcel, 1)}, new(outages)
+	ahead.add(outage{from: 1, to: media.Parts, later: gap - filler})
+	f := &footage{fps: frameRate, parameters: [][]byte{nil}}
+	f.frames = [][][]byte{slices.Repeat([][]byte{{1}}, f.framesIn(filler+2*media.PartTime))}
+	rig.Must(t, ahead.around(s, func(f *footage) error { return s.sendLive(f, seqZero.Add(gap+2*media.PartTime)) })(f))
+	if off := s.feed.Dates.FilmedAt(0).Sub(media.InstantOf(seqZero)); off != 0 {
+		t.Errorf("it is misdated by %v", off)
+	}
+}
+
 func TestBugASourceCatchesUpWithTheTimeThatItTookToOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := transcoder{fps: frameRate, ladder: oneRung}.newFeeder(input{}, io.Discard, time.NewTimer(startTime))

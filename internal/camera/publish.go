@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -98,20 +99,21 @@ func roomFor(ctx context.Context, client *ingest.Client, v *venue.Venue) (time.D
 }
 
 func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration, s *spool) error {
-	length, indexed, err := probe(ctx, c.File)
+	said, err := probe(ctx, c.File)
 	if err != nil {
 		return err
 	}
+	length, indexed := said.length, said.indexed
 	tooLong := fmt.Errorf("it is longer than %v, which is all that replays_mb has room for", longest)
 	if indexed && length > longest {
 		return tooLong
 	}
 	var damage string
-	rate, in := fps(v.FrameRate), input{indexed: indexed, decode: func(ctx context.Context, d *decode.Decoder) error {
+	rate, in := fps(v.FrameRate), input{indexed: indexed, span: &said.span, decode: func(ctx context.Context, d *decode.Decoder) error {
 		defer func() { damage = d.Damage }()
 		return fileInput(c.File, false).decode(ctx, d)
 	}}
-	t := transcoder{fps: rate, ladder: v.Ladder, sound: c.Sound, preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
+	t := transcoder{fps: rate, ladder: v.Ladder, sound: said.choose(c.Sound), preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
 	err = t.run(ctx, in, func(stream io.Reader) error {
 		return cut(stream, rate, func(f *footage) error {
 			part, err := f.take(media.Position(len(s.parts)))
@@ -128,7 +130,7 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 		return tooLong
 	case len(s.parts) == 0:
 		return cmp.Or(err, errors.New("it has no picture"))
-	case err == nil && damage != "" && s.length() < length-time.Second: // a whole file's sound too may outlast its picture
+	case err == nil && damage != "" && s.length() < length-time.Second:
 		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, damage)
 	}
 	return err
@@ -137,33 +139,58 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 // What ffmpeg logs of a file that it opens.
 var (
 	durationWords = regexp.MustCompile(`Duration: (\d+):(\d+):([\d.]+)`)
+	startWords    = regexp.MustCompile(`Duration: .*, start: (-?[\d.]+)`)
+	soundWords    = regexp.MustCompile(`Stream #.*: Audio: (?:.* (\d+) channels,)?`)
 	pictureWords  = regexp.MustCompile(`Stream #.*: Video: `)
 	// The stamps of these formats may jump, and players go on regardless.
 	streamWords = regexp.MustCompile(`Input #0, (mpegts|mpeg|flv|live_flv|ogg),`)
 )
 
-// probe finds a file's length, which is zero if it does not say, and whether it is indexed as package timeline means that.
-func probe(ctx context.Context, file string) (length time.Duration, indexed bool, _ error) {
-	indexed, hasPicture, opened := true, false, false
+// container is what a file says of itself.
+type container struct {
+	span
+	indexed bool // as package timeline means that
+	// unordered has, for each track of sound, its number of channels if nothing tells which is which, and else 0.
+	unordered []int
+}
+
+func probe(ctx context.Context, file string) (container, error) {
+	said, hasPicture, opened := container{indexed: true}, false, false
 	p, err := ffmpeg.Start(ctx, []string{"-i", "file:" + file}, func(line string) {
 		if m := durationWords.FindStringSubmatch(line); m != nil {
-			length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
+			said.length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
+		}
+		if m := startWords.FindStringSubmatch(line); m != nil {
+			said.start, _ = time.ParseDuration(m[1] + "s")
+		}
+		if m := soundWords.FindStringSubmatch(line); m != nil {
+			channels, _ := strconv.Atoi(m[1])
+			said.unordered = append(said.unordered, channels)
 		}
 		opened = opened || strings.Contains(line, "Input #0")
-		indexed = indexed && !streamWords.MatchString(line)
+		said.indexed = said.indexed && !streamWords.MatchString(line)
 		hasPicture = hasPicture || pictureWords.MatchString(line) && !strings.Contains(line, "(attached pic)")
 	})
 	if err != nil {
-		return 0, false, err
+		return said, err
 	}
 	defer p.Close()
 	switch err := p.Wait(); { // which it always fails, since it has no output
 	case !opened:
-		return 0, false, err
-	case !hasPicture && indexed:
-		return 0, false, errors.New("it has no picture")
+		return said, err
+	case !hasPicture && said.indexed:
+		return said, errors.New("it has no picture")
 	}
-	return length, indexed, nil
+	return said, nil
+}
+
+// choose takes the first two channels of sound that ffmpeg could not mix down. A broadcast master has its programme there.
+func (c container) choose(sound decode.Choice) decode.Choice {
+	if track := max(0, sound.Track-1); sound.Channels == nil && track < len(c.unordered) && c.unordered[track] > 2 {
+		slog.Warn("nothing tells which channel of the sound is which, so the first two are taken", "channels", c.unordered[track])
+		sound.Channels = []int{1, 2}
+	}
+	return sound
 }
 
 // poster is nil if it cannot be made.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"image/jpeg"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,20 +69,54 @@ func TestAnyClipIsPublishedWholeWithAPoster(t *testing.T) {
 	}
 }
 
+func TestBugAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
+	r := publishing(t)
+	const still, slides = " -f lavfi -i testsrc2=64x36:r=1:d=1 ", " -f lavfi -i testsrc2=64x36:r=1/5 "
+	for name, c := range map[string]struct {
+		args           string
+		seconds, beeps int
+	}{
+		"slides.mp4": {slides + beeps + "-t 15", 15, 7},
+		"silent.mkv": {slides + "-t 10", 10, 0},
+		"still.mp4":  {still + beeps + "-t 70", 70, 35},
+		"still.ts":   {" -f lavfi -i testsrc2=64x36:d=1 " + beeps + "-t 8", 8, 4},
+		"late.mkv":   {"-itsoffset 2" + flashes + beeps + "-t 8 -fps_mode vfr", 8, 4},
+		"late.ts":    {"-itsoffset 2" + flashes + beeps + "-t 8 -fps_mode vfr", 8, 4},
+		"ten.mkv":    {flashes + strings.Replace(beeps, "':s=", strings.Repeat("|0", 9)+"':s=", 1) + "-t 4 -c:a pcm_s16le", 4, 2},
+		"offset.mkv": {flashes + beeps + "-t 4 -output_ts_offset 9", 4, 2},
+	} {
+		file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
+		rig.Must(t, err)
+		s, clip := &spool{file: file}, Clip{File: fileOf(t, filepath.Ext(name)[1:], c.args+x264), Progress: unheeded}
+		rig.Must(t, clip.encode(t.Context(), r.Venue, time.Hour, s))
+		video, err := os.ReadFile(file.Name())
+		rig.Must(t, errors.Join(err, file.Close()))
+		seen, heard := movie(slices.Concat(s.inits[0], video)).flashesAndBeeps(t)
+		inStep := !strings.HasPrefix(name, "late") || len(seen) == 3 && len(heard) == 4 && math.Abs(seen[0]-heard[1]) < 0.045
+		if s.length() != time.Duration(c.seconds)*time.Second || len(heard) != c.beeps || !inStep {
+			t.Errorf("%s lasts %v, with flashes at %.2f and beeps at %.2f", name, s.length(), seen, heard)
+		}
+	}
+}
+
 func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 	r := publishing(t)
 	client, good, text := r.Client(node.OperatorFolder), fileOf(t, "mp4", flashes+x264+"-t 1"), filepath.Join(t.TempDir(), "notes.mp4")
 	rig.Must(t, os.WriteFile(text, []byte("notes"), 0o600))
 	_, err := Clip{File: good, Name: "first", Progress: unheeded}.Publish(t.Context(), client, r.Venue)
 	rig.Must(t, err)
-	half := fileOf(t, "mp4", flashes+beeps+x264+"-t 10 -movflags faststart")
-	info, err := os.Stat(half)
-	rig.Must(t, errors.Join(err, os.Truncate(half, info.Size()/2)))
+	half := func(suffix, args string) string {
+		file := fileOf(t, suffix, flashes+beeps+x264+"-t 10 "+args)
+		info, err := os.Stat(file)
+		rig.Must(t, errors.Join(err, os.Truncate(file, info.Size()/2)))
+		return file
+	}
 	small := *r.Venue
 	small.ReplaysMB = 1
 	for _, c := range []struct{ file, name, title, words string }{
 		{text, "a", "", "Invalid data"},
-		{half, "a", "", "is damaged"},
+		{half("mp4", "-movflags faststart"), "a", "", "is damaged"},
+		{half("flv", "-c:a aac"), "a", "", "is damaged"},
 		{fileOf(t, "wav", beeps+"-t 1"), "a", "", "no picture"},
 		{fileOf(t, "mp4", flashes+x264+"-t 15"), "a", "", "longer than 14s"},
 		{fileOf(t, "ts", flashes+x264+"-t 15"), "a", "", "longer than 14s"},

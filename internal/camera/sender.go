@@ -22,8 +22,9 @@ type sender struct {
 	dater dater
 	queue chan parcel
 	done  chan struct{}
-	began time.Time // the earliest at which the first picture of those parts can have been filmed
-	last  parcel    // the newest that was posted
+	began time.Time     // the earliest at which the first picture of those parts can have been filmed
+	last  parcel        // the newest that was posted
+	ahead time.Duration // see outages.later
 }
 
 // parcel is a segment up to its newest part.
@@ -106,8 +107,9 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 }
 
 // sendLive is send for a source whose newest picture had been filmed by a given time. The part may be older, having waited for its sound.
+// What has come meanwhile tells by how much, with each outage at its true length and not its filler's.
 func (s *sender) sendLive(f *footage, filmed time.Time) error {
-	return s.send(f, filmed.Add(-f.timeOf(f.held()-f.partFrames())))
+	return s.send(f, filmed.Add(-max(0, f.timeOf(f.held()-f.partFrames())+s.ahead)))
 }
 
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.

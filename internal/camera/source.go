@@ -12,12 +12,16 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/push"
+	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
 // Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.
@@ -31,6 +35,27 @@ type input struct {
 	live    bool // it sends at its own pace
 	decode  func(context.Context, *decode.Decoder) error
 	indexed bool // see timeline.Timeline
+	// span, unless it is nil, is that of a clip of which nothing may be left out at either end.
+	span *span
+}
+
+// span is the stamp at which a file says that it starts, and its length, or zero.
+type span struct{ start, length time.Duration }
+
+// lead is for how long the file has run at its first picture. A stream's start may be another programme's.
+func (s span) lead(first time.Duration, indexed bool) time.Duration {
+	if lead := first - s.start; lead > media.PartTime/2 && (indexed || lead <= timeline.MaxSkew) {
+		return lead
+	}
+	return 0
+}
+
+// end is the stamp at which the file ends. Some formats count the length from stamp 0, and others from the start.
+func (s span) end(lastPicture time.Duration) time.Duration {
+	if s.length > lastPicture {
+		return min(s.length, s.start+s.length)
+	}
+	return s.start + s.length
 }
 
 // A take waits for a source to come, and gives it to read.
@@ -80,7 +105,14 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	case err != nil:
 		return input{}, errors.New("the source is not a well-formed URL")
 	case slices.Contains([]string{"rtsp", "rtsps"}, u.Scheme):
-		return rtspInput("-rtsp_transport", "tcp", "-i", source), nil
+		return input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
+			return rtsp.Pull(ctx, u, func(local string) error {
+				if err := rtspInput("-rtsp_transport", "tcp", "-i", local).decode(ctx, d); err != nil {
+					return errors.New(redact(err, local))
+				}
+				return nil
+			})
+		}}, nil
 	case slices.Contains([]string{"srt", "rtmp", "rtmps", "udp", "rist"}, u.Scheme):
 		return streamInput(true, "-i", source), nil
 	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):

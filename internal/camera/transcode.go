@@ -92,6 +92,7 @@ type feeder struct {
 	converter decode.Converter
 	out       matroska
 	watchdog  *time.Timer
+	span      *span
 
 	shown           decode.Frame // the picture of the last frame
 	field           decode.Field // of the last picture
@@ -105,7 +106,7 @@ type feeder struct {
 func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer) *feeder {
 	size := topSize(t.ladder)
 	f := &feeder{
-		transcoder: t, watchdog: watchdog, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
+		transcoder: t, watchdog: watchdog, span: in.span, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
 		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
 		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Unpaced: t.frames > 0},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
@@ -123,7 +124,7 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 			err = f.hear(sound)
 		case picture, more := <-f.decoder.Pictures:
 			if f.hearTheRest(); !more {
-				return cmp.Or(<-decoded, f.fillPart())
+				return cmp.Or(<-decoded, f.holdLast(ctx), f.fillPart())
 			}
 			err = f.see(ctx, picture)
 		}
@@ -189,6 +190,21 @@ func (f *feeder) framesToFill(unit time.Duration) int {
 	return (frames - f.out.frames%frames) % frames
 }
 
+// holdLast shows a clip's last picture for as long as the sound lasts, or a whole and indexed file says that it does.
+func (f *feeder) holdLast(ctx context.Context) (err error) {
+	if f.span == nil {
+		return nil
+	}
+	until := f.shown.Stamp
+	if f.timeline.Indexed && f.decoder.Damage == "" {
+		until = f.span.end(f.shown.Stamp)
+	}
+	for err == nil && f.out.frames < f.frames && f.timeline.Hold(until) {
+		err = f.show(ctx)
+	}
+	return err
+}
+
 // fillPart completes a recording's last part, whose pictures would otherwise be lost.
 func (f *feeder) fillPart() error {
 	if f.timeline.Live {
@@ -208,6 +224,10 @@ func (f *feeder) fill(frames int) (err error) {
 func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing
+	first := f.out.frames == 0
+	if first && f.span != nil {
+		f.timeline.Lead = f.span.lead(picture.Stamp, f.timeline.Indexed)
+	}
 	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)
 	}
@@ -216,8 +236,10 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 			f.log.Info("the camera's time stamps jumped, and the feed goes on by the clock", "by", placing.Jump)
 		})
 	}
-	if err := f.repeat(ctx, placing); err != nil {
-		return err
+	if !first {
+		if err := f.repeat(ctx, placing); err != nil {
+			return err
+		}
 	}
 	if !placing.Shown {
 		f.decoder.Recycle(picture.Bytes)
@@ -229,10 +251,11 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	if err := f.converter.Convert(ctx, picture); err != nil {
 		return err
 	}
-	if f.out.frames > 0 {
-		f.decoder.Recycle(f.shown.Bytes)
+	last := f.shown
+	if f.shown = picture; first {
+		return cmp.Or(f.repeat(ctx, placing), f.show(ctx))
 	}
-	f.shown = picture
+	f.decoder.Recycle(last.Bytes)
 	return f.show(ctx)
 }
 

@@ -56,7 +56,7 @@ type Decoder struct {
 	Pictures, Sound chan Frame
 	// Choice may be set before the first use.
 	Choice Choice
-	// Damage is what ffmpeg complained of, once Input has returned.
+	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
 	heard  atomic.Bool
@@ -97,7 +97,10 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	if !tracks.Splits(start) {
 		return d.whole(ctx, []string{"-i", ffmpeg.In}, in)
 	}
-	return tracks.Split(in, d.Choice.Track, d.opener(ctx))
+	if err = tracks.Split(in, d.Choice.Track, d.opener(ctx)); errors.Is(err, io.ErrUnexpectedEOF) {
+		d.Damage, err = "it stops in the middle of a packet", nil
+	}
+	return err
 }
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.

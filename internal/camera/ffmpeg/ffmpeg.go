@@ -34,8 +34,9 @@ const (
 	MaxPipeBytes = 1 << 20
 )
 
-// complaint matches a line of the log that tells of an error, without the address of whatever logged it.
-var complaint = regexp.MustCompile(`\[(?:error|fatal|panic)\] (.+)`)
+// complaint matches a line of the log that tells of an error, without the address of whatever logged it. An error that comes in the
+// middle of another thread's line has no level, so those of a file that is cut short are known by their words too.
+var complaint = regexp.MustCompile(`\[(?:error|fatal|panic)\] (.+)|(File ended prematurely|partial file)`)
 
 // Process is a running ffmpeg. Close it when its outputs have been read.
 type Process struct {
@@ -99,8 +100,8 @@ func readLog(stderr io.Reader, log func(string)) (complaints []string) {
 		if log != nil {
 			log(line)
 		}
-		if m := complaint.FindStringSubmatch(line); m != nil && !slices.Contains(complaints, m[1]) {
-			complaints = append(complaints[max(0, len(complaints)+1-maxComplaints):], m[1])
+		if m := complaint.FindStringSubmatch(line); m != nil && !slices.Contains(complaints, m[1]+m[2]) {
+			complaints = append(complaints[max(0, len(complaints)+1-maxComplaints):], m[1]+m[2])
 		}
 	}
 }

@@ -14,11 +14,12 @@ import (
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/message"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// greetRTSP needs only the first line, such as OPTIONS rtsp://host/KEY RTSP/1.0. All bytes then pass as they are.
+// greetRTSP needs only the first line, such as OPTIONS rtsp://host/KEY RTSP/1.0.
 func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 	in := bufio.NewReader(camera)
 	line, err := in.ReadString('\n')
@@ -37,8 +38,7 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 		}
 		defer ffmpeg.Close()
 		go func() { _, _ = io.Copy(camera, ffmpeg) }()
-		_, err = io.Copy(ffmpeg, io.MultiReader(strings.NewReader(line), in))
-		return err
+		return rtsp.Pass(ffmpeg, io.MultiReader(strings.NewReader(line), in))
 	}, err
 }
 

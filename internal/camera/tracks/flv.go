@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -40,7 +41,9 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 	var parameters string
 	for tag := []byte(nil); ; {
 		head, err := in.Peek(tagHeaderBytes)
-		if err != nil {
+		if len(head) > 0 && errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		} else if err != nil {
 			return err
 		}
 		size := int(binary.BigEndian.Uint32(head) & 0xffffff)

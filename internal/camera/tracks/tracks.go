@@ -45,7 +45,7 @@ func Splits(start []byte) bool { return isFLV(start) || isTS(start) }
 func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
 
 // Split reads a stream to its end, and closes every track that it has opened. It takes the programme's sound that has a number,
-// counted from 1, or with 0 the first.
+// counted from 1, or with 0 the first. If the stream ends within a packet, the error is io.ErrUnexpectedEOF.
 func Split(stream io.Reader, sound int, open Open) error {
 	out := &outputs{open: open, sound: sound}
 	return out.finish(split(stream, out))
@@ -57,6 +57,9 @@ func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open) (err er
 	for err == nil && ctx.Err() == nil {
 		if _, err = file.Seek(0, io.SeekStart); err == nil {
 			err = split(file, out)
+		}
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			err = nil
 		}
 		if err == nil && out.tracks[Picture] == nil {
 			err = errors.New("the file has no picture in a known codec")
@@ -71,7 +74,7 @@ func split(stream io.Reader, out *outputs) error {
 	if start, _ := in.Peek(flvHeaderBytes); isFLV(start) {
 		format = splitFLV
 	}
-	if err := format(in, out); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := format(in, out); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
@@ -111,7 +114,13 @@ func (o *outputs) end(k Kind) error {
 }
 
 // finish ends the sound first, so that the last pictures have theirs.
-func (o *outputs) finish(err error) error { return cmp.Or(err, o.end(Sound), o.end(Picture)) }
+func (o *outputs) finish(err error) error {
+	ended := cmp.Or(o.end(Sound), o.end(Picture))
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return cmp.Or(ended, err)
+	}
+	return cmp.Or(err, ended)
+}
 
 // flushing passes on what the outputs hold before it waits for more of the stream.
 type flushing struct {

@@ -40,7 +40,7 @@ func (t *Timeline) matchFirst(c chunk) (run, verdict) {
 func (t *Timeline) matchUnbroken(c chunk) run {
 	s := &t.sound
 	r := t.lastRun()
-	if r.from > s.end()-usualSkew {
+	if r.from > s.end()-usualSkew || s.alone && r.number == s.run {
 		return run{number: s.run, offset: s.offset}
 	}
 	if !t.credible(c, r, usualSkew) || t.leadsAsBefore(r) { // one track has jumped alone
@@ -80,7 +80,11 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 			patience = MaxSkew
 		}
 	case back && !picturesJumped:
-		patience = hiccup
+		if patience = hiccup; t.onlyStampsMoved(step) {
+			r.offset, r.alone = s.offset-step, true
+		}
+	case !picturesJumped && t.onlyStampsMoved(step):
+		return run{number: s.run, offset: s.offset - step, alone: true}, matched
 	default:
 		return r, matched
 	}
@@ -88,6 +92,22 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 		return run{}, undecided
 	}
 	return r, matched
+}
+
+// onlyStampsMoved tells whether a live source's sound has kept its pace over a step, so that none was lost or repeated. By its stamps, all
+// of it since is then earlier or later by that step than the promptest before it.
+func (t *Timeline) onlyStampsMoved(step time.Duration) bool {
+	s := &t.sound
+	if !t.Live || step.Abs() <= maxJitter || s.end() < 2*burstTime {
+		return false
+	}
+	zero := s.queue[0].zero(s.offset)
+	for _, c := range s.queue {
+		if c.zero(s.offset).Before(zero) {
+			zero = c.zero(s.offset)
+		}
+	}
+	return (s.prompts[0].zero.Sub(zero) - step).Abs() < step.Abs()/2
 }
 
 // nearest finds, from a number on, the run that puts a chunk nearest to some time, and not long after the run's own end.

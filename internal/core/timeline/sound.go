@@ -29,8 +29,10 @@ const (
 	maxJitter = 100 * time.Millisecond
 	// memory is over how many frames steps and jitter are averaged, as in RTP, and how many times slower than time a trail is forgotten.
 	memory = 16
-	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute.
-	maxQueued = 60 * SampleRate * SampleBytes
+	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute. An unpaced recording may have an hour, since a
+	// decoder gives up a lone picture only at the file's end.
+	maxQueued        = 60 * SampleRate * SampleBytes
+	maxQueuedUnpaced = 60 * maxQueued
 )
 
 // chunk is some sound, as the decoder gave it.
@@ -43,6 +45,11 @@ type chunk struct {
 
 func (c chunk) length() time.Duration { return lengthOf(int64(len(c.samples) / SampleBytes)) }
 
+// zero is when the feed's time 0 was, if the chunk has some offset and had no delay.
+func (c chunk) zero(offset time.Duration) time.Time {
+	return c.arrived.Add(-c.stamp - offset - c.length())
+}
+
 type sound struct {
 	queue  []chunk // waits for the pictures to reach it
 	queued int     // its bytes
@@ -54,11 +61,14 @@ type sound struct {
 	last   chunk         // has no samples if there was none
 	offset time.Duration // from its stamp to the feed's time
 	run    int           // the number of the run that it has reached
+	alone  bool          // see run
 
 	jitter time.Duration // the mean overlap of chunks. Loss leaves gaps, and only unsteady stamps leave overlaps too
 	trail  time.Duration // how far it has lately come behind its pictures
 	lead   time.Duration // by how much it comes before them, in the mean
 	lost   time.Duration // how much has been dropped since any was kept
+
+	prompts prompts
 }
 
 // end is the feed's time at which the last chunk ended, by its stamp.
@@ -91,7 +101,7 @@ func (t *Timeline) Sound(stamp time.Duration, samples []byte, arrived time.Time)
 		return
 	}
 	s.queue, s.queued, s.heard = append(s.queue, chunk{stamp, samples, arrived, t.timeOf(t.frames)}), s.queued+len(samples), true
-	for s.queued > maxQueued {
+	for s.queued > maxQueued && !t.Unpaced || s.queued > maxQueuedUnpaced {
 		s.pop()
 	}
 }
@@ -172,6 +182,8 @@ func (s *sound) place(c chunk, r run) {
 	}
 	s.lead += (at - c.beside - s.lead) / memory
 	s.trail = min(max(0, c.beside-at, s.trail-c.length()/memory), MaxSkew)
+	s.prompts.remember(prompt{at, c.zero(r.offset)})
+	s.alone = r.alone || s.alone && r.number == s.run
 	s.last, s.offset, s.run = c, r.offset, r.number
 }
 

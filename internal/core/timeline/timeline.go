@@ -47,6 +47,8 @@ type Timeline struct {
 	Indexed bool
 	// Unpaced says that a recording is read as fast as can be. Waiting for sound then costs nobody any time.
 	Unpaced bool
+	// Lead is for how long a recording has run when its first picture is due. That picture then stands for the time before it too.
+	Lead time.Duration
 
 	runs   []run // the oldest first; empty until the first picture
 	frames int   // how many of the feed's frames have a picture
@@ -60,7 +62,7 @@ type Timeline struct {
 	stuck   time.Duration // how much of the picture has come since the stamps last moved
 	resumed int           // how many more pictures may have been held back over a pause
 	began   time.Time     // when the first picture arrived
-	prompts []prompt      // of the feed's last clockMemory, those that no later one beats: the promptest first
+	prompts prompts
 
 	sound sound
 }
@@ -71,6 +73,7 @@ type run struct {
 	from      time.Duration // the feed's time of its first picture
 	offset    time.Duration // from a stamp to the feed's time
 	soundLead time.Duration // as it was just before
+	alone     bool          // the offset is the sound's own, since the clock has shown that only its stamps moved
 }
 
 // prompt tells when the feed's time 0 was, if the picture at some time of the feed had no delay.
@@ -90,13 +93,13 @@ type Placing struct {
 // Picture takes in the source's next picture.
 func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	if len(t.runs) == 0 {
-		t.runs, t.began, t.usual = []run{{offset: -stamp}}, arrived, t.timeOf(1)
+		t.runs, t.began, t.usual = []run{{offset: t.Lead - stamp}}, arrived, t.timeOf(1)
 	} else {
 		p.Jump = t.follow(stamp, arrived)
 	}
 	t.stamp, t.arrived = stamp, arrived
 	at := t.newest()
-	t.remember(prompt{at, arrived.Add(-at)})
+	t.prompts.remember(prompt{at, arrived.Add(-at)})
 
 	// A picture gets the nearest frame. The margins keep a source at 29.97 from wavering between two.
 	frame := t.timeOf(1)
@@ -109,6 +112,20 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 		t.frames++
 	}
 	return p
+}
+
+// Hold gives a recording's last picture one more frame, unless both its sound and some stamp are about to be reached.
+// Encoders pad sound, so what is left under maxJitter does not count.
+func (t *Timeline) Hold(until time.Duration) bool {
+	if len(t.runs) == 0 {
+		return false
+	}
+	soundEnd := lengthOf(t.sound.placed() + int64(t.sound.queued/SampleBytes))
+	holds := max(soundEnd, t.newest()+max(0, until-t.stamp)) > t.timeOf(t.frames)+maxJitter
+	if holds {
+		t.frames++
+	}
+	return holds
 }
 
 // follow judges the step to a picture's stamp, and starts a new run if that has jumped.
@@ -139,7 +156,7 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 		}
 	}
 	from := t.newest() + passed
-	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp, t.sound.lead})
+	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp, t.sound.lead, false})
 	return step - passed
 }
 
@@ -167,8 +184,11 @@ func (t *Timeline) pause(from, to time.Time) time.Duration {
 	return 0
 }
 
-func (t *Timeline) remember(p prompt) {
-	t.prompts = append(slices.DeleteFunc(t.prompts, func(old prompt) bool {
+// prompts has, of the feed's last clockMemory, those that no later one beats: the promptest first.
+type prompts []prompt
+
+func (ps *prompts) remember(p prompt) {
+	*ps = append(slices.DeleteFunc(*ps, func(old prompt) bool {
 		return !old.zero.Before(p.zero) || p.at-old.at > clockMemory
 	}), p)
 }

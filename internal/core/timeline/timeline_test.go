@@ -254,6 +254,18 @@ func TestBugSoundStaysInStepThoughItsStampsJumpSecondsAfterThePictures(t *testin
 	}
 }
 
+func TestBugASmallStepOfOnlyTheSoundsStampsLeavesItInStep(t *testing.T) {
+	for _, by := range []time.Duration{-900 * ms, -500 * ms, -150 * ms, 150 * ms, 200 * ms, 500 * ms, 900 * ms} {
+		t.Run(fmt.Sprint(by), func(t *testing.T) {
+			t.Parallel()
+			c := source{sound: track{jumps: []jump{{10 * s, by}}}}
+			c.play(t).want(t, ms, 100*ms)
+			c.picture.jumps = []jump{{15 * s, by}}
+			c.play(t).want(t, ms, 100*ms)
+		})
+	}
+}
+
 // To the clock that too is a jump of the pictures alone.
 func TestSoundStaysInStepThoughTheSenderDropsPicturesToCatchUp(t *testing.T) {
 	for _, by := range []time.Duration{300 * ms, 500 * ms, 900 * ms} {
