@@ -53,6 +53,7 @@ type gathered struct {
 // draft is the plan under way.
 type draft struct {
 	plan      plan.Plan
+	reports   []plan.Report
 	venue     *topology.Topology
 	parts     func() parts.Parts // ready by the time that the commit is
 	taken     int
@@ -198,7 +199,7 @@ func (l *leader) solve(id plan.ID) {
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, problem.Reports, problem.Links, l.reign.Last())
 	p.Senders = problem.Senders
-	l.draft = draft{plan: p, venue: venue, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
+	l.draft = draft{plan: p, reports: problem.Reports, venue: venue, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
 		divided := parts.Divide(p, problem.Reports)
 		divided.Estimates = problem.Estimates
 		return divided
@@ -250,7 +251,7 @@ func (l *leader) send(born, dated time.Duration) {
 	l.slot, l.plan, l.deserted = slot, d.plan, l.placer.Deserted()
 	l.mu.Unlock()
 
-	l.metrics.observe(slot, d.plan)
+	l.metrics.observe(slot, d.plan, d.reports)
 	l.sent++
 	whole := l.sent%record.WholePlanEvery == 1 && l.node.Records != nil
 	l.postcommit.Go(func() {

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -65,6 +67,11 @@ func Stalled(r plan.Report) bool {
 	return r.Phase == plan.Playing && r.WaitedMs >= int(plan.Slot.Milliseconds())*9/10
 }
 
+// LacksRoom tells whether a viewer has no grant for want of capacity, and not because it has yet to find its link's sender.
+func LacksRoom(r plan.Report, g plan.Grant) bool {
+	return g.Waiting && (!r.Arriving || slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return p.State == plan.Up }))
+}
+
 func (m metrics) setLeading(leading bool) {
 	if leading {
 		m.leading.Set(1)
@@ -75,10 +82,11 @@ func (m metrics) setLeading(leading bool) {
 	m.waiting.Set(0)
 }
 
-func (m metrics) observe(slot Slot, p plan.Plan) {
+// observe is given the report of each grant.
+func (m metrics) observe(slot Slot, p plan.Plan, reports []plan.Report) {
 	waiting := 0
-	for _, g := range p.Grants {
-		if g.Waiting {
+	for i := range p.Grants {
+		if p.Grants[i].Waiting && LacksRoom(reports[i], p.Grants[i]) {
 			waiting++
 		}
 	}

@@ -36,7 +36,9 @@ type Snapshot struct {
 	Reports []plan.Report
 	// CutOff counts the viewers that were watching when they lost their last link. They have no report.
 	CutOff int
-	Plan   plan.Plan
+	// CutOffFrom counts those that this controller knows of, by each link that they were using.
+	CutOffFrom map[plan.LinkID]int
+	Plan       plan.Plan
 	// Planned says that most of the links that it hears are getting plans, from whomever.
 	Planned bool
 	// Deaf is as in its own Replica.
@@ -107,6 +109,7 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	}
 	s.Edges = c.edges(now, phonesSince, state.DrainedEdges)
 	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
+	s.CutOffFrom = c.intake.CutOffFrom()
 	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
 	heardOf := 0
 	for _, l := range c.intake.Links() {

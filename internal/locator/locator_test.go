@@ -232,3 +232,18 @@ func TestHostapdPlacesAPhoneByEventsAndByLists(t *testing.T) {
 	local.station.Store(time.Now())
 	edge.Await("10.0.0.1", "L0")
 }
+
+func TestBugAPacketIsDatedByItsArrivalAndNotByItsReading(t *testing.T) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	rig.Must(t, err)
+	defer conn.Close()
+	stampArrivals(conn)
+	time.Sleep(100 * time.Millisecond) // the kernel turns its stamps on a moment later
+	_, err = conn.WriteTo([]byte("x"), conn.LocalAddr())
+	rig.Must(t, err)
+	time.Sleep(100 * time.Millisecond)
+	woke := time.Now()
+	if _, _, arrived, err := receive(conn, make([]byte, 9)); err != nil || !arrived.Before(woke) {
+		t.Errorf("it is dated %v after the reader woke (%v)", arrived.Sub(woke), err)
+	}
+}

@@ -28,15 +28,16 @@ import (
 func (s *source) serveRadius(ctx context.Context, conn *net.UDPConn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetReadBuffer(4 << 20) // access points repeat what is dropped
+	stampArrivals(conn)
 	var secret []byte
 	rereads, buffer := rate.Sometimes{Interval: time.Second}, make([]byte, radius.MaxPacketLength)
 	for ctx.Err() == nil {
-		n, from, err := conn.ReadFromUDP(buffer)
+		n, from, arrived, err := receive(conn, buffer)
 		if err != nil {
 			continue
 		}
 		rereads.Do(func() { secret, _ = os.ReadFile(filepath.Join(filepath.Dir(s.node.DataDir), node.RadiusSecretFile)) }) // with none, no packet is authentic
-		if response, err := s.account(buffer[:n], bytes.TrimSpace(secret)); err != nil {
+		if response, err := s.account(arrived, buffer[:n], bytes.TrimSpace(secret)); err != nil {
 			s.fail(fmt.Errorf("from %v: %w", from.IP, err))
 		} else {
 			_, _ = conn.WriteToUDP(response, from)
@@ -44,7 +45,7 @@ func (s *source) serveRadius(ctx context.Context, conn *net.UDPConn) {
 	}
 }
 
-func (s *source) account(request, secret []byte) ([]byte, error) {
+func (s *source) account(arrived time.Time, request, secret []byte) ([]byte, error) {
 	p, err := radius.Parse(request, secret)
 	switch {
 	case err != nil:
@@ -54,7 +55,7 @@ func (s *source) account(request, secret []byte) ([]byte, error) {
 	case !radius.IsAuthenticRequest(request, secret):
 		return nil, errors.New("the secret is not the one in " + node.RadiusSecretFile)
 	}
-	if e, ok := s.eventOf(time.Now(), p); ok {
+	if e, ok := s.eventOf(arrived, p); ok {
 		s.mu.Lock()
 		station := s.sessions.date(e)
 		s.mu.Unlock()

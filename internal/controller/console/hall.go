@@ -1,6 +1,7 @@
 package console
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 const leastWitnesses = 3
 
 // dependents counts, for each link that is draining, the viewers that it would take video from if it stopped: those that reach
-// it, and to which the plan has not given all that they need on links in service.
+// it, and to which the plan has not given all that they need on links in service. One that is cut off may be about to return.
 func (s snapshot) dependents() map[plan.LinkID]int {
 	draining, inService := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
 	for _, l := range s.Links {
@@ -24,6 +25,7 @@ func (s snapshot) dependents() map[plan.LinkID]int {
 		return len(grant.Split) > 0 && !slices.ContainsFunc(grant.Split, func(share plan.Share) bool { return !inService[share.Link] })
 	}
 	counts := map[plan.LinkID]int{}
+	maps.Copy(counts, s.CutOffFrom)
 	for _, r := range s.Reports {
 		for _, p := range r.Paths {
 			if draining[p.Link] && (p.State == plan.Up || p.State == plan.Elsewhere) && !moved(r.Viewer) {

@@ -85,6 +85,7 @@ func (s snapshot) viewers() operator.Viewers {
 			all.Unlocated++
 		}
 		grant, _ := s.Plan.Grant(r.Viewer)
+		grant.Waiting = controller.LacksRoom(r, grant)
 		waits := grant.Waiting && !plays(r)
 		if starved := waits || controller.Stalled(r); starved && len(all.WithoutVideo) < listedViewers {
 			all.WithoutVideo = append(all.WithoutVideo, fmt.Sprint(r.Viewer))

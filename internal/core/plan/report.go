@@ -14,10 +14,12 @@ const (
 
 // Report is what a viewer tells the controller every slot.
 type Report struct {
-	Viewer  ViewerID
-	Phase   Phase
-	MaxRung Rung // the most that its screen wants
-	Speed   Speed
+	Viewer ViewerID
+	Phase  Phase
+	// Arriving says that it has only just named one of its links, and may not have found that link's sender yet. The controller fills it in.
+	Arriving bool
+	MaxRung  Rung // the most that its screen wants
+	Speed    Speed
 	// Held is the rung of the grant in hand, and 0 if there is none or it has expired.
 	Held     Rung
 	BufferMs int

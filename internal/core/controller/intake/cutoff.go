@@ -28,6 +28,7 @@ const (
 type absence struct {
 	via   route // brought its last report
 	since time.Duration
+	links []plan.LinkID // that it was using
 	// unreachableAt is when that link last seemed out of phones' reach.
 	unreachableAt time.Duration
 	// died says that the link has been dead since. If not, the fault lies between it and the phone, and only other phones'
@@ -37,6 +38,26 @@ type absence struct {
 
 // CutOff counts the viewers that were watching when they lost their last link, as of the last Sweep.
 func (in *Intake) CutOff() int { return len(in.cutOff) }
+
+// CutOffFrom counts them by each link that they were using.
+func (in *Intake) CutOffFrom() map[plan.LinkID]int {
+	counts := map[plan.LinkID]int{}
+	for _, a := range in.cutOff {
+		for _, link := range a.links {
+			counts[link]++
+		}
+	}
+	return counts
+}
+
+func (e *entry) linksInUse() (links []plan.LinkID) {
+	for _, p := range e.report.Paths {
+		if p.State == plan.Up || p.State == plan.Elsewhere {
+			links = append(links, p.Link)
+		}
+	}
+	return links
+}
 
 // hasLeft judges a viewer whose report has expired.
 func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
@@ -69,7 +90,7 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 	for _, e := range expired {
 		if via := in.word(e.via); byLink[e.via.link] < Quota(via.Serves) && !in.hasLeft(now, e) {
 			byLink[e.via.link]++
-			in.cutOff[e.viewer] = &absence{via: e.via, since: now, unreachableAt: now, died: !via.Alive(now)}
+			in.cutOff[e.viewer] = &absence{via: e.via, since: now, links: e.linksInUse(), unreachableAt: now, died: !via.Alive(now)}
 		}
 	}
 }

@@ -82,3 +82,24 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAFanWhoIsCutOffStillCountsForItsLinks(t *testing.T) {
+	e := newEvening()
+	if e.pass(5*time.Second, 2); e.CutOffFrom()[0] != 1 || e.CutOffFrom()[1] != 1 || e.CutOffFrom()[2] != 0 {
+		t.Errorf("it is cut off from %v", e.CutOffFrom())
+	}
+}
+
+func TestAFanIsArrivingForAWhileAfterItNamesALink(t *testing.T) {
+	e := newEvening()
+	for _, want := range []bool{true, false} {
+		e.pass(arrivalTime/2, 0, 1)
+		if e.report(7, plan.Playing); e.Reports(e.now)[0].Arriving != want {
+			t.Errorf("at %v it is arriving: %v", e.now, !want)
+		}
+	}
+	roamed := plan.Report{Viewer: 7, Phase: plan.Playing, Paths: []plan.Path{{Link: 2}}, Seal: plan.Seal{DateMs: e.now.Milliseconds()}}
+	if e.take(e.now, Link{Contact: Contact{Sent: e.now}}, []plan.Report{roamed}); !e.Reports(e.now)[0].Arriving {
+		t.Error("it is not after a roam")
+	}
+}

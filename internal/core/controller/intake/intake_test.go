@@ -47,7 +47,7 @@ func TestReportsMatchAPlainMap(t *testing.T) {
 			}
 		}
 		slices.SortFunc(want, func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) })
-		if got := in.Reports(now); !reflect.DeepEqual(got, want) {
+		if got := asSaid(in.Reports(now)); !reflect.DeepEqual(got, want) {
 			t.Fatalf("at %v: got %+v, want %+v", now, got, want)
 		}
 	}

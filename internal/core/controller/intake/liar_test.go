@@ -106,7 +106,7 @@ func TestAPlayerMayTurnToAnotherLink(t *testing.T) {
 			if c.old.Sent = now; now < c.lingers {
 				in.take(now, c.old, []plan.Report{watching(7, 0)})
 			}
-			if got := in.Reports(now); len(got) != 1 || now >= c.moved && !reflect.DeepEqual(got[0], watching(7, 1)) {
+			if got := asSaid(in.Reports(now)); len(got) != 1 || now >= c.moved && !reflect.DeepEqual(got[0], watching(7, 1)) {
 				t.Errorf("%s: after %v the plan has %+v", name, now, got)
 			}
 		}

@@ -33,9 +33,17 @@ func (in *Intake) carry(via plan.LinkID, at time.Duration, r plan.Report) {
 	in.take(at, Link{Status: plan.Status{Link: via}, Contact: Contact{Sent: at}}, batch)
 }
 
+// asSaid takes out what the intake has only worked out.
+func asSaid(reports []plan.Report) []plan.Report {
+	for i := range reports {
+		reports[i].Arriving = false
+	}
+	return reports
+}
+
 func (in *Intake) wantOnly(t *testing.T, now time.Duration, want ...plan.Report) {
 	t.Helper()
-	if got := in.Reports(now); len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) {
+	if got := asSaid(in.Reports(now)); len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) {
 		t.Fatalf("at %v the plan has %+v, want %+v", now, got, want)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	// downAfter is how long a path must be reported down before it leaves the plan. Networks stop for up to a second
 	// now and then, and a plan that followed would take rungs away that need seconds to come back.
 	downAfter = 900 * time.Millisecond
+	// arrivalTime is ample for a phone to hear which edge sends on its link, to connect to that one, and to say so.
+	arrivalTime = 4 * plan.Slot
 	// keptFor is how long a report with no seal keeps out those of other links. Phones and links keep separate beats,
 	// so now and then a report misses its batch, and two come a whole second apart.
 	keptFor = 2*plan.Slot + plan.Slot/4
@@ -38,12 +40,13 @@ func Quota(serves int) int { return max(crowding*serves, leastQuota) }
 
 // entry is the report that stands for one viewer.
 type entry struct {
-	viewer plan.ViewerID
-	report plan.Report
-	via    route
-	sent   time.Duration
-	downAt time.Duration            // when the paths that are still taken to be up were first reported down; 0 if there are none
-	paths  [plan.MaxPaths]plan.Path // the memory of the report's
+	viewer  plan.ViewerID
+	report  plan.Report
+	via     route
+	sent    time.Duration
+	downAt  time.Duration            // when the paths that are still taken to be up were first reported down; 0 if there are none
+	namedAt time.Duration            // when it was new, or last named a link that its report before did not
+	paths   [plan.MaxPaths]plan.Path // the memory of the report's
 }
 
 func sealed(r plan.Report) bool { return r.Seal.DateMs > 0 }
@@ -64,7 +67,7 @@ func (in *Intake) CheckSeals(reports []plan.Report) {
 func (in *Intake) takeReport(r plan.Report, via *Link, e *entry) {
 	switch {
 	case e == nil && int(via.reporting) < Quota(via.Serves):
-		e = &entry{viewer: r.Viewer}
+		e = &entry{viewer: r.Viewer, namedAt: in.lastBatch}
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 	case e != nil && in.givesWay(e, r, via):
 		holder := via
@@ -84,6 +87,10 @@ func (in *Intake) takeReport(r plan.Report, via *Link, e *entry) {
 	if sealed(r) && r.Seal.DateMs-e.report.Seal.DateMs > reportLife.Milliseconds() {
 		e.report, e.downAt = plan.Report{}, 0 // a repeated or unsealed one does not show that a path was just now up
 	}
+	if slices.ContainsFunc(r.Paths, e.isNew) {
+		e.namedAt = in.lastBatch
+	}
+	r.Arriving = in.lastBatch < e.namedAt+arrivalTime
 	in.fillMeasured(r, e.report.Paths)
 	e.outlastStops(r, sent)
 	sends := in.sends(via)
@@ -121,6 +128,10 @@ func (e *entry) outlastStops(r plan.Report, sent time.Duration) {
 			r.Paths[i].State, e.downAt = plan.Up, since
 		}
 	}
+}
+
+func (e *entry) isNew(p plan.Path) bool {
+	return !slices.ContainsFunc(e.report.Paths, func(held plan.Path) bool { return held.Link == p.Link })
 }
 
 func (e *entry) isUp(link plan.LinkID) bool {

@@ -52,7 +52,7 @@ type history struct {
 func (h *history) serves() bool { return h.fitness != impaired && h.fitness != absent }
 
 // review judges every edge.
-func (h health) review(now time.Duration, in Input, turnouts []turnout) {
+func (h health) review(now time.Duration, in Input, turnouts []turnout, excused excuses) {
 	byEdge, all := map[plan.EdgeID]turnout{}, h.census(now, in)
 	var hall turnout
 	for _, t := range turnouts {
@@ -62,8 +62,8 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 		e := in.Edges[id]
 		phones, sends := byEdge[id]
 		deserted := phones.left > max(phones.stayed, leastDeserters) || phones.choked(hall)
-		// If most edges lag, the origins or the cameras do.
-		failing := e.Deaf || deserted || e.Lagging && 2*all.lagging <= all.alive
+		deserted = deserted && !(excused.deaf && (e.Deaf || e.Lagging)) // its phones look for video elsewhere
+		failing := e.Deaf && !excused.deaf || deserted || e.Lagging && !excused.lagging
 		// Overload has all the same signs. If others are busy too, its links and their handshakes would only overload them in turn.
 		if now < h[id].strainedUntil && all.busy > 1 {
 			failing, deserted = false, false
@@ -71,7 +71,7 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 		switch {
 		case !e.Alive:
 			h[id].seems(now, absent)
-		case e.Leaving, e.Drained && (failing || e.Lagging):
+		case e.Leaving, e.Drained && (failing || e.Deaf || e.Lagging):
 			h[id].seems(now, leaving)
 		case e.Drained:
 			h[id].seems(now, drained)
@@ -95,14 +95,9 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout) {
 func (e Edge) reaches(percent int) bool { return e.Overloaded || e.BusyPercent >= percent }
 
 // census counts the edges in each state.
-type census struct{ alive, lagging, busy, troubled int }
+type census struct{ busy, troubled int }
 
 func (h health) census(now time.Duration, in Input) (all census) {
-	count := func(of *int, is bool) {
-		if is {
-			*of++
-		}
-	}
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
 		if h[id] == nil {
@@ -114,8 +109,6 @@ func (h health) census(now time.Duration, in Input) (all census) {
 		if e.Alive && e.reaches(busyPercent) {
 			h[id].busyUntil = now + busyFor
 		}
-		count(&all.alive, e.Alive)
-		count(&all.lagging, e.Alive && e.Lagging)
 		count(&all.busy, now < h[id].busyUntil)
 		count(&all.troubled, !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Lagging)
 	}
@@ -151,6 +144,9 @@ func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
 type turnout struct {
 	plan.Sender
 	stayed, left int
+	// abandoned says that the sender has no phone on the link, by its own word, and that another edge reports for one with no seal. That
+	// one may have made it up, and so gains no more than an empty link.
+	abandoned bool
 	// used counts the links that have phones, and narrow those of them that serve only the lowest rung, carry under half of what the venue file says, or
 	// most of whose paths carry under a quarter of their first guess.
 	used, narrow int
@@ -172,18 +168,21 @@ func narrow(s *plan.Status, venue *topology.Topology) bool {
 
 // turnouts has those of the links whose phones should by now be with their senders, as settled tells.
 func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
-	type tally struct{ stayed, left, poor, narrow int }
+	type tally struct {
+		stayed, left, poor, narrow int
+		leftUnsealed, empty        bool
+	}
 	if len(in.Last) == 0 {
 		return nil
 	}
 	byLink := make([]tally, int(in.Last[len(in.Last)-1].Link)+1)
 	for i := range in.Reports {
-		if in.Reports[i].Seal.DateMs == 0 { // another edge may have made it up
-			continue
-		}
-		for _, p := range in.Reports[i].Paths {
+		r := &in.Reports[i]
+		for _, p := range r.Paths {
 			switch {
-			case int(p.Link) >= len(byLink):
+			case int(p.Link) >= len(byLink), r.Arriving && p.State == plan.Elsewhere: // a newcomer dials any edge first
+			case r.Seal.DateMs == 0:
+				byLink[p.Link].leftUnsealed = byLink[p.Link].leftUnsealed || p.State == plan.Elsewhere
 			case p.State == plan.Up:
 				if byLink[p.Link].stayed++; 4*p.Ceiling() < (plan.Path{SignalKbps: p.SignalKbps}).Ceiling() {
 					byLink[p.Link].poor++
@@ -194,8 +193,9 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 		}
 	}
 	for i := range in.Links {
-		if s := &in.Links[i]; int(s.Link) < len(byLink) && narrow(s, in.Topology) {
-			byLink[s.Link].narrow = 1
+		if s := &in.Links[i]; int(s.Link) < len(byLink) {
+			byLink[s.Link].empty = s.Phones == 0
+			count(&byLink[s.Link].narrow, narrow(s, in.Topology))
 		}
 	}
 	all := make([]turnout, 0, len(in.Last))
@@ -205,7 +205,7 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 			if 2*t.poor > t.stayed {
 				t.narrow = 1
 			}
-			all = append(all, turnout{s, t.stayed, t.left, min(t.stayed, 1), min(t.stayed, t.narrow)})
+			all = append(all, turnout{s, t.stayed, t.left, t.empty && t.leftUnsealed, min(t.stayed, 1), min(t.stayed, t.narrow)})
 		}
 	}
 	return all

@@ -18,6 +18,8 @@ const (
 	callFor = 6 * plan.Slot
 	// The phones of one link in callShare, or of leastCalls, may be called at a time. That bounds the handshakes and the second connections.
 	callShare, leastCalls = 12, 4
+	// Where one edge has more than a third of the hall, so many rounds of calls must still empty it, or one that is stopping runs out of time.
+	mostRounds = 4
 )
 
 // moves has each link's history in this epoch, if there is any.
@@ -55,7 +57,7 @@ func (ms moves) review(now time.Duration, turnouts []turnout) {
 		}
 	}
 	for _, t := range turnouts {
-		if t.left > t.stayed {
+		if t.left > t.stayed || t.abandoned {
 			h := ms.of(now, t.Link)
 			if h.deserted++; h.deserted > int(doubtFor/plan.Slot) {
 				h.bar(now, t.Edge)
@@ -68,7 +70,11 @@ func (ms moves) review(now time.Duration, turnouts []turnout) {
 
 // stage replaces each wanted sender by the next step towards it, where the link has one that still serves.
 func (p *Placer) stage(now time.Duration, in Input, senders plan.Senders) {
-	calls := max(leastCalls, 1+len(senders)/callShare)
+	alive := 0
+	for _, e := range in.Edges {
+		count(&alive, e.Alive)
+	}
+	calls := max(leastCalls, 1+len(senders)/min(callShare, mostRounds*max(alive, 1)))
 	for _, last := range in.Last {
 		if last.Stage == plan.Calling {
 			calls--

@@ -50,6 +50,7 @@ type Placer struct {
 	Drained []plan.EdgeID
 
 	survey    topology.Survey
+	outages   outages
 	health    health
 	moves     moves
 	venue     venue
@@ -71,8 +72,9 @@ func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	if len(in.Topology.Shared()) == 0 {
 		return nil
 	}
+	excused := p.outages.review(now, in.Edges)
 	turnouts := turnouts(in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
-	p.health.review(now, in, turnouts)
+	p.health.review(now, in, turnouts, excused)
 	p.moves.review(now, turnouts)
 	senders := p.venue.balance(in, &p.survey, p.health, p.moves)
 	p.stage(now, in, senders)

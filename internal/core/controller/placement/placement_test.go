@@ -377,3 +377,77 @@ func BenchmarkStadium(b *testing.B) {
 		l.run(plan.Slot)
 	}
 }
+
+func TestBugTheEdgeThatIsLastToRecoverFromACommonOutageKeepsItsLinks(t *testing.T) {
+	for name, set := range map[string]func(*Edge, bool){
+		"no origin":  func(e *Edge, on bool) { e.Deaf = on },
+		"late video": func(e *Edge, on bool) { e.Lagging = on },
+	} {
+		l := newLeader(3, 12, 100, 1)
+		l.run(time.Minute)
+		moves := l.moves
+		for id := range plan.EdgeID(3) {
+			l.change(id, func(e *Edge) { set(e, true) })
+		}
+		l.run(4 * time.Second)
+		for id := range plan.EdgeID(2) {
+			l.change(id, func(e *Edge) { set(e, false) })
+			l.run(3 * plan.Slot)
+		}
+		if l.moves > moves {
+			t.Errorf("%s: %d links moved", name, l.moves-moves)
+		}
+		if l.run(recoveryTime); l.on(2) > 0 {
+			t.Errorf("%s: an edge that does not recover keeps %d links", name, l.on(2))
+		}
+	}
+}
+
+func TestBugOneOfTwoEdgesIsEmptiedAsSoonAsOneOfThree(t *testing.T) {
+	slots := map[int]int{}
+	for _, edges := range []int{2, 3} {
+		l := newLeader(edges, 60, 100, 1)
+		l.run(time.Minute)
+		for l.change(0, func(e *Edge) { e.Leaving = true }); l.on(0) > 0; slots[edges]++ {
+			l.run(plan.Slot)
+		}
+	}
+	if slots[2] > slots[3] {
+		t.Errorf("it takes %d slots, against %d", slots[2], slots[3])
+	}
+}
+
+// Every phone of edge 0 reports that it is at another edge.
+func TestBugWhoseWordMovesTheLinksOfAnEdgeThatPhonesDoNotReach(t *testing.T) {
+	for name, c := range map[string]struct {
+		seal            plan.Seal
+		arriving, moves bool
+		phones          int // by the edge's own word
+	}{
+		"no seals, and it has no phones": {moves: true},
+		"no seals, and it has phones":    {phones: 1},
+		"newcomers":                      {seal: plan.Seal{DateMs: 1}, arriving: true},
+	} {
+		l := newLeader(3, 12, 100, 1)
+		l.run(time.Minute)
+		for _, s := range l.Last {
+			l.Links = append(l.Links, plan.Status{Link: s.Link, DeclaredKbps: 1000, Phones: c.phones})
+		}
+		for i, r := range l.Reports {
+			l.Reports[i].Seal, l.Reports[i].Arriving = c.seal, c.arriving
+			for j, p := range r.Paths {
+				if l.Last[p.Link].Edge == 0 {
+					r.Paths[j].State = plan.Elsewhere
+				}
+			}
+		}
+		had := slices.DeleteFunc(slices.Clone(l.Last), func(s plan.Sender) bool { return s.Edge != 0 })
+		for range 8 {
+			l.run(plan.Slot)
+			had = slices.DeleteFunc(had, func(s plan.Sender) bool { return l.Last[s.Link].Edge != 0 })
+		}
+		if (len(had) == 0) != c.moves || !c.moves && len(had) != l.on(0) {
+			t.Errorf("%s: %d of its links never moved", name, len(had))
+		}
+	}
+}
