@@ -8,6 +8,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type Controller struct {
 
 	stopping atomic.Bool
 	inbox    inbox
+	sieve    *intake.Sieve
 	// reportTurns has a place for each core, which a connection holds while its reports are taken in.
 	reportTurns chan struct{}
 
@@ -61,6 +63,7 @@ type Controller struct {
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
+		sieve:    intake.NewSieve(rand.Uint64()),
 		sessions: map[plan.EdgeID]*session{}, callers: map[plan.EdgeID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	c.intake.SealKey, c.counter = n.Keys.SealKey, counter.New(n, c.peers)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // A controller that falls behind its sockets loses its connections, takes every link for dead, and makes no plan at all. So a
@@ -13,6 +15,10 @@ import (
 //
 //   - What a link says of itself is cheap and is all kept. It goes into the inbox, in order and with its time of arrival.
 //   - Viewers' reports are most of the cost. Connections take turns at them, and reports that still wait give way to newer ones.
+//   - Those that say nothing new are taken in after the slot's plan has left.
+
+// repeatsAfter leaves most of a slot's other half for that.
+const repeatsAfter = plan.Slot * 2 / 5
 
 // inbox holds the changes that readers have yet to make under the controller's mu.
 type inbox struct {
@@ -43,7 +49,10 @@ func (c *Controller) lockCaughtUp() (unlock func()) {
 
 // offerReports replaces any that are still waiting. Only the connection's reader calls it, after it has posted their batch's status.
 func (s *session) offerReports(reports []intake.LinkReports) {
-	if len(reports) > 0 && s.reports.Swap(&reports) == nil {
+	if len(reports) == 0 && s.reports.Load() != nil {
+		return
+	}
+	if s.reports.Swap(&reports) == nil {
 		s.reported <- struct{}{}
 	}
 }
@@ -56,16 +65,27 @@ func (c *Controller) takeReports(ctx context.Context, s *session) {
 			return
 		case <-s.reported:
 		}
-		c.reportTurns <- struct{}{}
-		reports := *s.reports.Swap(nil)
-		for _, link := range reports {
-			c.intake.CheckSeals(link.Reports)
+		var repeats []intake.LinkReports
+		c.takeInTurn(s, func() (news []intake.LinkReports) {
+			news, repeats = c.sieve.Sift(*s.reports.Swap(nil))
+			return news
+		})
+		if len(repeats) > 0 && sleep.For(ctx, repeatsAfter) {
+			c.takeInTurn(s, func() []intake.LinkReports { return repeats })
 		}
-		unlock := c.lockCaughtUp()
-		if c.sessions[s.peer.Edge] == s {
-			c.intake.TakeReports(s.peer.Edge, reports)
-		}
-		unlock()
-		<-c.reportTurns
+	}
+}
+
+// takeInTurn asks for the reports only once it has a core for them.
+func (c *Controller) takeInTurn(s *session, which func() []intake.LinkReports) {
+	c.reportTurns <- struct{}{}
+	defer func() { <-c.reportTurns }()
+	reports := which()
+	for _, link := range reports {
+		c.intake.CheckSeals(link.Reports)
+	}
+	defer c.lockCaughtUp()()
+	if c.sessions[s.peer.Edge] == s {
+		c.intake.TakeReports(s.peer.Edge, reports)
 	}
 }

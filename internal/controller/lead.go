@@ -59,8 +59,8 @@ type draft struct {
 	taken     int
 	receipt   store.Receipt
 	signature string // made once the store has the plan
-	// solved and committed are on the controller's clock.
-	solved, committed time.Duration
+	// These are on the controller's clock.
+	began, solved, committed time.Duration
 }
 
 func (c *Controller) lead(ctx context.Context) {
@@ -196,11 +196,13 @@ func (l *leader) solve(id plan.ID) {
 	problem, taken := l.placer.Pose(began, id, &l.intake, venue, l.reign.Last()), l.intake.Taken()
 	l.gathered = gathered{problem.Reports, began}
 	unlock()
+	seats, last := sync.OnceValue(func() parts.Seats { return parts.Seat(problem.Reports) }), l.reign.Last()
+	go seats()
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
-	p := l.solver.Next(id, problem.Reports, problem.Links, l.reign.Last())
+	p := l.solver.Next(id, problem.Reports, problem.Links, last)
 	p.Senders = problem.Senders
-	l.draft = draft{plan: p, reports: problem.Reports, venue: venue, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
-		divided := parts.Divide(p, problem.Reports)
+	l.draft = draft{plan: p, reports: problem.Reports, venue: venue, taken: taken, began: began, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
+		divided := parts.Divide(p, seats(), last)
 		divided.Estimates = problem.Estimates
 		return divided
 	})}
@@ -231,7 +233,7 @@ func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan
 func (l *leader) send(born, dated time.Duration) {
 	l.placer.Sending(dated)
 	d := l.draft
-	slot := Slot{Plan: d.plan.ID, Solve: d.solved - born, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
+	slot := Slot{Plan: d.plan.ID, Solve: d.solved - d.began, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
 	l.counted = d.taken
 	l.node.Records.Write(record.Plan{
 		T: l.node.Records.Seconds(l.started.Add(d.committed)), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,
@@ -247,13 +249,15 @@ func (l *leader) send(born, dated time.Duration) {
 	for _, s := range l.sessions {
 		s.offer(part{of: divided, venue: d.venue, signature: d.signature, born: s.clock.OnPeer(dated), notes: notes})
 	}
-	slot.Whole = l.now() - born
+	slot.Whole = l.now() - d.began
 	l.slot, l.plan, l.deserted = slot, d.plan, l.placer.Deserted()
 	l.mu.Unlock()
 
 	l.metrics.observe(slot, d.plan, d.reports)
+	l.placer.Count()
 	l.sent++
 	whole := l.sent%record.WholePlanEvery == 1 && l.node.Records != nil
+	restate := l.reign.Restatement()
 	l.postcommit.Go(func() {
 		if time.Sleep(partsLeaveIn); whole {
 			names := l.linkNames()
@@ -264,6 +268,7 @@ func (l *leader) send(born, dated time.Duration) {
 			}
 			l.node.Records.Write(record.WholePlan(d.plan, func(link plan.LinkID) string { return names[link] }))
 		}
+		restate()
 		collectEarly()
 	})
 }

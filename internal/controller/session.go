@@ -65,9 +65,8 @@ type note struct {
 	neighbours, sponsors, spares []plan.LinkID
 }
 
-// orders uses the memory of spent ones again.
-func (p part) orders(edge plan.EdgeID, spent *proto.Orders) *proto.Orders {
-	orders := p.of.Orders(edge, p.venue, spent)
+func (p part) change(edge plan.EdgeID, told *parts.Told) *proto.Change {
+	orders := p.of.Change(edge, p.venue, told)
 	orders.Signature, orders.Born = p.signature, p.born
 	for i := range orders.Tables {
 		t := &orders.Tables[i]
@@ -274,8 +273,8 @@ func (s *session) write(ctx context.Context, revocations func() *proto.Revocatio
 	defer s.end()
 	var frame []byte
 	var told *proto.Revocations
-	last, next := &proto.Orders{}, &proto.Orders{} // the two swap their memory
-	if told = revocations(); told != nil {         // an edge that has just started waits for it
+	var planned parts.Told
+	if told = revocations(); told != nil { // an edge that has just started waits for it
 		if _, err := s.conn.Write(proto.AppendFramed(nil, told)); err != nil {
 			return
 		}
@@ -287,8 +286,7 @@ func (s *session) write(ctx context.Context, revocations func() *proto.Revocatio
 		case m := <-s.answers:
 			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			next = p.orders(s.peer.Edge, next)
-			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
+			frame = proto.AppendFramed(frame[:0], p.change(s.peer.Edge, &planned))
 		}
 		if newest := revocations(); newest != told {
 			frame, told = proto.AppendFramed(frame, newest), newest

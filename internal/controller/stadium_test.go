@@ -223,7 +223,7 @@ func (e *syntheticEdge) Obey(orders *proto.Orders) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	a := arrival{id: orders.ID, batched: e.batches[0], at: time.Now()}
-	if a.batched.After(e.started.Add(orders.Born)) {
+	if a.batched.After(e.started.Add(orders.Born + plan.Slot/2)) {
 		a.batched = e.batches[1]
 	}
 	e.orders, e.arrivals = orders, append(e.arrivals, a)

@@ -77,7 +77,7 @@ type linkState struct {
 
 type arrival struct {
 	id plan.ID
-	// batched is when the last batch before the plan's solve was made, and at when the link held the grants.
+	// batched is when the batch of the plan's slot was made, and at when the link held the grants.
 	batched, at time.Time
 }
 
@@ -135,7 +135,7 @@ func (l *syntheticLink) Obey(orders *proto.Orders) {
 	if l.core.State(now).Accepted == orders.ID {
 		l.seen.table, l.seen.born = plan.Plan{ID: orders.ID, Grants: orders.Table(l.id).Grants}, l.started.Add(min(orders.Born, now))
 		a := arrival{id: orders.ID, batched: l.batches[0], at: time.Now()}
-		if a.batched.After(l.seen.born) {
+		if a.batched.After(l.seen.born.Add(plan.Slot / 2)) {
 			a.batched = l.batches[1]
 		}
 		l.seen.arrivals = append(l.seen.arrivals, a)

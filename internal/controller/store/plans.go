@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -32,6 +34,10 @@ type Reign struct {
 	last  plan.Plan // the newest that is known to be stored
 	// changes counts the records since the last whole plan, and changeBytes adds them up.
 	changes, changeBytes int
+	wholeBytes           int                     // of last
+	restated             atomic.Pointer[plan.ID] // the newest plan that has a restatement
+	// unsure says that older records may be gone, since a commit that deletes them has no receipt. Only a whole plan may follow.
+	unsure bool
 	// Unreadable is why the plan that the reign found has lost its grants, if it has.
 	Unreadable error
 }
@@ -51,7 +57,7 @@ func (s *Store) Claim(ctx context.Context, over, next leadership.Head) (*Reign, 
 	// The claim has landed, and no later one would read anything better. The reign's first plan is whole, and replaces the records.
 	last, err := s.rebuild(answer)
 	last.ID = answer.state.Head.Plan
-	return &Reign{store: s, last: last, changes: maxChanges, Unreadable: err}, nil
+	return &Reign{store: s, last: last, unsure: true, Unreadable: err}, nil
 }
 
 // Last is the newest plan that the reign found or had acknowledged. It is shared, and must not be changed.
@@ -65,45 +71,66 @@ func Digest(p plan.Plan) string {
 	return delta.Digest(delta.Whole(p))
 }
 
-// Commit stores p, which it keeps, and head. It writes only what changed since Last, until the changes since the last
-// whole plan outweigh a whole one.
+// Commit stores p, which it keeps, and head. It writes only what changed since Last, unless the changes since the last whole plan
+// are too many or too long, and Last has not been restated.
 func (r *Reign) Commit(ctx context.Context, head leadership.Head, p plan.Plan) (Receipt, error) {
-	whole := delta.Whole(p)
-	digest := make(chan string, 1)
-	go func() { digest <- delta.Digest(whole) }()
+	whole, digest := sync.OnceValue(func() []byte { return delta.Whole(p) }), make(chan string, 1)
+	go func() { digest <- delta.Digest(whole()) }()
 
 	var record []byte
-	if r.changes < maxChanges {
-		record = delta.Encode(r.last, p)
+	var deletes []clientv3.Op
+	all, own, base := r.store.planPrefix(), r.store.recordPrefix(head.Plan), r.last
+	if restated := r.restated.Swap(nil); restated != nil && *restated == r.last.ID && !r.unsure {
+		base.ID = restatementOf(r.last.ID)
+		kept := r.store.recordPrefix(base.ID)
+		record = delta.Encode(base, p)
+		deletes = []clientv3.Op{clientv3.OpDelete(all, clientv3.WithRange(kept)), clientv3.OpDelete(clientv3.GetPrefixRangeEnd(kept), clientv3.WithRange(own))}
+	} else if r.changes < maxChanges && r.changeBytes <= 2*r.wholeBytes && !r.unsure {
+		record = delta.Encode(base, p)
+	} else {
+		record, deletes = whole(), []clientv3.Op{clientv3.OpDelete(all, clientv3.WithRange(own))}
 	}
-	isWhole := record == nil || r.changeBytes+len(record) > 2*len(whole) || len(record) >= len(whole)
-	if isWhole {
-		// A whole plan deletes the older records, even if the call times out. So changes may follow only its receipt.
-		record, r.changes = whole, maxChanges
-	}
-	if err := r.store.write(ctx, head, record, isWhole); err != nil {
+	r.unsure = deletes != nil
+	if err := r.store.write(ctx, head, own, record, append(deletes, r.store.putHead(head))...); err != nil {
 		return Receipt{}, err
 	}
-	r.last, r.changes, r.changeBytes = p, r.changes+1, r.changeBytes+len(record)
-	if isWhole {
-		r.changes, r.changeBytes = 0, 0
+	r.last, r.changes, r.changeBytes, r.wholeBytes = p, r.changes+1, r.changeBytes+len(record), len(whole())
+	if deletes != nil {
+		r.changes, r.changeBytes, r.unsure = 0, 0, false
 	}
 	return Receipt{Digest: <-digest, Bytes: len(record)}, nil
 }
 
-// write moves the Head with the last part, so the Head never names a record that is not all there.
-func (s *Store) write(ctx context.Context, head leadership.Head, record []byte, whole bool) error {
-	prefix := s.recordPrefix(head.Plan)
+// A whole plan takes several times as long to store as its changes. So a large one is stored between two slots, as a restatement of the
+// last plan, and the next record is of the changes from that. A restatement is named for its slot in epoch 0, which no plan has. No other
+// reign can use that name, since the slot is one that the Head has reached.
+func restatementOf(id plan.ID) plan.ID { return plan.ID{Slot: id.Slot} }
+
+// Restatement is work that spares the next Commit a whole plan, if that is nearly due. It may run beside any other call, or not at all.
+func (r *Reign) Restatement() (work func()) {
+	if r.changes+1 < maxChanges && r.changeBytes <= r.wholeBytes {
+		return func() {}
+	}
+	last := r.last
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), leadership.CallTime)
+		defer cancel()
+		beforeTheNext := leadership.Head{Epoch: last.ID.Epoch, Plan: plan.ID{Epoch: last.ID.Epoch, Slot: last.ID.Slot + 1}}
+		if r.store.write(ctx, beforeTheNext, r.store.recordPrefix(restatementOf(last.ID)), delta.Whole(last)) == nil {
+			r.restated.Store(&last.ID)
+		}
+	}
+}
+
+// write stores a record while the Head precedes next. The last part takes some more ops with it, so the Head never names a record that is not all there.
+func (s *Store) write(ctx context.Context, next leadership.Head, prefix string, record []byte, last ...clientv3.Op) error {
 	for part := 0; len(record) > 0; part++ {
 		n := min(len(record), partBytes)
 		ops := []clientv3.Op{clientv3.OpPut(fmt.Sprintf("%s%04x", prefix, part), string(record[:n]))}
 		if record = record[n:]; len(record) == 0 {
-			ops = append(ops, s.putHead(head))
-			if whole {
-				ops = append(ops, clientv3.OpDelete(s.planPrefix(), clientv3.WithRange(prefix)))
-			}
+			ops = append(ops, last...)
 		}
-		if _, err := s.transact(ctx, s.headPrecedes(head), ops...); err != nil {
+		if _, err := s.transact(ctx, s.headPrecedes(next), ops...); err != nil {
 			return err
 		}
 	}

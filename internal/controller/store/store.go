@@ -7,7 +7,7 @@
 //	state/drain/TARGET            one for each link or edge that an operator is draining
 //	records/KEY                   a register.Record; state/drain follows those of the drains
 //	wishes/LINK                   until it is read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
-//	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request
+//	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request; epoch 0 has restatements
 //	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
 //
 // Every call takes a context with a deadline, since a write sent towards a dead leader hangs for seconds. An error

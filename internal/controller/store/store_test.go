@@ -154,6 +154,41 @@ func TestPlansSurviveCommitsOfUnknownOutcome(t *testing.T) {
 	}
 }
 
+// Some restatements are late or go unanswered, as do some commits, and some reigns end just after one.
+func TestRestatementsSpareCommitsTheWholePlan(t *testing.T) {
+	s, answers, _ := openStore(t)
+	reign, epoch := claim(t, s)
+	late, wholes := func() {}, 0
+	for slot := uint64(1); slot <= 300; slot++ {
+		p, calm := makePlan(epoch, slot, 200), slot <= 60
+		answers.on = !calm && slot%7 == 0
+		receipt, err := commit(t, reign, p)
+		if calm && receipt.Bytes > 100 {
+			wholes++
+		}
+		answers.on = !calm && slot%5 == 0
+		late()
+		if late = func() {}; err == nil && !calm && slot%3 == 0 {
+			late = reign.Restatement()
+		} else if err == nil {
+			reign.Restatement()()
+		}
+		if answers.on = false; !reflect.DeepEqual(must(s.Plan(t.Context())), p) {
+			t.Fatalf("slot %d reads back wrongly", slot)
+		}
+		keys := must(s.transact(t.Context(), nil, clientv3.OpGet(s.planPrefix(), clientv3.WithPrefix(), clientv3.WithCountOnly())))
+		if n := keys.results[0].GetResponseRange().Count; n > 2*maxChanges {
+			t.Fatalf("%d records are kept", n)
+		}
+		if !calm && slot%31 == 0 {
+			reign, epoch = claim(t, s)
+		}
+	}
+	if wholes != 1 {
+		t.Errorf("%d of 60 calm commits were of a whole plan, want only the first", wholes)
+	}
+}
+
 func TestAPlanLargerThanARequest(t *testing.T) {
 	s, _, _ := openStore(t)
 	reign, epoch := claim(t, s)

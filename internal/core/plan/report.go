@@ -30,6 +30,10 @@ type Report struct {
 	Seal Seal
 }
 
+// LowBufferMs is the buffer under which a viewer keeps its rung but does not climb. It is two parts, which is all that a venue near the
+// camera has. A plan depends on nothing else of a buffer.
+const LowBufferMs = 400
+
 // Seal shows a controller that a report is the phone's own, and which of two is the newer.
 type Seal struct {
 	DateMs int64 // Unix time, by the phone's clock

@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// lowBufferMs is the buffer under which a viewer keeps its rung but does not climb. It is two parts, which is
-	// all that a venue near the camera has.
-	lowBufferMs = 400
 	// climbSlots is how many plans it takes climbing viewers to fill an empty link.
 	climbSlots = 6
 	// newSlots is how long a newcomer goes straight to its equals' rung. Its first reports may lack paths that are
@@ -80,7 +77,7 @@ func (m *memory) pace(v *viewer, r *plan.Report, last rung) {
 		v.stage = paced
 	}
 	switch {
-	case v.stage == paced && r.BufferMs < lowBufferMs:
+	case v.stage == paced && r.BufferMs < plan.LowBufferMs:
 		v.top = v.kept
 	case v.stage == paced:
 		v.top = min(v.top, last+1)

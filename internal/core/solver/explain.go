@@ -61,7 +61,7 @@ func Explain(ladder plan.Ladder, r plan.Report, links []plan.Status, p plan.Plan
 	if e, ok := fullLinks(usable, grant, r.Speed.Of(ladder[next]), bookable, Loads(p)); ok {
 		return e
 	}
-	if r.Phase == plan.Playing && r.BufferMs < lowBufferMs {
+	if r.Phase == plan.Playing && r.BufferMs < plan.LowBufferMs {
 		return Explanation{Cause: LowBuffer}
 	}
 	return Explanation{Cause: Climbing}

@@ -18,6 +18,8 @@ import (
 type Edge struct {
 	plan.EdgeStatus
 	Contact
+	// reported is when it sent the last batch whose reports have been taken in.
+	reported time.Duration
 }
 
 // Contact is how things stand between an edge and this controller.
@@ -83,7 +85,7 @@ func once[T any](words []T, linkOf func(T) plan.LinkID) []T {
 // TakeBatch takes in a batch that has been through Vet. It was sent at some time and arrived at now.
 func (in *Intake) TakeBatch(now, sent time.Duration, edge plan.EdgeID, b *proto.Batch, v Venue) {
 	contact := Contact{Sent: sent, Starved: b.Starved, Lapsed: b.Lapsed}
-	in.hear(now, edge, Edge{b.Status, contact})
+	in.hear(now, edge, Edge{b.Status, contact, in.edges[edge].reported})
 	for _, l := range b.Links {
 		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link)})
 	}
@@ -123,6 +125,9 @@ func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
 	for _, e := range in.edges {
 		if !e.Alive(now) {
 			continue
+		}
+		if now-e.reported > plan.Slot/2 {
+			s.Awaited++
 		}
 		if alive = true; now-e.Sent < heardFor {
 			s.Heard++

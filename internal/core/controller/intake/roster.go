@@ -74,11 +74,12 @@ func (in *Intake) connected(link plan.LinkID, viewer plan.ViewerID) bool {
 	return listed
 }
 
-// Arrived counts the phones that are watching over a link from its sender, and those of them that another edge has on it too.
-func (in *Intake) Arrived(link plan.LinkID, at plan.EdgeID) (arrived, all int) {
+// Arrived counts the phones that are watching over a link from its sender, and those of them that another edge has on it too. Those with
+// no seal may be stock players, which follow no call.
+func (in *Intake) Arrived(link plan.LinkID, at plan.EdgeID, unsealedToo bool) (arrived, all int) {
 	there := in.rosters[link][at]
 	for viewer := range in.sendersRoster(link) {
-		if e := in.viewers[viewer]; e != nil && sealed(e.report) && e.report.Phase != plan.Idle && e.isUp(link) {
+		if e := in.viewers[viewer]; e != nil && (unsealedToo || sealed(e.report)) && e.report.Phase != plan.Idle && e.isUp(link) {
 			if _, listed := there[viewer]; listed {
 				arrived++
 			}

@@ -28,6 +28,10 @@ type arrival struct {
 
 // TakeReports takes in those of an edge's newest batch, after CheckSeals and TakeBatch. It may change their paths.
 func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
+	if e, known := in.edges[edge]; known {
+		e.reported = e.Sent
+		in.edges[edge] = e
+	}
 	count := 0
 	for _, link := range all {
 		count += len(link.Reports)

@@ -31,6 +31,8 @@ const (
 	// what tires it, as when all have the same small quota of processor time, and they would take turns for ever. So the
 	// wait doubles every time, until it has led for provenAfter without tiring.
 	restAfter, provenAfter = 10 * time.Second, time.Minute
+	// Edges send their batches as a slot begins. The solve begins once all have been taken in, or after gatherTime.
+	gatherTime, gatherEvery = plan.Slot / 5, time.Millisecond
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
 )
@@ -54,6 +56,8 @@ type Links struct {
 	Settled bool
 	// Heard links have sent a batch within the last slot or so. Starved ones among them say that plans are overdue.
 	Heard, Starved int
+	// Awaited counts those that are alive, and of which no batch of the last half slot has been taken in, reports and all.
+	Awaited int
 	// Listed is the number in the venue file.
 	Listed int
 	// Newest is the newest plan, or the start of the newest epoch, for which any of them has shown a controller's signature.
@@ -110,7 +114,7 @@ const (
 type Step struct {
 	Action     Action
 	Over, Head Head
-	// Born is when the solve began, and Dated is when the plan's grants count from. They are for Send.
+	// Born is when the plan's slot began, and Dated is when the plan's grants count from. They are for Send.
 	Born, Dated time.Duration
 	// Why is the reason for a Claim.
 	Why string
@@ -125,10 +129,11 @@ type Machine struct {
 
 	leading bool
 	mine    Head          // what it last tried to write
-	born    time.Duration // when mine.Plan's solve began
+	born    time.Duration // when mine.Plan's slot began
 	dated   time.Duration // see Step.Dated
 	slow    bool          // its last solve took over a slot
 	due     time.Duration // it starts nothing before this
+	askAt   time.Duration // when to look again whether the slot's batches are in
 
 	progress progress
 
@@ -170,7 +175,7 @@ func (m *Machine) epochAfter(epoch plan.Epoch) plan.Epoch {
 func (m *Machine) Leading() (Head, bool) { return m.mine, m.leading }
 
 // Due is the earliest time at which Tick can start anything.
-func (m *Machine) Due() time.Duration { return m.due }
+func (m *Machine) Due() time.Duration { return max(m.due, m.askAt) }
 
 // CallTime is the longest wait for the store. If the controller itself is slow, that is for as long as a plan could still be of use.
 func (m *Machine) CallTime() time.Duration {
@@ -298,11 +303,14 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 
 func (m *Machine) solve(now time.Duration, v View) Step {
 	// Keep the beat, to which the links time their batches, but never catch up on missed slots.
-	if now-m.due > plan.Slot/10 {
+	switch planned := m.mine.Plan.Epoch == m.mine.Epoch; {
+	case now-m.due > gatherTime+plan.Slot/10:
 		m.due = now
+	case v.Links.Awaited > 0 && planned && now-m.due < gatherTime:
+		m.askAt = now + gatherEvery
+		return Step{}
 	}
-	m.due += plan.Slot
-	m.born = now
+	m.born, m.due = m.due, m.due+plan.Slot
 	m.mine.Plan, m.mine.Links, m.mine.Tired = plan.ID{Epoch: m.mine.Epoch, Slot: m.mine.Plan.Slot + 1}, v.Links.Heard, v.Tired
 	return Step{Action: Solve, Head: m.mine}
 }
@@ -317,7 +325,7 @@ func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
 
 // Solved ends a Solve. A leader that needed more than a slot for it is tired, however promptly it is woken.
 //
-// Grants count from the start of the solve, so a pause does not lengthen their life. But if one solve after another is slow they
+// Grants count from the start of the slot, so a pause does not lengthen their life. But if one solve after another is slow they
 // would be spent before they left. They then count from its end, which is still before the store acknowledges them.
 func (m *Machine) Solved(now time.Duration) Step {
 	slowBefore := m.slow

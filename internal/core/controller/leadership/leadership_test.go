@@ -183,3 +183,27 @@ func TestBugADeadLeaderIsReplacedThoughTheLinksStutter(t *testing.T) {
 		}
 	}
 }
+
+func TestASolveWaitsForTheSlotsBatchesButKeepsTheBeat(t *testing.T) {
+	m, v := New("me", []string{"me"}, 0), healthy()
+	v.WonTerm = 7
+	m.Tick(0, v)
+	m.Claimed(0, Acknowledged)
+	const never = time.Hour
+	for slot, c := range []struct{ batchesAfter, solveAfter time.Duration }{{never, 0}, {7 * ms, 7 * ms}, {never, gatherTime}, {0, 0}} {
+		beat := time.Duration(slot) * plan.Slot
+		now := beat
+		for v.Links.Awaited = 1; ; now = m.Due() {
+			if now >= beat+c.batchesAfter {
+				v.Links.Awaited = 0
+			}
+			if step := m.Tick(now, v); step.Action == Solve {
+				break
+			}
+		}
+		m.Solved(now)
+		if sent := m.Committed(now, Acknowledged); now != beat+c.solveAfter || sent.Born != beat {
+			t.Errorf("slot %d is solved at %v, and counts from %v", slot, now, sent.Born)
+		}
+	}
+}

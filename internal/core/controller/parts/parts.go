@@ -1,4 +1,7 @@
 // Package parts divides a plan into the part that each edge is sent.
+//
+// Few grants change in a slot, and an edge is sent only those. Who is on which link is known before the solve, so that is worked out
+// beside it. What is left for afterwards is one pass to mark the grants that differ, and no other is then read again.
 package parts
 
 import (
@@ -9,72 +12,153 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
+// Seats has the viewers of each link, in order.
+type Seats [][]seat
+
+type seat struct {
+	viewer plan.ViewerID
+	report int32
+	// away says that the path is down, or at another edge.
+	away bool
+}
+
+// Seat puts a viewer on every link among its paths, share or no share, so that any one of them can tell it its grant. The reports are sorted by viewer.
+func Seat(reports []plan.Report) Seats {
+	var counts []int
+	all := 0
+	for i := range reports {
+		for _, path := range reports[i].Paths {
+			if missing := int(path.Link) + 1 - len(counts); missing > 0 {
+				counts = append(counts, make([]int, missing)...)
+			}
+			counts[path.Link]++
+			all++
+		}
+	}
+	seats, memory := make(Seats, len(counts)), make([]seat, all)
+	for link, count := range counts {
+		seats[link], memory = memory[:0:count], memory[count:]
+	}
+	for i := range reports {
+		for _, path := range reports[i].Paths {
+			mine, away := seats[path.Link], path.State == plan.Down || path.State == plan.Elsewhere
+			if last := len(mine) - 1; last >= 0 && mine[last].report == int32(i) { // a phone may list a link twice
+				mine[last].away = mine[last].away && away
+			} else {
+				seats[path.Link] = append(mine, seat{reports[i].Viewer, int32(i), away})
+			}
+		}
+	}
+	return seats
+}
+
+func (s Seats) of(link plan.LinkID) []seat {
+	if int(link) < len(s) {
+		return s[link]
+	}
+	return nil
+}
+
 // Parts is a divided plan. It does not change, so each edge's part can be gathered when its connection is ready for it.
 type Parts struct {
 	plan.Plan
 	Estimates map[plan.LinkID]proto.Estimates // the caller adds any
 	links     map[plan.EdgeID][]plan.LinkID   // that each sends on
-	places    [][]int32                       // by link: the positions of its grants
+	seats     Seats
+	marks     []mark // by grant
+	base      plan.ID
 }
 
-// Divide gives a viewer's grant to every link among its paths, share or no share, so that any one of them can tell it.
-// Both the plan and the reports that it was made from are sorted by viewer.
-func Divide(p plan.Plan, reports []plan.Report) Parts {
-	var places [][]int32
-	for i, g := range p.Grants {
-		for len(reports) > 0 && reports[0].Viewer < g.Viewer {
-			reports = reports[1:]
+type mark struct{ waiting, changed bool }
+
+// Divide is given a plan with a grant for each of the reports that were seated, and the plan before it.
+func Divide(p plan.Plan, seats Seats, base plan.Plan) Parts {
+	marks, old := make([]mark, len(p.Grants)), base.Grants
+	for i := range p.Grants {
+		g := &p.Grants[i]
+		for len(old) > 0 && old[0].Viewer < g.Viewer {
+			old = old[1:]
 		}
-		if len(reports) == 0 {
-			break
-		}
-		for _, path := range reports[0].Paths {
-			if g.Waiting && (path.State == plan.Down || path.State == plan.Elsewhere) { // a link turns newcomers away while it has viewers who wait
-				continue
-			}
-			if missing := int(path.Link) + 1 - len(places); missing > 0 {
-				places = append(places, make([][]int32, missing)...)
-			}
-			if mine := places[path.Link]; len(mine) == 0 || mine[len(mine)-1] != int32(i) { // a phone may list a link twice
-				places[path.Link] = append(mine, int32(i))
-			}
-		}
+		marks[i] = mark{g.Waiting, len(old) == 0 || !old[0].Equal(*g)}
 	}
 	links := map[plan.EdgeID][]plan.LinkID{}
 	for _, s := range p.Senders {
 		links[s.Edge] = append(links[s.Edge], s.Link)
 	}
-	return Parts{Plan: p, links: links, places: places}
+	return Parts{Plan: p, links: links, seats: seats, marks: marks, base: base.ID}
 }
 
-// Orders is an edge's part, as far as the plan has it. It uses the memory of spent orders again.
-func (ps Parts) Orders(edge plan.EdgeID, venue *topology.Topology, spent *proto.Orders) *proto.Orders {
-	orders, links := &proto.Orders{ID: ps.ID}, ps.links[edge]
+// tells is false where a link would turn newcomers away for a viewer who waits, and is not even there.
+func (ps Parts) tells(s seat) bool { return !s.away || !ps.marks[s.report].waiting }
+
+// Told is what an edge has been sent on one connection. The zero Told is nothing.
+type Told struct {
+	parts   Parts
+	senders plan.Senders
+	granted []plan.LinkID // sorted
+}
+
+// Orders is an edge's whole part, as far as the plan has it.
+func (ps Parts) Orders(edge plan.EdgeID, venue *topology.Topology) *proto.Orders {
+	return &ps.Change(edge, venue, &Told{}).Orders
+}
+
+// Change is what an edge lacks of its part. It is then taken to have been told.
+func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *proto.Change {
+	change, links := &proto.Change{Orders: proto.Orders{ID: ps.ID}, Since: told.parts.ID}, ps.links[edge]
 	if own := venue.Link(plan.LinkID(edge)); !own.Shared && len(venue.SharedBy(edge)) == 0 {
 		links = []plan.LinkID{own.ID}
 	}
+	next := Told{parts: ps}
 	for _, link := range links {
 		sender, _ := ps.Senders.Of(link)
-		table := proto.Table{Link: link, Withheld: sender.Pending, Estimates: ps.Estimates[link]}
-		if !sender.Pending {
-			table.Grants = ps.Append(spent.Table(link).Grants[:0], link)
+		var had, has []seat
+		if _, granted := slices.BinarySearch(told.granted, link); granted {
+			had = told.parts.seats.of(link)
 		}
-		orders.Tables = append(orders.Tables, table)
+		if !sender.Pending {
+			has, next.granted = ps.seats.of(link), append(next.granted, link)
+		}
+		grants, gone := ps.differences(has, told.parts, had)
+		change.Tables = append(change.Tables, proto.Table{Link: link, Withheld: sender.Pending, Estimates: ps.Estimates[link], Grants: grants})
+		change.Gone = append(change.Gone, gone)
 	}
 	for _, link := range venue.SharedBy(edge) {
 		sender, _ := ps.Senders.Of(link)
-		orders.Senders = append(orders.Senders, sender)
+		next.senders = append(next.senders, sender)
 	}
-	return orders
+	if change.SameSenders = slices.Equal(next.senders, told.senders); !change.SameSenders {
+		change.Senders = next.senders
+	}
+	*told = next
+	return change
 }
 
-// Append adds a link's part to some grants.
-func (ps Parts) Append(grants []plan.Grant, link plan.LinkID) []plan.Grant {
-	if int(link) < len(ps.places) {
-		grants = slices.Grow(grants, len(ps.places[link]))
-		for _, i := range ps.places[link] {
-			grants = append(grants, ps.Grants[i])
+// differences compares one link's seats with those that it had in an earlier plan. If that is not the base, any grant may differ.
+func (ps Parts) differences(has []seat, earlier Parts, had []seat) (grants []plan.Grant, gone []plan.ViewerID) {
+	leave := func() {
+		if earlier.tells(had[0]) {
+			gone = append(gone, had[0].viewer)
+		}
+		had = had[1:]
+	}
+	for _, s := range has {
+		if !ps.tells(s) {
+			continue
+		}
+		for len(had) > 0 && had[0].viewer < s.viewer {
+			leave()
+		}
+		held := false
+		if len(had) > 0 && had[0].viewer == s.viewer {
+			held, had = earlier.tells(had[0]), had[1:]
+		}
+		if !held || earlier.ID != ps.base || ps.marks[s.report].changed {
+			grants = append(grants, ps.Grants[s.report])
 		}
 	}
-	return grants
+	for len(had) > 0 {
+		leave()
+	}
+	return grants, gone
 }

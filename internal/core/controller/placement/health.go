@@ -61,8 +61,7 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout, excused 
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
 		phones, sends := byEdge[id]
-		deserted := phones.left > max(phones.stayed, leastDeserters) || phones.choked(hall)
-		deserted = deserted && !(excused.deaf && (e.Deaf || e.Lagging)) // its phones look for video elsewhere
+		deserted := !excused.deaf && (phones.abandoned() || phones.choked(hall))
 		failing := e.Deaf && !excused.deaf || deserted || e.Lagging && !excused.lagging
 		// Overload has all the same signs. If others are busy too, its links and their handshakes would only overload them in turn.
 		if now < h[id].strainedUntil && all.busy > 1 {
@@ -144,16 +143,20 @@ func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
 type turnout struct {
 	plan.Sender
 	stayed, left int
-	// abandoned says that the sender has no phone on the link, by its own word, and that another edge reports for one with no seal. That
-	// one may have made it up, and so gains no more than an empty link.
-	abandoned bool
+	// leftUnsealed are by the word of another edge, which may have made them up. connected are by the sender's.
+	leftUnsealed, connected int
 	// used counts the links that have phones, and narrow those of them that serve only the lowest rung, carry under half of what the venue file says, or
 	// most of whose paths carry under a quarter of their first guess.
 	used, narrow int
 }
 
 func (t turnout) plus(u turnout) turnout {
-	return turnout{stayed: t.stayed + u.stayed, left: t.left + u.left, used: t.used + u.used, narrow: t.narrow + u.narrow}
+	return turnout{t.Sender, t.stayed + u.stayed, t.left + u.left, t.leftUnsealed + u.leftUnsealed, t.connected + u.connected, t.used + u.used, t.narrow + u.narrow}
+}
+
+// abandoned tells whether an edge's phones have left it. Those with no seal count only if it has none at all, so a liar can empty no edge that serves anybody.
+func (t turnout) abandoned() bool {
+	return t.left > max(t.stayed, leastDeserters) || t.connected == 0 && t.leftUnsealed > 0
 }
 
 // choked tells whether nearly all of an edge's links are narrow, and few others of the hall's. An edge's links lie all over the hall, so
@@ -169,8 +172,8 @@ func narrow(s *plan.Status, venue *topology.Topology) bool {
 // turnouts has those of the links whose phones should by now be with their senders, as settled tells.
 func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 	type tally struct {
-		stayed, left, poor, narrow int
-		leftUnsealed, empty        bool
+		stayed, left, leftUnsealed, phones, poor, narrow int
+		spoken                                           bool // its sender has told of it
 	}
 	if len(in.Last) == 0 {
 		return nil
@@ -182,7 +185,7 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 			switch {
 			case int(p.Link) >= len(byLink), r.Arriving && p.State == plan.Elsewhere: // a newcomer dials any edge first
 			case r.Seal.DateMs == 0:
-				byLink[p.Link].leftUnsealed = byLink[p.Link].leftUnsealed || p.State == plan.Elsewhere
+				count(&byLink[p.Link].leftUnsealed, p.State == plan.Elsewhere)
 			case p.State == plan.Up:
 				if byLink[p.Link].stayed++; 4*p.Ceiling() < (plan.Path{SignalKbps: p.SignalKbps}).Ceiling() {
 					byLink[p.Link].poor++
@@ -194,7 +197,7 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 	}
 	for i := range in.Links {
 		if s := &in.Links[i]; int(s.Link) < len(byLink) {
-			byLink[s.Link].empty = s.Phones == 0
+			byLink[s.Link].phones, byLink[s.Link].spoken = s.Phones, true
 			count(&byLink[s.Link].narrow, narrow(s, in.Topology))
 		}
 	}
@@ -205,7 +208,10 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 			if 2*t.poor > t.stayed {
 				t.narrow = 1
 			}
-			all = append(all, turnout{s, t.stayed, t.left, t.empty && t.leftUnsealed, min(t.stayed, 1), min(t.stayed, t.narrow)})
+			if !t.spoken {
+				t.leftUnsealed = 0
+			}
+			all = append(all, turnout{s, t.stayed, t.left, t.leftUnsealed, t.phones, min(t.stayed, 1), min(t.stayed, t.narrow)})
 		}
 	}
 	return all

@@ -57,7 +57,7 @@ func (ms moves) review(now time.Duration, turnouts []turnout) {
 		}
 	}
 	for _, t := range turnouts {
-		if t.left > t.stayed || t.abandoned {
+		if t.left > t.stayed {
 			h := ms.of(now, t.Link)
 			if h.deserted++; h.deserted > int(doubtFor/plan.Slot) {
 				h.bar(now, t.Edge)
@@ -85,7 +85,7 @@ func (p *Placer) stage(now time.Duration, in Input, senders plan.Senders) {
 		if !known || last.Pending || last.Edge == wanted.Edge || !in.Topology.MayServe(last.Edge, last.Link) || !p.health[last.Edge].serves() {
 			continue
 		}
-		senders[i] = p.moves.step(now, in, last, wanted, p.handovers.released(now, in, last))
+		senders[i] = p.moves.step(now, in, last, wanted, p.health[wanted.Edge].deserted, p.handovers.released(now, in, last))
 		if last.Stage == plan.Steady && senders[i].Stage == plan.Calling {
 			if calls--; calls < 0 {
 				senders[i].Stage = plan.Steady
@@ -94,13 +94,14 @@ func (p *Placer) stage(now time.Duration, in Input, senders plan.Senders) {
 	}
 }
 
-// step is the next one from a link's last sender towards another. released says that the last holds no grants any more.
-func (ms moves) step(now time.Duration, in Input, last, wanted plan.Sender, released bool) plan.Sender {
+// step is the next one from a link's last sender towards another. doubted says that phones have deserted that one, and released
+// that the last holds no grants any more.
+func (ms moves) step(now time.Duration, in Input, last, wanted plan.Sender, doubted, released bool) plan.Sender {
 	h, called := ms.of(now, last.Link), last.Stage != plan.Steady && last.Backup == wanted.Edge
 	if !called {
 		h.calledAt = now
 	}
-	arrived, all := in.Arrived(last.Link, wanted.Edge)
+	arrived, all := in.Arrived(last.Link, wanted.Edge, doubted)
 	next, late := plan.Sender{Link: last.Link, Edge: last.Edge, Backup: wanted.Edge, Stage: plan.Calling}, now >= h.calledAt+callFor
 	switch {
 	case called && last.Stage == plan.Final && (released || late):

@@ -38,7 +38,7 @@ type Input struct {
 	Reports []plan.Report
 	Links   []plan.Status
 	// Arrived is as in package intake.
-	Arrived func(plan.LinkID, plan.EdgeID) (arrived, all int)
+	Arrived func(link plan.LinkID, at plan.EdgeID, unsealedToo bool) (arrived, all int)
 	// Last is from LastPlan, the newest that is known to be stored.
 	Last     plan.Senders
 	LastPlan plan.ID
@@ -49,7 +49,11 @@ type Placer struct {
 	// Drained has the edges that operators want emptied. The caller may change it between plans.
 	Drained []plan.EdgeID
 
-	survey    topology.Survey
+	survey topology.Survey
+	// While counts is set, the survey has yet to take in the last plan's reports.
+	uncounted []plan.Report
+	counts    bool
+
 	outages   outages
 	health    health
 	moves     moves
@@ -68,7 +72,8 @@ func New(now time.Duration, behind bool) *Placer {
 
 // Next returns the senders of a plan whose solve has begun by now. It has one for every shared link.
 func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
-	p.survey.Take(in.Reports)
+	p.Count()
+	p.uncounted, p.counts = in.Reports, true
 	if len(in.Topology.Shared()) == 0 {
 		return nil
 	}
@@ -80,6 +85,14 @@ func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	p.stage(now, in, senders)
 	p.handovers.fence(now, in, senders)
 	return senders
+}
+
+// Count does the work on the last plan's reports that only later plans need. It is best called between two slots, and otherwise Next does it.
+func (p *Placer) Count() {
+	if p.counts {
+		p.survey.Take(p.uncounted)
+		p.uncounted, p.counts = nil, false
+	}
 }
 
 // Sending must be called before a plan leaves, with the time from which its grants count.

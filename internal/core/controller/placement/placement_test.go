@@ -36,7 +36,7 @@ func newLeader(edges, links, viewersPerLink int, seed uint64) *leader {
 		}
 	}
 	l.Topology, l.unreached = topology.New(all...), map[plan.LinkID][]plan.EdgeID{}
-	l.Arrived = func(link plan.LinkID, at plan.EdgeID) (arrived, all int) {
+	l.Arrived = func(link plan.LinkID, at plan.EdgeID, _ bool) (arrived, all int) {
 		if slices.Contains(l.unreached[link], at) {
 			return 0, viewersPerLink
 		}
@@ -159,7 +159,7 @@ func TestAnEdgeThatStopsGivesItsLinksBackWithNoPlanThatLacksThem(t *testing.T) {
 func TestAnEdgeThatStopsGivesItsLinksBackThoughPhonesAreSlowToFollow(t *testing.T) {
 	l := newLeader(3, 12, 100, 1)
 	l.run(time.Minute)
-	l.Arrived = func(plan.LinkID, plan.EdgeID) (arrived, all int) { return 1, 100 }
+	l.Arrived = func(plan.LinkID, plan.EdgeID, bool) (arrived, all int) { return 1, 100 }
 	l.change(2, func(e *Edge) { e.Leaving = true })
 	if l.run(callFor + 2*plan.Slot); l.on(2)+l.pending() > 0 {
 		t.Errorf("it keeps %d links, and %d are pending", l.on(2), l.pending())
