@@ -88,6 +88,7 @@ func (p powerCuts) round(tally *powerTally) {
 
 	p.tell("the power fails")
 	var wake []func()
+	before := p.store.unwitnessed
 	for _, i := range p.random.Perm(len(all) + 1) {
 		switch {
 		case i == len(all):
@@ -100,7 +101,7 @@ func (p powerCuts) round(tally *powerTally) {
 		}
 		p.play(0, 200*ms)
 	}
-	if restored {
+	if restored = restored && (unwitnessed || p.store.unwitnessed == before); restored { // or they were lost just now, with the same effect
 		restore()
 	}
 	p.play(ms, 20*time.Second)
