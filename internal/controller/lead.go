@@ -60,7 +60,7 @@ type draft struct {
 	receipt   store.Receipt
 	signature string // made once the store has the plan
 	// These are on the controller's clock.
-	began, solved, committed time.Duration
+	began, solved, committing, committed time.Duration
 }
 
 func (c *Controller) lead(ctx context.Context) {
@@ -125,11 +125,13 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		l.machine.Claimed(l.now(), outcome("claim", err))
 	case leadership.Solve:
 		recovered := l.recoverRecords(ctx)
-		l.solve(step.Head.Plan)
+		l.solve(step.Head.Plan, step.Born)
 		<-recovered
 		next = l.machine.Solved(l.now())
+		time.Sleep(step.Born - l.now())
 	case leadership.Commit:
 		var err error
+		l.draft.committing = l.now()
 		l.draft.receipt, err = l.reign.Commit(ctx, step.Head, l.draft.plan)
 		if err == nil {
 			l.draft.signature = l.node.Keys.SignPlan(l.draft.plan.ID)
@@ -187,13 +189,13 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	return nil
 }
 
-func (l *leader) solve(id plan.ID) {
+func (l *leader) solve(id plan.ID, born time.Duration) {
 	state, _ := l.store.State()
 	l.placer.Drained = state.DrainedEdges
 	unlock := l.lockCaughtUp() // so that the plan has every batch that came in time
 	began := l.now()
 	venue := l.node.Topology()
-	problem, taken := l.placer.Pose(began, id, &l.intake, venue, l.reign.Last()), l.intake.Taken()
+	problem, taken := l.placer.Pose(max(began, born), id, &l.intake, venue, l.reign.Last()), l.intake.Taken()
 	l.gathered = gathered{problem.Reports, began}
 	unlock()
 	seats, last := sync.OnceValue(func() parts.Seats { return parts.Seat(problem.Reports) }), l.reign.Last()
@@ -233,7 +235,7 @@ func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan
 func (l *leader) send(born, dated time.Duration) {
 	l.placer.Sending(dated)
 	d := l.draft
-	slot := Slot{Plan: d.plan.ID, Solve: d.solved - d.began, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
+	slot := Slot{Plan: d.plan.ID, Solve: d.solved - d.began, Commit: d.committed - d.committing, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
 	l.counted = d.taken
 	l.node.Records.Write(record.Plan{
 		T: l.node.Records.Seconds(l.started.Add(d.committed)), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,

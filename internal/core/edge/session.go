@@ -18,8 +18,6 @@ import (
 const (
 	// PulseEvery is the longest time between two calls of Pulse in a process that keeps up.
 	PulseEvery = 16 * time.Millisecond
-	// leastBatchGap is the least time between two batches.
-	leastBatchGap = plan.Slot / 10
 	// starvedAfter is how long an edge goes without a plan before it tells the standbys.
 	starvedAfter = plan.Slot * 3 / 2
 )
@@ -34,7 +32,7 @@ type Session struct {
 
 	newest    plan.ID // the newest plan that arrived, accepted or not, or the fence with slot 0; zero until fenced
 	signature string  // the controller's, of newest
-	// born is when newest's slot began. Both mean nothing until newest has a slot.
+	// born is a time before newest's solve. Both mean nothing until newest has a slot.
 	born, arrived time.Duration
 
 	batchedAt, pulsedAt time.Duration
@@ -53,14 +51,14 @@ func (s *Session) Join(now time.Duration) *proto.Join {
 	return &proto.Join{Version: proto.Version, Clock: now, WantsFence: s.newest.Epoch == 0}
 }
 
-// BatchDue is when to call Batch: as one of the leader's slots begins, whose solve waits for it. While the edge falls
+// BatchDue is when to call Batch: just ahead of one of the leader's solves, which come a slot apart. While the edge falls
 // into step with a new leader, batches come sooner than a slot apart, never much later. Receive may change it.
 func (s *Session) BatchDue() time.Duration {
 	if s.newest.Slot == 0 {
 		return s.batchedAt + plan.Slot
 	}
-	earliest := s.batchedAt + leastBatchGap
-	return earliest + ((s.born-earliest)%plan.Slot+plan.Slot)%plan.Slot
+	earliest := s.batchedAt + plan.BatchLead
+	return earliest + ((s.born-plan.BatchLead-earliest)%plan.Slot+plan.Slot)%plan.Slot
 }
 
 // Batch begins one. The caller adds the links, and how the process is faring.

@@ -12,13 +12,13 @@ import (
 
 func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 	t.Parallel()
-	const gap = plan.Slot / 10
+	const lead = plan.Slot / 10
 	for phase := time.Duration(0); phase < plan.Slot; phase += 7 * ms {
 		b, born := newBench(t), phase-time.Hour
 		_ = b.Control(0, &proto.Fence{Epoch: 1})
 		_ = b.Control(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born, Tables: []proto.Table{{}}})
 		next := b.Session.BatchDue()
-		if next < gap || next >= plan.Slot+gap || (next-born)%plan.Slot != 0 {
+		if next < lead || next >= plan.Slot+lead || (next+lead-born)%plan.Slot != 0 {
 			t.Errorf("with solves at %v, the next batch is at %v", phase, next)
 		}
 		if b.Batch(next + ms); b.Session.BatchDue()-next != plan.Slot {

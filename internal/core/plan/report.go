@@ -12,6 +12,9 @@ const (
 	Playing
 )
 
+// BatchLead is how long before the leader's beat the edges send their batches.
+const BatchLead = Slot / 10
+
 // Report is what a viewer tells the controller every slot.
 type Report struct {
 	Viewer ViewerID

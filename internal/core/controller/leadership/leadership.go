@@ -31,8 +31,9 @@ const (
 	// what tires it, as when all have the same small quota of processor time, and they would take turns for ever. So the
 	// wait doubles every time, until it has led for provenAfter without tiring.
 	restAfter, provenAfter = 10 * time.Second, time.Minute
-	// Edges send their batches as a slot begins. The solve begins once all have been taken in, or after gatherTime.
-	gatherTime, gatherEvery = plan.Slot / 5, time.Millisecond
+	// A solve that takes over longSolve begins as soon as the slot's batches have been taken in, which is up to plan.BatchLead before the beat
+	// or after it. A shorter one would gain less than that by it, and begins on the beat.
+	longSolve, gatherEvery = 10 * time.Millisecond, time.Millisecond
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
 )
@@ -114,7 +115,7 @@ const (
 type Step struct {
 	Action     Action
 	Over, Head Head
-	// Born is when the plan's slot began, and Dated is when the plan's grants count from. They are for Send.
+	// Born is the plan's beat. Its Solve may begin before that, but not its Commit. Dated, for Send, is when its grants count from.
 	Born, Dated time.Duration
 	// Why is the reason for a Claim.
 	Why string
@@ -129,10 +130,12 @@ type Machine struct {
 
 	leading bool
 	mine    Head          // what it last tried to write
-	born    time.Duration // when mine.Plan's slot began
+	born    time.Duration // see Step.Born
+	began   time.Duration // when mine.Plan's solve did
+	long    bool          // the last one took over longSolve
 	dated   time.Duration // see Step.Dated
 	slow    bool          // its last solve took over a slot
-	due     time.Duration // it starts nothing before this
+	due     time.Duration // the next beat, or the end of a pause
 	askAt   time.Duration // when to look again whether the slot's batches are in
 
 	progress progress
@@ -175,7 +178,12 @@ func (m *Machine) epochAfter(epoch plan.Epoch) plan.Epoch {
 func (m *Machine) Leading() (Head, bool) { return m.mine, m.leading }
 
 // Due is the earliest time at which Tick can start anything.
-func (m *Machine) Due() time.Duration { return max(m.due, m.askAt) }
+func (m *Machine) Due() time.Duration {
+	if m.leading && m.long {
+		return max(m.due-plan.BatchLead, m.askAt)
+	}
+	return m.due
+}
 
 // CallTime is the longest wait for the store. If the controller itself is slow, that is for as long as a plan could still be of use.
 func (m *Machine) CallTime() time.Duration {
@@ -201,7 +209,7 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 	// Raft drops writes while its lead moves, so the time for that is just after a plan.
 	case sent && m.leading && !m.mine.Tired && now >= m.campaignAt:
 		return Step{Action: Campaign}
-	case now < m.due || !v.Links.Settled:
+	case now < m.Due() || !v.Links.Settled:
 		return Step{}
 	case m.leading:
 		return m.solve(now, v)
@@ -303,21 +311,25 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 
 func (m *Machine) solve(now time.Duration, v View) Step {
 	// Keep the beat, to which the links time their batches, but never catch up on missed slots.
-	switch planned := m.mine.Plan.Epoch == m.mine.Epoch; {
-	case now-m.due > gatherTime+plan.Slot/10:
-		m.due = now
-	case v.Links.Awaited > 0 && planned && now-m.due < gatherTime:
+	switch late := now - m.due; {
+	case m.long && v.Links.Awaited > 0 && late < plan.BatchLead:
 		m.askAt = now + gatherEvery
 		return Step{}
+	case m.long && late <= 2*plan.BatchLead:
+		m.born = m.due
+	case late > plan.Slot/10:
+		m.born, m.due = now, now
+	default:
+		m.born = now
 	}
-	m.born, m.due = m.due, m.due+plan.Slot
+	m.began, m.due = now, m.due+plan.Slot
 	m.mine.Plan, m.mine.Links, m.mine.Tired = plan.ID{Epoch: m.mine.Epoch, Slot: m.mine.Plan.Slot + 1}, v.Links.Heard, v.Tired
-	return Step{Action: Solve, Head: m.mine}
+	return Step{Action: Solve, Head: m.mine, Born: m.born}
 }
 
 // Claimed ends a Claim. A new leader plans at its next Tick.
 func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
-	m.leading, m.due, m.freshSince = outcome == Acknowledged, now, now
+	m.leading, m.long, m.due, m.freshSince = outcome == Acknowledged, false, now, now
 	if outcome == Unknown {
 		m.due += retryAfter
 	}
@@ -325,11 +337,11 @@ func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
 
 // Solved ends a Solve. A leader that needed more than a slot for it is tired, however promptly it is woken.
 //
-// Grants count from the start of the slot, so a pause does not lengthen their life. But if one solve after another is slow they
+// Grants count from the beat, so a pause does not lengthen their life. But if one solve after another is slow they
 // would be spent before they left. They then count from its end, which is still before the store acknowledges them.
 func (m *Machine) Solved(now time.Duration) Step {
 	slowBefore := m.slow
-	m.slow, m.dated = now-m.born > plan.Slot, m.born
+	m.slow, m.long, m.dated = now-m.born > plan.Slot, now-m.began > longSolve, m.born
 	if m.slow && slowBefore {
 		m.dated = now
 	}

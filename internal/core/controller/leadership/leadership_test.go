@@ -184,15 +184,15 @@ func TestBugADeadLeaderIsReplacedThoughTheLinksStutter(t *testing.T) {
 	}
 }
 
-func TestASolveWaitsForTheSlotsBatchesButKeepsTheBeat(t *testing.T) {
+func TestALongSolveBeginsOnceTheSlotsBatchesAreInButKeepsTheBeat(t *testing.T) {
 	m, v := New("me", []string{"me"}, 0), healthy()
 	v.WonTerm = 7
 	m.Tick(0, v)
 	m.Claimed(0, Acknowledged)
 	const never = time.Hour
-	for slot, c := range []struct{ batchesAfter, solveAfter time.Duration }{{never, 0}, {7 * ms, 7 * ms}, {never, gatherTime}, {0, 0}} {
+	for slot, c := range []struct{ batchesAfter, solveAfter time.Duration }{{never, 0}, {-43 * ms, -43 * ms}, {7 * ms, 7 * ms}, {never, plan.BatchLead}, {-never, -plan.BatchLead}} {
 		beat := time.Duration(slot) * plan.Slot
-		now := beat
+		now := m.Due()
 		for v.Links.Awaited = 1; ; now = m.Due() {
 			if now >= beat+c.batchesAfter {
 				v.Links.Awaited = 0
@@ -201,8 +201,8 @@ func TestASolveWaitsForTheSlotsBatchesButKeepsTheBeat(t *testing.T) {
 				break
 			}
 		}
-		m.Solved(now)
-		if sent := m.Committed(now, Acknowledged); now != beat+c.solveAfter || sent.Born != beat {
+		m.Solved(now + 60*ms)
+		if sent := m.Committed(now+60*ms, Acknowledged); now != beat+c.solveAfter || sent.Born != beat {
 			t.Errorf("slot %d is solved at %v, and counts from %v", slot, now, sent.Born)
 		}
 	}

@@ -70,7 +70,7 @@ func New(now time.Duration, behind bool) *Placer {
 	return p
 }
 
-// Next returns the senders of a plan whose solve has begun by now. It has one for every shared link.
+// Next returns the senders of a plan that is committed no sooner than now. It has one for every shared link.
 func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	p.Count()
 	p.uncounted, p.counts = in.Reports, true
