@@ -20,8 +20,9 @@ Only the last was built.
 The name is written after the commit, and not beside the solve. A name that came first would, after about one power cut in ten, be of a plan that no disk has, and the controllers would wait for good.
 
 **The fence** needs no new state. A resumption starts in a term that is the date in milliseconds, and elections add only one each. So a message from 10,000 terms ahead shows a resumption, and a running replica
-that gets one stops and copies. A lease would have needed a clock that runs through a pause. A generation in the term's high bits would have let a log from before a loss outrank one from after it.
-It also catches a replica that ran, leaderless, beside an ordinary resumption, which costs that one a copy.
+that gets one stops and copies. A generation in the term's high bits would have let a log from before a loss outrank one from after it.
+At first the leap alone fenced, and we guessed that this would cost the survivor of an ordinary restart one copy. A tester measured 11 s with no plan: the member could not stop while a
+repair of the witnesses waited in it. A member that stops now ends its calls, and the fence spares one that has committed within 7 s. So it misses a replica whose two clocks both stood still, which matters only beside an old disk.
 
 ## What it costs
 

@@ -170,3 +170,17 @@ func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {
 	h.awaitPlans()
 	newConsoleAPI(h).wantDrains(h.names(oldOne), "L1")
 }
+
+// The others' term is the date at which they started, so a process that restarts much later resumes far ahead of it.
+func TestBugAResumptionDoesNotFenceTheReplicaThatItNeeds(t *testing.T) {
+	t.Parallel()
+	h := threeServers.hall(t, 3, 30).open()
+	h.kill(awayOne)
+	time.Sleep(12 * time.Second)
+	h.awaitPlans()
+	h.kill(oldOne)
+	h.start(oldOne)
+	if h.awaitPlans(); h.logged("have resumed without this replica") > 0 {
+		t.Error("the survivor was fenced")
+	}
+}

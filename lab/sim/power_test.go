@@ -159,7 +159,7 @@ func TestEveryMutantOfTheWitnessesIsCaught(t *testing.T) {
 		{"any number of witnesses will do", "len(s.Testimony.Newest) < read", "len(s.Testimony.Newest) < 0*read", "promise 3"},
 		{"a machine vouches for itself", "witness != r.Name &&", `witness != "" &&`, "promise 3"},
 		{"a witness that was down vouches", "r.Log.Plan.Slot <= heard.Slot+unheardSlots", "true", "promise 3"},
-		{"nobody is fenced", "return sent > own+fenceTerms", "return false", "promise 3"},
+		{"nobody is fenced", "sent > own+fenceTerms &&", "false &&", "promise 3"},
 		{"the last plan must have been named", "heard.Slot+unheardSlots", "heard.Slot", "no recovery"},
 	} {
 		t.Run(m.name, func(t *testing.T) {

@@ -59,7 +59,8 @@ type replica struct {
 	disk, oldDisk state
 	used          bool // its disk is no longer a new venue's
 	voting        bool
-	starts        int // of the replica
+	checkedIn     time.Duration // when the replica started, or last committed an entry of its own
+	starts        int           // of the replica
 	// forked says that it has entries that a later leader lacks. Raft cannot mend that.
 	forked   bool
 	note     note
@@ -134,7 +135,7 @@ func (s *store) fence() {
 }
 
 func (c *controller) fencedBy(o *controller) bool {
-	return o.voting && c.reaches(o) && rejoin.Fenced(c.disk.log.Term, o.disk.log.Term)
+	return o.voting && c.reaches(o) && rejoin.Fenced(c.disk.log.Term, o.disk.log.Term, c.Now-c.checkedIn)
 }
 
 // replicate copies the leader's log to its followers, and tells whether they are a majority.
@@ -245,14 +246,14 @@ func (c *controller) rejoin() {
 		c.tell("%s's replica starts on a log of %v, which ends at plan %v. %s", c.name, d.From, copied.log.Plan, d.Loss)
 		copied.log.Term = max(d.Term, copied.log.End.Term)
 		c.disk, c.used, c.voting, c.note.tookPart = copied, true, true, true
-		c.starts++
+		c.starts, c.checkedIn = c.starts+1, c.Now
 		c.store.forgiven = c.store.forgiven || (d.Loss != "" || d.Vouched) && copied.entries < c.store.newest.entries
-		c.checkIn(leadership.Head{}, c.Now)
+		c.checkIn(leadership.Head{})
 	})
 }
 
 // checkIn tells the store, once a slot if the Head has moved, how much the disk holds.
-func (c *controller) checkIn(checked leadership.Head, succeeded time.Duration) {
+func (c *controller) checkIn(checked leadership.Head) {
 	start := c.starts
 	c.later(plan.Slot, func() {
 		if !c.voting || c.starts != start {
@@ -266,11 +267,11 @@ func (c *controller) checkIn(checked leadership.Head, succeeded time.Duration) {
 				all[c.name], s.log.Held = held, all
 			}
 		}) {
-			checked, succeeded, c.overruled = head, c.Now, false
+			checked, c.checkedIn, c.overruled = head, c.Now, false
 			c.noteRunning(false)
 		}
-		if c.Now-succeeded < stopAfter {
-			c.checkIn(checked, succeeded)
+		if c.Now-c.checkedIn < stopAfter {
+			c.checkIn(checked)
 			return
 		}
 		c.stopVoting()

@@ -19,6 +19,11 @@ type clocks struct {
 	RunningDate int64
 }
 
+// since goes by whichever clock has moved more, since one may stand still while a virtual machine is paused.
+func (c clocks) since(then clocks) time.Duration {
+	return max(c.Running-then.Running, time.Duration(c.RunningDate-then.RunningDate))
+}
+
 // breaks is what the clocks have shown since the replica last committed an entry.
 type breaks struct {
 	// LongStopped is as in rejoin.Replica.

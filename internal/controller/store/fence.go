@@ -19,10 +19,12 @@ type fence struct {
 	raft.Node
 	proof  *proof
 	fenced atomic.Bool
+	// inTouch is when the member started, or made the last entry of its own that was committed.
+	inTouch atomic.Pointer[clocks]
 }
 
 func (f *fence) Step(ctx context.Context, m *raftpb.Message) error {
-	if rejoin.Fenced(f.proof.read().Term, m.GetTerm()) {
+	if own := f.proof.read().Term; m.GetTerm() > own && rejoin.Fenced(own, m.GetTerm(), readClocks().since(*f.inTouch.Load())) {
 		f.fenced.Store(true)
 	}
 	if f.fenced.Load() {

@@ -71,8 +71,9 @@ type member struct {
 	// checkedHead is the Head as of the last checkIn, which alone uses it, and nil before the first.
 	checkedHead *string
 
-	calls   sync.RWMutex // held shared by every call, since etcd must not be called once it has stopped
-	stopped bool
+	calls    sync.RWMutex // held shared by every call, since etcd must not be called once it has stopped
+	stopped  bool
+	stopping chan struct{} // closed to end the calls that are under way
 }
 
 func (r *replica) config() (config.ServerConfig, error) {
@@ -116,6 +117,7 @@ func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	*out = guardedTransport{Transporter: *out, proof: p}
 	in := private[raft.Node](server, "r", "Node")
 	fence := &fence{Node: *in, proof: p}
+	fence.inTouch.Store(new(readClocks()))
 	*in = fence
 
 	database := server.Backend().BatchTx()
@@ -126,7 +128,7 @@ func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	database.Unlock()
 
 	server.Start()
-	return &member{server: server, sums: sums, fence: fence, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
+	return &member{server: server, sums: sums, fence: fence, stopping: make(chan struct{}), client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
 }
 
 // private is a field that etcd does not export. It has no other way to learn of a write between the disk and the acknowledgement.
@@ -140,6 +142,7 @@ func private[T any](server *etcdserver.EtcdServer, path ...string) *T {
 }
 
 func (m *member) stop() {
+	close(m.stopping)
 	m.calls.Lock()
 	m.stopped = true
 	m.calls.Unlock()
@@ -171,6 +174,8 @@ func (m *member) use(ctx context.Context, f func(context.Context) error) error {
 	go func() {
 		select {
 		case <-changed:
+			cancel()
+		case <-m.stopping:
 			cancel()
 		case <-ctx.Done():
 		}

@@ -334,6 +334,7 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 		default:
 			failures = 0
 			r.proof.caughtUp(made)
+			m.fence.inTouch.Store(&made)
 			r.noteCaughtUp()
 			sleep.For(ctx, plan.Slot)
 		}

@@ -189,6 +189,21 @@ func TestRestatementsSpareCommitsTheWholePlan(t *testing.T) {
 	}
 }
 
+func TestBugAMemberThatStopsEndsItsCalls(t *testing.T) {
+	_, etcd, _ := openStore(t)
+	m, began, ended := etcd.member(), make(chan struct{}), make(chan error, 1)
+	go func() {
+		ended <- m.use(t.Context(), func(ctx context.Context) error { close(began); <-ctx.Done(); return nil })
+	}()
+	<-began
+	m.fence.fenced.Store(true)
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Error("a call that waits for a leader keeps the member from stopping")
+	}
+}
+
 func TestAPlanLargerThanARequest(t *testing.T) {
 	s, _, _ := openStore(t)
 	reign, epoch := claim(t, s)

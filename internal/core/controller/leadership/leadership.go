@@ -32,7 +32,7 @@ const (
 	// wait doubles every time, until it has led for provenAfter without tiring.
 	restAfter, provenAfter = 10 * time.Second, time.Minute
 	// A solve that takes over longSolve begins as soon as the slot's batches have been taken in, which is up to plan.BatchLead before the beat
-	// or after it. A shorter one would gain less than that by it, and begins on the beat.
+	// or after it. A shorter one would gain less than that by it, and begins on the beat, as does one that fills the slot.
 	longSolve, gatherEvery = 10 * time.Millisecond, time.Millisecond
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
@@ -132,7 +132,7 @@ type Machine struct {
 	mine    Head          // what it last tried to write
 	born    time.Duration // see Step.Born
 	began   time.Duration // when mine.Plan's solve did
-	long    bool          // the last one took over longSolve
+	long    bool          // see longSolve
 	dated   time.Duration // see Step.Dated
 	slow    bool          // its last solve took over a slot
 	due     time.Duration // the next beat, or the end of a pause
@@ -341,7 +341,8 @@ func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
 // would be spent before they left. They then count from its end, which is still before the store acknowledges them.
 func (m *Machine) Solved(now time.Duration) Step {
 	slowBefore := m.slow
-	m.slow, m.long, m.dated = now-m.born > plan.Slot, now-m.began > longSolve, m.born
+	took := now - m.began
+	m.slow, m.long, m.dated = took > plan.Slot, longSolve < took && took < plan.Slot-plan.BatchLead, m.born
 	if m.slow && slowBefore {
 		m.dated = now
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
@@ -34,11 +35,16 @@ const (
 	unheardSlots = uint64(plan.GrantLife / plan.Slot)
 	// fenceTerms is more than elections ever add while a replica is away. Terms start at the date, so it is also 10 s.
 	fenceTerms = 10_000
+	// fenceAfter spares a replica that has only just lost its majority, and with whose log another has resumed. One that holds entries
+	// which the others lack has committed nothing since before their silentTime began.
+	fenceAfter = silentTime / 2
 )
 
 // Fenced tells whether a replica that runs in one term, and is sent a message of another, has missed a resumption. It must then
-// stop without taking that message in.
-func Fenced(own, sent uint64) bool { return sent > own+fenceTerms }
+// stop without taking that message in. outOfTouch is how long it has committed nothing.
+func Fenced(own, sent uint64, outOfTouch time.Duration) bool {
+	return sent > own+fenceTerms && outOfTouch > fenceAfter
+}
 
 // fencing has a resumption fence the absent even if the clocks have gone back, as they may in a power cut.
 func (d Decision) fencing() Decision {

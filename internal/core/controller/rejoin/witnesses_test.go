@@ -52,7 +52,7 @@ func TestWhenWitnessesVouchForDisks(t *testing.T) {
 func TestGoingOnWithoutAReplicaFencesItWhateverTheClockSays(t *testing.T) {
 	s := afterAPowerCut([3]uint64{9, 9, 9}, holding("a", 9), holding("b", 9))
 	s.Date = time.Unix(0, 0)
-	if absent := at(9).Term + 100; !Fenced(absent, Decide(s).Term) || Fenced(at(9).Term, absent) {
+	if absent := at(9).Term + 100; !Fenced(absent, Decide(s).Term, silentTime) || Fenced(at(9).Term, absent, time.Hour) {
 		t.Errorf("a resumption in term %d must fence a replica in term %d, and 100 elections none", Decide(s).Term, absent)
 	}
 }
