@@ -256,7 +256,6 @@ func (l *leader) send(born, dated time.Duration) {
 	l.mu.Unlock()
 
 	l.metrics.observe(slot, d.plan, d.reports)
-	l.placer.Count()
 	l.sent++
 	whole := l.sent%record.WholePlanEvery == 1 && l.node.Records != nil
 	restate := l.reign.Restatement()

@@ -191,9 +191,10 @@ func TestRestatementsSpareCommitsTheWholePlan(t *testing.T) {
 
 func TestBugAMemberThatStopsEndsItsCalls(t *testing.T) {
 	_, etcd, _ := openStore(t)
-	m, began, ended := etcd.member(), make(chan struct{}), make(chan error, 1)
+	m, began, ended := etcd.member(), make(chan struct{}), make(chan struct{})
 	go func() {
-		ended <- m.use(t.Context(), func(ctx context.Context) error { close(began); <-ctx.Done(); return nil })
+		defer close(ended)
+		_ = m.use(t.Context(), func(ctx context.Context) error { close(began); <-ctx.Done(); return nil })
 	}()
 	<-began
 	m.fence.fenced.Store(true)

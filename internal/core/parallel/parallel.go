@@ -23,6 +23,9 @@ func Do(count int, work func(i int)) {
 	others.Wait()
 }
 
+// Both does two things side by side.
+func Both(a, b func()) { Do(2, func(i int) { []func(){a, b}[i]() }) }
+
 // runLength is enough viewers that a pass over them takes far longer than waking a core.
 const runLength = 4096
 

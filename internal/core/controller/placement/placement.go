@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
@@ -49,11 +50,7 @@ type Placer struct {
 	// Drained has the edges that operators want emptied. The caller may change it between plans.
 	Drained []plan.EdgeID
 
-	survey topology.Survey
-	// While counts is set, the survey has yet to take in the last plan's reports.
-	uncounted []plan.Report
-	counts    bool
-
+	survey    topology.Survey
 	outages   outages
 	health    health
 	moves     moves
@@ -72,27 +69,20 @@ func New(now time.Duration, behind bool) *Placer {
 
 // Next returns the senders of a plan that is committed no sooner than now. It has one for every shared link.
 func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
-	p.Count()
-	p.uncounted, p.counts = in.Reports, true
 	if len(in.Topology.Shared()) == 0 {
+		p.survey.Take(in.Reports)
 		return nil
 	}
 	excused := p.outages.review(now, in.Edges)
-	turnouts := turnouts(in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
-	p.health.review(now, in, turnouts, excused)
-	p.moves.review(now, turnouts)
+	parallel.Both(func() { p.survey.Take(in.Reports) }, func() {
+		turnouts := turnouts(in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
+		p.health.review(now, in, turnouts, excused)
+		p.moves.review(now, turnouts)
+	})
 	senders := p.venue.balance(in, &p.survey, p.health, p.moves)
 	p.stage(now, in, senders)
 	p.handovers.fence(now, in, senders)
 	return senders
-}
-
-// Count does the work on the last plan's reports that only later plans need. It is best called between two slots, and otherwise Next does it.
-func (p *Placer) Count() {
-	if p.counts {
-		p.survey.Take(p.uncounted)
-		p.uncounted, p.counts = nil, false
-	}
 }
 
 // Sending must be called before a plan leaves, with the time from which its grants count.
