@@ -19,12 +19,14 @@ Each cell is one network, and the waits are noisy. What is left of them is the w
 
 - **Guests have one slot's bytes in any four between them**, three quarters of it the backup's. That is what promise 1 leaves over, so it needs no message.
 - **The plan tells the sender what they sent**, and it takes that out of its pace and its offer. By itself this would keep no bound, since it comes a second late.
+- **A guest that needs more borrows it through the plan.** At first (41b9aebc) it had only its part, and a tester found that fans whom their sender could not reach then stalled for good.
+  Letting the guest take what it asks for, with no answer, let 60 hostile phones starve the honest ones for 22 s. So the leader lends only what the sender's own phones leave at 1.5 times the lowest rung.
 - **An edge with no grants declares the whole link.**
 
 ## Open
 
-An edge that hears no plans cannot tell whether the others do. If they do not, and the sender has failed, it owes every phone the lowest rung. So it leaves its part once that
-cannot carry its phones. To break the sum, an edge must so be cut off from the controllers, and about a seventh as many hostile tickets as the link could carry at the lowest rung must come to it
-(fewer at an edge that is not the backup), and the wire must be faster than the venue file says. Not built: asking the other edges whether they hear plans.
+An edge that hears no plans cannot tell whether the others do. If they do not, and the sender has failed, it owes every phone the lowest rung. So it lends itself what it needs.
+To break the sum, an edge must so be cut off from the controllers, a crowd of hostile tickets must come to it (12 held, on a link with 125 places), and the wire must be faster than the
+venue file says. Not built: asking the other edges whether they hear plans.
 
-Tests: `TestBugGuestsAndTheSenderKeepToOneBudget`, `TestBugHostilePhonesAtGuestsDoNotMakeFansWait`, and the open `TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget`.
+Tests: `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup`, `TestBugGuestsAndTheSenderKeepToOneBudget`, `TestBugHostilePhonesAtGuestsDoNotMakeFansWait`, and the open `TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget`.

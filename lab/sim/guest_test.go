@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/sim/network"
 )
 
 // strays is a link of 100 Mbit/s that honest fans fill, and some hostile phones. Those stay at edges that are not its sender, and report nothing.
@@ -83,4 +84,33 @@ func TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget(t *testing.T) {
 		return
 	}
 	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
+}
+
+// The lowest rung takes 60% of the link. The sender can no longer reach some of its phones, or any, and still hears the controllers.
+func TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{13, 30} {
+		s := ring(1, 30, 10_000, 50)
+		_, gaps := playJudged(t, s, 0.3, func(w *world) {
+			w.at(15.2, func() {
+				sender := w.store.newest.plan.Senders[0].Edge
+				for _, f := range w.fans[:lost] {
+					f.lose(sender)
+				}
+			})
+		})
+		if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.FromS < 15 }); len(gaps) > 0 {
+			t.Errorf("with %d phones lost there are %d stalls: %+v", lost, len(gaps), gaps[:min(3, len(gaps))])
+		}
+	}
+}
+
+// lose has all that the fan and an edge send each other vanish from now on.
+func (f *fan) lose(edge plan.EdgeID) {
+	f.unreachable = map[plan.EdgeID]*network.Host{edge: {Cut: true}}
+	for _, r := range f.routes {
+		if c := r.conns[edge]; c != nil {
+			c.far.Host = f.unreachable[edge]
+		}
+	}
 }

@@ -3,17 +3,28 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// At the lowest rung a link's time goes on writes and not on bytes: a part, a status on a quiet path, and the polls after each. So
-// a link that is short of processor time writes to each path as seldom as the phone allows, and sends all that has gathered for it then.
-// Pieces that are needed soon do not wait.
+// A link's time goes on writes and not on bytes: a part, a status on a quiet path, and the polls after each. On a radio each write also
+// takes a turn on the air, and others for its acknowledgements. So a piece that is not needed soon goes in a longer write:
+//
+//   - A link that is short of processor time writes to each path as seldom as the phone allows, and sends all that has gathered for it then.
+//   - A radio gathers parts until they are worth a turn.
+//
+// On a wire that gains little, since a phone's parts are dealt over several links.
 
 const (
 	// gatherLead is the deadline under which a piece does not wait. It leaves a phone the time for a rescue.
 	gatherLead = proto.MostQuiet + 3*proto.RepairTime
+	// wholeWrite is the airtime from which a longer write would save little: most of one turn.
+	wholeWrite = 3 * time.Millisecond
+	// gatheredLack is how much of the live delay a piece that waits may lack. A phone that lacks a third lowers its rung.
+	gatheredLack = 0.3
+	// gatheredParts is how many are filmed between two writes to a quiet path, rounded up.
+	gatheredParts = int(proto.MostQuiet/media.PartTime) + 1
 )
 
 // bookable is the most that a plan may grant, by the wire and by the processor. At the lowest rung, places go by the processor alone.
@@ -67,9 +78,39 @@ func (p *Path) quiet(now time.Duration) bool {
 	return p.wishes.feed != "" && now+reviewEvery+l.Governor.NextTick() > p.told.wroteAt+most
 }
 
-// gathers tells whether a piece that is due at some time should wait for the path's next write.
+// gathers tells whether a piece that is due at some time should wait for the path's next write. Unless the link is thrifty, it
+// does so only on a path that has caught up with its camera and keeps most of the live delay in hand, until there is a whole write.
 func (p *Path) gathers(now, due time.Duration) bool {
-	return p.link.Governor.Thrifty() && p.isPhone() && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
+	l := p.link
+	if !p.isPhone() || p.frame != 0 || due <= now+gatherLead || p.quiet(now+reviewEvery) {
+		return false
+	}
+	return l.Governor.Thrifty() || l.radio != nil && p.caughtUp && l.lacking(due-now) < gatheredLack && p.airtime(p.atHand(now)) < wholeWrite
+}
+
+// atHand counts the bytes that the path is owed, and that the store has.
+func (p *Path) atHand(now time.Duration) (bytes int) {
+	for i := range p.wishes.list {
+		w := &p.wishes.list[i]
+		parts, _ := p.link.Store.Parts(now, p.wishes.ref(w))
+		for _, part := range parts {
+			bytes += part.Bytes * w.Slices[part.Index].Len() / media.SlicesPerPart
+		}
+	}
+	return bytes
+}
+
+// goesOn tells whether a write that has so many pieces should take the path's next too, ahead of its turn.
+func (l *Link) goesOn(now time.Duration, p *Path, pieces int) bool {
+	switch {
+	case p.next.part == nil || !p.viewer.account.within(now, false):
+		return false
+	case l.Governor.Thrifty():
+		return p.meter.Room() > 0
+	case l.radio == nil || pieces >= gatheredParts || p.frame == 0 || l.queue[0].next.due <= now+gatherLead:
+		return false
+	}
+	return p.airtime(l.work.Sends[p.frame-1].Bytes) < wholeWrite && p.next.part.Bytes*p.next.slices.Len()/media.SlicesPerPart <= p.meter.Left()
 }
 
 // unplaced tells whether the viewer is sent no video. At a thrifty link, an idle wire is no idle capacity.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Any edge that shares a link takes its phones, since it cannot know that their sender has not just failed them. But only the
@@ -11,18 +12,37 @@ import (
 // and tells its phones where to go. It cannot see how full the wire is, so it lends nobody idle capacity.
 //
 // Promise 1 lets all edges together send five slots' bytes in any four slots. The sender may use four, so the guests have the fifth
-// between them, however many phones come. The plan tells the sender what they sent, and it leaves them that much of the wire.
+// between them. A guest whose phones need more asks for it in its next batch. The plan that follows lends it what the sender
+// can spare. That is within a slot, which is about what its part of the fifth lasts for.
 //
-// A guest that hears no plans cannot tell whether any edge does, and promise 4 owes all its phones the lowest rung. It keeps to its part
-// for as long as that carries them.
+// A guest whose plans are overdue cannot ask, and promise 4 owes all its phones the lowest rung. So it takes what they need.
 
-// sharedSlots is the length of the time in which the guests may send one slot's bytes.
-const sharedSlots = 4
+const (
+	// sharedSlots is the length of the time in which the guests may send one slot's bytes.
+	sharedSlots = 4
+	// overdueAfter is the age at which a plan should have been followed by another.
+	overdueAfter = 3 * plan.Slot / 2
+)
 
-// guest is what a link has sent as one, in this slot and in those before it.
-type guest struct{ sent [sharedSlots]int }
+// guest is what a link keeps as one.
+type guest struct {
+	// sent is its bytes, less those that the sender made room for, in this slot and in those before it.
+	sent [sharedSlots]int
+	lent plan.Kbps // by the newest plan
+}
 
 func (g *guest) turn() { copy(g.sent[1:], g.sent[:]); g.sent[0] = 0 }
+
+// repay takes bytes off what has been sent, the newest first. What is lent cannot be saved up.
+func (g *guest) repay(bytes int) {
+	for i, sent := range g.sent {
+		g.sent[i], bytes = max(0, sent-bytes), max(0, bytes-sent)
+	}
+}
+
+func (g *guest) follow(link plan.LinkID, orders *proto.Orders) {
+	g.lent = plan.Grant{Split: orders.Loans}.On(link)
+}
 
 // Guest tells whether the link is shared, and no plan or the newest has another edge send on it.
 func (l *Link) Guest() bool {
@@ -35,9 +55,10 @@ func (l *Link) sentElsewhere(now time.Duration) bool {
 	return l.Guest() && at != nil && now < at.Born+plan.GrantLife
 }
 
-// guestBytes is this edge's part of the fifth slot. Most of it is the backup's, since that is where phones go.
+// guestBytes is this edge's part of the fifth slot. Most of it is the backup's, since that is where phones go. A little is
+// kept back, since a loan does not begin at the same moment at both edges.
 func (l *Link) guestBytes() int {
-	all, others := l.wire.MostDeclarable().Bytes(plan.Slot), l.settings.Edges-2
+	all, others := l.wire.MostDeclarable().Bytes(plan.Slot)*15/16, l.settings.Edges-2
 	switch at := l.control.placement; {
 	case others <= 0:
 		return all
@@ -47,15 +68,43 @@ func (l *Link) guestBytes() int {
 	return all / 4 / others
 }
 
+// need is what the phones that answer need for the lowest rung, and at a guest by how much its part falls short of that. Those who have just
+// come to the backup have segments to finish, at higher rungs. A sender must be able to refill buffers after a goal.
+func (l *Link) need(now time.Duration) plan.Kbps {
+	if !l.settings.Shared {
+		return 0
+	}
+	const refill = 1.5
+	var phones, fresh float64
+	for _, p := range l.paths {
+		if p.counts() && p.wishes.feed != "" && p.meter.Quiet() < proto.MostQuiet {
+			if phones++; now < p.wishes.tappedAt+plan.SegmentTime {
+				fresh++
+			}
+		}
+	}
+	if !l.Guest() {
+		return plan.Kbps(refill * phones * float64(l.Ladder[0]))
+	}
+	if at := l.control.placement; at == nil || at.Backup == l.Edge {
+		phones += fresh
+	}
+	return max(0, plan.Kbps(headroom*phones*float64(l.Ladder[0]))-plan.RateOf(l.guestBytes(), sharedSlots*plan.Slot))
+}
+
+// reviewLoan lets a guest that cannot ask help itself.
+func (l *Link) reviewLoan(now time.Duration) {
+	if at := l.control.placement; l.Guest() && (at == nil || now > at.Born+overdueAfter) {
+		l.guest.lent = l.need(now)
+	}
+}
+
 // budget is the payload that may still be sent in this slot.
-func (l *Link) budget(now time.Duration) int {
+func (l *Link) budget() int {
 	if !l.Guest() {
 		return l.ledger.Budget()
 	}
 	left := l.guestBytes()
-	if !l.sentElsewhere(now) && float64(len(l.viewers)*l.Ladder[0].Bytes(sharedSlots*plan.Slot))*headroom > float64(left) {
-		return l.ledger.Budget()
-	}
 	for _, sent := range l.guest.sent {
 		left -= sent
 	}
@@ -77,9 +126,12 @@ func (l *Link) declarable(now time.Duration) plan.Kbps {
 	return l.wire.Declarable()
 }
 
-// leaveRoom takes what the guests have lately sent out of the pace and of the offer. No edge is believed to send more than it may.
-func (l *Link) leaveRoom(now time.Duration) {
-	if kbps := min(l.control.guestKbps, l.wire.Kbps()/sharedSlots); kbps > 0 && l.ledger.Fresh(now) {
-		l.wire.Foreign(kbps.Bytes(min(now-l.tickedAt, plan.Slot)))
+// share begins a tick. A guest is credited with what it is lent, and a sender takes that out of its pace and of its offer.
+func (l *Link) share(now time.Duration) {
+	passed := min(now-l.tickedAt, plan.Slot)
+	if l.Guest() {
+		l.guest.repay(l.guest.lent.Bytes(passed))
+	} else if kbps := min(l.control.guestKbps, l.wire.Kbps().Payload()); kbps > 0 && l.ledger.Fresh(now) {
+		l.wire.Foreign(kbps.Bytes(passed))
 	}
 }

@@ -50,7 +50,7 @@ func (l *Link) inherit(now time.Duration, from proto.Estimates) {
 		return
 	}
 	if l.wire.Inherit(now, from.WireKbps); l.radio != nil && from.FreeAir > 0 {
-		l.radio.Inherit(now, from.FreeAir)
+		l.radio.Inherit(now, from.FreeAir, from.UsualAir)
 	}
 	c.inherited, c.inheritsUntil = map[plan.ViewerID]proto.Measurement{}, now+plan.GrantLife
 	for _, m := range from.Paths {
@@ -61,10 +61,10 @@ func (l *Link) inherit(now time.Duration, from proto.Estimates) {
 	}
 }
 
-// inherit takes the last sender's estimates in place of any first guesses.
+// inherit takes the last sender's estimates in place of any that are older.
 func (p *Path) inherit(now time.Duration) {
 	if m, has := p.link.control.inherited[p.viewer.id]; has {
-		p.meter.Inherit(now, m.Kbps)
+		p.meter.Inherit(p.link.control.inheritsUntil-plan.GrantLife, m.Kbps)
 		p.solo.Inherit(now, m.SoloKbps*100/plan.Kbps(100).Payload())
 	}
 }

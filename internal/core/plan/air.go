@@ -38,6 +38,8 @@ func AirFrom(share float64) Air { return Air(share*float64(AllAir) + 0.5) }
 type Radio struct {
 	// Declared is the time in which it can send, by the venue file. Free is what other traffic and interference were found to leave of that.
 	Declared, Free Air
+	// Usual is Free over a longer time, by which it is judged what is fair.
+	Usual Air
 	// Bookable is the most that a plan may grant, Granted what the grants in force take, and Used what the last slot did.
 	Bookable, Granted, Used Air
 	// QueueMs is how long the radio needs for what it holds, on average.

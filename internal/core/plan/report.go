@@ -109,9 +109,11 @@ type Status struct {
 	// Pressed says that it sends its neediest viewers their parts with little time to spare.
 	Pressed bool
 	// Guest says that the edge which speaks is not, as far as it knows, the one to send on the link.
-	Guest  bool
-	Behind Behind
-	Radio  Radio
+	Guest bool
+	// NeedKbps is what a shared link needs for the lowest rung, with some to spare. A guest leaves out its own part of the link.
+	NeedKbps Kbps
+	Behind   Behind
+	Radio    Radio
 	// Unlocated says that the link is no bottleneck, but stands for some of the phones on the Wi-Fi whose radio is not known.
 	Unlocated bool
 }

@@ -106,11 +106,12 @@ func (m *LinkBatch) code(c *coder) {
 	flag(c, &m.Status.Unsupplied)
 	flag(c, &m.Status.Pressed)
 	flag(c, &m.Status.Guest)
+	count(c, &m.Status.NeedKbps)
 	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
 	count(c, &m.Status.Behind.MedianMs)
 	count(c, &m.Status.Behind.P95Ms)
 	r := &m.Status.Radio
-	for _, air := range [...]*plan.Air{&r.Declared, &r.Free, &r.Bookable, &r.Granted, &r.Used} {
+	for _, air := range [...]*plan.Air{&r.Declared, &r.Free, &r.Usual, &r.Bookable, &r.Granted, &r.Used} {
 		upTo(c, air, plan.AllAir)
 	}
 	count(c, &r.QueueMs)

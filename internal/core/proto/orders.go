@@ -22,6 +22,8 @@ type Orders struct {
 	Senders plan.Senders
 	// Tables is sorted by link, and has those that the edge is to send on.
 	Tables []Table
+	// Loans are what the senders of other links leave this edge, since it has asked.
+	Loans []plan.Share
 }
 
 func (*Orders) kind() byte { return 50 }
@@ -37,6 +39,10 @@ func (m *Orders) code(c *coder) {
 		upTo(c, &s.Stage, plan.Final)
 	})
 	list(c, &m.Tables, maxLinks, func(c *coder, t *Table) { t.code(c) })
+	list(c, &m.Loans, maxLinks, func(c *coder, s *plan.Share) {
+		linkID(c, &s.Link)
+		count(c, &s.Kbps)
+	})
 }
 
 // Table finds one link's. A link that has none is Withheld.
@@ -70,11 +76,12 @@ type Table struct {
 
 // Estimates are what a link's last sender had measured, from which the next one starts. Each is zero if it is not known.
 type Estimates struct {
-	WireKbps plan.Kbps
-	FreeAir  plan.Air
-	Paths    []Measurement // sorted by viewer
-	// GuestKbps is the payload that other edges have just sent on the link.
+	WireKbps          plan.Kbps
+	FreeAir, UsualAir plan.Air
+	Paths             []Measurement // sorted by viewer
+	// GuestKbps is the payload that other edges have just sent on the link, or are lent. Loans has the latter by edge, and goes to those edges alone.
 	GuestKbps plan.Kbps
+	Loans     map[plan.EdgeID]plan.Kbps
 }
 
 func (t *Table) code(c *coder) {
@@ -87,6 +94,7 @@ func (t *Table) code(c *coder) {
 	list(c, &t.Spares, MaxNeighbours, linkID)
 	count(c, &t.Estimates.WireKbps)
 	upTo(c, &t.Estimates.FreeAir, plan.AllAir)
+	upTo(c, &t.Estimates.UsualAir, plan.AllAir)
 	measurements(c, &t.Estimates.Paths)
 	count(c, &t.Estimates.GuestKbps)
 	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {

@@ -12,6 +12,12 @@ import (
 // On a radio the sum of log(rate) is greatest when all viewers have equal time, so neighbours get different rungs. The lowest
 // rung for everybody comes first. A viewer's base is then the highest rung that fits the equal time. What the ladder's steps
 // leave over buys one rung more for those who gain the most by it.
+//
+// Promise 5 goes by the time that other traffic leaves on average, and buffers even out the rest. So the lowest rung and the floors
+// are given out of the usual time, even while less is free. They take about half of it.
+
+// roughness is by how much the usual time, and a solo rate, may be underestimated.
+const roughness = 1.08
 
 // holdersEdge is by how much a viewer must outbid one that holds an odd rung, in order to take it.
 const holdersEdge = 1.25
@@ -24,6 +30,7 @@ type station struct {
 	// screen is the most that it wants, top what its path carries of that, and most how far it may climb in this plan.
 	screen, top, most rung
 	rung, base, kept  rung // as in viewer
+	floor             rung // as in plan.Grant
 	stage             stage
 	bid               float64
 }
@@ -48,6 +55,7 @@ func (v *station) at(r rung) load {
 type radio struct {
 	id                    plan.LinkID
 	room                  load
+	usual                 plan.Air
 	lowestOnly, unlocated bool
 	stations              []*station
 	// climbs is how much more may go to climbing viewers in this plan.
@@ -59,9 +67,12 @@ func (r *radio) share() {
 	if r.climbs = whole.air/climbSlots + 1; r.unlocated {
 		r.room.air = math.MaxInt // nothing shows that its viewers' radios are full
 	}
-	if !r.admit() {
+	lent := max(0, r.usual-whole.air)
+	if r.room.air += lent; !r.admit() {
 		return
 	}
+	r.giveFloors(load{whole.air + lent, whole.kbps})
+	r.room.air -= lent
 	level := r.level(whole)
 	for _, v := range r.stations {
 		for v.rung < v.most && v.at(v.rung+1).air <= level && r.raise(v) {
@@ -69,6 +80,20 @@ func (r *radio) share() {
 		}
 	}
 	for !r.unlocated && r.auction() {
+	}
+}
+
+// giveFloors raises everybody to one rung under the highest that may be fair in some room, at once.
+func (r *radio) giveFloors(room load) {
+	room.air = plan.Air(float64(room.air) * roughness)
+	fair := plan.Air(float64(r.level(room)) * roughness)
+	for _, v := range r.stations {
+		for v.floor < v.top && v.floor+2 <= v.screen && v.at(v.floor+2).air <= fair {
+			v.floor++
+		}
+		for v.rung < v.floor && r.give(v) {
+			v.base = v.rung
+		}
 	}
 }
 
@@ -140,12 +165,21 @@ func (r *radio) auction() (sold bool) {
 
 // raise gives a viewer its next rung, if there is room for that.
 func (r *radio) raise(v *station) bool {
-	step, climbs := v.at(v.rung+1).minus(v.at(v.rung)), v.stage == paced && v.rung >= max(v.kept, 0)
-	if !step.within(r.room) || climbs && r.climbs <= 0 {
+	before, climbs := r.room.air, v.stage == paced && v.rung >= max(v.kept, 0)
+	if climbs && r.climbs <= 0 || !r.give(v) {
 		return false
 	}
-	if r.room, v.rung = r.room.minus(step), v.rung+1; climbs {
-		r.climbs -= step.air
+	if climbs {
+		r.climbs -= before - r.room.air
 	}
+	return true
+}
+
+func (r *radio) give(v *station) bool {
+	step := v.at(v.rung + 1).minus(v.at(v.rung))
+	if !step.within(r.room) {
+		return false
+	}
+	r.room, v.rung = r.room.minus(step), v.rung+1
 	return true
 }

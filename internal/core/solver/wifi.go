@@ -45,8 +45,7 @@ func (s *Solver) overWiFi(reports []plan.Report, links []plan.Status, last []pla
 		for i := first; i < end; i++ {
 			if v := &w.stations[i]; v.rung != none {
 				shares[i] = plan.Share{Link: w.radios[v.radio].id, Kbps: plan.Kbps(v.rate[v.rung])}
-				// Rates and free time are too rough to say that the base has not spent promise 5's allowance.
-				grants[i] = plan.Grant{Viewer: reports[i].Viewer, Rung: plan.Rung(v.rung), Base: plan.Rung(v.base), Tight: 0 < v.base && v.base < v.screen, Split: shares[i : i+1 : i+1]}
+				grants[i] = plan.Grant{Viewer: reports[i].Viewer, Rung: plan.Rung(v.rung), Base: plan.Rung(v.base), Tight: 0 < v.base && v.base <= v.floor, Split: shares[i : i+1 : i+1]}
 			}
 		}
 	})
@@ -68,7 +67,7 @@ func (w *wifi) readRadios(statuses []plan.Status) {
 		g := w.gauges[status.Link]
 		air := plan.Air(g.read(kbps(min(max(status.Radio.Bookable, 0), plan.AllAir))))
 		gauges[status.Link], w.index[status.Link] = g, int32(len(w.radios))
-		w.radios = append(w.radios, radio{id: status.Link, room: load{air, status.BookableKbps}, lowestOnly: status.LowestOnly, unlocated: status.Unlocated})
+		w.radios = append(w.radios, radio{id: status.Link, room: load{air, status.BookableKbps}, usual: min(max(status.Radio.Usual, air), plan.AllAir), lowestOnly: status.LowestOnly, unlocated: status.Unlocated})
 	}
 }
 

@@ -1,15 +1,18 @@
 package network
 
 import (
+	"math/rand/v2"
+
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/radio"
 )
 
-// EndInRadio makes a new wire's paths share the time of a radio, of which other traffic takes the share busy.
+// EndInRadio makes a new wire's paths share the time of a radio, of which other traffic takes the share busy. That traffic is drawn
+// apart from all else, so two versions of the product meet the same.
 func (w *Wire) EndInRadio(air, busy float64) {
-	w.radio, w.timer.Do = radio.New[packet](w.clock.Now, air, busy, w.random), w.transmit
+	w.radio, w.timer.Do = radio.New[packet](w.clock.Now, air, busy, rand.New(rand.NewPCG(w.random.Uint64(), 0))), w.transmit
 }
 
 // SetAir changes the share of all time in which the radio can send.

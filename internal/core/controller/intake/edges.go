@@ -160,25 +160,13 @@ func (in *Intake) Place(now time.Duration, senders plan.Senders, impaired func(p
 	return estimates
 }
 
-// countGuests adds up what is sent on each link beside its sender. Just after a handover that is the last sender's, and is over.
-func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto.Estimates) {
-	for i := range in.links {
-		l := &in.links[i]
-		if s := in.sender(l.Link); l.SentKbps > 0 && l.Guest && s.Edge != l.Edge && l.Alive(now) && now >= s.since+plan.GrantLife {
-			e := estimates[l.Link]
-			e.GuestKbps += min(l.SentKbps, plan.Unlimited-e.GuestKbps)
-			estimates[l.Link] = e
-		}
-	}
-}
-
 // handOver lets the old sender's word on a link and its paths stand, until the new one has heard that it is one.
 func (in *Intake) handOver(to plan.Sender) proto.Estimates {
 	old := in.link(to.Link)
 	if next := in.word(route{to.Link, to.Edge}); !to.Pending && next != nil && next.Guest {
 		next.Status = old.Status
 	}
-	estimates := proto.Estimates{WireKbps: old.WireKbps, FreeAir: old.Radio.Free}
+	estimates := proto.Estimates{WireKbps: old.WireKbps, FreeAir: old.Radio.Free, UsualAir: old.Radio.Usual}
 	for viewer, rates := range in.sendersRoster(to.Link) {
 		estimates.Paths = append(estimates.Paths, proto.Measurement{Viewer: viewer, Kbps: rates.Kbps, SoloKbps: rates.SoloKbps})
 	}

@@ -126,6 +126,9 @@ func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *
 	for _, link := range venue.SharedBy(edge) {
 		sender, _ := ps.Senders.Of(link)
 		next.senders = append(next.senders, sender)
+		if kbps := ps.Estimates[link].Loans[edge]; kbps > 0 {
+			change.Loans = append(change.Loans, plan.Share{Link: link, Kbps: kbps})
+		}
 	}
 	if change.SameSenders = slices.Equal(next.senders, told.senders); !change.SameSenders {
 		change.Senders = next.senders

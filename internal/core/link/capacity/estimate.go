@@ -9,9 +9,10 @@ import (
 // estimate is the share of all time in which a link delivers. Each tick is one sample. A full link's is what it delivered. Any other's
 // is over the estimate, the more so the longer ago it was full, and up to what was declared. So a plan that spares the link is soon told that there may be more.
 type estimate struct {
-	declared      float64
-	quick, steady float64
-	queue         time.Duration
+	declared             float64
+	quick, steady, usual float64
+	known                time.Duration // usual is a mean of so long a time in which it was full
+	queue                time.Duration
 
 	arrived                    time.Duration // in this tick
 	tickedAt, fullFrom, fullAt time.Duration
@@ -35,17 +36,28 @@ func (e *estimate) follow(now, queue time.Duration) {
 	}
 	e.quick = towards(e.quick, params.quick)
 	e.steady = min(max(towards(e.steady, params.steady), e.quick/params.apart), e.quick*params.apart)
+	if e.Full() {
+		e.known = min(e.known+passed, params.usual)
+	}
+	e.usual = min(max(towards(e.usual, e.known), e.steady/params.usualApart), e.steady*params.usualApart)
 	e.queue += time.Duration(float64(queue-e.queue) * float64(passed) / float64(params.quick+passed))
 	e.arrived, e.tickedAt = 0, now
 }
 
-// Inherit starts from another edge's Free.
-func (e *estimate) Inherit(now time.Duration, free plan.Air) {
+// Inherit starts from another edge's Free and Usual.
+func (e *estimate) Inherit(now time.Duration, free, usual plan.Air) {
+	e.usual, e.known = usual.Share(), params.usual
 	e.quick, e.steady, e.fullAt = free.Share(), free.Share(), now
 }
 
 // Free is the time that a plan can count on. It is never more than was declared.
 func (e *estimate) Free() plan.Air { return plan.AirFrom(min(e.steady, e.declared)) }
+
+// Carries is the same for the last moment.
+func (e *estimate) Carries() plan.Air { return plan.AirFrom(min(e.quick, e.declared)) }
+
+// Usual is the same over a longer time, or Free if that is more.
+func (e *estimate) Usual() plan.Air { return plan.AirFrom(min(max(e.usual, e.steady), e.declared)) }
 
 // Queue is how long a write has lately waited at the bottleneck.
 func (e *estimate) Queue() time.Duration { return e.queue }

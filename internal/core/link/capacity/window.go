@@ -23,6 +23,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
+// Turn is about the longest that Wi-Fi sends to one phone while others wait.
+const Turn = 4 * time.Millisecond
+
 // params has every number that the package depends on.
 var params = struct {
 	// queue is how long a write may wait at the bottleneck. It covers a tick, a poll and ordinary jitter, and is what a tap finds in its way.
@@ -35,6 +38,9 @@ var params = struct {
 	memory time.Duration
 	// The plan is told the mean of the last steady, over which a buffer evens out other traffic. That of the last quick shows a change.
 	quick, steady time.Duration
+	// What is fair goes by the mean of the last usual, unless that is over usualApart from the other.
+	usual      time.Duration
+	usualApart float64
 	// apart is the ratio between those two means that is taken for a change, and not for noise.
 	apart float64
 	// probe is how much more than its estimate a link that is not full is taken to carry.
@@ -43,7 +49,7 @@ var params = struct {
 	least float64
 }{
 	queue: 24 * time.Millisecond, late: 2, overdue: 4, mostWait: 400 * time.Millisecond, yielded: 2.0 / 3, memory: 200 * time.Millisecond,
-	quick: time.Second, steady: 4 * time.Second, apart: 1.3, probe: 1.15, least: 1.0 / 16,
+	quick: time.Second, steady: 4 * time.Second, usual: 20 * time.Second, usualApart: 1.5, apart: 1.3, probe: 1.15, least: 1.0 / 16,
 }
 
 // Window is one link's. It is not safe for concurrent use.
@@ -66,12 +72,15 @@ type Flow struct {
 // Prompt tells whether the path has lately been as quick as the link's others.
 func (f *Flow) Prompt(now time.Duration) bool { return now >= f.promptFrom }
 
+// Held is the airtime that the path has on its way.
+func (f *Flow) Held() time.Duration { return f.held + f.late }
+
 type write struct{ at, airtime time.Duration }
 
 // New returns the window of a link that is said to have some of all time.
 func New(now time.Duration, declared plan.Air) *Window {
 	share := declared.Share()
-	return &Window{estimate: estimate{declared: share, quick: share, steady: share, tickedAt: now}}
+	return &Window{estimate: estimate{declared: share, quick: share, steady: share, usual: share, known: params.steady, tickedAt: now}}
 }
 
 func (w *Window) size() time.Duration {
@@ -85,8 +94,14 @@ func (w *Window) Open() bool {
 	return w.held+min(w.late, time.Duration(params.yielded*float64(queue))) < size
 }
 
-// LongestWrite is the airtime beyond which one write would keep the others waiting.
-func (w *Window) LongestWrite() time.Duration { return params.queue/2 + w.lag }
+// LongestWrite is the airtime beyond which one write would keep the others waiting. Beside other traffic it is one turn: the more phones
+// a window is spread over, the more of the turns are the link's.
+func (w *Window) LongestWrite() time.Duration {
+	if w.quick*params.probe < w.declared {
+		return Turn + w.lag
+	}
+	return params.queue/2 + w.lag
+}
 
 // Wrote counts a write to a path that has some round trip when nothing is queued.
 func (w *Window) Wrote(now time.Duration, f *Flow, airtime, roundTrip time.Duration) {
@@ -132,6 +147,9 @@ func (w *Window) Awaits(now time.Duration, f *Flow, roundTrip time.Duration) boo
 	}
 	return due > 0 && !w.Open()
 }
+
+// Wait is how long the usual write now takes, beyond its round trip.
+func (w *Window) Wait() time.Duration { return max(0, w.wait) }
 
 // Drop forgets a path.
 func (w *Window) Drop(f *Flow) {

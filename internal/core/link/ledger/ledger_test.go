@@ -88,6 +88,18 @@ func TestALinkTurnsAwayOnlyWhenNobodyCanGiveWay(t *testing.T) {
 	}
 }
 
+func TestBugAnOddRungThatIsLessThanAPlaceLeavesALinkFull(t *testing.T) {
+	for share, full := range map[plan.Kbps]bool{1400: true, 1600: false} {
+		l, p := New(7, 0, 3000), part(1, 1, share, 800)
+		l.Fence(1)
+		p.Grants[0].Rung, p.Grants[0].Split = 1, []plan.Share{{Link: 7, Kbps: share}}
+		l.Lowest, p.Grants = 800, append(p.Grants, plan.Grant{Viewer: 2, Waiting: true})
+		if _ = l.Accept(0, 0, p); l.TurnsAway(0) != full {
+			t.Errorf("with one viewer at %d kbit/s, TurnsAway is %v", share, !full)
+		}
+	}
+}
+
 func TestSharesShrinkWithTheLink(t *testing.T) {
 	l := New(7, 0, 1000)
 	l.Fence(1)

@@ -1,0 +1,114 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/capacity"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// Other traffic can take far more than its mean for seconds, and a new ceiling takes a segment to change what phones ask for. So a radio
+// gives way early, and it is those who take the most time that do, whatever their rungs. They go down to their floors, which are promise 5, to
+// keep the buffers full. They go further only if those would otherwise run dry, since a stall is worse.
+
+// These are parts of the live delay.
+const (
+	// usualLack goes on filming a part and sending it, on a radio that is merely full.
+	usualLack = 0.2
+	// A radio aims to have aimInHand after a segment and a half, at what it carries just now.
+	aimInHand, aimWithin = 0.6, 3 * plan.SegmentTime / 2
+	// A path is lagging, and then dry, once it lacks so much.
+	laggingLack, dryLack = 0.5, 0.85
+)
+
+// step is a viewer's giving up a rung that costs it some time.
+type step struct{ costs, saves plan.Air }
+
+// costOf is the time that a viewer's share would take at some rung. No two viewers' are quite the same, or all equals would give way at once.
+func (l *Link) costOf(g plan.Grant, rung plan.Rung) plan.Air {
+	air := plan.AirOf(g.On(l.ID)*l.Ladder[rung]/l.Ladder[g.Rung], l.soloOf(g.Viewer))
+	return air + plan.Air(g.Viewer%61)
+}
+
+func (l *Link) listSteps(grants []plan.Grant) {
+	r := l.radio
+	r.load, r.steps, r.lastSteps = 0, r.steps[:0], r.lastSteps[:0]
+	for _, g := range grants {
+		if g.On(l.ID) == 0 || g.Rung > l.Ladder.Top() {
+			continue
+		}
+		r.load += l.costOf(g, g.Rung)
+		for rung := g.Rung; rung > 0; rung-- {
+			if s := (step{l.costOf(g, rung), l.costOf(g, rung) - l.costOf(g, rung-1)}); rung > g.Floor() {
+				r.steps = append(r.steps, s)
+			} else {
+				r.lastSteps = append(r.lastSteps, s)
+			}
+		}
+	}
+	for _, steps := range [...][]step{r.steps, r.lastSteps} {
+		slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(b.costs, a.costs) })
+	}
+}
+
+// radioLimit finds the most time that each viewer may take.
+func (l *Link) radioLimit(now, slack time.Duration) limit {
+	r, weight, delay := l.radio, l.weight(now), l.settings.LiveDelay
+	inHand := min(slack-r.Wait(), delay)
+	// leaving is the load that would leave so much in hand after some time.
+	leaving := func(left, after time.Duration) plan.Air {
+		return plan.Air(max(1-mostShed, 1+float64(inHand-left)/float64(after)) * float64(r.Carries()) / weight)
+	}
+	usable := tolerance * (1 - mostShed*max(0, l.lacking(inHand)-usualLack)/(1-usualLack))
+	if weight > usualWeight {
+		usable /= weight
+	}
+	room := min(plan.Air(usable*float64(l.bookableAir())), leaving(time.Duration(aimInHand*float64(delay)), aimWithin))
+	if r.load*3/2 <= room {
+		return limit{ceiling: proto.NoCeiling}
+	}
+	found, load, dry := limit{ceiling: proto.CeilingAt(plan.MaxRungs - 1)}, r.load, max(room, leaving(0, plan.SegmentTime))
+	for i := 0; i < len(r.steps) && load > room; i++ {
+		found.under, load = r.steps[i].costs, load-r.steps[i].saves
+	}
+	for i := 0; i < len(r.lastSteps) && load > dry; i++ {
+		found.floorsUnder, load = r.lastSteps[i].costs, load-r.lastSteps[i].saves
+	}
+	return found
+}
+
+// radioCeiling is the highest rung of the path's grant that keeps to a limit.
+func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.Ceiling {
+	l, rung := p.link, g.Rung
+	switch {
+	case rung > l.Ladder.Top() || limit.under+limit.floorsUnder == 0 && now >= p.laggingUntil:
+		return limit.ceiling
+	case now < p.dryUntil:
+		rung = max(0, g.Floor()-1)
+	case now < p.laggingUntil:
+		rung = g.Floor()
+	}
+	exceeds := func(air plan.Air) bool { return air > 0 && l.costOf(g, rung) >= air }
+	for rung > g.Floor() && exceeds(limit.under) || rung > 0 && exceeds(limit.floorsUnder) {
+		rung--
+	}
+	return proto.CeilingAt(rung)
+}
+
+// reviewTurns notes a path that is falling behind although its socket is kept full. A radio gives it only an equal turn, whatever its
+// deadline and its grant. One that has less than two turns on its way is held up by TCP, and one that has just tapped had nothing in hand.
+func (p *Path) reviewTurns(now time.Duration) {
+	if p.next.part == nil || p.flow.Held() <= 2*capacity.Turn || p.meter.Room() > 0 || now <= p.wishes.tappedAt+plan.SegmentTime {
+		return
+	}
+	lack := p.link.lacking(p.next.due - now)
+	if lack > laggingLack {
+		p.laggingUntil = now + plan.SegmentTime/2
+	}
+	if lack > dryLack {
+		p.dryUntil = p.laggingUntil
+	}
+}
