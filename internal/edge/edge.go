@@ -23,7 +23,6 @@ import (
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
@@ -47,8 +46,7 @@ const (
 // store is where an edge gets its video.
 type store interface {
 	core.Store
-	// Advance is called on every tick of a worker, and lists the segments that have gained a part since its last.
-	Advance(now time.Duration, worker int) []media.Ref
+	View(worker int) cache.View
 	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
 	Heard() time.Time
 }

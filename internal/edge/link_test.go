@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
+	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -30,14 +31,15 @@ type oneSegment struct{ heard time.Time }
 
 const segmentBytes = 200_000
 
-func (s *oneSegment) Heard() time.Time                     { return s.heard }
-func (s *oneSegment) Informed() bool                       { return !s.heard.IsZero() }
-func (*oneSegment) Advance(time.Duration, int) []media.Ref { return nil }
-func (*oneSegment) Trouble() (deaf, slow bool)             { return false, false }
-func (*oneSegment) Knows(media.ID) bool                    { return true }
-func (*oneSegment) Expects(media.Ref) bool                 { return true }
-func (*oneSegment) Weight(media.ID, int) float64           { return 1 }
-func (*oneSegment) Fetch(time.Duration, media.Ref) bool    { return true }
+func (s *oneSegment) Heard() time.Time                  { return s.heard }
+func (s *oneSegment) Informed() bool                    { return !s.heard.IsZero() }
+func (s *oneSegment) View(int) cache.View               { return s }
+func (*oneSegment) Advance(time.Duration) []media.Ref   { return nil }
+func (*oneSegment) Trouble() (deaf, slow bool)          { return false, false }
+func (*oneSegment) Knows(media.ID) bool                 { return true }
+func (*oneSegment) Expects(media.Ref) bool              { return true }
+func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
+func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
 
 func (*oneSegment) Dissent(media.ID) []byte { return nil }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -31,10 +32,10 @@ type conn interface {
 // the lock throughout, which is safe because nothing in a tick can wait. Other goroutines only leave events for the next tick.
 type worker struct {
 	*edge
-	index int
 
 	mu       sync.Mutex // guards the rest, and every conn of its links
 	core     *coreedge.Worker
+	view     cache.View
 	links    map[plan.LinkID]*link // at least those of core
 	poller   rawsock.Poller
 	phones   map[rawsock.FD]*webSocket
@@ -43,8 +44,9 @@ type worker struct {
 }
 
 func newWorker(e *edge, index int) *worker {
-	config := coreedge.Config{Edge: e.id, Ladder: e.node.Venue().Ladder, Store: e.store}
-	return &worker{edge: e, index: index, core: coreedge.NewWorker(e.now(), config, e.settings()), links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{}}
+	view := e.store.View(index)
+	config := coreedge.Config{Edge: e.id, Ladder: e.node.Venue().Ladder, Store: view}
+	return &worker{edge: e, view: view, core: coreedge.NewWorker(e.now(), config, e.settings()), links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{}}
 }
 
 func (e *edge) settings() coreedge.Settings {
@@ -147,7 +149,7 @@ func (w *worker) tick() (slots []endedSlot) {
 		}
 	}
 	now := w.now()
-	for _, ref := range w.store.Advance(now, w.index) {
+	for _, ref := range w.view.Advance(now) {
 		w.core.Grown(now, ref)
 	}
 	ticks := w.core.Begin(w.now())

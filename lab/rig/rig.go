@@ -157,11 +157,11 @@ func (r *Rig) StartLink(i int, onPublish func(feed string)) Link {
 	}
 	n := r.open(r.Venue.Links[i].Name)
 	started := time.Now()
-	c := cache.New(n, started, 1, onPublish)
+	c := cache.New(n, started, 2, onPublish) // the second worker is a test's own
 	r.run(n, func(ctx context.Context) error {
 		go func() {
-			for sleep.For(ctx, link.TickEvery) {
-				c.Advance(time.Since(started), 0)
+			for view := c.View(0); sleep.For(ctx, link.TickEvery); {
+				view.Advance(time.Since(started))
 			}
 		}()
 		return c.Run(ctx)

@@ -81,7 +81,7 @@ func (w *Worker) index(id plan.LinkID) int {
 // Give moves a link, if it exists, to another worker that has obeyed the same orders.
 func (w *Worker) Give(id plan.LinkID, to *Worker) {
 	if i := w.index(id); i >= 0 {
-		to.links, w.links[i].Governor = append(to.links, w.links[i]), to.Governor
+		to.links, w.links[i].Governor, w.links[i].Store = append(to.links, w.links[i]), to.Governor, to.config.Store
 		w.links = slices.Delete(w.links, i, i+1)
 	}
 }

@@ -234,9 +234,8 @@ func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended f
 	}
 }
 
-// Advance is called on each tick of each worker. It returns the segments that have gained a part since that worker's last.
-func (c *Cache) Advance(now time.Duration, worker int) (grown []media.Ref) {
-	defer c.lock()()
+// advance returns the segments that have gained a part since a worker's last tick. It needs the lock.
+func (c *Cache) advance(now time.Duration, worker int) (grown []media.Ref) {
 	if now >= c.advancedAt+advanceEvery {
 		c.advancedAt = now
 		c.core.Advance(now)
