@@ -148,8 +148,9 @@ func (a *actor) start() error {
 	if a.process, err = a.space.Start(cmd, cores); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)
 	}
-	if a.role == string(trust.Controller) {
-		a.process.Favour() // a real one has a machine to itself, and does not queue for a core behind the fans' phones
+	// Real servers do not queue for a core behind the fans' phones. If that leaves the phones too little, the drill says so.
+	if nice, isServer := map[string]int{string(trust.Controller): -15, string(trust.Link): -10}[a.role]; isServer {
+		a.process.Favour(nice)
 	}
 	a.counted = 0
 	go a.mourn(a.process)

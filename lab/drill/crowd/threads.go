@@ -17,7 +17,7 @@ type threads struct {
 	giving *time.Timer // them back
 }
 
-const lentThreads, lentFor = 3, 500 * time.Millisecond
+const lentThreads, lentFor = 2, 500 * time.Millisecond
 
 // behind says that the sockets have been read late.
 func (t *threads) behind() {
