@@ -98,7 +98,7 @@ func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 				t.Fatalf("viewer %d was turned away", id)
 			}
 			l.admission.leave(caller, conn)
-			l.arrive(&socket{link: l}, id, func(now time.Duration) { l.core.Open(now, id, &proto.Hello{}, nil) })
+			l.tell(l.arrival(&socket{link: l}, id, func(now time.Duration) { l.core.Open(now, id, &proto.Hello{}, nil) }))
 		}
 	})
 }

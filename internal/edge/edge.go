@@ -110,7 +110,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
-	go paceCollector(running, e.paths)
+	go paceCollector(running, e.phones)
 	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
 		go keepHugePages(running, e)
 	}
@@ -180,6 +180,14 @@ func (e *edge) states() (all []core.State) {
 func (e *edge) paths() (count int) {
 	for _, s := range e.states() {
 		count += s.Paths
+	}
+	return count
+}
+
+// phones counts their paths as of the last ticks, and takes no worker's lock.
+func (e *edge) phones() (count int) {
+	for _, w := range e.workers {
+		count += int(w.watched.Load())
 	}
 	return count
 }

@@ -102,14 +102,14 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d
 }
 
 func (l *link) download(s *socket, id plan.ViewerID, d stock.Download) (rung plan.Rung, err error) {
-	l.arrive(s, id, func(now time.Duration) {
+	l.tell(l.arrival(s, id, func(now time.Duration) {
 		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
 			l.closeStock(s)
 			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
 			s.stock.path = l.players.Open(now, l.core, id, s.stock)
 		}
 		rung, err = s.stock.path.Download(now, d)
-	})
+	}))
 	return rung, err
 }
 

@@ -99,13 +99,29 @@ func (l *link) settle() { l.admission.expect(int(l.told() / l.node.Venue().Ladde
 func (l *link) tell(event func(now time.Duration)) {
 	for told := false; !told; {
 		w := l.worker.Load()
-		w.tell(func(now time.Duration) {
-			if told = l.worker.Load() == w; told {
-				l.core, w.links[l.id] = w.core.Link(now, l.id), l
-				event(now)
-			}
-		})
+		w.tell(func(now time.Duration) { told = l.hear(now, w, event) })
 	}
+}
+
+// post is tell for an event that can wait for the start of the next tick. Thousands of phones arrive in a second when an edge fails, and a tick
+// that queued among them for its own lock would be late.
+func (l *link) post(event func(now time.Duration)) {
+	w := l.worker.Load()
+	w.inbox.add(func(now time.Duration) {
+		if !l.hear(now, w, event) {
+			l.post(event)
+		}
+	})
+}
+
+// hear needs a worker's lock, and is false if the link has gone to another.
+func (l *link) hear(now time.Duration, w *worker, event func(now time.Duration)) bool {
+	if l.worker.Load() != w {
+		return false
+	}
+	l.core, w.links[l.id] = w.core.Link(now, l.id), l
+	event(now)
+	return true
 }
 
 // wake makes the link's core, if the worker has none.

@@ -56,7 +56,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	phone := &webSocket{link: l, from: s.from, tls: conn, pass: pass}
 	phone.detachedSocket = detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
 	s.detached = &phone.detachedSocket
-	l.arrive(s, pass.Viewer, func(now time.Duration) {
+	l.post(l.arrival(s, pass.Viewer, func(now time.Duration) {
 		phone.core = l.core
 		if l.worker.Load().watch(phone) != nil {
 			fd.Abort()
@@ -64,18 +64,18 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 		}
 		phone.path = l.core.Open(now, pass.Viewer, hello, phone, rest...)
 		phone.rate(at)
-	})
+	}))
 }
 
-// arrive is tell for an event that may bring a new viewer, whose dial is then given back, unless the plan has it waiting.
-func (l *link) arrive(s *socket, id plan.ViewerID, event func(now time.Duration)) {
-	l.tell(func(now time.Duration) {
+// arrival wraps an event that may bring a new viewer, whose dial is then given back, unless the plan has it waiting.
+func (l *link) arrival(s *socket, id plan.ViewerID, event func(now time.Duration)) func(now time.Duration) {
+	return func(now time.Duration) {
 		known := l.core.Knows(id)
 		event(now)
 		if !known && l.core.Knows(id) && !l.core.Standing(now, id).Grant.Waiting {
 			s.link.admission.refund()
 		}
-	})
+	}
 }
 
 func decode(frame []byte) (messages []proto.Message, err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
@@ -32,6 +33,8 @@ type conn interface {
 // the lock throughout, which is safe because nothing in a tick can wait. Other goroutines only leave events for the next tick.
 type worker struct {
 	*edge
+	inbox   inbox
+	watched atomic.Int64 // how many phones it has
 
 	mu       sync.Mutex // guards the rest, and every conn of its links
 	core     *coreedge.Worker
@@ -41,6 +44,25 @@ type worker struct {
 	phones   map[rawsock.FD]*webSocket
 	locateAt time.Duration // when next to look up its phones
 	scratch  []byte        // for a record that is being filled
+}
+
+// inbox has the events that wait for the next tick.
+type inbox struct {
+	mu     sync.Mutex
+	events []func(now time.Duration)
+}
+
+func (b *inbox) add(event func(now time.Duration)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.events = append(b.events, event)
+}
+
+func (b *inbox) take() (events []func(now time.Duration)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	events, b.events = b.events, nil
+	return events
 }
 
 func newWorker(e *edge, index int) *worker {
@@ -97,6 +119,10 @@ func (w *worker) run(ctx context.Context) {
 				settled = v
 				w.settle()
 			}
+			for _, event := range w.inbox.take() {
+				event(w.now())
+			}
+			w.watched.Store(int64(len(w.phones)))
 			turned, stopping := began/plan.Slot > slot, ctx.Err() != nil
 			if slot, over = began/plan.Slot, turned && stopping; turned || stopping {
 				w.endPaths(stopping)
