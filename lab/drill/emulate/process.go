@@ -47,7 +47,9 @@ func (s *Space) Start(cmd *exec.Cmd, on Cores) (*Process, error) {
 }
 
 // Favour puts the process ahead of the others for the machine's cores. Without root it does nothing.
-func (p *Process) Favour(nice int) { _ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, nice) }
+func (p *Process) Favour(nice int) {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, nice)
+}
 
 // Signal signals the process's whole group, if it still runs.
 func (p *Process) Signal(signal syscall.Signal) {
