@@ -89,6 +89,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
 	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready()) })
 	e.checkFiles()
+	e.checkTrains()
 	e.locations.Mount(&store.Mux)
 	mountLists := func(mux *http.ServeMux) {
 		programme.Mount(mux)

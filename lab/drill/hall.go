@@ -200,7 +200,7 @@ func (h *Hall) build(context.Context) (err error) {
 	case h.Loopback:
 		h.site, err = onLoopback(h.Scenario)
 	default:
-		h.site, err = inNamespaces(h.Scenario, !h.NoDelay, h.Rival == nil)
+		h.site, err = inNamespaces(h.Scenario, !h.NoDelay, h.Rival == nil && !h.ShortTrains)
 	}
 	if err != nil {
 		return err
