@@ -424,3 +424,17 @@ func TestAnEdgeThatAnswersATapLateCostsNoDial(t *testing.T) {
 		t.Errorf("it dialled %v, and had %s", v.dials, v.story())
 	}
 }
+
+// Every phone in the hall loses its plans at once, as after the whole venue has stood still.
+func TestASlowElectionCostsNoDial(t *testing.T) {
+	t.Parallel()
+	v := watchingVenue(t, 2, 20*time.Second)
+	epoch := v.epoch
+	v.epoch = 0
+	v.run(plan.GrantLife + 1200*ms)
+	v.epoch = epoch + 1
+	v.run(6 * time.Second)
+	if v.wantSettled(); len(v.dials) > 0 {
+		t.Errorf("it dialled %v", v.dials)
+	}
+}

@@ -69,6 +69,9 @@ func (d *dialer) spread(pause time.Duration) time.Duration {
 	return pause/2 + pause*time.Duration(d.seed>>22)/(1<<10)
 }
 
+// within is anywhere from nothing to some time, evenly over a hall's phones.
+func (d *dialer) within(most time.Duration) time.Duration { return d.spread(most) - most/2 }
+
 // giveUp tells whether to hang up now, on a dial that has taken too long or a connection that is dead. That wait was pause enough.
 func (d *dialer) giveUp(c *clock.Clock, dead bool) bool {
 	over := dead || (d.stage == connecting || d.stage == handshaking) && c.Reached(d.giveUpAt())

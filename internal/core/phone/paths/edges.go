@@ -259,18 +259,23 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	astray := a.placement != nil && a.placement.Edge != a.edge && slices.Contains(ps.Config.Edges, a.placement.Edge) &&
 		(a.placement.Edge != a.shunned || c.Reached(a.shunnedUntil))
 	switch {
-	case failing && ps.covers(c.Now, a): // anywhere from now until the plan can have given the link's grants to another edge
-		return 2*a.spread(unhurried) - unhurried, true
+	case failing && ps.covers(c.Now, a): // by when the plan can have given the link's grants to another edge
+		return a.within(2 * unhurried), true
 	case (failing || astray) && ps.Best == Good:
 		return a.spread(redialPause), true
 	case failing || astray || !c.Reached(a.waryUntil):
 		return 0, true
 	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
-		return a.spread(unhurried / 2), true
+		return a.within(unhurried * 3 / 4), true
 	}
-	// If no path hears plans, one is enough to look for them.
-	first := slices.IndexFunc(ps.All, func(other *Path) bool { return other.stage == connected })
-	return a.spread(unhurried), a.missesPlans() && (a == ps.All[first] || a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans))
+	return a.spread(unhurried), a.missesPlans() && (a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans) || ps.looks(c, a))
+}
+
+// looks tells whether a path is to look for plans while no path hears any. One is enough. If two edges have lost them, there is most likely an
+// election, so it waits that out: the whole hall would dial.
+func (ps *Set) looks(c *clock.Clock, a *Path) bool {
+	both := slices.ContainsFunc(ps.All, func(other *Path) bool { return other.edge != a.edge && other.missesPlans() })
+	return a == ps.All[slices.IndexFunc(ps.All, (*Path).IsConnected)] && (!both || a.placement == nil || c.Reached(a.placement.Born+2*plan.GrantLife))
 }
 
 // missesPlans tells whether the leg's edge has lost the controllers. It then cannot say who has its link now.

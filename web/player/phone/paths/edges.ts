@@ -96,13 +96,17 @@ export class Steerer {
       sender !== a.edge &&
       this.paths.config.edges.includes(sender) &&
       (sender !== a.shunned || c.reached(a.shunnedUntil));
-    if (failing && covers(c.now, paths, a)) return 2 * a.dialer.spread(UNHURRIED) - UNHURRIED;
+    if (failing && covers(c.now, paths, a)) return a.dialer.spread(2 * UNHURRIED) - UNHURRIED;
     if ((failing || astray) && paths.best === Grade.Good) return a.dialer.spread(REDIAL_PAUSE);
     if (failing || astray || !c.reached(a.waryUntil)) return 0;
     if (a.placement?.moving && sender === a.edge && paths.config.edges.includes(a.placement.backup))
-      return a.dialer.spread(UNHURRIED / 2);
-    const first = paths.all.find(({ connected }) => connected);
-    return missesPlans(a) && (a === first || stranded(a) || paths.all.some(hearsPlans))
+      return a.dialer.spread((UNHURRIED * 3) / 4) - (UNHURRIED * 3) / 8;
+    const looks = () =>
+      a === paths.all.find(({ connected }) => connected) &&
+      (!paths.all.some((other) => other.edge !== a.edge && missesPlans(other)) ||
+        !a.placement ||
+        c.reached(a.placement.born + 2 * GRANT_LIFE));
+    return missesPlans(a) && (stranded(a) || paths.all.some(hearsPlans) || looks())
       ? a.dialer.spread(UNHURRIED)
       : undefined;
   }
