@@ -60,7 +60,7 @@ func TestFoldersGrowNoFasterThanTheVenue(t *testing.T) {
 }
 
 func TestBugTheGuidesRecipeForOneMachineMakesAVenueThatLoopbackCanWatch(t *testing.T) {
-	guide, err := os.ReadFile("../docs/operating.md")
+	guide, err := os.ReadFile("../docs/install.md")
 	rig.Must(t, err)
 	c := cluster.New(t, cluster.Config{})
 	recipe := exec.Command("sh", "-ec", `PATH=$PWD:$PATH; `+regexp.MustCompile(`kestrel venue \| sed.*\nkestrel init .*`).FindString(string(guide)))

@@ -33,7 +33,7 @@ var seats = flag.Int("seats", 42, "how many fans watch the installed venue")
 // kbpsPerSeat lies between two rungs, so that the links are full.
 const kbpsPerSeat = 330
 
-// hall is a venue installed as docs/operating.md says: the real binary, with each node a process on loopback.
+// hall is a venue installed as docs/install.md says: the real binary, with each node a process on loopback.
 type hall struct {
 	*cluster.Cluster
 	t           *testing.T

@@ -169,7 +169,7 @@ func (h *hall) loot() map[string]func() bool {
 	return loot
 }
 
-// This follows "After a theft" in docs/operating.md, for the worst case: the authority, and all that was ever made from it.
+// This follows "After a break-in" in docs/keys.md, for the worst case: the authority, and all that was ever made from it.
 func TestBugTheGuidesStepsLeaveAThiefNothing(t *testing.T) {
 	h := install(t)
 	playOn := func() { // stalls during restarts are for TestANightInAnInstalledVenue

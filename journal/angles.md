@@ -61,3 +61,29 @@ With one origin just killed, and four cameras at a thin ladder, the first frame 
 **The stalls of the last two rows were the benchmark's own.** Its search for the replay's frames ran on the page's thread, and took time by the square of all the frames that the fan had seen.
 With that mended, one fan taps every replay again. In 11 cuts on three cores of an overloaded machine, the longest between two frames was 207 ms, and the first frame took 411 to 882 ms.
 A later run had three cores to itself, on a machine whose load was 110. They were 96% busy, the origins dropped segments, and 7 cuts took 1,708 to 5,398 ms. Four cameras at a thin ladder took 741 and 921 ms there.
+
+## The rules for dates
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+Each camera has its own seqs, and no two have their key frames in step. What the angles of a play share is the **instant** at which a picture
+was filmed. The encoder reads that from its wall clock, as parts leave ffmpeg, and gives the origins a **date**: a seq, and the instant of its first
+frame. It gives another only when the camera has dropped, or has drifted by half a frame. A take keeps its newest 16, and a replay inherits its camera's. In a window of over 30 s, older footage that those 16 would misdate by over 50 ms leaves early.
+A cut that they would misdate is refused. If that is only so for another camera, the answer names it as lacking.
+
+A source's first pictures come late, in a burst. So for the first 8 s after a camera has come or returned, its date is **provisional**: the encoder moves it earlier
+as prompter pictures come. No other date of a camera ever moves. A cut waits until the dates of its footage are final. So does a fan who changes to or from those pictures, on the old camera, and the replay desk
+says "not yet dated" in their place. Fans who are watching the camera get its pictures at once. If it drops again within the 8 s, the change is made as for a feed with no dates:
+after 10 s, or once a live picture has stood still for 2 s. The desk then says "not yet dated" until the camera returns.
+
+Two things keep cameras on the same instant:
+
+- **Encoders on different machines need the same time**, as NTP gives them. No other node's clock matters, nor a phone's.
+- **A camera whose pictures take longer to arrive**, as over a radio, needs that difference as `delay_ms` in the venue file. To find it, pause the
+  console's replay desk on something that all cameras see.
+
+An encoder that is short of processor time for over 10 s dates its pictures too late, by as much as it is behind.
+
+If a camera drops within the 8 s, nothing tells how late its pictures were. Those seqs are **undated**, which a date with `filmed` of 1 says.
+A change of angle from them starts as a tap would. A change to that camera, the desk and a cut's marks treat them as a time when it was off. A cut that spans them has them, undated. So does one by seconds alone that ends with them.
+A cut names a camera whose angle it lacks for want of dates. A node or a page of v0.3.0 takes an undated picture for one of 1970, also in a saved replay.

@@ -45,3 +45,15 @@ Dropping all reports but the first would be simpler, but the tracks' clocks drif
 
 A tester stepped only the sound's stamps by 0.2 to 0.5 s, and it stayed out by that much. Lost sound leaves a pause in its arrival, and a step of the stamps does not.
 So a step of over 0.1 s is now held against the promptest sound of the last 10 s, as the pictures' are.
+
+## What a source cannot show
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+In MPEG-TS and FLV, tracks may appear or change at any time. Other sources, RTSP among them, keep the tracks that they began with, and their last colour tags.
+A step of under 0.1 s in only the sound's stamps passes for lost or repeated sound, and so moves the sound. A gap that is longer than its stamps say passes for a delay, and the next 10 s are dated early by the difference.
+
+If two `kestrel camera` run for one feed, fans see the one that the origins first heard of later, until it has been silent
+for 6 s. Each encoder keeps a stamp of its place in that order, so the order outlasts a restart of both origins. Just after
+such a restart the earlier encoder may have the feed until the later one's next segment. An encoder that starts while
+both origins are down is placed by their wall clocks, so it counts as the earlier if those were set back meanwhile.

@@ -50,3 +50,65 @@ a long gap that began just before the end mark. A gap is now judged by its whole
 
 A request with no end means another play each time, so it is a repeat only if it brings a key. The look-up runs beside the settling, and adds no round trip.
 Origins that are apart cannot know of each other's takes without one of them refusing to work, so both are kept, and links show one.
+
+## The rules for cuts
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### What a cut keeps
+
+A cut is of an interval of the venue's time, the **play**. Each angle has all that its camera filmed of the play, before and after any hole or restart of its encoder.
+Players skip what is missing. The answer says what each angle lacks, and the command and the desk show that:
+
+    warning: main lacks 1.1 s, from 20:31:09.1 to 20:31:10.2: its encoder restarted
+
+| Reason | Means |
+|---|---|
+| the origins hold nothing older | It has left the window, or the camera had not started. |
+| it was off the air; its encoder restarted | Nothing was encoded then. |
+| that video did not reach the origins | The encoder could not deliver it, or the origins that answered have lost it. |
+| that video had not arrived yet | The cut could not wait any longer. A new cut, with another name or title, can have it. |
+| ...has no capture time | The footage is undated. |
+| its capture time is a first guess | The footage is kept by a provisional date, so it may be a second or so off. The replay gets the final date if one comes. |
+| only an origin that could not save it has that video | The origins are cut off from each other, and each has some of the angle. The larger share is kept. A new cut can have it all once they meet. |
+| no origin that answered has saved it | If another origin has, the angle appears when they meet. |
+
+A camera is **off the air** once no video has come from it for 3 s. A cut with no end runs up to now all the same, and also if the named camera's pictures are late. If the camera that was named has none of the play,
+fans first see the one that has the most. If no camera has any, the cut is refused.
+
+**A cut waits** for the end of the play from every camera that is on the air, for at most 5 s and the venue's longest `delay_ms`. Leave a slow camera out of `angles` to be quicker.
+It waits up to 10 s for a provisional date. It stops waiting when the start of the play leaves the window, unless the named camera's own pictures are still due.
+
+### Repeating a cut
+
+Origins save each request with its replay. A repeat finishes that replay if need be and gets the same answer, through any console or the command, also after a restart.
+
+- **The desk** gives each press its own line, and repeats it by itself until it is confirmed or refused. If the page is closed meanwhile, look in the list of replays before you cut again.
+- **The command:** run it again with the same name. With times of day for its marks it gives the first answer. Marks such as `12s` now mean another play,
+  so if the first run made a replay, the second is refused and says when that was cut.
+
+If a repeat reaches only an origin that has not heard of the first try, each origin may have made a take. Fans are shown the longer, and withdrawing either withdraws both.
+
+### Angles, pictures and expiry
+
+**Angles.** Each other camera's angle is a replay of its own, such as `goal-1.net`, and is saved and copied like any. Fans are shown it with the replay that was
+named, its **lead**, and it expires or is withdrawn with that. One can also be withdrawn alone. A lead and its angles count once against `max_replays`,
+and all count against `replays_mb`: 16 s from six cameras take about 350 MB of the standard ladder. A replay has at most 15 other angles. A camera that has no
+dates is left out. If an encoder restarts with other settings during a play, the shorter piece becomes a further angle, such as `goal-1.net.2`.
+
+**The small picture** is a key frame from the lead's second half, 160 by 90 and at most 3,000 bytes. The origin makes it, and needs no ffmpeg. A replay has none if it
+was uploaded without one, if an earlier version saved it, or if another encoder's key frames have several slices.
+
+Past `max_replays` or `replays_mb`, the oldest replays expire. They are ordered by a logical clock, so a wall clock that
+jumps changes nothing. If both origins made replays while they were apart, nobody can tell which side's are older, so
+these do not push each other out: the limits can then be exceeded by about as many replays, until later ones replace them.
+Origins go by the newest limits that any of them has. One that is alone deletes nothing, unless its disk is nearly full or you lower the limits by a reload.
+
+`kestrel withdraw` prints the full name of what it has withdrawn. While the only origin that has a replay is down, the
+others cannot know what its short name stands for, so the command fails and says that nothing was withdrawn. Give the full
+name instead. `kestrel replay` printed it, and so does `printf 'goal-1~%012x' TAKE`, with the `take` that any link lists at
+`/v1/feeds?all`. The origins that are up cannot check that name, and the command warns of that. If all answer and none has
+it, the command fails. It also warns if the
+short name was never settled, since the absent origin may have a second replay of that name.
+
+Withdrawing a camera's feed drops all its footage, also any that only an absent origin has. It returns as a new take with the first segment that was filmed wholly afterwards. That is within two segments, and the `delay_ms` that those pictures take to arrive.

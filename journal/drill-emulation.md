@@ -65,3 +65,44 @@ The first of each row ran on a machine that had just started, where all our runs
 **This gain is the emulation's, not Kestrel's.** The baseline has it too, and `v0.1.0` is [also measured with it](versions.md). It
 flatters little: a link still carries at most 1.2% over its rate in any second, paths are held as before, and with idle cores and 2 ms
 the wait was already at its floor.
+
+## How each event is applied
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+```
+studio, locator ─┐                       ┌─ edge ═╦═ wire: htb ════════╦═ phones, up to
+origins ─────────┼─ backhaul (unshaped) ─┼─ edge ═╬═ wire: htb ════════╣  500 in a process
+controllers ─────┘                       └─ edge ═╩═ radios: NFQUEUE ══╝
+```
+
+Each node has a network namespace. Neither the nodes nor the client have a hook for the drill.
+
+A **wire** is an `htb` class at the link's rate, with a leaf at each path's ceiling. All edges' packets pass the same one. A phone has an address
+on each wire that it reaches. A full wire holds back the edges' sockets, and drops nothing.
+
+A **radio** is the simulator's model of airtime, for which real packets wait in a netfilter queue. It does not hold back the edges' sockets, and drops
+what exceeds 512 KiB for a phone. A phone has one address, and its app is told of no roam. A process tells the edges where phones are, through
+the locator's real interface. `go test ./lab/drill/emulate -bench Radio` compares TCP's goodput with the model: within 0.1% for the radio, and 1.3% for each phone.
+
+| Event | How |
+|---|---|
+| `move` | A wire's leaves change, and the phone is told unless the move is silent. A radio drops what it held for the phone. |
+| `rate` | The class's rate changes, or at 0 every packet is lost. Unless it is silent, the edges' venue files are edited and they get SIGHUP. |
+| `busy` | The radio has less time. |
+| `kill` | SIGKILL. An `old` disk is a copy from just before time 0. |
+| `pause`, `starve` | SIGSTOP and SIGCONT, once or in every 100 ms. |
+| `cut` | Filters lose the packets both ways. |
+| `corrupt` | The edge's video is altered in the crowd's process, between the TLS and the viewer. |
+
+The **baseline** has nginx on each edge, with TLS. Its players fetch whole segments, about 5 s behind the camera, and start on the first part. They spread
+over the edges at random, and try the next when one fails. They cannot seek, and check no bytes, so a `corrupt` edge falls silent instead.
+
+### What differs from a real network
+
+- **The whole round trip is on what phones send.** Jitter does not reorder, and loss is of single packets, each way. The delay is netem's if the kernel has it
+  (`make netem` tests that). Otherwise it is NFQUEUE's, up to 2 ms late. Radios add about 1 ms. `--no-delay` leaves out delay, jitter and loss.
+- **Packets move in trains** of up to 32 KiB on a wire and 16 KiB on a radio, or of one or two packets where there is loss. A phone sees no byte before
+  its path's ceiling allows, but on a wire TCP acknowledges a train at once.
+- **Phones read every 4 ms**, and those in one process share the work of hashing.
+- **An edge's processor time includes most of the shaping.** TCP's work on a packet that NFQUEUE held is counted as the runner's.

@@ -92,3 +92,16 @@ link, where one address is allowed more than the whole budget. Now an address ha
 `make hostile` **failed** at full size on 32 cores: the honest fans waited 1.77 s and not 0.06, with 1,034 long stalls. The hostile phones filled the machine (99% at the peak), and
 the drill said that it had not kept up. The links took 12.6 cores, against about 7 for honest fans alone. At half the size, on cores that were 51% busy, the wait went from 0.046 to 0.049 s,
 at 97.6% of the bitrate. So the links need processor time to spare for an attack. Each size ran once.
+
+## The drill, with 5% hostile phones
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+| Seats | Cores for the hall, and for hostile phones | `wait_p99_s`, without and with | Bitrate kept | Busiest link's cores, without and with | Largest link, without and with |
+|---|---|---|---|---|---|
+| 450 | 3, 1 | 0.054, 0.058 | 98.1% | 0.16, 0.30 | 110, 145 MB |
+| 4,500 | 26, 6 | 0.046, 0.057 | 97.9% | 0.20, 0.46 | 118, 218 MB |
+
+32 cores did not keep up with 9,000 seats or with 6,300, so nothing is known of the full hall.
+The attack nearly doubles the links' processor time. The busiest took 0.84 at its peak, of the one core that it is sized at. When all hostile phones gave false deadlines and signals, an earlier version kept 94.9%, just short of the aim.
+[The journal](bugs/s11-hostile-drill.md) has the runs.

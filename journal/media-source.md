@@ -75,3 +75,70 @@ Bold figures miss the aims: 3 s and a freeze of 0.3 s by default, 1.05 s and 1 s
 So six rungs cost no delay, given the processor time. The encoder takes under two cores, but ffmpeg 5 decodes and scales on one thread, which needs 0.4 of a core and waits for
 its helpers at every frame. Alone on the shared cores, it took 9 and 11 s over 10 s of this footage. We take that to be why the delay grew there, and did not trace it.
 Scaling each rung from the one above, on one thread, took a third less processor time in one trial. It was not adopted, since its cost in sharpness was not measured.
+
+## What the page does, and its delay
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### The fan page
+
+Every edge serves it, and it loads nothing from anywhere else. A service worker keeps a copy, so a reload works while that edge is down. Put the address in a QR code. The page plays the venue file's first
+camera that is on the air, without sound, shows replays as they are cut, and goes back to the camera when a replay ends, or it or the angle on the screen is withdrawn. It says when it is
+offline, waiting for capacity or turned away, and which cameras are off the air. Paused, or hidden and silent, it gives its share back.
+
+| The fan | And the page |
+|---|---|
+| Drags the scrubber | Goes back through the origins' window of a camera (`window_seconds`, 30 by default), or anywhere in a replay. While playing it goes to the nearest key frame, and while paused to the very frame. |
+| Taps **Live** | Returns to the camera, from anywhere. The button is lit only while the picture moves, at most 4 s behind at the default `live_delay_s`. Otherwise the page shows how far behind it is. |
+| Stays paused or slow until the instant leaves the window | Goes on from the oldest picture, and says how much it has skipped. |
+| Taps the speed | Plays at a half, then a quarter, then in full, with no break and at the same rung. Slow motion is silent. |
+| Pauses, or steps | Moves a frame at a time, either way. |
+| Taps another camera, or a replay's angle | Shows the same instant, at the same speed, playing or paused. Many quick changes skip as much as is needed to stay live. A feed with no dates starts as after a tap. The old camera stays on while the date of either picture is provisional. |
+
+The name, the two colours and the logo are the venue file's `name` and `brand`. Upright, every control for the picture is in the lowest third of the screen. In landscape a tap on the
+picture hides the rest. Each control has a name and a state for a screen reader, which is also told of each new replay. A page fetches the small pictures of only the replays in view, one at a time.
+
+`make page` works all of this in Chromium, and reads the instant off the screen from two cameras that film one clock. It also runs axe's checks of accessibility at four sizes.
+A change of angle was never off by more than 0.04 s, and took 50 to 80 ms, or up to 0.2 s on an overloaded machine. [The journal](seeking.md) has the figures for a full house.
+
+A camera that the fan has picked, or that has played, stays on the screen until the next tap, even while no link lists it.
+One that goes off the air plays again when it returns. Before any has played, if links differ on which camera is first, the page tries each link's for 2 s. A replay that has given no picture 2 s
+after its tap is left once no link lists it.
+
+The page keeps the ticket for later visits. A new one replaces it once a link has accepted that. If the links refuse it, the page says so and uses the old one.
+
+When a camera's encoder restarts, the page, the library and the gateway go on with the new take by themselves.
+Its seqs and its picture size may differ.
+
+The page appends each part straight to Media Source, or to `ManagedMediaSource` where that is what the browser has. It keeps the init
+segments of the first eight cameras, so a tap on one takes a single round trip. A replay's is fetched beside its first part.
+
+The page is two files, of which the script is 35 kB compressed, and its HTML preloads the venue and the list of feeds. So once the script has come, it dials with the first
+camera's tap in the handshake, and video starts to arrive three round trips later.
+
+On a shared link the page has one path, and follows its edge. Where links have addresses of their own, it starts with the one that it came from and that link's neighbours in the venue file, so list the links in their
+order round the hall. When one has been of no use for 2 s, it probes the others, nearest first.
+
+### Delay
+
+Headless Chromium at phone size, in the hall of `make up`, over TLS and shaped paths with no added round trip. The video was real footage, at all six rungs.
+A tap on a camera showed its first frame after 48 ms at the median, and 41 to 63 ms in all (21 taps).
+
+For the rest a clock was laid over the footage, pushed by SRT with the settings for least delay, encoded as it came, and read off the screen.
+The encoder, the hall and the browser had six cores, which were 51 to 65% busy.
+
+| | `live_delay_s` 2.5, the default | 0.6, the least |
+|---|---|---|
+| Camera to screen, 25 s or more after a tap | 2.56 to 2.85 s, in 9 readings | 0.91 to 0.94 s in 12 readings, and 1.99 s in one |
+| The same, in the second after a tap | 2.6 to 3.4 s | 0.9 to 4.0 s |
+| The longest time between two pictures when a link and the leader are killed, five times in a row | 34 ms | 82 ms |
+
+Pictures are 33 ms apart, so the kills barely show. A killed link's connections close at once; one that hangs was not measured here. A viewing starts at a key frame, up
+to 2 s further back than its aim, and catches up within about 20 s. The one that read 1.99 s had begun 4.0 s back, just after its camera had started.
+
+**The encoder needs cores of its own.** Where it shared them with compilers and tests, screens were up to 39 s behind the camera, and one freeze took 0.37 s.
+[The journal](media-source.md#measuring) has every run. To measure again, with a video of your own:
+
+```sh
+go test ./lab/demo -run '^$' -bench . -benchtime 5x -timeout 0 -live-delay 0.6 -footage "$PWD/match.mp4"
+```

@@ -85,3 +85,97 @@ The gateway's rung changes under the player, which in fMP4 means a second init s
 duplicated MOOV Atom"). MPEG-TS carries the parameters in every key frame, so the gateway repacks after checking, and
 ffmpeg decodes across a change of picture size with no error. The price is that the bytes on the local socket are not
 the origin's, though every picture is.
+
+## What stock players get, case by case
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### Stock HLS from a link
+
+The edge reports for the player, so the player has a grant, and its requests join the same queue and budget as a phone's.
+
+| Under `/hls/TICKET/FEED/` | Who picks the rung |
+|---|---|
+| `index.m3u8` | **The link.** There is one variant, and each of its segments comes at the rung that the player is granted just then. The first one or two are at the lowest. |
+| `ladder.m3u8` | The player. Each answer has the granted bitrate in CMSD (`mb`), which only Shaka heeds. On a full link the others [play badly or not at all](players-stock.md#who-picks-the-rung). |
+| `2/index.m3u8` | You. The picture never changes its size, and stalls if the link has no room for that rung. |
+
+The link can pick only if each of the take's key frames describes itself. Those of `kestrel camera` do, and another encoder's may.
+For any other take, such as a replay that an older version saved, `index.m3u8` is `ladder.m3u8`. An answer with video gives its rung's bitrate in CMSD (`br`).
+
+Give each player one of those three, and never an address from within another player's playlist. A player gets all parts of a segment at one rung and of one content, or else a 404.
+Until a replay's player is at its top rung, it is sent no more than 5 s ahead, so that its grant can take effect.
+
+**On edges**, any edge serves the playlists. It redirects the video to the link's sender, and Content Steering names the sender and then the other edges.
+
+| When its edge is | hls.js | ffmpeg, and others that ignore steering |
+|---|---|---|
+| Stopped, or hands the link over | Plays on | Play on |
+| Killed | Goes to a spare, and may stand for a second or two | Lose the segments that they ask for in the next half second |
+| Hung | The same, after its own time-out | Wait for their own time-outs |
+
+Open the player at the doors' address. At one edge's own address, a player that ignores steering stops when that edge does.
+
+**A link with an address of its own** offers two neighbours by steering, and redirects to one while it is drained or set aside.
+Its neighbours are the links that most of its phones also reach. Until phones have shown that, they are those next to it in the venue file.
+A spare sends only whole segments, so hls.js stays 3 to 4.5 s behind the camera while it is there.
+
+The ticket is in the address, so keep proxies' logs private. The whole ticket shows the edge the secret that seals a phone's reports, so prefer one of these:
+
+| `TICKET` | Is good at | Spares |
+|---|---|---|
+| From `kestrel ticket --for ID` | That edge alone, which can still redirect the player | None |
+| What follows the ticket's `~` | Every edge, so the first is trusted with it. GStreamer's `playbin3` also sends it along as `Referer`. | By steering |
+
+A live feed's playlists are low-latency HLS: they list the parts of the newest segments, with sound in the same part as the picture.
+A request for a later playlist, or for the part that is being filmed, is held until that exists. `PART-HOLD-BACK` is the venue's
+`live_delay_s`. `PROGRAM-DATE-TIME` is when a segment was filmed, and may be a second late in a camera's first 8 s.
+When a camera drops, its segment ends short, and the time stamps jump to the next with no discontinuity tag. hls.js and Shaka then stand for up to 3 s after its return. A player that does not know these tags, such as ffmpeg, plays whole segments about 6 s behind the camera.
+Links speak HTTP/1.1, and Apple's own player is documented to need HTTP/2 for low latency, so expect the same of it.
+
+`FEED` is a short name such as `main`, or the full name of one take (one run of the encoder), such as `main~3f9a01c2b7e4`.
+A playlist always gives its segments and init segment by full name, so none of those addresses ever stands for two takes.
+Under the short name it never goes back, and carries on when the encoder restarts. Until the new take has a whole segment the last playlist stands, as it does for 10 s after a camera's withdrawal.
+
+| The new take's seqs | Media sequence number | Links agree |
+|---|---|---|
+| Go forward, as the built-in camera's do | Skips ahead with the seq | All of them |
+| Go back | Follows the last take's, after a discontinuity | Those that were running and heard both takes. A player that is steered to one that has restarted since may have to be reloaded. |
+
+hls.js plays on in both cases, even at another picture size. ffmpeg keeps the first init segment, so it decodes on only if
+the take is switchable or the encoder's settings are the same, and it passes on time stamps that go back.
+
+| Promise | Page, library, gateway | Stock player on a link |
+|---|---|---|
+| No link is granted more than it has | yes | yes. A player that picks its own rung gets only spare capacity beyond its grant. |
+| Segments are the origin's | checked on the phone | checked on the link, and TLS from there. The player cannot catch a link that lies. |
+| A plan survives a minority | yes | yes |
+| With no controller, the lowest rung | yes | yes. The link finishes the segment that the player is in. One that picks its own rung is then refused any but the lowest, with 403: hls.js changes down, and a player held to one rung stops. |
+| No stall over 1 s, and a fair rung | yes | **no**. When its link dies or hangs, it waits for its own time-outs. Only one that follows Content Steering then leaves, so Shaka, ffmpeg and the others stand until the link is back or they are given another. Shaka stands for about 6 s at a restart, since the link must refuse it the rest of its segment. Drain a link first. |
+
+### Which players have been tried
+
+    make players                     # under 3 minutes once they are installed, on about 6 idle cores
+    make players PLAYERS='mpv|vlc'
+
+Eight players watch one camera side by side for two minutes, through the door of a hall whose links are full. The stock ones get `index.m3u8`. After 40 s the
+house doubles, and after 80 s it halves again, so grants fall and rise. Each player has a virtual screen, off which the frames' numbers are read. It **falls short**
+if, once it has started, its picture stands still or jumps by over 0.3 s, and the command fails. `runs/players` has each one's log and last picture.
+
+These are the worse of two runs, on eight cores that were 55 and 72% busy. The links sent 94% of their budgets.
+
+| Player | Start, with the program's own, s | Rebufferings and jumps | Longest still, s | Mbit/s | |
+|---|---|---|---|---|---|
+| hls.js 1.7, in Chromium | 1.7 | 0 | 0.11 | 2.1 | Plays |
+| Shaka 5.3, in Chromium | 5.1 | 0 | 0.09 | 2.2 | Plays |
+| ffmpeg 5.1, as `ffplay` | 0.3 | 0 | 0.11 | 2.0 | Plays |
+| mpv 0.35 | 0.5 | 0 | 0.08 | 1.8 | Plays |
+| VLC 3.0 | 0.5 | **3** | **1.17** | 2.0 | **Falls short** |
+| GStreamer 1.22, `playbin3` | 2.8 | 0 | 0.07 | 2.1 | Plays |
+| The fan page in Firefox 153 | 5.1 | 0 | 0.09 | 2.4 | Plays |
+| The fan page in WebKitGTK 2.50 | 2.4 | 0 | 0.10 | 2.0 | Plays |
+
+**VLC falls short**, and the command expects that of it, once for each change of rung. It has the video in time, but loses up to 1.2 s of pictures whenever their size changes: once as it leaves the lowest rung,
+and at each change of its grant. It does the same [on any web server](bugs/h18-vlc-and-webkit.md), so give it one rung, as `2/index.m3u8`. On cores that other work has filled, [most of the others fall short too](players-stock.md#the-runs).
+
+Sound is not checked, no link fails, and the door stands in for each player's own TLS.

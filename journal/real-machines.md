@@ -82,3 +82,68 @@ plans, two had a garbage collection in the solve and two waited 55 to 90 ms for 
 ## One segment
 
 Viewer 6068 asked for rung 0 at 122.2 s, as the house tapped the second goal, while it held a grant of rung 1 and its fair rung was at least 2. Its parts then came 170 ms apart. We did not trace why.
+
+## The runs in short, and the next bottlenecks
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### At full rate
+
+The network between links and phones had each evening's delay, jitter and loss. Every promise held in all three, and no stall lasted over 1 s.
+
+| Evening | Seats | Machines | Round trip, jitter, loss each way | Wait p99, s | Quality |
+|---|---|---|---|---|---|
+| **Match night with loss**, at 16 Gbit/s | 9,000 | 174 | 32 ms, 10 ms, 0.5% | **0.224** | **0.935** |
+| A fifth of it, with uneven segments, and Cubic in place of BBR | 1,800 | 32 | 30 ms, 10 ms, 0.5% | 0.246 | 0.859 |
+| A tenth, on crowded Wi-Fi | 900 | 21 | 58 ms, 20 ms, 2% | 0.425 | 0.911 |
+| The last, simulated | 900 | | The same | 0.383 | 0.911 |
+
+On match night the leader's machine lost power at the first goal, and a link's at the second. Each was silent for 10 to 15 s, and lost what it had not synced.
+The longest gap between plans was 0.52 s, and the longest stall 0.15 s. The sixty links took 15 cores in all, and 115 MB each at most.
+
+**An origin needs a gigabit.** Each sent about 100 Mbit/s, but up to 1,000 in the first seconds, when every rung was watched and one link had yet to start.
+
+### The stadium, thin
+
+100,000 viewers on 666 links, on 174 machines. Every viewer, connection, report and request was real, and all rates and sizes were a twentieth. The evening is match night's,
+with no delay or loss added. This run had a tree in which the origins sent eight copies of each segment, where they now send two.
+
+| | | The aim |
+|---|---|---|
+| Wait p99 | 0.116 s | |
+| Quality | **0.792** | 0.8 |
+| Stalls over 1 s | 0 | 0 |
+| Promises 1 to 4 | Held | |
+| Promise 5 | **Broken by one segment** of 8.5 million, which was two rungs under fair | None |
+| From the links' reports until the last link has its grants, p99 | **258 ms** | 250 ms |
+
+The machines were 52% busy, and 90% at most. For 15 s some crowd was held up for long enough that the drill does not vouch for the waits.
+
+| Where a slot's time goes, ms | Median | p99 |
+|---|---|---|
+| Links report ahead of the solve | 50 | 50 |
+| The solve waits for reports that are still being taken in | 7 | 33 |
+| It gathers them | 10 | 49 |
+| The whole solve, with those two | 53 | 116 |
+| The commit | 12 | 42 |
+| The leader has written to all 666 links | 10 | 34 |
+| The last link's grants cross the network | 30 | 57 |
+| They wait there for a core | 8 | 48 |
+| **From the reports until half the links have their grants** | 149 | 210 |
+| **Until the last one has** | 182 | **258** |
+
+Nine plans of 360 reached their last link later than 250 ms, and 99.5% of all links' grants were in time. The slowest two had a garbage collection in the solve, and the
+next two waited on a busy link.
+
+| Cost | Cores | The largest, MB |
+|---|---|---|
+| All links | 84 | 98 |
+| The busiest controller | 1.0 | 669 |
+| Both origins | 1.3 | 156 |
+
+### The next bottlenecks
+
+At full rate the stadium is about 200 Gbit/s. The controllers' work would not change. Going by the hall, the links would need some 160 cores. That was not run.
+
+- **Reports are taken in one batch at a time**, and 100,000 take about 75 ms. At twice the size they would hold up every solve.
+- **Each origin tells every link of every part.** With six cameras and 666 links that is 20,000 packets a second.

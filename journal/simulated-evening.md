@@ -94,3 +94,44 @@ The first simulation's storms, checks and seven mutants now run on this one. 3,0
 
 Four mutants are caught less often than before, since a real link seldom spends its whole budget, and TCP keeps order: the budget's in 18 seeds
 of 300 (it was 296), the epoch check's in 92 (157), the fence's in 9 (40) and the grant's age in 7 (11).
+
+## The model, and how near it came to the drill
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### What is real, and what is a model
+
+| Part | In the simulation |
+|---|---|
+| Phones | The real `internal/core/phone`, with its dialling |
+| Links | The real `internal/core/link`: paths, queue, pump, meters, ledger and batches, on the real tick |
+| Controllers | The real intake, leadership, solver, division of a plan, and rejoining |
+| Between link and phone | A model, packet by packet (`lab/sim/network`): the wire's rate, each path's ceiling, queues, delay, jitter and loss. No run of bytes reaches a phone's program over a packet ahead of its path's ceiling. Over it, TCP with BBR, selective and delayed acknowledgements, and retransmission. The handshakes of TCP, TLS and WebSocket take their round trips |
+| Between nodes | Ordered connections that a cut holds up, and that close after 1.5 s of silence |
+| The controllers' store | Raft as seen from outside: elections by the best log, and writes that need a majority. Disks can be empty or old, and a replica that returns copies a log as the real rules decide, by its machine's note and the others' word on incarnations and long stops |
+| The relay tree | The real `internal/core/relay`. The origins' wires have no limit, so nothing waits for a turn: that package's own tests have narrow ones |
+| Origins | A part is published as it is filmed, by each origin that runs. Their own core has another simulation |
+| Video | Names in place of bytes. A piece of the wrong segment, or from the wrong place, still fails its check |
+| Processor time | None, but for a solve, and for a link that a test squeezes. A paused or starved process hears nothing until it runs, and its kernel goes on acknowledging |
+
+Stock HLS players, hostile phones and pages are not simulated.
+
+### How close it comes to the drill
+
+On `v0.3.0`, with seed 1 and one drill each:
+
+| Evening | Wait p99, s: simulated | Drilled | Quality: simulated | Drilled |
+|---|---|---|---|---|
+| Match night | 0.061 | 0.066 | 0.941 | 0.945 |
+| The same, 1 s behind the camera | 0.067 | 0.074 | 0.941 | 0.948 |
+| A full house | 0.046 | 0.050 | 0.957 | 0.959 |
+| Dying links | 0.047 | 0.051 | 0.959 | 0.962 |
+| A herd | 0.059 | 0.064 | 0.930 | 0.931 |
+| Failover | 0.047 | 0.051 | 0.903 | 0.905 |
+| A quiet night | 0.071 | 0.075 | 0.930 | 0.930 |
+| A rough night: 30 ms, 0.5% loss | 0.187 | 0.191 | 0.869 | 0.869 |
+| A bad night: 60 ms, 2% loss | 0.395 | 0.405 | 0.911 | 0.907 |
+| Links short of processor time | 0.160 | 0.184 | 0.967 | 0.950 |
+
+The drill waits at most 0.025 s longer, and the two agree within 0.02 on quality. They differ most where nodes are starved of processor time,
+which a simulated one never spends. A hall of a few hundred seats takes 2 to 30 s to simulate, and match night 7 to 8 minutes.

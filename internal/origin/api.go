@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
-// An origin has one port. docs/video-in.md describes its calls.
+// An origin has one port. docs/api.md describes its calls.
 
 // call answers with a status and a value for JSON, or with an error.
 type call func(r *http.Request) (status int, value any, err error)

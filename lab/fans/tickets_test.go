@@ -39,7 +39,7 @@ func (h *fansHall) applyChange() {
 	h.signal(syscall.SIGHUP, slices.Concat(h.names('c'), h.names('o'), h.names('L'))...)
 }
 
-// ownTicket follows the recipe of docs/operating.md, and uses none of Kestrel's code.
+// ownTicket follows the recipe of docs/doors.md, and uses none of Kestrel's code.
 func (h *fansHall) ownTicket(method jwt.SigningMethod, key crypto.Signer, subject string, life time.Duration) string {
 	claims, ending := jwt.MapClaims{"aud": "kestrel", "sub": subject, "exp": time.Now().Add(life).Unix()}, "."+rand.Text()
 	seed := sha256.Sum256([]byte(ending[1:]))
