@@ -36,3 +36,32 @@ set on a dialer that another one overrides.
 We should have looked at the next release first. `TestReplicasDoNotWaitOnConnectionsThatWereCut` now guards it without a
 clock: a socket filter deafens every connection between the replicas for good, and the leader is killed. With the read time-out set to
 an hour, no plan came in 60 s.
+
+## When a standby claims
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### A slot
+
+Every link sends every controller the same batch, 50 ms before the leader's beat. The leader solves, commits
+the plan if the epoch is still its own, and only then sends each link what changed in its part. A solve of over 10 ms begins as soon as every edge's batch is in, or 50 ms after the beat.
+It does not wait for the reports that say nothing new, which are taken in 200 ms later. A viewer's newest report counts for
+3 s. A link has no capacity once its connection has closed, or its newest batch is 1.5 s old or took a second to come.
+A path leaves the plan when its phone has reported it down for 0.9 s.
+
+### Who leads
+
+A standby claims a new epoch with a compare-and-swap, and reads the newest plan in the same transaction. The epochs are dealt
+out in turn: of three controllers, the first by name may claim only 1, 4, 7 and so on. So no two ever lead the same one, even if the store loses a claim.
+
+| It claims when | Which covers |
+|---|---|
+| its replica wins the store's election | a leader that is killed, paused or cut from its peers |
+| no plan has been stored for 850 ms | a leader that hangs, or is cut from all links; any failure with an existing etcd |
+| most links say that they get no plans | plans that are stored but not sent, as on a slow disk |
+| it hears a tenth more links than the leader, and over a tenth of them get no plans | a leader that is cut from some links |
+| the leader says that it is tired, and the standby is not | a leader that is short of processor time |
+| the leader resigns | SIGTERM |
+
+A wrong suspicion costs an epoch and nothing else. Nobody leads until links have been heard for 1.1 s, so a controller
+that has just started or woken cannot plan the house away. After a silence of all links, a standby gives the leader a slot to go on, once for each plan.

@@ -63,3 +63,99 @@ in a minute what the storms barely find at all. With it, 0 of 5,000 storms fail,
 
 The first four runs of each had the new gap 0.03 s longer. A gap depends on where in its slot the fault falls, which moves such a median by
 about that much, so the next four also timed the claim. That shows no difference. On SIGTERM the gap is 0.50 s in both.
+
+## The rules for coming back
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+Each controller runs one **replica** of the store, a member of an etcd cluster. Raft is safe only if no member forgets an entry
+or a vote, and an old disk looks like a kept one from inside. So a replica that starts is silent until it has a log that makes up for
+whatever it may have forgotten. Two things never change meanwhile:
+
+- **The members are the venue's controllers.** None is ever removed or added, so a majority is always a majority of them.
+- **A disk is never given up.** The replica writes the log that it takes beside its own, syncs it, and only then swaps the two.
+  The one before stays as `data/etcd.previous`.
+
+It asks the other controllers what they hold, ten times a second:
+
+| It finds | It does | Why that is safe |
+|---|---|---|
+| a replica that has a leader | has it commit one entry, and then copies its log | That entry is on a majority without this replica. So the copy has all that it ever acknowledged, and no candidate that it once voted for can still win. |
+| no leader, and every controller answers | takes the best log, which is the one that Raft would elect | An acknowledged plan is on a majority of disks, so the best log has it unless a majority was lost. Then there is nothing to wait for. |
+| no leader, and a majority answers with proven disks | the same | One of any majority of such disks has each acknowledged plan and drain. |
+| no leader, and witnesses vouch for a majority of disks | the same, after 14 s | They know the newest acknowledged plan, and the best log has it. |
+| anything else | waits | An absent controller may hold the only copy of a plan. |
+
+**A disk is proven** while its replica runs on it, and after a restart of the process if the machine has stayed up. Nothing on a disk can show that it is
+not an old copy, so the proof is in memory: after each write to its log, and before it acknowledges that write, a replica notes in `/dev/shm/kestrel-UID` how far the log reaches.
+A disk that holds that much has all that the replica ever acknowledged, however its process ended. The note ends with the machine's boot, or with a container unless that has
+the host's `/dev/shm`. It does not carry over a change of the list of controllers, or of the seal key. It also has the time at which the folder `data/etcd` last changed,
+so it proves no copy of the files, and a change of that folder's owner or mode ends it too.
+
+**The others remember which note is the newest.** A process that cannot see its note, as another user's or on another machine, leaves that note behind, and it would fit a volume that was
+rolled back. So a controller that finds no note begins a new **incarnation**, and tells the others, who keep its number in their own notes and refuse the proofs of earlier ones. It takes no part
+until every majority has a member that was told, or, on the word of the witnesses or of `kestrel resume`, it has called them for 14 s. By then one that is off has had a **long stop**, of over 12 s, and a majority needs one member that has had none since it last caught up.
+A process notes the time once a second, and first a second after its start, so a stop of over 10 s may count as long. While any controller is untold, another new incarnation does not count as told.
+
+**A note has both of the machine's clocks.** If the wall clock has jumped by over 2 s against the time since boot, a snapshot may have put the whole machine back. The disk is then unproven until its replica next commits an entry.
+
+**A hypervisor may count restores.** Where `/dev/vmclock0` has a [generation counter](https://uapi-group.org/specifications/specs/vmclock/), as under a recent Firecracker, a replica reads it before it
+writes to its log, sends to Raft's other members, or says what it holds. A change counts as a restart of the machine: the process exits, and the next one takes up no note. Nor does one that has gained or lost the device.
+A device without that counter, as from QEMU's `-device vmclock`, has a count of disruptions, which is used instead. There a live migration counts as a restart too. The package lets the service read that device, and a container
+needs `--device /dev/vmclock0` and leave to read it. The log then says at each start that "the hypervisor will say if a snapshot puts this machine back". This has been tested only with a file in the device's place.
+
+| Of three controllers, one is away, and then | With witnesses, plans | With none, plans |
+|---|---|---|
+| another's process crashes or is restarted, or both others' | resume at once | resume at once |
+| both others' processes are stopped for over 10 s | resume within about 15 s | may wait, and after 12 s do |
+| a machine restarts, or its wall clock is stepped while it is stopped, cut off or in no majority | resume within about 15 s | wait |
+| another's disk is empty, old or damaged | wait | wait |
+
+They wait for the one that is away, or for `kestrel resume`. Of five, any three that run or can prove their disks are enough, if one of them has had no long stop. With none away, no restart needs an operator.
+
+Evidence overturns a proof. After each plan, every running replica writes to the store how much its own disk holds, and a disk that
+holds less than some log says it once held is old. Nor do the controllers go on without an absent one if a link or a witness shows the signature of a newer plan than they have.
+
+**A damaged disk counts as empty.** etcd's log has checksums. Its database has none, so each commit of it includes one of Kestrel's, over every key and value and the position in the
+log that they add up to. That is checked when a replica reads its own disk or receives a copy, and nothing else is taken from a database. A running replica whose database changes under it stops, and comes back.
+
+With no leader, a replica starts in a Raft term that is at least the date in milliseconds. That is above any term in which it may
+have forgotten a vote, and it keeps a log from before a loss from outranking one from after. If the clocks have gone back since such a loss, the links decide:
+a log that lacks the newest plan for which they show a signature never beats one that has it.
+
+A running replica that commits nothing for 8 s stops, and comes back by the same rules. If its disk hangs it cannot even stop. It is then not ready, and counts as absent.
+`internal/core/controller/rejoin` has them, with the argument.
+
+### When a majority of disks is lost
+
+Promise 3 does not cover that. Once every controller answers they go on by themselves, from the best log or from none. The next epoch
+is above any that a link knows, also from before a restart, since each keeps the signed name of its newest plan on its disk. The leader climbs again if a link with a higher one turns up later.
+
+The log, the console and the alert `KestrelPlansMayBeLost` then say that plans may have been lost, and why: most disks were empty or
+old, a link knows a plan that the store lacks, or an operator ran `kestrel resume`. Fans need nothing from old plans, but drains may have to be set again if the witnesses lost them too.
+
+A link whose plan was signed under roots that have since been dropped cannot prove its epoch. The
+controllers log its name, and a restart of that link mends it.
+
+### What cannot be detected
+
+While only a minority of disks is lost, the cases below can still take the store back, and lose its newest plans. Drains have their witnesses.
+Promise 1 holds, since no link takes an older plan than it has. A leader that hears of a newer one from a link climbs above it, and raises the alert.
+
+- **A machine whose memory is put back with its disk,** as from a snapshot of a running virtual machine, if its hypervisor does not count restores. It shows if a witness that knows of later plans answers, or the wall clock alone has been set right by the time that the others ask,
+  unless the third controller's replica is still running, as after a cut of under 8 s. If both clocks are set right, it shows only beside a controller that has had a long stop. Restart such a machine before it reaches the others.
+- **A volume that is rolled back to just before a run that told nobody:** one that went on without a controller that was running but cut off, if no witness that knows of later plans answers.
+  Remove `/dev/shm/kestrel-*`, or restart the machine, when you roll back such a volume.
+- **A copy from within 2 s of the loss of two witnesses,** put back after a power cut while the controller that shared its later plans stays off. It looks like a power cut at that moment.
+- **Damage to a store of v0.3.0,** which has no checksum until the first start of this version.
+- **A copy from before a majority was lost, if the clocks have since gone back** and no link that knows a later plan calls within 3 s of the start.
+
+**The loss of a majority of disks that looks like the loss of a minority.** A disk is known to be lost only if it is empty or another log
+shows it to be old. So disks that are all put back to the same moment look like none, unless a link knows a newer plan. If the links' disks
+were put back too, or only a drain was stored since, the controllers go on from the best log with no alert, and may use epochs again.
+
+**An epoch that only unreachable links know**, after a majority of disks was lost. The controllers may lead a lower one until such a link
+connects. It refuses their plans, and they then climb above it.
+
+The embedded store reads its certificate and key from `data/etcd-keys`, a copy of those that the controller last accepted.
+So `data` is as secret as `keys`, and a reload that cannot write the copy is refused.

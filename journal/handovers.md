@@ -48,3 +48,26 @@ every new connection started into a full queue. A full-size drill also broke the
 The Wi-Fi column is noisy: its last row read 0.66 s, 10, 0.826 after later changes to the radios and to placement.
 
 For a time the old edge repeated its final grants to phones during the gap. A tester pointed out that it told of grants that it did not honour. Now the phone keeps the one that it has.
+
+## The fence, and what a phone does
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+A plan gives no grants on a link while its last sender may still hold some. In a planned move, the old edge's final grants end just before the next plan, and
+it has said that it accepted them. Otherwise the link waits until that edge has accepted the new plan, or its grants have expired. A closed connection is not
+enough, since the edge may still be sending.
+The senders are stored with the plan, so a new leader goes on with a handover where the last one left it.
+
+Fans do not wait for this. Any edge finishes the segments that a phone has begun and serves the lowest rung, on any shared link. An edge that is not the
+sender gives a phone no more than that rung needs. All such edges together have a quarter of the link. If their phones need more, the next plan lends it, as far as the sender can spare it
+beyond its own phones' lowest rung. An edge that hears no plans takes what it needs.
+
+### What a phone does
+
+A phone needs the list of edges, and not that of the links. It dials any edge, which tells it the link, the sender and the backup. To change edge it
+opens a second connection, and keeps the first until the second has been welcomed. It does so:
+
+- when the plan names another sender, or is about to;
+- when its edge closes the connection, is silent for about 0.9 s, or sends bytes that fail their check. It then goes to the backup;
+- after about 0.25 s, when its edge is silent, a part is overdue and no other path is good, as at a tap;
+- when its edge has lost the controllers. It then tries every other edge in turn, and after that one every 10 s. If that edge loses its video too, it takes any that has some.

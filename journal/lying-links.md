@@ -92,3 +92,19 @@ stops 3 s after the player's last request.
 and `internal/core/controller/intake` has each rule alone, with the second attack in
 `TestALinkWithoutTheTicketNeverHoldsAViewerWhoReports`. The simulation has no liar: its store is never lost, so it cannot
 reach founding or return. It runs the intake with honest links.
+
+## What a controller believes
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+| It sends | The controller |
+|---|---|
+| the newest plan or epoch that it knows | believes it only with the signature that a controller sent with it. What is signed is true whoever repeats it, so one link is enough. |
+| its capacity, clock and other figures | uses them for that link alone. |
+| that it gets no plans | counts one vote. A controller that has claimed on one link's vote alone waits 15 s before it does so again, and twice as long each time until it restarts. |
+| each viewer that comes or goes | keeps it in that link's roster. |
+| what its path to a viewer carries, when that has moved by over a sixteenth, and all of them on a new connection | keeps it in the roster, and plans with it for that path alone. A path that has not been measured counts as its signal or, with none, as 20 Mbit/s. |
+| a sealed report | checks the seal, and plans with the viewer's newest alone, whichever link brought it. A path counts as down until its link has the viewer in its roster. |
+| a report with no seal, as for a stock player | counts it for that link alone, and takes the viewer's other paths to be down. It ignores the report while a sealed one is under 3 s old, or another link's is under 1.125 s old and that link is not draining, unsupplied or gone. |
+| many viewers | keeps reports and a roster for four times as many as the link's `kbps` can serve at the lowest rung, or 4,096 if that is more. |
+| many messages or connections | reads 10 messages a second, from the link's newest connection only. |

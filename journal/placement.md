@@ -46,3 +46,27 @@ Radios between which phones roam might be better on one edge. The most that this
 | Its wait for the fans of the radio that dies | 0.75 s, 0.50 s | 0.54 s, 0.99 s |
 
 That is within the noise, so the placement ignores roaming.
+
+## When links move
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+Each plan names one **sender** for every link, and a **backup**. The leader keeps the edges' loads even, puts the links that one phone
+reaches on different edges, and spreads each edge's backups over all the others. It learns which links are neighbours from phones' reports.
+
+| The edge is | The leader finds out from | Its links move after | They have no grants for |
+|---|---|---|---|
+| Stopping or drained | Its own word, or the operator's | 1.5 s, a twelfth of the hall's at a time | Under 0.1 s |
+| Short of processor time | Its own word | 1 s more, and only to edges that are under 60% busy | Under 0.1 s |
+| Killed | Its closed connection | 0.5 s at most | 1.5 s more |
+| Paused, cut off or without power | Its silence | 1.5 to 2 s | 1.5 s more |
+| Getting video late or not at all, unlike the others | Its own word | About 2 s | One slot |
+| Serving wrong bytes, out of phones' reach, or behind a slow port | Its phones, which leave it or get little | About 2 s | One slot |
+
+In a planned move, phones first connect to the next edge, and change over when the link does. It costs no stall and no rung, and a tap at that
+moment waits about 0.1 s longer. If most phones cannot reach that edge, the move is called off. The next edge starts from the last one's estimates.
+A single link also moves when most of its phones have left its sender. Phones whose tickets have no secret count only once an edge has no connection left, which takes about 10 s.
+After a fault of the origins or the cameras, the edges have 6 s to recover before one of them is blamed.
+
+An edge that returns gets links back after 2 s, or 10 s if it failed its phones. That wait doubles with each failure, up to a minute.
+A link that is running late is not moved for balance. A drained edge is used again if all the others fail their fans.

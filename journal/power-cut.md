@@ -42,3 +42,20 @@ repair of the witnesses waited in it. A member that stops now ends its calls, an
 | The simulation, 400 seeds of three power cuts | 606 returned by themselves and 594 waited. In 58, entries other than plans were lost. No acknowledged plan was |
 
 Six mutants of the rules are in `TestEveryMutantOfTheWitnessesIsCaught`.
+
+## The conditions for going on
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+The leader has the witnesses sync each plan's name before it sends that plan. It waits for as many as a drain needs, or for 100 ms. Controllers that have no
+proof of their disks go on without an absent one if all of these hold:
+
+- As many witnesses as the status needs say which plan was the newest. One with an empty disk does not count.
+- The best log has that plan.
+- For each disk of a majority, a witness on another machine heard of plans until at most four slots before the disk's last. No log shows that disk to be old.
+- The absent one has been called for 14 s.
+
+So they still wait if one server made plans for long while both another and the encoder's machine were down, and its partner stays off. A venue with no witnesses always
+waits, since there an old disk could hide a confirmed drain.
+
+**The absent controller is fenced.** The others resume in a far later Raft term. If it was only paused or cut off, and so has committed nothing for 7 s, it stops its replica at the first message of such a term, and copies their log before it takes part.

@@ -74,3 +74,32 @@ it. It may have a price. With 24 links squeezed onto two cores, where viewers ar
 **Left as it was.** News comes from both origins and the first to tell wins, and a put returns when one origin has it. In these drills the healthy origin had a
 replay's first segment within 0.04 s. With one origin frozen, a cut is listed on a link after 0.1 to 0.2 s instead of 0.01 s. The operator's
 command then returns after 2.1 to 2.2 s: it waits a second for the other origin to settle the name, and another for that origin's copy.
+
+## The rules for slow controllers
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### Short of processor time
+
+A process is **tired** when it has lately been woken late for over half of its time, and until that is under a tenth
+(`internal/core/lag`). A leader that is tired, or whose solve took more than a slot, says so beside each plan and goes on
+planning. A standby that has not been tired for 1.5 s then claims, so if all are tired the leader stays.
+
+Leading may itself be what tires a controller. One that was tired as the leader therefore lets 10 s pass before it replaces
+another tired leader, and twice as long each time, until it has led for a minute without tiring. Meanwhile it steps in only
+for one that resigns, loses the store's election, or has stored no plan for 2 s.
+
+Every commit passes through the replica that leads Raft. A leader that is not tired draws that lead to its own replica, just
+after a plan, so a tired standby slows nothing as long as a majority is left without it.
+
+### Too few cores for the venue
+
+If every controller is too slow, plans come less often. Between one plan's 2 s and the next, fans ask for the lowest rung.
+
+- **A slow leader shows that it is at work.** It writes a **pulse** to the store after every 250 ms of work. One that is dead, paused or cut off writes none.
+- **Takeovers back off.** If a new leader is slow in its first three plans too, the others leave it alone for a minute, and twice as long each time.
+  They still replace it after 2 s with no pulse or plan, or when four of its plans have reached no link. Once it is on time again, the table above holds.
+- **A late plan is still sent.** Grants count from the start of their solve. If two solves in a row take over a slot, they count from its end, which is still before the plan is acknowledged.
+- **Reports are shed.** A controller reads every link's status, but takes in only as many batches of viewers' reports as it can afford, the links in turn.
+
+That ends where a controller cannot even decode its batches, at about 500,000 viewers a core, or where one solve takes over 5 s and it counts as stuck.
