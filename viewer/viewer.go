@@ -218,7 +218,7 @@ func Across(cue Cue, from, to Dates, take Take) Cue {
 // Leave stops watching, and keeps the connections.
 func (v *Viewer) Leave() { v.Watch("") }
 
-// Move replaces the paths, as when the fan walks. It takes one for each link. It holds four at most, and begins with the first.
+// Move replaces the paths, as when the fan walks. It takes one for each link. It begins with the first four, and adds others if those are weak.
 func (v *Viewer) Move(paths []Path) {
 	v.do(func(now time.Duration) {
 		v.paths = slices.Clone(paths)

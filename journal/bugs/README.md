@@ -126,9 +126,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-check-10](n-check-10-expiry-never-outdone.md) | One old expiry ended every viewing, once the origins' time had passed it | Mended |
 | [N-check-11](n-check-11-expiry-while-a-link-is-away.md) | One old expiry ended a viewing while the honest link was away for a moment | Mended |
 | [N-check-12](n-check-12-spare-written-off.md) | A good spare whose link stopped during its trial was given up for good | Mended |
-| [N-check-13](n-check-13-fifth-weak-path.md) | A fifth weak path makes a fan wait | **Open** |
+| [N-check-13](n-check-13-fifth-weak-path.md) | A fifth weak path makes a fan wait | Mended |
 | [N-check-14](n-check-14-fast-taps.md) | Beside a dead link, fast taps wait for up to half a second | **Open** |
-| [N-check-15](n-check-15-lost-window.md) | A fan in slow motion stalls for over a second when both origins lose their windows | **Open** |
+| [N-check-15](n-check-15-lost-window.md) | A fan in slow motion stalls for over a second when both origins lose their windows | Mended |
 | [N-check-16](n-check-16-nights-in-the-wrong-folder.md) | `make promises` could not pass the nights `Alerts` and `Versions` | Mended |
 | [N-check-17](n-check-17-stall-as-a-new-venue-fills.md) | A fan stalled for 38 ms as a new venue filled | **Open** |
 | [N-controllers-1](n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
@@ -155,7 +155,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-meter-4](n-meter-4-one-phone-outvotes.md) | One phone could still outvote the probes of neighbours who rest seldom | Mended |
 | [N-meter-5](n-meter-5-strong-path-under-jitter.md) | Under long jitter a strong path delivers only a few Mbit/s | **Open** |
 | [N-meter-6](n-meter-6-lost-link-skips.md) | Fans who lost their main link stalled, and then left out more picture than they had stalled | Mended |
-| [N-meter-7](n-meter-7-hang-before-a-segment.md) | A link that hangs just before a segment plays can cost a fan just over a second | **Open** |
+| [N-meter-7](n-meter-7-hang-before-a-segment.md) | A link that hangs just before a segment plays can cost a fan just over a second | Mended |
 | [N-meter-8](n-meter-8-far-sag.md) | Over far, lossy paths a silent sag is blamed on the paths | Mended |
 | [N-meter-9](n-meter-9-restart-beside-weak-paths.md) | A link that restarts beside very weak paths takes its wire for slow | **Open** |
 | [N-meter-10](n-meter-10-sag-under-a-little-loss.md) | Under a little loss, a link misses a silent sag for as long as it lasts | Mended |
@@ -203,14 +203,14 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-60](n-phone-60-silent-at-the-tap.md) | A good path that was silent at the tap was given up for good | Mended |
 | [N-phone-61](n-phone-61-trials-of-a-dead-link.md) | Trials of a dead link stalled a fan who needed all its other paths | Mended |
 | [N-phone-62](n-phone-62-spare-written-off.md) | A spare whose link failed before it had shown a rate was never tried again | Mended |
-| [N-phone-63](n-phone-63-first-trial.md) | The first trial of a weak spare can stall a fan who needs all its paths | **Open** |
+| [N-phone-63](n-phone-63-first-trial.md) | The first trial of a weak spare can stall a fan who needs all its paths | Mended |
 | [N-phone-64](n-phone-64-old-statement-outdates-expiry.md) | A statement from before the clocks were set back kept an expired replay playing | Mended |
 | [N-phone-66](n-phone-66-far-spare.md) | A spare with a round trip of half a second or more was never taken | Mended |
 | [N-phone-67](n-phone-67-attested-expiry-undone.md) | A stock of old statements undid an attested expiry | Mended |
 | [N-phone-68](n-phone-68-tap-on-a-replay-that-is-gone.md) | A tap on a replay that is gone neither ended nor said so | Mended |
-| [N-phone-69](n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | **Open** |
+| [N-phone-69](n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | Mended |
 | [N-phone-70](n-phone-70-small-full-links.md) | On small, full links, fans wait when the picture grows heavier | **Open** |
-| [N-phone-71](n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | **Open** |
+| [N-phone-71](n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | Mended |
 | [N-phone-72](n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | Mended |
 | [N-plan-1](n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |

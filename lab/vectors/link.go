@@ -109,10 +109,6 @@ func (l *link) changeFault() {
 		l.kbps = plan.Kbps(10 + l.IntN(30)*l.IntN(30))
 		l.status.PathKbps = l.kbps
 	}
-	if l.spares { // a phone tries none if a link is overloaded, or its paths carry the top rung
-		l.status.Overloaded, l.kbps = l.fault == resting, 5+l.kbps/4
-		l.status.PathKbps = plan.Kbps(min(l.IntN(4), 1)) * l.kbps
-	}
 	switch l.fault {
 	case crawling:
 		l.kbps /= 30

@@ -29,10 +29,10 @@ const (
 	evenings, calmEvenings = 80, 20
 	// Thin evenings follow those. Their paths carry about a bitrate, and their links hear an origin that has restarted.
 	thinEvenings = 30
-	// The next are thin too, and the phone reaches more links than it can use. In the last of those, half of the links are far.
-	spareEvenings, farEvenings = 26, 6
+	// The next are thin too, and half of their links are far.
+	farEvenings = 26
 	// After all those, three edges share the links.
-	sharedEvenings, firstShared = 40, evenings + thinEvenings + spareEvenings
+	sharedEvenings, firstShared = 40, evenings + thinEvenings + farEvenings
 
 	eveningLength = 60 * time.Second
 	zeroMs        = 1_900_000_000_000
@@ -95,8 +95,8 @@ type evening struct {
 
 	liveDelay, faultEvery time.Duration
 	// lag is how long after its filming a part is sent. It is 0 unless the evening is calm.
-	lag          time.Duration
-	thin, spares bool
+	lag  time.Duration
+	thin bool
 	// No link sends a part with the index stuck before stuckUntil, as when the supply is held up.
 	stuck      int
 	stuckUntil time.Duration
@@ -117,9 +117,6 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	}
 	e.phone = phone.New(config)
 	links := plan.LinkID(plan.MaxPaths + 1)
-	if e.spares = e.thin && seed >= evenings+thinEvenings; e.spares {
-		links += 3
-	}
 	if seed >= firstShared {
 		e.share(1 + plan.LinkID(seed%3))
 		links = 0
@@ -127,7 +124,7 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	for id := range links {
 		e.links = append(e.links, &link{evening: e, id: id, edge: plan.EdgeID(id)})
 		e.links[id].changeFault()
-		if seed >= evenings+thinEvenings+spareEvenings-farEvenings && id%2 == 1 {
+		if seed >= evenings+thinEvenings && id%2 == 1 {
 			e.links[id].roundTrip = e.between(200*time.Millisecond, time.Second)
 		}
 	}
@@ -210,17 +207,13 @@ func (e *evening) walk() {
 	var to []phone.Reach
 	s := step{Do: "move"}
 	links := cmp.Or(len(e.senders), len(e.links))
-	ids, n := e.Perm(links), 1+e.IntN(links)
-	if e.spares {
-		n = max(n, plan.MaxPaths+2)
-	}
+	ids, n := e.Perm(links), 1+e.IntN(min(links, plan.MaxPaths))
 	for _, id := range ids[:n] {
 		r := phone.Reach{Link: plan.LinkID(id), SignalKbps: plan.Kbps(e.IntN(2) * e.IntN(6000)), Shared: e.senders != nil}
 		to, s.Reach = append(to, r), append(s.Reach, reach{r.Link, r.SignalKbps, r.Shared})
 	}
 	for _, l := range e.links {
-		i := slices.IndexFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
-		l.reached = i >= 0 && i < plan.MaxPaths
+		l.reached = slices.ContainsFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
 	}
 	e.phone.Move(e.now, to)
 	e.record(s)

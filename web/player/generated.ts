@@ -110,10 +110,6 @@ export enum Grade {
   Benched = 1,
   Down = 2,
 }
-export const MOST_SLOTS = 5;
-export const ANSWER_TIME = 2000000000;
-export const HEAL_TIME = 4000000000;
-export const PROVEN_BYTES = 32768;
 
 export const MOST_ANSWERS = 2;
 export const OFF_AIR_SEQS = 3;

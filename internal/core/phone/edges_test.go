@@ -438,3 +438,14 @@ func TestASlowElectionCostsNoDial(t *testing.T) {
 		t.Errorf("it dialled %v", v.dials)
 	}
 }
+
+// The edge has been taken out of the venue, and runs on. It names no sender from one plan to the next, and its successor answers within a second.
+func TestBugAPhoneLeavesAnEdgeThatHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	eachVenue(t, "removed", func(_ *testing.T, v *venue) {
+		v.senders[0] = plan.Sender{Edge: 11, Backup: 12}
+		v.strike(10, func(n *node) { n.unplanned, n.lie = true, says(func(s *proto.Status) { s.Placement = nil }) })
+		v.run(20 * time.Second)
+		v.wantSettled()
+	})
+}

@@ -166,9 +166,10 @@ func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Stateme
 	switch {
 	case !stays && (live > seq+1 && (stalled || lag > mostLag) || live > seq && queues):
 		return stated.HeldFrom(live)
-	case !stalled || v.HasNext():
+	case v.HasNext():
 	case stated.HeldFrom(seq) > seq:
 		return v.pastGap(c, ps, stated, live)
+	case !stalled:
 	case !v.Started && seq > stated.Front+1 && ps.Filming(c.Now, v.Feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
 	case v.Started && v.Next.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.End.Seq() > seq && c.Reached(v.Due+leaveAfter-v.Stalls):
@@ -182,14 +183,16 @@ func (v *viewing) pastGap(c *clock.Clock, ps *paths.Set, stated *media.Statement
 	seq, wait := v.Next.Seq(), disputeTime
 	if v.Started { // it has asked ahead
 		wait = leaveAfter
-	} else if !v.informed(c, ps) {
+	}
+	lost := v.Started && v.NobodyHasNext(c)
+	if !lost && (!c.Reached(v.Due) || !v.Started && !v.informed(c, ps)) {
 		return seq
 	}
 	past := stated.HeldFrom(seq)
 	if seq < stated.Oldest { // the oldest is about to leave the window too
 		past = stated.HeldFrom(min(stated.Oldest+1, live))
 	}
-	if d := v.takes.Dissents[v.Feed.Take]; d.Disputes(stated) && d.StillFrom(seq, stated) < d.Front && !c.Reached(v.Due+wait) {
+	if d := v.takes.Dissents[v.Feed.Take]; !lost && d.Disputes(stated) && d.StillFrom(seq, stated) < d.Front && !c.Reached(v.Due+wait) {
 		return min(past, d.StillFrom(seq, stated))
 	}
 	return past

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // These are about two origins that hold different seqs of a camera.
@@ -128,9 +127,6 @@ func TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *t
 // Both origins restart and lose their windows, under a fan at half speed. Each of its paths alone could carry the lowest rung.
 func TestBugSlowMotionStallsUnderASecondWhenTheOriginsLoseTheirWindows(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-check-15") {
-		return
-	}
 	for _, kbps := range []plan.Kbps{80, 70, 60, 50} {
 		take := live(rightTake, 0, 0)
 		h := newHall(t, 2, take)

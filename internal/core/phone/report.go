@@ -19,15 +19,16 @@ const restingReport = 2 * reportWithin
 // reporter sends each report through another link, so no one link can keep a viewer out of the plan.
 type reporter struct {
 	sentAt   time.Duration
-	turn     int  // the place of the path that took the last one
-	inPlan   bool // the last one was not Idle
-	admitted bool // the fan counts as already watching
+	turn     int        // the place of the path that took the last one
+	inPlan   bool       // the last one was not Idle
+	speed    plan.Speed // in the last one
+	admitted bool       // the fan counts as already watching
 	// waited adds up all the stalls that are over, and told is how much waiting has been reported.
 	waited, told time.Duration
 }
 
-// carrier is the path that is to take a report now, or nil.
-func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool) *paths.Path {
+// carrier is the path that is to take a report now, or nil. A change in what the fan needs is told at once, since another may be waiting for the room.
+func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool, speed plan.Speed) *paths.Path {
 	if !wants && !r.inPlan {
 		return nil
 	}
@@ -36,17 +37,17 @@ func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool) *paths.Pat
 	if resting {
 		within = restingReport
 	}
-	for i := range ps.All {
-		a := ps.All[(r.turn+1+i)%len(ps.All)]
+	for i := range ps.Used() {
+		a := ps.Used()[(r.turn+1+i)%len(ps.Used())]
 		switch {
 		case !a.IsConnected() || !a.Rests && (resting || a.Grade > ps.Best):
-		case a.Subscribes() && c.Now >= r.sentAt+plan.Slot/2:
+		case a.Subscribes() && (speed != r.speed || c.Now >= r.sentAt+plan.Slot/2):
 			return a
 		case next == nil:
 			next = a
 		}
 	}
-	if wants != r.inPlan || c.Reached(r.sentAt+within) {
+	if wants != r.inPlan || speed != r.speed || c.Reached(r.sentAt+within) {
 		return next
 	}
 	return nil
@@ -67,7 +68,7 @@ func (r *reporter) report(c *clock.Clock, config Config, wants bool, s Status, t
 	if secret, _ := proto.SplitTicket(config.Ticket); secret != "" {
 		report.Seal = proto.SealOf(report, secret, config.ZeroMs+c.Now.Milliseconds())
 	}
-	r.sentAt, r.turn, r.inPlan, r.told = c.Now, r.turn+1, wants, r.waited+stalled
+	r.sentAt, r.turn, r.inPlan, r.speed, r.told = c.Now, r.turn+1, wants, s.Speed, r.waited+stalled
 	c.Reached(c.Now + reportWithin)
 	return &proto.Report{Stamp: c.Now, Report: report}
 }

@@ -69,9 +69,10 @@ func (p *Phone) choose(now time.Duration, i int, late bool) Choice {
 		Lead: v.Plays(now, v.Start(i)) - now, Skip: v.Lead, Parts: int(v.Kept(i)),
 		Rates: abr.Rates{
 			Paths: ps.Reach(), Peak: ps.Peak(), Burst: ps.Bring(abr.StartWithin),
-			Granted: v.Speed.Of(ladder[g.Rung]), Sure: ps.Dependable(g, v.Weight.Of), Most: ps.Most(v.Needs),
+			Granted: v.Speed.Of(ladder[g.Rung]), Sure: ps.Dependable(g, v.Weight.Of), Most: ps.Most(v.Needs), Left: ps.Left(g, v.Weight.Of),
 		},
 	}
+	s.Pressed = !ps.Planned() || slices.ContainsFunc(ps.All, func(a *paths.Path) bool { return s.InHand <= proto.RepairTime+10*a.Status.RoundTrip })
 	if ps.Planned() { // or else no link begins a segment above the lowest rung
 		if s.Room = min(g.Rung, c.ceiling(now, ps, g, ladder[g.Rung])); s.Settled {
 			s.Floor, s.Tight = g.Floor(), g.Tight

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
@@ -279,5 +280,24 @@ func TestBugASeekThatHasShownNothingIsStillAtItsPoint(t *testing.T) {
 	h.run(2 * time.Second)
 	if shown, _ := h.firstShown(); shown != still.At {
 		t.Errorf("from %v it went on at %v: %s", still.At, shown, h.story())
+	}
+}
+
+func TestAChangeOfSpeedIsReportedWithItsSeek(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(5) {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.tap("main")
+		h.run(5*time.Second + phase*100*ms)
+		told := false
+		h.watch = func(w phone.Work) {
+			for _, send := range w.Sends {
+				report, is := send.Messages[len(send.Messages)-1].(*proto.Report)
+				told = told || is && report.Report.Speed == plan.HalfSpeed
+			}
+		}
+		if h.seek(phone.Cue{Take: rightTake, At: 26 * plan.SegmentTime, Speed: plan.HalfSpeed}); !told {
+			t.Errorf("at phase %d it is not", phase)
+		}
 	}
 }

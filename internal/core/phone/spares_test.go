@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Of six links in reach only one has a good path, and that fails or fades for a while.
@@ -37,14 +36,20 @@ func TestBugAGoodPathThatWasGivenUpForASpareIsTakenUpAgain(t *testing.T) {
 	}
 }
 
-// The fifth link's signal cannot be read. A plan that took it for the usual first guess would grant the top rung.
+// The fifth link's signal cannot be read. A plan that took it for the usual first guess would grant the top rung. It hears only of a
+// spare that is better than one of the four.
 func TestBugASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
 	t.Parallel()
-	for kbps, fast := range map[plan.Kbps]bool{10: false, 2000: true} {
+	for kbps, fast := range map[plan.Kbps]bool{10: false, 70: false, 2000: true} {
 		h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
 		h.grant = plan.Grant{}
 		h.move(40, 40, 40, 40, 0)
 		h.links[plan.MaxPaths].kbps = kbps
+		tried := false
+		h.overhear = func(from plan.LinkID, m proto.Message) {
+			_, video := m.(*proto.Piece)
+			tried = tried || video && from == plan.MaxPaths
+		}
 		h.run(time.Second)
 		h.tap("main")
 		h.run(12 * time.Second)
@@ -56,7 +61,7 @@ func TestBugASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
 				}
 			}
 		}
-		if most == 0 || most >= ladder[1] != fast {
+		if better := kbps > 40; !tried || most > 0 != better || most >= ladder[1] != fast {
 			t.Errorf("a spare of %d kbit/s is reported at up to %d", kbps, most)
 		}
 	}
@@ -122,8 +127,33 @@ func TestALinkThatIsSlowToGreetIsUsed(t *testing.T) {
 
 func TestBugASpareThatIsSlowToGreetIsTaken(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-69") {
-		return
-	}
 	slowToGreet(t, plan.MaxPaths)
+}
+
+func TestTheOnlyGoodLinkIsFoundAmongMoreThanAPhoneHolds(t *testing.T) {
+	t.Parallel()
+	const links = 10
+	h := newHall(t, links, live(1, 0, 0))
+	h.grant = plan.Grant{}
+	h.move(slices.Repeat([]plan.Kbps{2000}, links)...)
+	for _, n := range h.links[:links-1] {
+		n.dead = true
+	}
+	h.tap("main")
+	if h.run(20 * time.Second); h.startedIn() > 7*time.Second || h.longestStall() > 0 {
+		t.Error(h.story())
+	}
+}
+
+func TestSparesAreLetGoOnceFourPathsCarryTheTopRung(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, plan.MaxPaths+2, live(1, 0, 0))
+	h.grant = plan.Grant{}
+	h.move(40, 40, 40, 40, 40, 2000)
+	h.tap("main")
+	h.run(20 * time.Second)
+	held := slices.DeleteFunc(slices.Clone(h.links), func(n *node) bool { return n.conn == nil })
+	if len(held) != plan.MaxPaths || h.links[plan.MaxPaths+1].conn == nil {
+		t.Errorf("it holds %d paths, and reports %v", len(held), h.status().Paths)
+	}
 }

@@ -99,9 +99,6 @@ func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 // A link hangs, and is known to have only as the next segment begins to play. The other link then cannot bring the rest of that to all.
 func TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-7") {
-		return
-	}
 	for network := uint64(1); network <= 300 && !t.Failed(); network++ { // about one in twenty shows it
 		loseMainPath(t, scenario.Pause, 15.3, 30_000, 20_000, network)
 	}

@@ -36,9 +36,6 @@ func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 // The fans cannot read their signals, and their first four paths carry little more than the lowest rung. Their other four crawl.
 func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-63") {
-		return
-	}
 	var links []scenario.Link
 	paths := scenario.Paths{}
 	for i, kbps := range []plan.Kbps{300, 300, 300, 300, 120, 120, 120, 120} {
@@ -58,9 +55,6 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 // The fans need four of their paths for the lowest rung, and seldom have a steady wait if they reach only four.
 func TestBugAFifthWeakPathDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-check-13") {
-		return
-	}
 	h := fiveLinks(60, 500)
 	h.Viewers, h.Events = nil, nil
 	for range 4 {

@@ -24,9 +24,6 @@ func TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T
 // Three fans on weak paths to an idle link watch at quarter speed, until the origins' window overtakes them.
 func TestBugFansWhomTheWindowOvertakesDoNotWait(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-71") {
-		return
-	}
 	h := newHall(60, scenario.Link{ID: "L0", Kbps: 30_000, DelayMs: 5})
 	for i := range 3 {
 		fan := h.seat(scenario.Paths{"L0": 900}, 1)

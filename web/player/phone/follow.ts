@@ -17,6 +17,7 @@ import { type Duration, div } from "../plan";
 import { type Statement, disputes, heldFrom, stillFrom } from "../statement";
 import type { Clock } from "./clock";
 import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
+import { nobodyHasNext } from "./fetch/lost";
 import { Segment } from "./fetch/segment";
 import type { Paths } from "./paths/set";
 import type { Viewing } from "./viewing";
@@ -89,8 +90,9 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   if (!stays && ((live > seq + 1 && (stalled || lag > MOST_LAG)) || (live > seq && queues))) {
     return heldFrom(stated, live);
   }
-  if (!stalled || v.hasNext) return seq;
+  if (v.hasNext) return seq;
   if (heldFrom(stated, seq) > seq) return pastGap(v, c, paths, stated, live);
+  if (!stalled) return seq;
   const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
   const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
@@ -99,9 +101,10 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
 
 function pastGap(v: Viewing, c: Clock, paths: Paths, stated: Statement, live: number): number {
   const [seq, d] = [seqOf(v.next), v.takes.dissents.get(v.feed.take)];
-  if (!v.started && !informed(v, c, paths)) return seq;
+  const lost = v.started && nobodyHasNext(v, c);
+  if (!lost && (!c.reached(v.due) || (!v.started && !informed(v, c, paths)))) return seq;
   const past = heldFrom(stated, seq < stated.oldest ? Math.min(stated.oldest + 1, live) : seq);
-  const held = d && disputes(d, stated) && stillFrom(d, seq, stated) < d.front;
+  const held = !lost && d && disputes(d, stated) && stillFrom(d, seq, stated) < d.front;
   const waits = held && !c.reached(v.due + (v.started ? LEAVE_AFTER : DISPUTE_TIME));
   return waits ? Math.min(past, stillFrom(d, seq, stated)) : past;
 }

@@ -1,6 +1,7 @@
 // A viewer's logic, with no I/O. It is a port of the Go package phone, folder for folder, and that explains every rule. It leaves
-// out only what a drill writes down: wasted bytes, and the plan behind each choice. phone.test.ts holds the two together.
-import { Grade, type Kind, PART_TIME, PHONE_VERSION, type Subscription, UNLIMITED } from "../generated";
+// out only what a drill writes down: wasted bytes, and the plan behind each choice. Nor has it spares, since a page
+// reaches three links at most. phone.test.ts holds the two together.
+import { Grade, type Kind, PART_TIME, PHONE_VERSION, type Subscription } from "../generated";
 import { type Header, type Keys, continues } from "../header";
 import type { Piece } from "../joiner";
 import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
@@ -103,7 +104,7 @@ export class Phone {
   }
 
   move(now: Duration, reach: Reach[]): void {
-    this.paths.move(now, reach);
+    this.paths.move(reach);
     this.chooser.disturb(now);
   }
 
@@ -151,8 +152,7 @@ export class Phone {
 
   advance(now: Duration): Work {
     const { viewing: v, paths, work } = this;
-    const [c, top] = [new Clock(now), paths.ladder()[this.chooser.top(paths.ladder())] ?? UNLIMITED];
-    paths.trySpare(c, v.active ? Math.max(1, top) : 0);
+    const c = new Clock(now);
     paths.dial(c, v.name !== "", Math.max(0, now - work.wake));
     for (const a of paths.all) {
       if (a.statements.length > 0) this.hearFeed(c, a);
@@ -283,7 +283,7 @@ export class Phone {
   private send(c: Clock): void {
     const { viewing: v, paths, reporter } = this;
     const wants = v.wantsGrant(c);
-    const carrier = reporter.carrier(c, paths, wants);
+    const carrier = reporter.carrier(c, paths, wants, v.speed);
     const [{ programme }, progress] = [this, v.progress(c.now)];
     programme.renew(c, progress);
     for (const a of paths.all) {

@@ -1,5 +1,5 @@
 // Reports to the controller, through each link in turn, as in report.go.
-import { Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT } from "../generated";
+import { Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT, Speed } from "../generated";
 import { type Duration, MILLISECOND, type Rung, div } from "../plan";
 import { sealed } from "../seal";
 import type { Clock } from "./clock";
@@ -14,6 +14,7 @@ export class Reporter {
   private sentAt: Duration = 0;
   private turn = 0;
   private inPlan = false;
+  private speed = Speed.FullSpeed;
   private admitted = false;
 
   constructor(
@@ -22,15 +23,18 @@ export class Reporter {
   ) {}
 
   /** The path that is to take a report now, if any. */
-  carrier(c: Clock, paths: Paths, wants: boolean): Path | undefined {
+  carrier(c: Clock, paths: Paths, wants: boolean, speed: Speed): Path | undefined {
     if (!wants && !this.inPlan) return undefined;
     const [{ all, best }, resting] = [paths, paths.resting()];
     const within = resting ? RESTING_REPORT : REPORT_WITHIN;
     const inTurn = all
       .map((_, i) => all[(this.turn + 1 + i) % all.length])
       .filter((a) => a.connected && (a.rests || (!resting && a.grade <= best)));
-    const writing = inTurn.find((a) => a.subscribes && c.now >= this.sentAt + SLOT / 2);
-    return writing ?? (wants !== this.inPlan || c.reached(this.sentAt + within) ? inTurn[0] : undefined);
+    const writing = inTurn.find((a) => a.subscribes && (speed !== this.speed || c.now >= this.sentAt + SLOT / 2));
+    return (
+      writing ??
+      (wants !== this.inPlan || speed !== this.speed || c.reached(this.sentAt + within) ? inTurn[0] : undefined)
+    );
   }
 
   report(c: Clock, wants: boolean, paths: Paths, v: Viewing, top: Rung): Report {
@@ -45,7 +49,7 @@ export class Reporter {
       waitedMs: div(Math.max(0, waited - this.told), MILLISECOND),
       paths: paths.describe(),
     };
-    [this.sentAt, this.turn, this.inPlan, this.told] = [c.now, this.turn + 1, wants, waited];
+    [this.sentAt, this.turn, this.inPlan, this.speed, this.told] = [c.now, this.turn + 1, wants, v.speed, waited];
     c.reached(c.now + REPORT_WITHIN);
     return { type: "report", stamp: c.now, report: sealed(report, this.ticket, this.zeroMs + div(c.now, MILLISECOND)) };
   }

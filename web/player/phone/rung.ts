@@ -1,5 +1,14 @@
 // Gathers what the choice of rung needs, as in rung.go.
-import { GRANT_LIFE, Grade, MAX_RUNGS, MOST_BUFFER, NO_CEILING, SETTLE_TIME, START_WITHIN } from "../generated";
+import {
+  GRANT_LIFE,
+  Grade,
+  MAX_RUNGS,
+  MOST_BUFFER,
+  NO_CEILING,
+  REPAIR_TIME,
+  SETTLE_TIME,
+  START_WITHIN,
+} from "../generated";
 import { type Duration, type Grant, type Kbps, type Rung, div, shareOn } from "../plan";
 import { chooseRung } from "./abr/abr";
 import { Segment } from "./fetch/segment";
@@ -62,6 +71,7 @@ export class Chooser {
       granted: Math.ceil(ladder[grant.rung] / 2 ** v.speed),
       sure: paths.dependable(grant, (rate) => v.weight.of(rate)),
       most: paths.most((bitrate) => v.needs(bitrate)),
+      left: paths.left(grant, (rate) => v.weight.of(rate)),
       burst: paths.bring(START_WITHIN),
       inHand: v.inHand(now),
       aim: this.aim.at(now),
@@ -70,6 +80,7 @@ export class Chooser {
       skip: v.lead,
       parts: v.kept(i),
       late,
+      pressed: !planned || paths.all.some((a) => v.inHand(now) <= REPAIR_TIME + 10 * a.status.roundTrip),
       begun: goesOn ? { rung: begun.rung, have: begun.parts.map(({ have }) => have) } : undefined,
     });
     return new Segment({ rung, bitrate: ladder[rung], requested: now }, v.weight);

@@ -46,8 +46,10 @@ type Situation struct {
 	Lead, Skip time.Duration
 	Parts      int
 	// Begun is nil unless it already has a rung. Late says that a part is overdue, or has lost its path.
-	Late  bool
-	Begun *Begun
+	Late bool
+	// Pressed says that what is in hand would not outlast a lost packet and ten round trips, or that the links have no plan.
+	Pressed bool
+	Begun   *Begun
 }
 
 // Rates is what the phone's paths carry together.
@@ -56,6 +58,8 @@ type Rates struct {
 	Paths, Peak plan.Kbps
 	// Granted is what the plan has set aside. Given the links' ceilings, the phone can depend on Sure, and hope for Most.
 	Granted, Sure, Most plan.Kbps
+	// Left, unless it is 0, is all that there is for a phone that has just lost most of its grant.
+	Left plan.Kbps
 	// Burst is how many bytes can come in StartWithin.
 	Burst int
 }
@@ -68,6 +72,12 @@ type Begun struct {
 
 // Choose returns the rung. One that has been begun is only ever lowered.
 func Choose(s Situation) plan.Rung {
+	if s.Begun != nil && s.Left > 0 { // it was begun on a grant that no longer holds, and so neither does its floor
+		for s.Room > 0 && s.Weight.Of(s.Speed.Of(s.Ladder[s.Room])) > s.Left {
+			s.Room--
+		}
+		s.Floor, s.Sure, s.Most = min(s.Floor, s.Room), min(s.Sure, s.Left), min(s.Most, s.Left)
+	}
 	// In a picture that is heavier than a step of the ladder, a late step down would have to be a long one. So a tight floor gives way early.
 	if s.Tight && s.Floor > s.Room && s.InHand < s.Aim*3/4 && s.Weight.Of(s.Ladder[s.Floor]) > s.Ladder[min(s.Floor+1, s.Ladder.Top())] {
 		s.Floor--
@@ -118,14 +128,15 @@ func (s *Situation) possible(b *Begun) bool {
 }
 
 // worthBeginning tells whether the segment should begin again at a lower rung. That is so if it would otherwise stall for long, even at the best
-// rate. It is also so after a late part, if that saves more bytes than it throws away, and is no later at half of the paths' rate.
+// rate. It is also so after a late part, if that is no later at half of the paths' rate. Bytes are then thrown away only by a phone that is pressed,
+// and no more than it saves while it has anything in hand.
 func (s *Situation) worthBeginning(fresh *Begun) bool {
 	if s.forecast(s.Begun, s.Most).lead > max(s.Lead, s.forecast(fresh, s.Most).lead)+bearable {
 		return true
 	}
 	goingOn, afresh := s.forecast(s.Begun, s.Paths/2), s.forecast(fresh, s.Paths/2)
 	saved, thrown := goingOn.bytes-afresh.bytes, s.forecast(&Begun{Rung: s.Begun.Rung}, s.Paths).bytes-goingOn.bytes
-	return s.Late && saved > 0 && (thrown <= saved || s.InHand == 0) && afresh.lead <= max(s.Lead-inGoodTime, goingOn.lead)
+	return s.Late && saved > 0 && (thrown == 0 || s.Pressed && thrown <= saved || s.InHand == 0) && afresh.lead <= max(s.Lead-inGoodTime, goingOn.lead)
 }
 
 // forecast is how a segment would go. So many bytes are yet to come. They must begin to by lead before it plays, and leave so much in hand.

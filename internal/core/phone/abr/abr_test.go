@@ -22,13 +22,25 @@ func TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess(t *testing.T) {
 	}{{1, time.Second, 1}, {5, time.Second, 3}, {5, 0, 1}} {
 		s := abr.Situation{
 			Ladder: plan.Ladder{800, 1400, 2400, 4000}, Room: 1, Rates: carrying(20_000, 1400), InHand: c.inHand, Aim: 2500 * time.Millisecond,
-			Lead: time.Second, Parts: media.Parts, Late: true, Begun: &abr.Begun{Rung: 3},
+			Lead: time.Second, Parts: media.Parts, Late: true, Pressed: true, Begun: &abr.Begun{Rung: 3},
 		}
 		for i := range c.parts {
 			s.Begun.Have[1+i] = media.AllSlices
 		}
 		if rung := abr.Choose(s); rung != c.want {
 			t.Errorf("with %d parts come and %v in hand, it takes rung %d", c.parts, c.inHand, rung)
+		}
+	}
+}
+
+func TestAPhoneWithTimeInHandThrowsNothingAway(t *testing.T) {
+	for have, want := range map[media.Slices]plan.Rung{0: 1, media.AllSlices: 3} {
+		s := abr.Situation{
+			Ladder: plan.Ladder{800, 1400, 2400, 4000}, Room: 1, Rates: carrying(20_000, 1400), InHand: time.Second, Aim: 2500 * time.Millisecond,
+			Lead: time.Second, Parts: media.Parts, Late: true, Begun: &abr.Begun{Rung: 3, Have: [media.Parts]media.Slices{1: have}},
+		}
+		if rung := abr.Choose(s); rung != want {
+			t.Errorf("with %d slices come, it takes rung %d", have.Len(), rung)
 		}
 	}
 }
@@ -75,5 +87,22 @@ func TestAFasterPathOrALongerBufferNeverLowersTheRung(t *testing.T) {
 				t.Fatalf("it takes rung %d at %d kbit/s with %v in hand", rung, kbps, inHand)
 			}
 		}
+	}
+}
+
+func TestTheFirstPartsOfASegmentTellOfTheRest(t *testing.T) {
+	ladder := plan.Ladder{1000}
+	var scale abr.Scale
+	see := func(seq, index, percent int) {
+		scale.See(&media.Header{Ref: media.Ref{Seq: seq}, Index: index, Bytes: media.UsualBytes(ladder[0], index, media.AllSlices)*percent/100 + 1}, ladder)
+	}
+	for index := range media.Parts { // this encoder's key frames are heavy
+		see(7, index, []int{300, 50}[min(index, 1)])
+	}
+	if see(8, 0, 300); scale.Weight[5] != -50 {
+		t.Errorf("a key frame like the last makes the weights %v", scale.Weight)
+	}
+	if see(9, 0, 900); scale.Weight[5] != 50 {
+		t.Errorf("one that is three times as long makes them %v", scale.Weight)
 	}
 }

@@ -8,15 +8,39 @@ import (
 // Weights are in percent. No encoder makes a part of over mostWeight, so that can only come of a link's false ladder.
 const nominal, mostWeight = 100, 2000
 
-// Weight says, for each index, by how much the viewing's last such part was over its usual length. A scene lasts for several segments,
+// Weight says, for each index, by how much a part is expected to be over its usual length. A scene lasts for several segments,
 // so the next is taken to be as heavy. It is never taken to be light, since a light scene ends without warning.
 type Weight [media.Parts]int
 
-// See goes by a signed header.
-func (w *Weight) See(h *media.Header, ladder plan.Ladder) {
-	if h.Bytes > 0 && int(h.Ref.Rung) < len(ladder) {
-		usual := media.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices)
-		w[h.Index] = min(nominal*h.Bytes/max(usual, 1), mostWeight) - nominal
+// Scale weighs a viewing's picture. The parts of a segment are of one scene, so those that have come tell of the rest: these keep the
+// proportions of the segment before, and are heavier or lighter together.
+type Scale struct {
+	Weight
+	seq    int
+	before Weight
+	seen   [media.Parts]bool
+}
+
+// See goes by a signed header. A late one of the segment before is no news.
+func (s *Scale) See(h *media.Header, ladder plan.Ladder) {
+	if h.Bytes == 0 || int(h.Ref.Rung) >= len(ladder) || h.Ref.Seq == s.seq-1 {
+		return
+	}
+	if h.Ref.Seq != s.seq {
+		*s = Scale{Weight: s.Weight, seq: h.Ref.Seq, before: s.Weight}
+	}
+	usual := media.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices)
+	s.Weight[h.Index], s.seen[h.Index] = min(max(nominal*h.Bytes/max(usual, 1), 1), mostWeight)-nominal, true
+	var is, was int
+	for i, seen := range s.seen {
+		if seen {
+			is, was = is+nominal+s.Weight[i], was+nominal+s.before[i]
+		}
+	}
+	for i, seen := range s.seen {
+		if !seen {
+			s.Weight[i] = min(max((nominal+s.before[i])*is/was, 1), mostWeight) - nominal
+		}
 	}
 }
 

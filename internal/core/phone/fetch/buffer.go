@@ -27,13 +27,14 @@ type Buffer struct {
 	Number   int    // by which the links know the viewing
 	feedName string // the short one
 	paths    *paths.Set
-	Weight   abr.Weight
+	abr.Scale
 	// Segments has those with a rung, from the playhead's on and with none left out.
 	Segments []*Segment
 	Undealt  bool // some slice is neither in hand nor owed
 	// blind has the choices that were made before the take was known. Each link has taken them for a segment of its own choosing.
 	blind  []Choice
 	wasted *int
+	search search
 }
 
 // New is empty. It adds the bytes that it drops to wasted.
@@ -177,14 +178,14 @@ func (b *Buffer) Disown(a *paths.Path) {
 	}
 }
 
-// Wishes is what a path owes, or else its probe, or what it is to bring as a candidate.
+// Wishes is what a path owes, or else its probe, or what it is to bring on trial.
 func (b *Buffer) Wishes(now time.Duration, a *paths.Path) (wishes []proto.Wish) {
 	for i, s := range b.Segments {
 		w := proto.Wish{Seq: b.Start(i).Seq(), Rung: s.Rung, Plays: b.Plays(now, b.Start(i))}
 		for index := range s.Parts {
 			w.Slices[index] = s.Parts[index].owed[a.Slot]
 		}
-		a.Try(&w, i == 0)
+		a.Try(now, &w, i == 0)
 		if w.Slices != [media.Parts]media.Slices{} {
 			wishes = append(wishes, w)
 		}
@@ -200,6 +201,7 @@ func (b *Buffer) Skip(seq int) {
 	}
 	b.Drop(0, passed)
 	b.Undealt = b.Undealt || b.Cut != 0
+	b.search.askedAt = 0
 	b.Jump(seq)
 }
 
@@ -222,7 +224,8 @@ func (b *Buffer) TakePiece(now time.Duration, from *paths.Path, m *proto.Piece, 
 		from.Blame(now)
 		return
 	}
-	b.Weight.See(h, b.paths.Ladder())
+	b.See(h, b.paths.Ladder())
+	b.search = search{cameAt: now}
 	*b.wasted -= part.put(h, piece, from, b.paths)
 	if part.Have != media.AllSlices {
 		return

@@ -57,7 +57,7 @@ func handsOf(now time.Duration, ps *paths.Set, started bool) (hands []*hand) {
 			onBest += grant.On(a.Crosses)
 		}
 	}
-	for _, a := range ps.Used() {
+	for _, a := range ps.All {
 		h := &hand{Path: a, free: now + a.Status.RoundTrip, minor: 3*grant.On(a.Crosses) < granted, bySplit: onBest == granted}
 		if a.Grade == paths.Benched {
 			h.free += now - a.Heard
@@ -74,7 +74,7 @@ func handsOf(now time.Duration, ps *paths.Set, started bool) (hands []*hand) {
 		} else if a.Grade == ps.Best {
 			h.share = a.Kbps()
 		}
-		if a.Grade != paths.Down || ps.Best == paths.Down && !a.OnProbation() {
+		if a.Grade != paths.Down || ps.Best == paths.Down && !a.OnProbation() && !a.OnTrial() {
 			hands = append(hands, h)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 // A phone does not guess when a piece will come. It knows when the piece must be there, and waits for as long as another path
 // could still bring it. It then asks that path as well, and takes whichever comes first, so a false alarm costs only some bytes.
 // The late path is benched for a slot, and its later parts are dealt again. A link that is merely busy is not benched unless one has helped.
+// A path that would be later still is not asked. Where all are slow, they would only pass the same parts round.
 //
 // If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
 // link says that it would serve the part at once, and clearly sooner than the first. That does not hold for a part that has strayed
@@ -89,11 +90,24 @@ func (b *Buffer) helperFor(now time.Duration, late *paths.Path, d debt, busy boo
 		sooner := a.Status.Slack >= lead && (!busy || a.Status.Slack >= late.Status.Slack+rescueLead/2)
 		able := a != late && a.Grade != paths.Down && a.MissedAt == 0 && a.Serves(d.segment.Rung, d.at.Index()) && b.debtOf(now, a).overdue > now
 		entitled := grant.On(a.Crosses) > strayed*grant.On(late.Crosses) && !a.Status.Overloaded && b.debtOf(now, a).segment == nil
-		if (sooner || entitled) && able && (best == nil || a.Grade < best.Grade || a.Grade == best.Grade && a.Kbps() > best.Kbps()) {
+		if (sooner || entitled) && able && b.wouldGain(now, a, late, d) && (best == nil || a.Grade < best.Grade || a.Grade == best.Grade && a.Kbps() > best.Kbps()) {
 			best = a
 		}
 	}
 	return best
+}
+
+// wouldGain tells whether a helper would bring a debt before it plays, or else before the late path does. That one is taken to need the time
+// of the bytes, and as long again as it has brought none or the fan has waited. The helper gets the benefit of its signal, since a path that is underrated is
+// found out only by being used.
+func (b *Buffer) wouldGain(now time.Duration, helper, late *paths.Path, d debt) bool {
+	bytes, ahead := d.segment.bytes(d.at, d.slices), 0
+	for at, s := range b.pending {
+		if at <= d.at {
+			ahead += s.bytes(at, s.Parts[at.Index()].owed[helper.Slot])
+		}
+	}
+	return max(helper.Kbps(), helper.Signal()).Time(ahead+bytes) <= max(b.Plays(now, d.at)-now, late.Kbps().Time(bytes)+now-min(late.PieceAt, b.Due))
 }
 
 // WatchDebts has the phone wake when the next debt is overdue.

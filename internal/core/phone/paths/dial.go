@@ -102,9 +102,6 @@ func (d *dialer) patient() bool {
 	return d.stage == connecting && !d.hurried && d.misses%patientEvery == patientEvery-1
 }
 
-// far tells whether TCP has answered, but not before a patient dial.
-func (d *dialer) far() bool { return d.stage >= handshaking && d.misses >= patientEvery-1 }
-
 func (d *dialer) giveUpAt() time.Duration {
 	switch {
 	case d.blind:

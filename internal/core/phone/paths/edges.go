@@ -97,14 +97,14 @@ func (a *Path) welcome(now time.Duration, l *leg, m *proto.Welcome) {
 }
 
 // hearPlacement follows a leg's status. For a moment after a roam, two edges may each name the other. So the path goes by its own edge's
-// word, unless that is of a clearly older plan.
+// word, unless that is of a clearly older plan, or its edge no longer has any.
 func (a *Path) hearPlacement(l *leg) {
 	told := l.Status.Placement
 	if told == nil || !a.Shared {
 		return
 	}
 	l.Crosses = told.Link
-	if a.placement == nil || told.Born > a.placement.Born+unhurried || l != a.standby && told.Born >= a.placement.Born-unhurried {
+	if a.placement == nil || told.Born > a.placement.Born+unhurried || (l != a.standby || a.missesPlans()) && told.Born >= a.placement.Born-unhurried {
 		a.placement = told
 	}
 }
@@ -140,6 +140,9 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 		a.waryUntil = a.MissedAt + waryFor
 	}
 	ready := a.standby != nil && a.standby.stage == connected
+	if ready && a.missesPlans() { // a standby is told only once, which may have been before that
+		a.hearPlacement(a.standby)
+	}
 	if ready && (failing || a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime))) {
 		ps.changeOver(c.Now, a)
 		ps.Regrade(c, watching)
@@ -220,7 +223,7 @@ func (a *Path) failing(c *clock.Clock, watching bool) bool {
 	if a.stage != connected {
 		return a.failed || c.Reached(a.dialAt+answerWithin)
 	}
-	return a.blamed || watching && c.Reached(a.silentAt())
+	return a.OnProbation() || watching && c.Reached(a.silentAt())
 }
 
 // Miss follows a part that is overdue for no known reason. If nothing has come from its edge either, on any link, that edge may have failed.
@@ -309,8 +312,8 @@ func (a *Path) otherEdges(now time.Duration, all []plan.EdgeID) []plan.EdgeID {
 
 // changeOver makes the standby the path's connection.
 func (ps *Set) changeOver(now time.Duration, a *Path) {
-	if a.blamed {
-		a.shunned, a.shunnedUntil, a.probe, a.blamed = a.edge, now+shunFor, nil, false
+	if a.OnProbation() {
+		a.shunned, a.shunnedUntil, a.probe = a.edge, now+shunFor, nil
 		ps.fetcher.Disown(a) // or the new edge would be blamed for them
 	}
 	if a.MissedAt != 0 {

@@ -34,7 +34,7 @@ type Grade int
 const (
 	Good    Grade = iota
 	Benched       // it was late, or its link is jammed, has no plan or asks to be left: it gets what others have no room for
-	Down          // it is silent, wrong, not connected, a twin or only a candidate, or its link lacks the take
+	Down          // it is silent, wrong, not connected, a twin or on trial, or its link lacks the take
 )
 
 // Path is the way to one link.
@@ -47,11 +47,10 @@ type Path struct {
 	// Rests says that it is down only because its link has no place for the viewer, and so still counts for the plan.
 	Rests        bool
 	benchedUntil time.Duration
-	// probe is set once the path has sent bytes that no origin signed, and for some candidates. Nothing from it is then played until it has brought
+	// probe is set once the path has sent bytes that no origin signed. Nothing from it is then played until it has brought
 	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.
 	probe   *media.Joiner
 	probeAt time.Duration
-	blamed  bool // the probe is for wrong bytes
 	// CheckAt is the earliest that a statement from it is checked, so that no link can keep the phone busy with signatures.
 	CheckAt time.Duration
 	// OfferAt is the earliest that it is next sent the phone's latest statement.
@@ -67,6 +66,7 @@ type connection struct {
 	Status         proto.Status
 	statusAt       time.Duration
 	Seen           int           // the Number of the last piece
+	PieceAt        time.Duration // and when that came
 	Heard          time.Duration // when anything last came, or the greeting left
 	hadAt          time.Duration // since when, at most, the link has lacked the viewing's take
 	blankSince     time.Duration // since when, unless it is 0, the link has heard the tap, named no take for it, and sent no new Cameras
@@ -100,8 +100,9 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	}
 	switch m := message.(type) {
 	case *proto.Piece:
-		a.Seen = m.Number
-		a.brought += len(m.Video)
+		if a.Seen, a.PieceAt = m.Number, now; a.OnTrial() {
+			a.time(now, len(m.Video))
+		}
 	case *proto.Cameras:
 		a.Cameras, a.blankSince = m, 0
 	case *proto.Latest:
@@ -130,7 +131,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		if a.Status.Lacks { // which is why it was late
 			a.benchedUntil = 0
 		}
-		a.Outdated = a.Outdated || m.Resting || a.brought < a.toBring
+		a.Outdated = a.Outdated || m.Resting || a.OnTrial()
 	}
 	return true
 }
@@ -168,14 +169,18 @@ func (a *Path) TakeProbe(h *media.Header, signed []byte, piece media.Piece, chec
 		if a.probe.Check(checker) != nil {
 			return false
 		}
-		a.probe, a.blamed = nil, false
+		a.probe = nil
 	}
 	return true
 }
 
 // Kbps is the payload that the path carries while its link is sending on it.
 func (a *Path) Kbps() plan.Kbps {
-	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.Status.PathKbps}.Ceiling())
+	known := plan.Path{SignalKbps: a.Signal(), MeasuredKbps: a.Status.PathKbps}
+	if a.timed > 0 && known.MeasuredKbps == plan.Guess { // its link had not yet heard of the trial
+		known.MeasuredKbps = 0
+	}
+	return max(1, known.Ceiling())
 }
 
 // silentAt is when the path is taken for down, and hangUpAt when it is dialled again, unless something comes.
@@ -207,18 +212,16 @@ func (a *Path) Serves(rung plan.Rung, index int) bool {
 
 // Blame puts a path that has sent wrong bytes on probation.
 func (a *Path) Blame(now time.Duration) {
-	a.probe, a.probeAt, a.Outdated, a.blamed = &media.Joiner{}, now+proto.MostQuiet, true, true
+	a.probe, a.probeAt, a.Outdated = &media.Joiner{}, now+proto.MostQuiet, true
 }
 
-// Try alters a wish if the path is to bring its probe, which is a part of the first segment, or to show its rate as a candidate.
-func (a *Path) Try(w *proto.Wish, first bool) {
+// Try alters a wish if the path is to bring its probe, which is a part of the first segment, or to show its rate on trial.
+func (a *Path) Try(now time.Duration, w *proto.Wish, first bool) {
 	if first && a.probe != nil && a.probeAt == clock.Never {
 		*a.probe, w.Rung, w.Slices[probeIndex] = media.Joiner{}, 0, media.AllSlices
 	}
-	if a.brought < a.toBring {
-		for index := range w.Slices {
-			w.Rung, w.Slices[index] = 0, media.AllSlices
-		}
+	if a.OnTrial() {
+		a.askTrial(now, w, first)
 	}
 }
 

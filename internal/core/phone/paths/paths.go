@@ -32,7 +32,7 @@ type Fetcher interface {
 type Set struct {
 	Config  Config
 	fetcher Fetcher
-	All     []*Path // those in use, and then any candidate (spares.go)
+	All     []*Path // those that the plan is told of, and then any others (spares.go)
 	Best    Grade   // of any of them
 	spares  spares
 	// The caller carries these out, and empties them.
@@ -43,11 +43,8 @@ type Set struct {
 func New(config Config, f Fetcher) *Set { return &Set{Config: config, fetcher: f} }
 
 // Move replaces the links in reach.
-func (ps *Set) Move(now time.Duration, reach []Reach) {
-	if a := ps.candidate(); a != nil {
-		ps.leave(ps.spares.giveUp(now, ps, a))
-	}
-	for _, left := range ps.replace(ps.spares.sort(now, reach, ps)) {
+func (ps *Set) Move(reach []Reach) {
+	for _, left := range ps.replace(ps.spares.sort(reach, ps)) {
 		ps.leave(left)
 	}
 }
@@ -147,7 +144,7 @@ func (ps *Set) disconnected(a *Path) {
 	ps.fetcher.Withdraw(a, 0)
 }
 
-// Used is all but the candidate.
+// Used is those that the plan is told of.
 func (ps *Set) Used() []*Path { return ps.All[:min(len(ps.All), plan.MaxPaths)] }
 
 // To is nil if there is no path to a link.
@@ -171,7 +168,7 @@ func (ps *Set) replace(reach []Reach) (left []*Path) {
 			a = ps.add(r)
 		}
 		if a.Reach != r {
-			a.Reach, a.Status.PathKbps, a.once, a.Outdated = r, 0, 0, true
+			a.Reach, a.Status.PathKbps, a.Outdated = r, 0, true
 		}
 	}
 	return left
@@ -203,7 +200,7 @@ func (ps *Set) Regrade(c *clock.Clock, watching bool) {
 		if a.probe != nil && c.Reached(a.probeAt) {
 			a.probeAt, a.Outdated = clock.Never, true
 		}
-		failed := a.stage != connected || a == ps.candidate() || a.probe != nil || a.Status.Lacks || ps.isTwin(a) || watching && c.Reached(a.silentAt())
+		failed := a.stage != connected || a.OnTrial() || a.probe != nil || a.Status.Lacks || ps.isTwin(a) || watching && c.Reached(a.silentAt())
 		a.Rests = !failed && a.Status.Resting
 		switch {
 		case failed || a.Rests:
@@ -237,7 +234,7 @@ func (ps *Set) Describe() []plan.Path {
 		case a.placement != nil && a.placement.Edge != a.edge:
 			state = plan.Elsewhere
 		}
-		described = append(described, plan.Path{Link: a.Crosses, SignalKbps: a.signal(), State: state})
+		described = append(described, plan.Path{Link: a.Crosses, SignalKbps: a.Signal(), State: state})
 	}
 	return described
 }

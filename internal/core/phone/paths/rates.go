@@ -59,6 +59,27 @@ func (ps *Set) Dependable(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps p
 	return max(1, kbps)
 }
 
+// Left is what remains of a grant whose larger part was on paths that are now down, and 0 if it was not. A link that fails sends all its
+// phones to its neighbours at once, before any ceiling can tell of it. So unless a link has room to spare, it counts only for the phone's share.
+func (ps *Set) Left(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
+	var lost, all plan.Kbps
+	for _, a := range ps.All {
+		share := g.On(a.Crosses)
+		switch all += share; {
+		case a.Grade == Down:
+			lost += share
+		case a.Status.Ceiling == proto.NoCeiling:
+			kbps += a.Kbps()
+		default:
+			kbps += min(a.Kbps(), weigh(max(share*3/2, ps.Ladder()[0])))
+		}
+	}
+	if 2*lost <= all {
+		return 0
+	}
+	return kbps
+}
+
 // Bring is about how many bytes of a key frame above the lowest rung could be had within some time, behind what is already queued on the paths.
 func (ps *Set) Bring(within time.Duration) (bytes int) {
 	for _, a := range ps.All {

@@ -8,52 +8,65 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// A phone uses plan.MaxPaths paths at most, and may reach more links. The one path that can carry its picture may be to any of them, and with
-// no signal only a trial shows which. So while its paths cannot carry the top rung, it dials a spare that promises twice as much as the weakest.
+// A plan splits a viewer over plan.MaxPaths paths at most, and a phone may reach more links. The one path that can carry its picture may be to
+// any of them, and with no signal only video shows which. So while its paths cannot carry the top rung, it connects to the others as well.
 //
-// That path is a candidate: it is dealt nothing, and no report names it. It takes the weakest's place only once its link has answered, so
-// a dead link costs the fan nothing, and no spare need ever be written off. A spare that has fallen short of its promise, or that would be the
-// second on trial, must also bring some of the lowest rung, and intact. Not all must, since a full link has little for a fan with no share of it.
+// No path is given up for another. All stay connected and are dealt to by what they carry, and the plan is told of the best. So a wrong guess
+// at a spare costs the fan nothing. One with no signal is first on trial: it is asked for the lowest rung, and nothing depends on that.
 
 const (
-	// MostSlots has room for the candidate.
-	MostSlots = plan.MaxPaths + 1
-	// answerTime is how long a candidate has to answer, and the first paths have to connect.
-	answerTime = plan.SegmentTime
-	// healTime is how long a path that was given up is taken to be as it then was.
-	healTime = 2 * plan.SegmentTime
-	// A path that has brought provenBytes has been measured, if it is weak.
-	provenBytes = 32 << 10
+	// MostSlots is how many paths a phone holds. If it reaches even more links, they take turns at the slots of the weakest, and of any that are down.
+	MostSlots = 2 * plan.MaxPaths
+	// turnTime is the least time between two changes of the links that it holds. It covers a far link's handshakes and its trial.
+	turnTime = 3 * plan.SegmentTime
+	// A path on trial is asked for trialBytes at a time, which is about TCP's first window. More would overflow a weak one's queue, since its link
+	// writes by the first guess. The better of trialRounds counts, in case its link stops in one.
+	trialBytes, trialRounds = 14 << 10, 2
 )
 
-// trial is what a path keeps for the choice of spares.
+// trial times a spare that has no signal. The result then stands in for one, at the link and in the plan.
 type trial struct {
-	once plan.Kbps // the most that it has been shown to carry
-	// assumed is the signal that the plan is told of a spare that has none, until it is proven. By the usual first guess each trial would
-	// raise the rung, and stall the fan.
-	assumed plan.Kbps
-	// It has brought so many bytes of video. A candidate is asked for the lowest rung, again with each status, until they come to toBring.
-	brought, toBring int
+	rounds  int // that are left
+	brought int // in this one
+	began   time.Duration
+	timed   plan.Kbps
 }
 
-func (t *trial) proven() bool { return t.brought >= provenBytes }
+// OnTrial tells whether the path has yet to show its rate.
+func (t *trial) OnTrial() bool { return t.rounds > 0 }
 
-// shown tells whether the path's rate is more than a first guess.
-func (a *Path) shown() bool {
-	return a.proven() || a.Kbps() != (plan.Path{SignalKbps: a.SignalKbps}).Ceiling()
-}
-
-// onTrial tells whether the path was a spare, and nothing is known of its rate yet.
-func (a *Path) onTrial() bool { return a.assumed > 0 && a.SignalKbps == 0 && !a.shown() }
-
-// signal is what the plan is told.
-func (a *Path) signal() plan.Kbps {
-	if a.proven() {
+// Signal is the path's first guess, or zero if there is none.
+func (a *Path) Signal() plan.Kbps {
+	if a.OnTrial() {
 		return a.SignalKbps
 	}
-	return cmp.Or(a.SignalKbps, a.assumed)
+	return cmp.Or(a.SignalKbps, a.timed)
+}
+
+// time follows a piece. Even the fastest path takes two round trips over a round: one to be asked, and one to open its window.
+func (a *Path) time(now time.Duration, bytes int) {
+	if a.brought, a.Outdated = a.brought+bytes, true; a.brought >= trialBytes {
+		rate := plan.RateOf(a.brought, max(now-a.began-2*a.leastRoundTrip-Grace, time.Millisecond))
+		a.trial = trial{rounds: a.rounds - 1, began: now, timed: min(max(a.timed, rate, 1), plan.Guess)}
+	}
+}
+
+// askTrial makes a wish of the next round. Only the first segment has any.
+func (a *Path) askTrial(now time.Duration, w *proto.Wish, first bool) {
+	w.Rung, w.Slices = 0, [media.Parts]media.Slices{}
+	for index, bytes := probeIndex, 0; first && a.ladder != nil && index < media.Parts && bytes < trialBytes; index++ {
+		w.Slices[index], bytes = media.AllSlices, bytes+media.UsualBytes(a.ladder[0], index, media.AllSlices)
+		a.began = cmp.Or(a.began, now)
+	}
+}
+
+// spares are the links in reach to which the phone holds no path, the longest waiting first.
+type spares struct {
+	all    []Reach
+	turnAt time.Duration
 }
 
 // carries is what the fan would lose with the path.
@@ -64,139 +77,77 @@ func (a *Path) carries() plan.Kbps {
 	return max(a.high, a.Kbps())
 }
 
-// offers is what a candidate would carry, by its link's word.
-func (a *Path) offers() plan.Kbps {
-	if a.Status.Feed.Take == 0 || a.Status.Lacks || a.Status.Resting || a.probe != nil || a.brought < a.toBring {
-		return 0
-	}
-	return a.Kbps()
-}
-
-// spare is a link in reach to which the phone holds no path.
-type spare struct {
-	Reach
-	// Until healsAt it promises what its path last carried. From then on it promises the most that this has shown, or else the first guess.
-	last, once plan.Kbps
-	healsAt    time.Duration // 0 if it has never been dialled
-}
-
-func (s spare) promise(now time.Duration) plan.Kbps {
-	if now < s.healsAt {
-		return s.last
-	}
-	return plan.Path{SignalKbps: s.SignalKbps, MeasuredKbps: s.once}.Ceiling()
-}
-
-type spares struct {
-	all   []spare
-	tryAt time.Duration
-}
-
-// TrySpare sees to the candidate. If there is none it may dial one, for a phone that wants some bitrate.
-func (ps *Set) TrySpare(c *clock.Clock, wanted plan.Kbps) {
-	if a := ps.candidate(); a != nil {
-		if loser := ps.spares.settle(c, ps, a); loser != nil {
-			ps.leave(loser)
-		}
-	} else if wanted > 0 {
-		ps.spares.begin(c.Now, ps, wanted)
-	}
-}
+func byCarries(a, b *Path) int { return cmp.Compare(a.carries(), b.carries()) }
 
 // sort returns the links to hold, which are those that are held and then the first, and keeps the others.
-func (s *spares) sort(now time.Duration, reach []Reach, ps *Set) (hold []Reach) {
-	free, before := plan.MaxPaths, s.all
+func (s *spares) sort(reach []Reach, ps *Set) (hold []Reach) {
+	free := plan.MaxPaths
 	for _, r := range reach {
 		if ps.To(r.Link) != nil {
 			free--
 		}
 	}
-	s.all, s.tryAt = nil, now+answerTime
+	s.all = nil
 	for _, r := range reach {
-		switch known := slices.IndexFunc(before, func(old spare) bool { return old.Reach == r }); {
+		switch {
 		case ps.To(r.Link) != nil:
 			hold = append(hold, r)
 		case free > 0:
 			hold, free = append(hold, r), free-1
-		case known >= 0:
-			s.all = append(s.all, before[known])
 		default:
-			s.all = append(s.all, spare{Reach: r})
+			s.all = append(s.all, r)
 		}
 	}
 	return hold
 }
 
-// begin dials the best spare, if that is worth it.
-func (s *spares) begin(now time.Duration, ps *Set, wanted plan.Kbps) {
-	if len(s.all) == 0 || now < s.tryAt {
+// TrySpares connects to the spares, or lets go of them, for a phone that wants some bitrate.
+func (ps *Set) TrySpares(c *clock.Clock, wanted plan.Kbps) {
+	s := &ps.spares
+	if len(ps.All)+len(s.all) <= plan.MaxPaths {
 		return
 	}
+	ps.promote()
 	var sum plan.Kbps
-	for _, a := range ps.All {
-		if a.shown() {
-			a.once = max(a.once, a.Kbps())
+	for _, a := range ps.Used() {
+		sum += a.carries()
+	}
+	switch {
+	case c.Now < s.turnAt:
+	case sum >= wanted:
+		for len(ps.All) > plan.MaxPaths {
+			ps.release(ps.All[plan.MaxPaths])
 		}
-		if a.onTrial() {
-			sum += min(a.carries(), a.assumed)
-		} else {
-			sum += a.carries()
+	case slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Status.Overloaded }): // its path only seems weak, and handshakes are dear
+	case len(s.all) > 0:
+		if len(ps.All) == MostSlots {
+			others := slices.SortedStableFunc(slices.Values(ps.All[plan.MaxPaths:]), byCarries)
+			for i, a := range others[:min(len(others), len(s.all))] {
+				if i == 0 || a.carries() == 0 {
+					ps.release(a)
+				}
+			}
+		}
+		for s.turnAt = c.Now + turnTime; len(s.all) > 0 && len(ps.All) < MostSlots; s.all = s.all[1:] {
+			if a := ps.add(s.all[0]); a.SignalKbps == 0 {
+				a.rounds = trialRounds
+			}
 		}
 	}
-	// The paths to an overloaded link only seem weak, and handshakes are dear.
-	if sum >= wanted || slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Status.Overloaded }) {
-		return
-	}
-	least := ps.weakest().carries()
-	best := slices.MaxFunc(s.all, func(a, b spare) int { return cmp.Compare(a.promise(now), b.promise(now)) })
-	if best.promise(now) < max(1, 2*least) {
-		return
-	}
-	s.all, s.tryAt = slices.DeleteFunc(s.all, func(other spare) bool { return other == best }), now+answerTime
-	a := ps.add(best.Reach)
-	a.trial = trial{once: best.once, assumed: 2 * least}
-	if ladder := ps.Ladder(); ladder != nil {
-		a.assumed = max(a.assumed, ladder[0]*9/8)
-	}
-	fellShort := best.healsAt != 0 && best.promise(now) > 2*best.last
-	if least > 0 && (fellShort || slices.ContainsFunc(ps.Used(), (*Path).onTrial)) {
-		a.probe, a.probeAt = &media.Joiner{}, clock.Never
-		// Half of provenBytes may pass even a slow path at once, and half of its time may go to the handshake.
-		a.toBring = min(provenBytes/2+(2*least).Bytes(answerTime/2), 2*provenBytes)
+}
+
+// promote tells the plan of a path that is clearly better than the weakest that it knows.
+func (ps *Set) promote() {
+	for i := plan.MaxPaths; i < len(ps.All); i++ {
+		weakest := slices.Index(ps.All, slices.MinFunc(ps.Used(), byCarries))
+		if ps.All[i].carries() > ps.All[weakest].carries()*5/4 {
+			ps.All[i], ps.All[weakest] = ps.All[weakest], ps.All[i]
+		}
 	}
 }
 
-// settle makes a spare of the weakest path if the candidate offers more, or of the candidate once its time is up. It returns that path, or nil.
-func (s *spares) settle(c *clock.Clock, ps *Set, candidate *Path) *Path {
-	if weakest := ps.weakest(); candidate.offers() > weakest.carries() {
-		candidate.Outdated, s.tryAt = true, c.Now
-		return s.giveUp(c.Now, ps, weakest)
-	}
-	due := s.tryAt
-	if candidate.far() { // its first dials were in vain, and its handshakes take three round trips
-		due += answerTime
-	}
-	if c.Reached(due) {
-		return s.giveUp(c.Now, ps, candidate)
-	}
-	return nil
-}
-
-// giveUp makes a spare of a path, and returns that.
-func (s *spares) giveUp(now time.Duration, ps *Set, a *Path) *Path {
-	ps.All = slices.DeleteFunc(ps.All, func(other *Path) bool { return other == a })
-	s.all = append(s.all, spare{a.Reach, a.carries(), a.once, now + healTime})
-	return a
-}
-
-// candidate is nil if there is none.
-func (ps *Set) candidate() *Path {
-	if len(ps.All) > plan.MaxPaths {
-		return ps.All[plan.MaxPaths]
-	}
-	return nil
-}
-
-func (ps *Set) weakest() *Path {
-	return slices.MinFunc(ps.Used(), func(a, b *Path) int { return cmp.Compare(a.carries(), b.carries()) })
+// release makes a spare of a path.
+func (ps *Set) release(a *Path) {
+	ps.All, ps.spares.all = slices.DeleteFunc(ps.All, func(other *Path) bool { return other == a }), append(ps.spares.all, a.Reach)
+	ps.leave(a)
 }

@@ -17,6 +17,7 @@ export interface Situation {
   granted: Kbps;
   sure: Kbps;
   most: Kbps;
+  left: Kbps;
   burst: number;
   inHand: Duration;
   aim: Duration;
@@ -25,6 +26,7 @@ export interface Situation {
   skip: Duration;
   parts: number;
   late: boolean;
+  pressed: boolean;
   begun?: Begun;
 }
 
@@ -34,6 +36,11 @@ interface Begun {
 }
 
 export function chooseRung(s: Situation): Rung {
+  if (s.begun && s.left > 0) {
+    let { room } = s;
+    while (room > 0 && s.weight.of(Math.ceil(s.ladder[room] / 2 ** s.speed)) > s.left) room--;
+    s = { ...s, room, floor: Math.min(s.floor, room), sure: Math.min(s.sure, s.left), most: Math.min(s.most, s.left) };
+  }
   const heavy = s.weight.of(s.ladder[s.floor]) > s.ladder[Math.min(s.floor + 1, s.ladder.length - 1)];
   if (s.tight && s.floor > s.room && s.inHand < div(3 * s.aim, 4) && heavy) s = { ...s, floor: s.floor - 1 };
   let rung = Math.max(s.room, s.floor);
@@ -65,7 +72,7 @@ function worthBeginning(s: Situation, begun: Begun, rung: Rung): boolean {
   return (
     s.late &&
     saved > 0 &&
-    (thrown <= saved || s.inHand === 0) &&
+    (thrown === 0 || (s.pressed && thrown <= saved) || s.inHand === 0) &&
     afresh.lead <= Math.max(s.lead - IN_GOOD_TIME, goingOn.lead)
   );
 }

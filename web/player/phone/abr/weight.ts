@@ -5,15 +5,7 @@ import { type Slices, usualBytes } from "../../media";
 import { type Kbps, div } from "../../plan";
 
 export class Weight {
-  constructor(private readonly over: readonly number[] = Array(PARTS).fill(0)) {}
-
-  /** The weight once a signed header has been seen. */
-  see(h: Header, ladder: Kbps[]): Weight {
-    if (h.bytes === 0 || h.rung >= ladder.length) return this;
-    const usual = usualBytes(ladder[h.rung], h.index, ALL_SLICES);
-    const over = Math.min(div(NOMINAL * h.bytes, Math.max(usual, 1)), MOST_WEIGHT) - NOMINAL;
-    return new Weight(this.over.map((before, index) => (index === h.index ? over : before)));
-  }
+  constructor(readonly over: readonly number[] = Array(PARTS).fill(0)) {}
 
   of(rate: Kbps): Kbps {
     const over = this.over.reduce((sum, part) => sum + part, this.over[0]);
@@ -22,5 +14,23 @@ export class Weight {
 
   bytes(bitrate: Kbps, index: number, some: Slices): number {
     return div(usualBytes(bitrate, index, some) * (NOMINAL + Math.max(this.over[index], 0)), NOMINAL);
+  }
+}
+
+export class Scale {
+  weight = new Weight();
+  private seq = 0;
+  private before = this.weight.over;
+  private seen: boolean[] = [];
+
+  see(h: Header, ladder: Kbps[]): void {
+    if (h.bytes === 0 || h.rung >= ladder.length || h.seq === this.seq - 1) return;
+    if (h.seq !== this.seq) [this.seq, this.before, this.seen] = [h.seq, this.weight.over, []];
+    const [{ before, seen }, over] = [this, [...this.weight.over]];
+    const excess = (percent: number) => Math.min(Math.max(percent, 1), MOST_WEIGHT) - NOMINAL;
+    over[h.index] = excess(div(NOMINAL * h.bytes, Math.max(usualBytes(ladder[h.rung], h.index, ALL_SLICES), 1)));
+    seen[h.index] = true;
+    const [is, was] = [over, before].map((w) => w.reduce((sum, part, i) => sum + (seen[i] ? NOMINAL + part : 0), 0));
+    this.weight = new Weight(over.map((part, i) => (seen[i] ? part : excess(div((NOMINAL + before[i]) * is, was)))));
   }
 }

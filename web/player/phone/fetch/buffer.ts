@@ -16,7 +16,7 @@ import { fits } from "../../joiner";
 import { type Position, indexOf, positionOf, seqOf } from "../../media";
 import { type Duration, type Kbps, shareOn, stretch } from "../../plan";
 import type { FromLink } from "../../proto";
-import { Weight } from "../abr/weight";
+import { Scale, type Weight } from "../abr/weight";
 import type { Clock } from "../clock";
 import { filmedAt } from "../feed";
 import type { Path } from "../paths/path";
@@ -27,7 +27,10 @@ import type { Choice, Fetch, Segment } from "./segment";
 export class PartBuffer extends Playhead {
   segments: Segment[] = [];
   undealt = false;
-  weight = new Weight();
+  /** These two are for lost.ts. */
+  cameAt: Duration = 0;
+  askedAt: Duration = 0;
+  private readonly scale = new Scale();
   private blind: Choice[] = [];
 
   constructor(
@@ -38,6 +41,10 @@ export class PartBuffer extends Playhead {
     readonly paths: Paths,
   ) {
     super(due, speed);
+  }
+
+  get weight(): Weight {
+    return this.scale.weight;
   }
 
   get hasNext(): boolean {
@@ -55,6 +62,7 @@ export class PartBuffer extends Playhead {
   skip(seq: number): true {
     this.segments = seq > seqOf(this.next) ? this.segments.slice(seq - seqOf(this.next)) : [];
     this.undealt ||= this.cut !== 0;
+    this.askedAt = 0;
     this.jump(seq);
     return true;
   }
@@ -154,7 +162,8 @@ export class PartBuffer extends Playhead {
     const part = this.find(header, from.status);
     if (!part || probing || !part.wants(piece, from)) return;
     if (!part.vouched(header, keys)) return from.blame(now);
-    this.weight = this.weight.see(header, this.paths.ladder());
+    this.scale.see(header, this.paths.ladder());
+    [this.cameAt, this.askedAt] = [now, 0];
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return;
     for (const link of part.check()) this.paths.to(link)?.blame(now);

@@ -4,7 +4,7 @@ import {
   Grade,
   IN_THE_WAY,
   MOST_CREDIT,
-  MOST_SLOTS,
+  MAX_PATHS,
   RESCUE_LEAD,
   SLICES_PER_PART,
   SLOT,
@@ -37,7 +37,7 @@ function handsOf(now: Duration, paths: Paths, started: boolean): Hand[] {
     told.plan.epoch === 0 || overloaded ? 0 : Math.max(0, newest.born - told.born - SLOT);
   const sum = (some: Path[]) => some.reduce((kbps, path) => kbps + granted(path), 0);
   const [onAll, onBest] = [sum(all), sum(all.filter((path) => path.grade === best))];
-  return paths.used
+  return all
     .filter((path) => path.grade !== Grade.Down || (best === Grade.Down && !path.probe))
     .map((path) => ({
       path,
@@ -63,7 +63,7 @@ function queueUp(takers: Hand[], plays: Duration): void {
 }
 
 export class Dealer {
-  private readonly credit: number[] = Array(MOST_SLOTS).fill(0);
+  private readonly credit: number[] = Array(MAX_PATHS).fill(0);
 
   deal(now: Duration, v: PartBuffer): void {
     if (!v.undealt) return;
@@ -93,7 +93,7 @@ export class Dealer {
     }
     const first = this.taker(takers, 0, Infinity);
     const step = part.doubted || (!key && first.share > 0 && arrival(first, bytes) <= by) ? size(left) : 1;
-    const counts = Array(MOST_SLOTS).fill(0);
+    const counts = Array(MAX_PATHS).fill(0);
     for (let dealt = 0; dealt < size(left); dealt += step) {
       const h = this.taker(takers, step * sliceBytes, by);
       counts[h.path.slot] += step;

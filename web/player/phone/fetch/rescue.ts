@@ -11,19 +11,19 @@ import {
   STRAYED,
 } from "../../generated";
 import { type Position, type Slices, indexOf, union, without } from "../../media";
-import { type Duration, MILLISECOND, type Rung, div, shareOn, timeFor } from "../../plan";
+import { type Duration, MILLISECOND, div, shareOn, timeFor } from "../../plan";
 import type { Clock } from "../clock";
 import { filmedAt } from "../feed";
 import { miss } from "../paths/edges";
 import type { Path } from "../paths/path";
 import type { Paths } from "../paths/set";
 import type { PartBuffer } from "./buffer";
-import type { Fetch } from "./segment";
+import type { Fetch, Segment } from "./segment";
 
 /** The first part that one path alone owes slices of. */
 interface Debt {
   part: Fetch;
-  rung: Rung;
+  segment: Segment;
   at: Position;
   slices: Slices;
   overdue: Duration;
@@ -82,13 +82,25 @@ export class Rescuer {
     for (const { at, segment, part } of v.pending()) {
       const slices = without(part.owed[a.slot], part.owedExcept(a.slot));
       if (slices === 0) continue;
-      const [{ rung }, reach, plays] = [segment, this.paths.reach(), v.plays(this.clock.now, at)];
+      const [reach, plays] = [this.paths.reach(), v.plays(this.clock.now, at)];
       const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * PART_TIME));
       const needs = 2 * (a.status.roundTrip + timeFor(reach, segment.bytes(at, ALL_SLICES))) + GRACE;
       const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), segment.bytes(at, slices));
       const overdue = Math.max(since + Math.min(needs, SILENT_AFTER), plays - Math.min(div(plays - since, 3), lead));
-      return { part, rung, at, slices, overdue };
+      return { part, segment, at, slices, overdue };
     }
+  }
+
+  private wouldGain(helper: Path, late: Path, d: Debt, lead: Duration): boolean {
+    const bytes = d.segment.bytes(d.at, d.slices);
+    const ahead = this.v
+      .pending()
+      .reduce((sum, { at, segment, part }) => sum + (at <= d.at ? segment.bytes(at, part.owed[helper.slot]) : 0), 0);
+    const quiet = this.clock.now - Math.min(late.pieceAt, this.v.due);
+    return (
+      timeFor(Math.max(helper.kbps, helper.signalKbps), ahead + bytes) <=
+      Math.max(lead, timeFor(late.kbps, bytes) + quiet)
+    );
   }
 
   private helperFor(late: Path, d: Debt, lead: Duration, busy: boolean): Path | undefined {
@@ -105,8 +117,9 @@ export class Rescuer {
           a !== late &&
           a.grade !== Grade.Down &&
           a.missedAt === 0 &&
-          a.serves(d.rung, indexOf(d.at)) &&
-          this.overdue(a) > now,
+          a.serves(d.segment.rung, indexOf(d.at)) &&
+          this.overdue(a) > now &&
+          this.wouldGain(a, late, d, lead),
       )
       .sort((a, b) => a.grade - b.grade || b.kbps - a.kbps)[0];
   }

@@ -1,5 +1,5 @@
 // The parts that are being fetched, as in segment.go.
-import { ALL_SLICES, MOST_SLOTS, PARTS } from "../../generated";
+import { ALL_SLICES, MAX_PATHS, PARTS } from "../../generated";
 import type { Header } from "../../header";
 import { Joiner, type Piece } from "../../joiner";
 import { type Position, type Slices, indexOf, union, without } from "../../media";
@@ -40,7 +40,7 @@ export class Segment {
 /** One part. Each of its slices is in hand, or owed by some path, or yet to be dealt. */
 export class Fetch extends Joiner {
   /** By slot. */
-  readonly owed: Slices[] = Array(MOST_SLOTS).fill(0);
+  readonly owed: Slices[] = Array(MAX_PATHS).fill(0);
   dealt: Duration = 0;
   done: Duration = 0;
 

@@ -37,10 +37,6 @@ export class Dialer {
     return this.stage === Stage.Connecting || this.stage === Stage.Handshaking;
   }
 
-  get far(): boolean {
-    return this.stage >= Stage.Handshaking && this.misses >= PATIENT_EVERY - 1;
-  }
-
   lost(now: Duration, pause: Duration): void {
     this.seed = (Math.imul(this.seed, 1664525) + 1013904223) >>> 0;
     [this.stage, this.failed, this.dialAt] = [Stage.Idle, true, now + this.spread(pause)];

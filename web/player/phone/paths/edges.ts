@@ -47,7 +47,7 @@ export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
   if (m.type === "latest") s.latest = m.statement;
   if (m.type !== "status") return;
   s.hearStatus(now, m);
-  a.hearPlacement(s);
+  a.hearPlacement(s, missesPlans(a));
 }
 
 export function miss(c: Clock, paths: Paths, late: Path): void {
@@ -71,11 +71,12 @@ export class Steerer {
   steer(a: Path, watching: boolean): void {
     const [{ c, paths }, s] = [this, a.standby];
     let failing = a.connected
-      ? a.blamed || (watching && c.reached(a.silentAt))
+      ? a.probe !== undefined || (watching && c.reached(a.silentAt))
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
     const missed = a.missedAt !== 0 && paths.best !== Grade.Good && c.reached(doubtsAt(a));
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
+    if (s?.connected && missesPlans(a)) a.hearPlacement(s, true);
     if (s?.connected && (failing || prefers(a, c.now, s) || outlasts())) {
       this.changeOver(a, s);
       paths.grade(c, watching);
@@ -151,9 +152,9 @@ export class Steerer {
   private changeOver(a: Path, standby: Leg): void {
     const { now } = this.c;
     if (a.missedAt !== 0) a.hastyAt = now + WARY_FOR;
-    if (a.blamed) this.paths.fetcher().disown(a);
+    if (a.probe) this.paths.fetcher().disown(a);
     this.paths.hangUp(a);
-    if (a.blamed) [a.shunned, a.shunnedUntil, a.probe, a.blamed] = [a.edge, now + SHUN_FOR, undefined, false];
+    if (a.probe) [a.shunned, a.shunnedUntil, a.probe] = [a.edge, now + SHUN_FOR, undefined];
     Object.assign(a, standby);
     [a.standby, a.wanted, a.benchedUntil, a.waryUntil, a.heard, a.outdated] = [undefined, false, 0, 0, now, true];
     a.forgetViewing();

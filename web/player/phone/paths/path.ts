@@ -9,7 +9,6 @@ import {
   OVERLOADED_HANG_UP,
   PEAK_TIME,
   PROBE_INDEX,
-  PROVEN_BYTES,
   RESTING_QUIET,
   SILENT_AFTER,
   type Status,
@@ -43,12 +42,6 @@ export class Path extends Leg {
   checkAt: Duration = 0;
   offerAt: Duration = 0;
   answers = 0;
-  once: Kbps = 0;
-  assumed: Kbps = 0;
-  brought = 0;
-  toBring = 0;
-
-  blamed = false;
 
   // These are for edges.ts.
   standby?: Leg;
@@ -81,10 +74,6 @@ export class Path extends Leg {
     return [this, this.standby].find((leg) => leg?.edge === edge);
   }
 
-  get proven(): boolean {
-    return this.brought >= PROVEN_BYTES;
-  }
-
   get kbps(): Kbps {
     return Math.max(1, ceiling(this.signalKbps, this.status.pathKbps));
   }
@@ -113,7 +102,7 @@ export class Path extends Leg {
     if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
     if (!this.connected) return false;
     [this.heard, this.missedAt] = [now, 0];
-    if (m.type === "piece") [this.seen, this.brought] = [m.number, this.brought + m.video.length];
+    if (m.type === "piece") [this.seen, this.pieceAt] = [m.number, now];
     if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {
@@ -124,21 +113,21 @@ export class Path extends Leg {
       if (m.viewing !== viewing) this.forgetViewing();
       else if (m.statements.length > 0) this.statements = m.statements;
       if (this.status.lacks) this.benchedUntil = 0;
-      this.outdated ||= m.resting || this.brought < this.toBring;
+      this.outdated ||= m.resting;
     }
     return true;
   }
 
-  hearPlacement(leg: Leg): void {
+  hearPlacement(leg: Leg, counts = leg === this): void {
     const told = leg.status.placement;
     if (!told || !this.shared) return;
     leg.crosses = told.link;
     const newer = told.born - (this.placement?.born ?? -Infinity);
-    if (newer > UNHURRIED || (leg === this && newer >= -UNHURRIED)) this.placement = told;
+    if (newer > UNHURRIED || (counts && newer >= -UNHURRIED)) this.placement = told;
   }
 
   blame(now: Duration): void {
-    [this.probe, this.probeAt, this.outdated, this.blamed] = [new Joiner(), now + MOST_QUIET, true, true];
+    [this.probe, this.probeAt, this.outdated] = [new Joiner(), now + MOST_QUIET, true];
   }
 
   /** False if the path is still wrong. */
@@ -149,7 +138,7 @@ export class Path extends Leg {
     probe.put(header, piece);
     if (probe.have !== ALL_SLICES) return true;
     if (probe.check().length > 0) return false;
-    [this.probe, this.blamed] = [undefined, false];
+    this.probe = undefined;
     return true;
   }
 
@@ -157,10 +146,9 @@ export class Path extends Leg {
     return !this.status.resting && (this.status.planned || rung === 0 || index > 0);
   }
 
-  /** Alters a wish if the path is to bring its probe, or to show its rate as a candidate. */
+  /** Alters a wish if the path is to bring its probe. */
   try(wish: Subscription["wishes"][number], first: boolean): void {
     if (first && this.probe && this.probeAt === Infinity)
       [this.probe, wish.rung, wish.slices[PROBE_INDEX]] = [new Joiner(), 0, ALL_SLICES];
-    if (this.brought < this.toBring) [wish.rung, wish.slices] = [0, wish.slices.fill(ALL_SLICES)];
   }
 }

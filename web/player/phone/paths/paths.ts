@@ -1,20 +1,17 @@
 // Keeps a phone's connections, as in paths.go.
 import { Grade, REDIAL_PAUSE, REJECTED_PAUSE, Stage, UNHURRIED } from "../../generated";
-import type { Duration, Kbps } from "../../plan";
+import type { Duration } from "../../plan";
 import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
 import { Steerer, covers, hearStandby } from "./edges";
 import type { Route } from "./leg";
 import type { Path, Reach } from "./path";
 import { Paths } from "./set";
-import { Spares } from "./spares";
 
 export class Connections extends Paths {
-  private readonly spares = new Spares();
-
-  move(now: Duration, reach: Reach[]): void {
-    if (this.candidate) this.leave(this.spares.giveUp(now, this, this.candidate));
-    for (const left of this.replace(this.spares.sort(now, reach, this))) this.leave(left);
+  /** A page reaches fewer links than a plan can use, so it has no spares. */
+  move(reach: Reach[]): void {
+    for (const left of this.replace(reach)) this.leave(left);
   }
 
   tap(now: Duration, wasWatching: boolean): void {
@@ -38,15 +35,6 @@ export class Connections extends Paths {
     const a = this.to(link);
     if (a?.standby?.edge === edge) return void hearStandby(a, a.standby, now, m);
     return a?.edge === edge && a.hear(now, m, viewing) ? a : undefined;
-  }
-
-  trySpare(c: Clock, wanted: Kbps): void {
-    if (this.candidate) {
-      const loser = this.spares.settle(c, this, this.candidate);
-      if (loser) this.leave(loser);
-    } else if (wanted > 0) {
-      this.spares.begin(c.now, this, wanted);
-    }
   }
 
   dial(c: Clock, watching: boolean, overslept: Duration): void {

@@ -1,5 +1,5 @@
 // All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
-import { GRANT_LIFE, Grade, MAX_PATHS, PathState, SILENT_AFTER, Stage } from "../../generated";
+import { GRANT_LIFE, Grade, NO_CEILING, PathState, SILENT_AFTER, Stage } from "../../generated";
 import type { Position } from "../../media";
 import {
   type Duration,
@@ -51,14 +51,6 @@ export class Paths {
     this.fetcher().withdraw(a, 0);
   }
 
-  get used(): Path[] {
-    return this.all.slice(0, MAX_PATHS);
-  }
-
-  get candidate(): Path | undefined {
-    return this.all[MAX_PATHS];
-  }
-
   to(link: LinkID): Path | undefined {
     return this.all.find((a) => a.link === link);
   }
@@ -71,8 +63,7 @@ export class Paths {
     this.all = this.all.filter((a) => !left.includes(a));
     for (const r of reach) {
       const a = this.to(r.link) ?? this.add(r);
-      if (a.signalKbps !== r.signalKbps)
-        [a.signalKbps, a.status.pathKbps, a.once, a.outdated] = [r.signalKbps, 0, 0, true];
+      if (a.signalKbps !== r.signalKbps) [a.signalKbps, a.status.pathKbps, a.outdated] = [r.signalKbps, 0, true];
     }
     return left;
   }
@@ -102,12 +93,7 @@ export class Paths {
       if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
       const { lacks, resting, planned, draining } = a.status;
       const failed =
-        !a.connected ||
-        a === this.candidate ||
-        a.probe !== undefined ||
-        lacks ||
-        this.isTwin(a) ||
-        (watching && c.reached(a.silentAt));
+        !a.connected || a.probe !== undefined || lacks || this.isTwin(a) || (watching && c.reached(a.silentAt));
       a.rests = !failed && resting;
       if (failed || a.rests) a.grade = Grade.Down;
       else
@@ -150,6 +136,18 @@ export class Paths {
     return Math.max(1, kbps);
   }
 
+  left(grant: Grant, weigh: (rate: Kbps) => Kbps): Kbps {
+    let [kbps, lost, all] = [0, 0, 0];
+    for (const a of this.all) {
+      const share = shareOn(grant, a.crosses);
+      all += share;
+      if (a.grade === Grade.Down) lost += share;
+      else if (a.status.ceiling === NO_CEILING) kbps += a.kbps;
+      else kbps += Math.min(a.kbps, weigh(Math.max(div(3 * share, 2), this.ladder()[0])));
+    }
+    return 2 * lost > all ? kbps : 0;
+  }
+
   bring(within: Duration): number {
     return this.all
       .filter((a) => a.grade !== Grade.Down && !a.jammed && a.status.planned)
@@ -187,7 +185,7 @@ export class Paths {
 
   answered(): boolean {
     const silent = (a: Path) => a.grade !== Grade.Down && (a.status.feed.take === 0 || a.statements.length > 0);
-    return !this.used.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
+    return !this.all.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
   }
 
   filming(now: Duration, take: number): boolean {
@@ -204,8 +202,8 @@ export class Paths {
       if (grade === Grade.Down && !rests) return PathState.Down;
       return placement && placement.edge !== edge ? PathState.Elsewhere : PathState.Up;
     };
-    return this.used
+    return this.all
       .filter((a) => !this.isTwin(a))
-      .map((a) => ({ link: a.crosses, signalKbps: a.signalKbps || (a.proven ? 0 : a.assumed), state: stateOf(a) }));
+      .map((a) => ({ link: a.crosses, signalKbps: a.signalKbps, state: stateOf(a) }));
   }
 }
