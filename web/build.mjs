@@ -20,7 +20,7 @@ async function generate() {
 
 function bundle(folder) {
   const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$|^worker\.ts$/.test(name));
-  const { outputFiles } = buildSync({
+  const options = {
     entryPoints: ["main.ts", ...assets].map((name) => join(folder, name)),
     outdir: join("dist", folder),
     loader: { ".html": "copy", ".svg": "copy" },
@@ -29,9 +29,38 @@ function bundle(folder) {
     format: "esm",
     target: ["es2022", "safari16"],
     write: false,
-  });
+    metafile: true,
+  };
+  const mangleProps = folder === "fan" ? namesOfThePhone(buildSync(options).metafile) : undefined;
+  const { outputFiles } = buildSync({ ...options, mangleProps });
   const files = outputFiles.map((file) => [relative(".", file.path), file.contents]);
   return folder === "fan" ? inlined(files) : files;
+}
+
+// The properties that only the phone's own files mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
+function namesOfThePhone({ inputs }) {
+  const wordsOf = (paths) => new Set(paths.flatMap((path) => readFileSync(path, "utf8").match(/[A-Za-z_]\w*/g) ?? []));
+  const isPhone = (path) => path.startsWith("player/phone/");
+  const elsewhere = wordsOf(Object.keys(inputs).filter((path) => !isPhone(path)));
+  const builtIns = [
+    Object,
+    Array,
+    Map,
+    Set,
+    Math,
+    Number,
+    String,
+    JSON,
+    Uint8Array,
+    DataView,
+    TextEncoder,
+    TextDecoder,
+  ];
+  const isBuiltIn = (name) => builtIns.some((b) => name in b || name in (b.prototype ?? {}));
+  const own = [...wordsOf(Object.keys(inputs).filter(isPhone))].filter(
+    (name) => !elsewhere.has(name) && !isBuiltIn(name),
+  );
+  return new RegExp(`^(${own.join("|")})$`);
 }
 
 // Puts the style and the icon into the page. Links speak HTTP/1.1, so each would cost a phone a round trip or a handshake.

@@ -313,3 +313,18 @@ func TestBugAFanWhoseReplayHasEndedGivesUpAPlaceAtTheLowestRung(t *testing.T) {
 		}
 	}
 }
+
+// One link has yet to hear that the grant has risen by a rung. The links' ceilings are low.
+func TestBugAGrantThatRisesDoesNotLowerTheFloor(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, 0))
+	h.links[0].lie = says(func(m *proto.Status) { m.Ceiling = 0 })
+	h.links[1].lie = says(func(m *proto.Status) {
+		m.Ceiling, m.Granted.Born = 0, m.Granted.Born-plan.Slot
+		m.Granted.Grant.Rung, m.Granted.Grant.Base, m.Granted.Grant.Tight = 1, 1, true
+	})
+	h.tap("main")
+	if h.run(20 * time.Second); h.last().Rung != 1 {
+		t.Error(h.story())
+	}
+}

@@ -65,7 +65,7 @@ func (p *Phone) choose(now time.Duration, i int, late bool) Choice {
 	}
 	s := abr.Situation{
 		Ladder: ladder, Weight: v.Weight, Speed: v.Speed, Settled: now >= c.settledAt, Late: late,
-		InHand: v.InHand(now), Aim: p.aim.At(now), Stalled: v.Stalls + v.stalled(now),
+		InHand: v.InHand(now), Aim: p.aim.At(now), Extra: p.aim.Extra(now), Stalled: v.Stalls + v.stalled(now),
 		Lead: v.Plays(now, v.Start(i)) - now, Skip: v.Lead, Parts: int(v.Kept(i)),
 		Rates: abr.Rates{
 			Paths: ps.Reach(), Peak: ps.Peak(), Burst: ps.Bring(abr.StartWithin),
@@ -75,7 +75,7 @@ func (p *Phone) choose(now time.Duration, i int, late bool) Choice {
 	s.Pressed = !ps.Planned() || slices.ContainsFunc(ps.All, func(a *paths.Path) bool { return s.InHand <= proto.RepairTime+10*a.Status.RoundTrip })
 	if ps.Planned() { // or else no link begins a segment above the lowest rung
 		if s.Room = min(g.Rung, c.ceiling(now, ps, g, ladder[g.Rung])); s.Settled {
-			s.Floor, s.Tight = g.Floor(), g.Tight
+			s.Floor, s.Tight = min(granted.Grant.Floor(), g.Rung), g.Tight
 		}
 	}
 	if i < len(v.Segments) && (ps.Planned() || v.Segments[i].Parts[0].Whole) && v.Segments[i].Rung <= ladder.Top() {

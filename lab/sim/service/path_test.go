@@ -187,6 +187,20 @@ func TestBugFansPlayOverARoundTripOfASecond(t *testing.T) {
 	}
 }
 
+// The next segment must be asked for a round trip before the last has come.
+func TestBugFansDoNotWaitOverARoundTripOfASecondAndAHalf(t *testing.T) {
+	t.Parallel()
+	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60000, DelayMs: 700})
+	for range 2 {
+		h.seat(scenario.Paths{"L0": 20000}, 1)
+	}
+	for network := uint64(1); network <= 3; network++ {
+		if waits := h.play(t, network).Measures["long_stalls_steady"]; waits > 0 {
+			t.Errorf("network %d: %v steady waits", network, waits)
+		}
+	}
+}
+
 // Each fan's only link that works is its fifth, and far away.
 func TestBugAFarSpareIsTaken(t *testing.T) {
 	t.Parallel()

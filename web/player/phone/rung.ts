@@ -57,13 +57,14 @@ export class Chooser {
         grant.rung = Math.min(grant.rung, told.rung);
     }
     const [planned, settled, begun] = [paths.planned(), now >= this.settledAt, v.segments.at(i)];
+    const floor = Math.max(0, Math.min(granted.base, granted.rung) - (granted.tight ? 0 : 1));
     const goesOn = begun && (planned || begun.parts[0].whole) && begun.rung < ladder.length;
     const rung = chooseRung({
       ladder,
       weight: v.weight,
       speed: v.speed,
       room: planned ? Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung])) : 0,
-      floor: planned && settled ? Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1)) : 0,
+      floor: planned && settled ? Math.min(floor, grant.rung) : 0,
       settled,
       tight: grant.tight,
       paths: paths.reach(),
@@ -75,6 +76,7 @@ export class Chooser {
       burst: paths.bring(START_WITHIN),
       inHand: v.inHand(now),
       aim: this.aim.at(now),
+      extra: this.aim.extra(now),
       stalled: v.stalls + v.stalled(now),
       lead: v.plays(now, v.start(i)) - now,
       skip: v.lead,

@@ -38,8 +38,8 @@ type Situation struct {
 	// Tight says that the Floor is what its equals were granted, and so only a precaution.
 	Settled, Tight bool
 	Rates
-	// InHand is for how long the viewing can play on with what it has, and Aim what that should be.
-	InHand, Aim time.Duration
+	// InHand is for how long the viewing can play on with what it has, and Aim what that should be. Stalls have added Extra to it.
+	InHand, Aim, Extra time.Duration
 	// Stalled is how long the fan has waited during the segment that is playing.
 	Stalled time.Duration
 	// The segment plays after Lead and has so many Parts. After a seek its first Skip of media time is needed at once.
@@ -115,7 +115,7 @@ func (s *Situation) possible(b *Begun) bool {
 	if peak < s.Granted*7/8 { // the paths are fading faster than the plan follows, and their rates lag too
 		peak = peak * 7 / 8
 	}
-	if s.forecast(b, peak).left < min(s.InHand, s.Aim/2) {
+	if s.forecast(b, peak).left < min(s.InHand, (s.Aim-s.Extra)/2) { // an old stall is no reason to break the promise sooner
 		return false
 	}
 	// Ceilings also keep room to refill buffers, so the phone follows them under its floor only for a stall. It then goes far enough to have none.
@@ -136,6 +136,9 @@ func (s *Situation) worthBeginning(fresh *Begun) bool {
 	}
 	goingOn, afresh := s.forecast(s.Begun, s.Paths/2), s.forecast(fresh, s.Paths/2)
 	saved, thrown := goingOn.bytes-afresh.bytes, s.forecast(&Begun{Rung: s.Begun.Rung}, s.Paths).bytes-goingOn.bytes
+	if s.Begun.Have[0] == media.AllSlices && afresh.lead > s.Lead-inGoodTime && s.forecast(s.Begun, s.Paths*3/4).lead <= s.Lead {
+		return false // it would give a key frame in hand for one that may be late, and the rest looks like coming in time
+	}
 	return s.Late && saved > 0 && (thrown == 0 || s.Pressed && thrown <= saved || s.InHand == 0) && afresh.lead <= max(s.Lead-inGoodTime, goingOn.lead)
 }
 

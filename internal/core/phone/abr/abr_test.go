@@ -45,6 +45,29 @@ func TestAPhoneWithTimeInHandThrowsNothingAway(t *testing.T) {
 	}
 }
 
+func TestAKeyFrameInHandIsNotGivenUpJustBeforeItPlays(t *testing.T) {
+	for kbps, want := range map[plan.Kbps]plan.Rung{400: 1, 250: 0} {
+		s := abr.Situation{
+			Ladder: plan.Ladder{200, 400}, Rates: carrying(kbps, 200), InHand: 700 * time.Millisecond, Aim: 2500 * time.Millisecond,
+			Lead: 500 * time.Millisecond, Parts: media.Parts, Late: true, Pressed: true, Begun: &abr.Begun{Rung: 1, Have: [media.Parts]media.Slices{media.AllSlices}},
+		}
+		if rung := abr.Choose(s); rung != want {
+			t.Errorf("at %d kbit/s it takes rung %d", kbps, rung)
+		}
+	}
+}
+
+// The paths have dipped just under the floor's rate, and the fan is far from running dry.
+func TestBugAnOldStallDoesNotTakeAFanUnderItsFloor(t *testing.T) {
+	s := abr.Situation{
+		Ladder: plan.Ladder{800, 1400, 2400}, Room: 2, Floor: 1, Settled: true, Rates: carrying(1500, 2400),
+		InHand: 1600 * time.Millisecond, Aim: 3500 * time.Millisecond, Extra: time.Second, Parts: media.Parts,
+	}
+	if rung := abr.Choose(s); rung != 1 {
+		t.Errorf("it takes rung %d", rung)
+	}
+}
+
 // The path carries half of the segment's bitrate, so that its first two parts come in time and its last does not.
 func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 	for parts, want := range map[int]plan.Rung{media.Parts: 0, 2: 1} {
@@ -96,8 +119,11 @@ func TestTheFirstPartsOfASegmentTellOfTheRest(t *testing.T) {
 	see := func(seq, index, percent int) {
 		scale.See(&media.Header{Ref: media.Ref{Seq: seq}, Index: index, Bytes: media.UsualBytes(ladder[0], index, media.AllSlices)*percent/100 + 1}, ladder)
 	}
-	for index := range media.Parts { // this encoder's key frames are heavy
-		see(7, index, []int{300, 50}[min(index, 1)])
+	if see(7, 0, 300); scale.Weight[5] != 0 { // this encoder's key frames are heavy
+		t.Errorf("with no segment before, a key frame makes the weights %v", scale.Weight)
+	}
+	for index := 1; index < media.Parts; index++ {
+		see(7, index, 50)
 	}
 	if see(8, 0, 300); scale.Weight[5] != -50 {
 		t.Errorf("a key frame like the last makes the weights %v", scale.Weight)

@@ -18,7 +18,8 @@ type Scale struct {
 	Weight
 	seq    int
 	before Weight
-	seen   [media.Parts]bool
+	// seen has the parts of this segment that have come, and known those of any before.
+	seen, known [media.Parts]bool
 }
 
 // See goes by a signed header. A late one of the segment before is no news.
@@ -27,18 +28,24 @@ func (s *Scale) See(h *media.Header, ladder plan.Ladder) {
 		return
 	}
 	if h.Ref.Seq != s.seq {
-		*s = Scale{Weight: s.Weight, seq: h.Ref.Seq, before: s.Weight}
+		for i, seen := range s.seen {
+			s.known[i] = s.known[i] || seen
+		}
+		s.seq, s.before, s.seen = h.Ref.Seq, s.Weight, [media.Parts]bool{}
 	}
 	usual := media.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices)
 	s.Weight[h.Index], s.seen[h.Index] = min(max(nominal*h.Bytes/max(usual, 1), 1), mostWeight)-nominal, true
 	var is, was int
 	for i, seen := range s.seen {
-		if seen {
+		if seen && s.known[i] {
 			is, was = is+nominal+s.Weight[i], was+nominal+s.before[i]
 		}
 	}
+	if 4*is <= 5*was && 4*was <= 5*is { // parts vary by that much within a scene
+		is, was = 1, 1
+	}
 	for i, seen := range s.seen {
-		if !seen {
+		if !seen && s.known[i] {
 			s.Weight[i] = min(max((nominal+s.before[i])*is/was, 1), mostWeight) - nominal
 		}
 	}

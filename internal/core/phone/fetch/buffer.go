@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// The next segment's rung is chosen once no more than fewParts are still to come. That is as late as it can be
+// The next segment's rung is chosen once no more than fewParts are still to come, besides those that are a round trip's worth. That is as late as it can be
 // without leaving the links idle, unless one path is far ahead of the others (see idles).
 const fewParts = 2
 
@@ -58,6 +58,7 @@ func (b *Buffer) Pass(now time.Duration) time.Duration {
 	plays := b.Step(now, b.Segments[0].Parts[b.Next.Index()].Header.Bytes == 0)
 	if b.Next.Index() == 0 {
 		b.Segments = slices.Delete(b.Segments, 0, 1)
+		b.paths.Age()
 	}
 	return plays
 }
@@ -70,7 +71,7 @@ func (b *Buffer) WantsAnother(c *clock.Clock) bool {
 			lacking++
 		}
 	}
-	return (lacking <= fewParts || b.idles(c.Now)) && n < proto.MaxWishes &&
+	return (lacking <= fewParts+int(b.paths.Nearest()/media.PartTime) || b.idles(c.Now)) && n < proto.MaxWishes &&
 		c.Reached(b.Plays(c.Now, b.Start(n+1))-proto.MostBuffer-b.Speed.Stretch(plan.SegmentTime)+plan.SegmentTime) &&
 		c.Reached(b.Feed.FilmedAt(b.Start(n))-plan.SegmentTime/2)
 }

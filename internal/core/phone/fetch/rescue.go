@@ -101,6 +101,9 @@ func (b *Buffer) helperFor(now time.Duration, late *paths.Path, d debt, busy boo
 // of the bytes, and as long again as it has brought none or the fan has waited. The helper gets the benefit of its signal, since a path that is underrated is
 // found out only by being used.
 func (b *Buffer) wouldGain(now time.Duration, helper, late *paths.Path, d debt) bool {
+	if now > late.PieceAt+proto.MostQuiet { // it may have failed
+		return true
+	}
 	bytes, ahead := d.segment.bytes(d.at, d.slices), 0
 	for at, s := range b.pending {
 		if at <= d.at {

@@ -57,6 +57,8 @@ type Path struct {
 	OfferAt time.Duration
 	// Answers is how many of its attestations have been checked since the last challenge.
 	Answers int
+	// lately is the bytes of video that it has brought, halved for each segment that has played since.
+	lately int
 	trial
 }
 
@@ -100,7 +102,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	}
 	switch m := message.(type) {
 	case *proto.Piece:
-		if a.Seen, a.PieceAt = m.Number, now; a.OnTrial() {
+		if a.Seen, a.PieceAt, a.lately = m.Number, now, a.lately+len(m.Video); a.OnTrial() {
 			a.time(now, len(m.Video))
 		}
 	case *proto.Cameras:
@@ -110,7 +112,9 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 			a.Latest, a.greeted = slices.Clone(m.Statement), true
 		}
 	case *proto.Status:
-		a.hearStatus(now, m)
+		if a.hearStatus(now, m); a.timed > 0 && now < a.began+peakTime { // it may be from before its link heard of the trial
+			a.Status.PathKbps = 0
+		}
 		a.hearPlacement(&a.leg)
 		if a.Kbps() >= a.high*7/8 || now > a.highAt+peakTime {
 			a.high, a.highAt = a.Kbps(), now
@@ -137,14 +141,14 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 }
 
 func (l *connection) hearStatus(now time.Duration, m *proto.Status) {
-	roundTrip := min(cmp.Or(m.RoundTrip, l.Status.RoundTrip).Abs(), proto.MostQuiet)
+	roundTrip := min(cmp.Or(m.RoundTrip, l.Status.RoundTrip).Abs(), proto.HangUpAfter)
 	granted := m.Granted
 	if was := l.Status.Placement; granted.Plan.Epoch == 0 && was != nil && was.Moving { // the next sender is about to renew it
 		granted = l.Status.Granted
 	}
 	granted.Born = min(granted.Born, now)
 	l.Status, l.leastRoundTrip = *m, min(cmp.Or(l.leastRoundTrip, roundTrip), roundTrip)
-	l.Status.RoundTrip, l.Status.Granted, l.Status.Feed.EndAt = roundTrip, granted, min(m.Feed.EndAt, now)
+	l.Status.RoundTrip, l.Status.Granted, l.Status.Feed.EndAt = min(roundTrip, proto.MostQuiet), granted, min(m.Feed.EndAt, now)
 	if l.statusAt = now; m.Placement != nil {
 		l.Status.Placement = new(*m.Placement)
 		l.Status.Placement.Born = min(m.Placement.Born, now)
@@ -176,11 +180,7 @@ func (a *Path) TakeProbe(h *media.Header, signed []byte, piece media.Piece, chec
 
 // Kbps is the payload that the path carries while its link is sending on it.
 func (a *Path) Kbps() plan.Kbps {
-	known := plan.Path{SignalKbps: a.Signal(), MeasuredKbps: a.Status.PathKbps}
-	if a.timed > 0 && known.MeasuredKbps == plan.Guess { // its link had not yet heard of the trial
-		known.MeasuredKbps = 0
-	}
-	return max(1, known.Ceiling())
+	return max(1, plan.Path{SignalKbps: a.Signal(), MeasuredKbps: a.Status.PathKbps}.Ceiling())
 }
 
 // silentAt is when the path is taken for down, and hangUpAt when it is dialled again, unless something comes.

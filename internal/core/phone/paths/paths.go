@@ -186,6 +186,13 @@ func (ps *Set) add(r Reach) *Path {
 	return a
 }
 
+// Age follows each segment that has played.
+func (ps *Set) Age() {
+	for _, a := range ps.All {
+		a.lately /= 2
+	}
+}
+
 // Outdate has every link sent a new subscription.
 func (ps *Set) Outdate() {
 	for _, a := range ps.All {

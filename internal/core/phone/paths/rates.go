@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -59,22 +60,23 @@ func (ps *Set) Dependable(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps p
 	return max(1, kbps)
 }
 
-// Left is what remains of a grant whose larger part was on paths that are now down, and 0 if it was not. A link that fails sends all its
+// Left is what remains of a grant if most of it, and most of the last segments' bytes, were on paths that are now down. Otherwise it is 0. A link that fails sends all its
 // phones to its neighbours at once, before any ceiling can tell of it. So unless a link has room to spare, it counts only for the phone's share.
 func (ps *Set) Left(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
 	var lost, all plan.Kbps
+	var missed, brought int
 	for _, a := range ps.All {
 		share := g.On(a.Crosses)
-		switch all += share; {
+		switch all, brought = all+share, brought+a.lately; {
 		case a.Grade == Down:
-			lost += share
+			lost, missed = lost+share, missed+a.lately
 		case a.Status.Ceiling == proto.NoCeiling:
 			kbps += a.Kbps()
 		default:
 			kbps += min(a.Kbps(), weigh(max(share*3/2, ps.Ladder()[0])))
 		}
 	}
-	if 2*lost <= all {
+	if 2*lost <= all || 2*missed <= brought {
 		return 0
 	}
 	return kbps
@@ -84,10 +86,20 @@ func (ps *Set) Left(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kb
 func (ps *Set) Bring(within time.Duration) (bytes int) {
 	for _, a := range ps.All {
 		if a.Grade != Down && !a.jammed() && a.Status.Planned {
-			bytes += a.Kbps().Bytes(max(within-a.Status.RoundTrip+a.leastRoundTrip, within/4))
+			bytes += a.Kbps().Bytes(max(within-max(0, a.Status.RoundTrip-a.leastRoundTrip), within/4))
 		}
 	}
 	return bytes
+}
+
+// Nearest is the least round trip to any link that is not down, or 0.
+func (ps *Set) Nearest() (roundTrip time.Duration) {
+	for _, a := range ps.All {
+		if a.Grade != Down {
+			roundTrip = min(cmp.Or(roundTrip, a.leastRoundTrip), a.leastRoundTrip)
+		}
+	}
+	return roundTrip
 }
 
 // Planned tells whether any link will begin a segment above the lowest rung. Paths that crawl beside better ones do not count for that.

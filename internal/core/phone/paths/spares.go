@@ -50,6 +50,7 @@ func (a *Path) Signal() plan.Kbps {
 func (a *Path) time(now time.Duration, bytes int) {
 	if a.brought, a.Outdated = a.brought+bytes, true; a.brought >= trialBytes {
 		rate := plan.RateOf(a.brought, max(now-a.began-2*a.leastRoundTrip-Grace, time.Millisecond))
+		a.Status.PathKbps, a.high = 0, 0
 		a.trial = trial{rounds: a.rounds - 1, began: now, timed: min(max(a.timed, rate, 1), plan.Guess)}
 	}
 }

@@ -21,6 +21,7 @@ export interface Situation {
   burst: number;
   inHand: Duration;
   aim: Duration;
+  extra: Duration;
   stalled: Duration;
   lead: Duration;
   skip: Duration;
@@ -58,7 +59,7 @@ function safe(s: Situation, rung: Rung): boolean {
 
 function possible(s: Situation, rung: Rung): boolean {
   const leaves = (rate: Kbps, least: Duration) => forecast(s, { rung }, rate).left >= Math.min(s.inHand, least);
-  if (!leaves(s.peak < div(7 * s.granted, 8) ? div(7 * s.peak, 8) : s.peak, div(s.aim, 2))) return false;
+  if (!leaves(s.peak < div(7 * s.granted, 8) ? div(7 * s.peak, 8) : s.peak, div(s.aim - s.extra, 2))) return false;
   return (
     rung <= s.room ||
     (s.stalled < BEARABLE && leaves(div(11 * s.granted, 10), rung < s.floor ? 2 * PART_TIME : -PART_TIME))
@@ -68,6 +69,8 @@ function possible(s: Situation, rung: Rung): boolean {
 function worthBeginning(s: Situation, begun: Begun, rung: Rung): boolean {
   if (forecast(s, begun, s.most).lead > Math.max(s.lead, forecast(s, { rung }, s.most).lead) + BEARABLE) return true;
   const [goingOn, afresh, whole] = [begun, { rung }, { rung: begun.rung }].map((b) => forecast(s, b, div(s.paths, 2)));
+  const risky = begun.have?.[0] === ALL_SLICES && afresh.lead > s.lead - IN_GOOD_TIME;
+  if (risky && forecast(s, begun, div(3 * s.paths, 4)).lead <= s.lead) return false;
   const [saved, thrown] = [goingOn.bytes - afresh.bytes, whole.bytes - goingOn.bytes];
   return (
     s.late &&

@@ -22,15 +22,24 @@ export class Scale {
   private seq = 0;
   private before = this.weight.over;
   private seen: boolean[] = [];
+  private known: boolean[] = [];
 
   see(h: Header, ladder: Kbps[]): void {
     if (h.bytes === 0 || h.rung >= ladder.length || h.seq === this.seq - 1) return;
-    if (h.seq !== this.seq) [this.seq, this.before, this.seen] = [h.seq, this.weight.over, []];
-    const [{ before, seen }, over] = [this, [...this.weight.over]];
+    if (h.seq !== this.seq) {
+      this.seen.forEach((_, i) => (this.known[i] = true));
+      [this.seq, this.before, this.seen] = [h.seq, this.weight.over, []];
+    }
+    const [{ before, seen, known }, over] = [this, [...this.weight.over]];
     const excess = (percent: number) => Math.min(Math.max(percent, 1), MOST_WEIGHT) - NOMINAL;
     over[h.index] = excess(div(NOMINAL * h.bytes, Math.max(usualBytes(ladder[h.rung], h.index, ALL_SLICES), 1)));
     seen[h.index] = true;
-    const [is, was] = [over, before].map((w) => w.reduce((sum, part, i) => sum + (seen[i] ? NOMINAL + part : 0), 0));
-    this.weight = new Weight(over.map((part, i) => (seen[i] ? part : excess(div((NOMINAL + before[i]) * is, was)))));
+    let [is, was] = [over, before].map((w) =>
+      w.reduce((sum, part, i) => sum + (seen[i] && known[i] ? NOMINAL + part : 0), 0),
+    );
+    if (4 * is <= 5 * was && 4 * was <= 5 * is) [is, was] = [1, 1];
+    this.weight = new Weight(
+      over.map((part, i) => (seen[i] || !known[i] ? part : excess(div((NOMINAL + before[i]) * is, was)))),
+    );
   }
 }

@@ -14,7 +14,7 @@ import {
 import { type Header, type Keys, readHeader } from "../../header";
 import { fits } from "../../joiner";
 import { type Position, indexOf, positionOf, seqOf } from "../../media";
-import { type Duration, type Kbps, shareOn, stretch } from "../../plan";
+import { type Duration, type Kbps, div, shareOn, stretch } from "../../plan";
 import type { FromLink } from "../../proto";
 import { Scale, type Weight } from "../abr/weight";
 import type { Clock } from "../clock";
@@ -54,7 +54,9 @@ export class PartBuffer extends Playhead {
   /** Moves past the playhead's part, and returns when that plays. */
   pass(now: Duration): Duration {
     const plays = this.step(now, this.segments[0].parts[indexOf(this.next)].header!.bytes === 0);
-    if (indexOf(this.next) === 0) this.segments.shift();
+    if (indexOf(this.next) > 0) return plays;
+    this.segments.shift();
+    for (const a of this.paths.all) a.lately = div(a.lately, 2);
     return plays;
   }
 
@@ -124,7 +126,7 @@ export class PartBuffer extends Playhead {
     const [n, lacking] = [this.segments.length, this.pending().filter(({ part }) => !part.whole).length];
     return (
       n < MAX_WISHES &&
-      (lacking <= FEW_PARTS || this.idles(c.now)) &&
+      (lacking <= FEW_PARTS + div(this.paths.nearest(), PART_TIME) || this.idles(c.now)) &&
       c.reached(
         this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
       ) &&

@@ -92,6 +92,7 @@ export class Rescuer {
   }
 
   private wouldGain(helper: Path, late: Path, d: Debt, lead: Duration): boolean {
+    if (this.clock.now > late.pieceAt + MOST_QUIET) return true;
     const bytes = d.segment.bytes(d.at, d.slices);
     const ahead = this.v
       .pending()

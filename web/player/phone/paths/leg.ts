@@ -1,5 +1,13 @@
 // One connection to an edge, from its dial on.
-import { type Cameras, type Challenge, MOST_QUIET, Stage, type Status, type Welcome } from "../../generated";
+import {
+  type Cameras,
+  type Challenge,
+  HANG_UP_AFTER,
+  MOST_QUIET,
+  Stage,
+  type Status,
+  type Welcome,
+} from "../../generated";
 import type { Duration, EdgeID, Granted, Kbps, LinkID } from "../../plan";
 import { NO_FEED } from "../feed";
 import type { Dialer } from "./dial";
@@ -80,14 +88,15 @@ export class Leg extends Connection {
 
   hearStatus(now: Duration, m: Status): void {
     const granted = !m.granted.plan.epoch && this.status.placement?.moving ? this.status.granted : m.granted;
+    const roundTrip = Math.min(Math.abs(m.roundTrip || this.status.roundTrip), HANG_UP_AFTER);
     this.status = {
       ...m,
-      roundTrip: Math.min(Math.abs(m.roundTrip || this.status.roundTrip), MOST_QUIET),
+      roundTrip: Math.min(roundTrip, MOST_QUIET),
       granted: { ...granted, born: Math.min(granted.born, now) },
       feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
       placement: m.placement && { ...m.placement, born: Math.min(m.placement.born, now) },
     };
-    this.leastRoundTrip = Math.min(this.leastRoundTrip || this.status.roundTrip, this.status.roundTrip);
+    this.leastRoundTrip = Math.min(this.leastRoundTrip || roundTrip, roundTrip);
     this.statusAt = now;
   }
 }

@@ -42,6 +42,7 @@ export class Path extends Leg {
   checkAt: Duration = 0;
   offerAt: Duration = 0;
   answers = 0;
+  lately = 0;
 
   // These are for edges.ts.
   standby?: Leg;
@@ -102,7 +103,7 @@ export class Path extends Leg {
     if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
     if (!this.connected) return false;
     [this.heard, this.missedAt] = [now, 0];
-    if (m.type === "piece") [this.seen, this.pieceAt] = [m.number, now];
+    if (m.type === "piece") [this.seen, this.pieceAt, this.lately] = [m.number, now, this.lately + m.video.length];
     if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {

@@ -137,22 +137,29 @@ export class Paths {
   }
 
   left(grant: Grant, weigh: (rate: Kbps) => Kbps): Kbps {
-    let [kbps, lost, all] = [0, 0, 0];
+    let [kbps, lost, all, missed, brought] = [0, 0, 0, 0, 0];
     for (const a of this.all) {
       const share = shareOn(grant, a.crosses);
-      all += share;
-      if (a.grade === Grade.Down) lost += share;
+      [all, brought] = [all + share, brought + a.lately];
+      if (a.grade === Grade.Down) [lost, missed] = [lost + share, missed + a.lately];
       else if (a.status.ceiling === NO_CEILING) kbps += a.kbps;
       else kbps += Math.min(a.kbps, weigh(Math.max(div(3 * share, 2), this.ladder()[0])));
     }
-    return 2 * lost > all ? kbps : 0;
+    return 2 * lost > all && 2 * missed > brought ? kbps : 0;
   }
 
   bring(within: Duration): number {
     return this.all
       .filter((a) => a.grade !== Grade.Down && !a.jammed && a.status.planned)
-      .map((a) => bytesIn(a.kbps, Math.max(within - a.status.roundTrip + a.leastRoundTrip, div(within, 4))))
+      .map((a) =>
+        bytesIn(a.kbps, Math.max(within - Math.max(0, a.status.roundTrip - a.leastRoundTrip), div(within, 4))),
+      )
       .reduce((sum, bytes) => sum + bytes, 0);
+  }
+
+  nearest(): Duration {
+    const up = this.all.filter((a) => a.grade !== Grade.Down);
+    return up.reduce((least, a) => Math.min(least || a.leastRoundTrip, a.leastRoundTrip), 0);
   }
 
   planned(): boolean {
