@@ -89,3 +89,44 @@ When the squeeze ended, all played again within 6 s in every run. Their bitrate 
 lowest rung for everybody takes about half of a full house's time, so there is nothing over with which to refill buffers. On a quarter, the fans who wait take most of the
 time that is left: their phones go on subscribing, and hang up unless each path hears something. The controllers also changed epoch 6 to 8 times there.
 What is missing is a status that tells a phone to keep quiet, and to expect silence, on a path that it is not to use. [That came later](bugs/f-o-overload.md).
+
+## The rules for an overloaded edge
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+A link is **overloaded** when its tick usually runs over 32 ms late, and until that is under 8 ms. Lateness between the two may be the machine's own, so after 1 s of it the link
+counts as on time, and tries more. If that overloads it again within 30 s, it waits four times as long, up to 64 s. That starts afresh once it has offered all of its wire
+for 4 s in which what it sends has not grown by an eighth. One stop, however long,
+does not count, but two ticks in a row that are 125 ms late do.
+
+It gives way in three steps, and comes back by the same steps.
+
+| Step | When | What it does |
+|---|---|---|
+| Thrifty | At once | It ticks every 16 ms, and writes to a path only about every 0.8 s, with all that has gathered. Pieces that are due within 1.1 s do not wait. It offers the plan a quarter less each slot. |
+| Only the lowest rung | It sends pieces under 0.55 s before their deadlines, or the smaller offer has a fan wait | It tells phones and plan to begin no higher segment on it. Phones that reach a sound link prefer that. |
+| Some fans wait | It has not kept up even so for 4 s, or for two slots with ticks of over 250 ms | It offers three quarters of what it manages to send, and cuts again no sooner than 4 s later, or up to 8 s while it is refilling buffers. The plan has the rest wait. |
+
+A link whose ticks run on time offers as many places as would keep it busy for a third of its time, then an eighth more each slot up to a half, and beyond that 3% more. It serves higher rungs again once
+nobody waits and its ticks take under half of its time, or a quarter if it has no plan. So within 5 s of the cause going it offers all of its wire, unless the lowest rung alone takes
+over half of its time, or the machine stays late and the link is waiting to try again, which is [a known issue](bugs/n-supply-12-late-machine-recovers-slowly.md). Phones then climb a rung with each segment.
+However late it is, a tick writes a bounded amount and lets only 8 handshakes begin, or one while the link is overloaded, so plans and parts are still read.
+A link tells the standbys that plans are overdue after 750 ms, to which one tick adds 16 ms at most, since it may only have failed to read them.
+Once it has read any controller's answer to a batch, the time until that batch counts in full. With ticks of 100 ms it so tells within 1.6 s.
+
+For 2 s after a tick of over 250 ms, an overloaded link writes to a path for which no video is soon due only every 4 s, once the phone has heard of the overload. The phone takes the path for down, but stays connected.
+
+A leader that is short of processor time [hands over](tired-nodes.md), and links leave an origin or a relaying link whose parts come late.
+
+The lowest rung for everybody takes about half of what a full house does. A sudden loss of that much stalls many fans for the first 4 s, while the
+segments that had begun at higher rungs end. On a quarter of the time about a third play, and it takes about 15 s to find how many. [The figures](bugs/f-o-overload.md).
+
+### Fans who wait
+
+A fan who waits would cost as many writes as one who plays, since a phone takes silence for a dead path. So a thrifty link that sends a viewer no video tells its phone to **rest**:
+
+- The link forgets the path's wishes, and writes every 4 s, or at once when it has a place. A plan that is late lets nobody in.
+- The phone sends that link no subscription. If it can use no path, it reports half as often.
+- A resting path that is silent for 4.9 s is down, and is dialled again after 8 s.
+
+It holds for that one path. A link that says it falsely only loses the fan to the other links.

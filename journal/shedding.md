@@ -38,3 +38,12 @@ With *x* the share of the live delay that is missing, simulated at full size, on
 
 Where the lowest rung that promise 5 allows does not fit, nothing is left to give. A phone then either stalls or goes two rungs under.
 The phone keeps to the rung until it has stalled for a slot.
+
+## The rule for the ceiling
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+Deadline order cannot make bytes. When pictures run heavy, or a goal has emptied the buffers, somebody must take less than the plan
+has granted. So each status has a **ceiling**: the rung at which the next segments of the link's viewers would just fit. It falls as
+the slack shrinks. On a link with under 12 viewers, the one with the least in hand lowers only its own ceiling, since it may be lying. The highest rungs give way first, and the ceiling goes no more than one rung under the link's fair rung,
+unless the pictures are so heavy that the whole wire could not carry that.

@@ -128,3 +128,54 @@ So we put it down to the machine. The later commit has yet to be drilled on a qu
 
 **Match night's drill does not hold.** It waited 0.40 s at 0.915 on 32 cores that were 77% busy, with every promise kept. At 84 to 88% busy it waited 2.5, 3.3, 2.0 and 1.9 s,
 at qualities of 0.66 to 0.83, with the crowd held up for seconds. `v0.2.0` was not run beside it, so we do not know whether shedding bitrate makes such a machine better or worse.
+
+## The rules of the estimator
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### The kernel owns each path
+
+Congestion control decides how many bytes are in flight to a phone, and TCP repairs what is lost. The link decides
+only whose bytes go next, and writes at 99.5% of the rate in the venue file, so that the queue stays in its own process.
+It leaves a socket 16 ms of unsent bytes, and cuts a longer part into pieces. That is at least four packets, or half a second of a path that is slower still.
+Where handshakes, one for each viewer, have shown jitter it is up to 128 ms more, since acknowledgements then come in bunches. Bytes in flight
+beyond three to six times what the path holds in its usual round trip count as unsent too, since BBR overshoots that far on a very short round trip.
+
+Links choose BBR for their sockets (`congestion_control` in the venue file). At most twice a second, on a path that has no queue,
+they have it start afresh, which keeps the window. A part is too short for BBR to find that a path has become faster, so its
+estimate would otherwise only fall. It would also nearly stop for 200 ms in every 10 s to measure the round trip, and hold up any tap that came then.
+
+### What is measured
+
+| | From | Who hears |
+|---|---|---|
+| A path's rate | What arrives while the path has more to carry than it can, which is while bytes that were written over a round trip and its jitter ago are still on their way. It leaves out the waits for repairs. The phone's signal, or else 20 Mbit/s, is only the first guess. It takes two low samples in a row, that the wire does not explain, to lower the rate, or a second in which nothing arrives while other paths are served. Two high ones raise it at once. On a slow wire, low samples that its share explains count only over 20 s. Of a path that has had no backlog for 2.5 s, the plan alone hears twice its rate, and then more, soonest if it has once carried more. The rate follows only as the path carries such a load. On a path that loses packets and has no queue, the plan hears the best that it has lately done, until every sample for 1.5 s has been under half of that. | The phone, in each status, and never as more than the wire's rate. The controllers, from the link itself |
+| The wire's rate | What all paths deliver in 200 ms or two round trips, or in four once it is known to be slow, while over a twelfth of the link's viewers, and at least four, have a backlog. It stays down only if a trial bears that out. | The plan: a sudden fall at once, any other after its trial. If it is of over a third, and nothing arrived for 50 ms, only when two measurements agree. A dead wire after 1.4 s |
+| What may be booked | The wire's rate, less headers, messages and retransmissions. | The plan |
+| The slack | How long before their deadlines pieces are leaving. It leaves out a twelfth of the viewers, who may be lying, and on a small link up to three who have just tapped. While a quarter of the wire is free, it also leaves out paths that wait only for themselves. | Phones, in each status |
+| How far behind the camera | When each phone's subscription says that a segment is to play, less when it reached an origin. | The console, and the link's metrics |
+
+Bytes that have arrived behind a lost packet count as delivered. So loss and jitter, which make bytes late and leave rates
+as they were, do not look like a slow wire. Nor does a weak phone, since what its socket does not take goes to the next in the queue.
+
+Many weak phones at once do look like one, as when a crowd stands up, and no delay tells the two apart. So the link makes a **trial**. It does so when it suddenly delivers
+far less than its paths have lately carried, or when four measurements in a row agree though most bytes come over paths that have more to carry.
+It lets the queues empty, writes 20 to 30% less than it was delivering for one measurement, and compares each path with itself a moment earlier. It goes by their sum or by the median path, whichever has sped up more. So phones that stall on purpose cannot hide a sag, unless they and the very weak paths are half of those compared.
+
+| If the limit was | Then | And the link |
+|---|---|---|
+| The wire | The paths that are served speed up, and far fewer have a backlog. | Takes what it delivered as the wire's rate. That holds for 6 s, and the wire is then tried again when it is next full. |
+| The paths | Each is as slow as before. | Goes back to its earlier estimate, and makes no trial at a like rate for 3 s, then 9, then 27. |
+
+For the first 250 ms of a sudden fall, each socket is fed as if 32 paths shared what the wire delivers. Filled at their own rates they would hold seconds of it, and TCP would time out and send those bytes again.
+A fall to under a third can still leave such copies in the way. So if its trial shows no relief, the estimate is only doubled, and the wire is tried again when it is next full.
+
+A result between the two is tried again at once. A wire that the last trial found slow is first given only a quarter more. A trial takes about half a second, and longer if the queues hold seconds.
+Where all paths are weak it costs the fans a little of what they have in hand. No trial is made for under an eighth of a wire that is thought whole, nor on one with under four viewers, nor at under a sixteenth of it unless its paths have lately carried far more.
+
+The link writes to a slow wire at 99% of its rate. So the queue stays in the link, a tap goes first, and paths are measured at their own rates and not at their shares.
+After an eighth of the time for which it has been slow, and at most 2 s, it writes a quarter more at each measurement (twice as much in a sag's first 4 s), until the wire is full again, which corrects the rate, or more arrives, which raises it.
+
+A slow wire is not taken to be whole just because it is idle, since the plan and the phones may only be sparing it. Its rate rises at once when a burst
+passes faster than it could have. After each 3.5 s in which nothing filled it, the rate also rises: by half if it is mostly unused and unbooked, and by an eighth if it is only unused, or is used nearly in full.
+A wire that was dead has shown no rate, and is then offered in full again.

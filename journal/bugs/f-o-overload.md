@@ -11,7 +11,7 @@ A trace of one link's slots in such a drill showed six.
 
 | Cause | Fix |
 |---|---|
-| A phone that waits hung up unless each path heard something, and went on subscribing. One round of statuses took the link up to 1 s. | A status tells the phone to [rest](../../docs/sending.md#fans-who-wait). |
+| A phone that waits hung up unless each path heard something, and went on subscribing. One round of statuses took the link up to 1 s. | A status tells the phone to [rest](../../docs/sending.md#overload). |
 | The link then read its plans too late, and with no plan it served everybody. | A fan who waits goes on waiting until a plan says otherwise, or the link recovers. |
 | Places were cut only after eight bad slots in a row, and an empty queue between two long ticks began the count again. One link offered all its places for 25 s. | Bad slots add up, very long ticks count for more, and a cut has 4 s to show. |
 | Places came back quickly only at under 2 ms late, which a busy machine seldom is. They also rose until fans stalled. | They follow the time that ticks take, in the last two slots. |
