@@ -22,7 +22,9 @@ const (
 
 // supply is what a worker knows of its edge's way to the origins.
 type supply struct {
-	lagging  bool
+	lagging bool
+	// slow says that video has come slowly, and that no probe has kept up since. With no camera on the air, none can.
+	slow     bool
 	laggedAt time.Duration
 }
 
@@ -36,8 +38,8 @@ func (w *Worker) reviewSupply(now time.Duration, status *plan.EdgeStatus) {
 		s.laggedAt = now
 	}
 	probes := s.lagging && now < s.laggedAt+provenAfter && w.orders != nil && len(w.orders.Tables) == 0
-	s.lagging = slow || !fresh || probes
-	if status.Slow, status.Lagging = status.Slow || slow, status.Lagging || s.lagging; probes {
+	s.lagging, s.slow = slow || !fresh || probes, slow || s.slow && probes
+	if status.Slow, status.Lagging = status.Slow || s.slow, status.Lagging || s.lagging; probes {
 		for _, camera := range cameras {
 			for rung := range plan.Rung(len(w.config.Ladder)) {
 				store.Fetch(now, camera.Ref(store.Feed(camera.Feed).End.Seq(), rung))

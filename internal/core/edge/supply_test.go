@@ -42,3 +42,31 @@ func TestAnEmptiedEdgeLagsUntilItsBackhaulIsMended(t *testing.T) {
 		}
 	}
 }
+
+// halfTime has a camera that is off the air, and a backhaul that shows itself slow only while the edge has links.
+type halfTime struct {
+	narrowBackhaul
+	slow, onAir bool
+}
+
+func (h *halfTime) Trouble() (deaf, slow bool) { return false, h.slow }
+
+func (h *halfTime) Feed(string) proto.Feed {
+	if h.onAir {
+		return proto.Feed{EndAt: h.now}
+	}
+	return proto.Feed{EndAt: -time.Minute}
+}
+
+func TestBugAnEmptiedEdgeStaysSlowUntilACameraCanShowOtherwise(t *testing.T) {
+	store := &halfTime{}
+	w := edge.NewWorker(0, edge.Config{Edge: here, Ladder: ladder, Store: store}, edge.Settings{Topology: shared(100_000)})
+	w.Obey(0, &proto.Orders{})
+	for ; store.now < 2*time.Minute; store.now += plan.Slot {
+		var b proto.Batch
+		store.slow, store.onAir = store.now < time.Second, store.now >= time.Minute
+		if w.Report(store.now, &b, edge.Rosters{}); !store.onAir && !b.Status.Slow || store.now > 70*time.Second && b.Status.Slow {
+			t.Fatalf("at %v it says %+v", store.now, b.Status)
+		}
+	}
+}

@@ -131,7 +131,7 @@ type EdgeStatus struct {
 	Overloaded, Deaf bool
 	// BusyPercent is of its busiest worker's time. It is 100 while one is giving way.
 	BusyPercent int
-	// Slow says that video reaches it slower than it plays.
+	// Slow says that video reaches it slower than it plays, or did when it last had links.
 	Slow bool
 	// Lagging says that it is slow or has no fresh news of any camera, or has not kept up since. That is its own fault only if other edges are not.
 	Lagging bool

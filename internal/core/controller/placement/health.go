@@ -53,7 +53,7 @@ func (h *history) serves() bool { return h.fitness != impaired && h.fitness != a
 
 // review judges every edge.
 func (h health) review(now time.Duration, in Input, turnouts []turnout, excused excuses) {
-	byEdge, all := map[plan.EdgeID]turnout{}, h.census(now, in)
+	byEdge, all := map[plan.EdgeID]turnout{}, h.census(now, in, excused)
 	var hall turnout
 	for _, t := range turnouts {
 		byEdge[t.Edge], hall = byEdge[t.Edge].plus(t), hall.plus(t)
@@ -62,7 +62,7 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout, excused 
 		e := in.Edges[id]
 		phones, sends := byEdge[id]
 		deserted := !excused.deaf && (phones.abandoned() || phones.choked(hall))
-		failing := e.Deaf && !excused.deaf || deserted || e.Lagging && !excused.lagging
+		failing := e.Deaf && !excused.deaf || deserted || excused.lags(e)
 		// Overload has all the same signs. If others are busy too, its links and their handshakes would only overload them in turn.
 		if now < h[id].strainedUntil && all.busy > 1 {
 			failing, deserted = false, false
@@ -70,7 +70,7 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout, excused 
 		switch {
 		case !e.Alive:
 			h[id].seems(now, absent)
-		case e.Leaving, e.Drained && (failing || e.Deaf || e.Lagging):
+		case e.Leaving, e.Drained && (failing || e.Deaf || e.Slow):
 			h[id].seems(now, leaving)
 		case e.Drained:
 			h[id].seems(now, drained)
@@ -96,7 +96,7 @@ func (e Edge) reaches(percent int) bool { return e.Overloaded || e.BusyPercent >
 // census counts the edges in each state.
 type census struct{ busy, troubled int }
 
-func (h health) census(now time.Duration, in Input) (all census) {
+func (h health) census(now time.Duration, in Input, excused excuses) (all census) {
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
 		if h[id] == nil {
@@ -109,7 +109,7 @@ func (h health) census(now time.Duration, in Input) (all census) {
 			h[id].busyUntil = now + busyFor
 		}
 		count(&all.busy, now < h[id].busyUntil)
-		count(&all.troubled, !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Lagging)
+		count(&all.troubled, !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Slow || excused.lags(e))
 	}
 	return all
 }

@@ -248,6 +248,7 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
 	overload, deafen, kill := func(e *Edge) { e.Overloaded = true }, func(e *Edge) { e.Deaf = true }, func(e *Edge) { e.Alive = false }
 	well, slow := func(*Edge) {}, func(e *Edge) { e.Lagging = true }
+	dark, darkSlow := slow, func(e *Edge) { e.Lagging, e.Slow = true, true } // no camera is on the air
 	fill := func(e *Edge) { e.BusyPercent = 70 }
 	drain, drainDeaf := func(e *Edge) { e.Drained = true }, func(e *Edge) { e.Drained, e.Deaf = true, true }
 	for name, c := range map[string]struct {
@@ -260,6 +261,9 @@ func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
 		"it alone hears no origin":                      {[3]func(*Edge){deafen, well, well}, false},
 		"it alone gets video slowly":                    {[3]func(*Edge){slow, well, well}, false},
 		"most get video slowly":                         {[3]func(*Edge){slow, slow, well}, true},
+		"it alone gets replays slowly":                  {[3]func(*Edge){darkSlow, dark, dark}, false},
+		"most get replays slowly":                       {[3]func(*Edge){darkSlow, darkSlow, dark}, true},
+		"it alone is overloaded, with no camera":        {[3]func(*Edge){func(e *Edge) { overload(e); dark(e) }, dark, dark}, false},
 		"it is drained":                                 {[3]func(*Edge){drain, overload, kill}, false},
 		"only drained edges hear an origin":             {[3]func(*Edge){deafen, drain, drain}, false},
 		"only drained edges get video in time":          {[3]func(*Edge){slow, drain, kill}, false},
