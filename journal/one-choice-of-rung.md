@@ -38,3 +38,27 @@ Our wrong guess was that the first choice matters most. Every variant of it wait
 
 The phone has 3,700 lines, and the aim was 1,800. Which take is current is still settled by six mechanisms (`programme`). One signed programme with one attestation would
 change origins, edges and the phones' protocol together, and was not built.
+
+## The rules for a rung
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+The phone chooses each segment's rung as late as it can without leaving its paths idle. It never takes more than is granted, and with no fresh grant it takes rung 0.
+It forecasts its buffer for each rung, from the sizes of the last parts, each of which tells of the rest of its segment, and from the paths' rates, and takes the highest that passes ([`abr`](../internal/core/phone/abr/abr.go)):
+
+| The rung is | It must |
+|---|---|
+| For a fan who is waiting, as after a tap | Be within the links' ceilings, and have a key frame that comes in 45 ms |
+| Any other above the floor | Be within the ceilings, and come in time at the rate that the phone can depend on. It must leave two thirds of the aim in hand, or add 1 s |
+| At the floor or under it | Not drain a short buffer at the paths' best rate, nor stall at the fan's share of full links |
+
+The **floor** holds from 8 s after a tap or a move. It is one rung under what the fan's equals were granted, or that rung itself if the grant is **tight**: the next would nearly have fitted.
+
+A segment that has not begun to play begins again at a lower rung if it would otherwise stall for over 0.5 s. If most of the grant was on paths that have just gone down,
+the other links then count only for the phone's share, unless they have room to spare. So does one with a late part, if that saves more bytes than it throws away, and the buffer would not outlast a lost packet and ten round trips.
+So the player gets a segment's first part only 200 ms before it plays, or once little is left to come.
+
+Parts are dealt to paths by the split. Each write costs processor time and airtime, so a part goes whole to one path. It is sliced only if it has the key
+frame, or if that path could not bring it in half the time there is.
+
+A fan whose replay has ended keeps its grant for 4 s, unless that is of the lowest rung.

@@ -45,3 +45,38 @@ One `rehearsal` of each version, side by side on a busy machine, with no network
 | After | 0.042 s | 0.102 s | 0.911 | 0.30% | 0 |
 
 Three earlier runs of the old version wasted 0.17 to 0.21%, so one pair cannot tell whether that has changed.
+
+## The rules for dialling
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+| The phone gives up on | After | It dials again after |
+|---|---|---|
+| TCP's handshake | 0.25 s, every fourth time 0.95 s, and every twelfth 1.95 s | No pause |
+| The `Welcome`, once TCP's handshake is done | 8 s from the dial | No pause |
+| The `Welcome`, in a browser, which cannot see TCP's handshake | 4 s from the dial | No pause |
+| A silent connection, while watching | 2 s, or 8 s if the link has said that it is overloaded | No pause |
+| A connection that fails | At once | 0.15 s |
+| A connection that the link closes with status 1008 | At once | 3 s |
+
+Each pause is drawn from a half to one and a half times its length, so that a link's phones do not all return at once.
+
+A phone that reaches more than four links, and cannot carry the top rung, connects to up to four more, and reports the best four. It gives up no path for that. One with no signal is first timed
+over 28 KB of the lowest rung, and the result stands in for its signal.
+
+### Choosing an edge
+
+On a shared link the phone dials any edge that `/v1/venue` lists. That edge knows the link from the phone's address, and names it in the `Welcome` and in each placement.
+The link changes when the phone roams, and the connection stays. Reports and grants go by the edge's last word. Two connections that one edge puts on the same link count as one path.
+
+Only the sender has grants. Any other edge finishes begun segments and serves the lowest rung. To change edge, the phone opens a **standby**, whose greeting has no subscription.
+It keeps its old connection until it changes over.
+
+| When | The standby goes to | The phone changes over |
+|---|---|---|
+| Another edge is the sender, or is about to be | That edge | Once that edge says so too |
+| Its edge closes the connection, sends wrong bytes, or is silent for 0.9 s and two round trips | The backup, and then each edge in turn | At the `Welcome`. After wrong bytes it stays away for 10 s |
+| A part is overdue, its edge has been silent for two round trips, and no other path is good | The backup | After 0.2 s more of silence, and only once in 10 s |
+| Its edge's last plan is 2 s old | Each edge in turn, and then one every 10 s | If that edge is the sender, or has video while its own has none |
+
+If a placement names an edge that the phone does not know, it reads `/v1/venue` again.

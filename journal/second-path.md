@@ -22,3 +22,25 @@ stalled. The phone now keeps the failed pieces, and compares them with the part 
 
 **A path that has sent wrong bytes** is down until it has brought one small part intact (`844cdf9`). Before, it was tried again with real parts, and each try
 was a chance of a stall. With the link's bound on bytes in flight, from the same commit, the worst evening's long stalls fell from 15 to 3.
+
+## The rules for a late or wrong path
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+A phone does not guess when a piece will come. It knows when the piece must be there, and waits for as long as another path could still bring it: two
+thirds of the time, or all but about 0.6 s if that is more. It then asks that path too, and takes whichever comes first. It asks only a link whose slack says that
+it would serve the part at once, or rescues between busy links would feed themselves. Nor does it ask a path that would be both too late and later than the first. But an idle path always helps one that has under an eighth of its share, unless its link is overloaded.
+
+| A path that | Is | Until |
+|---|---|---|
+| Is late with a part, unless its link is merely busy and no other can help | **Benched**: its later parts are dealt again, and it gets only what the others have no room for | A slot has passed |
+| Leads to a link that is jammed, has no plan, or is draining | Benched | That changes |
+| Is silent for 0.9 s and two round trips, or leads to a link that lacks the take | **Down**: it gets nothing | That changes |
+| Leads to an overloaded link that has no place for the fan | **Resting**: it gets reports but no subscription, counts as up for the plan, and may be silent for 4 s longer | The link says otherwise |
+| Sends a header that no origin signed, or a part that fails its check | Down, and reported as corrupt | It has brought one part of the lowest rung intact, which is not played |
+
+A part that fails with slices from several links is asked again of one alone. Once it passes, the phone compares the first pieces with it, which shows who was to blame.
+
+Only headers and statements are signed. All else that a link says is kept with its path, and ends with it. Where links differ, the phone goes by the youngest fresh
+grant's split, but by each link for its own share if that is less, and by the shortest ladder and the longest delay. So a phone with one honest link plays on, whatever another
+sends. The threat model says what a stolen link can still do.

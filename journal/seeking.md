@@ -76,3 +76,40 @@ to show on a fairly quiet machine, up to 120 ms at a load of 28 to 50, and up to
 
 One drill of the whole of `rewind-night`, with 21,002 seeks, held every promise and had no long stall. No seek was off by over 0.018 s. Seeks waited 0.048 s at the median and 0.157 s at p99,
 and all viewings 0.139 s at p99, at quality 0.907. The drill said that its machine fell behind for 4 s, so those waits do not count.
+
+## The rules for seeks and for keeping up
+
+Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
+
+### A seek
+
+A seek is a tap that names a take, a media time and a speed: full, half or a quarter. Its first subscription has the take and the true seqs, so it too
+takes one round trip. It starts at the segment that holds the point. The parts before the point are needed at once, and are decoded but not shown.
+They count towards the choice of the first rung.
+
+- A **rewound** viewing stays as far behind the camera as it is. If its next segment has left the origins' window, it goes to the oldest but one,
+  and it skips what the origins have lost. If its point is not yet filmed, it starts where a tap would. A seek to a replay's end ends the viewing.
+- A seek that is **live**, as when a fan changes camera, shows its point first and then catches up like any live viewing. It gives the point up if that is over four segments behind a tap's start.
+- In slow motion a part plays for 400 or 800 ms, and the report has the speed. The plan raises that viewer a rung at a time with its equals, and its
+  split adds up to only a half or a quarter of the rung's bitrate.
+- A pause is the end of a viewing. Nothing is kept for it.
+
+The same instant in another angle is found from the dates in the list of feeds.
+
+### Behind the camera
+
+The venue sets how far behind the camera screens should be: `live_delay_s`, 2.5 s by default and 0.6 s at least. That time is the buffer from
+which a phone rides out a fault. A viewer's **aim** is that setting plus its recent stalls, which count for 1 s at most, and fade by 1 s a minute.
+
+Playing can begin only at a key frame. So a live viewing starts at the newest segment whose filming began at least 0.7 of its aim ago, which can be
+up to 2 s too far back. It then plays a tenth faster, while it has enough in hand, until it is at its aim. If it stays over 1 s beyond the venue's setting, it leaves out the ends of segments.
+A replay starts at seq 0, and plays every part in order. No phone wishes for a segment more than about 4 s before it begins to play.
+
+A live viewing moves on in these cases ([`follow.go`](../internal/core/phone/follow.go)):
+
+- It has nothing to play, and is more than a segment behind where a new viewing would start. It goes there. If its screen is over 2 s further behind than its aim,
+  or 8 s until a live seek has caught up, it does not wait for a stall.
+- The origins have lost its segment. It goes to the next that they hold, once it has nothing to play, or once it has asked every link for the next part and none has answered in 0.6 s.
+- A segment above the lowest rung has stalled for 0.5 s, and the next has begun. It leaves the rest, since only the next can have another rung.
+- The feed's name has passed to another take. It plays what it has in hand and follows, unless the tap was on a full name. A fan who has rewound
+  follows only when there is nothing more to play, and stays as far behind.

@@ -10,7 +10,7 @@ A link's [objection](n-phone-2-old-footage-in-a-break.md) ends with its connecti
 
 ## Fix
 
-N-phone-5, 7, 8, 9 and 10 had one cause: nothing signed said which of two statements was the later. Each now has [a time that the origins share](../../docs/protocol.md#the-origins-time).
+N-phone-5, 7, 8, 9 and 10 had one cause: nothing signed said which of two statements was the later. Each now has [a time that the origins share](../../docs/protocol.md#challenges).
 The phone gives a feed's name by the rule that origins and links use, applied to those times: the highest order among the takes filmed within 6 s of the latest. That depends only on which statements it has,
 so no link's absence, and no order of arrival, can give the name to old footage.
 

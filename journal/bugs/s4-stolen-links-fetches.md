@@ -13,7 +13,7 @@ A connection's queue was bounded in bytes but not in count, and was sorted under
 - A queue has at most 8,192 parts and is kept in order. A node reads 2,000 requests a second of each other node, and an origin lists what it holds once for each connection.
 - A link serves only the links below it, each only its stripe, and each can have at most eight screens at the top rung fetched.
 - A part is copied out of a frame that has anything else in it.
-- Headers and the number of connections are bounded [on every port](../../docs/protocol.md#on-every-port).
+- Headers and the number of connections are bounded [on every port](../../docs/protocol.md#limits).
 
 ## Cost
 
