@@ -34,6 +34,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
 - [The Go client's buffers](client-buffers.md): video stays where it was read, and no signature is checked twice.
+- [Statements and challenges](statements.md): what a phone believes of a feed, and how it proves that a camera is live.
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived. The fan page has left hls.js: see the next.
 - [Parts in the browser](media-source.md): straight to Media Source, kept to the phone's time, with a codec made from the Go.
@@ -84,6 +85,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole.
 - [Titles, events and clips](events-and-edits.md): changes that origins can merge, in whatever order they come.
+- [What a cut is of](cut-of-an-interval.md): an interval of the venue's time, spliced from every take, and made once.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
@@ -119,7 +121,6 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 - [Scale](scale-whole-segments.md): the hall on 90 machines and the stadium on 728, with large packets.
 - [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
-- [What a cut is of](cut-of-an-interval.md): an interval of the venue's time, spliced from every take, and made once.
 - [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
 - [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
 - [Booking](booking.md): how much of a link a plan may grant, and what each point costs.

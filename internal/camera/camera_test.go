@@ -307,7 +307,7 @@ func TestASourceThatIsNoVideoLeavesNoClip(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: an encoder gives another date "only when the camera has dropped, or has drifted by half a frame". This
+// journal/angles.md: an encoder gives another date "only when the camera has dropped, or has drifted by half a frame". This
 // camera's pictures come on time throughout, and its microphone fails after 4 s.
 func TestBugACameraWhoseSoundStopsIsStillDatedRightly(t *testing.T) {
 	h, file := newHall(t), filepath.Join(t.TempDir(), "match.mkv")

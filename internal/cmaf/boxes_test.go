@@ -25,7 +25,7 @@ func box(name string, contents ...[]byte) []byte {
 }
 
 // ffmpeg and most other packagers say once, in the tfhd, that frames are not key frames, and make an exception of the first
-// in the trun. docs/video-in.md says of a whole segment: "Its frames stay the same".
+// in the trun. A whole segment must keep its frames when an origin cuts it into parts.
 func TestBugASplitSegmentStillOpensWithAFrameThatIsMarkedAsAKeyFrame(t *testing.T) {
 	const frames, frameBytes, notKey, key = 60, 6, 0x0101_0000, 0x0200_0000
 	moof := func(dataOffset int) []byte {

@@ -100,7 +100,7 @@ func TestBugAControllerThatHasNotCaughtUpDoesNotDenyADrain(t *testing.T) {
 	}
 }
 
-// docs/api.md: any controller will do, and "the figures are at most about a second old".
+// docs/api.md: any controller will do, and its status is at most about a second old.
 func TestBugAControllerThatIsCutOffGivesNoOldDrains(t *testing.T) {
 	t.Parallel()
 	s := newSiege(newHall(t, 3, 3, 30, withConsoles(t)), 1, 1)

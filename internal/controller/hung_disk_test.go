@@ -24,7 +24,7 @@ func hangDisk(t *testing.T) (h *hall, hung string) {
 	return h, hung
 }
 
-// docs/controllers.md: "A running replica that commits nothing for 8 s stops". It is then no part of any majority.
+// journal/controller-restarts.md: "A running replica that commits nothing for 8 s stops". It is then no part of any majority.
 func TestBugAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
 	t.Parallel()
 	h, hung := hangDisk(t)
@@ -41,7 +41,7 @@ func TestBugAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
 	}
 }
 
-// docs/promises.md: "A full or slow disk costs one replica", and "a majority of good disks resumes by itself, after any order of
+// journal/promise-list.md: "A full or slow disk costs one replica", and "a majority of good disks resumes by itself, after any order of
 // restarts". Even if the two good ones had to wait for the third, an operator could overrule them.
 func TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs(t *testing.T) {
 	t.Parallel()

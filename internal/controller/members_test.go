@@ -11,8 +11,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-// docs/operating.md: "Controllers are to be added, removed or renamed. Stop any that is leaving, and run the playbook with
-// stop_all." Here one that is leaving has restarted a moment before, as a machine that is being given up may well have.
+// To add, remove or rename controllers, docs/operating.md says to stop any that is leaving, and run the playbook with
+// stop_all. Here one that is leaving has restarted a moment before, as a machine that is being given up may well have.
 func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {

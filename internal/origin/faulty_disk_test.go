@@ -102,7 +102,7 @@ func TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: "A file that cannot be read is never deleted. It is tried again every second, and replaced by the
+// journal/origin-what-is-saved.md: "A file that cannot be read is never deleted. It is tried again every second, and replaced by the
 // other origin's copy if there is one."
 func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 	t.Parallel()
@@ -134,7 +134,7 @@ func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: "A full or hung disk confirms nothing and stops nothing. The newest replays play from memory."
+// journal/origin-what-is-saved.md: "A full or hung disk confirms nothing and stops nothing. The newest replays play from memory."
 func TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing.T) {
 	const cameras, seqs = 6, 4
 	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.Ladder = venue.Default().Ladder })

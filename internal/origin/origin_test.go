@@ -324,7 +324,7 @@ func TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
 	}
 }
 
-// docs/promises.md: "An origin keeps within window_mb". It takes segments of up to three times their nominal size.
+// journal/promise-list.md: "An origin keeps within window_mb". It takes segments of up to three times their nominal size.
 func TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.WindowMB = 2 })

@@ -38,7 +38,7 @@ func originsOnly(t *testing.T, edits ...func(*venue.Venue)) *arena {
 	return a
 }
 
-// docs/video-in.md: a malformed segment is refused with 422, "and the feed goes on". docs/threat-model.md: "Every parser is bounded".
+// journal/promise-list.md: a malformed segment is refused with 422, "and the feed goes on". Every parser is bounded.
 func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 	words := func(words ...uint32) (b []byte) {
 		for _, word := range words {
@@ -76,7 +76,7 @@ func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: the command "names the origins that have it there, and warns of any other", and a full disk "stops nothing".
+// docs/video-in.md: the command names the origins that have it there, and warns of any other, and a full disk stops nothing.
 func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
 	a := originsOnly(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
 	a.film("main")
@@ -96,7 +96,7 @@ func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testin
 	}
 }
 
-// docs/operating.md: an origin takes "window_mb and 1 GB". Its disk hangs, and three plays are cut from ten cameras. Those
+// docs/install.md: an origin takes "window_mb and 1 GB". Its disk hangs, and three plays are cut from ten cameras. Those
 // film as fast as the origin takes it, so that the test need not wait for the window to move on.
 func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 	const cameras = 10
@@ -135,7 +135,7 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: an upload "leaves the fans' list if it is unfinished and gains no segment for 30 s". No camera is on air.
+// docs/api.md: an upload leaves the fans' list if it is unfinished and gains no segment for 30 s. No camera is on air.
 func TestBugAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges(t *testing.T) {
 	a := newArena(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
 	a.open()

@@ -82,7 +82,7 @@ func TestThePageFindsLinksAndFeeds(t *testing.T) {
 	}
 }
 
-// docs/threat-model.md: "A page shows what either of two links lists, so one bad link can hide nothing." The page came from an
+// journal/trust.md: "A page shows what either of two links lists, so one bad link can hide nothing." The page came from an
 // honest link, which has since died. Of the two that it then asks, one lists a replay without its other angle.
 func TestOneLinkCannotHideAReplaysAngles(t *testing.T) {
 	if !*pageFaults {

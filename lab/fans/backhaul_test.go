@@ -179,7 +179,7 @@ func TestBugAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
 	}
 }
 
-// docs/video-in.md: after the loss of all origins, "replays that are in the caches play on". Both links have all of this one, at the lowest rung.
+// journal/promise-list.md: after the loss of all origins, "replays that are in the caches play on". Both links have all of this one, at the lowest rung.
 func TestBugAReplayThatIsInTheCachesPlaysWithNoOrigin(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

@@ -139,7 +139,7 @@ func (h *fansHall) startOriginAlone(name string) {
 	}
 }
 
-// docs/video-in.md: "An origin that starts carries live video within a second, whatever its disk and its peers do."
+// journal/origin-what-is-saved.md: "An origin that starts carries live video within a second, whatever its disk and its peers do."
 func TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// Promise 4, which docs/players.md gives to stock players too: with no controller "the link finishes the segment that the player
+// Promise 4, which journal/players-stock.md gives to stock players too: with no controller "the link finishes the segment that the player
 // is in", and then sends the lowest rung.
 func TestBugAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
@@ -76,7 +76,7 @@ func TestBugTheGatewayPlaysAReplayByItsFullName(t *testing.T) {
 	}
 }
 
-// docs/players.md: under the short name a playlist "carries on when the encoder restarts".
+// journal/promise-list.md: under the short name a playlist "carries on when the encoder restarts".
 func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
@@ -94,7 +94,7 @@ func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
 	}
 }
 
-// docs/players.md: across an encoder's restart ffmpeg "decodes on" if the take is switchable, as those of `kestrel camera` are.
+// journal/players-stock.md: across an encoder's restart ffmpeg "decodes on" if the take is switchable, as those of `kestrel camera` are.
 func TestBugFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Fatal("this needs ffmpeg, which make deps installs")

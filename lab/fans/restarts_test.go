@@ -17,7 +17,7 @@ func fansLastPart(p *fansPhone) (came float64, run int) {
 	return 0, 0
 }
 
-// docs/players.md: "When a camera's encoder restarts, the page, the library and the gateway go on with the new take by themselves."
+// journal/media-source.md: "When a camera's encoder restarts, the page, the library and the gateway go on with the new take by themselves."
 // docs/protocol.md: "A camera that is watched by its short name never ends."
 func TestBugALiveViewingOutlastsARestartOfOriginsAndEncoder(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
@@ -78,7 +78,7 @@ func TestBugARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
 	}
 }
 
-// docs/operating.md: an encoder's restart "stalls that feed's fans for up to about 3 s".
+// journal/promise-list.md: an encoder's restart "stalls that feed's fans for up to about 3 s".
 func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
@@ -97,7 +97,7 @@ func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) 
 	}
 }
 
-// docs/protocol.md: a live viewing that has nothing to play, and "is more than a segment behind where a new viewing would start",
+// journal/seeking.md: a live viewing that has nothing to play, and "is more than a segment behind where a new viewing would start",
 // goes there. Each gateway is one phone in a process of its own.
 func TestBugAPhoneThatWasStoppedReturnsToTheCamera(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-// docs/video-in.md: "Withdrawing a camera's feed drops its footage."
+// docs/video-in.md: withdrawing a camera drops its footage.
 func TestBugAWithdrawnCamerasFootageDoesNotComeBack(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	began := h.now()

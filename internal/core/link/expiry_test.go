@@ -38,7 +38,7 @@ func TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
 	}
 }
 
-// "A link with no fresh plan begins no segment above the lowest rung" (docs/protocol.md). This one waits in the queue as the plan expires.
+// A link with no fresh plan begins no segment above the lowest rung. This one waits in the queue as the plan expires.
 func TestBugAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
