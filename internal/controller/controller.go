@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -160,8 +161,11 @@ func (c *Controller) keepHouse(ctx context.Context) {
 
 // askOthers returns the word of those that answer, and keeps it unless a later round has ended first.
 func (c *Controller) askOthers(ctx context.Context) []Replica {
-	asked := time.Now()
+	asked, heard := time.Now(), c.replica().Hears // first, or an edge that dies meanwhile would seem to be missed only here
 	others, _ := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+	for i, other := range others {
+		others[i].Missed = slices.DeleteFunc(slices.Clone(other.Hears), func(edge string) bool { return slices.Contains(heard, edge) })
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if asked.After(c.askedAt) && ctx.Err() == nil {

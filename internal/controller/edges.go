@@ -77,3 +77,13 @@ func (c *Controller) edges(now, phonesSince time.Duration, drained []plan.EdgeID
 	slices.SortFunc(all, func(a, b Edge) int { return cmp.Compare(a.ID, b.ID) })
 	return all
 }
+
+// hears names the edges that are alive. The caller holds mu.
+func (c *Controller) hears() (names []string) {
+	for id, heard := range c.intake.Edges() {
+		if heard.Alive(c.now()) {
+			names = append(names, c.callers[id].name)
+		}
+	}
+	return names
+}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
@@ -14,14 +15,17 @@ import (
 
 const contactsPath = "/kestrel/contacts"
 
-// FreshSnapshot asks the other controllers, and waits for every edge's next batch. With phones it also waits, for some seconds at most, until
+// FreshSnapshot asks the other controllers and the witnesses, and waits for every edge's next batch. With phones it also waits, for some seconds at most, until
 // one has reported through each edge that has lately heard any.
 func (c *Controller) FreshSnapshot(ctx context.Context, phones bool) Snapshot {
 	asked := c.now()
+	var polling sync.WaitGroup
+	polling.Go(func() { c.store.Witnesses.Poll(ctx) })
 	c.awaitEdges(ctx, phonesHeardWithin, func(t traffic) bool {
 		return t.batchAt > asked && (!phones || t.phoneAfter > asked || t.phoneAfter < asked-phonesHeardWithin)
 	})
 	c.askOthers(ctx)
+	polling.Wait()
 	return c.snapshot(ctx, asked)
 }
 

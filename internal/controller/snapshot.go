@@ -43,6 +43,8 @@ type Snapshot struct {
 	Planned bool
 	// Deaf is as in its own Replica.
 	Deaf bool
+	// Witnesses has each by its node's name, with why the last call to it failed, or nil.
+	Witnesses map[string]error
 	// Returning says that it has just started or woken, and has yet to ask the others. They are listed as not answering.
 	Returning bool
 }
@@ -63,6 +65,8 @@ type Replica struct {
 	Leading bool
 	// Deaf says that it hears no link, or has not heard them for long enough to have every viewer's report.
 	Deaf bool
+	// Hears names the edges that it hears. Missed are those of them that the asker did not hear when it asked.
+	Hears, Missed []string
 	// CutOff is its own count of the viewers that are.
 	CutOff int
 	// Waiting says why it could not lead now, and is empty if it could.
@@ -96,6 +100,7 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	state, _ := c.store.State()
 	self := c.replica()
 	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Plan: c.newestPlan(ctx, state.Head.Plan)}
+	s.Witnesses = c.store.Witnesses.Failures()
 	links := map[plan.LinkID]Link{}
 	for id, name := range c.linkNames() {
 		links[id] = Link{Name: name, Status: plan.Status{Link: id}, Drain: state.Draining[id]}
@@ -195,6 +200,7 @@ func (c *Controller) replica() Replica {
 	defer c.mu.Unlock()
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot, Deserted: c.deserted}
 	r.Deaf, r.CutOff = !c.intake.Summary(c.now(), 0).Settled, c.intake.CutOff()
+	r.Hears = c.hears()
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if c.stopping.Load() {

@@ -22,6 +22,8 @@ type Status struct {
 	LeaderUnknown bool `json:"leader_unknown,omitempty"`
 	// HallUnknown, unless empty, is why Via cannot vouch for Viewers, Edges and Links.
 	HallUnknown string `json:"hall_unknown,omitempty"`
+	// DrainsUnknown, unless empty, is why the drains could not be confirmed.
+	DrainsUnknown string `json:"drains_unknown,omitempty"`
 	// Verdict is what Judge makes of the rest.
 	Verdict     Verdict   `json:"verdict"`
 	Slot        Slot      `json:"slot"`
@@ -30,6 +32,7 @@ type Status struct {
 	Links       []Link    `json:"links"`
 	Controllers []Replica `json:"controllers"`
 	Origins     []Origin  `json:"origins"`
+	Witnesses   []Witness `json:"witnesses,omitempty"`
 	Feeds       []Feed    `json:"feeds"`
 	// Cameras is nil if no origin answers.
 	Cameras []Camera `json:"cameras"`
@@ -95,6 +98,13 @@ type Origin struct {
 
 // Answers tells whether the origin runs and can be reached, ready or not.
 func (o Origin) Answers() bool { return o.Healthy || o.Unready != "" }
+
+// Witness is a node that keeps drains, and vouches for controllers after a power cut.
+type Witness struct {
+	Name string `json:"name"`
+	// Fault is why it does not answer or cannot write, and is empty while it is well.
+	Fault string `json:"fault,omitempty"`
+}
 
 // Camera is one that the venue file names, or an origin holds.
 type Camera struct {

@@ -31,7 +31,7 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 	}
 	fmt.Fprintln(w)
 	if !s.knowsDrains() {
-		fmt.Fprintf(w, "WARNING: %s reaches no majority of the controllers, so it cannot say which links are drained.\n", s.Via)
+		fmt.Fprintf(w, "WARNING: %s cannot say which links are drained: %s.\n", s.Via, s.DrainsUnknown)
 	}
 	for _, lapse := range s.Certificates {
 		fmt.Fprintf(w, "WARNING: %s.\n", lapse)
@@ -41,6 +41,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 	}
 	for _, o := range s.Origins {
 		fmt.Fprintf(w, "origin\t%s\t%s\n", o.Name, o.State)
+	}
+	for _, witness := range s.ailingWitnesses() {
+		fmt.Fprintf(w, "witness\t%s\t%s\n", witness.Name, witness.Fault)
 	}
 	for _, c := range s.Cameras {
 		fmt.Fprintf(w, "camera\t%s\t%s\n", c.Name, c.State)

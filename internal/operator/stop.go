@@ -32,22 +32,62 @@ type Doubt struct {
 //
 // A node's word that it is well is not enough. Those that would take over must have been heard doing the work since the call began.
 func (c *Client) CanStop(ctx context.Context, name string, away []string) error {
+	return c.CanStopAll(ctx, []string{name}, away)
+}
+
+// handover is the word of the first controller that hears the node. One that does not cannot tell a dead node from one that is at work
+// out of its reach, so its word stands only once all the others have said the same. A controller's own handover allows for that.
+func (c *Client) handover(ctx context.Context, name string, away []string) (Handover, error) {
+	var missing *Handover
+	var unsure []error            // why the node may be at work
+	unasked := map[string]error{} // by console
 	var h Handover
 	err := c.any(func(console string) error {
 		h = Handover{}
 		if err := c.callWithin(ctx, patientTime, console, http.MethodGet, "/api/v1/nodes/"+url.PathEscape(name)+"/handover", nil, &h); err != nil {
+			unasked[console] = err
 			return err
-		} else if h.Status.HallUnknown != "" {
-			return errors.New(h.Status.HallUnknown)
+		}
+		switch s := h.Status; {
+		case s.HallUnknown != "":
+			if !s.misses(name) {
+				unsure = append(unsure, fmt.Errorf("only %s hears %s, and cannot answer: %s", s.Via, name, s.HallUnknown))
+			}
+			return errors.New(s.HallUnknown)
+		case s.misses(name):
+			missing = cmp.Or(missing, new(h))
+			return errors.New("it does not hear " + name)
 		}
 		return nil
 	})
+	if err == nil || missing == nil {
+		return h, err
+	}
+	for _, other := range missing.Status.Controllers {
+		if err := unasked[other.Console]; err != nil && other.Healthy && !slices.Contains(away, other.Name) {
+			unsure = append(unsure, fmt.Errorf("%s may hear %s, and could not be asked: %w", other.Name, name, err))
+		}
+	}
+	return *missing, errors.Join(unsure...)
+}
+
+// misses tells whether the node is an origin, an edge or a link that Via does not hear.
+func (s Status) misses(name string) bool {
+	return slices.ContainsFunc(s.Origins, func(o Origin) bool { return o.Name == name && !o.Answers() }) ||
+		slices.ContainsFunc(s.services(), func(service Service) bool { return service.Name == name && service.State == Down })
+}
+
+// canStopAmong is about one of some nodes that stop together.
+func (c *Client) canStopAmong(ctx context.Context, name string, stopping, lost []string) error {
+	h, err := c.handover(ctx, name, lost)
 	if err != nil {
 		return err
 	}
+	away := slices.DeleteFunc(slices.Concat(lost, stopping), func(other string) bool { return other == name })
 	if err := h.Status.canStop(c.node.Venue(), name, away); err != nil {
 		return err
 	}
+	err = h.Status.witnessesRemain(c.node.Venue(), stopping, lost)
 	for _, doubt := range h.Doubts {
 		if !slices.ContainsFunc(doubt.Nodes, func(node string) bool { return slices.Contains(away, node) }) {
 			err = errors.Join(err, errors.New(doubt.Why))
@@ -71,7 +111,7 @@ func (c *Client) CanStopAll(ctx context.Context, names, away []string) error {
 	refusals := make([]error, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
-		asking.Go(func() { refusals[i] = c.CanStop(ctx, name, slices.Concat(away, names[:i], names[i+1:])) })
+		asking.Go(func() { refusals[i] = c.canStopAmong(ctx, name, names, away) })
 	}
 	asking.Wait()
 	return errors.Join(slices.CompactFunc(refusals, func(a, b error) bool { return fmt.Sprint(a) == fmt.Sprint(b) })...)
@@ -139,7 +179,7 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 		return fmt.Errorf("the venue has no edge, controller, origin or link %q", name)
 	case isController && controllers <= len(s.Controllers)/2:
 		refuse("without %s, %d of %d controllers would be left, which is no majority; and if %[1]s's machine restarted, "+
-			"plans would not resume until every controller is back or an operator runs `kestrel resume`", name, controllers, len(s.Controllers))
+			"plans might not resume until every controller is back or an operator runs `kestrel resume`", name, controllers, len(s.Controllers))
 	case isOrigin && origins == 0:
 		refuse("%s is the last origin", name)
 	case isEdge && isLink && links == 0:

@@ -91,3 +91,34 @@ func TestCanStopOnEdges(t *testing.T) {
 		}
 	}
 }
+
+func TestCanStopLeavesEnoughWitnesses(t *testing.T) {
+	v, _ := inService(3)
+	for i := range v.Controllers {
+		v.Controllers[i].Address = fmt.Sprintf("server%d:7100", i)
+	}
+	v.Feeds = []venue.Feed{{Name: "main", Host: "truck"}, {Name: "side", Host: "roof"}}
+	for _, c := range []struct {
+		down, stop, away string
+		refused          bool
+	}{
+		{stop: "e0 c0 o0"},
+		{down: "encoder", stop: "e0 c0 o0", refused: true},
+		{down: "encoder", stop: "e0 o0"},
+		{down: "encoder", stop: "c0", away: "encoder"},
+		{down: "encoder", stop: "c0", away: "camera@main"},
+		{down: "encoder", stop: "c0", away: "camera@side", refused: true},
+		{down: "encoder c0", stop: "c0"},
+		{stop: "c0 c1", refused: true},
+	} {
+		var s Status
+		for _, w := range v.Witnesses() {
+			if s.Witnesses = append(s.Witnesses, Witness{Name: w.Node}); strings.Contains(c.down, w.Node) {
+				s.Witnesses[len(s.Witnesses)-1].Fault = "no answer"
+			}
+		}
+		if err := s.witnessesRemain(v, strings.Fields(c.stop), strings.Fields(c.away)); (err != nil) != c.refused {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

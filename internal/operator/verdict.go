@@ -51,6 +51,9 @@ func (s Status) Judge() Verdict {
 			v.add(Warn, "%s may have lost drains", c.Name)
 		}
 	}
+	for _, w := range s.ailingWitnesses() {
+		v.add(Warn, "witness %s unwell", w.Name)
+	}
 	if len(s.Certificates) > 0 {
 		v.add(Warn, "certificates are outside their dates")
 	}

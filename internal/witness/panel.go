@@ -78,6 +78,12 @@ func (p *Panel) Failures() map[string]error {
 	return failures
 }
 
+// Poll calls every witness and waits for all, so that Failures is no older than the call.
+func (p *Panel) Poll(ctx context.Context) {
+	for range p.askAll(ctx, p.current(), nil) {
+	}
+}
+
 // Close ends the connections that are idle.
 func (p *Panel) Close() {
 	for _, r := range p.current() {

@@ -285,4 +285,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T4-5](T4-5-planned-moves-cost-rungs.md) | A move with no fault cost seated fans their rung, or their place | Mended |
 | [T4-8](T4-8-link-kept-its-old-governor.md) | A link that changed worker was granted nothing | Mended |
 | [T6-6](T6-6-older-release-could-not-read-the-plan.md) | After a rollback, the stored plan could not be read | Mended |
+| [T9-6](T9-6-can-stop-and-unheard-nodes.md) | `can-stop` said yes about a node that one controller did not hear | Mended |
+| [T9-7](T9-7-status-of-a-half-cut-controller.md) | A controller that missed one edge called its fans cut off | Mended |
+| [T9-5](T9-5-can-stop-and-witnesses.md) | `can-stop` and the status ignored the witnesses | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |

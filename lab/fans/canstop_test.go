@@ -1,6 +1,7 @@
 package fans
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,4 +95,46 @@ func TestBugCanStopWantsTheOthersToHearWhatTheNodeHears(t *testing.T) {
 		h.wantRefusal("c1", "c2 is out of service")
 		h.start("c2")
 	}
+}
+
+// c0 is the first that the commands ask.
+func TestBugAControllerThatDoesNotHearANodeDoesNotSpeakForIt(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 3})
+	h.film("main")
+	h.until(3)
+	if h.leader() == "c0" {
+		h.end(syscall.SIGTERM, "c0")
+		h.start("c0")
+		h.AwaitReady("c0")
+	}
+	h.phone("L1").tap("main")
+	h.wait(2)
+	h.mustRun("drain", "L1")
+	h.cut([]string{"L1"}, []string{"c0"})
+	h.wait(5)
+	h.wantRefusal("L1", "L1 is not safe to stop")
+	if said, _ := h.command(node.OperatorFolder, "status"); strings.Contains(said, "cut off") || !strings.Contains(said, "draining: L1") {
+		t.Errorf("the fan on L1 plays, and the status is:\n%s", said)
+	}
+	h.kill("L1")
+	h.awaitLeave("L1")
+}
+
+func TestBugCanStopAsksAControllerThatHearsTheOrigin(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(6)
+	h.kill("o0")
+	rig.Must(t, h.cutReplay("main", "goal", 4))
+	astray := *h.venue
+	astray.Origins = slices.Clone(astray.Origins)
+	astray.Origins[1].Address = freeport.Address(t)
+	rig.Must(t, astray.Save(h.path("c0", node.VenueFile)))
+	h.signal(syscall.SIGHUP, "c0")
+	h.cut([]string{"o0"}, []string{"o1"})
+	h.cut([]string{"o1"}, []string{"o0"})
+	h.start("o0")
+	h.Await("/healthz", "o0")
+	h.wait(3)
+	h.wantRefusal("o1", "o1 has the only copy of 1")
 }

@@ -21,7 +21,7 @@ func (c *console) status(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if time.Since(found.at) > plan.Slot { // the process has stood still since that survey was made
 		found = c.survey(r.Context())
 	}
-	return found.withDrains(drains, err == nil), nil
+	return found.withDrains(drains, err), nil
 }
 
 func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {

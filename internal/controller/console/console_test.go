@@ -100,6 +100,22 @@ func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
 	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "o0", away) })
 }
 
+func TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers(t *testing.T) {
+	s := serveStadium(t, 0, 6, 20)
+	s.stadium.snapshot.Witnesses = map[string]error{"c0": nil, "o0": nil, "o1": nil, "encoder": errors.New("connection refused")}
+	client, away := s.operator(t), []string{"c2", "L1"}
+	status, err := client.Status(t.Context())
+	rig.Must(t, err)
+	var printed strings.Builder
+	if rig.Must(t, status.Print(&printed, false)); !strings.Contains(printed.String(), "! witness encoder unwell") {
+		t.Errorf("the status is:\n%s", &printed)
+	}
+	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "o0", append(away, "encoder")) })
+	if err := client.CanStop(t.Context(), "o0", away); err == nil || !strings.Contains(err.Error(), "2 of the 4 witnesses would be left") {
+		t.Errorf("got %v, want that too few witnesses remain", err)
+	}
+}
+
 func TestThePageInABrowser(t *testing.T) {
 	s := serveStadium(t, 12, 2500, 100_000)
 	s.stadium.snapshot.Edges[9].Lapsed = true

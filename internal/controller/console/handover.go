@@ -26,7 +26,8 @@ import (
 //	An edge       phones
 //	A link        phones, at the other links of its fans, which must also have room for those
 //
-// What has not been shown is a doubt. Silence, a cached answer or a misspelt name can therefore only ever say no.
+// What has not been shown is a doubt. Silence, a cached answer or a misspelt name can therefore only ever say no. The exception is
+// a node that this controller does not hear at all, about which operator.Client.CanStop asks the others.
 
 func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) {
 	ctx, v, name := r.Context(), c.node.Venue(), r.PathValue("name")
@@ -49,7 +50,7 @@ func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) 
 	asking.Wait()
 	origins, lists := c.askOrigins(ctx, v.Origins)
 	drains, err := c.controller.Drains(ctx)
-	h := operator.Handover{Status: c.surveyOf(time.Now(), s, origins, lists).withDrains(drains, err == nil), Doubts: []operator.Doubt{}}
+	h := operator.Handover{Status: c.surveyOf(time.Now(), s, origins, lists).withDrains(drains, err), Doubts: []operator.Doubt{}}
 
 	link := slices.IndexFunc(s.Links, func(l controller.Link) bool { return l.Name == name })
 	edge := slices.IndexFunc(s.Edges, func(e controller.Edge) bool { return e.Name == name })

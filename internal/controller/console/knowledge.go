@@ -1,6 +1,7 @@
 package console
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
@@ -43,7 +44,7 @@ func (s snapshot) hallUnknown() string {
 	}
 	switch {
 	case !s.Deaf:
-		return ""
+		return s.partUnknown(answer > len(s.Replicas)/2)
 	case s.Returning:
 		return "this controller has only just started or woken"
 	case hear > 0:
@@ -54,4 +55,27 @@ func (s snapshot) hallUnknown() string {
 		return "this controller hears no link and no majority, so it may be the one that is cut off"
 	}
 	return "" // a majority agrees that every link is down
+}
+
+// partUnknown is hallUnknown for a controller that hears some edges. It defers only to one that hears all those and more, so that
+// some controller always answers.
+func (s snapshot) partUnknown(reachesMajority bool) string {
+	var heard, unheard []string
+	for _, e := range s.Edges {
+		if e.Alive {
+			heard = append(heard, e.Name)
+		} else {
+			unheard = append(unheard, e.Name)
+		}
+	}
+	for _, r := range s.Replicas {
+		missed := slices.IndexFunc(unheard, func(edge string) bool { return slices.Contains(r.Missed, edge) })
+		if missed >= 0 && !r.Deaf && !slices.ContainsFunc(heard, func(edge string) bool { return !slices.Contains(r.Hears, edge) }) {
+			return fmt.Sprintf("this controller does not hear %s, though %s does", unheard[missed], r.Name)
+		}
+	}
+	if len(unheard) > 0 && !reachesMajority && s.Planned {
+		return fmt.Sprintf("this controller hears neither %s nor the leader, so it may be the one that is cut off", unheard[0])
+	}
+	return ""
 }

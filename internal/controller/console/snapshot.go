@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ func (s snapshot) status() operator.Status {
 			Epoch: s.Epoch, Number: max(s.Plan.ID.Slot, s.Slot.Plan.Slot),
 			SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
 		},
-		Viewers: s.viewers(), Edges: s.edges(), Links: s.links(), Controllers: s.replicas(),
+		Viewers: s.viewers(), Edges: s.edges(), Links: s.links(), Controllers: s.replicas(), Witnesses: s.witnesses(),
 	}
 }
 
@@ -62,6 +63,17 @@ func (s snapshot) replicas() (all []operator.Replica) {
 			replica.State += "; plans and drains may have been lost: " + r.Loss
 		}
 		all = append(all, replica)
+	}
+	return all
+}
+
+func (s snapshot) witnesses() (all []operator.Witness) {
+	for _, name := range slices.Sorted(maps.Keys(s.Witnesses)) {
+		w := operator.Witness{Name: name}
+		if err := s.Witnesses[name]; err != nil {
+			w.Fault = err.Error()
+		}
+		all = append(all, w)
 	}
 	return all
 }

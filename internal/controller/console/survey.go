@@ -64,10 +64,10 @@ func (c *console) surveyOf(at time.Time, s snapshot, origins []operator.Origin, 
 }
 
 // withDrains completes a copy of the status.
-func (s survey) withDrains(drains map[store.Target]bool, confirmed bool) operator.Status {
+func (s survey) withDrains(drains map[store.Target]bool, unconfirmed error) operator.Status {
 	complete := func(service *operator.Service) {
 		drained := drains[s.targets[service.Name]]
-		if confirmed {
+		if unconfirmed == nil {
 			service.SetDrain(drained)
 		}
 		service.SafeToStop = service.SafeToStop && drained // otherwise viewers may be on their way to it
@@ -79,6 +79,9 @@ func (s survey) withDrains(drains map[store.Target]bool, confirmed bool) operato
 	}
 	for i := range status.Links {
 		complete(&status.Links[i].Service)
+	}
+	if unconfirmed != nil {
+		status.DrainsUnknown = unconfirmed.Error()
 	}
 	status.Verdict = status.Judge()
 	return status

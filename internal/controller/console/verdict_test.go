@@ -37,6 +37,11 @@ func (s *snapshot) hearsNoController() {
 	s.Replicas[0], s.Replicas[2] = controller.Replica{Name: "c0"}, controller.Replica{Name: "c2"}
 }
 
+func (s *snapshot) missesL1() {
+	s.Edges, s.Links[1].Alive = []controller.Edge{{Name: "L0", Own: true, Alive: true}, {Name: "L1", Own: true}}, false
+	s.Replicas[0].Hears, s.Replicas[0].Missed = []string{"L0", "L1"}, []string{"L1"}
+}
+
 func (s *snapshot) drainAll() {
 	for i := range s.Links {
 		s.Links[i].Status.Draining, s.Plan.Grants[i] = true, plan.Grant{Viewer: plan.ViewerID(i), Waiting: true}
@@ -74,6 +79,12 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 			"unknown; The leader is not known yet; " + unknown + "hears no link and no majority, so it may be the one that is cut off; c0 unwell; c2 unwell",
 		},
 		{(*snapshot).hearsNoLink, "unknown; c0 leads epoch 3; " + unknown + "does not hear the links, though another does"},
+		{(*snapshot).missesL1, "unknown; c0 leads epoch 3; " + unknown + "does not hear L1, though c0 does"},
+		{func(s *snapshot) { s.missesL1(); s.Replicas[0].Hears = []string{"L1"} }, "warn; c0 leads epoch 3; down: L1"},
+		{
+			func(s *snapshot) { s.missesL1(); s.hearsNoController() },
+			"unknown; The leader is not known yet; " + unknown + "hears neither L1 nor the leader, so it may be the one that is cut off; c0 unwell; c2 unwell",
+		},
 		{(*snapshot).hearsNoController, "unknown; The leader is not known yet; c0 unwell; c2 unwell"},
 		{
 			func(s *snapshot) { s.hearsNoController(); s.Planned = false },

@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// ailingWitnesses leaves out those whose whole node is already shown to be out of service.
+func (s Status) ailingWitnesses() []Witness {
+	return slices.DeleteFunc(slices.Clone(s.Witnesses), func(w Witness) bool {
+		return w.Fault == "" || s.misses(w.Name) || slices.ContainsFunc(s.Controllers, func(c Replica) bool { return c.Name == w.Name && !c.Healthy })
+	})
+}
+
+// witnessesRemain refuses a stop that takes a witness and leaves too few. An operator who names every other missing one as away knows that.
+func (s Status) witnessesRemain(v *venue.Venue, stopping, away []string) error {
+	var taken, accepted int
+	var missing []string
+	for _, w := range s.Witnesses {
+		switch {
+		case slices.Contains(stopping, w.Name) && w.Fault == "":
+			taken++
+		case slices.Contains(stopping, w.Name), slices.ContainsFunc(away, func(node string) bool { return witnessOf(v, node) == w.Name }):
+			accepted++
+		case w.Fault != "":
+			missing = append(missing, w.Name)
+		}
+	}
+	left := len(s.Witnesses) - taken - accepted - len(missing)
+	if _, quorum := register.Quorums(len(s.Witnesses)); taken == 0 || left >= quorum || taken == 1 && missing == nil {
+		return nil
+	}
+	err := fmt.Errorf("without %s, %d of the %d witnesses would be left: too few to store a drain or a revocation, or to vouch for the controllers after a power cut",
+		strings.Join(stopping, " and "), left, len(s.Witnesses))
+	if missing != nil {
+		err = fmt.Errorf("%w. Bring back the witness %s, or accept that with --without=%s", err, strings.Join(missing, " and "), strings.Join(missing, ","))
+	}
+	return err
+}
+
+// witnessOf is the name by which a node would be a witness. The cameras of one machine are one.
+func witnessOf(v *venue.Venue, node string) string {
+	for _, w := range v.Witnesses() {
+		host, _, _ := net.SplitHostPort(w.Address)
+		if w.Node == venue.EncoderName && slices.ContainsFunc(v.Feeds, func(f venue.Feed) bool { return venue.EncoderOf(f.Name) == node && f.Host == host }) {
+			return w.Node
+		}
+	}
+	return node
+}
