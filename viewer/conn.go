@@ -28,7 +28,10 @@ type route struct {
 	Path
 	conns map[EdgeID]*conn
 	askAt time.Duration // the earliest that it may next ask for the edges
-	err   error         // why the last connection ended, until the next brings a frame
+	// unanswered counts each edge's dials since it last welcomed the viewer, and senderAt is when the link's sender last had none.
+	unanswered map[EdgeID]int
+	senderAt   time.Duration
+	err        error // why the last connection ended, until the next brings a frame
 }
 
 // conn is one connection, from its dial on. The phone decides when it begins and ends. The Viewer's lock guards ws and caughtUp.
@@ -51,7 +54,7 @@ func (v *Viewer) dial(r *route, name phone.Route) {
 	r.hangUp(name.Edge, net.ErrClosed)
 	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), pathKey{}, r.Path))
 	c := &conn{viewer: v, path: r.Path, name: name, route: r, cancel: cancel}
-	c.path.Address = cmp.Or(r.Address, v.edgeAddress(name.Edge))
+	c.path.Address = cmp.Or(r.Address, v.nextAddress(r, name.Edge))
 	r.conns[name.Edge] = c
 	go func() {
 		err := c.serve(ctx)
@@ -228,6 +231,8 @@ func (c *conn) receive(now time.Duration) error {
 			switch m := m.(type) {
 			case *proto.Piece:
 				videoBytes = len(m.Video)
+			case *proto.Welcome:
+				c.welcomed()
 			case *proto.Status:
 				c.hearPlacement(now, m.Placement)
 			}

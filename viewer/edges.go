@@ -14,10 +14,32 @@ import (
 )
 
 // A viewer asks a server for the venue's edges when it finds that it needs them: a path's Address turns out to be an edge's, or the
-// plan names an edge that has been added. It believes only the addresses that the venue has signed.
+// plan names an edge that has been added or that it cannot reach. It believes only the addresses that the venue has signed. An old one is signed too,
+// so a second address does not replace the first: they take turns until one answers.
 
 // askEvery is the least time between two such questions on one path, and how long each may take.
 const askEvery = plan.SegmentTime
+
+// unreachedFor is how long a viewer must be away from its link's sender before it doubts the address. The links of an edge that has failed move sooner,
+// so that a failure does not have every phone ask.
+const unreachedFor = 3 * plan.GrantLife
+
+// nextAddress is the one for a dial.
+func (v *Viewer) nextAddress(r *route, id EdgeID) string {
+	all := append([]string{v.edgeAddress(id)}, v.others[id]...)
+	r.unanswered[id]++
+	return all[(r.unanswered[id]-1)%len(all)]
+}
+
+// welcomed puts the address that has answered first.
+func (c *conn) welcomed() {
+	v, id := c.viewer, c.name.Edge
+	delete(c.route.unanswered, id)
+	if i := slices.Index(v.others[id], c.path.Address); i >= 0 {
+		e := &v.edges[slices.IndexFunc(v.edges, func(e Edge) bool { return e.ID == id })]
+		e.Address, v.others[id][i] = v.others[id][i], e.Address
+	}
+}
 
 // Edges are those that the viewer was given, and those that it has learned of.
 func (v *Viewer) Edges() []Edge {
@@ -35,7 +57,12 @@ func (v *Viewer) edgeAddress(id EdgeID) string {
 }
 
 func (c *conn) hearPlacement(now time.Duration, at *proto.Placement) {
-	if v := c.viewer; at != nil && (c.route.Address != "" || v.edgeAddress(at.Edge) == "" || v.edgeAddress(at.Backup) == "") {
+	v, r := c.viewer, c.route
+	if at == nil || r.unanswered[at.Edge] == 0 {
+		r.senderAt = now
+	}
+	if at != nil && (r.Address != "" || v.edgeAddress(at.Edge) == "" || v.edgeAddress(at.Backup) == "" || now > r.senderAt+unreachedFor) {
+		r.senderAt = now
 		c.askForEdges(now)
 	}
 }
@@ -66,8 +93,12 @@ func (c *conn) fetchVenue(given Path) (discovery.Venue, error) {
 // learn takes in the answer of a server, which was reached at a path's own address unless that is empty.
 func (v *Viewer) learn(now time.Duration, address string, venue discovery.Venue) {
 	for _, e := range venue.Edges[:min(len(venue.Edges), mostEdges)] {
-		if v.edgeAddress(e.ID) == "" && e.SignedBy(v.config.ManifestKeys) {
+		switch known := v.edgeAddress(e.ID); {
+		case e.URL == known || slices.Contains(v.others[e.ID], e.URL) || !e.SignedBy(v.config.ManifestKeys):
+		case known == "":
 			v.edges = append(v.edges, Edge{ID: e.ID, Address: e.URL})
+		default:
+			v.others[e.ID] = append(v.others[e.ID], e.URL)
 		}
 	}
 	var ids []EdgeID

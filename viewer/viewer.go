@@ -112,6 +112,8 @@ type Viewer struct {
 	phone *phone.Phone
 	paths []Path // as they were given
 	edges []Edge
+	// others has further addresses that the venue has signed for an edge.
+	others map[EdgeID][]string
 	// leadsToEdge has the paths' addresses at which the venue has been asked for.
 	leadsToEdge map[string]bool
 	routes      []*route
@@ -150,6 +152,7 @@ func Open(config Config) (*Viewer, error) {
 	clock := newClock()
 	v := &Viewer{
 		config: config, sessions: tls.NewLRUClientSessionCache(0), clock: clock, edges: slices.Clone(config.Edges), leadsToEdge: map[string]bool{},
+		others: map[EdgeID][]string{},
 		phone: phone.New(phone.Config{
 			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: clock.zero.UnixMilli(),
 			Entropy: cryptorand.Text(), Edges: edges,
@@ -237,7 +240,7 @@ func (v *Viewer) move(now time.Duration) {
 			kept = append(kept, reach[len(reach)-1])
 		}
 		if r == nil {
-			r = &route{conns: map[EdgeID]*conn{}}
+			r = &route{conns: map[EdgeID]*conn{}, unanswered: map[EdgeID]int{}, senderAt: now}
 		} else if r.Path != p { // the link has another address
 			for _, c := range r.conns {
 				v.phone.Lost(now, c.name, false)

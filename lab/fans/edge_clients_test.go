@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -245,4 +246,25 @@ func TestBugFfmpegGetsAReplayAtItsGrantedRung(t *testing.T) {
 	if h.note("it took %.2f s, and the sizes were %v", h.now()-from, slices.Compact(slices.Clone(sizes))); len(sizes) < 240 || lowest < 0 || lowest > 120 {
 		t.Errorf("of %d pictures, the first above the lowest rung is number %d", len(sizes), lowest)
 	}
+}
+
+// The apps were given the address that the first edge had before its machine was replaced. Later ones reach it, so it keeps its links.
+func TestBugAppsLearnAnEdgesNewAddress(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 2, links: 2, linkKbps: 20_000})
+	h.film("main")
+	h.until(3)
+	h.seat(12, "main")
+	h.detours = map[string]string{"e0": freeport.Address(t)}
+	stale := []*fansPhone{h.phone("L0"), h.phone("L1")}
+	for _, p := range stale {
+		p.tap("main")
+	}
+	h.wait(18)
+	h.wantSenders("e0", "e1")
+	for _, p := range stale {
+		if parts := p.history()[0].parts; len(parts) == 0 || parts[len(parts)-1].Ref.Rung == 0 {
+			t.Errorf("%s on %v has no more than the lowest rung", p.name, p.links)
+		}
+	}
+	h.verdict()
 }
