@@ -149,7 +149,7 @@ func (a *actor) start() error {
 		return fmt.Errorf("start %s: %w", a.name, err)
 	}
 	// Real servers do not queue for a core behind the fans' phones. If that leaves the phones too little, the drill says so.
-	if nice, isServer := map[string]int{string(trust.Controller): -15, string(trust.Link): -10}[a.role]; isServer {
+	if nice, isServer := map[string]int{string(trust.Controller): -15, string(trust.Link): -5}[a.role]; isServer {
 		a.process.Favour(nice)
 	}
 	a.counted = 0

@@ -19,8 +19,7 @@ type View interface {
 //
 // Each write to a phone asks the store about eight questions, and most phones' are the same. If each took the cache's lock, a worker that
 // lost its core while holding it would stop them all, and one that met it held would queue behind every handshake. So a worker takes it once
-// a tick, and gets fresh answers to all that it has lately asked. No answer is older than the last Advance, so a part that an answer lacks is
-// in a later Advance's list.
+// a tick, and gets fresh answers to all that it has lately asked. A part that an answer lacks is in a later Advance's list.
 type view struct {
 	*Cache
 	worker int
@@ -30,8 +29,11 @@ type view struct {
 	known                memo[media.ID, bool]
 	weights              memo[media.Ref, float64] // at rung 0
 	parts                memo[media.Ref, held]
-	now                  time.Duration
+	now, renewAt         time.Duration
 }
+
+// renewEvery is for the answers about segments, which are many. One that has grown is renewed at once, so only a drop is heard of so late.
+const renewEvery = media.PartTime / 4
 
 type held struct {
 	parts   []*media.Part
@@ -58,8 +60,16 @@ func (v *view) Advance(now time.Duration) []media.Ref {
 	v.statements.renew(now)
 	v.dissents.renew(now)
 	v.known.renew(now)
-	v.weights.renew(now)
-	v.parts.renew(now)
+	if now >= v.renewAt {
+		v.renewAt = now + renewEvery
+		v.weights.renew(now)
+		v.parts.renew(now)
+	}
+	for _, ref := range grown {
+		if n := v.parts.notes[ref]; n != nil {
+			n.answer = v.parts.ask(ref)
+		}
+	}
 	return grown
 }
 
