@@ -382,7 +382,7 @@ func TestBugWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins(t *testing.
 func TestPhonesWithAnotherPathSpreadTheirDialsWhenAnEdgeDies(t *testing.T) {
 	t.Parallel()
 	const phones, step = 40, 250 * ms
-	var taken [10]int
+	var taken [14]int
 	refused := 0
 	for seed := range uint32(phones) {
 		v := newVenue(t, 2, live(1, 0, 0))
@@ -407,7 +407,7 @@ func TestPhonesWithAnotherPathSpreadTheirDialsWhenAnEdgeDies(t *testing.T) {
 			t.Errorf("seed %d: at the backup: %v; %s", seed, v.links[1].conn != nil, v.story())
 		}
 	}
-	if slices.Max(taken[:]) > phones/3 || refused > 3*phones {
+	if slices.Max(taken[:]) > phones/3 || refused > 4*phones {
 		t.Errorf("%d phones dialled the dead edge %d times, and the others so often in each %v: %v", phones, refused, step, taken)
 	}
 }

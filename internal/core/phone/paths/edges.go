@@ -262,8 +262,8 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	astray := a.placement != nil && a.placement.Edge != a.edge && slices.Contains(ps.Config.Edges, a.placement.Edge) &&
 		(a.placement.Edge != a.shunned || c.Reached(a.shunnedUntil))
 	switch {
-	case failing && ps.covers(c.Now, a): // by when the plan can have given the link's grants to another edge
-		return a.within(2 * unhurried), true
+	case failing && ps.covers(c.Now, a): // the link has no grants until 2 to 3.5 s after its edge has failed
+		return a.within(3 * unhurried), true
 	case (failing || astray) && ps.Best == Good:
 		return a.spread(redialPause), true
 	case failing || astray || !c.Reached(a.waryUntil):

@@ -97,7 +97,7 @@ export class Steerer {
       sender !== a.edge &&
       this.paths.config.edges.includes(sender) &&
       (sender !== a.shunned || c.reached(a.shunnedUntil));
-    if (failing && covers(c.now, paths, a)) return a.dialer.spread(2 * UNHURRIED) - UNHURRIED;
+    if (failing && covers(c.now, paths, a)) return a.dialer.spread(3 * UNHURRIED) - (3 * UNHURRIED) / 2;
     if ((failing || astray) && paths.best === Grade.Good) return a.dialer.spread(REDIAL_PAUSE);
     if (failing || astray || !c.reached(a.waryUntil)) return 0;
     if (a.placement?.moving && sender === a.edge && paths.config.edges.includes(a.placement.backup))
