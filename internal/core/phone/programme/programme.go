@@ -17,6 +17,7 @@ import (
 // Programme is one phone's. It keeps no nonce, since each follows from the entropy and a stamp.
 type Programme struct {
 	takes   // of the present viewing
+	latest  latest
 	entropy string
 	checker media.Checker
 	paths   *paths.Set
@@ -38,7 +39,7 @@ func New(entropy string, checker media.Checker, ps *paths.Set) *Programme {
 }
 
 // Tap begins a viewing of a feed, by its short or its full name.
-func (p *Programme) Tap(name string) { p.takes = newTakes(name, p.proof) }
+func (p *Programme) Tap(name string) { p.takes = newTakes(name) }
 
 // ReadStatements takes in those that a path has brought. It is false if that is too soon after the last.
 func (p *Programme) ReadStatements(c *clock.Clock, from *paths.Path) bool {
@@ -55,6 +56,7 @@ func (p *Programme) ReadStatements(c *clock.Clock, from *paths.Path) bool {
 			from.Blame(c.Now)
 			break
 		}
+		p.latest.hear(c.Now, s, signed)
 		p.hear(s)
 		p.choose(c.Now, p.paths)
 	}
@@ -71,7 +73,7 @@ func (p *Programme) Review(now time.Duration) {
 
 // Doubts tells whether the viewing is to play nothing of its take for now.
 func (p *Programme) Doubts(c *clock.Clock, w Viewing) bool {
-	return p.withholds(c, w)
+	return p.withholds(c, w) || p.seemsOld(c.Now, w)
 }
 
 // Surest is the word on a camera's timing that dates it latest, of those that fit what is signed.

@@ -2,6 +2,7 @@ package programme
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -19,17 +20,22 @@ type takes struct {
 	Dissents map[media.Take]*media.Statement
 	// expiries has the first of each take, which is only a reason to ask the origins. Its time says nothing, since they may have lost theirs.
 	expiries map[media.Take]*media.Statement
-	proof    proof
+	// attested has the origins' answers to challenges, and unasked the best statements that have come since the last one (challenge.go).
+	attested map[media.Take]attested
+	unasked  []*media.Statement
+	// playing is the take that is on the screen and in no dispute, or 0.
+	playing media.Take
 	// Current is the take that the name stands for, or 0.
 	Current media.Take
-	// TrustedUntil is until when the viewing plays on in a dispute.
-	TrustedUntil time.Duration
+	// TrustedUntil is until when the viewing plays on in a dispute, and challengeAt the earliest that it next asks the origins.
+	TrustedUntil, challengeAt time.Duration
+	challenge                 *proto.Challenge // its last, or nil
 }
 
-func newTakes(name string, proof proof) takes {
+func newTakes(name string) takes {
 	return takes{
 		Name: media.ParseID(name), Stated: map[media.Take]*media.Statement{}, Dissents: map[media.Take]*media.Statement{},
-		expiries: map[media.Take]*media.Statement{}, proof: proof,
+		expiries: map[media.Take]*media.Statement{}, attested: map[media.Take]attested{},
 	}
 }
 
@@ -67,6 +73,7 @@ func (ts *takes) add(s *media.Statement) {
 		s.Order, s.AsOf = max(s.Order, known.Order), max(s.AsOf, known.AsOf) // so that no older take follows one that is removed
 	}
 	ts.Stated[s.Take] = s
+	ts.unasked = append(slices.DeleteFunc(ts.unasked, func(other *media.Statement) bool { return other.Take == s.Take }), s)
 }
 
 // choose gives the name to a take. One that is disputed gets it only for want of any other, and is then fetched but not played.
