@@ -22,6 +22,8 @@ const (
 	aimInHand, aimWithin = 0.6, 3 * plan.SegmentTime / 2
 	// A path is lagging, and then dry, once it lacks so much.
 	laggingLack, dryLack = 0.5, 0.85
+	// One that is astray begins again at the lowest rung once it lacks so much.
+	astrayLack = 0.65
 )
 
 // step is a viewer's giving up a rung that costs it some time.
@@ -84,6 +86,8 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.Ceiling {
 	l, rung := p.link, g.Rung
 	switch {
+	case p.astray(now) && p.next.part != nil && l.lacking(p.next.due-now) > astrayLack:
+		return 0
 	case rung > l.Ladder.Top() || limit.under+limit.floorsUnder == 0 && now >= p.laggingUntil:
 		return limit.ceiling
 	case now < p.dryUntil:
@@ -98,9 +102,15 @@ func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.
 	return proto.CeilingAt(rung)
 }
 
+// astray tells whether the path has lately been silent for as long as a roam takes. Its phone may now be on another radio, at a lower rate, and the news is seconds late.
+func (p *Path) astray(now time.Duration) bool { return now < p.astrayUntil }
+
 // reviewTurns notes a path that is falling behind although its socket is kept full. A radio gives it only an equal turn, whatever its
 // deadline and its grant. One that has less than two turns on its way is held up by TCP, and one that has just tapped had nothing in hand.
 func (p *Path) reviewTurns(now time.Duration) {
+	if p.link.radio != nil && p.meter.Quiet() > proto.MostQuiet {
+		p.astrayUntil, p.meter.LeastFeed = now+plan.SegmentTime, 0
+	}
 	if p.next.part == nil || p.flow.Held() <= 2*capacity.Turn || p.meter.Room() > 0 || now <= p.wishes.tappedAt+plan.SegmentTime {
 		return
 	}

@@ -113,6 +113,17 @@ func (l *Link) goesOn(now time.Duration, p *Path, pieces int) bool {
 	return p.airtime(l.work.Sends[p.frame-1].Bytes) < wholeWrite && p.next.part.Bytes*p.next.slices.Len()/media.SlicesPerPart <= p.meter.Left()
 }
 
+// promote has a path on a radio get its piece next if it must soon be written to anyway, and nobody is short of time. A status alone would take a turn too.
+func (p *Path) promote(now time.Duration) {
+	l, next := p.link, p.next
+	if l.radio != nil && next.part != nil && l.queue[0].next.due > now+gatherLead && p.quiet(now+reviewEvery) {
+		next.due = l.queue[0].next.due
+		l.queue.remove(p)
+		p.next = next
+		l.queue.add(p)
+	}
+}
+
 // unplaced tells whether the viewer is sent no video. At a thrifty link, an idle wire is no idle capacity.
 func (p *Path) unplaced() bool { return p.viewer.account.share == 0 && p.link.Governor.Thrifty() }
 

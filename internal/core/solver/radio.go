@@ -83,12 +83,13 @@ func (r *radio) share() {
 	}
 }
 
-// giveFloors raises everybody to one rung under the highest that may be fair in some room, at once.
+// giveFloors raises everybody to one rung under the highest that may be fair in some room, at once. It pays no heed to what
+// their paths were measured to carry, which dips with every loss.
 func (r *radio) giveFloors(room load) {
 	room.air = plan.Air(float64(room.air) * roughness)
 	fair := plan.Air(float64(r.level(room)) * roughness)
 	for _, v := range r.stations {
-		for v.floor < v.top && v.floor+2 <= v.screen && v.at(v.floor+2).air <= fair {
+		for !r.lowestOnly && v.floor+2 <= v.screen && v.at(v.floor+2).air <= fair {
 			v.floor++
 		}
 		for v.rung < v.floor && r.give(v) {

@@ -128,3 +128,24 @@ func TestEmptyRadiosGiveAnUnlocatedViewerNoMore(t *testing.T) {
 		t.Errorf("it gets %+v, beside %+v", grants[0], grants[1])
 	}
 }
+
+// Other traffic has been heavy for some seconds, one phone's grant has run out, and another's path has just lost packets.
+func TestBugNoFloorOnARadioIsUnderWhatItsUsualTimePromises(t *testing.T) {
+	reports, radio := onRadio(20_000, 60_000, 60_000, 100_000, 100_000, 200_000, 200_000, 200_000), aRadio(0, 400_000)
+	radio.Radio.Usual = 600_000
+	fair, s := equalTime(reports, 0.6), New(radioLadder)
+	var p plan.Plan
+	for slot := range uint64(20) {
+		p = s.Next(plan.ID{Epoch: 1, Slot: slot + 1}, reports, []plan.Status{radio}, p)
+		var air plan.Air
+		for i, g := range p.Grants {
+			if air += plan.AirOf(g.On(0), reports[i].Paths[0].SoloKbps); g.Floor() < fair[i]-1 || air > radio.Radio.Usual {
+				t.Fatalf("in slot %d the floor of %+v is %d, and rung %d is fair", slot, g, g.Floor(), fair[i])
+			}
+			reports[i].Phase, reports[i].Held = plan.Playing, g.Rung
+		}
+		if slot > 10 {
+			reports[5].Held, reports[6].Paths[0].MeasuredKbps = 0, 1500
+		}
+	}
+}
