@@ -59,3 +59,23 @@ So they still wait if one server made plans for long while both another and the 
 waits, since there an old disk could hide a confirmed drain.
 
 **The absent controller is fenced.** The others resume in a far later Raft term. If it was only paused or cut off, and so has committed nothing for 7 s, it stops its replica at the first message of such a term, and copies their log before it takes part.
+
+## The question for separate machines
+
+**Do the edges hand over, and does the venue return, after real losses of power over a real network?** On one machine a killed process closes its connections, its peers are refused at once, and only the
+controllers' volumes lose unsynced writes. A machine without power says nothing, and loses such writes on every disk: the edges' saved plans, the origins' replays and the encoder's witness too. This has not been asked yet.
+
+Four machines of two cores will do: three servers, and one that encodes and watches. The drill cannot be used, since it plays edges on one machine only. DIR must be on the disk whose unsynced writes are lost.
+
+    tools/power-cut prepare bin/kestrel DIR SERVER0 SERVER1 SERVER2 ENCODER    # then copy DIR to all four, and sync
+    tools/power-cut start bin/kestrel DIR 0                                    # 1, 2 and encoder likewise
+    tools/power-cut watch bin/kestrel DIR 60                                   # on ENCODER, which needs ffmpeg, curl and jq
+
+| While it watches | It must show |
+|---|---|
+| Cut the power of the sender's server. Start it again after 15 s | Another sender within 2 s, the top rung again within 5, and segments that never stop for over 3 s |
+| Cut all four. Start two servers and the encoder, and watch again. Repeat with each server left off | Segments within 10 s, and a new epoch within 30 |
+| Start the third | `kestrel status --dir DIR/hall/operator` has all three, and no log in DIR says "may have been lost" |
+
+If the power is cut without a reboot, remove `/dev/shm/kestrel-*`, or the controllers still have their proofs. On one machine, with kills, those steps gave another sender after 1 s and the top rung after 3,
+and then segments after 2 s and a new epoch after 17.
