@@ -22,6 +22,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [One choice of rung](one-choice-of-rung.md): one forecast of the buffer in place of four sets of rules, and what each remaining rule buys.
+- [Six wrong forecasts](phone-forecasts.md): lost footage, useless helpers, heavy scenes and failed links, and what lost.
+- [Spares](spares.md): a phone holds more paths than a plan can use, and gives none up to try another.
+- [One proof of what is current](one-proof.md): smaller, but slower for cold phones and dearer on the air. It lost.
+- [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before.
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
 - [Placement](placement.md): which edge sends on a link, judged by what its phones get; overload; roaming.
 - [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.

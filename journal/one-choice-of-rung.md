@@ -36,8 +36,7 @@ Our wrong guess was that the first choice matters most. Every variant of it wait
 
 ## What is left
 
-The phone has 3,700 lines, and the aim was 1,800. Which take is current is still settled by six mechanisms (`programme`). One signed programme with one attestation would
-change origins, edges and the phones' protocol together, and was not built.
+The phone has 3,700 lines, and the aim was 1,800. Which take is current is still settled by six mechanisms (`programme`). One proof in their place [lost](one-proof.md).
 
 ## The rules for a rung
 

@@ -1,6 +1,6 @@
 # N-check-13: a fifth weak path makes a fan wait
 
-**This is open.**
+**Mended.** [Spares are now held, and not swapped](../spares.md), and its test passes unmarked. The rest is from while it was open.
 
 ## How it showed
 

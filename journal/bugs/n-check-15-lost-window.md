@@ -1,6 +1,6 @@
 # N-check-15: a fan in slow motion stalls for over a second when both origins lose their windows
 
-**This is open.**
+**Mended.** [The phone now moves on before it runs dry](../phone-forecasts.md), and its test passes unmarked. The rest is from while it was open.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N-check-9: over a round trip of a second or more, a live fan mostly waits
 
-**This is open.** That simulated fans played nothing at all was a fault of the simulator, and is mended.
+**This is open**, for the rung alone: [the phone now asks earlier](../phone-forecasts.md), and no longer waits at 1.4 s. That simulated fans played nothing at all was a fault of the simulator, and is mended.
 
 ## How it showed
 

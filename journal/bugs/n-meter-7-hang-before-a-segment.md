@@ -1,5 +1,7 @@
 # N-meter-7: a link that hangs just before a segment plays can cost a fan just over a second
 
+**Mended.** [A segment now begins again by what is left of its grant](../phone-forecasts.md), and its test passes unmarked. The rest is from while it was open.
+
 ## How it showed
 
 It is what is left of [N-meter-6](n-meter-6-lost-link-skips.md): 2 waits among 12 fans on 20 networks, of 1.2 s.

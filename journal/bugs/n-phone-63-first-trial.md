@@ -1,6 +1,8 @@
 # N-phone-63: the first trial of a weak spare can stall a fan who needs all its paths
 
-**This is open.** It is what is left of [N-phone-61](n-phone-61-trials-of-a-dead-link.md).
+**Mended.** [Spares are now held, and not swapped](../spares.md), and its test passes unmarked. The rest is from while it was open.
+
+It is what is left of [N-phone-61](n-phone-61-trials-of-a-dead-link.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N-phone-69: a spare that is slow to greet is never taken
 
-**This is open.**
+**Mended.** [Spares are now held, and not swapped](../spares.md), and its test passes unmarked. The rest is from while it was open.
 
 ## How it showed
 

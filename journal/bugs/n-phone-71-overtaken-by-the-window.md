@@ -1,6 +1,6 @@
 # N-phone-71: a rewound fan whom the origins' window overtakes waits, or loses picture
 
-**This is open.**
+**Mended.** [The phone now moves on before it runs dry](../phone-forecasts.md), and its test passes unmarked. The loss of picture at full speed was not played again. The rest is from while it was open.
 
 ## How it showed
 
