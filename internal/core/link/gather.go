@@ -13,7 +13,8 @@ import (
 //
 //   - A link that is short of processor time writes to each path as seldom as the phone allows, and sends all that has gathered for it then.
 //   - A radio gathers parts until they are worth a turn.
-//   - A wire lets a socket take twice as much. Gathering gains little there, since a phone's parts are dealt over several links.
+//
+// On a wire that gains little, since a phone's parts are dealt over several links.
 
 const (
 	// gatherLead is the deadline under which a piece does not wait. It leaves a phone the time for a rescue.
@@ -85,15 +86,6 @@ func (p *Path) gathers(now, due time.Duration) bool {
 		return false
 	}
 	return l.Governor.Thrifty() || l.radio != nil && p.caughtUp && l.lacking(due-now) < gatheredLack && p.airtime(p.atHand(now)) < wholeWrite
-}
-
-// room is how long the path's next piece may be. A tap waits behind it, and a path's rate is measured by it, so it is longer only where
-// that time is still short: on a whole wire, and a path whose socket's room goes by its rate.
-func (p *Path) room(now time.Duration) int {
-	if p.link.radio == nil && p.next.due > now+gatherLead && p.meter.Brisk() {
-		return 2 * p.meter.Left()
-	}
-	return p.meter.Left()
 }
 
 // atHand counts the bytes that the path is owed, and that the store has.
