@@ -87,7 +87,9 @@ type Media struct {
 	HoldBack time.Duration
 	// Begun is how many parts there are of the next segment, which is being filmed.
 	Begun int
-	whole bool
+	// PartsFrom is the number of the first segment whose parts may be listed.
+	PartsFrom int
+	whole     bool
 	// Dates says when a camera's segments were filmed.
 	Dates media.Dates
 	// Others has the addresses of the other variants' playlists, which all end where this one does.
@@ -156,7 +158,7 @@ func (m Media) String() string {
 			b.WriteString("#EXT-X-DISCONTINUITY\n")
 		}
 		m.date(&b, i)
-		if m.HoldBack > 0 && i >= m.Count-partsListed {
+		if m.HoldBack > 0 && i >= max(m.Count-partsListed, m.PartsFrom-m.First) {
 			m.listParts(&b, m.First+i, m.duration(i))
 		}
 		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", m.duration(i).Seconds(), m.Folder, m.First+i, m.Suffix)

@@ -289,3 +289,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T9-7](T9-7-status-of-a-half-cut-controller.md) | A controller that missed one edge called its fans cut off | Mended |
 | [T9-5](T9-5-can-stop-and-witnesses.md) | `can-stop` and the status ignored the witnesses | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
+| [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | Mended, but for one still in 30 |

@@ -7,6 +7,7 @@ package stock
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
@@ -33,6 +34,8 @@ var (
 	ErrNoPlan    = errors.New("this link has no plan or is overloaded, and serves only the lowest rung")
 	ErrNoSegment = errors.New("no such segment")
 	ErrElsewhere = errors.New("this segment is to come from a neighbour")
+	// ErrNotBegun is the ErrNoSegment for the rest of a segment that the player is not known to have begun here.
+	ErrNotBegun = fmt.Errorf("%w, since its start did not come from here", ErrNoSegment)
 	// ErrEarly is no refusal: the caller is to ask again shortly, and say for how long it has Waited.
 	ErrEarly = errors.New("the segment can wait for a better grant")
 )
@@ -210,7 +213,9 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		return 0, ErrWaiting
 	case d.Ref.Rung > 0 && !standing.Planned && !finishes:
 		return 0, ErrNoPlan
-	case d.First > 0 && (begun == nil || begun.ambiguous): // the link cannot know what the player has of the segment
+	case d.First > 0 && begun == nil:
+		return 0, ErrNotBegun
+	case d.First > 0 && begun.ambiguous: // the link cannot know what the player has of the segment
 		return 0, ErrNoSegment
 	case !l.Store.Expects(d.Ref) || elsewhere:
 		return 0, ErrNoSegment

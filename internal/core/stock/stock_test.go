@@ -160,7 +160,7 @@ func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing
 		{1, 0, 2, 0, "1 <nil>"},
 		{none, 0, 1, 9, "3 <nil>"},
 		{none, 0, 1, 0, "3 <nil>"},
-		{none, 0, 5, 1, "0 no such segment"}, // it was begun elsewhere
+		{none, 0, 5, 1, "0 " + ErrNotBegun.Error()}, // it was begun elsewhere
 		{none, plan.GrantLife, 2, 1, "1 <nil>"},
 		{none, 0, 3, 0, "0 <nil>"},
 		{none, 0, 2, 0, "0 <nil>"},

@@ -118,6 +118,8 @@ type Catalogue interface {
 	Describe(feed string) (media.Description, bool)
 	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
 	Unsure(feed string) bool
+	// Deaf tells whether it hears no origin, so that all it knows may be out of date.
+	Deaf() bool
 }
 
 // Server serves one link's stock players.
@@ -133,6 +135,8 @@ type Server struct {
 
 // feeds is what the servers of an edge's links share.
 type feeds struct {
+	joins joins
+
 	mu        sync.Mutex               // guards the rest
 	timelines map[string]timeline      // of live feeds, by short name
 	awaited   map[string]chan struct{} // the same, for those whose next change a request has waited for
@@ -151,6 +155,7 @@ type call struct {
 // New returns a server, which must then hear of all that is Published.
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	s := &Server{catalogue: catalogue, ladder: ladder, feeds: &feeds{timelines: map[string]timeline{}, awaited: map[string]chan struct{}{}}}
+	s.joins.players = map[joiner]*join{}
 	return s.For(link)
 }
 
@@ -161,14 +166,14 @@ func (s *Server) For(link Link) *Server {
 	return &other
 }
 
-const mediaRoute = "{rung}/index.m3u8"
+const mediaRoute, steeringRoute = "{rung}/index.m3u8", "steering.json"
 
 // Mount adds the routes under /hls/ to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
 	for route, serve := range map[string]func(http.ResponseWriter, call){
 		"index.m3u8":       s.serveIndex,
 		"ladder.m3u8":      s.serveLadder,
-		"steering.json":    s.serveSteering,
+		steeringRoute:      s.serveSteering,
 		mediaRoute:         s.serveMedia,
 		"{rung}/init.mp4":  s.serveInit,
 		"{rung}/{segment}": s.serveSegment,
@@ -196,12 +201,15 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		if !known && strings.HasSuffix(r.Pattern, mediaRoute) {
 			feed = s.standIn(r.PathValue("feed"))
 		}
+		variant, player := parseFolder(r.PathValue("rung"))
+		player = cmp.Or(parsePlayer(r.URL.Query().Get(renamed)), player)
+		if s.deferToSender(w, call{Request: r, viewer: viewer, feed: feed, player: player}) {
+			return
+		}
 		if feed.Take == 0 && s.catalogue.Unsure(r.PathValue("feed")) {
 			discovery.NotKnownYet(w)
 			return
 		}
-		variant, player := parseFolder(r.PathValue("rung"))
-		player = cmp.Or(parsePlayer(r.URL.Query().Get(renamed)), player)
 		rung, err := strconv.Atoi(cmp.Or(variant, "0"))
 		led := variant == granted && switchable(feed)
 		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
@@ -338,7 +346,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	if c.Method == http.MethodHead {
 		return
 	}
-	switch err := s.link.Serve(w, c.Request, c.viewer, download); {
+	switch err := s.serve(w, c, download); {
 	case err == nil:
 	case errors.Is(err, stock.ErrElsewhere) && isPart:
 		s.sendOn(w, c, spare, s.handOver(c, spare, false))

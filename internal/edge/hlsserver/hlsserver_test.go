@@ -31,16 +31,16 @@ const keyedTicket = "secret~a.b.c.key"
 
 // model is link 1 of four, which knows two tickets and one feed.
 type model struct {
-	listing      media.Listing
-	refusal      error
-	server       *Server
-	served       []media.Ref
-	last         stock.Download
-	standing     link.Standing
-	downloading  bool
-	init         []byte // of every rung
-	dates        media.Dates
-	gone, unsure bool
+	listing            media.Listing
+	refusal            error
+	server             *Server
+	served             []media.Ref
+	last               stock.Download
+	standing           link.Standing
+	downloading        bool
+	init               []byte // of every rung
+	dates              media.Dates
+	gone, unsure, deaf bool
 
 	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
 	handovers []stock.Handover
@@ -83,7 +83,7 @@ func (*model) LiveDelay() time.Duration { return time.Second }
 
 func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d stock.Download) error {
 	m.last, m.served = d, append(m.served, d.Ref)
-	if errors.Is(m.refusal, stock.ErrElsewhere) && !d.Movable {
+	if errors.Is(m.refusal, stock.ErrElsewhere) && !d.Movable || errors.Is(m.refusal, stock.ErrNotBegun) && d.First == 0 {
 		return nil
 	}
 	return m.refusal
@@ -92,6 +92,8 @@ func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d
 func (m *model) Listing(string) media.Listing { return m.listing }
 
 func (m *model) Unsure(string) bool { return m.unsure }
+
+func (m *model) Deaf() bool { return m.deaf }
 
 func (m *model) Describe(feed string) (media.Description, bool) {
 	id := media.ParseID(feed)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
@@ -21,6 +22,21 @@ const sentOn = "sent-on"
 
 // steered is in the query of each address of a pathway to an edge.
 const steered = "steered"
+
+// deferToSender redirects a request that is not for video, and tells whether it has, if this edge may be behind on the feed and
+// another sends on the link.
+func (s *Server) deferToSender(w http.ResponseWriter, c call) bool {
+	if strings.HasSuffix(c.URL.Path, ".m4s") && c.feed.Take != 0 || !s.catalogue.Deaf() && !s.catalogue.Unsure(c.PathValue("feed")) {
+		return false
+	}
+	standing := s.link.Standing(c.viewer)
+	sender := s.spare(c, stock.Standing{Standing: link.Standing{Sender: standing.Sender}}, true)
+	if sender != nil && !strings.HasSuffix(c.Pattern, steeringRoute) {
+		s.sendOn(w, c, sender, c.player)
+		return true
+	}
+	return false
+}
 
 // neighbour is a server to which a player may be sent.
 type neighbour struct {

@@ -5,8 +5,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
@@ -30,5 +33,60 @@ func TestBugASpareEdgeSendsNoPlayerBackToTheSenderThatHasFailedIt(t *testing.T) 
 	segment := strings.Replace(playlist, "index.m3u8", "5.m4s", 1)
 	if steered, other := get(segment).Code, get(strings.Split(segment, "?")[0]).Code; steered != http.StatusOK || other != http.StatusTemporaryRedirect {
 		t.Errorf("a segment is answered with %d, and with %d for a player that was not steered", steered, other)
+	}
+}
+
+func TestBugAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame(t *testing.T) {
+	m := &model{shared: true, refusal: stock.ErrNotBegun}
+	get := m.open()
+	m.publish(1, 5)
+	const part = keyedTicket + "/camera/0_10000000c/5.3.m4s"
+	if code := get(part + "?steered=1").Code; code != http.StatusOK || m.last.First != 0 || m.last.Count != 4 {
+		t.Errorf("it is served as %+v, with the status %d", m.last, code)
+	}
+	if code := get(part).Code; code != http.StatusNotFound {
+		t.Errorf("a player that was not steered has the status %d", code)
+	}
+}
+
+func TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{shared: true}
+		get := m.open()
+		m.list(1, media.Entry{Seq: 5, Parts: media.Parts}, media.Entry{Seq: 6, Parts: 2, Open: true})
+		const folder = keyedTicket + "/camera/0_10000000c/"
+		for i, step := range []struct{ fetches, offered bool }{{true, true}, {true, true}, {false, true}, {true, false}, {true, false}} {
+			playlist := get(folder + "index.m3u8?steered=1").Body.String()
+			if strings.Contains(playlist, "/5.0.m4s") != step.offered || !strings.Contains(playlist, "/6.0.m4s") {
+				t.Errorf("at step %d it is given\n%s", i, playlist)
+			}
+			if step.fetches {
+				get(folder + "6.0.m4s?steered=1")
+			}
+			time.Sleep(2 * media.PartTime)
+		}
+	})
+}
+
+func TestBugAnEdgeThatMayBeBehindLeavesPlaylistsToTheSender(t *testing.T) {
+	for _, c := range []struct {
+		link model
+		path string
+		want int
+	}{
+		{model{deaf: true}, "camera/index.m3u8", http.StatusTemporaryRedirect},
+		{model{deaf: true}, "camera/0_10000000a/index.m3u8", http.StatusTemporaryRedirect},
+		{model{deaf: true}, "camera/steering.json", http.StatusOK},
+		{model{unsure: true}, "goal/index.m3u8", http.StatusTemporaryRedirect},
+		{model{unsure: true}, "goal/index.m3u8?sent-on=1", http.StatusServiceUnavailable},
+		{model{}, "camera/0_10000000a/index.m3u8", http.StatusOK},
+	} {
+		m := &c.link
+		m.shared, m.standing.Sender = true, new(plan.EdgeID(2))
+		get := m.open()
+		m.publish(1, 5)
+		if w := get(keyedTicket + "/" + c.path); w.Code != c.want || w.Code == http.StatusTemporaryRedirect && !strings.HasPrefix(w.Header().Get("Location"), "https://e2/") {
+			t.Errorf("%s is answered with %d %v", c.path, w.Code, w.Header())
+		}
 	}
 }

@@ -115,6 +115,8 @@ func (s *Server) media(c call) hls.Media {
 		m.HoldBack = s.link.LiveDelay()
 		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
+		} else if c.URL.Query().Has(steered) {
+			m.PartsFrom = s.joins.partsFrom(c, take, m.First+m.Count)
 		}
 		if _, own := parseFolder(variant); !c.led {
 			for _, other := range slices.Delete(s.variants(c.feed, own), int(c.rung), int(c.rung)+1) {

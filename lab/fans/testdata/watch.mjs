@@ -11,6 +11,7 @@ const browser = await web("playwright-core").chromium.launch({
 });
 const page = await browser.newPage();
 page.on("console", (message) => console.log(message.text()));
+page.on("response", (r) => r.status() >= 400 && console.log(r.status(), r.url().replace(/\/hls\/[^/]*/, "")));
 await page.addInitScript(() => {
   const { setItem } = Storage.prototype;
   Storage.prototype.setItem = function (key, value) {
