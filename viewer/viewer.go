@@ -267,6 +267,8 @@ type Status struct {
 	Connected int
 	// Err is why a path last failed, such as a refused ticket, while no path answers.
 	Err error
+	// Refused says that Err is a link's refusal of the ticket, as after it was revoked.
+	Refused bool
 }
 
 // Status describes the viewer now.
@@ -279,8 +281,8 @@ func (v *Viewer) Status() (s Status) {
 			}
 		}
 		for _, r := range v.routes {
-			if s.Connected == 0 && r.err != nil {
-				s.Err = r.err
+			if s.Connected == 0 && r.err != nil && !s.Refused {
+				s.Err, s.Refused = r.err, isRefusal(r.err)
 			}
 		}
 	})

@@ -61,7 +61,7 @@ type file struct {
 func load(name string) file {
 	plain, _ := dist.ReadFile(name)
 	var zipped bytes.Buffer
-	zipper := gzip.NewWriter(&zipped)
+	zipper, _ := gzip.NewWriterLevel(&zipped, gzip.BestCompression)
 	_, _ = zipper.Write(plain)
 	_ = zipper.Close()
 	sum := sha256.Sum256(plain)

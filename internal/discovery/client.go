@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -36,9 +37,20 @@ func (c Client) Venue(ctx context.Context) (Venue, error) {
 	})
 }
 
-// Programme asks for all the feeds.
+// Programme asks for all the feeds. It is stale only if every link that answers says so of its own.
 func (c Client) Programme(ctx context.Context) (Programme, error) {
-	return first(ctx, c, "/v1/feeds?all", func(Programme) error { return nil })
+	var stale atomic.Pointer[Programme]
+	fresh, err := first(ctx, c, "/v1/feeds?all", func(p Programme) error {
+		if !p.Stale {
+			return nil
+		}
+		stale.Store(&p)
+		return errors.New("it hears no origin")
+	})
+	if p := stale.Load(); err != nil && p != nil {
+		return *p, nil
+	}
+	return fresh, err
 }
 
 // Init asks for one rung's init segment of a take, by its full name, which one of keys must have signed.

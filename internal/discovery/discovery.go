@@ -91,6 +91,8 @@ type Programme struct {
 	// Version is a hash of the cameras and the newest replays, so it means the same on every link, and after a restart.
 	Version string `json:"version"`
 	Feeds   []Feed `json:"feeds"`
+	// Stale says that the link hears no origin. Any other link's list is to be preferred.
+	Stale bool `json:"stale,omitempty"`
 	// Earlier has, with ?all, the replays of earlier events. They play, but are not offered.
 	Earlier []Feed `json:"earlier,omitempty"`
 }
@@ -99,6 +101,7 @@ type Programme struct {
 type Change struct {
 	Version string `json:"version"`
 	Parts   []Part `json:"parts"`
+	Stale   bool   `json:"stale,omitempty"`
 }
 
 // Part is a new feed, or else a run of the old ones.

@@ -31,6 +31,8 @@ type oneEvent struct{}
 
 func (oneEvent) Earlier() iter.Seq2[string, media.Description] { return new(catalogue).Feeds() }
 
+func (oneEvent) Deaf() bool { return false }
+
 type catalogue struct {
 	oneEvent
 	sync.Map
@@ -251,6 +253,8 @@ func TestTheCatalogueIsReadOnlyAfterAChangeAndOnlyAsFarAsNeeded(t *testing.T) {
 type plays []media.Description
 
 func (*plays) Earlier() iter.Seq2[string, media.Description] { return oneEvent{}.Earlier() }
+
+func (*plays) Deaf() bool { return false }
 
 func (p *plays) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {

@@ -39,6 +39,8 @@ type Catalogue interface {
 	Describe(feed string) (media.Description, bool)
 	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
 	Unsure(feed string) bool
+	// Deaf tells whether it hears no origin.
+	Deaf() bool
 }
 
 // Server serves one link's descriptions of the venue and its feeds. It reads the catalogue only after a change, and then only as far as a programme
@@ -73,7 +75,7 @@ type archiveCopy struct {
 // NewServer returns a server, which must then hear whenever the catalogue has Changed.
 func NewServer(venue func(asker *http.Request) Venue, catalogue Catalogue) *Server {
 	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[string]reply{}}
-	s.past = []Programme{programmeOf(playable(catalogue.Feeds()))}
+	s.past = []Programme{programmeOf(playable(catalogue.Feeds()), catalogue.Deaf())}
 	return s
 }
 
@@ -99,7 +101,7 @@ func (s *Server) refresh() {
 	s.read = time.Now()
 	s.due.Store(false) // before the reading, so that no change is missed
 	s.archive.fresh.Store(false)
-	if p := programmeOf(playable(s.catalogue.Feeds())); p.Version != s.past[len(s.past)-1].Version {
+	if p := programmeOf(playable(s.catalogue.Feeds()), s.catalogue.Deaf()); p.Version != s.past[len(s.past)-1].Version {
 		s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
 		clear(s.replies)
 		close(s.outdated)
@@ -157,7 +159,8 @@ func (s *Server) all() []byte {
 	defer a.mu.Unlock()
 	if !a.fresh.Swap(true) {
 		feeds, earlier := slices.AppendSeq([]Feed{}, playable(s.catalogue.Feeds())), slices.Collect(playable(s.catalogue.Earlier()))
-		if all := (Programme{programmeOf(slices.Values(feeds)).Version, feeds, earlier}); !reflect.DeepEqual(all, a.all) {
+		all := programmeOf(slices.Values(feeds), s.catalogue.Deaf())
+		if all.Feeds, all.Earlier = feeds, earlier; !reflect.DeepEqual(all, a.all) {
 			a.all, a.text = all, encode(all)
 		}
 	}
@@ -175,7 +178,7 @@ func (s *Server) replyTo(version string) reply {
 	if _, made := s.replies[version]; !made {
 		var document any = current
 		if old >= 0 {
-			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, s.past[old].Feeds)}
+			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, s.past[old].Feeds), Stale: current.Stale}
 		}
 		var zipped bytes.Buffer
 		plain, zipper := encode(document), gzip.NewWriter(&zipped)
@@ -214,7 +217,7 @@ func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
 }
 
 // programmeOf takes the cameras and the newest replays, and looks no further.
-func programmeOf(all iter.Seq[Feed]) Programme {
+func programmeOf(all iter.Seq[Feed], stale bool) Programme {
 	feeds, replays := []Feed{}, 0
 	for f := range all {
 		if feeds = append(feeds, f); f.Length > 0 {
@@ -223,8 +226,8 @@ func programmeOf(all iter.Seq[Feed]) Programme {
 			}
 		}
 	}
-	version := sha256.Sum256(encode(feeds))
-	return Programme{Version: hex.EncodeToString(version[:8]), Feeds: feeds}
+	version := sha256.Sum256(strconv.AppendBool(encode(feeds), stale))
+	return Programme{Version: hex.EncodeToString(version[:8]), Feeds: feeds, Stale: stale}
 }
 
 // partsOf spells out feeds, with runs of the old ones wherever it can.
@@ -247,7 +250,7 @@ func partsOf(feeds, old []Feed) []Part {
 func NotKnownYet(w http.ResponseWriter) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Retry-After", "1")
-	http.Error(w, "that feed is not known here, but this edge has yet to hear from every origin", http.StatusServiceUnavailable)
+	http.Error(w, "that feed is not known here, but this edge does not hear every origin", http.StatusServiceUnavailable)
 }
 
 func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {

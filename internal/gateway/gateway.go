@@ -223,30 +223,37 @@ func (g *Gateway) viewingOf(feed string) *viewing {
 var errNoFeed = errors.New("no such feed")
 
 // find looks for a feed that goes by all of some names. Any one link's word is enough, since another may be behind, or lie.
+// That of one that hears no origin counts only if no other answers.
 func (g *Gateway) find(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	is := func(f discovery.Feed) bool {
 		return !slices.ContainsFunc(names, func(name string) bool { return !f.Has(name) })
 	}
+	type answer struct {
+		has, stale bool
+		err        error
+	}
 	urls := g.servers().URLs
-	answers := make(chan error, len(urls))
+	answers := make(chan answer, len(urls))
 	for _, url := range urls {
 		go func() {
-			programme, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
-			if err == nil && !slices.ContainsFunc(slices.Concat(programme.Feeds, programme.Earlier), is) {
-				err = errNoFeed
-			}
-			answers <- err
+			p, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
+			answers <- answer{slices.ContainsFunc(slices.Concat(p.Feeds, p.Earlier), is), p.Stale, err}
 		}()
 	}
 	var failures []error
+	var staleHas, freshLacks bool
 	for range urls {
-		err := <-answers
-		if err == nil {
+		a := <-answers
+		if a.has && !a.stale {
 			return nil
 		}
-		failures = append(failures, err)
+		staleHas, freshLacks = staleHas || a.has, freshLacks || a.err == nil && !a.stale
+		failures = append(failures, cmp.Or(a.err, errNoFeed))
+	}
+	if staleHas && !freshLacks {
+		return nil
 	}
 	return errors.Join(failures...)
 }
@@ -318,6 +325,10 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
+	if g.viewer.Status().Refused {
+		http.Error(w, g.Problem(), http.StatusForbidden)
+		return
+	}
 	v, err := g.watch(ctx, r.PathValue("feed"))
 	if errors.Is(err, errNoFeed) {
 		http.Error(w, errNoFeed.Error(), http.StatusNotFound)

@@ -193,3 +193,24 @@ func TestBugAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay(t *testing.
 		}
 	})
 }
+
+func TestBugALinkThatHearsNoOriginIsBelievedOnlyIfNoOtherAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := handlers{
+			"deaf": func(w http.ResponseWriter, _ *http.Request) {
+				_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "withdrawn"}}, Stale: true})
+			},
+			"well": func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(time.Second)
+				_ = json.NewEncoder(w).Encode(discovery.Programme{})
+			},
+		}
+		for _, urls := range [][]string{{"http://deaf", "http://well"}, {"http://deaf"}} {
+			g := &Gateway{links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: urls}}
+			listed, err := g.Programme(t.Context())
+			if found, alone := g.find(t.Context(), "withdrawn") == nil, len(urls) == 1; err != nil || found != alone || len(listed.Feeds) > 0 != alone {
+				t.Errorf("from %v it is found: %v, and the list is %v: %v", urls, found, listed, err)
+			}
+		}
+	})
+}

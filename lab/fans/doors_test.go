@@ -234,3 +234,20 @@ func TestAPageWithNoTicketGetsOneFromTheVenuesTicketing(t *testing.T) {
 	hall.launch("page", "node", "testdata/watch.mjs", hall.venue.FansURL())
 	hall.awaitFrames("page", 60)
 }
+
+func TestBugAGatewayWhoseTicketIsRevokedTellsItsPlayer(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 1})
+	h.film("main")
+	h.until(3)
+	name, gateway := h.startGateway("L0")
+	answers := func(want int, words string) func() bool {
+		return func() bool {
+			status, text, _ := fansGet(h.ctx, http.DefaultClient, gateway+"/main/index.m3u8")
+			return status == want && strings.Contains(text, words)
+		}
+	}
+	h.within(10, "the doors", "it plays", answers(http.StatusOK, ".ts"))
+	h.asOperator("revoke", strings.TrimPrefix(name, "gateway"))
+	h.within(10, "the doors", "it says why it has stopped", answers(http.StatusForbidden, "revoked"))
+	h.verdict()
+}

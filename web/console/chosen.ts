@@ -1,6 +1,6 @@
 // The link or the edge that the operator has chosen: its figures, and its drain.
 import { type Edge, type Link, NOT_KNOWN, type Service, type Status, call } from "./api";
-import { count, find, make, rate, report, say } from "./dom";
+import { count, counted, find, make, rate, report, say } from "./dom";
 
 const output = find("#chosen output");
 let latest: Status;
@@ -36,8 +36,8 @@ export function tile(name: string, detail: HTMLElement) {
 }
 
 function figures(service: Link | Edge): string {
-  const [phones, sent] = [`${count(service.phones)} phones`, `sent ${rate(service.sent_kbps)}`];
-  if ("links" in service) return `${count(service.links)} links, ${phones}, ${sent}`;
+  const [phones, sent] = [`${counted(service.phones, "phone")}`, `sent ${rate(service.sent_kbps)}`];
+  if ("links" in service) return `${counted(service.links, "link")}, ${phones}, ${sent}`;
   const sender = service.edge ? ` by ${service.edge}` : "";
   if (service.radio) {
     const { granted, used, other, queue_ms } = service.radio;

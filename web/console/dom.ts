@@ -36,6 +36,8 @@ export function count(n: number): string {
   return n.toLocaleString("en");
 }
 
+export const counted = (n: number, thing: string) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
+
 export function rate(kbps: number): string {
   return kbps >= 1e6 ? `${(kbps / 1e6).toFixed(1)} Gbit/s` : `${(kbps / 1e3).toFixed(kbps >= 1e5 ? 0 : 1)} Mbit/s`;
 }

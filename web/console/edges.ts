@@ -1,7 +1,7 @@
 // The row of edges.
 import type { Edge, Status } from "./api";
 import { tile } from "./chosen";
-import { count, find, make, rate, say } from "./dom";
+import { counted, find, make, rate, say } from "./dom";
 import { Tiles } from "./tiles";
 
 const tiles = new Tiles<Edge>(find("#edges .tiles"), (name) => {
@@ -11,7 +11,7 @@ const tiles = new Tiles<Edge>(find("#edges .tiles"), (name) => {
     button,
     show(edge, status) {
       show(edge, status);
-      say(detail, `${count(edge.links)} links, ${rate(edge.sent_kbps)}`);
+      say(detail, `${counted(edge.links, "link")}, ${rate(edge.sent_kbps)}`);
     },
   };
 });

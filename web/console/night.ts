@@ -1,6 +1,6 @@
 // The report of the night in brief, with links to the whole of it.
 import { call } from "./api";
-import { count, find, make, say } from "./dom";
+import { count, counted, find, make, say } from "./dom";
 
 const REFRESH_MS = 5000;
 const SHOWN_FEEDS = 5;
@@ -32,7 +32,7 @@ export function showNight() {
 }
 
 function show({ all, feeds, doubts, earlier }: Report) {
-  const house = `${count(all.fans ?? 0)} fans, ${count(all.peak)} at the peak.`;
+  const house = `${counted(all.fans ?? 0, "fan")}, ${count(all.peak)} at the peak.`;
   const words = [`${house} The slowest 1% waited ${all.wait_p99_s.toFixed(2)} s.`, ...(doubts ?? [])];
   say(find("#night > p"), words.join(" "), doubts ? "warn" : "");
   find("#earlier").hidden = earlier === 0;
@@ -42,7 +42,7 @@ function show({ all, feeds, doubts, earlier }: Report) {
         "tr",
         "",
         make("td", "", row.title ?? row.name ?? ""),
-        make("td", "dim", `${count(row.views)} views`),
+        make("td", "dim", `${counted(row.views, "view")}`),
         make("td", "dim", `${count(Math.round(row.minutes))} min`),
       ),
     ),

@@ -46,7 +46,8 @@ export function showFeeds(feeds: Feed[], tap: (feed: Feed) => void, picture: (fe
   document.body.classList.add("listed");
   place(byID("cameras"), cameras);
   place(byID("replays"), replays);
-  if (old.size > 0 && replays[0] && !old.has(identity(replays[0]))) remark(`New replay: ${replays[0].title}`);
+  const isNew = ({ name }: Feed) => ![...old.values()].some((button) => button.dataset.feed === name);
+  if (old.size > 0 && replays[0] && isNew(replays[0])) remark(`New replay: ${replays[0].title}`);
 }
 
 function place(list: HTMLElement, feeds: Feed[]): void {

@@ -69,6 +69,7 @@ export interface Answer {
   version: string;
   feeds?: Feed[];
   parts?: Part[];
+  stale?: boolean;
 }
 
 /** A new feed, or else a run of the old ones. */

@@ -50,6 +50,20 @@ test("a bad link hides nothing, and what it adds goes with it", async (t) => {
   assert.equal(await say(0, { version: "4", feeds: [feed("late")] }), "main goal");
 });
 
+test("TestBugTheListOfALinkThatIsDownOrHearsNoOriginGivesWayToAnother", async (t) => {
+  for (const trouble of [
+    { version: "2", feeds: [null!] },
+    { version: "2", parts: [{ count: 2 }], stale: true },
+  ]) {
+    const { programme, say } = open(t);
+    for (const id of [0, 1]) await say(id, { version: "1", feeds: [feed("main"), feed("bad")] });
+    await say(0, trouble);
+    assert.equal(await say(1, { version: "2", feeds: [feed("main")] }), "main");
+    programme.follow([]);
+    t.mock.timers.reset();
+  }
+});
+
 /** What a page shows of its links' lists. */
 async function shownOf(lists: Feed[][]): Promise<Feed[]> {
   let shown: Feed[] = [];

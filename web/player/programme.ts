@@ -18,6 +18,8 @@ interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
   failing: boolean;
+  /** The link says that it hears no origin. */
+  stale?: boolean;
 }
 
 /**
@@ -60,7 +62,7 @@ export class Programme {
       try {
         const answer = await this.ask(link, version);
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
-        [version, source.failing] = [short(answer.version), false];
+        [version, source.failing, source.stale] = [short(answer.version), false, Boolean(answer.stale)];
       } catch {
         source.failing = true; // the version stays, so that a break in the network costs no whole list
       }
@@ -69,8 +71,15 @@ export class Programme {
     }
   }
 
+  /** A list that can no longer change would keep what has been withdrawn, so it counts only while there is no other. */
+  private lists(): Feed[][] {
+    const heard = [...this.sources.values()].filter((source) => source.feeds);
+    const current = heard.filter((source) => !source.failing && !source.stale);
+    return (current.length > 0 ? current : heard).map((source) => source.feeds!);
+  }
+
   private show(): void {
-    const lists = [...this.sources.values()].flatMap((source) => (source.feeds ? [source.feeds] : []));
+    const lists = this.lists();
     const feeds = merge(lists, join);
     const firstCameras = onAirFirst(
       lists.flatMap((list) => onAirFirst(list.filter((feed) => feed.length === 0))[0] ?? []),

@@ -38,6 +38,11 @@ func (r *Relay) Pulsed(now time.Duration, origin Source) {
 // Working tells whether to answer a probe. A link that hears no origin cannot tell that its own source is late.
 func (r *Relay) Working(now time.Duration) bool { return now <= r.heardAt+deafAfter/2 }
 
+// Hears tells whether one origin has spoken lately.
+func (r *Relay) Hears(now time.Duration, origin Source) bool {
+	return now <= r.sources.answers[origin].heardAt+deafAfter
+}
+
 // Trouble tells whether the link has ceased to hear any origin, and whether video does come but slower than it plays.
 func (r *Relay) Trouble() (deaf, slow bool) { return r.health.deaf, r.health.slow }
 

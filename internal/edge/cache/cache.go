@@ -66,7 +66,7 @@ const liveFingerprints, replayFingerprints = 4096, 49152
 const advanceEvery = 2 * time.Millisecond
 
 // New makes an empty cache, for so many workers, whose clock counts from started. It calls changed with a feed's short name, and no
-// lock held, whenever there is news of that feed. For a new event the name is empty.
+// lock held, whenever there is news of that feed. For a new event, or a change of Deaf, the name is empty.
 func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
 	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
 	c.grown = make([][]media.Ref, workers)
@@ -106,7 +106,11 @@ func (c *Cache) Run(ctx context.Context) error {
 	}
 	c.work.Go(func() { c.saveWithdrawals(ctx) })
 	c.work.Go(func() { c.saveLatest(ctx) })
-	for review := time.Tick(plan.Slot); ; {
+	for review, deaf := time.Tick(plan.Slot), false; ; {
+		if deaf != c.Deaf() {
+			deaf = !deaf
+			c.changed("")
+		}
 		for _, feed := range c.unlisted() {
 			c.changed(feed)
 		}
@@ -260,6 +264,12 @@ func (c *Cache) Informed() bool { return c.heard.Load() != nil }
 func (c *Cache) Trouble() (deaf, slow bool) {
 	defer c.lock()()
 	return c.core.Trouble()
+}
+
+// Deaf tells whether the link has ceased to hear any origin.
+func (c *Cache) Deaf() bool {
+	deaf, _ := c.Trouble()
+	return deaf
 }
 
 // Feed implements link.Store.

@@ -31,7 +31,7 @@ type source struct {
 	conn  *relay.Conn // nil while there is none
 	// owed has the index of the next part that conn will bring, of each segment that it has been asked for.
 	owed map[media.Ref]int
-	// listed says that it is an origin which has told of all that it holds, in this life of the link.
+	// listed says that it is an origin which has told of all that it holds, on its present connection.
 	listed bool
 }
 
@@ -117,7 +117,7 @@ func (c *Cache) dial(ctx context.Context, t target) *source {
 		Lost: func() {
 			c.updateFor(s, func(now time.Duration) {
 				if s.conn != nil {
-					s.conn = nil
+					s.conn, s.listed = nil, false
 					c.core.Lost(now, s.place)
 					if s.place.Origin {
 						c.core.Disconnected(s.name)
@@ -141,12 +141,13 @@ func (c *Cache) Mismatch() (err error) {
 	return err
 }
 
-// Unsure tells whether a name that the link does not know may be that of a feed all the same, since some origin has yet to tell what it holds.
+// Unsure tells whether a name that the link does not know may be that of a feed all the same, since some origin has yet to tell what it holds,
+// or is not heard now.
 func (c *Cache) Unsure(name string) bool {
 	defer c.lock()()
 	unheard := len(c.sources) == 0
 	for place, s := range c.sources {
-		unheard = unheard || place.Origin && !s.listed
+		unheard = unheard || place.Origin && (!s.listed || !c.core.Hears(time.Since(c.started), place))
 	}
 	return unheard && !c.core.HeardOf(media.ParseID(name))
 }

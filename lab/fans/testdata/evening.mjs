@@ -85,11 +85,13 @@ await desk.close();
 desk = await signIn(other);
 await sees(desk, new RegExp(`(?!${leader})c\\d leads`));
 await button(desk, `${sender}: down`).waitFor();
+await desk.waitForFunction(() => document.querySelector("#monitors video").currentTime > 0);
+await desk.getByText("no picture").waitFor({ state: "hidden" });
 await shot(desk, "console-in-a-fault");
 
 // Read the report.
 await fan.close();
-await sees(desk, /^1 fans?, 1 at the peak/);
+await sees(desk, "1 fan, 1 at the peak");
 await desk.locator("#night tr", { hasText: "1-0" }).getByText("2 views").waitFor();
 const [report] = await Promise.all([desk.waitForEvent("popup"), desk.getByRole("link", { name: "Page" }).click()]);
 await report.getByRole("img", { name: "Fans watching" }).waitFor();
