@@ -22,8 +22,10 @@ type newEventCmd struct {
 func (c *newEventCmd) Run(ctx context.Context) error {
 	return c.callOrigins(func(client *ingest.Client) error {
 		for _, name := range c.Keep {
-			if _, err := client.Find(ctx, name); err != nil {
+			if found, err := client.Find(ctx, name); err != nil {
 				return fmt.Errorf("no event was started: %w", err)
+			} else if found.LengthMs == 0 {
+				return fmt.Errorf("no event was started: %s is a camera, which stays without --keep", name)
 			}
 		}
 		event, err := client.StartEvent(ctx, c.Title)

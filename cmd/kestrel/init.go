@@ -60,14 +60,13 @@ func (c *initCmd) Run() error {
 	kept := filepath.Join(c.Out, node.AuthorityFolder, sourceCopy)
 	lastText, _ := os.ReadFile(kept) // there is none before this version's first init
 	last := node.LastVenue(v, c.Out)
-	if last == nil {
+	if v.DateClosing(time.Now(), last); last == nil {
 		last, _ = venue.Parse(lastText) // with nothing to compare, init is how the folders are mended
 	}
 	if err := c.checkLosses(last, v); err != nil {
 		return err
 	}
 	v.DateBounds(time.Now(), last)
-	v.DateClosing(time.Now(), last)
 	for i, link := range v.Links {
 		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
 			fmt.Printf("Warning: links[%d].kbps is 0, so %s will carry nothing.\n", i, link.Name)

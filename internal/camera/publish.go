@@ -63,13 +63,13 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 	}
 	name, length := media.ID{Feed: c.Name, Take: ingest.NewTake()}.String(), s.length()
 	savedOn, err := client.Upload(ctx, ingest.Upload{
-		Feed: ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), Inits: s.inits, Picture: c.poster(s)}, Seq: s.read,
+		Feed: ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), WhenWhole: true, Inits: s.inits, Picture: c.poster(s)}, Seq: s.read,
 		Progress: func(saved int) { c.Progress("sending", min(time.Duration(saved)*plan.SegmentTime, length), length) },
 	})
-	if err != nil { // so that fans are not offered a part of it
+	if err != nil { // so that a part of it takes up no room
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
-		_, _ = client.Withdraw(ctx, name) // or else it leaves their list by itself
+		_, _ = client.Withdraw(ctx, name) // fans are not offered it either way
 	}
 	return ingest.Listed{Name: c.Name, FullName: name, Title: c.Title, LengthMs: length.Milliseconds(), SavedOn: savedOn}, err
 }
@@ -130,8 +130,8 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 		return tooLong
 	case len(s.parts) == 0:
 		return cmp.Or(err, errors.New("it has no picture"))
-	case err == nil && damage != "" && s.length() < length-time.Second:
-		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, damage)
+	case err == nil && s.length() < length-time.Second && (damage != "" || said.statesLength && said.missing > time.Second):
+		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, cmp.Or(damage, "the rest is missing"))
 	}
 	return err
 }
@@ -142,6 +142,9 @@ var (
 	startWords    = regexp.MustCompile(`Duration: .*, start: (-?[\d.]+)`)
 	soundWords    = regexp.MustCompile(`Stream #.*: Audio: (?:.* (\d+) channels,)?`)
 	pictureWords  = regexp.MustCompile(`Stream #.*: Video: `)
+	timedWords    = regexp.MustCompile(`Input #0, (mov|matroska|gif),`)
+	// These formats have their length in a header. ffmpeg guesses that of others.
+	statedWords = regexp.MustCompile(`Input #0, (avi|mxf|flv),`)
 	// The stamps of these formats may jump, and players go on regardless.
 	streamWords = regexp.MustCompile(`Input #0, (mpegts|mpeg|flv|live_flv|ogg),`)
 )
@@ -149,7 +152,8 @@ var (
 // container is what a file says of itself.
 type container struct {
 	span
-	indexed bool // as package timeline means that
+	statesLength bool
+	indexed      bool // as package timeline means that
 	// unordered has, for each track of sound, its number of channels if nothing tells which is which, and else 0.
 	unordered []int
 }
@@ -168,6 +172,8 @@ func probe(ctx context.Context, file string) (container, error) {
 			said.unordered = append(said.unordered, channels)
 		}
 		opened = opened || strings.Contains(line, "Input #0")
+		said.timesPictures = said.timesPictures || timedWords.MatchString(line)
+		said.statesLength = said.statesLength || statedWords.MatchString(line)
 		said.indexed = said.indexed && !streamWords.MatchString(line)
 		hasPicture = hasPicture || pictureWords.MatchString(line) && !strings.Contains(line, "(attached pic)")
 	})

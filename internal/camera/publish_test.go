@@ -83,6 +83,8 @@ func TestBugAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
 		"late.mkv":   {"-itsoffset 2" + flashes + beeps + "-t 8 -fps_mode vfr", 8, 4},
 		"late.ts":    {"-itsoffset 2" + flashes + beeps + "-t 8 -fps_mode vfr", 8, 4},
 		"ten.mkv":    {flashes + strings.Replace(beeps, "':s=", strings.Repeat("|0", 9)+"':s=", 1) + "-t 4 -c:a pcm_s16le", 4, 2},
+		"offset.nut": {flashes + "-t 4 -output_ts_offset 9", 4, 0},
+		"slides.avi": {slides + "-t 15", 15, 0},
 		"offset.mkv": {flashes + beeps + "-t 4 -output_ts_offset 9", 4, 2},
 	} {
 		file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
@@ -116,6 +118,7 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 	for _, c := range []struct{ file, name, title, words string }{
 		{text, "a", "", "Invalid data"},
 		{half("mp4", "-movflags faststart"), "a", "", "is damaged"},
+		{half("mxf", "-c:v mpeg2video -r 25"), "a", "", "is damaged"},
 		{half("flv", "-c:a aac"), "a", "", "is damaged"},
 		{fileOf(t, "wav", beeps+"-t 1"), "a", "", "no picture"},
 		{fileOf(t, "mp4", flashes+x264+"-t 15"), "a", "", "longer than 14s"},

@@ -40,7 +40,13 @@ type input struct {
 }
 
 // span is the stamp at which a file says that it starts, and its length, or zero.
-type span struct{ start, length time.Duration }
+type span struct {
+	start, length time.Duration
+	// timesPictures says that its format gives each picture a duration. In any other, the last lasts as long as is usual.
+	timesPictures bool
+	// missing is how much of the length the pictures turn out not to reach.
+	missing time.Duration
+}
 
 // lead is for how long the file has run at its first picture. A stream's start may be another programme's.
 func (s span) lead(first time.Duration, indexed bool) time.Duration {

@@ -190,15 +190,16 @@ func (f *feeder) framesToFill(unit time.Duration) int {
 	return (frames - f.out.frames%frames) % frames
 }
 
-// holdLast shows a clip's last picture for as long as the sound lasts, or a whole and indexed file says that it does.
+// holdLast shows a clip's last picture for as long as the sound lasts, or the file says that it does.
 func (f *feeder) holdLast(ctx context.Context) (err error) {
 	if f.span == nil {
 		return nil
 	}
-	until := f.shown.Stamp
-	if f.timeline.Indexed && f.decoder.Damage == "" {
-		until = f.span.end(f.shown.Stamp)
+	until, end := f.shown.Stamp+f.timeline.Usual(), f.span.end(f.shown.Stamp)
+	if f.span.timesPictures && f.decoder.Damage == "" {
+		until = end
 	}
+	f.span.missing = end - until
 	for err == nil && f.out.frames < f.frames && f.timeline.Hold(until) {
 		err = f.show(ctx)
 	}

@@ -20,6 +20,8 @@ type Feed struct {
 	Title string `json:"title,omitempty"`
 	// Length is a replay's number of segments, and 0 for a live feed.
 	Length int `json:"length,omitempty"`
+	// WhenWhole keeps a replay out of the fans' list until all of it has come.
+	WhenWhole bool `json:"when_whole,omitempty"`
 	// Inits holds each rung's CMAF header. Without them the segments are opaque bytes.
 	Inits [][]byte `json:"inits,omitempty"`
 	// Picture is a replay's small JPEG.

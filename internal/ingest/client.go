@@ -48,6 +48,7 @@ const MaxAnswerBytes = 16 << 20
 type Client struct {
 	origins []venue.Origin
 	ladder  plan.Ladder
+	cameras []venue.Feed
 	delay   time.Duration // of the venue's slowest camera
 	http    *http.Client
 	life    context.Context // bounds the calls that go on after their caller has its answer
@@ -62,7 +63,7 @@ type Client struct {
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, ladder: v.Ladder, delay: LongestDelay(v), runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,

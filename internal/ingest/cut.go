@@ -50,6 +50,9 @@ type Cut struct {
 	Earlier []Span `json:"earlier,omitempty"`
 	// Lacks is what all that footage lacks of the play that was asked for.
 	Lacks []Lack `json:"lacks,omitempty"`
+
+	// InVenue is for whoever settles it: see cut.Request.
+	InVenue bool `json:"-"`
 }
 
 // ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.

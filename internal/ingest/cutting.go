@@ -60,6 +60,7 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 		}
 	}()
 	partial := request.needsMoreThan
+	request.InVenue = slices.ContainsFunc(c.cameras, func(f venue.Feed) bool { return f.Name == request.Feed })
 	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) {
 		began := time.Now()
 		views, err := c.views(settling, partial)

@@ -21,7 +21,7 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	d = media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
 	d.Dates = d.Dates.Merge(f.Dates) // which sorts and bounds them
 	if f.Length != 0 {
-		d.Kind, d.Shot.Picture = media.Replay, f.Picture
+		d.Kind, d.Shot.Picture, d.Broken = media.Replay, f.Picture, f.WhenWhole
 	} else {
 		d.Stamps.High, d.FinalAt = f.Stamp, f.FinalAt
 	}

@@ -19,7 +19,7 @@ func TestBoundsAreDatedAnewOnlyWhenTheyChangeAndNeverEarlier(t *testing.T) {
 
 func TestBugOnlyClosingTheDoorsIsDatedAndOpeningThemKeepsThat(t *testing.T) {
 	var last *Venue
-	for i, step := range []struct{ open, closes bool }{{false, false}, {true, false}, {true, false}, {false, true}, {false, false}, {true, false}, {false, true}} {
+	for i, step := range []struct{ open, closes bool }{{false, true}, {true, false}, {true, false}, {false, true}, {false, false}, {true, false}, {false, true}} {
 		v, was := &Venue{Doors: Doors{Open: step.open, ClosedAt: 99}}, cmp.Or(last, &Venue{}).Doors.ClosedAt
 		if v.DateClosing(time.UnixMilli(int64(50-i)), last); v.Doors.ClosedAt < was || v.Doors.ClosedAt > was != step.closes {
 			t.Errorf("at step %d, %d follows %d", i, v.Doors.ClosedAt, was)

@@ -25,10 +25,11 @@ type Doors struct {
 	SignIn string `yaml:"sign_in,omitempty"`
 }
 
-// DateClosing sets Doors.ClosedAt. last is the venue as the nodes were last given it, or nil.
+// DateClosing sets Doors.ClosedAt. last is the venue as the nodes were last given it. With nil, as after a restore, nothing tells
+// when the doors were last closed, so that is taken to be now.
 func (v *Venue) DateClosing(now time.Time, last *Venue) {
 	was := cmp.Or(last, &Venue{}).Doors
-	if v.Doors.ClosedAt = was.ClosedAt; was.Open && !v.Doors.Open {
+	if v.Doors.ClosedAt = was.ClosedAt; last == nil || was.Open && !v.Doors.Open {
 		v.Doors.ClosedAt = max(now.UnixMilli(), was.ClosedAt+1)
 	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -286,6 +287,9 @@ type Status struct {
 // Status describes a take, by its short or its full name.
 func (c *Catalog) Status(name media.ID) (Status, error) {
 	t, err := c.lookUp(name)
+	if errors.Is(err, ErrUnknown) && name.Take == 0 && slices.ContainsFunc(c.feeds[name.Feed], isReplay) { // it went before its name was settled
+		err = refuse(ErrRemoved, "%v has been withdrawn", name)
+	}
 	if err != nil {
 		return Status{}, err
 	}

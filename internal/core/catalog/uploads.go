@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-// An upload is offered to fans from its declaration, which says only how many seqs it has. Its last seq tells where it ends.
+// An upload is offered to fans from its declaration, which says only how many seqs it has, unless that calls it broken. Its last seq tells where it ends.
 //
 // One that stops short of that would leave fans stuck. It is called broken as soon as one of its seqs is refused, or when none has come for
 // media.Abandoned, and stays so until it is whole. That goes with its description, so a link that starts later does not list it either.

@@ -56,3 +56,14 @@ func TestBugAnUnfinishedUploadIsBrokenFromTheMomentOfARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAnUploadThatIsDeclaredBrokenIsSoUntilItIsWhole(t *testing.T) {
+	c, d := alone(), media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2, Broken: true}
+	for seq := range d.Length {
+		err := errors.Join(c.Declare(now, d), c.Publish(now, oneRung(d.ID().Ref(seq, 0), make([]byte, seqBytes))))
+		c.Tick(now, c.config.Limits)
+		if got, _ := c.Description(d.ID()); err != nil || got.Broken != (seq == 0) {
+			t.Errorf("after seq %d, broken is %v: %v", seq, got.Broken, err)
+		}
+	}
+}

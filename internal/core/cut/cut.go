@@ -61,6 +61,8 @@ type Request struct {
 	// Feed is the camera that fans are to see first, and Angles the others. Nil means all.
 	Feed   string
 	Angles []string
+	// InVenue says that Feed is one of the venue's cameras, and so no slip of the hand if no origin has a take of it.
+	InVenue bool
 	// Without From the play starts Seconds before its end, and without To it ends now.
 	From, To media.Instant
 	Seconds  int

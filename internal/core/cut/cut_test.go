@@ -147,3 +147,12 @@ func TestBugACutThatStoodStillGoesByWhatIsLeft(t *testing.T) {
 		t.Errorf("got %v", d)
 	}
 }
+
+func TestBugAVenuesCameraThatHasNoTakeLeavesTheLeadToAnother(t *testing.T) {
+	origin := Origin{take("net1", 28, 29), take("side1", 25, 26, 27, 28, 29), take("dead1", 1, 2)}
+	for inVenue, want := range map[bool]string{true: "side1:26+40 net1:28+20 [main 52.1-60: it was off the air]", false: "there is no feed"} {
+		if got := (&Cutter{Request: Request{Feed: "main", InVenue: inVenue, Seconds: 8}}).Look([]Origin{origin}, 0).String(); !strings.HasPrefix(got, want) {
+			t.Errorf("got %s\nwant %s", got, want)
+		}
+	}
+}

@@ -15,22 +15,30 @@ type look struct {
 	all     Origin
 	lead    string   // the short name of the request's feed
 	cameras []string // that, and then the other dated cameras that are wanted
+	absent  bool     // the camera that was named has no take, and the one with the newest pictures stands in as the lead
 }
 
 func newLook(r Request, origins []Origin) (look, error) {
 	l := look{Request: r}
 	l.all, l.origins = merge(origins)
 	l.lead = cmp.Or(l.all.take(r.Feed).Camera, r.Feed)
-	if len(l.all.of(l.lead)) == 0 {
-		return l, refuse(ErrUnknown, "there is no feed %q on air", r.Feed)
+	if len(l.all.of(l.lead)) > 0 {
+		l.cameras = []string{l.lead}
 	}
-	l.cameras = []string{l.lead}
 	for _, t := range l.all {
 		wanted := r.Angles == nil || slices.Contains(r.Angles, t.Camera) || slices.Contains(r.Angles, t.FullName)
 		if wanted && len(t.Dates) > 0 && !slices.Contains(l.cameras, t.Camera) {
 			l.cameras = append(l.cameras, t.Camera)
 		}
 	}
+	if l.absent = !slices.Contains(l.cameras, l.lead); !l.absent {
+		return l, nil
+	} else if !r.InVenue || l.cameras == nil {
+		return l, refuse(ErrUnknown, "there is no feed %q on air", r.Feed)
+	}
+	newest := func(camera string) media.Instant { return l.all.of(camera).footage().extent().to }
+	slices.SortStableFunc(l.cameras, func(a, b string) int { return cmp.Compare(newest(b), newest(a)) })
+	l.lead = l.cameras[0]
 	return l, nil
 }
 
@@ -57,7 +65,7 @@ func (l look) choose(e end) (choice, error) {
 	}
 	lead := l.lead
 	covers := func(camera string) time.Duration { return l.all.of(camera).footage().covers(play) }
-	if covers(lead) == 0 {
+	if covers(lead) == 0 || l.absent {
 		lead = slices.MaxFunc(l.cameras, func(a, b string) int { return cmp.Compare(covers(a), covers(b)) })
 	}
 	if covers(lead) == 0 {
@@ -177,6 +185,9 @@ func (l look) complete(c choice) choice {
 				c.angles[camera] = angle
 			}
 		}
+	}
+	if l.absent {
+		c.lacks = append(c.lacks, Lack{l.Feed, c.play.from, c.play.to, OffAir})
 	}
 	others := 0
 	for _, camera := range l.cameras {

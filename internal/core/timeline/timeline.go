@@ -114,6 +114,9 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	return p
 }
 
+// Usual is the source's time for one picture.
+func (t *Timeline) Usual() time.Duration { return t.usual }
+
 // Hold gives a recording's last picture one more frame, unless both its sound and some stamp are about to be reached.
 // Encoders pad sound, so what is left under maxJitter does not count.
 func (t *Timeline) Hold(until time.Duration) bool {
