@@ -325,10 +325,6 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	if g.viewer.Status().Refused {
-		http.Error(w, g.Problem(), http.StatusForbidden)
-		return
-	}
 	v, err := g.watch(ctx, r.PathValue("feed"))
 	if errors.Is(err, errNoFeed) {
 		http.Error(w, errNoFeed.Error(), http.StatusNotFound)
@@ -343,6 +339,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		return
 	} else if err != nil {
 		http.Error(w, cmp.Or(g.Problem(), "the feed has no new pictures"), http.StatusServiceUnavailable)
+		return
+	}
+	if g.viewer.Status().Refused {
+		http.Error(w, g.Problem(), http.StatusForbidden)
 		return
 	}
 	if take, replay, _ := v.state(); replay {
