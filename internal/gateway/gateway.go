@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -59,6 +60,7 @@ type Gateway struct {
 	links    discovery.Client // those with addresses of their own
 	onEdges  bool
 	keys     []ed25519.PublicKey
+	refused  atomic.Bool // as the viewer last said of the ticket
 
 	mu      sync.Mutex        // guards the rest, and keeps it in step with the viewer
 	current *viewing          // nil when no player is watching
@@ -204,7 +206,8 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 func (g *Gateway) describe() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if status := g.viewer.Status(); g.current != nil {
+	status := g.viewer.Status()
+	if g.refused.Store(status.Refused); g.current != nil {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
 	}
@@ -341,7 +344,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, cmp.Or(g.Problem(), "the feed has no new pictures"), http.StatusServiceUnavailable)
 		return
 	}
-	if g.viewer.Status().Refused {
+	if g.refused.Load() {
 		http.Error(w, g.Problem(), http.StatusForbidden)
 		return
 	}
