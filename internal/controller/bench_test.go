@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -23,6 +25,19 @@ import (
 var failovers = flag.Int("failovers", 20, "how many times BenchmarkFailover applies each fault")
 
 var controllers = flag.Int("controllers", 3, "how many BenchmarkSlot runs; with 1, no standby shares the leader's cores")
+
+var pinned = flag.String("pin", "", `the cores of each of BenchmarkSlot's controllers, such as "0-7 8-15 16-23"; run the benchmark itself on others`)
+
+// startPinned starts every controller on its own cores, if it has been given any.
+func (h *hall) startPinned() {
+	for i, name := range h.names() {
+		if cores := strings.Fields(*pinned); i < len(cores) {
+			h.spawn(name, "taskset", "-c", cores[i], os.Args[0], "controller", filepath.Join(h.dir, name), filepath.Join(h.dir, "records"))
+		} else {
+			h.start(name)
+		}
+	}
+}
 
 // delivery is one plan as the edges saw it.
 type delivery struct {
@@ -119,7 +134,7 @@ func BenchmarkSlot(b *testing.B) {
 	for _, size := range []struct{ viewers, links, edges int }{{9000, 60, 3}, {100_000, 2500, 8}, {250_000, 4000, 12}, {1_000_000, 16_000, 48}} {
 		b.Run(fmt.Sprint(size.viewers, "-viewers"), func(b *testing.B) {
 			s := newStadium(b, *controllers, size.edges, size.links, size.viewers)
-			s.start(s.names()...)
+			s.startPinned()
 			s.awaitReady(s.names()...)
 			slots := slices.Sorted(slices.Values(s.evening()))
 			b.ReportMetric(float64(slots[len(slots)/2].Milliseconds()), "median-slot-ms")

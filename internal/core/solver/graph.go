@@ -14,12 +14,14 @@ type graph struct {
 	search  uint32   // counts searches
 	visited []uint16 // the links that the last search reached, nearest first
 	scratch []mover
+	// Most of a search goes on arcs to links that it has reached already, so what shows that lies close together.
+	ends []uint16 // by arc: its to
+	seen []uint32 // by link: the last search that reached it
 }
 
 type node struct {
 	firstArc, endArc int32
-	seen             uint32 // the last search that reached it
-	via              int32  // the arc by which that search came, or -1 where it began
+	via              int32 // the arc by which the last search that reached it came, or -1 where it began
 	// shut has, by effort, the bit of every link whose arc is shut to that effort. Links may share a bit.
 	shut [efforts]uint64
 }
@@ -46,7 +48,8 @@ func (n *sector) buildGraph() {
 		return
 	}
 	g.built, g.anyShut, g.search = true, false, 0
-	g.nodes, g.arcs = resize(g.nodes, len(n.links)), g.arcs[:0]
+	g.nodes, g.seen, g.arcs, g.ends = resize(g.nodes, len(n.links)), resize(g.seen, len(n.links)), g.arcs[:0], g.ends[:0]
+	clear(g.seen)
 	ends := n.listMovers()
 	arcTo := make([]int32, len(n.links))
 	var first int32
@@ -93,7 +96,7 @@ func (g *graph) addArcs(from uint16, first, end int32, arcTo []int32) {
 	firstArc := len(g.arcs)
 	for _, m := range g.scratch {
 		if arcTo[m.toLink] == 0 {
-			g.arcs = append(g.arcs, arc{from: from, to: m.toLink})
+			g.arcs, g.ends = append(g.arcs, arc{from: from, to: m.toLink}), append(g.ends, m.toLink)
 		}
 		arcTo[m.toLink]++
 	}

@@ -43,23 +43,24 @@ func (n *sector) fetchRoom(v *viewer, limit *split, need kbps, e effort) bool {
 }
 
 func (g *graph) visit(link uint16, via int32) {
-	g.nodes[link].seen, g.nodes[link].via = g.search, via
+	g.seen[link], g.nodes[link].via = g.search, via
 	g.visited = append(g.visited, link)
 }
 
 // nearestRoom searches, breadth first from the visited links, for a link with room.
 func (n *sector) nearestRoom(e effort) (link uint16, ok bool) {
 	g := &n.graph
+	seen, search := g.seen, g.search
 	for next := 0; next < len(g.visited); next++ {
 		from := &g.nodes[g.visited[next]]
-		for i := from.firstArc; i < from.endArc; i++ {
-			a := &g.arcs[i]
-			if g.nodes[a.to].seen == g.search || a.shutTo > e || n.links[a.to].closedAt[e] != never {
+		for i, to := range g.ends[from.firstArc:from.endArc] {
+			via := from.firstArc + int32(i)
+			if seen[to] == search || g.arcs[via].shutTo > e || n.links[to].closedAt[e] != never {
 				continue
 			}
-			g.visit(a.to, i)
-			if n.links[a.to].roomKbps > 0 {
-				return a.to, true
+			g.visit(to, via)
+			if n.links[to].roomKbps > 0 {
+				return to, true
 			}
 		}
 	}

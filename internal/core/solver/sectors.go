@@ -12,7 +12,7 @@ import (
 const (
 	// sectorSize is the most viewers in a sector. So many fit a core's cache. A search costs by the links that it passes, so a venue that is
 	// cut at all gets a sector for every sectorLinks too.
-	sectorSize, sectorLinks = 25_000, 200
+	sectorSize, sectorLinks = 25_000, 100
 	// samples is how many viewers are looked at to see whether a cut follows the lie of the venue.
 	samples = 1000
 	// The lie is learned from so many viewers a link, and again after so many slots.
@@ -59,7 +59,7 @@ func (s *Solver) cut(groups []group, slot uint64, reports []plan.Report) int {
 				before += int(groups[link].size)
 			}
 		}
-		if sectors == 1 || s.straddling(groups, reports) <= samples/8 {
+		if sectors == 1 || s.straddling(groups, reports) <= samples/4 {
 			return sectors
 		}
 	}
