@@ -12,7 +12,8 @@ import (
 
 // Other traffic can take far more than its mean for seconds, and a new ceiling takes a segment to change what phones ask for. So a radio
 // gives way early, and it is those who take the most time that do, whatever their rungs. They go down to their floors, which are promise 5, to
-// keep the buffers full. They go further only if those would otherwise run dry, since a stall is worse.
+// keep the buffers full. They go further only if those would otherwise run dry, since a stall is worse. And if pictures are
+// so heavy that the usual time cannot carry the lowest rung for all, the dearest wait, and not everybody.
 
 // These are parts of the live delay.
 const (
@@ -24,6 +25,8 @@ const (
 	laggingLack, dryLack = 0.5, 0.85
 	// One that is astray begins again at the lowest rung once it lacks so much.
 	astrayLack = 0.65
+	// The dearest wait only once the radio lacks so much.
+	deferringLack = 0.5
 )
 
 // step is a viewer's giving up a rung that costs it some time.
@@ -37,12 +40,16 @@ func (l *Link) costOf(g plan.Grant, rung plan.Rung) plan.Air {
 
 func (l *Link) listSteps(grants []plan.Grant) {
 	r := l.radio
-	r.load, r.steps, r.lastSteps = 0, r.steps[:0], r.lastSteps[:0]
+	r.load, r.lowest, r.steps, r.lastSteps, r.places = 0, 0, r.steps[:0], r.lastSteps[:0], r.places[:0]
 	for _, g := range grants {
 		if g.On(l.ID) == 0 || g.Rung > l.Ladder.Top() {
 			continue
 		}
-		r.load += l.costOf(g, g.Rung)
+		place := l.costOf(g, 0)
+		r.load, r.lowest, r.places = r.load+l.costOf(g, g.Rung), r.lowest+place, append(r.places, step{place, place})
+		if v := l.viewers[g.Viewer]; v != nil {
+			v.place = place
+		}
 		for rung := g.Rung; rung > 0; rung-- {
 			if s := (step{l.costOf(g, rung), l.costOf(g, rung) - l.costOf(g, rung-1)}); rung > g.Floor() {
 				r.steps = append(r.steps, s)
@@ -51,7 +58,7 @@ func (l *Link) listSteps(grants []plan.Grant) {
 			}
 		}
 	}
-	for _, steps := range [...][]step{r.steps, r.lastSteps} {
+	for _, steps := range [...][]step{r.steps, r.lastSteps, r.places} {
 		slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(b.costs, a.costs) })
 	}
 }
@@ -79,7 +86,18 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 	for i := 0; i < len(r.lastSteps) && load > dry; i++ {
 		found.floorsUnder, load = r.lastSteps[i].costs, load-r.lastSteps[i].saves
 	}
+	if l.lacking(inHand) > deferringLack {
+		load, usual := r.lowest, plan.Air(float64(r.Usual())/weight)
+		for i := 0; i < len(r.places) && load > usual; i++ {
+			found.placesUnder, load = r.places[i].costs, load-r.places[i].saves
+		}
+	}
 	return found
+}
+
+// defers tells whether a viewer gets only the time that the others leave.
+func (l *Link) defers(v *viewer) bool {
+	return l.limit.placesUnder > 0 && v.place >= l.limit.placesUnder
 }
 
 // radioCeiling is the highest rung of the path's grant that keeps to a limit.

@@ -16,10 +16,11 @@ import (
 type radio struct {
 	*capacity.Window
 	learner solo.Learner
-	// The plan in force takes load. steps are the ways in which its viewers could take less, the dearest first.
-	load plan.Air
-	// Those under their floors are apart.
-	steps, lastSteps []step
+	// The plan in force takes load, and would take lowest at the lowest rung.
+	load, lowest plan.Air
+	// steps are the ways in which its viewers could take less, down to their floors. lastSteps go on from there, and places are their
+	// lowest rungs. Each list has the dearest first.
+	steps, lastSteps, places []step
 }
 
 // setAir follows a change of the settings.

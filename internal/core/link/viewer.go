@@ -38,6 +38,8 @@ type viewer struct {
 	// bitrate is that of the rung that the viewer is granted, and rate what the plan has set aside for it, which is less in slow motion.
 	// No link can check a speed, so all that the viewer may take goes by its rate.
 	bitrate, rate recentHigh
+	// place is what its lowest rung takes of a radio, as of the last plan that granted it any.
+	place plan.Air
 	// cutTo is its share of the link if that is less than the plan's, and otherwise plan.Unlimited.
 	cutTo plan.Kbps
 	// level differs whenever the grant does in a way that the phone should hear of at once.

@@ -1,0 +1,54 @@
+package service
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// oneRadio has fans with these solo rates, which the locator tells exactly.
+func oneRadio(durationS, busyPercent float64, solos ...plan.Kbps) hall {
+	h := newHall(durationS, scenario.Link{ID: "L0", Kbps: 1_000_000, Air: 0.88, BusyPercent: busyPercent, DelayMs: 5})
+	h.Edges, h.Locator = 2, scenario.Locator{AfterS: 1, RateEveryS: 1}
+	for _, solo := range solos {
+		h.seat(scenario.Paths{"L0": solo}, 0)
+	}
+	return h
+}
+
+// The lowest rung for all just fits, until the picture grows a third heavier. Three phones take a sixth of the radio.
+func TestBugOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene(t *testing.T) {
+	t.Parallel()
+	h := oneRadio(50, 0, append(slices.Repeat([]plan.Kbps{60_000}, 44), 12_000, 12_000, 12_000)...)
+	h.SizeFactors = append(slices.Repeat([]float64{1}, 12), slices.Repeat([]float64{1.35}, 20)...)
+	if wait := h.holds(t, 1)["covered_wait_p99_s"]; wait > 0.3 {
+		t.Errorf("the strong phones wait %.2f s", wait)
+	}
+}
+
+// Other traffic takes a third of the time on average, and the lowest rung for all takes nine tenths of the rest.
+func TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-2") {
+		return
+	}
+	h := oneRadio(100, 35, append(slices.Repeat([]plan.Kbps{110_000}, 45), 14_000, 14_000)...)
+	for network := uint64(1); network <= 20 && !t.Failed(); network++ {
+		h.holds(t, network)
+	}
+}
+
+// One of four phones needs a third of the radio for the rung under its fair one, and gets only an equal turn beside each burst of other traffic.
+func TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-3") {
+		return
+	}
+	h := oneRadio(100, 25, 27_000, 200_000, 200_000, 200_000)
+	for network := uint64(1); network <= 40 && !t.Failed(); network++ {
+		h.holds(t, network)
+	}
+}
