@@ -31,7 +31,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The locator's sources](locator.md): dating facts by when they began.
-- [What messages cost on the air](cost-of-messages-on-air.md): 14% of a narrow radio and 35% of a wide one, in ns-3, and what would cut it.
+- [What messages cost on the air](cost-of-messages-on-air.md): 12% of a narrow radio and 25% of a wide one, in ns-3, and what gathering writes gained.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
@@ -54,6 +54,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
 - [HLS across takes](hls-takes.md): a playlist is renumbered only when a new take's seqs go back.
 - [Airtime](airtime.md): planning and sending on radios, with one window for all of a radio's phones.
+- [Promise 5 on radios](floors-on-radios.md): floors by the usual time, and the other causes of broken evenings.
 - [The window on wires](window-on-wires.md): why wires keep their trials.
 - [Solo rates](solo-rates.md): two ways to learn each phone's rate without being told.
 

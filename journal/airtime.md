@@ -70,7 +70,7 @@ Three phones of 32 on each radio held back their acknowledgements by 60, 150 or 
 fans lost up to 33% of their bitrate. Now that all late writes together can take only two thirds of the queue, they lose under 10%
 (`TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio`). A phone that acknowledges bytes before they come was not tried.
 
-## What is left
+Late writes that shut the window also left the radio idle, which was taken for less free time and slower phones. With no told rates that cost 11% on one network. Such a window now counts as not full, and the cost was 3 to 6%.
+Letting the late writes take less as the queue shortened did as well, but made the queue swing.
 
-Nearly all long stalls are of phones under 30 Mbit/s, on radios where the lowest rung for all takes most of the free time. When other
-traffic runs high for some seconds they are the first to wait. That, and dips of two rungs at such times, still break promise 5 on some evenings.
+[Promise 5 on radios](floors-on-radios.md) goes on from here, and replaces the tight grants.

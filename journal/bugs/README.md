@@ -162,6 +162,10 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-meter-11](n-meter-11-ordinary-evening-sag.md) | On an ordinary evening, a fan waited 1.8 s long after its link had silently sagged | Mended |
 | [N-meter-12](n-meter-12-a-liar-hides-a-sag.md) | One or two phones can hide the sag of a very small link | Mended |
 | [N-meter-13](n-meter-13-two-liars-keep-a-wire-slow.md) | Two phones could keep a healed wire paced | Mended |
+| [N-link-2](n-link-2-runs-of-other-traffic.md) | Runs of other traffic stall fans on a radio that is nearly full at the lowest rung | **Open** |
+| [N-link-3](n-link-3-two-under-beside-other-traffic.md) | Beside other traffic, a segment is two rungs under fair | **Open** |
+| [T7-1](T7-1-drained-radio.md) | A fan who came to a drained radio got no video | Mended |
+| [T7-10](T7-10-odd-rung-on-a-full-link.md) | On one overfull wire in four, everybody stalled | Mended |
 | [N-meter-14](n-meter-14-trials-under-fades.md) | Where most paths have faded, trials of a whole wire cost fans a rung | **Open** |
 | [N-meter-15](n-meter-15-every-path-crawls.md) | A whole wire is underrated while every path over it crawls | **Open** |
 | [N-meter-16](n-meter-16-weak-paths-hide-a-sag.md) | Where most paths are weak, a link misses a sag of its wire | Mended |

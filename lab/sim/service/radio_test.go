@@ -19,12 +19,12 @@ func oneRadio(durationS, busyPercent float64, solos ...plan.Kbps) hall {
 	return h
 }
 
-// The lowest rung for all just fits, until the picture grows a third heavier. Three phones take a sixth of the radio.
+// The lowest rung for all just fits, until the picture grows a third heavier. Three phones take a quarter of the radio.
 func TestBugOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene(t *testing.T) {
 	t.Parallel()
-	h := oneRadio(50, 0, append(slices.Repeat([]plan.Kbps{60_000}, 44), 12_000, 12_000, 12_000)...)
+	h := oneRadio(50, 0, append(slices.Repeat([]plan.Kbps{75_000}, 54), 12_000, 12_000, 12_000)...)
 	h.SizeFactors = append(slices.Repeat([]float64{1}, 12), slices.Repeat([]float64{1.35}, 20)...)
-	if wait := h.holds(t, 1)["covered_wait_p99_s"]; wait > 0.3 {
+	if wait := h.holds(t, 1)["covered_wait_p99_s"]; wait == 0 || wait > 0.3 {
 		t.Errorf("the strong phones wait %.2f s", wait)
 	}
 }
