@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -213,4 +215,20 @@ func TestBugALinkThatHearsNoOriginIsBelievedOnlyIfNoOtherAnswers(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A camera drops after two parts of a segment that has been listed.
+func TestBugAListedSegmentKeepsItsDuration(t *testing.T) {
+	if knownbug.Fails(t, "T10-7") {
+		return
+	}
+	v := newViewing(1, "main")
+	v.add(0, nil)
+	v.describe(false, false)
+	before, _ := v.playlist(t.Context())
+	v.add(1, nil)
+	v.add(0, nil)
+	if after, _ := v.playlist(t.Context()); !strings.HasPrefix(after.String(), before.String()) {
+		t.Errorf("%v\nis followed by\n%v", before, after)
+	}
 }

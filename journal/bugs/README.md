@@ -294,3 +294,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T9-5](T9-5-can-stop-and-witnesses.md) | `can-stop` and the status ignored the witnesses | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
 | [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | Mended, but for one still in 30 |
+| [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | **Open** in part |
+| [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changes a listed segment's duration | **Open** |

@@ -53,6 +53,8 @@ await desk.getByLabel("Title").fill("Goal");
 await button(desk, "Cut").click();
 await button(fan, /^Goal/).tap();
 await plays(fan, "Goal", 30);
+await button(fan, "main").tap(); // or whether it got there by itself would depend on how long the next step takes
+await plays(fan, "main", 30);
 
 // Publish, retitle and withdraw.
 kestrel("publish", "Half time.mp4");
@@ -79,6 +81,7 @@ for (const name of [sender, leader]) process.kill(pids[name], "SIGKILL");
 await plays(fan, "main", 210); // more than it had in hand
 await button(fan, /^1-0/).tap();
 await plays(fan, "1-0", 30);
+await fan.close();
 await sees(desk, `${leader} does not answer`);
 const other = await desk.locator("#verdict a").first().innerText();
 await desk.close();
@@ -90,12 +93,11 @@ await desk.getByText("no picture").waitFor({ state: "hidden" });
 await shot(desk, "console-in-a-fault");
 
 // Read the report.
-await fan.close();
 await sees(desk, "1 fan, 1 at the peak");
 await desk.locator("#night tr", { hasText: "1-0" }).getByText("2 views").waitFor();
 const [report] = await Promise.all([desk.waitForEvent("popup"), desk.getByRole("link", { name: "Page" }).click()]);
 await report.getByRole("img", { name: "Fans watching" }).waitFor();
-for (const [title, views] of [["main", "2"], ["1-0", "2"], ["Half time", "1"]]) {
+for (const [title, views] of [["main", "3"], ["1-0", "2"], ["Half time", "1"]]) {
   const cells = await report.locator("tr", { hasText: title }).locator("td").allInnerTexts();
   assert.deepEqual(cells.slice(0, 3), ["1", "1", views], `the fans, peak and views of ${title}`);
 }
