@@ -112,13 +112,24 @@ func onSpareThread(f func() error) error {
 // Do runs f inside the namespace. Sockets that it opens stay there; goroutines that it starts do not.
 func (s *Space) Do(f func() error) error {
 	return onSpareThread(func() error {
-		if s.file != nil {
-			if err := unix.Setns(int(s.file.Fd()), unix.CLONE_NEWNET); err != nil {
-				return fmt.Errorf("enter a network namespace: %w", err)
-			}
+		if err := s.enter(); err != nil {
+			return fmt.Errorf("enter a network namespace: %w", err)
 		}
 		return f()
 	})
+}
+
+// enter moves the calling thread. It holds the file meanwhile, since a dial may outlast its request and meet Close.
+func (s *Space) enter() error {
+	if s.file == nil {
+		return nil
+	}
+	held, err := s.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := held.Control(func(fd uintptr) { err = unix.Setns(int(fd), unix.CLONE_NEWNET) })
+	return errors.Join(closed, err)
 }
 
 // Dial opens a TCP connection from inside the namespace. The address is numeric, and from may be the zero Addr.
