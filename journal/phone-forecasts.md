@@ -8,8 +8,8 @@ simulated. Hard wild nights vary by a quarter from network to network, so only s
 | That lost footage shows only by running dry | A link that has a part sends it its slack before it plays. So it then asks all, and moves on after 0.6 s of silence | [N-phone-71](bugs/n-phone-71-overtaken-by-the-window.md), [N-check-15](bugs/n-check-15-lost-window.md) | Stalls of over 1 s | None so long |
 | That any other path helps | A helper must be in time, or sooner than a path that is still flowing | Wild nights 30590 and 21158, steady waits on 7 networks | 85 | 54 |
 | | | A far link that sags, evenings broken of 60 | 10 | 2 |
-| Each part as heavy as the last of its index | A segment's first parts tell of the rest, once they differ by a quarter | Wild nights 5098 and 30590, steady waits on 4 networks | 61 | 44 |
-| That a failed link's neighbour gives it the path's whole rate | All that link's phones come at once, so it gets half as much again as its share | [N-meter-7](bugs/n-meter-7-hang-before-a-segment.md), long stalls for 100 networks | 17 (5 in 30) | 0 |
+| Each part as heavy as the last of its index | A segment's first parts tell of the rest, once they differ by a quarter | Wild nights 5098 and 30590, steady waits on 4 networks, before that threshold | 61 | 44 |
+| That a failed link's neighbour gives it the path's whole rate | All that link's phones come at once, so it gets half as much again as its share | [N-meter-7](bugs/n-meter-7-hang-before-a-segment.md), long stalls | 5 on 30 networks | 0 on 100 |
 | | | The same with wrong bytes, wait in s | 0.83 | 0.04 |
 | That two parts cover a round trip | It asks earlier by the least round trip | 1.4 s round trip, steady waits on 3 networks; quality | 20; 0.12 | 0; 0.30 |
 | Its floor from the lowest grant that any link told, and its margin from an aim that stalls had raised | The floor of the newest grant, and the venue's aim | Two pinned evenings | A segment two under fair in each | None |
@@ -29,13 +29,13 @@ All together, on 60 wild nights that played no part, a version without the last 
 | Move a late path's later parts only once the helper has won the race | Four weak paths: 8 of 8 evenings broken, from none |
 | Ask a helper that would be later, but move nothing | Wild night 30590: 88 steady waits, from 51 |
 | Time a debt by its own path's rate, and not by all paths' | No change |
-| Neither count nor deal to a path with no share and under a sixth of another's rate | It mends [N-phone-32](bugs/n-phone-32-rescue-idles-main-path.md)'s test. On 82 wild runs: 203 steady waits, from 205, and 65 segments too low, from 33 |
+| Neither count nor deal to a path with no share and under a sixth of another's rate | It mends [N-phone-32](bugs/n-phone-32-rescue-idles-main-path.md)'s test. On 82 wild runs: 203 steady waits, from 205, and 43 segments too low, from 33 |
 | A busy link that is helped keeps its later parts | [N-phone-70](bugs/n-phone-70-small-full-links.md)'s wait fell by a quarter, but a hung link's fans had 9 long stalls for 2 |
 
 N-phone-70's test passed its 20 networks after these changes, by chance: 7 of the next 50 broke, against 5 of 40 before. It now plays up to 80.
 
 ## Pinned evenings
 
-Any change to the phone draws them afresh, and several fail on a few networks in a hundred whatever the phone does. Five failures during this work showed faults of the phone, which are mended
+Any change to the phone draws them afresh, and several fail on a few networks in a hundred whatever the phone does. Six failures during this work showed faults of the phone, which are mended
 above and in [spares](spares.md). Two went away with a choice between variants that were alike on other networks, so they are not mended: a link rates a path at 48 kbit/s for 4 s after its wire has sagged (3% of networks), and a waiting
 fan gets a place a slot after the judge finds room (0.5%). So did a third, in which 60 hostile guests overflow a wire.
