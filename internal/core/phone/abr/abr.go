@@ -72,7 +72,7 @@ type Begun struct {
 
 // Choose returns the rung. One that has been begun is only ever lowered.
 func Choose(s Situation) plan.Rung {
-	if s.Begun != nil && s.Left > 0 { // it was begun on a grant that no longer holds, and so neither does its floor
+	if s.Begun != nil && s.Left > 0 && s.InHand < s.Aim*2/3 { // it was begun on a grant that no longer holds, and so neither does its floor
 		for s.Room > 0 && s.Weight.Of(s.Speed.Of(s.Ladder[s.Room])) > s.Left {
 			s.Room--
 		}
@@ -115,7 +115,7 @@ func (s *Situation) possible(b *Begun) bool {
 	if peak < s.Granted*7/8 { // the paths are fading faster than the plan follows, and their rates lag too
 		peak = peak * 7 / 8
 	}
-	if s.forecast(b, peak).left < min(s.InHand, (s.Aim-s.Extra)/2) { // an old stall is no reason to break the promise sooner
+	if s.leaves(b.Rung, peak) < min(s.InHand, (s.Aim-s.Extra)/2) { // an old stall is no reason to break the promise sooner
 		return false
 	}
 	// Ceilings also keep room to refill buffers, so the phone follows them under its floor only for a stall. It then goes far enough to have none.
@@ -124,7 +124,14 @@ func (s *Situation) possible(b *Begun) bool {
 		least = 2 * media.PartTime
 	}
 	share := s.Granted * 11 / 10 // links are not booked to the full
-	return b.Rung <= s.Room || s.Stalled < bearable && s.forecast(b, share).left >= min(s.InHand, least)
+	return b.Rung <= s.Room || s.Stalled < bearable && s.leaves(b.Rung, share) >= min(s.InHand, least)
+}
+
+// leaves is what a segment would leave in hand. A forecast takes no part to be light, and so overrates a picture whose bytes are mostly in its key frames.
+// That is a margin above the floor, but no reason to go under it.
+func (s *Situation) leaves(rung plan.Rung, rate plan.Kbps) time.Duration {
+	length := time.Duration(s.Parts) * media.PartTime
+	return s.InHand + s.Speed.Stretch(length) - rate.Time(s.Weight.Of(s.Ladder[rung]).Bytes(length))
 }
 
 // worthBeginning tells whether the segment should begin again at a lower rung. That is so if it would otherwise stall for long, even at the best

@@ -68,6 +68,29 @@ func TestBugAnOldStallDoesNotTakeAFanUnderItsFloor(t *testing.T) {
 	}
 }
 
+// The segment is of its nominal size, and the paths carry a third more.
+func TestBugAHeavyKeyFrameAmongLightPartsTakesNobodyUnderTheFloor(t *testing.T) {
+	s := abr.Situation{
+		Ladder: plan.Ladder{800, 1650, 3150}, Weight: abr.Weight{360, -80, -80, -80, -80, -80, -80, -80, -80, -80}, Room: 2, Floor: 2, Settled: true,
+		Rates: carrying(4200, 3150), InHand: 1200 * time.Millisecond, Aim: 2500 * time.Millisecond, Parts: media.Parts,
+	}
+	if rung := abr.Choose(s); rung != 2 {
+		t.Errorf("it takes rung %d", rung)
+	}
+}
+
+func TestALostPathTakesOnlyAFanWithLittleInHandUnderTheFloor(t *testing.T) {
+	for inHand, want := range map[time.Duration]plan.Rung{time.Second: 0, 3 * time.Second: 2} {
+		s := abr.Situation{
+			Ladder: plan.Ladder{800, 1400, 4000}, Room: 2, Floor: 2, Settled: true, Rates: carrying(20_000, 4000),
+			InHand: inHand, Aim: 2500 * time.Millisecond, Lead: inHand, Parts: media.Parts, Late: true, Begun: &abr.Begun{Rung: 2},
+		}
+		if s.Left = 800; abr.Choose(s) != want {
+			t.Errorf("with %v in hand it takes rung %d", inHand, abr.Choose(s))
+		}
+	}
+}
+
 // The path carries half of the segment's bitrate, so that its first two parts come in time and its last does not.
 func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 	for parts, want := range map[int]plan.Rung{media.Parts: 0, 2: 1} {

@@ -1,7 +1,7 @@
 // Chooses a segment's rung, as in abr.go.
 import { ALL_SLICES, BEARABLE, IN_GOOD_TIME, PART_TIME, type Speed } from "../../generated";
 import { type Slices, usualBytes, without } from "../../media";
-import { type Duration, type Kbps, type Rung, div, stretch, timeFor } from "../../plan";
+import { type Duration, type Kbps, type Rung, bytesIn, div, stretch, timeFor } from "../../plan";
 import type { Weight } from "./weight";
 
 export interface Situation {
@@ -37,7 +37,7 @@ interface Begun {
 }
 
 export function chooseRung(s: Situation): Rung {
-  if (s.begun && s.left > 0) {
+  if (s.begun && s.left > 0 && s.inHand < div(2 * s.aim, 3)) {
     let { room } = s;
     while (room > 0 && s.weight.of(Math.ceil(s.ladder[room] / 2 ** s.speed)) > s.left) room--;
     s = { ...s, room, floor: Math.min(s.floor, room), sure: Math.min(s.sure, s.left), most: Math.min(s.most, s.left) };
@@ -58,7 +58,10 @@ function safe(s: Situation, rung: Rung): boolean {
 }
 
 function possible(s: Situation, rung: Rung): boolean {
-  const leaves = (rate: Kbps, least: Duration) => forecast(s, { rung }, rate).left >= Math.min(s.inHand, least);
+  const length = s.parts * PART_TIME;
+  const bytes = bytesIn(s.weight.of(s.ladder[rung]), length);
+  const leaves = (rate: Kbps, least: Duration) =>
+    s.inHand + stretch(s.speed, length) - timeFor(rate, bytes) >= Math.min(s.inHand, least);
   if (!leaves(s.peak < div(7 * s.granted, 8) ? div(7 * s.peak, 8) : s.peak, div(s.aim - s.extra, 2))) return false;
   return (
     rung <= s.room ||
