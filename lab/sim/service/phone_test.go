@@ -47,6 +47,12 @@ func TestFansWhoLoseTheirMainPathStallForUnderASecond(t *testing.T) {
 	}
 }
 
+// Paths lose so many packets that they fall silent now and then. No link fails.
+func TestBugAPathThatOftenStopsIsNotTakenForAFailedLink(t *testing.T) {
+	t.Parallel()
+	wildNight(t, 920125).staysFair(t)
+}
+
 // In a scene of twice the nominal size, one rung under the fair one does not fit the path. The fan should get a lower one, and not stall.
 // So only the waits count here.
 func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {

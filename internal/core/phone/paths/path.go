@@ -66,6 +66,7 @@ type Path struct {
 type connection struct {
 	ladder         plan.Ladder
 	Status         proto.Status
+	stops          bool // it has been silent for longer than its link ever is, and has come back
 	statusAt       time.Duration
 	Seen           int           // the Number of the last piece
 	PieceAt        time.Duration // and when that came
@@ -97,6 +98,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	if a.stage != connected {
 		return false
 	}
+	a.stops = a.stops || a.Status.Feed.Take != 0 && now > a.Heard+proto.MostQuiet+proto.RepairTime/2
 	if a.Heard, a.MissedAt = now, 0; !a.Status.Lacks {
 		a.hadAt = now
 	}

@@ -68,6 +68,7 @@ func (ps *Set) Left(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kb
 	for _, a := range ps.All {
 		share := g.On(a.Crosses)
 		switch all, brought = all+share, brought+a.lately; {
+		case a.Grade == Down && a.stops && !a.OnProbation(): // most likely it has lost packets again, and its link is well
 		case a.Grade == Down:
 			lost, missed = lost+share, missed+a.lately
 		case a.Status.Ceiling == proto.NoCeiling:

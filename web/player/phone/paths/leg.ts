@@ -49,6 +49,7 @@ class Connection {
   status = noStatus();
   statusAt: Duration = 0;
   seen = 0;
+  stops = false;
   pieceAt: Duration = 0;
   statements: Uint8Array[] = [];
   latest: Uint8Array | undefined = undefined;

@@ -9,6 +9,7 @@ import {
   OVERLOADED_HANG_UP,
   PEAK_TIME,
   PROBE_INDEX,
+  REPAIR_TIME,
   RESTING_QUIET,
   SILENT_AFTER,
   type Status,
@@ -102,6 +103,7 @@ export class Path extends Leg {
   hear(now: Duration, m: FromLink, viewing: number): boolean {
     if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
     if (!this.connected) return false;
+    this.stops ||= this.status.feed.take !== 0 && now > this.heard + MOST_QUIET + REPAIR_TIME / 2;
     [this.heard, this.missedAt] = [now, 0];
     if (m.type === "piece") [this.seen, this.pieceAt, this.lately] = [m.number, now, this.lately + m.video.length];
     if (m.type === "cameras") this.cameras = m;

@@ -141,6 +141,7 @@ export class Paths {
     for (const a of this.all) {
       const share = shareOn(grant, a.crosses);
       [all, brought] = [all + share, brought + a.lately];
+      if (a.grade === Grade.Down && a.stops && !a.probe) continue;
       if (a.grade === Grade.Down) [lost, missed] = [lost + share, missed + a.lately];
       else if (a.status.ceiling === NO_CEILING) kbps += a.kbps;
       else kbps += Math.min(a.kbps, weigh(Math.max(div(3 * share, 2), this.ladder()[0])));
