@@ -7,7 +7,7 @@ The wait guards against one case: c2 was behind, c0 and c1 stored plans, c0 came
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | Design | Finding |
 |---|---|
@@ -15,7 +15,8 @@ Only the last was built.
 | The two servers vouch for each other, with no fourth machine | A copy of c0 from the moment at which c2 went fits all that c2 knows. The drain that followed is then only on c1. So such a venue keeps the wait. |
 | Each replica tells the witnesses its position once a second | A copy that is under a second old passes, and plans were sent in that second. |
 | No plan without a write quorum of witnesses | Exact. But plans would stop while one server and the encoder are down, which is a common fault. |
-| **Witnesses sync each plan's name before it is sent, if they can. A disk with plans that no other machine heard of is not vouched for** | Chosen. It is exact while the quorum answers within 100 ms, and otherwise shows that it was not. |
+| Witnesses sync each plan's name before it is sent, if they can. Any one other machine that heard a disk's last plan vouches for it | Built first (9d1cf7da). A tester lost plans and a drain with it: one backup put back a server and the encoder's machine while a controller was behind, or two of five controllers. |
+| **The same, but the disks of a majority must end at the same plan, none may be a copy of its files, and the witnesses must outnumber a minority that forgets** | Chosen. A controller that was down before the cut no longer makes a majority. |
 
 The name is written after the commit, and not beside the solve. A name that came first would, after about one power cut in ten, be of a plan that no disk has, and the controllers would wait for good.
 
@@ -27,8 +28,10 @@ repair of the witnesses waited in it. A member that stops now ends its calls, an
 ## What it costs
 
 - Every witness syncs about 1 KB twice a second, and each plan waits for a quorum of those syncs.
-- One case that used to wait now loses plans: two witnesses go down, a disk is copied within 2 s of that, the two controllers plan on, and after a power cut the copy is put back while the other stays off.
-  No witness can tell that from a power cut at the moment of the copy. It is the loss of two controllers of three, and drains are safe. It is listed under [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md).
+- One case that used to wait now loses plans. A volume is snapshotted as another controller stops, or while the venue is off. The others plan on, and after a power cut the snapshot is put back while its partner stays off.
+  That looks like a power cut at the moment of the snapshot, unless a witness knows better. So it also takes the fourth machine to have been off meanwhile, when no drain could be confirmed, or to be put back too, and then one can be lost.
+  We first called this a window of 2 s. A tester pointed out that it is one of four slots, and so lasts as long as the venue is off. A backup of the files shows in the time of etcd's folder, which is now kept in it. A snapshot of the volume does not.
+  It is listed under [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md).
 - In return, a witness's word now also overturns a proof, which mends that bug's first test.
 
 ## Checks
@@ -37,11 +40,13 @@ repair of the witnesses waited in it. A member that stops now ends its calls, an
 |---|---|
 | Real controllers on ext4 volumes that drop unsynced writes, with the leader's server or a standby's left off | Plans after 14.4 s, 2 of 2, with the drain kept |
 | A whole venue of real processes and 18 phones, killed (no writes dropped) | A picture for all within 2 s, plans after 15.7 s |
-| Real controllers: a disk that is one plan old or empty, the encoder off or wiped, plans with no witness | All five wait |
+| Real controllers: a disk that is one plan old, empty or a backup, the encoder off, wiped or restored, plans with no witness | All seven wait |
 | A paused controller wakes with 41 drains' entries that the new leader lacks | It is fenced, and the drains are kept |
-| The simulation, 400 seeds of three power cuts | 606 returned by themselves and 594 waited. In 58, entries other than plans were lost. No acknowledged plan was |
+| The simulation, 200 seeds of three power cuts, most of them with a fault besides | 187 returned by themselves and 413 waited. In 20, entries other than plans were lost. No acknowledged plan was |
 
-Six mutants of the rules are in `TestEveryMutantOfTheWitnessesIsCaught`.
+Six mutants of the rules are in `TestEveryMutantOfTheWitnessesIsCaught`. The simulation leaves out the case above. At first it did so only before the power failed, and one seed met it while the machines were going, one after the other.
+
+The tester also found that the leader never heard a witness that always answered fourth, so one that was ahead of a reinstalled venue made the next power cut wait for good. Late answers now count at the next plan.
 
 ## The conditions for going on
 

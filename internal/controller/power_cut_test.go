@@ -1,6 +1,8 @@
 package controller_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -38,19 +40,34 @@ func (h *hall) powerOn(but string) {
 	}
 }
 
-// Unsynced writes are lost too. The server that stays off is the leader's, or the only one besides the leader's to have the last plans.
+// copyVolumeAndWitness is copyVolume with the plans' names that the same machine has kept.
+func (h *hall) copyVolumeAndWitness(name string) (restore func()) {
+	files := map[string][]byte{}
+	for _, file := range []string{"witnessed.0", "witnessed.1"} {
+		path := filepath.Join(h.dataDir(name), file)
+		files[path], _ = os.ReadFile(path) // the second comes with the second plan
+	}
+	restoreVolume := h.copyVolume(name)
+	return func() {
+		restoreVolume()
+		for path, text := range files {
+			h.must(os.WriteFile(path, text, 0o600))
+		}
+	}
+}
+
+// Unsynced writes are lost too. The server that stays off is the leader's, or a standby's.
 func TestAPowerCutNeedsNobody(t *testing.T) {
 	t.Parallel()
-	for _, absent := range []string{"the leader", "a standby, and the other was behind"} {
+	for _, absent := range []string{"the leader", "a standby"} {
 		t.Run(absent, func(t *testing.T) {
 			t.Parallel()
 			h := threeServers.hall(t, 3, 30)
 			loseUnsynced := h.giveVolumes()
 			h.open()
 			off := h.leader()
-			if standbys := h.names(off); absent != "the leader" {
-				off = standbys[0]
-				h.kill(standbys[1])
+			if absent != "the leader" {
+				off = h.names(off)[0]
 			}
 			confirmDrain(h, "L1", true)
 			for range 6 {
@@ -92,7 +109,20 @@ func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
 			restore := h.copyDisk(oldOne)
 			return func() { restore(); h.wipe(venue.EncoderName) }
 		}},
-		"old, from a time with no witnesses": {why: "no other machine vouches for the disk of c0", spoil: func(h *hall) func() {
+		"old, and so is the encoder's": {why: "nothing vouches for the disk of c2", spoil: func(h *hall) func() {
+			for range 6 {
+				h.awaitPlans()
+			}
+			h.switchOff(venue.EncoderName)
+			restoreEncoder, restore := h.copyStillDisk(venue.EncoderName), h.copyVolumeAndWitness(oldOne)
+			h.switchOn(venue.EncoderName)
+			return func() { restoreEncoder(); restore() }
+		}},
+		"a backup from when the witnesses were lost": {why: "nothing vouches for the disk of c0", spoil: func(h *hall) func() {
+			h.switchOff(venue.EncoderName)
+			return h.copyDisk(oldOne)
+		}},
+		"old, from a time with no witnesses": {why: "nothing vouches for the disk of c0, c2", spoil: func(h *hall) func() {
 			h.switchOff(venue.EncoderName)
 			for range 6 {
 				h.awaitPlans()
@@ -120,7 +150,7 @@ func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
 	}
 }
 
-// The copy is from the very moment at which c2 and the encoder's machine went, so it looks as it would after a power cut at that moment.
+// The snapshot of the volume is from the very moment at which c2 and the encoder's machine went, so it looks as it would after a power cut at that moment.
 func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-controllers-8") {
@@ -128,7 +158,7 @@ func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 	}
 	h := threeServers.hall(t, 3, 30).open()
 	h.switchOff(behindOne, venue.EncoderName)
-	restore := h.copyDisk(oldOne)
+	restore := h.copyVolumeAndWitness(oldOne)
 	for range 3 {
 		h.awaitPlans()
 	}
@@ -148,7 +178,7 @@ func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second)
 	h.kill(behindOne)
-	restore := h.copyDisk(oldOne)
+	restore := h.copyVolume(oldOne)
 	for i := range 41 {
 		confirmDrain(h, "L1", i%2 == 0)
 	}

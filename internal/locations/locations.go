@@ -99,10 +99,10 @@ func (s Station) news(now time.Time, radios venue.Radios) (n locator.News, err e
 		return n, nil
 	}
 	id, listed := radios.Find(s.Radio)
-	if n.Place = (&locator.Place{Known: listed && !s.Left, Radio: id, Kbps: min(s.Kbps, 100*plan.Unlimited)}); !listed {
-		if !s.Left {
-			n.Place.Unlisted = s.Radio
-		}
+	if n.Place = (&locator.Place{Known: listed && !s.Left, Radio: id, Kbps: min(s.Kbps, 100*plan.Unlimited)}); !s.Left {
+		n.Place.Name = venue.RadioKey(s.Radio)
+	}
+	if !listed {
 		return n, fmt.Errorf("radio: %.60q %w", s.Radio, ErrUnlisted)
 	}
 	return n, nil

@@ -91,7 +91,7 @@ func (s *Server) ask(ctx context.Context, client *http.Client, address string, f
 	}
 	now := time.Now()
 	for _, news := range answer.News {
-		bounded := len(news.Session) <= mostNameBytes && (news.Place == nil || len(news.Place.Unlisted) <= mostNameBytes)
+		bounded := len(news.Session) <= mostNameBytes && (news.Place == nil || len(news.Place.Name) <= mostNameBytes)
 		if latest := now.Add(mostAhead); bounded && news.Since.Before(latest) && news.Seen.Before(latest) && len(news.Station) <= len("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff") {
 			_ = s.tell(now, news) // the locator is told if the table is full
 		}

@@ -33,8 +33,8 @@ func (s *Server) Find(address netip.Addr) locator.Place {
 	s.mu.RLock()
 	at := s.table.Find(address)
 	s.mu.RUnlock()
-	if at.Unlisted != "" {
-		at.Radio, at.Known = s.node.Addresses().Radios.Find(at.Unlisted)
+	if at.Name != "" {
+		at.Radio, at.Known = s.node.Addresses().Radios[at.Name]
 	}
 	return at
 }

@@ -115,10 +115,10 @@ func (l *locator) all() []locations.Station {
 	l.mu.Lock()
 	news, _ := core.CatchUp(0, l.table.After)
 	l.mu.Unlock()
-	names, anyRadio := map[int]string{}, ""
+	anyRadio := ""
 	for _, link := range l.node.Venue().Links {
 		if link.IsRadio() {
-			names[int(link.ID)], anyRadio = link.Name, link.Name
+			anyRadio = link.Name
 		}
 	}
 	stations := make([]locations.Station, len(news))
@@ -127,10 +127,8 @@ func (l *locator) all() []locations.Station {
 		switch {
 		case n.Place == nil:
 			s.Address = n.Address.String()
-		case n.Place.Unlisted != "":
-			s.Radio = n.Place.Unlisted
-		case n.Place.Known && names[int(n.Place.Radio)] != "":
-			s.Radio = names[int(n.Place.Radio)]
+		case n.Place.Name != "":
+			s.Radio = n.Place.Name
 		default:
 			s.Radio, s.Left = anyRadio, true // which one it has left makes no difference
 		}

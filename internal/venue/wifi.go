@@ -45,7 +45,7 @@ func (v *Venue) radios() Radios {
 	radios := Radios{}
 	for _, l := range v.Links {
 		for _, name := range l.radioNames() {
-			radios[radioKey(name)] = l.ID
+			radios[RadioKey(name)] = l.ID
 		}
 	}
 	return radios
@@ -60,11 +60,12 @@ func (l Link) radioNames() []string {
 
 // Find takes a name or an alias in either case, and a MAC address in any form.
 func (r Radios) Find(name string) (plan.LinkID, bool) {
-	id, found := r[radioKey(name)]
+	id, found := r[RadioKey(name)]
 	return id, found
 }
 
-func radioKey(name string) string {
+// RadioKey is the one form of a name by which Radios has it.
+func RadioKey(name string) string {
 	if mac, is := ParseMAC(name); is {
 		return mac
 	}
@@ -143,9 +144,9 @@ func (m *mistakes) checkRadio(key string, l Link, aliases taken) {
 	}
 	for i, name := range l.radioNames() {
 		if i == 0 {
-			m.claim(key+"name", radioKey(name), aliases)
-		} else if radioKey(name) != radioKey(l.Name) {
-			m.claim(fmt.Sprintf("%saliases[%d]", key, i-1), radioKey(name), aliases)
+			m.claim(key+"name", RadioKey(name), aliases)
+		} else if RadioKey(name) != RadioKey(l.Name) {
+			m.claim(fmt.Sprintf("%saliases[%d]", key, i-1), RadioKey(name), aliases)
 		}
 	}
 }

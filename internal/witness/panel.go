@@ -47,7 +47,8 @@ type remote struct {
 	keys    []byte // the digest of those by which they were judged
 	failure error  // of the last call
 
-	untrusted plan.ID // the plan that it last named with no trusted signature
+	// The plan that it last named, if that is genuine, and the last that had no trusted signature.
+	named, untrusted plan.ID
 }
 
 // NewPanel dials nobody yet.

@@ -75,18 +75,22 @@ func (k *planKeeper) take(ctx context.Context, call planCall) error {
 	return nil
 }
 
-// KeepPlan returns once a write quorum has synced a plan's name or a newer one, or all have answered, or ctx has ended. It gives the newest
-// that those have named. The other calls run on.
+// KeepPlan returns once a write quorum has synced a plan's name or a newer one, or all have answered, or ctx has ended. The other calls run on.
+// It gives the newest that any witness has named so far, so one that always answers last is heard a plan later.
 func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (newest plan.ID) {
 	remotes := p.current()
 	_, lacking := register.Quorums(len(remotes))
-	p.askPlans(ctx, remotes, signedPlan{id, []byte(signature)}, func(_ string, kept plan.ID) bool {
-		if newest.Before(kept) {
-			newest = kept
-		}
+	p.askPlans(ctx, remotes, signedPlan{id, []byte(signature)}, func(string, plan.ID) bool {
 		lacking--
 		return lacking > 0
 	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range remotes {
+		if newest.Before(r.named) {
+			newest = r.named
+		}
+	}
 	return newest
 }
 
@@ -131,11 +135,11 @@ func (p *Panel) askPlan(ctx context.Context, r *remote, keep signedPlan) plan.ID
 	if answer, err := r.post(ctx, planQuery, body); err != nil || answer.Decode(&kept) != nil {
 		return plan.ID{}
 	}
-	if kept.ID == keep.ID || p.node.Keys.CheckPlan(kept.ID, string(kept.Signature)) {
-		return kept.ID
-	}
+	genuine := kept.ID == keep.ID || p.node.Keys.CheckPlan(kept.ID, string(kept.Signature))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.untrusted = kept.ID
-	return plan.ID{}
+	if r.named = kept.ID; !genuine {
+		r.named, r.untrusted = plan.ID{}, kept.ID
+	}
+	return r.named
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
@@ -185,5 +187,21 @@ func TestAWitnessKeepsTheNewestPlanThatIsSigned(t *testing.T) {
 	}
 	if newest() != 0 || keep(1) != 1 {
 		t.Errorf("a plan that was signed under dropped roots stays: %d", newest())
+	}
+}
+
+func TestBugAWitnessThatAnswersLateIsHeardAtTheNextPlan(t *testing.T) {
+	dir := t.TempDir()
+	panel := panelOf(t, Open(t.TempDir()), dir)
+	ahead, own := plan.ID{Epoch: 7, Slot: 26}, plan.ID{Epoch: 2, Slot: 1}
+	panel.KeepPlan(t.Context(), ahead, panel.node.Keys.SignPlan(ahead))
+	panel = NewPanel(panel.node)
+	t.Cleanup(panel.Close)
+	over, end := context.WithCancel(t.Context())
+	end()
+	for began := time.Now(); panel.KeepPlan(over, own, panel.node.Keys.SignPlan(own)) != ahead; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("a leader that never waits for it never hears of its plan")
+		}
 	}
 }

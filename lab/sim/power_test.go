@@ -51,6 +51,24 @@ func (p powerCuts) set(on bool, some ...*process) {
 	}
 }
 
+// copyDisks is for some controllers, and perhaps the encoder's machine.
+func (p powerCuts) copyDisks(some []*controller, encoderToo bool) (restore func()) {
+	var all []func()
+	for _, c := range some {
+		all = append(all, p.copyDisk(c))
+	}
+	w := p.store.witnesses[len(p.controllers)]
+	newest := w.newest
+	return func() {
+		for _, restore := range all {
+			restore()
+		}
+		if encoderToo {
+			w.newest = newest
+		}
+	}
+}
+
 // copyDisk is for a controller and its witness.
 func (p powerCuts) copyDisk(c *controller) (restore func()) {
 	w := p.store.witnesses[slices.Index(p.controllers, c)]
@@ -63,19 +81,20 @@ func (p powerCuts) copyDisk(c *controller) (restore func()) {
 }
 
 // round has a minority fall behind, and the power fail. Another minority stays off, or was on other mains and only cut off or paused. Of the
-// majority that is left, one may have an old disk.
+// majority that is left, a minority of all may have old disks, and the encoder's may be as old.
 func (p powerCuts) round(tally *powerTally) {
 	all, edge := slices.Clone(p.controllers), &p.edges[0].process
 	p.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	minority := len(all) / 2
-	old, behind, absent, returning := all[minority], all[:p.random.IntN(minority+1)], all[minority+1:], all[:minority+1]
+	old, behind, absent, returning := all[1:minority+1], all[:p.random.IntN(minority+1)], all[minority+1:], all[:minority+1]
 	encoderDown, idle, restored, encoderStaysOff := p.chance(3), p.chance(4), p.chance(2), p.chance(6)
 
 	p.set(!encoderDown, p.encoder)
 	p.set(!idle, edge)
 	p.play(ms, 4*time.Second)
 	p.away(behind, false)
-	unwitnessed := encoderDown && len(behind) > 0 || len(behind) > 1
+	encoderToo := len(behind) > 0 && p.chance(4)
+	unwitnessed := encoderDown && len(behind) == minority || encoderToo
 	if unwitnessed { // a copy from the very moment at which the witnesses were lost cannot be told from a power cut
 		p.play(3*plan.GrantLife, 4*plan.GrantLife)
 	}
@@ -83,7 +102,7 @@ func (p powerCuts) round(tally *powerTally) {
 		p.play(plan.GrantLife, 2*plan.GrantLife)
 	}
 	p.play(0, time.Second)
-	restore := p.copyDisk(old)
+	restore := p.copyDisks(old, encoderToo)
 	p.play(ms, []time.Duration{600 * ms, 5 * time.Second}[p.random.IntN(2)])
 
 	p.tell("the power fails")
@@ -115,7 +134,7 @@ func (p powerCuts) round(tally *powerTally) {
 	switch p.play(30*time.Second-ms, 30*time.Second); {
 	case p.promises.tally.plans > plans:
 		tally.returned++
-	case !restored && !unwitnessed && !encoderStaysOff:
+	case !restored && len(behind) == 0 && !encoderStaysOff && len(all) == 3:
 		p.promises.fail("no recovery: the disks are good and have their witnesses, and there is no plan")
 	default:
 		tally.waited++
@@ -145,7 +164,7 @@ func TestAPowerCutNeedsNobodyAndLosesNoPlan(t *testing.T) {
 	}, func(a, b powerTally) powerTally {
 		return powerTally{a.returned + b.returned, a.waited + b.waited, a.lostEntries + b.lostEntries}
 	})
-	if *count >= 60 && (sum.returned < *count || sum.waited < *count || sum.lostEntries == 0) {
+	if *count >= 60 && (2*sum.returned < *count || sum.waited < *count || sum.lostEntries == 0) {
 		t.Errorf("too little happened for the checks to mean much: %+v", sum)
 	}
 }
@@ -156,11 +175,11 @@ func TestEveryMutantOfTheWitnessesIsCaught(t *testing.T) {
 	}
 	for _, m := range []struct{ name, rule, without, breach string }{
 		{"what witnesses know does not count", "s.Testimony.Newest[witness]; best.Before(newest)", "s.Testimony.Newest[witness]; false", "promise 3"},
-		{"any number of witnesses will do", "len(s.Testimony.Newest) < read", "len(s.Testimony.Newest) < 0*read", "promise 3"},
-		{"a machine vouches for itself", "witness != r.Name &&", `witness != "" &&`, "promise 3"},
-		{"a witness that was down vouches", "r.Log.Plan.Slot <= heard.Slot+unheardSlots", "true", "promise 3"},
+		{"any number of witnesses will do", "len(s.Testimony.Newest) < needed", "len(s.Testimony.Newest) < 0*needed", "promise 3"},
+		{"only one of five may forget", "max(1, (len(s.Controllers)-1)/2)", "1", "promise 3"},
+		{"a disk that was behind counts", "best.Slot <= r.Log.Plan.Slot+lastSlots", "true", "promise 3"},
 		{"nobody is fenced", "sent > own+fenceTerms &&", "false &&", "promise 3"},
-		{"the last plan must have been named", "heard.Slot+unheardSlots", "heard.Slot", "no recovery"},
+		{"the disks must end at the very same plan", "r.Log.Plan.Slot+lastSlots", "r.Log.Plan.Slot", "no recovery"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			mutant.MustFail(t, "../../internal/core/controller/rejoin/witnesses.go", m.rule, m.without, m.breach, "PowerCut", 2000)

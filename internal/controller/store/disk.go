@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/sys/unix"
@@ -44,6 +45,24 @@ func (d disk) stamp() int64 {
 		return -1
 	}
 	return folder.Ctim.Nano()
+}
+
+// stampFile has the stamp of the folder that a member started on, in seconds, since not every file system keeps more.
+func (d disk) stampFile() string { return filepath.Join(d.etcdDir(), "member", "stamp") }
+
+func (d disk) stampText() string { return fmt.Sprint(d.stamp() / int64(time.Second)) }
+
+func (d disk) keepStamp() error {
+	if err := atomicfile.SyncFolder(d.etcdDir()); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(d.stampFile(), []byte(d.stampText()))
+}
+
+// copied tells whether etcd's folder has been put back from a copy of its files. A volume that is rolled back does not show so.
+func (d disk) copied() bool {
+	kept, err := os.ReadFile(d.stampFile())
+	return err == nil && string(kept) != d.stampText()
 }
 
 func (d disk) isNew() bool     { return exists(d.path(node.FoundingMark)) }

@@ -312,6 +312,9 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 	}
 	// Not before, since etcd touches the folder as it starts. If this fails so does the next write of the log, which stops the member.
 	_ = r.proof.write(func(s *note) { s.Stamp = r.disk.stamp() })
+	if err := r.disk.keepStamp(); err != nil {
+		slog.Warn("a backup of this disk will not show as one after a power cut", "error", err)
+	}
 	return m, nil
 }
 
@@ -405,7 +408,7 @@ func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error)
 	since := noted.sinceCommit(readClocks())
 	self = rejoin.Replica{
 		Name: r.cluster.self, Proven: proven && !since.Jumped, Incarnations: noted.Incarnations, FirstStart: noted.Lineage == "", LongStopped: since.LongStopped,
-		New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
+		New: r.disk.isNew(), Copied: r.disk.copied(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
 	}
 	switch {
 	case m != nil:

@@ -76,6 +76,8 @@ type Replica struct {
 	Log Log
 	// Proven says that this disk has all that the replica ever acknowledged: it is running on it, or its machine remembers how much that was.
 	Proven bool
+	// Copied says that the disk's files are not those that the replica last ran on, as when a backup has been put back.
+	Copied bool
 	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led.
 	Incarnations Incarnations
 	// FirstStart says that its own has never taken part in Raft.

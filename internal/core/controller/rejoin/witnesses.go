@@ -10,13 +10,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
-// A power cut ends every proof. What is left is on other machines' disks: the witnesses of package register, whose quorums share two
-// machines. The leader has a write quorum of them sync each plan's name after the store has the plan, and before anyone else hears of it.
-// So a read quorum knows of every acknowledged plan, even if one of its machines was put back, and a log that has the newest plan that they
-// name lacks none. Drains need nothing more, since the same quorum holds them.
+// A power cut ends every proof. What is left is on other machines' disks: the witnesses of package register. The leader has a write quorum of
+// them sync each plan's name after the store has the plan, and before anyone else hears of it. So enough of them know of every acknowledged plan,
+// even if a minority of the controllers' machines were put back, and a log that has the newest plan that they name lacks none. Drains need nothing
+// more, since the same witnesses hold them.
 //
-// Plans go on without a write quorum. Nobody can then say whether a disk is old, and that shows: it has plans that no other machine has
-// heard of. Such a disk is not vouched for. Only a copy from the moment at which the witnesses were lost looks like a power cut at that moment.
+// Plans go on without a write quorum, and one backup may put back a controller and a witness together. So the disks must also bear each other out: a
+// majority of them must end at the same plan, as they do when the power fails. A copy from while another controller was behind does not. Only a
+// copy from the moment at which that one stopped looks like a power cut at that moment, and then only if no witness that answers knows better.
 //
 // Witnesses know nothing of the other entries, such as claims and pulses. To lose those harms nobody, unless an absent replica still runs
 // on a log that has them. That one is fenced: a resumption leaps to a far later term, and a replica that sees such a leap must stop and copy.
@@ -30,9 +31,8 @@ type Testimony struct {
 }
 
 const (
-	// unheardSlots is how many plans a disk may be ahead of a witness that was running until the power failed. One may have been
-	// stored but not yet named, and the rest allows for commits that timed out as the machines went, one after the other.
-	unheardSlots = uint64(plan.GrantLife / plan.Slot)
+	// lastSlots is by how many plans the disks of controllers may differ that ran until the power failed. Machines go one after the other.
+	lastSlots = uint64(plan.GrantLife / plan.Slot)
 	// fenceTerms is more than elections ever add while a replica is away. Terms start at the date, so it is also 10 s.
 	fenceTerms = 10_000
 	// fenceAfter spares a replica that has only just lost its majority, and with whose log another has resumed. One that holds entries
@@ -71,27 +71,21 @@ func (s Survey) lacking() string {
 	return ""
 }
 
-// unvouched is empty if the witnesses vouch for a majority of disks, Self's among them. Otherwise it says what is missing.
+// unvouched is empty if a majority of disks are vouched for, Self's among them. Otherwise it says what is missing.
 func (s Survey) unvouched() string {
-	if read, _ := register.Quorums(s.Testimony.Witnesses); len(s.Testimony.Newest) < read {
-		return fmt.Sprintf("only %d of the %d witnesses say which plan was the newest, where %d must", len(s.Testimony.Newest), s.Testimony.Witnesses, read)
+	_, told := register.Quorums(s.Testimony.Witnesses)
+	mayForget := max(1, (len(s.Controllers)-1)/2)
+	if needed := s.Testimony.Witnesses - told + mayForget + 1; len(s.Testimony.Newest) < needed {
+		return fmt.Sprintf("only %d of the %d witnesses say which plan was the newest, where %d must", len(s.Testimony.Newest), s.Testimony.Witnesses, needed)
 	}
-	if vouched := s.names(s.vouchedFor); !s.majority(vouched) || !slices.Contains(vouched, s.Self) {
-		return "no other machine vouches for the disk of " + list(s.names(func(r Replica) bool { return !s.vouchedFor(r) }))
+	if current := s.names(s.current); !s.majority(current) || !slices.Contains(current, s.Self) {
+		return "nothing vouches for the disk of " + list(s.names(func(r Replica) bool { return !s.current(r) })) + ", which is a copy or was behind"
 	}
 	return ""
 }
 
-// vouchedFor tells whether another machine heard of plans for as long as a disk took them, and nothing shows that disk to be old.
-func (s Survey) vouchedFor(r Replica) bool {
-	if r.Log.empty() || s.contradicted(r) {
-		return false
-	}
-	for witness, heard := range s.Testimony.Newest {
-		justBefore := heard.Slot <= r.Log.Plan.Slot && r.Log.Plan.Slot <= heard.Slot+unheardSlots
-		if witness != r.Name && (justBefore || !heard.Before(r.Log.Plan)) {
-			return true
-		}
-	}
-	return false
+// current tells whether a disk took plans to the end, and nothing shows it to be old.
+func (s Survey) current(r Replica) bool {
+	best := s.best().Plan
+	return !r.Log.empty() && !r.Copied && !s.contradicted(r) && r.Log.Plan.Slot <= best.Slot && best.Slot <= r.Log.Plan.Slot+lastSlots
 }

@@ -52,14 +52,14 @@ type Place struct {
 	// Known is false once it has left Radio, or if it is on one that the venue does not list.
 	Known bool
 	Radio plan.LinkID
-	// Unlisted is the name of such a radio, since the venue may list it later.
-	Unlisted string `json:",omitempty"`
+	// Name is what the source called the radio, unless the station has left. It stands above Known and Radio, since the venue file may change.
+	Name string `json:",omitempty"`
 	// Kbps is its solo rate, headers included, or 0. Rating differs each time that one is told.
 	Kbps   plan.Kbps
 	Rating uint64
 }
 
-func (p Place) left() bool { return !p.Known && p.Unlisted == "" }
+func (p Place) left() bool { return !p.Known && p.Name == "" }
 
 // beats settles a tie between two different places. The word that a station has left comes last, and one that is listed says more than a name.
 func (p Place) beats(o Place) bool {
@@ -69,7 +69,7 @@ func (p Place) beats(o Place) bool {
 	case p.Known != o.Known:
 		return p.Known
 	}
-	return cmp.Or(cmp.Compare(p.Radio, o.Radio), cmp.Compare(p.Unlisted, o.Unlisted)) > 0
+	return cmp.Or(cmp.Compare(p.Radio, o.Radio), cmp.Compare(p.Name, o.Name)) > 0
 }
 
 // fact is what each entry has.
@@ -128,7 +128,8 @@ func (t *Table) lease(now time.Time, n News) {
 
 func (t *Table) associate(now time.Time, n News) {
 	a, told := t.stations[n.Station], *n.Place
-	same := !told.left() && a.Known == told.Known && a.Radio == told.Radio && a.Unlisted == told.Unlisted // two sources may date one association differently
+	// Two sources may date one association differently, and have other names for its radio.
+	same := told.Name != "" && a.Name == told.Name || a.Known && told.Known && a.Radio == told.Radio
 	order, sighting := n.Since.Compare(a.since), a.Sighting
 	if n.Session != "" && n.Session == a.Session {
 		order = cmp.Or(n.Seen.Compare(a.Seen), order)
@@ -140,9 +141,12 @@ func (t *Table) associate(now time.Time, n News) {
 		sighting = n.Sighting
 	}
 	if t.ratings++; same && told.Kbps == 0 {
-		told = a.Place
+		told.Kbps, told.Rating = a.Kbps, a.Rating
 	} else {
 		told.Rating = t.ratings
+	}
+	if order < 0 {
+		told.Known, told.Radio, told.Name = a.Known, a.Radio, a.Name
 	}
 	changed := !same && !(a.left() && told.left()) || sighting.Session != a.Session || sighting.Seen.After(a.Seen)
 	t.stations[n.Station] = association{t.renew(a.fact, key{station: n.Station}, now, n.Since, changed), told, sighting}

@@ -104,11 +104,11 @@ func TestTablesThatHeardDifferentNewsComeToAgree(t *testing.T) {
 }
 
 func TestBugARadioThatWasNotListedIsNoDeparture(t *testing.T) {
-	unlisted, listed := News{Address: four, Place: &Place{Unlisted: "new"}, Since: at(1)}, News{Address: four, Place: on(0, 0), Since: at(1)}
+	unlisted, listed := News{Address: four, Place: &Place{Name: "new"}, Since: at(1)}, News{Address: four, Place: on(0, 0), Since: at(1)}
 	if !told(unlisted, listed).Find(four).Known || !told(listed, unlisted).Find(four).Known {
 		t.Error("a table that does not list the radio overrules one that does")
 	}
-	if left := (News{Address: four, Place: &Place{}, Since: at(1)}); told(left, unlisted).Find(four).Unlisted != "" {
+	if left := (News{Address: four, Place: &Place{}, Since: at(1)}); told(left, unlisted).Find(four).Name != "" {
 		t.Error("a late update brings it back")
 	}
 }
@@ -183,5 +183,14 @@ func BenchmarkAfter(b *testing.B) {
 	for b.Loop() {
 		roam(100)
 		_, version = table.After(max(version, table.version-200))
+	}
+}
+
+func TestBugAnAliasMayMoveToAnyOtherRadio(t *testing.T) {
+	named := func(radio plan.LinkID) News {
+		return News{Address: four, Place: &Place{Known: true, Radio: radio, Name: "ap-7"}, Since: at(1)}
+	}
+	if p := told(named(1), named(0)).Find(four); p.Radio != 0 || p.Name != "ap-7" {
+		t.Errorf("found %+v", p)
 	}
 }
