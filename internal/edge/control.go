@@ -25,6 +25,7 @@ func (e *edge) Obey(orders *proto.Orders) {
 
 // Report implements uplink.Workers.
 func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
+	b.Event = e.store.Event().Start()
 	for _, w := range e.workers {
 		w.tell(func(now time.Duration) {
 			for _, l := range w.core.Links() {

@@ -23,6 +23,7 @@ import (
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
@@ -49,6 +50,7 @@ type store interface {
 	View(worker int) cache.View
 	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
 	Heard() time.Time
+	Event() media.Event
 }
 
 type edge struct {

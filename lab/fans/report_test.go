@@ -97,3 +97,28 @@ func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
 	h.wantReportOf(fans, h.report("--back=1"))
 	h.verdict()
 }
+
+func TestBugAPauseAcrossANewEventCountsNothingTwice(t *testing.T) {
+	h, fans := fansOpenOnEdges(t)
+	standby := map[bool]string{false: "c2", true: "c1"}[h.leader() == "c2"]
+	h.signal(syscall.SIGSTOP, standby)
+	h.wait(4)
+	h.mustRun("new-event", "Final")
+	h.signal(syscall.SIGCONT, standby)
+	h.wait(6)
+	var played float64
+	for _, p := range fans {
+		p.tap("")
+	}
+	h.wait(3)
+	for _, p := range fans {
+		for _, v := range p.history() {
+			for _, part := range v.parts {
+				played += max(0, min(part.takes, v.to-part.plays))
+			}
+		}
+	}
+	if first, second := h.report("--back=1").All.Minutes*60, h.report().All.Minutes*60; !(math.Abs((first+second)/played-1) < 0.01) {
+		t.Errorf("the events have %.1f s and %.1f s, and the phones played %.1f s", first, second, played)
+	}
+}

@@ -1,13 +1,16 @@
 // Package counter keeps a controller's report of the night: it gives package core/audience the phones' tallies, the origins' names for
 // feeds and events (origins.go), a disk (disk.go) and the other controllers (peers.go).
 //
-// Every controller is sent every tally, and counts by itself. Nothing here is in the way of a plan.
+// Every controller is sent every tally, and counts by itself. Nothing here is in the way of a plan. A tally belongs to the event that its
+// edge names, and so to the same one on every controller, however late that reads it or hears of the event.
 package counter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -47,10 +50,27 @@ type Counter struct {
 	mu sync.Mutex // guards counts, and all that is in them
 	// counts has one for each event, in order. The last is the current one's.
 	counts []*audience.Count
+	alone  solitude
+}
+
+// solitude is what a controller has counted since it last compared its counts with a majority's.
+type solitude struct {
+	is          bool
+	from, until time.Time // the arrivals of the first tally and of the last
+	tallies     int64
+}
+
+// after is about how many of the tallies came after a time. That may be by another machine's clock, which is why only these are judged so.
+func (s solitude) after(t time.Time) int64 {
+	if s.until.Sub(t) < inStepWithin {
+		return 0
+	}
+	return int64(float64(s.tallies) * min(1, float64(s.until.Sub(t))/float64(s.until.Sub(s.from))))
 }
 
 type arrival struct {
 	at      time.Time
+	event   media.Instant
 	tallies []plan.Tally
 }
 
@@ -68,12 +88,12 @@ func New(n *node.Node, peers *peer.Peers) *Counter {
 	return c
 }
 
-// Take keeps the tallies, and never waits.
-func (c *Counter) Take(tallies []plan.Tally) {
+// Take keeps the tallies that an edge has sent in an event, and never waits.
+func (c *Counter) Take(event media.Instant, tallies []plan.Tally) {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
 	if len(tallies) > 0 && c.queued < maxQueued {
-		c.queue, c.queued = append(c.queue, arrival{time.Now(), tallies}), c.queued+len(tallies)
+		c.queue, c.queued = append(c.queue, arrival{time.Now(), event, tallies}), c.queued+len(tallies)
 	}
 }
 
@@ -109,9 +129,9 @@ func (c *Counter) count(ctx context.Context) {
 	queue := c.queue
 	c.queue, c.queued = nil, 0
 	c.queueMu.Unlock()
-	event, feeds := c.origins.ask(ctx, queue)
+	event, everyOrigin := c.origins.ask(ctx, queue)
 	file := c.node.Venue()
-	v := audience.Venue{Ladder: file.Ladder, Feeds: feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
+	v := audience.Venue{Ladder: file.Ladder, Feeds: c.origins.feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
 	if c.node.Topology().HasRadios() {
 		v.Links[unlocated] = topology.UnlocatedName
 		joinUnlocated(queue)
@@ -119,15 +139,34 @@ func (c *Counter) count(ctx context.Context) {
 	for _, l := range file.Links {
 		v.Links[l.ID] = l.Name
 	}
+	c.take(queue, event, everyOrigin, v)
+}
 
+// take is given the newest event that the origins have named, and whether all have answered. An edge's word begins no event. Tallies
+// that name an unknown one are left out while it may be true, and later ones make up for them.
+func (c *Counter) take(queue []arrival, event media.Event, everyOrigin bool, v audience.Venue) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.begin(event)
+	slices.SortStableFunc(queue, func(a, b arrival) int { return cmp.Compare(min(a.event, event.Start()), min(b.event, event.Start())) })
 	for _, a := range queue {
+		if a.event >= event.Start() {
+			c.begin(event)
+		}
+		count := c.current()
+		take, had := count.Take, count.Taken
+		if a.event > count.Event.Start() && !everyOrigin {
+			continue
+		} else if a.event < min(count.Event.Start(), event.Start()) {
+			take = count.TakeLate
+		}
 		for _, t := range a.tallies {
-			c.current().Take(a.at, t, v)
+			take(a.at, t, v)
+		}
+		if c.alone.is {
+			c.alone.from, c.alone.until, c.alone.tallies = cmp.Or(c.alone.from, a.at), a.at, c.alone.tallies+count.Taken-had
 		}
 	}
+	c.begin(event)
 }
 
 // unlocated stands for all the links that are no radio's.
@@ -149,6 +188,10 @@ func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
 // begin does nothing unless the event is a new one. It needs mu.
 func (c *Counter) begin(event media.Event) {
 	if event.Started.After(c.current().Event.Started) {
+		if strays := c.alone.after(event.Started); strays > 0 { // it was cut off together with an edge
+			c.current().Overrun(strays)
+		}
+		c.alone = solitude{is: c.alone.is}
 		c.counts = append(c.counts, c.current().Next(time.Now(), event))
 	}
 }
@@ -184,7 +227,7 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 	}
 	r := render(time.Now())
 	r.Venue, r.Earlier = c.node.Venue().Name, earlier
-	if 2*len(unheard) >= len(c.peers.Names()) {
+	if c.isMinority(unheard) {
 		r.Doubts = append(r.Doubts, fmt.Sprintf("%s may have missed some of the event, and cannot compare with %s", c.node.Name, strings.Join(unheard, " or ")))
 	}
 	return r, nil

@@ -59,7 +59,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 			slog.Warn("cannot read a report, so it is taken from the other controllers", "file", file.Name(), "error", err)
 			continue
 		}
-		saved[file.Name()] = mark{Taken: count.Taken, Over: len(count.Fans) == 0}
+		saved[file.Name()] = mark{Progress: count.Progress(), Over: len(count.Fans) == 0}
 		c.adopt(count)
 	}
 	close(c.loaded)
@@ -67,7 +67,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 		ok = sleep.For(ctx, saveEvery)
 		for _, m := range c.marks() {
 			name := m.Started.UTC().Format("20060102-150405.000") + ".gob.gz"
-			if was, has := saved[name]; m.Started.IsZero() && m.Taken == 0 || has && was.Taken == m.Taken && was.Over == m.Over {
+			if was, has := saved[name]; m.Started.IsZero() && m.Taken == 0 || has && was.Progress == m.Progress && was.Over == m.Over {
 				continue
 			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
 				slog.Warn("cannot save the report of the night", "error", err)

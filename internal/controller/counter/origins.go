@@ -38,13 +38,13 @@ func newOrigins(n *node.Node) origins {
 	return origins{node: n, http: &http.Client{Transport: transport}, feeds: map[plan.FeedKey]audience.Label{}}
 }
 
-// ask gives the newest event that any origin knows of, and names for the feeds in some tallies.
-func (o *origins) ask(ctx context.Context, queue []arrival) (event media.Event, _ map[plan.FeedKey]audience.Label) {
+// ask gives the newest event that any origin knows of, and whether all have said. It also learns names for the feeds in some tallies.
+func (o *origins) ask(ctx context.Context, queue []arrival) (event media.Event, everyOrigin bool) {
 	ctx, cancel := context.WithTimeout(ctx, originTime)
 	defer cancel()
 	list := len(queue) > 0 && time.Since(o.listedAt) > listEvery || slices.ContainsFunc(queue, o.hasNewFeed)
 	all := o.node.Venue().Origins
-	events, lists := make([]media.Event, len(all)), make([][]ingest.Status, len(all))
+	events, lists := make([]*media.Event, len(all)), make([][]ingest.Status, len(all))
 	var asking sync.WaitGroup
 	for i, origin := range all {
 		get := func(path string, answer any) { // one that fails adds nothing
@@ -64,9 +64,11 @@ func (o *origins) ask(ctx context.Context, queue []arrival) (event media.Event, 
 		o.feeds[plan.KeyOf(label.Name)] = label
 	}
 	for _, e := range events {
-		event = event.Newer(e)
+		if e != nil {
+			event = event.Newer(*e)
+		}
 	}
-	return event, o.feeds
+	return event, !slices.Contains(events, nil)
 }
 
 func (o *origins) hasNewFeed(a arrival) bool {

@@ -27,7 +27,7 @@ const (
 // mark is how far one event has been counted.
 type mark struct {
 	Started time.Time
-	Taken   int64
+	audience.Progress
 	// Over says that a later event has begun.
 	Over bool
 }
@@ -39,7 +39,7 @@ func (c *Counter) marks() (all marks) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, count := range slices.Backward(c.counts) {
-		all = append(all, mark{count.Event.Started, count.Taken, count != c.current()})
+		all = append(all, mark{count.Event.Started, count.Progress(), count != c.current()})
 	}
 	return all
 }
@@ -54,7 +54,7 @@ func (c *Counter) lacks(theirs mark) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	i, found := c.find(theirs.Started)
-	return !found || theirs.Taken > c.counts[i].Taken && (theirs.Over || c.counts[i] == c.current())
+	return !found || theirs.Beats(c.counts[i].Progress()) && (theirs.Over || c.counts[i] == c.current())
 }
 
 // adopt takes a count from the disk or from another controller, in place of this one's of the same event.
@@ -64,7 +64,7 @@ func (c *Counter) adopt(count *audience.Count) {
 	c.begin(count.Event)
 	if i, found := c.find(count.Event.Started); !found {
 		c.counts = slices.Insert(c.counts, i, count)
-	} else if count.Taken > c.counts[i].Taken {
+	} else if count.Progress().Beats(c.counts[i].Progress()) {
 		c.counts[i] = count
 	}
 	if count != c.current() {
@@ -86,8 +86,15 @@ func (c *Counter) catchUp(ctx context.Context) (unheard []string) {
 			unheard = append(unheard, name)
 		}
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.alone.is = c.isMinority(unheard); !c.alone.is {
+		c.alone = solitude{}
+	}
 	return unheard
 }
+
+func (c *Counter) isMinority(unheard []string) bool { return 2*len(unheard) >= len(c.peers.Names()) }
 
 func (c *Counter) catchUpWith(ctx context.Context, name string) error {
 	theirs, err := peer.AskLarge[marks](ctx, c.peers, name, marksPath, askTime)

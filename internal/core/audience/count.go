@@ -47,8 +47,10 @@ type Label struct {
 // Count is one event's. Its exported fields are all of its state, and only for an encoder to touch. It is not safe for concurrent use.
 type Count struct {
 	Event media.Event
-	// Taken counts the tallies whose feeds were all known. Of two Counts of one event, the one with more has missed less.
-	Taken int64
+	// Taken and Before are as in Progress.
+	Taken, Before int64
+	// Overran says that it has some of the next event.
+	Overran bool
 	// Full says that some fans were left out, beyond MaxFans.
 	Full bool
 
@@ -78,6 +80,7 @@ func New(event media.Event) *Count {
 // Next ends the event, and returns the Count of the one that follows. What running viewings have played so far stays behind.
 func (c *Count) Next(now time.Time, event media.Event) *Count {
 	next := New(event)
+	next.Before = c.Taken
 	for id, f := range c.Fans {
 		if now.Sub(time.UnixMilli(f.HeardMs)) < time.Hour {
 			f.beginEvent()
@@ -90,11 +93,21 @@ func (c *Count) Next(now time.Time, event media.Event) *Count {
 
 // Take counts a tally that has arrived now.
 func (c *Count) Take(now time.Time, t plan.Tally, v Venue) {
+	if c.take(now, t, v) {
+		c.Taken++
+	}
+}
+
+// TakeLate counts one that was sent in an earlier event, and has come too late for that. It is not lost, but it adds no Progress.
+func (c *Count) TakeLate(now time.Time, t plan.Tally, v Venue) { c.take(now, t, v) }
+
+// take tells whether the tally was counted, and its feeds were all known.
+func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 	c.sample(now)
 	f := c.Fans[t.Viewer]
 	if f == nil && len(c.Fans) >= MaxFans {
 		c.Full = true
-		return
+		return false
 	} else if f == nil {
 		f = newFan(now)
 		c.Fans[t.Viewer] = f
@@ -109,16 +122,17 @@ func (c *Count) Take(now time.Time, t plan.Tally, v Venue) {
 	s, named := f.session(t.Session), true
 	for i, told := range t.Viewings {
 		if seen := s.find(t.First, t.First+i); seen != nil {
+			if t.First+i == 0 && told.Sought && seen.Began == 0 && !seen.RunsOn {
+				f.handOver(seen, told.Feed)
+			}
 			c.count(now, f, seen, told, v)
 			named = named && seen.Feed != Other
 		}
 	}
-	if named {
-		c.Taken++
-	}
 	if !f.listed {
 		f.listed, c.watching = true, append(c.watching, f)
 	}
+	return named
 }
 
 // count adds what a viewing has gained since it was last seen.
@@ -141,14 +155,16 @@ func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v
 	}
 	feed := row(c.Feeds, seen.Feed)
 
-	was := seen.CountedWaitMs
+	was, hadWait := seen.CountedWaitMs, seen.hasWait()
 	seen.CountedWaitMs += gain.WaitedMs
-	if !seen.Counted && f.mayTap() {
+	if !seen.Counted && !seen.HandedOver && f.mayTap() {
 		seen.Counted, seen.Began, seen.Links, gain.Viewings = true, now.Unix(), slices.Clone(f.Links), 1
 	}
-	if seen.Counted && gain.Viewings+gain.WaitedMs > 0 {
+	if seen.hasWait() && gain.Viewings+gain.WaitedMs > 0 {
 		for s := range c.rows(feed, time.Unix(seen.Began, 0), seen.Links) {
-			s.Waits.add(was, gain.Viewings-1)
+			if hadWait {
+				s.Waits.add(was, -1)
+			}
 			s.Waits.add(seen.CountedWaitMs, 1)
 		}
 	}

@@ -144,6 +144,31 @@ func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
 	}
 }
 
+func TestBugAViewingThatGoesOnAddsNoWaitOfZero(t *testing.T) {
+	c := New(media.Event{})
+	take := func(seconds int, session uint32, v plan.Viewing) {
+		v.Feed = camera
+		c.Take(at(seconds), plan.Tally{Session: session, Viewings: []plan.Viewing{v}}, hall)
+	}
+	take(6, 1, plan.Viewing{WaitedMs: 200, StartMs: 200, PlayedMs: []int{6000}})
+	take(12, 2, plan.Viewing{Sought: true, PlayedMs: []int{6000}}) // at another edge
+	take(13, 1, plan.Viewing{Ended: true, WaitedMs: 200, StartMs: 200, PlayedMs: []int{12_000}})
+	take(18, 3, plan.Viewing{Sought: true, WaitedMs: 50, PlayedMs: []int{6000}})
+	if got := c.Report(at(19)).All; got.Views != 1 || got.Viewings != 1 || got.Minutes != 0.4 || got.WaitP50S != 0.25 {
+		t.Errorf("after two handovers it has %+v", got)
+	}
+
+	c = c.Next(at(19), media.Event{Started: at(19)})
+	take(24, 3, plan.Viewing{Sought: true, WaitedMs: 50, PlayedMs: []int{12_000}})
+	if len(c.All.Waits) > 0 {
+		t.Errorf("a new event has the waits %v", c.All.Waits)
+	}
+	take(30, 3, plan.Viewing{Sought: true, WaitedMs: 150, PlayedMs: []int{18_000}})
+	if got := c.Report(at(31)).All; got.Viewings != 1 || got.WaitP50S != 0.1 || len(c.All.Waits) != 1 {
+		t.Errorf("after a stall it has %+v, and the waits %v", got, c.All.Waits)
+	}
+}
+
 func TestALiarWeighsLittleAndFillsNothing(t *testing.T) {
 	c := New(media.Event{})
 	for i := range 7200 {

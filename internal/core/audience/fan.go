@@ -52,7 +52,12 @@ type viewing struct {
 	Counted, Viewed      bool
 	CountedWaitMs, Began int64
 	Links                []plan.LinkID
+	// RunsOn says that its start-up was not counted here, so it is among the waits only once it has stalled.
+	// HandedOver says that a viewing of another session has taken its place.
+	RunsOn, HandedOver bool
 }
+
+func (v *viewing) hasWait() bool { return v.Counted && (!v.RunsOn || v.CountedWaitMs > 0) }
 
 func newFan(now time.Time) *fan {
 	return &fan{HeardMs: now.UnixMilli(), TimeMs: savedTime.Milliseconds(), TapsMs: savedTaps * tapEvery.Milliseconds()}
@@ -129,12 +134,27 @@ func (s *session) find(first, number int) *viewing {
 	return &s.Viewings[number-s.First]
 }
 
+// handOver is for a session whose first viewing goes on from another: that of a stock player which has come from another edge.
+func (f *fan) handOver(to *viewing, feed plan.FeedKey) {
+	to.RunsOn = true
+	for _, s := range slices.Backward(f.Sessions) {
+		for i := range slices.Backward(s.Viewings) {
+			if from := &s.Viewings[i]; from.Counted && from.Feed == feed {
+				to.Feed, to.Counted, to.Viewed, to.RunsOn = feed, true, from.Viewed, from.RunsOn
+				to.CountedWaitMs, to.Began, to.Links = from.CountedWaitMs, from.Began, from.Links
+				from.Counted, from.HandedOver = false, true
+				return
+			}
+		}
+	}
+}
+
 // beginEvent keeps only the totals.
 func (f *fan) beginEvent() {
 	f.Feeds, f.Links, f.listed = nil, nil, false
 	for _, s := range f.Sessions {
 		for i, v := range s.Viewings {
-			s.Viewings[i] = viewing{PlayedMs: v.PlayedMs, WaitedMs: v.WaitedMs, StartMs: v.StartMs, Ended: v.Ended}
+			s.Viewings[i] = viewing{PlayedMs: v.PlayedMs, WaitedMs: v.WaitedMs, StartMs: v.StartMs, Ended: v.Ended, RunsOn: true, HandedOver: v.HandedOver}
 		}
 	}
 }

@@ -68,6 +68,9 @@ func (c *Count) Summary(now time.Time) Report {
 	if c.Full {
 		r.Doubts = []string{fmt.Sprintf("an event counts %d tickets at most, and more have come: start a new event", MaxFans)}
 	}
+	if c.Overran {
+		r.Doubts = append(r.Doubts, "it has some of the next event, of which the controller that counted it heard late")
+	}
 	for _, kbps := range slices.Sorted(maps.Keys(c.MsByKbps)) {
 		r.Bitrates = append(r.Bitrates, Bitrate{kbps, minutes(c.MsByKbps[kbps])})
 	}

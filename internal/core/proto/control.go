@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -63,6 +64,8 @@ type Batch struct {
 	// Lapsed says that one of the edge's certificates is outside its dates. Controllers never see the public one.
 	Lapsed bool
 	Status plan.EdgeStatus
+	// Event is the start of the newest event that the edge knows, to which its tallies belong.
+	Event media.Instant
 	// Links has those that the edge sends on, or has phones of.
 	Links []LinkBatch
 }
@@ -82,6 +85,7 @@ func (m *Batch) code(c *coder) {
 	text(c, &m.Signature, signatureBytes)
 	flag(c, &m.Starved)
 	flag(c, &m.Lapsed)
+	upTo(c, &m.Event, media.MaxInstant)
 	planID(c, &m.Status.Accepted)
 	flag(c, &m.Status.Leaving)
 	flag(c, &m.Status.Overloaded)

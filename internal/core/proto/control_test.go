@@ -17,7 +17,7 @@ func controlStream() (messages []Message, stream []byte) {
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
 		&Rosters{Links: []Roster{{Link: 7, Left: []plan.ViewerID{2}, Joined: []plan.ViewerID{1 << 63}, Measurements: []Measurement{{Viewer: 1 << 63, Kbps: 900}}}}},
 		&Batch{
-			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true,
+			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true, Event: 1 << 40,
 			Status: plan.EdgeStatus{Accepted: id, Leaving: true, Deaf: true},
 			Links: []LinkBatch{{
 				Status:  plan.Status{Link: 7, Guest: true, BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
