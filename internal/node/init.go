@@ -26,8 +26,9 @@ const (
 	EncoderFolder   = venue.EncoderName
 	// LocatorFolder is made only for a venue with radios.
 	LocatorFolder = venue.LocatorName
-	// RadiusSecretFile is in the locator's folder.
-	RadiusSecretFile = KeysFolder + "/radius-secret"
+	// RadiusSecretFile is in the locator's folder, and has a copy in the authority's, which is what operators back up.
+	RadiusSecretFile = KeysFolder + "/" + radiusSecret
+	radiusSecret     = "radius-secret"
 )
 
 // Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.
@@ -68,7 +69,10 @@ func fillAll(v *venue.Venue, out string, issue issuer) (*trust.Authority, error)
 	for _, m := range members(v) {
 		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, issue, text, founding) })
 	}
-	return authority, group.Wait()
+	if err := group.Wait(); err != nil || !slices.ContainsFunc(v.Links, venue.Link.IsRadio) {
+		return authority, err
+	}
+	return authority, keepSecret(filepath.Join(out, LocatorFolder, RadiusSecretFile), filepath.Join(out, AuthorityFolder, radiusSecret))
 }
 
 // InitSome fills only the named folders, from an authority that exists. With founding, they get their marks.
@@ -81,6 +85,9 @@ func InitSome(v *venue.Venue, out string, authority *trust.Authority, founding b
 		if slices.Contains(names, m.Name) {
 			err = errors.Join(err, m.fill(filepath.Join(out, m.Name), authority, (*trust.Authority).Issue, text, founding))
 		}
+	}
+	if slices.Contains(names, LocatorFolder) && err == nil {
+		return keepSecret(filepath.Join(out, LocatorFolder, RadiusSecretFile))
 	}
 	return err
 }
@@ -165,11 +172,6 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 			return err
 		}
 	}
-	if m.Role == trust.Locator {
-		if err := makeSecret(filepath.Join(dir, RadiusSecretFile)); err != nil {
-			return err
-		}
-	}
 	if err := atomicfile.WriteDurably(filepath.Join(dir, VenueFile), venueText); err != nil {
 		return err
 	}
@@ -182,12 +184,22 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 	return nil
 }
 
-// makeSecret keeps one that is there, since access points have it.
-func makeSecret(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// keepSecret gives all the files the secret of the first that exists, since access points have it, or else a new one.
+func keepSecret(paths ...string) error {
+	secret := []byte(rand.Text() + "\n")
+	for _, path := range slices.Backward(paths) {
+		if kept, err := os.ReadFile(path); err == nil {
+			secret = kept
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	return atomicfile.WriteDurably(path, []byte(rand.Text()+"\n"))
+	for _, path := range paths {
+		if err := atomicfile.WriteDurably(path, secret); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m member) hosts() []string {

@@ -11,6 +11,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
 	"os"
@@ -102,7 +103,9 @@ func openAuthority(dir string, excused Changes) (*Authority, error) {
 		a.cameraKey, errs[6] = readSecret(filepath.Join(dir, cameraKeyFile))
 	}
 	if !excused.SealKey {
-		a.sealKey, errs[7] = readSecret(filepath.Join(dir, sealKeyFile))
+		if a.sealKey, errs[7] = readSecret(filepath.Join(dir, sealKeyFile)); errors.Is(errs[7], fs.ErrNotExist) {
+			errs[7] = fmt.Errorf("%w: restore it or, if the venue never had one, run kestrel init with --new-seal-key", errs[7])
+		}
 	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err

@@ -113,7 +113,8 @@ func read(text []byte) (v *Venue, r reader, err error) {
 	if err := yaml.Unmarshal(text, &document); err != nil {
 		return nil, r, explainSyntax(text, err)
 	}
-	v = Default()
+	v, r.aliased = Default(), map[*yaml.Node]bool{}
+	r.findAliases(&document)
 	for _, root := range document.Content { // an empty file has none
 		r.read(entryOf("", root), reflect.ValueOf(v).Elem())
 	}

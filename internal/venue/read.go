@@ -19,6 +19,7 @@ type reader struct {
 	// mistakes could not be read. doubts were read, but a person has probably meant something else. A file that
 	// kestrel init wrote is not refused for those.
 	mistakes, doubts mistakes
+	aliased          map[*yaml.Node]bool
 }
 
 // entry is one value in the file.
@@ -43,7 +44,18 @@ func (m *mistakes) addAt(e entry, format string, args ...any) {
 	m.add(e.key, "%s (line %d)", fmt.Sprintf(format, args...), e.Line)
 }
 
+// findAliases comes before read.
+func (r *reader) findAliases(n *yaml.Node) {
+	r.aliased[n.Alias] = true
+	for _, inner := range n.Content {
+		r.findAliases(inner)
+	}
+}
+
 func (r *reader) read(e entry, into reflect.Value) {
+	if e.Kind == yaml.ScalarNode && into.Kind() == reflect.String && e.Anchor != "" && e.Style == 0 && !r.aliased[e.Node] {
+		r.doubts.addAt(e, `would lose "&%s", which YAML takes for an anchor: put the value in quotes`, e.Anchor)
+	}
 	switch {
 	case e.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(e.Tag, "!!"):
 		r.mistakes.addAt(e, "starts with %q, which YAML takes for a tag: put the value in quotes", e.Tag)

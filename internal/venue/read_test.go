@@ -61,6 +61,7 @@ func TestBugAFileIsReadAsItWasMeant(t *testing.T) {
 		{"300000", `"300000"`}, {"300000", "300_000"}, {"300000", "300000.0"}, {"100000", "1e5"}, {"16", "0x10"}, {"id: 9", "id: 09"},
 		{"1.5", "'1.5'"}, {"true", "yes"}, {"true", `"true"`}, {`"no"`, "no"}, {`"on"`, "on"}, {`"010"`, "010"},
 		{"\n", "\r\n"}, {"\n", "\r"}, {typed, "\ufeff" + typed}, {typed, wide}, {"feeds:", "revoked:\nfeeds:"}, {"l0:443", "l0:443 #fans\n    ops:"},
+		{"name: Hall", "name: &unused 'Hall'"},
 		{"id: 9, kbps: 100000", "id: 9, <<: [{kbps: 100000}, {id: 3, kbps: 5}]"}, {"id: 9,", "<<: &self {id: 9, <<: *self},"},
 	} {
 		if got, err := loadTyped(t, retyped(t, c[0], c[1])); err != nil || !reflect.DeepEqual(got, want) {
@@ -112,6 +113,15 @@ func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 		{"rtmp:", "srt:", "feeds[1].source: waits on UDP port 1935"},
 		{"srt://0.0.0.0:1935", "srt://0.0.0.0:90000", "feeds[1].source: has the port 90000"},
 		{"srt://0.0.0.0:1935", "ndi://STUDIO (Camera 1)", "feeds[1].source: starts with ndi://, which ffmpeg cannot read"},
+		{"rtmp://0.0.0.0:1935", "/media/goal #final.mp4", `feeds[0].source: would end before "#final.mp4"`},
+		{"name: Hall", "name: &Beyond Arena", `name: would lose "&Beyond"`},
+		{"o0:1", "C0:2", `origins[0].address's port: is "2", and so is controllers[0].peer's port`},
+		{"l0:443", "l0:2\n    address: c0:3", `links[0].public's port: is "2", and so is controllers[0].peer's port`},
+		{"c0:1", "0.0.0.0:1", `controllers[0].address: has the host "0.0.0.0"`},
+		{"l0:443", "l0 :443", `links[0].public: has the host "l0 "`},
+		{"name: side,", "name: side, host: admin@encoder,", `feeds[1].host: has the host "admin@encoder"`},
+		{"name: side,", "name: side, host: 'encoder:22',", `feeds[1].host: has the host "encoder:22"`},
+		{typed, strings.ReplaceAll("doors: {address: watch}\n"+typed, ":443", ":8443"), "doors.address: is \"watch\", which means port 443"},
 		{"srt://", "srt:/", "feeds[1].source: is not a well-formed URL"},
 	} {
 		if _, err := loadTyped(t, retyped(t, c[0], c[1])); err == nil || !strings.Contains(err.Error(), c[2]) {

@@ -1,10 +1,14 @@
 package venue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
+	"strings"
 )
 
 // MaxTitleBytes bounds the title of a feed or a replay.
@@ -14,21 +18,22 @@ const MaxTitleBytes = 200
 // the others to refuse the file.
 func (v *Venue) checkRuns() error {
 	var m mistakes
+	on, seen := machines{}, taken{}
 	for i, c := range v.Controllers {
 		key := fmt.Sprintf("controllers[%d].", i)
 		if c.Peer == "" && len(v.Etcd.Endpoints) == 0 {
 			m.add(key+"peer", "is missing, and the embedded store needs it")
 		}
-		m.checkPorts(key, "address", c.Address, "peer", c.Peer, "console", c.Console, "ops", c.Ops)
+		m.checkPorts(on, seen, key, "address", c.Address, "peer", c.Peer, "console", c.Console, "ops", c.Ops)
 	}
 	for i, o := range v.Origins {
-		m.checkPorts(fmt.Sprintf("origins[%d].", i), "address", o.Address, "ops", o.Ops)
+		m.checkPorts(on, seen, fmt.Sprintf("origins[%d].", i), "address", o.Address, "ops", o.Ops)
 	}
 	for i, e := range v.Edges {
-		m.checkPorts(fmt.Sprintf("edges[%d].", i), "public", e.Public, "address", e.Address, "ops", e.Ops)
+		m.checkPorts(on, seen, fmt.Sprintf("edges[%d].", i), "address", e.Address, "public", e.Public, "ops", e.Ops)
 	}
 	for i, l := range v.Links {
-		m.checkPorts(fmt.Sprintf("links[%d].", i), "public", l.Public, "address", l.Address, "ops", l.Ops)
+		m.checkPorts(on, seen, fmt.Sprintf("links[%d].", i), "address", l.Address, "public", l.Public, "ops", l.Ops)
 		if l.Kbps > 0 && len(v.Ladder) > 0 && l.Kbps.Payload() < v.Ladder[0] {
 			m.add(fmt.Sprintf("links[%d].kbps", i), "is %d, which cannot carry the lowest rung, of %d and its headers: 300 Mbit/s is written 300000", l.Kbps, v.Ladder[0])
 		}
@@ -40,20 +45,49 @@ func (v *Venue) checkRuns() error {
 			m.add(key+"title", "has %d bytes, want at most %d", len(f.Title), MaxTitleBytes)
 		}
 		m.checkSource(key+"source", f, waiting)
+		m.checkHost(key+"host", f.Host)
 	}
+	m.checkDoorsPort(v)
 	if (v.Etcd.Cert == "") != (v.Etcd.Key == "") {
 		m.add("etcd", "has only one of cert and key, want both or neither")
 	}
 	return errors.Join(m...)
 }
 
-// checkPorts takes one node's keys and addresses in turn. A node listens on all interfaces, whatever the host.
-func (m *mistakes) checkPorts(node string, keysAndAddresses ...string) {
-	ports, addresses := taken{}, map[string]bool{}
+// hostName is what DNS and a certificate can hold.
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
+
+func (m *mistakes) checkHost(key, host string) {
+	if ip, err := netip.ParseAddr(host); host != "" && (ip.IsUnspecified() || err != nil && !hostName.MatchString(host)) {
+		m.add(key, "has the host %q, want only the name or the IP address by which other machines reach it", host)
+	}
+}
+
+// machines has the ports that are claimed on each, by its host in lower case.
+type machines map[string]taken
+
+// checkPorts takes one node's keys and addresses in turn. The first that it has names its machine, on all of whose interfaces it listens.
+func (m *mistakes) checkPorts(on machines, seen taken, node string, keysAndAddresses ...string) {
+	var machine string
 	for pair := range slices.Chunk(keysAndAddresses, 2) {
-		if _, port, err := net.SplitHostPort(pair[1]); err == nil && !addresses[pair[1]] { // Validate reports the rest
-			addresses[pair[1]] = true
-			m.claim(node+pair[0]+"'s port", port, ports)
+		key, address := node+pair[0], pair[1]
+		host, port, err := net.SplitHostPort(address)
+		if err != nil || seen[address] != "" { // Validate reports it
+			continue
 		}
+		if machine, seen[address] = cmp.Or(machine, strings.ToLower(host)), key; on[machine] == nil {
+			on[machine] = taken{}
+		}
+		if m.claim(key+"'s port", port, on[machine]); pair[0] != "ops" { // which no node dials
+			m.checkHost(key, host)
+		}
+	}
+}
+
+// checkDoorsPort takes a port that is written out on trust, since something may forward it.
+func (m *mistakes) checkDoorsPort(v *Venue) {
+	written := strings.HasSuffix(strings.TrimSuffix(v.Doors.Address, "/"), ":443")
+	if strings.HasSuffix(v.Doors.Public(), ":443") && !written && !slices.ContainsFunc(v.AllEdges(), func(e Edge) bool { return strings.HasSuffix(e.Public, ":443") }) {
+		m.add("doors.address", "is %q, which means port 443, where no edge listens: add the port that phones should dial", v.Doors.Address)
 	}
 }

@@ -138,10 +138,10 @@ type Origin struct {
 // Feed is one camera.
 type Feed struct {
 	Name   string `yaml:"name"`
-	Title  string `yaml:"title,omitempty" venue:"prose"` // what fans see
-	Host   string `yaml:"host,omitempty"`                // where the playbook installs its encoder
-	Source string `yaml:"source,omitempty"`              // what `kestrel camera` reads
-	Preset string `yaml:"preset,omitempty"`              // x264's; empty picks one by the machine's cores
+	Title  string `yaml:"title,omitempty" venue:"prose"`  // what fans see
+	Host   string `yaml:"host,omitempty"`                 // where the playbook installs its encoder
+	Source string `yaml:"source,omitempty" venue:"prose"` // what `kestrel camera` reads
+	Preset string `yaml:"preset,omitempty"`               // x264's; empty picks one by the machine's cores
 	// DelayMs is how long its pictures take to reach the encoder, which dates them that much earlier.
 	DelayMs int `yaml:"delay_ms,omitempty"`
 	// SoundTrack picks one of the source's tracks of sound, counted from 1. Zero is the first.
