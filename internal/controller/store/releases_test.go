@@ -24,3 +24,20 @@ func TestBugAStoreWhoseLogAddsMembersIsRead(t *testing.T) {
 		})
 	}
 }
+
+// Each folder was written by one of three controllers of the release that it is named after. Links 1 and 2 were drained, and link 2 let back.
+func TestEachReleasesDrainsAreRead(t *testing.T) {
+	for _, release := range []string{"a857d0a", "7725995", "9105861", "f23da6c"} {
+		t.Run(release, func(t *testing.T) {
+			files := must(zip.OpenReader("testdata/" + release + ".zip"))
+			defer files.Close()
+			s, _, _ := openStoreOn(t, files)
+			if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true}) {
+				t.Errorf("the drains are %v", got)
+			}
+			if reign, epoch := claim(t, s); reign.Unreadable != nil || reign.Last().ID.Slot == 0 || epoch <= reign.Last().ID.Epoch {
+				t.Errorf("epoch %d finds plan %v, and %v", epoch, reign.Last().ID, reign.Unreadable)
+			}
+		})
+	}
+}
