@@ -151,3 +151,27 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 	c.wantNoStall()
 	c.wantEveryReplay()
 }
+
+// It shares a server with three other nodes, and reads a file that is not Kestrel's.
+func TestTheLocatorIsInstalledAndUpgraded(t *testing.T) {
+	const leases, unit = "/var/lib/misc/dnsmasq.leases", "kestrel@locator"
+	h := threeServers(t)
+	h.shareLinks()
+	s0 := h.hosts["s0"]
+	h.venue.Links = append(h.venue.Links, venue.Link{Name: "radio", ID: 9, Kbps: linkKbps, Air: 0.88})
+	h.venue.WiFi.Subnets = []string{"10.79.0.0/16"}
+	h.venue.WiFi.Locator = venue.Locator{Hosts: []string{s0.address}, OpsPort: 7409, RadiusPort: 1813, Leases: []string{leases}}
+	s0.shell("mkdir -p /var/lib/misc && echo '0 02:00:00:00:00:07 10.79.0.7 phone *' >" + leases)
+	for _, version := range []string{older, newer} {
+		h.use(version)
+		h.apply()
+		got := s0.shell(fmt.Sprintf(`echo $(systemctl is-enabled %[1]s) $(systemctl show --value --property StatusText %[1]s) \
+			$(/proc/$(systemctl show --value --property MainPID %[1]s)/exe version)`, unit))
+		if got != "enabled ready "+version {
+			t.Errorf("with %s the locator is %q", version, got)
+		}
+	}
+	if log := s0.shell("journalctl --no-pager --unit " + unit); strings.Contains(log, leases) {
+		t.Errorf("it complains of the leases:\n%s", log)
+	}
+}
