@@ -34,6 +34,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [What messages cost on the air](cost-of-messages-on-air.md): 12% of a narrow radio and 25% of a wide one, in ns-3, and what gathering writes gained.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
+- [The dial storm](dial-storm.md): why the full hall fell over when an edge died, and why phones now dial later.
+- [The roofline](roofline.md): what a Gbit/s costs on edges, the floors of cost and wait, short trains, and a machine that stands still.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.

@@ -2,6 +2,8 @@
 
 A phone whose edge fails must reach the backup. It could keep a quiet connection there, or dial when it needs one. Commit `5d111189` has both.
 
+In a full hall the handshakes did matter, and phones now [dial later](dial-storm.md) than this page says.
+
 ## Measured
 
 Simulated halls of 300 phones, 6 links and 3 edges. One edge fails in steady play, and another 1 to 2 s into a goal. The figure is the wait of the
