@@ -3,7 +3,7 @@
 **The problem.** `edge-night` did not fit on 32 cores: waits of 0.9 to 6.7 s. We had put that down to the steady load. A profile and a count of
 each dial's reason showed that the steady 22 cores were bearable, and that the harm came when an edge was killed at a goal. It lasted for 17 s.
 
-1. The dead edge's 7,600 paths all dialled within 0.2 s, and dialled the dead edge again every 0.15 s. A dial cost the edge 0.5 ms and the crowd 1.3.
+1. The dead edge's 7,600 paths all dialled within 0.2 s, and dialled the dead edge again every 0.15 s. A dial cost the edge 0.3 to 0.5 ms and the crowd 1.3.
 2. That made the other edges, the delay's threads and the crowd late. A phone took an edge that was 40 ms late at a tap for a failed one, and opened a standby.
 3. So nearly every live path got a second connection. **That was the 16,802 files**, and once 19,999 of the 20,000 allowed. One for each path is 11,400.
 4. An overloaded edge shakes hands slowly, so its accept queue overflowed, and each dial that timed out was repeated at once: up to 16,000 a second.
@@ -40,7 +40,7 @@ gains in the wait could not be told apart**. The counts are steadier.
 | Before | 1,900 | 5.0% | 1.23 |
 | The delay's threads have fewer links; dials within 2 s; cheaper handshakes | 2,300 | 0.4% | 0.70 |
 | The later standby | 1,100 | 0.4% | 0.94 |
-| The crowd gets threads when it is behind, and polls less | 1,300 | 0.2% | 0.82 |
+| The crowd gets threads when it is behind, and polls less | 1,400 | 0.2% | 0.82 |
 | Views of the cache; the inbox; edges ahead of the crowd at nice -10 | 400 to 700 | 0.3 to 0.5% | 0.52, 0.68 |
 | Cheaper views; nice -5 | Not counted | Not counted | 0.17, 0.19 |
 

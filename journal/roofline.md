@@ -16,7 +16,7 @@ In turn, on an idle virtual machine of 32 AMD EPYC cores (Zen 3), seeds 1 to 3. 
 | | 3 | 0.139 | 0.28 | 0.19 | 0.930 | 0.49 | 7.8 | 8.1 | 2.0 | 65%; 88% | Held |
 
 On seed 2, 23 s in and with no fault, one fan waited 1.8 s and six segments were two rungs under fair. It was not traced. The largest edge took 430 MB and 11,600 files.
-The slack is for a quiet host: in earlier, shorter runs in which it withheld 2 to 10 cores, fans waited 0.9 to 8 s. The hall does not fit on 16 cores, and twice the hall was not tried.
+The slack is for a quiet host: in shorter runs of earlier commits, in which it withheld 2 to 10 cores, fans waited 0.9 to 8 s. The hall does not fit on 16 cores, and twice the hall was not tried.
 
 ## Where we stand
 
@@ -47,7 +47,8 @@ One build's cost moves by a tenth between runs here, so small gains are read fro
 | Counting the paths in flight without reading them; fewer pointers for a write; huge pages | Not measured apart. `Polls` was 5 to 6% of a link, and is 1.2% |
 | 12 KiB of garbage for a path, not 32 | An edge's memory in the steady hall, from 560 to 390 MB. Its cost did not show |
 | A worker's [view of the cache](dial-storm.md) | None in the steady hall. It is for the ticks in a storm of handshakes |
-| Resumed handshakes with no ML-KEM | About 0.5 to 0.33 ms at the edge, the two together |
+| No ML-KEM | A tenth of the edge's work for a dial, and a seventh of the crowd's |
+| Resumed sessions | The certificate was 8% and 11% of those. Not every dial can resume |
 | A phone asks the kernel about sleep only when the date has moved | 3.2% of the crowd |
 | A phone's timer grows its stack at once | Up to 2.3% of the crowd |
 | Wires of one delay share a netfilter queue | Resizing the queues' tables, at a goal, from 16% of the delay to 5% |
@@ -76,12 +77,12 @@ gone, as when an edge has just died, it takes about 25 and 105 ms. The edge's ti
 
 | Wait, s | Median | p99 | Struck, p99 |
 |---|---|---|---|
-| The floor | 0.017 | 0.033 | About 0.1 |
+| The floor | 0.017 | 0.033 | Up to 0.1, if all had lost a path |
 | Simulated, 900 seats, an edge killed at a goal | 0.026 | 0.07 | 0.08 |
 | The same, drilled with cores to spare | 0.031 | 0.08 | 0.09 |
 | The full hall on 32 cores | 0.034 | 0.14 | 0.21 |
 
-So a small hall is at the floor for those whom the fault strikes, and what the full one adds is the queue for cores in the second after the kill, and while the edge gets its links back.
+So a small hall is near the floor for those whom the fault strikes, and what the full one adds is the queue for cores in the second after the kill, and while the edge gets its links back.
 Why `f23da6c` waited longer than `9105861` was not looked into.
 
 ## After the whole machine has stood still
