@@ -44,7 +44,8 @@ repair of the witnesses waited in it. A member that stops now ends its calls, an
 | A paused controller wakes with 41 drains' entries that the new leader lacks | It is fenced, and the drains are kept |
 | The simulation, 200 seeds of three power cuts, most of them with a fault besides | 187 returned by themselves and 413 waited. In 20, entries other than plans were lost. No acknowledged plan was |
 
-Six mutants of the rules are in `TestEveryMutantOfTheWitnessesIsCaught`. The simulation leaves out the case above. At first it did so only before the power failed, and one seed met it while the machines were going, one after the other.
+Six mutants of the rules are in `TestEveryMutantOfTheWitnessesIsCaught`. The simulation does not aim at the case above, but meets it while the machines go one after the other: a tester found a lost plan on 8 of 5,000 seeds.
+We had first left the old disk out of those rounds, which eased the test. They are now played and counted, and only the plans that no quorum of witnesses heard are excused. Nobody reports such a loss when the absent controller returns.
 
 The tester also found that the leader never heard a witness that always answered fourth, so one that was ahead of a reinstalled venue made the next power cut wait for good. Late answers now count at the next plan.
 

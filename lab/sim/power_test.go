@@ -20,7 +20,7 @@ type powerCuts struct {
 }
 
 // powerTally counts the rounds by how they went.
-type powerTally struct{ returned, waited, lostEntries int }
+type powerTally struct{ returned, waited, lostEntries, exposed int }
 
 func newPowerCuts(seed uint64, story seeds.Story) powerCuts {
 	hall := &scenario.Scenario{
@@ -107,7 +107,7 @@ func (p powerCuts) round(tally *powerTally) {
 
 	p.tell("the power fails")
 	var wake []func()
-	before := p.store.unwitnessed
+	before := len(p.store.unwitnessed)
 	for _, i := range p.random.Perm(len(all) + 1) {
 		switch {
 		case i == len(all):
@@ -120,7 +120,13 @@ func (p powerCuts) round(tally *powerTally) {
 		}
 		p.play(0, 200*ms)
 	}
-	if restored = restored && (unwitnessed || p.store.unwitnessed == before); restored { // or they were lost just now, with the same effect
+	// N-controllers-8: a plan that two stored after the witnesses had gone may be lost with an old disk. Such rounds are counted, and every other
+	// plan and check must hold in them.
+	if last := p.store.unwitnessed[before:]; restored && !unwitnessed && len(last) > 0 {
+		p.promises.acked = slices.DeleteFunc(p.promises.acked, func(id plan.ID) bool { return slices.Contains(last, id) })
+		tally.exposed++
+	}
+	if restored {
 		restore()
 	}
 	p.play(ms, 20*time.Second)
@@ -162,7 +168,7 @@ func TestAPowerCutNeedsNobodyAndLosesNoPlan(t *testing.T) {
 		}
 		return tally, p.promises.broken
 	}, func(a, b powerTally) powerTally {
-		return powerTally{a.returned + b.returned, a.waited + b.waited, a.lostEntries + b.lostEntries}
+		return powerTally{a.returned + b.returned, a.waited + b.waited, a.lostEntries + b.lostEntries, a.exposed + b.exposed}
 	})
 	if *count >= 60 && (2*sum.returned < *count || sum.waited < *count || sum.lostEntries == 0) {
 		t.Errorf("too little happened for the checks to mean much: %+v", sum)

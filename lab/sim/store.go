@@ -51,7 +51,7 @@ type store struct {
 	// forgiven says that a replica has started without an entry, and has reported the loss, or was vouched for. Plans must survive all the same.
 	forgiven    bool
 	witnesses   []*witness // only a test of power cuts has any
-	unwitnessed int        // plans, of which no write quorum heard
+	unwitnessed []plan.ID  // of which no write quorum heard
 }
 
 // replica is one controller's part in the store.

@@ -25,7 +25,7 @@ func (c *controller) tellWitnesses(id plan.ID) {
 		}
 	}
 	if lacking > 0 {
-		c.store.unwitnessed++
+		c.store.unwitnessed = append(c.store.unwitnessed, id)
 	}
 }
 
