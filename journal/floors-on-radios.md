@@ -41,4 +41,24 @@ That 0 was partly luck: the same code broke 8 of 48 new seeds. Serving the deare
 
 ## New seeds
 
-RESULTS
+Of 200 evenings that played no part in the design, seeds 2001 to 2200, **36 broke promise 5**, and none broke another. The aim was none. An evening can have several causes.
+
+| Cause | Cases | Evenings | |
+|---|---|---|---|
+| Two rungs under fair, with a grant that was high enough. Most are probably the radio's own ceilings, but they were not traced | 106 | 31 | [N-link-3](bugs/n-link-3-two-under-beside-other-traffic.md) |
+| The same, with no grant or one of the lowest rung | 18 | 8 | Earlier traces showed a lost packet that held up the statuses |
+| The same, with a grant that was too low | 7 | 3 | |
+| A stall, where the lowest rung for all takes over 60% of the mean free time | 5 | 5 | [N-link-2](bugs/n-link-2-runs-of-other-traffic.md) |
+| A stall on an emptier radio. In 13 of them the phone had under 60 Mbit/s | 15 | 9 | N-link-2 and 3 |
+
+The median evening waited 0.33 s at quality 0.849, and the worst in 20 had 0.79 s and 0.787. There were 8 long stalls in 10,000 viewings. The aims are 0.25 s, 0.85, 0.55 s, 0.75 and 1.
+The first row is the place to go on: going under the floors was chosen on 24 evenings, which is too few.
+
+| Seeds 1 to 4 | Wait p99, s | Struck, s | Quality | Long stalls |
+|---|---|---|---|---|
+| `wifi-night` | 0.07 to 0.08 | 0.25 to 0.52 | 0.926 to 0.929 | 0 |
+| `blind-wifi` | 0.08 to 0.10 | 0.23 to 1.07 | 0.920 to 0.926 | 0, 1, 0, 0 |
+| `busy-wifi`, before the dearest were served last | 0.33, 0.33, 0.89, 0.93 | 0.4 to 2.2 | 0.860 to 0.874 | 1, 1, 2, 0 |
+| `busy-wifi` | 0.32 to 0.35 | 0.72, 1.38, 1.14, 0.73 | 0.860 to 0.874 | 0, 3, 5, 0. Seed 3 broke promise 5 |
+
+The first two rows are from before the dearest were served last. None of this was drilled at that size.
