@@ -26,6 +26,8 @@ var failovers = flag.Int("failovers", 20, "how many times BenchmarkFailover appl
 
 var controllers = flag.Int("controllers", 3, "how many BenchmarkSlot runs; with 1, no standby shares the leader's cores")
 
+// pinned keeps the standbys and the load off the leader's cores; that gain was not measured alone. It is off because it needs a large, idle
+// machine. Turn it on for a figure to publish (journal/controller-slot.md).
 var pinned = flag.String("pin", "", `the cores of each of BenchmarkSlot's controllers, such as "0-7 8-15 16-23"; run the benchmark itself on others`)
 
 // startPinned starts every controller on its own cores, if it has been given any.

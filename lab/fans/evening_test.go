@@ -12,6 +12,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
+// shots shows what the pages looked like; no gain was measured. It is off because no test reads the pictures. Turn it on after a change to
+// a page (journal/console.md).
 var shots = flag.String("shots", "", "the folder for the evening's screenshots")
 
 // testdata/evening.mjs scans, watches, cuts, publishes, withdraws, kills an edge and the leader, and reads the report.

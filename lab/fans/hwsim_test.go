@@ -20,6 +20,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
+// hwsim tries the locator against a real hostapd; no gain was measured. It is off because the test takes over the machine's network. Only
+// make hwsim should turn it on, after a change to a source of the locator (journal/locator.md).
 var hwsim = flag.Bool("hwsim", false, "this is the guest of tools/hwsim, whose network the test may change")
 
 const (

@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer/mobile"
 )
 
+// javaBinding plays through the generated binding; no gain was measured. It is off because it needs a JDK and gobind's output. Turn it on
+// after a change to viewer/mobile (journal/clients-on-edges.md).
 var javaBinding = flag.String("java", "", "the folder that tools/mobile has filled, as make mobile gives")
 
 func TestAnAppWalksInAndPlaysAtAnAddressThatOnlyItKnows(t *testing.T) {

@@ -31,8 +31,10 @@ import (
 var (
 	rushFans    = flag.Int("rush-fans", 9000, "how many fans scan the code")
 	rushSeconds = flag.Float64("rush-seconds", 30, "within how many seconds they do")
-	rushAlone   = flag.Bool("rush-router-alone", false, "leave out the half who are not behind the router")
-	rushStay    = flag.Float64("rush-stay", 60, "for how many seconds each then watches")
+	// rushAlone tries the limits of one address with half of the cores; no gain was measured. It is off because the real rush has both halves.
+	// Turn it on where the whole does not fit (journal/doors.md).
+	rushAlone = flag.Bool("rush-router-alone", false, "leave out the half who are not behind the router")
+	rushStay  = flag.Float64("rush-stay", 60, "for how many seconds each then watches")
 )
 
 // BenchmarkRushAtTheDoors has the house scan one code, whose name leads to any of three edges. Half of the fans are on 30 links of 300 Mbit/s, and

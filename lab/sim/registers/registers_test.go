@@ -18,8 +18,10 @@ import (
 )
 
 var (
-	first   = flag.Uint64("first", 1, "the first seed")
-	count   = flag.Int("seeds", 300, "how many seeds to run")
+	first = flag.Uint64("first", 1, "the first seed")
+	count = flag.Int("seeds", 300, "how many seeds to run")
+	// mutants shows that the simulation can fail; no gain was measured. It is off because it runs again for each rule. Turn it on after
+	// a change to a rule or to its check (journal/witnesses.md).
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 
 	errLost = errors.New("no answer")
