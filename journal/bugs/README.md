@@ -296,6 +296,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T9-2](T9-2-handovers-counted-as-viewings.md) | A stock player's handover counted as a viewing with no wait | Mended |
 | [T9-1](T9-1-backup-lacked-the-radius-secret.md) | The backup lacked the RADIUS secret | Mended |
 | [T9-3](T9-3-mistakes-that-init-took.md) | `init` took files that it misread, or that no node could run | Mended |
+| [T7-9](T7-9-status-of-fans-in-passing.md) | The status misjudged fans who were cut off, or had just arrived | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
 | [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | Mended, but for one still in 30 |
 | [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | **Open** in part |
