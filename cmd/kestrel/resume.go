@@ -21,5 +21,6 @@ func (c *resumeCmd) Run() error {
 		return err
 	}
 	fmt.Println("Done. If a majority of the controllers is running, they go on from the best log that they have. Check the drains.")
+	fmt.Println("If you later restore a snapshot from before this, start every controller afterwards, or newer plans can be lost unnoticed.")
 	return nil
 }
