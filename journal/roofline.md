@@ -56,6 +56,8 @@ One build's cost moves by a tenth between runs here, so small gains are read fro
 
 The crowd's gains are spent on the second thread that a process gets when it is behind, so it costs what it did.
 
+The aims for [one edge](../docs/performance.md#what-an-edge-costs) are missed too: it carries 1.1 to 2.7 Gbit/s a core and not 5, and takes up to 30% more than nginx for each Gbit/s, or twice as much with short trains.
+
 ## Short trains
 
 1,350 seats on 8 cores, twice each, in turn.
