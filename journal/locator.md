@@ -12,6 +12,7 @@ It saves the table every 10 s, since accounting may be silent for minutes. No ot
 In its first whole run a phone played through two 802.11r roams with no stall, and its grant had moved within about 4 s of each. The RADIUS half failed before
 any roam: no link had a grant, not even `unlocated`. The host was so busy that the guest's test was held up for half of the time. The cause is not proven.
 A run made to get the nodes' logs did not repeat it: the RADIUS half played through both roams, also in about 4 s each. That run was stopped there.
+A later run passed whole, on three cores. The grant had moved 3.6 and 3.9 s after the roams by RADIUS, and 3.0 and 2.4 s after those by hostapd.
 
 ## Passing on changes
 
