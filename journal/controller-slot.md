@@ -27,8 +27,10 @@ The old benchmark ([its figures](controller-scale.md)) sent no seals, and so tim
 | Other runs | Median | p99 | Gap when the leader is killed in a rush |
 |---|---|---|---|
 | 100,000, three controllers on seven cores, at a load of 100 | 225 ms | 411 | 0.67 s |
-| 250,000 on 4,000, the same | 645 ms | 1,232 | 2.0 s, and one needless takeover before it |
+| 250,000 on 4,000, one controller on eight cores | 198 ms | 417 | |
+| 250,000, three controllers on seven cores, at a load of 100 | 645 ms | 1,232 | 2.0 s, and one needless takeover before it |
 | 1,000,000 on 16,000, one controller on four cores, with only the first row | 1.3 s | 2.2 s | Plans came up to 8 s apart, and a fifth of the fans held grants |
+| 1,000,000 with all, on eight | 0.85 s | 1.3 s | Plans came up to 5 s apart, a third held grants, and `/metrics` did not answer. The cause was not traced |
 
 The slow slots are the rush, in which most reports are news, and the edge's death. In a steady one on seven cores, gathering and placement take 20 ms, the solve 34 and the commit 6. The synthetic edges take 76 ms of processor time in all,
 on the same cores. Not built: edges that send only changed reports, rows that the solver reads in place, a solve that starts from the last plan's shares, and a standby that keeps the plan.
