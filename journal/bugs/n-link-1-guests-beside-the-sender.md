@@ -30,3 +30,5 @@ To break the sum, an edge must so be cut off from the controllers, a crowd of ho
 venue file says. Not built: asking the other edges whether they hear plans.
 
 Tests: `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup`, `TestBugGuestsAndTheSenderKeepToOneBudget`, `TestBugHostilePhonesAtGuestsDoNotMakeFansWait`, and the open `TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget`.
+
+Drilled once after the mend, with 300 seats on three links and three edges and 5% of the phones hostile, every promise held and the slowest 1% waited 0.24 s. The 1.6 s was not drilled again at its own size.
