@@ -51,10 +51,8 @@ test("a bad link hides nothing, and what it adds goes with it", async (t) => {
 });
 
 test("TestBugTheListOfALinkThatIsDownOrHearsNoOriginGivesWayToAnother", async (t) => {
-  for (const trouble of [
-    { version: "2", feeds: [null!] },
-    { version: "2", parts: [{ count: 2 }], stale: true },
-  ]) {
+  const down = { then: (_: unknown, fail: () => void) => fail() } as unknown as Answer;
+  for (const trouble of [down, { version: "2", parts: [{ count: 2 }], stale: true }]) {
     const { programme, say } = open(t);
     for (const id of [0, 1]) await say(id, { version: "1", feeds: [feed("main"), feed("bad")] });
     await say(0, trouble);

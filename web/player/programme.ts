@@ -18,7 +18,7 @@ interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
   failing: boolean;
-  /** The link says that it hears no origin. */
+  /** The link does not answer, or says that it hears no origin. */
   stale?: boolean;
 }
 
@@ -60,7 +60,10 @@ export class Programme {
   private async listen(link: Link, source: Source): Promise<void> {
     for (let version = ""; this.sources.get(link) === source;) {
       try {
-        const answer = await this.ask(link, version);
+        const answer = await this.ask(link, version).catch((error) => {
+          source.stale = true;
+          throw error;
+        });
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
         [version, source.failing, source.stale] = [short(answer.version), false, Boolean(answer.stale)];
       } catch {
@@ -74,7 +77,7 @@ export class Programme {
   /** A list that can no longer change would keep what has been withdrawn, so it counts only while there is no other. */
   private lists(): Feed[][] {
     const heard = [...this.sources.values()].filter((source) => source.feeds);
-    const current = heard.filter((source) => !source.failing && !source.stale);
+    const current = heard.filter((source) => !source.stale);
     return (current.length > 0 ? current : heard).map((source) => source.feeds!);
   }
 
