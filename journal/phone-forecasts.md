@@ -39,3 +39,28 @@ N-phone-70's test passed its 20 networks after these changes, by chance: 7 of th
 Any change to the phone draws them afresh, and several fail on a few networks in a hundred whatever the phone does. Six failures during this work showed faults of the phone, which are mended
 above and in [spares](spares.md). Two went away with a choice between variants that were alike on other networks, so they are not mended: a link rates a path at 48 kbit/s for 4 s after its wire has sagged (3% of networks), and a waiting
 fan gets a place a slot after the judge finds room (0.5%). So did a third, in which 60 hostile guests overflow a wire.
+
+## Beside `f23da6c`
+
+Simulated, on the same scenarios. The other column is the whole product of that day, and not the phone's changes alone.
+
+| | `f23da6c` | Now |
+|---|---|---|
+| 21 ordinary evenings: broken; long stalls; median wait, s; quality | 0; 2; 0.170; 0.865 | 0; 0; 0.170; 0.864 |
+| Wild nights 920001 to 920150: broken; long stalls | 10; 292 | 15; 257 |
+| Wild nights 930001 to 930120, played once at the end: the same | 2; 295 | 5; 321 |
+
+**So more wild nights break than before**, most of them by one wait or one segment. The first batch showed three faults, which are mended: the floor was given up by a size that took no part to be light,
+a lost path took it from fans with seconds in hand, and a lossy path's silence passed for a failed link. Its figure is from before the third mend. The second showed [N-phone-73](bugs/n-phone-73-heavy-scene-on-full-links.md).
+
+With half of the full hall's links killed at a goal, promise 5 holds. At 1 s behind the camera the full hall waits 0.068 s at quality 0.939, with 3 long stalls. The one that was found follows a wire's silent sag.
+
+## Simulated and drilled
+
+| All three links restart; wait p99, s | Simulated | Drilled on three cores |
+|---|---|---|
+| 90 fans | 1.02 | 1.09 |
+| 450 fans at a fifth of the rates | 1.23 | 1.85 |
+
+The gap grows with the phones and not with the bytes. Those who waited all started within 0.2 s of each other, 0.65 s late, while the crowd was held up and the cores went from 41% to 74% busy.
+That points at the handshakes' processor time, which the simulation does not charge, and which real phones would not share. It was not profiled. Ordinary evening 790012 did not fit on four cores, and was not traced.

@@ -45,3 +45,15 @@ func TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan(t *testing.T) {
 	}
 	h.alwaysHolds(t)
 }
+
+// Small, far links are full, the fans are near the camera, and a scene of twice the size follows a light one.
+func TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-73") {
+		return
+	}
+	h := wildNight(t, 930099)
+	for network := uint64(1); network <= 20 && !t.Failed(); network++ {
+		h.holds(t, network)
+	}
+}
