@@ -39,16 +39,21 @@ func (c Client) Venue(ctx context.Context) (Venue, error) {
 
 // Programme asks for all the feeds. It is stale only if every link that answers says so of its own.
 func (c Client) Programme(ctx context.Context) (Programme, error) {
-	var stale atomic.Pointer[Programme]
-	fresh, err := first(ctx, c, "/v1/feeds?all", func(p Programme) error {
-		if !p.Stale {
+	return freshest(ctx, c, "/v1/feeds?all", func(p Programme) bool { return p.Stale })
+}
+
+// freshest is first, but takes a stale document only if no link has a current one, or knows that there is none.
+func freshest[T any](ctx context.Context, c Client, path string, isStale func(T) bool) (T, error) {
+	var stale atomic.Pointer[T]
+	fresh, err := first(ctx, c, path, func(document T) error {
+		if !isStale(document) {
 			return nil
 		}
-		stale.Store(&p)
+		stale.Store(&document)
 		return errors.New("it hears no origin")
 	})
-	if p := stale.Load(); err != nil && p != nil {
-		return *p, nil
+	if document := stale.Load(); err != nil && document != nil && !errors.Is(err, ErrUnknown) {
+		return *document, nil
 	}
 	return fresh, err
 }
@@ -69,7 +74,7 @@ var ErrUnknown = errors.New("no such replay")
 
 // Segments asks for those of a replay.
 func (c Client) Segments(ctx context.Context, replay string) (Segments, error) {
-	return first(ctx, c, "/v1/feeds/"+url.PathEscape(replay)+"/segments", func(Segments) error { return nil })
+	return freshest(ctx, c, "/v1/feeds/"+url.PathEscape(replay)+"/segments", func(s Segments) bool { return s.Stale })
 }
 
 // ErrClosed means that the venue gives out no tickets.

@@ -175,6 +175,8 @@ type Segments struct {
 	// Parts has, by seq, how many have pictures. The very last is shorter than the others by ShortfallMs.
 	Parts       []int `json:"parts"`
 	ShortfallMs int   `json:"shortfallMs"`
+	// Stale is as in a Programme.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // TicketPattern is the route at which a device asks for a ticket of its own.

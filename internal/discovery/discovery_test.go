@@ -339,3 +339,14 @@ func TestBugAFeedThatIsNotKnownYetIsNotCalledMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestBugALinkThatHearsNoOriginDoesNotBringBackAWithdrawnReplay(t *testing.T) {
+	links := hosts{"deaf": http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { answer(w, Segments{Stale: true}) })}
+	if _, err := links.client().Segments(t.Context(), "goal"); err != nil {
+		t.Errorf("with no other link: %v", err)
+	}
+	links["well"] = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+	if _, err := links.client().Segments(t.Context(), "goal"); err == nil {
+		t.Error("its word overrules one that knows of the withdrawal")
+	}
+}

@@ -13,6 +13,7 @@ type Replays interface {
 	Listing(feed string) media.Listing
 	// Unsure tells whether an origin that has yet to be heard may have the feed.
 	Unsure(feed string) bool
+	Deaf() bool
 }
 
 // MountSegments adds the route that answers with Segments.
@@ -27,6 +28,7 @@ func MountSegments(mux *http.ServeMux, replays Replays) {
 					told.Parts[e.Seq] = e.Parts
 				}
 			}
+			told.Stale = replays.Deaf()
 			answer(w, told)
 		case informed:
 			http.Error(w, ErrUnknown.Error(), http.StatusGone)
