@@ -69,7 +69,7 @@ waits, since there an old disk could hide a confirmed drain.
 ## The question for separate machines
 
 **Do the edges hand over, and does the venue return, after real losses of power over a real network?** On one machine a killed process closes its connections, its peers are refused at once, and only the
-controllers' volumes lose unsynced writes. A machine without power says nothing, and loses such writes on every disk: the edges' saved plans, the origins' replays and the encoder's witness too. This has not been asked yet.
+controllers' volumes lose unsynced writes. A machine without power says nothing, and loses such writes on every disk: the edges' saved plans, the origins' replays and the encoder's witness too.
 
 Four machines of two cores will do: three servers, and one that encodes and watches. The drill cannot be used, since it plays edges on one machine only. DIR must be on the disk whose unsynced writes are lost.
 
@@ -85,3 +85,22 @@ Four machines of two cores will do: three servers, and one that encodes and watc
 
 If the power is cut without a reboot, remove `/dev/shm/kestrel-*`, or the controllers still have their proofs. On one machine, with kills, those steps gave another sender after 1 s and the top rung after 3,
 and then segments after 2 s and a new epoch after 17.
+
+### The answer
+
+Yes, with one doubt. It was asked once, at `0b8b62f6`, on four virtual machines of two cores, with packets of 1,500 bytes and a 2 ms round trip. A machine that was off was also cut from the network, so it was silent.
+Each loss of power dropped the unsynced writes on its disk. The machines did not reboot, so the proofs in memory were removed by hand. The watch samples every 1 to 5 s, so the times are upper bounds.
+
+| | Result |
+|---|---|
+| The sender's server lost power for 16 s | Another edge took the link, and the three fans' segments kept coming. The time of the handover was not seen: see below |
+| All four lost power. Server 1 stayed off | Segments within 8 s, and a new epoch within 20 |
+| Server 2 stayed off | Segments within 8 s for one fan and 13 s for the other, and a new epoch within 19 |
+| Server 0 stayed off | Segments within 8 s, and a new epoch after 17 |
+| The third came back, each time | The status had all three after the first and the last, where it was read. No log says that plans may have been lost |
+
+A drain and a replay that were confirmed under a second before the first cut were kept throughout.
+
+- **The doubt.** With server 1 off, one of the two fans stayed at the lowest rung for the last 12 s of the watch, though plans had resumed. One edge was drained. It did not recur in the other two rounds, and was not traced.
+- `kestrel status` takes 3 s while the first controller is silent, since it asks in turn. The watch allows it 2 s, so it had no status then.
+- A fan whose only address is that of the dead server gets nothing. A venue's [one address](../docs/doors.md) names every edge for that reason.

@@ -53,7 +53,7 @@ func newNetwork(t *testing.T, dir string) *network {
 	run(t, "ip", "link", "set", "lo", "up")
 	// A bridge with no address of its own takes one of its ports', and changes it as they come and go.
 	run(t, "ip", "link", "add", bridge, "address", "02:00:00:00:00:01", "up", "type", "bridge")
-	run(t, "ip", "address", "add", "10.77.0.1/24", "dev", bridge)
+	run(t, "ip", "address", "add", "10.91.0.1/24", "dev", bridge)
 	run(t, "ip", "address", "replace", "10.78.0.1/16", "dev", "lo") // all of them, for phoneAddress
 	t.Cleanup(func() { run(t, "ip", "link", "delete", bridge) })
 
@@ -83,7 +83,7 @@ func (n *network) add(name string) *host {
 	log, err := os.Create(filepath.Join(n.dir, name+".log"))
 	rig.Must(n.t, err)
 	n.t.Cleanup(func() { log.Close() })
-	h := &host{network: n, name: name, address: fmt.Sprint("10.77.0.", 10+len(n.hosts)), log: log}
+	h := &host{network: n, name: name, address: fmt.Sprint("10.91.0.", 10+len(n.hosts)), log: log}
 	n.hosts[name] = h
 	h.boot()
 	n.t.Cleanup(h.destroy)
@@ -102,7 +102,7 @@ func (h *host) boot() {
 	rig.Must(h.t, syscall.Mount("overlay", h.disk("root"), "overlay", 0, layers))
 	write(h.t, h.disk("root/etc/hostname"), h.name)
 	write(h.t, h.disk("root/etc/hosts"), "127.0.0.1 localhost "+h.name)
-	write(h.t, h.disk("root/etc/systemd/network/10-venue.network"), "[Match]\nName=host0\n[Network]\nLinkLocalAddressing=no\nGateway=10.77.0.1\nAddress="+h.address+"/24\n")
+	write(h.t, h.disk("root/etc/systemd/network/10-venue.network"), "[Match]\nName=host0\n[Network]\nLinkLocalAddressing=no\nGateway=10.91.0.1\nAddress="+h.address+"/24\n")
 	write(h.t, h.disk("root/home/admin/.ssh/authorized_keys"), run(h.t, "cat", filepath.Join(h.dir, "key.pub")))
 
 	join := ""
