@@ -50,6 +50,7 @@ func (c *Client) Cut(ctx context.Context, request Cut) (_ Replay, err error) {
 
 // settleOnce settles a request, unless an origin knows how it was settled before. It asks that meanwhile, since fans are waiting.
 func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
+	request.InVenue = slices.ContainsFunc(c.cameras, func(f venue.Feed) bool { return f.Name == request.Feed })
 	settling, stop := context.WithCancel(ctx)
 	defer stop()
 	recalled := make(chan *Cut, 1)
@@ -60,7 +61,6 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 		}
 	}()
 	partial := request.needsMoreThan
-	request.InVenue = slices.ContainsFunc(c.cameras, func(f venue.Feed) bool { return f.Name == request.Feed })
 	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) {
 		began := time.Now()
 		views, err := c.views(settling, partial)

@@ -60,7 +60,7 @@ await plays(fan, "main", 30);
 kestrel("publish", "Half time.mp4");
 await button(fan, /^Half time/).tap();
 await plays(fan, "Half time", 30);
-await fan.waitForFunction(() => document.querySelector("#replays img").naturalWidth > 0);
+await fan.waitForFunction(() => document.querySelector("#replays img")?.naturalWidth > 0);
 await desk.getByText("Replays and events").click();
 const row = (title) => desk.locator("#library tr", { hasText: title });
 await answer(button(row("Goal"), "Retitle"), "1-0");
@@ -88,7 +88,7 @@ await desk.close();
 desk = await signIn(other);
 await sees(desk, new RegExp(`(?!${leader})c\\d leads`));
 await button(desk, `${sender}: down`).waitFor();
-await desk.waitForFunction(() => document.querySelector("#monitors video").currentTime > 0);
+await desk.waitForFunction(() => document.querySelector("#monitors video")?.currentTime > 0);
 await desk.getByText("no picture").waitFor({ state: "hidden" });
 await shot(desk, "console-in-a-fault");
 
