@@ -100,7 +100,7 @@ func roomFor(ctx context.Context, client *ingest.Client, v *venue.Venue) (time.D
 
 func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration, s *spool) error {
 	said, err := probe(ctx, c.File)
-	if err != nil {
+	if err := cmp.Or(err, checkSize(c.File)); err != nil {
 		return err
 	}
 	length, indexed := said.length, said.indexed

@@ -6,6 +6,7 @@ import (
 	"image/jpeg"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -120,6 +121,8 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 		{half("mp4", "-movflags faststart"), "a", "", "is damaged"},
 		{half("mxf", "-c:v mpeg2video -r 25"), "a", "", "is damaged"},
 		{half("flv", "-c:a aac"), "a", "", "is damaged"},
+		{half("wmv", "-c:v wmv2"), "a", "", "is damaged"},
+		{half("avi", "-c:v mjpeg -pix_fmt yuvj420p -c:a pcm_s16le"), "a", "", "is damaged"},
 		{fileOf(t, "wav", beeps+"-t 1"), "a", "", "no picture"},
 		{fileOf(t, "mp4", flashes+x264+"-t 15"), "a", "", "longer than 14s"},
 		{fileOf(t, "ts", flashes+x264+"-t 15"), "a", "", "longer than 14s"},
@@ -135,6 +138,29 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 	}
 	if replays, err := client.Replays(t.Context()); len(replays) != 1 {
 		t.Errorf("the origins have %v: %v", replays, err)
+	}
+}
+
+func TestBugOnlyAFileWithFewerBytesThanItStatesIsCutOff(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"avi", "asf"} {
+		args := flashes + beeps + "-t 2 -f " + format
+		piped, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-nostdin -f lavfi -i testsrc2=64x36:d=2 -f "+format+" -")...).Output()
+		rig.Must(t, err)
+		if stated := statedSize(bytes.NewReader(piped)); stated > int64(len(piped)) {
+			t.Errorf("%s from a pipe is taken to state %d bytes, and has %d", format, stated, len(piped))
+		}
+		file := fileOf(t, format, args)
+		rig.Must(t, checkSize(file))
+		info, err := os.Stat(file)
+		rig.Must(t, errors.Join(err, os.Truncate(file, info.Size()*9/10)))
+		if checkSize(file) == nil {
+			t.Errorf("nine tenths of %s pass for all of it", format)
+		}
+	}
+	chunk := func(kind string) string { return "RIFF\x20\x00\x00\x00" + kind + strings.Repeat("\x00", 28) }
+	if stated := statedSize(strings.NewReader(chunk("AVI ") + chunk("AVIX")[:30])); stated != 80 {
+		t.Errorf("an AVI of two chunks of 40 bytes is taken to state %d", stated)
 	}
 }
 
