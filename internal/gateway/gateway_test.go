@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -71,7 +71,7 @@ func TestOneLinkCannotHideAFeed(t *testing.T) {
 	})
 }
 
-func TestASegmentIsPassedOnPartByPartUntilTheNextBegins(t *testing.T) {
+func TestASegmentIsPassedOnPartByPartUntilItIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newViewing(1, "main")
 		v.add(0, []byte("a"))
@@ -95,8 +95,14 @@ func TestASegmentIsPassedOnPartByPartUntilTheNextBegins(t *testing.T) {
 		want("a")
 		v.add(1, []byte("b"))
 		want("b")
-		v.add(0, []byte("c"))
-		want("end")
+		for index := range media.Parts - 3 { // of the next seq
+			v.add(index, []byte("c"))
+			want("c")
+		}
+		v.add(media.Parts-3, []byte("d"))
+		if synctest.Wait(); len(got) != 2 || <-got != "d" || <-got != "end" {
+			t.Fatal("the segment did not end with its last part")
+		}
 	})
 }
 
@@ -130,8 +136,8 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 		const count = 20 // more than the clock adds meanwhile
 		for first, round := int(time.Now().Unix()/2), 0; round < 3; first, round = first+count, round+1 {
 			watched, _ := g.watch(t.Context(), "main")
-			for range count {
-				watched.add(0, []byte("video"))
+			for i := range count * media.Parts {
+				watched.add(i%media.Parts, []byte("video"))
 			}
 			watched.describe(false, false)
 			if playlist, _ := watched.playlist(t.Context()); playlist.First != first+count-window || watched.remuxer.parts != int64(first)*media.Parts {
@@ -143,7 +149,7 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
 			r.SetPathValue("feed", "main")
 			r.SetPathValue("segment", fmt.Sprint(first+count-1, ".ts"))
-			if g.serveSegment(w, r); w.Body.String() != "video" {
+			if g.serveSegment(w, r); w.Body.String() != strings.Repeat("video", media.Parts) {
 				t.Errorf("a player that wakes gets %d %q for a segment that was listed", w.Code, w.Body)
 			}
 		}
@@ -217,18 +223,29 @@ func TestBugALinkThatHearsNoOriginIsBelievedOnlyIfNoOtherAnswers(t *testing.T) {
 	})
 }
 
-// A camera drops after two parts of a segment that has been listed.
+// A camera drops again and again, in segments that have been listed.
 func TestBugAListedSegmentKeepsItsDuration(t *testing.T) {
-	if knownbug.Fails(t, "T10-7") {
-		return
+	v, before := newViewing(1, "main"), ""
+	for _, parts := range []int{2, 10, 10, 7, 1, 5, 10, 10} {
+		v.reach(media.Header{})
+		for index := range parts {
+			v.add(index, []byte{byte(index)})
+			v.describe(false, false)
+			after, _ := v.playlist(t.Context())
+			if !strings.HasPrefix(after.String(), before) {
+				t.Fatalf("%v\nis followed by\n%v", before, after)
+			}
+			before = after.String()
+		}
 	}
-	v := newViewing(1, "main")
-	v.add(0, nil)
-	v.describe(false, false)
-	before, _ := v.playlist(t.Context())
-	v.add(1, nil)
-	v.add(0, nil)
-	if after, _ := v.playlist(t.Context()); !strings.HasPrefix(after.String(), before.String()) {
-		t.Errorf("%v\nis followed by\n%v", before, after)
+	listed, _ := v.playlist(t.Context())
+	var firsts []byte
+	for i, s := range v.segments {
+		if firsts = append(firsts, s.parts[0][0]); !s.whole || len(s.parts) != listed.Filled[i] {
+			t.Errorf("segment %d is listed with %d parts, and has %d", i, listed.Filled[i], len(s.parts))
+		}
+	}
+	if want := []byte{0, 8, 0, 0, 2, 5, 0}; !bytes.Equal(firsts, want) {
+		t.Errorf("the segments begin with the parts %v of their seqs, want %v", firsts, want)
 	}
 }

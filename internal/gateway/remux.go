@@ -62,6 +62,11 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 		}
 	}
 	r.out.Reset()
+	if at.Index() > 0 { // a camera's segment may begin with any part, and only a key frame brings the tables by itself
+		if _, err := r.writer.WriteTables(); err != nil {
+			return nil, err
+		}
+	}
 	for _, f := range frames(header, parts, at.Seq(), firstTick+(r.parts-int64(at.Index()))*ticksPerPart) {
 		if err := r.write(f); err != nil {
 			return nil, err

@@ -45,6 +45,9 @@ func TestTheStreamHasNoGapAndCarriesEachRungsParameters(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			if index > 0 && !bytes.HasPrefix(more, []byte{0x47, 0x40, 0}) {
+				t.Errorf("part %d of seq %d does not begin with the stream's tables", index, seq)
+			}
 			packets = append(packets, more...)
 		}
 		if !bytes.Contains(packets, []byte{0, 0, 1, 0x68, byte(i + 1)}) {

@@ -24,6 +24,9 @@ var errCutShort = errors.New("the viewing stopped before the segment was whole")
 
 // viewing is the stream that the gateway has made of one feed since one tap or seek. A camera's segments are numbered by the gateway,
 // and are in the playlist from their first part on. A replay's go by their seqs.
+//
+// A listed duration may never change (RFC 8216, 6.2.1), so a camera's segment takes as many parts as it was listed with. If the camera's own ends
+// short, the parts that follow fill it. The rest of their seq is then a shorter segment, and the one after that begins with a key frame again.
 type viewing struct {
 	id   int // the viewer's count of viewings
 	feed string
@@ -52,8 +55,9 @@ type viewing struct {
 
 // segment stays with the responses that have it, after it has left the window.
 type segment struct {
-	parts [][]byte
-	whole bool
+	parts  [][]byte
+	length int // how many parts were left of the seq in which it began
+	whole  bool
 }
 
 func newViewing(id int, feed string) *viewing {
@@ -88,13 +92,13 @@ func (v *viewing) reach(h media.Header) {
 		if h.Length > 0 && v.length == 0 {
 			v.startAt(0, 0)
 		}
-		v.take, v.length = h.Ref.ID(), h.Length
-		for v.finish(); h.Length > 0 && v.first+v.begun < h.Ref.Seq; v.finish() { // these have no pictures
+		if v.take, v.length = h.Ref.ID(), h.Length; h.Length == 0 {
+			return
+		}
+		for v.finish(); v.first+v.begun < h.Ref.Seq; v.finish() { // these have no pictures
 			v.begun++
 		}
-		if h.Length > 0 {
-			v.ready, v.replay = true, true
-		}
+		v.ready, v.replay = true, true
 	})
 }
 
@@ -118,12 +122,13 @@ func (v *viewing) add(index int, stream []byte) {
 		if v.stopped {
 			return
 		}
-		if index == 0 {
-			v.finish()
+		if v.begun == 0 || v.at(v.begun-1).whole {
+			v.at(v.begun).length = media.Parts - index
 			v.begun++
 		}
 		s := v.at(v.begun - 1)
-		s.parts, s.whole = append(s.parts, stream), index == media.Parts-1
+		s.parts = append(s.parts, stream)
+		s.whole = len(s.parts) == s.length
 		for v.begun > window {
 			v.segments[0] = nil
 			v.segments, v.first, v.begun = v.segments[1:], v.first+1, v.begun-1
@@ -173,9 +178,7 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 		}
 		playlist = hls.Media{First: v.first, Count: v.begun, Suffix: ".ts", Ended: v.ended}
 		for _, s := range v.segments {
-			if s.whole {
-				playlist.Filled = append(playlist.Filled, len(s.parts))
-			}
+			playlist.Filled = append(playlist.Filled, s.length)
 		}
 		if v.replay {
 			playlist = hls.Media{Count: v.length, Suffix: ".ts", Folder: replayFolder(v.take), Ended: true}

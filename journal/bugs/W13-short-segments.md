@@ -22,4 +22,4 @@ The fear was that hls.js would do worse with true durations and no discontinuity
 | Always 2 s | 677 | 3 | 6 |
 | True | 775 | 4 | 0 |
 
-The gateway lists a segment from its first part on, so it says 2 s until that segment is over.
+The gateway lists a segment from its first part on, and [fills it to the listed duration](T10-7-gateway-changes-a-duration.md).
