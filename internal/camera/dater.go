@@ -19,10 +19,13 @@ const (
 // promptest of the last few says the most. That follows a camera whose clock drifts, and ignores a hiccup.
 //
 // A source's first date goes by a single part, which is late. So that date is provisional, and moves as prompter parts come. No other
-// date ever moves, since a replay may have been cut by it.
+// date ever moves, since a replay may have been cut by it. A source that returns late from an outage counts as new: only the next seconds show
+// whether it catches up, or was off the air for longer than its stamps say.
 type dater struct {
 	dates media.Dates
 	zeros []media.Instant // when media time 0 would have been filmed, by each of the last parts since the source came
+	// doubted is how many of those are from before a late return. They count only if its provisional date is cut short.
+	doubted int
 	// The source came with the seq first, at the instant came. Its date is final once the seq finalAt has begun.
 	first, finalAt int
 	came           media.Instant
@@ -33,8 +36,8 @@ type dater struct {
 
 // see takes in that the part at a position had been filmed by an instant.
 func (d *dater) see(at media.Position, by media.Instant) {
-	fresh := len(d.zeros) == 0
-	d.zeros = append(d.zeros[max(0, len(d.zeros)+1-datingParts):], by.Add((at + 1).Until(0)))
+	fresh, forgotten := len(d.zeros) == d.doubted, max(0, len(d.zeros)+1-datingParts)
+	d.zeros, d.doubted = append(d.zeros[forgotten:], by.Add((at+1).Until(0))), max(0, d.doubted-forgotten)
 	if fresh {
 		d.first, d.finalAt, d.came = at.Seq(), (at + datingParts - 1).Seq(), by
 	}
@@ -51,7 +54,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 
 // filmed is when a seq began, by the promptest of the last parts.
 func (d *dater) filmed(seq int) media.Instant {
-	return slices.Min(d.zeros).Add(media.Position(0).Until(media.PositionOf(seq, 0)))
+	return slices.Min(d.zeros[d.doubted:]).Add(media.Position(0).Until(media.PositionOf(seq, 0)))
 }
 
 // date dates a seq. A fresh source always gets a date, for later parts to move.
@@ -65,7 +68,7 @@ func (d *dater) date(seq int, fresh bool) {
 // drop says that the source has gone, so what its parts showed no longer holds. If its date was still provisional, nothing tells how late
 // they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So it is undated.
 func (d *dater) drop() {
-	if d.moving && d.punctual {
+	if d.endDoubt(); d.moving && d.punctual {
 		d.date(d.first, false)
 	} else if d.moving {
 		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
@@ -75,10 +78,24 @@ func (d *dater) drop() {
 
 // shift says that the seqs from the next on are filmed so much later. Only the newest date can be provisional, so one that still is ends as at a drop.
 func (d *dater) shift(later time.Duration) {
-	if d.moving {
+	if d.endDoubt(); d.moving {
 		d.drop()
 	}
 	for i, zero := range d.zeros {
 		d.zeros[i] = zero.Add(later)
+	}
+}
+
+// doubt follows a shift that may have been too small.
+func (d *dater) doubt() { d.doubted = len(d.zeros) }
+
+// endDoubt goes by the stamps if the parts have had no time to prove them wrong. Otherwise a camera on a congested route, which loses pictures
+// and is late again and again, would never be dated.
+func (d *dater) endDoubt() {
+	if !d.moving {
+		d.zeros, d.doubted = d.zeros[d.doubted:], 0
+	} else if d.doubted > 0 {
+		d.doubted, d.moving, d.came = 0, false, 0
+		d.date(d.first, false)
 	}
 }

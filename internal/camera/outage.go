@@ -16,7 +16,8 @@ import (
 // outage is one, by the numbers of the encoder's parts.
 type outage struct {
 	from, to int           // the filler
-	later    time.Duration // how much longer the outage was than that
+	later    time.Duration // how much longer the outage was than that, by the stamps
+	late     bool          // the pictures returned later than their stamps say, so it may have been longer still
 }
 
 // outages passes them from the encoder's input to its output.
@@ -57,7 +58,7 @@ func (q *outages) around(s *sender, send func(*footage) error) func(*footage) er
 	return func(f *footage) error {
 		part++
 		if o, found := q.take(part); found {
-			s.pause(o.later)
+			s.pause(o.later, o.late)
 			resumeAt = o.to
 		}
 		if part < resumeAt {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -89,6 +90,84 @@ func TestBugFillerDoesNotMakeThePartBeforeAnOutageSeemEarly(t *testing.T) {
 	rig.Must(t, ahead.around(s, func(f *footage) error { return s.sendLive(f, seqZero.Add(gap+2*media.PartTime)) })(f))
 	if off := s.feed.Dates.FilmedAt(0).Sub(media.InstantOf(seqZero)); off != 0 {
 		t.Errorf("it is misdated by %v", off)
+	}
+}
+
+// misdating films 12 s, loses 2 s, and films 12 s more. It returns by how much the final dates are off at worst. The stamps show only some of the gap.
+// What follows the gap is held up for a time, and then comes at once.
+func misdating(t *testing.T, shown, heldUp time.Duration) (worst time.Duration) {
+	const half, gap = 12 * time.Second, 2 * time.Second
+	rate := fps(frameRate)
+	filmed := func(at time.Duration) time.Time {
+		if at >= half {
+			at += gap
+		}
+		return seqZero.Add(at)
+	}
+	arrived := func(at time.Duration) time.Time {
+		if at >= half {
+			at = max(at, half+heldUp)
+		}
+		return filmed(at)
+	}
+	in := input{live: true, decode: func(_ context.Context, d *decode.Decoder) error {
+		size := topSize(oneRung)
+		for frame := range rate.framesIn(2 * half) {
+			at := rate.timeOf(frame)
+			d.Pictures <- decode.Frame{
+				Stamp: at + at/half*shown, Arrived: arrived(at), Format: decode.Format{Size: size, Layout: "yuv420p", Matrix: "bt709"}, Bytes: make([]byte, size.Bytes()),
+			}
+		}
+		return nil
+	}}
+	s := &sender{queue: make(chan parcel, 1000)}
+	tr := transcoder{fps: rate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), outages: new(outages)}
+	use := tr.outages.around(s, func(f *footage) error {
+		return s.send(f, arrived(media.Position(0).Until(s.next)).Add(media.PartTime))
+	})
+	rig.Must(t, tr.run(t.Context(), in, func(stream io.Reader) error { return cut(stream, rate, use) }))
+	for at := time.Duration(0); at < 2*half; at += time.Second {
+		worst = max(worst, s.feed.Dates.FilmedAt(at).Sub(media.InstantOf(filmed(at))).Abs())
+	}
+	return worst
+}
+
+func TestBugAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ shown, heldUp time.Duration }{{time.Second, 0}, {time.Second, 3 * time.Second}, {2 * time.Second, 3 * time.Second}} {
+		if off := misdating(t, c.shown, c.heldUp); off > time.Millisecond {
+			t.Errorf("%+v is misdated by %v", c, off)
+		}
+	}
+}
+
+func TestBugAGapThatTheStampsHideIsDatedByTheClock(t *testing.T) {
+	if knownbug.Fails(t, "T8-5") {
+		return
+	}
+	if off := misdating(t, 0, 0); off > time.Millisecond {
+		t.Errorf("it is misdated by %v", off)
+	}
+}
+
+// The camera's stamps are true. Twice it loses 1 s and is 1 s late for 4 s, and then it hangs up.
+func TestACameraThatReturnsLateAgainAndAgainIsDatedByItsStamps(t *testing.T) {
+	const began = media.Instant(1e12)
+	var d dater
+	lost := func(seq int) time.Duration { return time.Duration(max(0, seq/2-2)) * time.Second }
+	for at := range media.PositionOf(10, 0) {
+		if at == media.PositionOf(6, 0) || at == media.PositionOf(8, 0) {
+			d.shift(time.Second)
+			d.doubt()
+		}
+		d.see(at, began.Add(media.Position(0).Until(at+1)+lost(at.Seq())+min(lost(at.Seq()), time.Second)))
+	}
+	d.drop()
+	for seq := range 10 {
+		at := media.Position(0).Until(media.PositionOf(seq, 0))
+		if off := d.dates.FilmedAt(at).Sub(began.Add(at + lost(seq))); off != 0 {
+			t.Errorf("seq %d is misdated by %v", seq, off)
+		}
 	}
 }
 

@@ -118,9 +118,11 @@ func (s *sender) endShort() {
 	s.endSegment()
 }
 
-// pause is endShort for a source that stays, and whose next seq was filmed so much later than its number says.
-func (s *sender) pause(later time.Duration) {
-	s.dater.shift(later)
+// pause is endShort for a source that stays, and whose next seq was filmed so much later than its number says. If it has returned late, that is only the least.
+func (s *sender) pause(later time.Duration, late bool) {
+	if s.dater.shift(later); late {
+		s.dater.doubt()
+	}
 	s.endSegment()
 }
 

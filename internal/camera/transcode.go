@@ -179,7 +179,7 @@ func (f *feeder) repeat(ctx context.Context, p timeline.Placing) (err error) {
 	f.skipped += p.Repeats - filler
 	f.outages.add(outage{
 		from: (f.out.frames + f.framesToFill(media.PartTime)) / f.partFrames(), to: (f.out.frames + filler) / f.partFrames(),
-		later: f.timeOf(p.Repeats - filler),
+		later: f.timeOf(p.Repeats - filler), late: p.Late,
 	})
 	return f.fill(filler)
 }

@@ -301,4 +301,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
 | [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | Mended, but for one still in 30 |
 | [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | **Open** in part |
-| [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changes a listed segment's duration | **Open** |
+| [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changed a listed segment's duration | Mended |
+| [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
+| [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |

@@ -86,6 +86,7 @@ type prompt struct {
 type Placing struct {
 	Repeats int           // so many frames repeat the picture that was shown last
 	Outage  bool          // those stand for a time when a live source was off the air
+	Late    bool          // this picture came later than its stamp says: it was held up, or more time has passed than the stamps show
 	Shown   bool          // then one frame has this picture
 	Jump    time.Duration // by how much its stamp was found to have jumped, if at all
 }
@@ -99,6 +100,7 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	}
 	t.stamp, t.arrived = stamp, arrived
 	at := t.newest()
+	p.Late = t.Live && len(t.prompts) > 0 && arrived.Sub(t.prompts[0].zero)-at > 2*maxJitter
 	t.prompts.remember(prompt{at, arrived.Add(-at)})
 
 	// A picture gets the nearest frame. The margins keep a source at 29.97 from wavering between two.
