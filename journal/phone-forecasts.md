@@ -50,10 +50,29 @@ Simulated, on the same scenarios. The other column is the whole product of that 
 | Wild nights 920001 to 920150: broken; long stalls | 10; 292 | 15; 257 |
 | Wild nights 930001 to 930120, played once at the end: the same | 2; 295 | 5; 321 |
 
-**So more wild nights break than before**, most of them by one wait or one segment. The first batch showed three faults, which are mended: the floor was given up by a size that took no part to be light,
+**In those two batches more wild nights broke than before**, though not in [a larger one](#with-and-without-the-third-forecast), and most of them by one wait or one segment. The first batch showed three faults, which are mended: the floor was given up by a size that took no part to be light,
 a lost path took it from fans with seconds in hand, and a lossy path's silence passed for a failed link. Its figure is from before the third mend. The second showed [N-phone-73](bugs/n-phone-73-heavy-scene-on-full-links.md).
 
 With half of the full hall's links killed at a goal, promise 5 holds. At 1 s behind the camera the full hall waits 0.068 s at quality 0.939, with 3 long stalls. The one that was found follows a wire's silent sag.
+
+## With and without the third forecast
+
+N-phone-73 suggested going back to "each part as heavy as the last of its index", as in `c42e9ba2`. Both were played on wild nights 940001 to 940600, which nobody had played.
+The batch's size was set after its first 100, on which the two were alike. A night is broken by a steady wait, or by a segment that is needlessly two rungs under fair.
+
+| | `f23da6c` | **With it** | Without it |
+|---|---|---|---|
+| Nights broken, of 600 | 44 | 36 | 37 |
+| Nights with a steady wait; such waits | 33; 162 | 30; 119 | 32; 134 |
+| Segments needlessly two under | 94 | 95 | 97 |
+| Mean quality | 0.824 | 0.821 | 0.821 |
+| N-phone-73's night: networks broken of 20; steady waits | | 10; 112 | 5; 19 |
+| [N-phone-63](bugs/n-phone-63-first-trial.md)'s hall: networks broken of 200 | | 2 | 4 |
+
+Seven nights broke only with it, and eight only without, so it is a draw. Going without helps N-phone-73's night, but its test still fails, and N-phone-63's then fails too. So the forecast stays.
+It has shown no gain on new nights either, so it is a rule to drop once N-phone-63 is mended.
+
+Fifteen nights broke only at `f23da6c`, and seven only now. Over all three batches that is 56 of 870 for each, though the first was played before a mend. Night 940480 also showed [N-phone-74](bugs/n-phone-74-dated-by-the-tap.md), which all three have.
 
 ## Simulated and drilled
 

@@ -207,7 +207,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-60](n-phone-60-silent-at-the-tap.md) | A good path that was silent at the tap was given up for good | Mended |
 | [N-phone-61](n-phone-61-trials-of-a-dead-link.md) | Trials of a dead link stalled a fan who needed all its other paths | Mended |
 | [N-phone-62](n-phone-62-spare-written-off.md) | A spare whose link failed before it had shown a rate was never tried again | Mended |
-| [N-phone-63](n-phone-63-first-trial.md) | The first trial of a weak spare can stall a fan who needs all its paths | Mended |
+| [N-phone-63](n-phone-63-first-trial.md) | The first trial of a weak spare can stall a fan who needs all its paths | **Open** |
 | [N-phone-64](n-phone-64-old-statement-outdates-expiry.md) | A statement from before the clocks were set back kept an expired replay playing | Mended |
 | [N-phone-66](n-phone-66-far-spare.md) | A spare with a round trip of half a second or more was never taken | Mended |
 | [N-phone-67](n-phone-67-attested-expiry-undone.md) | A stock of old statements undid an attested expiry | Mended |
@@ -217,6 +217,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-71](n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | Mended |
 | [N-phone-72](n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | Mended |
 | [N-phone-73](n-phone-73-heavy-scene-on-full-links.md) | On small, full links, a heavy scene's forecast makes fans wait | **Open** |
+| [N-phone-74](n-phone-74-dated-by-the-tap.md) | A later segment is recorded as asked for at the tap | **Open** |
 | [N-plan-1](n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
 | [N-plan-3](n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |

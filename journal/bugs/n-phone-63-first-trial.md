@@ -1,6 +1,12 @@
 # N-phone-63: the first trial of a weak spare can stall a fan who needs all its paths
 
-**Mended.** [Spares are now held, and not swapped](../spares.md), and its test passes unmarked. The rest is from while it was open.
+**This is open, but rare.** Since [spares are held, and not swapped](../spares.md), its hall breaks on 2 networks of 200, and on none of its first test's 20.
+
+One such wait was traced, on network 10 of a phone without [N-phone-73](n-phone-73-heavy-scene-on-full-links.md)'s forecast, which breaks on 4 of 200. A spare's trial timed it rightly, at 125 kbit/s.
+A second later the phone believed its link again, whose status still told the first guess of 20 Mbit/s. So it preferred that spare to a path of 270 kbit/s.
+Ignoring a status that tells exactly the guess left 2 of 200, one of them new. That is no mend, and it was not taken.
+
+The rest is from while spares were swapped.
 
 It is what is left of [N-phone-61](n-phone-61-trials-of-a-dead-link.md).
 
@@ -43,4 +49,4 @@ None.
 
 ## Tests
 
-`TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan` is expected to fail.
+`TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan` passes. `TestBugAWeakSpareStallsNoFanOnAnyNetwork` plays more networks, and is expected to fail.

@@ -11,7 +11,9 @@ Most likely all phones see the heavy scene at once, begin again, and keep the li
 | Without it | 2 | Not run |
 | With it only at links that have room to spare | 7 | 64 |
 
-Each of the last two drew one other pinned evening afresh so that it failed, and neither was taken. By nights broken the forecast loses, so it should go once that evening is mended:
-without it, `TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan` fails on its tenth network, as it does on one or two in sixty anyway.
+Each of the last two drew one other pinned evening afresh so that it failed, and neither was taken. It then seemed that the forecast should go.
+
+That was a wrong guess. [On 600 new wild nights](../phone-forecasts.md#with-and-without-the-third-forecast) the phone is no better without it, so it stays.
+Nor is it the whole cause: this night breaks on 10 networks of 20 with it, and on 5 without.
 
 `TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene` is expected to fail.

@@ -33,9 +33,8 @@ func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 	}
 }
 
-// The fans cannot read their signals, and their first four paths carry little more than the lowest rung. Their other four crawl.
-func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
-	t.Parallel()
+// weakSpares has fans who cannot read their signals, and whose first four paths carry little more than the lowest rung. Their other four crawl.
+func weakSpares() hall {
 	var links []scenario.Link
 	paths := scenario.Paths{}
 	for i, kbps := range []plan.Kbps{300, 300, 300, 300, 120, 120, 120, 120} {
@@ -47,7 +46,24 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	for range 4 {
 		h.seat(paths, 0)
 	}
+	return h
+}
+
+func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
+	t.Parallel()
+	h := weakSpares()
 	for network := uint64(1); network <= 20 && !t.Failed(); network++ { // most show it
+		h.holds(t, network)
+	}
+}
+
+func TestBugAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-63") {
+		return
+	}
+	h := weakSpares()
+	for network := uint64(21); network <= 400 && !t.Failed(); network++ { // one in a hundred shows it
 		h.holds(t, network)
 	}
 }

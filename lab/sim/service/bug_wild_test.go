@@ -57,3 +57,15 @@ func TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
 		h.holds(t, network)
 	}
 }
+
+// A fan taps while one of its two paths crawls.
+func TestBugOnlyATapsFirstSegmentsAreDatedByIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-74") {
+		return
+	}
+	h := wildNight(t, 940480)
+	for network := uint64(1); network <= 60 && !t.Failed(); network++ { // one in twelve shows it
+		h.holds(t, network)
+	}
+}
