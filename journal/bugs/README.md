@@ -305,3 +305,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changed a listed segment's duration | Mended |
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
 | [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |
+| [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |

@@ -106,7 +106,7 @@ func (c *Cache) Run(ctx context.Context) error {
 	}
 	c.work.Go(func() { c.saveWithdrawals(ctx) })
 	c.work.Go(func() { c.saveLatest(ctx) })
-	for review, deaf := time.Tick(plan.Slot), false; ; {
+	for review, deaf := time.Tick(plan.Slot), true; ; {
 		if deaf != c.Deaf() {
 			deaf = !deaf
 			c.changed("")
@@ -266,10 +266,10 @@ func (c *Cache) Trouble() (deaf, slow bool) {
 	return c.core.Trouble()
 }
 
-// Deaf tells whether the link has ceased to hear any origin.
+// Deaf tells whether the edge has ceased to hear any origin, or has yet to hear one.
 func (c *Cache) Deaf() bool {
 	deaf, _ := c.Trouble()
-	return deaf
+	return deaf || !c.Informed()
 }
 
 // Feed implements link.Store.

@@ -67,7 +67,9 @@ func (s *subscription) CaughtUp(whole bool) {
 			gone, s.source.listed = c.core.Sweep(s.source.name, s.fits), true
 		}
 	})
-	c.heard.Store(new(time.Now()))
+	if c.heard.Swap(new(time.Now())) == nil {
+		c.changed("")
+	}
 	for _, id := range gone {
 		c.changed(id.Feed)
 	}
