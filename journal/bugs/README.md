@@ -306,3 +306,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
 | [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |
 | [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |
+| [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | **Open** |
+| [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | **Open** |

@@ -105,9 +105,64 @@ func TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup(t *testing.T) {
 	}
 }
 
+// places is how many fans the wire of oneWire carries at the lowest rung.
+const places = 30
+
+// oneWire is an evening on which fans beyond the places come late, and wait.
+func oneWire(fans int) *scenario.Scenario {
+	s := ring(1, fans, 6600, 70)
+	for i := places; i < fans; i++ {
+		s.Events[i].AtS += 7
+	}
+	return s
+}
+
+// stallsOfWatchers keeps those of the fans who came in time for a place, from 20 s on.
+func stallsOfWatchers(gaps []judge.Gap) []judge.Gap {
+	return slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 20 || g.Viewer >= places })
+}
+
+// strand has the sender of oneWire lose 12 of its phones, and the backup too if asked. Nobody who has a place may stall.
+func strand(t *testing.T, fans int, backupToo bool) {
+	_, gaps := playJudged(t, oneWire(fans), 0.1, func(w *world) {
+		w.at(15.2, func() {
+			sender := w.store.newest.plan.Senders[0]
+			for _, f := range w.fans[:12] {
+				if f.lose(sender.Edge); backupToo {
+					f.lose(sender.Backup)
+				}
+			}
+		})
+	})
+	if gaps = stallsOfWatchers(gaps); len(gaps) > 0 {
+		t.Errorf("%d fans, backup lost %v: %d stalls: %+v", fans, backupToo, len(gaps), gaps[:min(3, len(gaps))])
+	}
+}
+
+// The lowest rung takes 79% of the wire.
+func TestBugGuestsOnATightWireGetTheLowestRung(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T12-2") {
+		return
+	}
+	strand(t, 26, false)
+	strand(t, 26, true)
+}
+
+func TestBugGuestsOnAnOverfullWireKeepTheirPlaces(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T12-2") {
+		return
+	}
+	strand(t, 42, false)
+}
+
 // lose has all that the fan and an edge send each other vanish from now on.
 func (f *fan) lose(edge plan.EdgeID) {
-	f.unreachable = map[plan.EdgeID]*network.Host{edge: {Cut: true}}
+	if f.unreachable == nil {
+		f.unreachable = map[plan.EdgeID]*network.Host{}
+	}
+	f.unreachable[edge] = &network.Host{Cut: true}
 	for _, r := range f.routes {
 		if c := r.conns[edge]; c != nil {
 			c.far.Host = f.unreachable[edge]

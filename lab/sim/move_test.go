@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -69,6 +70,21 @@ func TestFullLinksChangeHandsWithinOneBudgetAndWithNoStall(t *testing.T) {
 		}
 	})
 	if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.FromS < 20 }); len(gaps) > 0 || w.promises.tally.handovers < 8 {
+		t.Errorf("%d handovers cost %d stalls: %+v", w.promises.tally.handovers, len(gaps), gaps[:min(3, len(gaps))])
+	}
+}
+
+func TestBugAPlannedMoveOnAnOverfullWireCostsNoWatcherAPlace(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T12-4") {
+		return
+	}
+	w, gaps := playJudged(t, oneWire(42), 0.1, func(w *world) {
+		for atS := 20.0; atS < 65; atS += 8 {
+			w.at(atS, func() { w.store.leader.placer.Drained = []plan.EdgeID{w.store.newest.plan.Senders[0].Edge} })
+		}
+	})
+	if gaps = stallsOfWatchers(gaps); len(gaps) > 0 || w.promises.tally.handovers < 6 {
 		t.Errorf("%d handovers cost %d stalls: %+v", w.promises.tally.handovers, len(gaps), gaps[:min(3, len(gaps))])
 	}
 }
