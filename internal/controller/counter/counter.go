@@ -29,6 +29,9 @@ const (
 	maxQueued = 500_000
 	// Every catchUpEvery a controller compares its counts with the others', and every saveEvery it writes those that have changed.
 	catchUpEvery, saveEvery = 2 * time.Second, 15 * time.Second
+	// lateWithin is how long after it hears of an event a controller may still be reading what was sent before. An edge that names the
+	// last event for longer has not heard of the new one, and its tallies are as good as any.
+	lateWithin = 3 * time.Second
 )
 
 // ErrNoEvent means that no report is kept of an event so far back.
@@ -51,6 +54,7 @@ type Counter struct {
 	// counts has one for each event, in order. The last is the current one's.
 	counts []*audience.Count
 	alone  solitude
+	begun  time.Time // when it heard of the current event
 }
 
 // solitude is what a controller has counted since it last compared its counts with a majority's.
@@ -156,7 +160,7 @@ func (c *Counter) take(queue []arrival, event media.Event, everyOrigin bool, v a
 		take, had := count.Take, count.Taken
 		if a.event > count.Event.Start() && !everyOrigin {
 			continue
-		} else if a.event < min(count.Event.Start(), event.Start()) {
+		} else if a.event < count.Event.Start() && a.at.Sub(c.begun) < lateWithin {
 			take = count.TakeLate
 		}
 		for _, t := range a.tallies {
@@ -191,7 +195,7 @@ func (c *Counter) begin(event media.Event) {
 		if strays := c.alone.after(event.Started); strays > 0 { // it was cut off together with an edge
 			c.current().Overrun(strays)
 		}
-		c.alone = solitude{is: c.alone.is}
+		c.alone, c.begun = solitude{is: c.alone.is}, time.Now()
 		c.counts = append(c.counts, c.current().Next(time.Now(), event))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var (
@@ -36,7 +37,7 @@ func (c *Counter) copyFrom(t *testing.T, other *Counter) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			c.adopt(count)
+			c.adopt(count, hall.Ladder)
 		}
 	}
 }
@@ -85,5 +86,81 @@ func TestAnEventThatNoOriginKnowsHoldsUpNoTally(t *testing.T) {
 	c := &Counter{counts: []*audience.Count{audience.New(match)}}
 	if c.take(sent(0, 121), match, true, hall); len(c.counts) != 1 || c.Summary().All.Minutes != 2 {
 		t.Errorf("%d events, and the last has %+v", len(c.counts), c.Summary().All)
+	}
+}
+
+func counting(event media.Event) *Counter {
+	return &Counter{counts: []*audience.Count{audience.New(event)}}
+}
+
+// played is a fan's tally of one viewing, from an edge that names the match.
+func played(second int, fan plan.ViewerID, viewing, seconds int) []arrival {
+	tally := plan.Tally{Viewer: fan, First: viewing, Viewings: []plan.Viewing{{Feed: 1, PlayedMs: []int{1000 * seconds}}}}
+	return []arrival{{kickOff.Add(time.Duration(second) * time.Second), match.Start(), []plan.Tally{tally}}}
+}
+
+func TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin(t *testing.T) {
+	whole, deaf := counting(concert), counting(concert)
+	for second := 6; second <= 60; second += 6 {
+		whole.take(played(61+second, 1, 0, second), concert, true, hall)
+		deaf.take(played(61+second, 1, 0, second), match, false, hall)
+	}
+	for viewing := range 2 {
+		other := played(100, 2, viewing, 30)
+		other[0].event = concert.Start()
+		whole.take(other, concert, true, hall)
+	}
+	whole.copyFrom(t, deaf)
+	deaf.copyFrom(t, whole)
+	wantAll(t, 2, 2, whole, deaf)
+}
+
+func TestBugTalliesThatAnAdoptedCountHasAlreadyAreNoProgress(t *testing.T) {
+	whole, deaf := counting(match), counting(match)
+	whole.take(sent(0, 61), match, true, hall)
+	deaf.copyFrom(t, whole)
+	if deaf.take(sent(40, 61), match, true, hall); whole.lacks(deaf.marks()[0]) {
+		t.Errorf("%+v beats %+v", deaf.marks(), whole.marks())
+	}
+}
+
+func TestBugControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
+	one, other := counting(match), counting(match)
+	for second := 6; second <= 300; second += 6 {
+		one.take(played(second, 1, 0, second), match, true, hall)
+		if second <= 180 { // which is more than a new ticket's allowance
+			other.take(played(second, 2, 0, second), match, true, hall)
+		}
+		if second <= 60 {
+			one.take(played(second, 2, 0, second), match, true, hall)
+			other.take(played(second, 3, 0, second), match, true, hall)
+		}
+	}
+	other.take(played(200, 4, 0, 1_000_000), match, true, hall) // a liar, who is allowed a minute
+	for range 2 {
+		other.copyFrom(t, one)
+		one.copyFrom(t, other)
+		wantAll(t, 4, 10, one, other)
+	}
+}
+
+func TestBugControllersThatWereApartKeepAFansEarlierViewings(t *testing.T) {
+	if knownbug.Fails(t, "T11-5") {
+		return
+	}
+	one, other := counting(match), counting(match)
+	one.take(sent(0, 61), match, true, hall)
+	other.take(append(played(30, 2, 0, 30), played(60, 2, 1, 30)...), match, true, hall)
+	other.copyFrom(t, one)
+	one.copyFrom(t, other)
+	wantAll(t, 2, 2, one, other)
+}
+
+func wantAll(t *testing.T, fans int64, minutes float64, counters ...*Counter) {
+	t.Helper()
+	for i, c := range counters {
+		if all := c.Summary().All; all.Fans != fans || all.Minutes != minutes {
+			t.Errorf("controller %d has %d fans and %v minutes, want %d and %v", i, all.Fans, all.Minutes, fans, minutes)
+		}
 	}
 }

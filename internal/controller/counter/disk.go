@@ -60,7 +60,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 			continue
 		}
 		saved[file.Name()] = mark{Progress: count.Progress(), Over: len(count.Fans) == 0}
-		c.adopt(count)
+		c.adopt(count, c.node.Venue().Ladder)
 	}
 	close(c.loaded)
 	for ok := true; ok; {

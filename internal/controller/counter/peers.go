@@ -57,15 +57,22 @@ func (c *Counter) lacks(theirs mark) bool {
 	return !found || theirs.Beats(c.counts[i].Progress()) && (theirs.Over || c.counts[i] == c.current())
 }
 
-// adopt takes a count from the disk or from another controller, in place of this one's of the same event.
-func (c *Counter) adopt(count *audience.Count) {
+// adopt takes a count from the disk or from another controller, in place of this one's of the same event if it is the better.
+// The one that is kept gains the viewings of the other.
+func (c *Counter) adopt(count *audience.Count, ladder plan.Ladder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.begin(count.Event)
 	if i, found := c.find(count.Event.Started); !found {
 		c.counts = slices.Insert(c.counts, i, count)
-	} else if count.Progress().Beats(c.counts[i].Progress()) {
-		c.counts[i] = count
+	} else {
+		kept, other := c.counts[i], count
+		if other.Progress().Beats(kept.Progress()) {
+			kept, other = other, kept
+		}
+		if c.counts[i] = kept; kept == c.current() {
+			kept.Absorb(other, ladder)
+		}
 	}
 	if count != c.current() {
 		clear(count.Fans)
@@ -118,7 +125,7 @@ func (c *Counter) fetch(ctx context.Context, from string, m mark) error {
 	}
 	count, err := decode(encoded)
 	if err == nil {
-		c.adopt(count)
+		c.adopt(count, c.node.Venue().Ladder)
 	}
 	return err
 }

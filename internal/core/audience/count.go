@@ -6,7 +6,8 @@
 //	A Count's sums contain each viewing exactly as far as the totals that the same Count holds for it.
 //
 // A tally that is lost is then made up for by the next, and one that comes twice or late adds nothing. And a controller may at any time
-// replace its whole Count with another's, even one that is some seconds old, and go on from there. Sums are never merged.
+// replace its whole Count with another's, even one that is some seconds old, and go on from there. Sums are never merged:
+// the viewings of the Count that is given up are told again to the one that is kept (Absorb).
 package audience
 
 import (
@@ -101,7 +102,7 @@ func (c *Count) Take(now time.Time, t plan.Tally, v Venue) {
 // TakeLate counts one that was sent in an earlier event, and has come too late for that. It is not lost, but it adds no Progress.
 func (c *Count) TakeLate(now time.Time, t plan.Tally, v Venue) { c.take(now, t, v) }
 
-// take tells whether the tally was counted, and its feeds were all known.
+// take tells whether the tally added anything, and its feeds were all known.
 func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 	c.sample(now)
 	f := c.Fans[t.Viewer]
@@ -119,24 +120,22 @@ func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 			f.Links, row(c.Links, id).Name = append(f.Links, id), name
 		}
 	}
-	s, named := f.session(t.Session), true
+	s, named, gained := f.session(t.Session), true, false
 	for i, told := range t.Viewings {
 		if seen := s.find(t.First, t.First+i); seen != nil {
-			if t.First+i == 0 && told.Sought && seen.Began == 0 && !seen.RunsOn {
-				f.handOver(seen, told.Feed)
-			}
-			c.count(now, f, seen, told, v)
+			f.handOver(seen, t.First+i, told)
+			gained = c.count(now, f, seen, told, v) || gained
 			named = named && seen.Feed != Other
 		}
 	}
 	if !f.listed {
 		f.listed, c.watching = true, append(c.watching, f)
 	}
-	return named
+	return named && gained
 }
 
-// count adds what a viewing has gained since it was last seen.
-func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v Venue) {
+// count adds what a viewing has gained since it was last seen, and tells whether that is anything.
+func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v Venue) bool {
 	var gain sums
 	for rung, ms := range told.PlayedMs[:min(len(told.PlayedMs), len(v.Ladder))] {
 		if ms := f.spend(advance(&seen.PlayedMs[rung], ms)); ms > 0 {
@@ -147,9 +146,9 @@ func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v
 	gain.WaitedMs = f.spend(advance(&seen.WaitedMs, told.WaitedMs))
 	gain.StartMs = min(advance(&seen.StartMs, told.StartMs), gain.WaitedMs)
 	if seen.Ended && gain.PlayedMs+gain.WaitedMs == 0 { // it may have ended in an earlier event
-		return
+		return false
 	}
-	seen.Ended = seen.Ended || told.Ended
+	seen.Ended, seen.Sought, seen.CountedMs = seen.Ended || told.Ended, told.Sought, seen.CountedMs+gain.PlayedMs+gain.WaitedMs
 	if label, named := v.Feeds[told.Feed]; named && (!seen.Counted || seen.Feed == told.Feed) {
 		seen.Feed, row(c.Feeds, told.Feed).Label = told.Feed, label
 	}
@@ -179,6 +178,7 @@ func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v
 	for s := range c.rows(feed, now, f.Links) {
 		s.add(&gain)
 	}
+	return gain.PlayedMs+gain.WaitedMs+gain.Viewings > 0
 }
 
 // advance raises a running total, and returns by how much.

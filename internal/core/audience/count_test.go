@@ -215,3 +215,23 @@ func BenchmarkAStadium(b *testing.B) {
 		}
 	})
 }
+
+func TestAbsorbingAddsNothingOfAnotherEventOrToOneThatIsOver(t *testing.T) {
+	take := func(c *Count, seconds int) {
+		c.Take(at(seconds), plan.Tally{Links: []plan.LinkID{1}, Viewings: []plan.Viewing{{Feed: camera, PlayedMs: []int{1000 * seconds}}}}, hall)
+	}
+	first := New(media.Event{})
+	take(first, 30)
+	open := copyOf(t, first)
+	second := first.Next(at(30), media.Event{Started: at(30)})
+	take(second, 36)
+	if first.Absorb(open, hall.Ladder); first.All.PlayedMs != 30_000 {
+		t.Errorf("the event that is over has %+v", first.All)
+	}
+	deaf := New(second.Event)
+	deaf.Absorb(second, hall.Ladder)
+	take(deaf, 42)
+	if r := deaf.Report(at(42)); r.All.Minutes != 0.2 || r.All.Fans != 1 || r.All.Viewings != 1 || r.Links[0].Minutes != 0.2 {
+		t.Errorf("the next has %+v", r)
+	}
+}

@@ -44,7 +44,9 @@ type viewing struct {
 	// These are the highest totals that have been told.
 	PlayedMs          [plan.MaxRungs]int32
 	WaitedMs, StartMs int32
-	Ended             bool
+	Ended, Sought     bool
+	// CountedMs is how much of its playing and waiting is in this event's sums.
+	CountedMs int64
 
 	Feed plan.FeedKey
 	// Counted says that its CountedWaitMs is among the waits of its Feed, its Links and the period in which it Began.
@@ -135,12 +137,16 @@ func (s *session) find(first, number int) *viewing {
 }
 
 // handOver is for a session whose first viewing goes on from another: that of a stock player which has come from another edge.
-func (f *fan) handOver(to *viewing, feed plan.FeedKey) {
+// It does nothing for any other.
+func (f *fan) handOver(to *viewing, number int, told plan.Viewing) {
+	if number > 0 || !told.Sought || to.Began != 0 || to.RunsOn {
+		return
+	}
 	to.RunsOn = true
 	for _, s := range slices.Backward(f.Sessions) {
 		for i := range slices.Backward(s.Viewings) {
-			if from := &s.Viewings[i]; from.Counted && from.Feed == feed {
-				to.Feed, to.Counted, to.Viewed, to.RunsOn = feed, true, from.Viewed, from.RunsOn
+			if from := &s.Viewings[i]; from.Counted && from.Feed == told.Feed {
+				to.Feed, to.Counted, to.Viewed, to.RunsOn = told.Feed, true, from.Viewed, from.RunsOn
 				to.CountedWaitMs, to.Began, to.Links = from.CountedWaitMs, from.Began, from.Links
 				from.Counted, from.HandedOver = false, true
 				return

@@ -6,7 +6,8 @@ package audience
 // end of one event comes with its first tally of the next, and is then in both events if the other is taken from elsewhere. So a Count
 // is also judged by the one that it follows.
 type Progress struct {
-	// Taken counts the tallies of this event whose feeds were all known, and Before is the Taken of the Count that it followed.
+	// Taken counts the tallies of this event that added something and whose feeds were all known.
+	// Before is the Taken of the Count that it followed.
 	Taken, Before int64
 }
 
