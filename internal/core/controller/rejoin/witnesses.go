@@ -84,8 +84,9 @@ func (s Survey) unvouched() string {
 	return ""
 }
 
-// current tells whether a disk took plans to the end, and nothing shows it to be old.
+// current tells whether a disk took plans to the end, and nothing shows it to be old. It may be ahead of the best log: a leader that is
+// cut off logs a plan that nobody acknowledges, and the others go on in a later term.
 func (s Survey) current(r Replica) bool {
 	best := s.best().Plan
-	return !r.Log.empty() && !r.Copied && !s.contradicted(r) && r.Log.Plan.Slot <= best.Slot && best.Slot <= r.Log.Plan.Slot+lastSlots
+	return !r.Log.empty() && !r.Copied && !s.contradicted(r) && r.Log.Plan.Slot <= best.Slot+lastSlots && best.Slot <= r.Log.Plan.Slot+lastSlots
 }

@@ -59,3 +59,14 @@ func TestGoingOnWithoutAReplicaFencesItWhateverTheClockSays(t *testing.T) {
 		t.Errorf("a resumption in term %d must fence a replica in term %d, and 100 elections none", Decide(s).Term, absent)
 	}
 }
+
+func TestBugALeaderThatWasCutOffJustBeforeThePowerIsVouchedFor(t *testing.T) {
+	for ahead, want := range map[uint64]Action{1: Resume, lastSlots + 1: Wait} {
+		elected := holding("a", 9)
+		elected.Log.End.Term++
+		elected.Log.Term = elected.Log.End.Term
+		if d := Decide(afterAPowerCut([3]uint64{9, 9, 9}, elected, holding("b", 9+ahead))); d.Action != want || d.Loss != "" {
+			t.Errorf("%d plans ahead: %+v", ahead, d)
+		}
+	}
+}
