@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,6 +88,47 @@ func TestAPowerCutNeedsNobody(t *testing.T) {
 			h.awaitReady(off)
 			if newConsoleAPI(h).wantDrains(h.names(), "L1", "L2"); h.logged(lossLine) > 0 {
 				t.Error("a loss was reported")
+			}
+		})
+	}
+}
+
+// A chown or a backup moves the time of etcd's folder, as a restore does. Here the log is also put back under the running controller, or is not.
+func TestBugAFolderThatWasOnlyTouchedIsNoCopy(t *testing.T) {
+	t.Parallel()
+	for name, putBack := range map[string]bool{"touched": false, "put back": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := threeServers.hall(t, 3, 30).open()
+			h.awaitReady(oldOne)
+			time.Sleep(time.Second) // stamps are in seconds
+			folder := filepath.Join(h.dataDir(oldOne), "etcd")
+			if putBack {
+				logs, err := filepath.Glob(filepath.Join(folder, "member", "wal", "*.wal"))
+				h.must(err)
+				for _, log := range logs {
+					text, err := os.ReadFile(log)
+					h.must(errors.Join(err, os.Remove(log), os.WriteFile(log, text, 0o600)))
+				}
+			}
+			h.must(os.Chown(folder, os.Getuid(), os.Getgid()))
+			stamp := func() string {
+				text, err := os.ReadFile(filepath.Join(folder, "member", "stamp"))
+				h.must(err)
+				return string(text)
+			}
+			before := stamp()
+			if putBack {
+				if time.Sleep(5 * time.Second); stamp() != before {
+					t.Error("a copy no longer shows as one")
+				}
+				return
+			}
+			h.await("the stamp is renewed", func() bool { return stamp() != before })
+			h.awaitPlans()
+			h.powerOff()
+			if h.powerOn(awayOne); !plansFlow(h, returnsWithin) {
+				t.Fatalf("no plan for %v\n%s", returnsWithin, readiness(h))
 			}
 		})
 	}

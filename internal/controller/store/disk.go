@@ -38,7 +38,7 @@ func (d disk) lineage() string {
 }
 
 // stamp is when etcd's folder last changed, which no program can set. It stands while a member runs, since that writes only further
-// down, and moves when the folder is replaced or put back from a copy of its files. It is negative if there is no folder.
+// down, and moves when the folder is replaced or put back from a copy of its files, but also by a chown. It is negative if there is no folder.
 func (d disk) stamp() int64 {
 	var folder unix.Stat_t
 	if unix.Stat(d.etcdDir(), &folder) != nil {
@@ -50,19 +50,19 @@ func (d disk) stamp() int64 {
 // stampFile has the stamp of the folder that a member started on, in seconds, since not every file system keeps more.
 func (d disk) stampFile() string { return filepath.Join(d.etcdDir(), "member", "stamp") }
 
-func (d disk) stampText() string { return fmt.Sprint(d.stamp() / int64(time.Second)) }
+func stampText(stamp int64) string { return fmt.Sprint(stamp / int64(time.Second)) }
 
-func (d disk) keepStamp() error {
+func (d disk) keepStamp(stamp int64) error {
 	if err := atomicfile.SyncFolder(d.etcdDir()); err != nil {
 		return err
 	}
-	return atomicfile.WriteDurably(d.stampFile(), []byte(d.stampText()))
+	return atomicfile.WriteDurably(d.stampFile(), []byte(stampText(stamp)))
 }
 
 // copied tells whether etcd's folder has been put back from a copy of its files. A volume that is rolled back does not show so.
 func (d disk) copied() bool {
 	kept, err := os.ReadFile(d.stampFile())
-	return err == nil && string(kept) != d.stampText()
+	return err == nil && string(kept) != stampText(d.stamp())
 }
 
 func (d disk) isNew() bool     { return exists(d.path(node.FoundingMark)) }
