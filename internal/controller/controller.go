@@ -70,6 +70,7 @@ func New(n *node.Node) (*Controller, error) {
 	c.intake.SealKey, c.counter = n.Keys.SealKey, counter.New(n, c.peers)
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
 	peer.HandleLarge(c.peers, contactsPath, c.contacts)
+	peer.HandleLarge(c.peers, missedWitnessesPath, c.missedWitnesses)
 	var err error
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err

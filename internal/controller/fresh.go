@@ -13,7 +13,10 @@ import (
 
 // An operator who is about to stop a node must not go by what was true a second ago. These calls use only what is said after they begin.
 
-const contactsPath = "/kestrel/contacts"
+const (
+	contactsPath        = "/kestrel/contacts"
+	missedWitnessesPath = "/kestrel/missed-witnesses"
+)
 
 // FreshSnapshot asks the other controllers and the witnesses, and waits for every edge's next batch. With phones it also waits, for some seconds at most, until
 // one has reported through each edge that has lately heard any.
@@ -47,6 +50,24 @@ func (c *Controller) contacts(ctx context.Context) (names []string, _ error) {
 	for _, edge := range c.callers {
 		if edge.traffic.batchAt > asked {
 			names = append(names, edge.name)
+		}
+	}
+	return names, nil
+}
+
+// MissedWitnesses names those that fail a controller after the call.
+func (c *Controller) MissedWitnesses(ctx context.Context, controller string) ([]string, error) {
+	if controller == c.node.Name {
+		return c.missedWitnesses(ctx)
+	}
+	return peer.AskLarge[[]string](ctx, c.peers, controller, missedWitnessesPath, 2*proto.ControlSilence)
+}
+
+func (c *Controller) missedWitnesses(ctx context.Context) (names []string, _ error) {
+	c.store.Witnesses.Poll(ctx)
+	for name, failure := range c.store.Witnesses.Failures() {
+		if failure != nil {
+			names = append(names, name)
 		}
 	}
 	return names, nil

@@ -88,6 +88,11 @@ func (c *Client) canStopAmong(ctx context.Context, name string, stopping, lost [
 		return err
 	}
 	err = h.Status.witnessesRemain(c.node.Venue(), stopping, lost)
+	for _, node := range lost {
+		if witness := witnessOf(c.node.Venue(), node); witness != node {
+			away = append(away, witness)
+		}
+	}
 	for _, doubt := range h.Doubts {
 		if !slices.ContainsFunc(doubt.Nodes, func(node string) bool { return slices.Contains(away, node) }) {
 			err = errors.Join(err, errors.New(doubt.Why))

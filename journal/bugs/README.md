@@ -293,6 +293,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T6-6](T6-6-older-release-could-not-read-the-plan.md) | After a rollback, the stored plan could not be read | Mended |
 | [T9-6](T9-6-can-stop-and-unheard-nodes.md) | `can-stop` said yes about a node that one controller did not hear | Mended |
 | [T9-7](T9-7-status-of-a-half-cut-controller.md) | A controller that missed one edge called its fans cut off | Mended |
+| [T11-1](T11-1-leader-cut-off-before-the-power.md) | Good disks waited if the leader was cut off just before the power failed | Mended |
+| [T11-2](T11-2-touched-folder-counted-as-a-copy.md) | A chown, or taking a backup, made the next power cut wait | Mended |
+| [T11-3](T11-3-can-stop-and-unreached-witnesses.md) | `can-stop` counted witnesses that only the stopping controller reached | Mended |
 | [T9-5](T9-5-can-stop-and-witnesses.md) | `can-stop` and the status ignored the witnesses | Mended |
 | [T9-8](T9-8-reports-across-a-new-event.md) | A pause or a cut across a new event spoilt both reports, on every controller | Mended |
 | [T9-2](T9-2-handovers-counted-as-viewings.md) | A stock player's handover counted as a viewing with no wait | Mended |

@@ -37,6 +37,7 @@ type Controller interface {
 	Snapshot(context.Context) controller.Snapshot
 	FreshSnapshot(ctx context.Context, phones bool) controller.Snapshot
 	Contacts(ctx context.Context, controller string) ([]string, error)
+	MissedWitnesses(ctx context.Context, controller string) ([]string, error)
 	Drains(context.Context) (map[store.Target]bool, error)
 	Wish(context.Context, store.Target) (store.Wish, error)
 	StoreWish(context.Context, store.Target, store.Wish) error

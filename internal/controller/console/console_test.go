@@ -116,6 +116,19 @@ func TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers(t *testing.T) {
 	}
 }
 
+func TestBugAWitnessMustBeReachedByTheControllersThatRemain(t *testing.T) {
+	s := serveStadium(t, 0, 6, 20)
+	client, away := s.operator(t), []string{"c2", "L1"}
+	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "o0", away) })
+	s.stadium.mu.Lock()
+	s.stadium.missed = map[string][]string{"c1": {"c0"}}
+	s.stadium.mu.Unlock()
+	if err := client.CanStop(t.Context(), "o0", away); err == nil || !strings.Contains(err.Error(), "c1 does not reach the witness c0") {
+		t.Errorf("got %v, want that c1 misses a witness", err)
+	}
+	rig.Must(t, client.CanStop(t.Context(), "o0", append(away, "c1")))
+}
+
 func TestThePageInABrowser(t *testing.T) {
 	s := serveStadium(t, 12, 2500, 100_000)
 	s.stadium.snapshot.Edges[9].Lapsed = true

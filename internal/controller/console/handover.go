@@ -23,6 +23,7 @@ import (
 //
 //	A controller  the edges, and the other controllers
 //	An origin     the edges, and the cameras' encoders
+//	A witness     the other witnesses, at every controller that remains
 //	An edge       phones
 //	A link        phones, at the other links of its fans, which must also have room for those
 //
@@ -43,14 +44,16 @@ func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) 
 			peers = append(peers, other.Name)
 		}
 	}
-	var contacts map[string][]string
+	var contacts, missed map[string][]string
 	var asking sync.WaitGroup
 	asking.Go(func() { contacts = askEach(ctx, peers, ask) })
+	asking.Go(func() { missed = c.missedWitnesses(ctx, name) })
 	s := snapshot{c.controller.FreshSnapshot(ctx, peers == nil), v}
 	asking.Wait()
 	origins, lists := c.askOrigins(ctx, v.Origins)
 	drains, err := c.controller.Drains(ctx)
 	h := operator.Handover{Status: c.surveyOf(time.Now(), s, origins, lists).withDrains(drains, err), Doubts: []operator.Doubt{}}
+	h.Doubts = append(h.Doubts, s.doubtsWithoutWitness(name, missed)...)
 
 	link := slices.IndexFunc(s.Links, func(l controller.Link) bool { return l.Name == name })
 	edge := slices.IndexFunc(s.Edges, func(e controller.Edge) bool { return e.Name == name })
@@ -118,6 +121,33 @@ func unheard(stopping string, peers []string, contacts map[string][]string) (dou
 		for _, contact := range needed {
 			if contact != peer && !slices.Contains(contacts[peer], contact) {
 				doubts = append(doubts, operator.Doubt{Nodes: []string{peer, contact}, Why: fmt.Sprintf("%s could not take over: it does not hear %s", peer, contact)})
+			}
+		}
+	}
+	return doubts
+}
+
+// missedWitnesses asks the controllers that would remain, if the node that stops is a witness.
+func (c *console) missedWitnesses(ctx context.Context, stopping string) map[string][]string {
+	v := c.node.Venue()
+	if !slices.ContainsFunc(v.Witnesses(), func(w venue.Witness) bool { return w.Node == stopping }) {
+		return nil
+	}
+	var others []string
+	for _, other := range v.Controllers {
+		if other.Name != stopping {
+			others = append(others, other.Name)
+		}
+	}
+	return askEach(ctx, others, c.controller.MissedWitnesses)
+}
+
+// doubtsWithoutWitness finds the witnesses that the status counts as well, though another controller misses them.
+func (s snapshot) doubtsWithoutWitness(stopping string, missed map[string][]string) (doubts []operator.Doubt) {
+	for _, peer := range s.venue.Controllers {
+		for _, witness := range slices.Sorted(slices.Values(missed[peer.Name])) {
+			if witness != stopping && s.Witnesses[stopping] == nil && s.Witnesses[witness] == nil {
+				doubts = append(doubts, operator.Doubt{Nodes: []string{peer.Name, witness}, Why: fmt.Sprintf("%s does not reach the witness %s", peer.Name, witness)})
 			}
 		}
 	}

@@ -38,6 +38,7 @@ type stadium struct {
 	wishes     int64
 	records    map[string]register.Record
 	noMajority bool
+	missed     map[string][]string // the witnesses that each controller does not reach
 }
 
 func newStadium(v *venue.Venue, viewers int) *stadium {
@@ -104,6 +105,12 @@ func (s *stadium) FreshSnapshot(ctx context.Context, _ bool) controller.Snapshot
 }
 
 func (s *stadium) Contacts(context.Context, string) ([]string, error) { return nil, nil }
+
+func (s *stadium) MissedWitnesses(_ context.Context, controller string) ([]string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.missed[controller], nil
+}
 
 func (s *stadium) Summary() audience.Report {
 	count, main := audience.New(media.Event{}), plan.KeyOf("main")
