@@ -296,6 +296,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T11-1](T11-1-leader-cut-off-before-the-power.md) | Good disks waited if the leader was cut off just before the power failed | Mended |
 | [T11-2](T11-2-touched-folder-counted-as-a-copy.md) | A chown, or taking a backup, made the next power cut wait | Mended |
 | [T11-3](T11-3-can-stop-and-unreached-witnesses.md) | `can-stop` counted witnesses that only the stopping controller reached | Mended |
+| [T11-6](T11-6-idle-disk-counted-as-current.md) | A controller that stopped while no plan was made counted as up to date | Mended, but for N-controllers-8 |
 | [T9-5](T9-5-can-stop-and-witnesses.md) | `can-stop` and the status ignored the witnesses | Mended |
 | [T9-8](T9-8-reports-across-a-new-event.md) | A pause or a cut across a new event spoilt both reports, on every controller | Mended |
 | [T9-2](T9-2-handovers-counted-as-viewings.md) | A stock player's handover counted as a viewing with no wait | Mended |

@@ -120,14 +120,23 @@ func (p powerCuts) round(tally *powerTally) {
 		}
 		p.play(0, 200*ms)
 	}
-	// N-controllers-8: a plan that two stored after the witnesses had gone may be lost with an old disk. Such rounds are counted, and every other
-	// plan and check must hold in them.
-	if last := p.store.unwitnessed[before:]; restored && !unwitnessed && len(last) > 0 {
-		p.promises.acked = slices.DeleteFunc(p.promises.acked, func(id plan.ID) bool { return slices.Contains(last, id) })
-		tally.exposed++
-	}
 	if restored {
 		restore()
+	}
+	// N-controllers-8: a plan that two stored after the witnesses had gone may be lost with an old disk, unless a witness that returns knows
+	// of it. Such rounds are counted, and every other plan and check must hold in them.
+	if last := p.store.unwitnessed[before:]; restored && !unwitnessed && len(last) > 0 {
+		known := func(id plan.ID) bool {
+			for i, w := range p.store.witnesses {
+				answers := i == len(all) && !encoderStaysOff || i < len(all) && slices.Contains(returning, p.controllers[i])
+				if answers && !w.newest.Before(id) {
+					return true
+				}
+			}
+			return false
+		}
+		p.promises.acked = slices.DeleteFunc(p.promises.acked, func(id plan.ID) bool { return slices.Contains(last, id) && !known(id) })
+		tally.exposed++
 	}
 	p.play(ms, 20*time.Second)
 	p.set(!encoderStaysOff, p.encoder)

@@ -33,6 +33,8 @@ type Testimony struct {
 const (
 	// lastSlots is by how many plans the disks of controllers may differ that ran until the power failed. Machines go one after the other.
 	lastSlots = uint64(plan.GrantLife / plan.Slot)
+	// planEntries is ample for all that is logged from one plan to the next.
+	planEntries = 16
 	// fenceTerms is more than elections ever add while a replica is away. Terms start at the date, so it is also 10 s.
 	fenceTerms = 10_000
 	// fenceAfter spares a replica that has only just lost its majority, and with whose log another has resumed. One that holds entries
@@ -88,5 +90,13 @@ func (s Survey) unvouched() string {
 // cut off logs a plan that nobody acknowledges, and the others go on in a later term.
 func (s Survey) current(r Replica) bool {
 	best := s.best().Plan
-	return !r.Log.empty() && !r.Copied && !s.contradicted(r) && r.Log.Plan.Slot <= best.Slot+lastSlots && best.Slot <= r.Log.Plan.Slot+lastSlots
+	return !r.Log.empty() && !r.Copied && !s.contradicted(r) && s.endsWithBest(r.Log) && r.Log.Plan.Slot <= best.Slot+lastSlots && best.Slot <= r.Log.Plan.Slot+lastSlots
+}
+
+// endsWithBest tells whether a log lacks no more entries than the last slots add. Plans alone cannot show that, since none is made while no
+// edge runs. But each controller still checks in once a slot.
+func (s Survey) endsWithBest(l Log) bool {
+	best := s.best()
+	plansBehind := best.Plan.Slot - min(best.Plan.Slot, l.Plan.Slot)
+	return best.End.Index <= l.End.Index+lastSlots*uint64(len(s.Controllers)+1)+plansBehind*planEntries
 }

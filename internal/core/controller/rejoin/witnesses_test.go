@@ -70,3 +70,13 @@ func TestBugALeaderThatWasCutOffJustBeforeThePowerIsVouchedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestBugADiskThatStoppedWhileNoPlanWasMadeIsNotVouchedFor(t *testing.T) {
+	for checkIns, want := range map[uint64]Action{8: Resume, 32: Wait} { // by two controllers, in 2 s and in 8
+		later := holding("a", 9)
+		later.Log.End.Index += checkIns
+		if d := Decide(afterAPowerCut([3]uint64{9, 9, 9}, later, holding("b", 9))); d.Action != want {
+			t.Errorf("%d entries behind: %+v", checkIns, d)
+		}
+	}
+}
