@@ -81,3 +81,32 @@ The host withholds processor time from a machine that is nearly full.
 | | wifi-night 1 to 3 | 1.8 to 2.7 | 1.4 to 3.3 | 0.889 to 0.919 | 251 to 621 | 13 to 15 | Six drills at once, with the next row. Promise 5 broke. |
 | | blind-wifi 1 to 3 | 1.5 to 1.9 | 1.7 to 5.6 | 0.880 to 0.901 | 230 to 295 | 12 to 18 | Likewise. |
 | | wifi-night 2, 3 with nginx | 2.4, 5.6 | 2.7, 6.6 | 0.842, 0.860 | 170, 382 | Up to 2 | |
+
+## At `74257d59`
+
+Once each, on a virtual machine of 32 AMD EPYC cores, judged by the independent referee. The host withheld much processor time during the first three.
+
+| | Seed | Wait p99, s | Struck | Quality | Long stalls | Promise 5 |
+|---|---|---|---|---|---|---|
+| `wifi-night`, behind for 14 s | 1 | 0.60 | 0.90 | 0.875 | 2 | One wait, and 944 segments too low |
+| `busy-wifi` | 1 | 0.41 | 1.70 | 0.858 | 4 | One wait |
+| `blind-wifi` | 1 | 0.11 | 1.83 | 0.922 | 1 | Held |
+| `wifi-hall` | 1 | 0.38 | 0.54 | 0.913 | 3 | Three waits, of which the first was 4.4 s, and two segments too low |
+| `edge-night` | 4 | 0.166 | 0.23 | 0.928 | 0 | Held |
+| `edge-faults` | 1 | 0.21 | 0.24 | 0.912 | 0 | Held |
+
+None of the breaches was traced, and the records were not kept. The baseline played that `edge-night` too and fell behind for 24 s, but a mistake in the script lost its figures.
+
+Simulated at `645e309b`, on seed 1, as wait and quality:
+
+| | `f23da6c` | Now | | `f23da6c` | Now |
+|---|---|---|---|---|---|
+| `full-house` | 0.046, 0.956 | 0.045, 0.956 | `many-feeds` | 0.085, 0.865 | 0.085, 0.864 |
+| `dying-links` | 0.046, 0.958 | 0.047, 0.956 | `rough-night` | 0.182, 0.864 | 0.183, 0.863 |
+| `herd` | 0.063, 0.927 | 0.062, 0.927 | `bad-night` | 0.397, 0.910 | 0.404, 0.909 |
+| `failover` | 0.046, 0.902 | 0.047, 0.900 | `standing-crowd` | 1.34, 0.891 | 0.61, 0.879 |
+| `quiet-night` | 0.073, 0.929 | 0.069, 0.929 | `sagging-wires` | 0.61, 0.865 | 0.50, 0.871 |
+| `tired-links` | 0.148, 0.966 | 0.147, 0.966 | `thin-paths` | 0.59, 0.906 | 0.62, 0.904 |
+
+`full-house` changed rung 1.05 times a minute, against a bar of 1, and `thin-paths` had one segment two rungs under fair. Of the new evenings, `edge-night` waited 0.083 s at 0.931,
+`match-night` 0.064 at 0.940, and `wifi-hall` 0.12 at 0.916, with one segment too low.
