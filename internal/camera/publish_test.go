@@ -86,6 +86,10 @@ func TestBugAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
 		"ten.mkv":    {flashes + strings.Replace(beeps, "':s=", strings.Repeat("|0", 9)+"':s=", 1) + "-t 4 -c:a pcm_s16le", 4, 2},
 		"offset.nut": {flashes + "-t 4 -output_ts_offset 9", 4, 0},
 		"slides.avi": {slides + "-t 15", 15, 0},
+		"slides.flv": {slides + "-t 15", 15, 0},
+		"slides.ts":  {slides + "-t 15", 15, 0},
+		"still.avi":  {" -f lavfi -i testsrc2=64x36:r=1/10:d=10 ", 10, 0},
+		"two.avi":    {" -f lavfi -i testsrc2=64x36:d=4 -f lavfi -i anullsrc=d=4 -f lavfi -i anullsrc=d=7 -map 0 -map 1 -map 2 -c:a pcm_s16le ", 4, 0},
 		"offset.mkv": {flashes + beeps + "-t 4 -output_ts_offset 9", 4, 2},
 	} {
 		file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
@@ -114,6 +118,12 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 		rig.Must(t, errors.Join(err, os.Truncate(file, info.Size()/2)))
 		return file
 	}
+	zeroed := func(suffix, args string) string {
+		file := fileOf(t, suffix, flashes+beeps+"-t 10 -c:a pcm_s16le "+args)
+		info, err := os.Stat(file)
+		rig.Must(t, errors.Join(err, os.Truncate(file, info.Size()/2), os.Truncate(file, info.Size())))
+		return file
+	}
 	small := *r.Venue
 	small.ReplaysMB = 1
 	for _, c := range []struct{ file, name, title, words string }{
@@ -123,6 +133,8 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 		{half("flv", "-c:a aac"), "a", "", "is damaged"},
 		{half("wmv", "-c:v wmv2"), "a", "", "is damaged"},
 		{half("avi", "-c:v mjpeg -pix_fmt yuvj420p -c:a pcm_s16le"), "a", "", "is damaged"},
+		{zeroed("mov", "-c:v prores -movflags faststart"), "a", "", "is damaged"},
+		{zeroed("avi", "-c:v mjpeg -pix_fmt yuvj420p"), "a", "", "is damaged"},
 		{fileOf(t, "wav", beeps+"-t 1"), "a", "", "no picture"},
 		{fileOf(t, "mp4", flashes+x264+"-t 15"), "a", "", "longer than 14s"},
 		{fileOf(t, "ts", flashes+x264+"-t 15"), "a", "", "longer than 14s"},

@@ -1,11 +1,13 @@
 package camera
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"time"
 )
 
 // AVI and ASF (WMV) state their size in bytes. ffmpeg shortens or hides the length of one that is cut off, so only that size shows it.
@@ -51,4 +53,28 @@ func statedSize(file io.ReaderAt) (end int64) {
 		}
 		end += size
 	}
+}
+
+// aviPictures is how long an AVI says that each of its pictures lasts, and all of them. Both are 0 for any other file.
+func aviPictures(name string) (each, all time.Duration) {
+	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return 0, 0
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return 0, 0
+	}
+	defer file.Close()
+	head := make([]byte, 64<<10)
+	n, _ := io.ReadFull(file, head) // the file may be shorter
+	_, stream, _ := bytes.Cut(head[:n], []byte("strh\x38\x00\x00\x00vids"))
+	if string(head[:4]) != "RIFF" || len(stream) < 32 {
+		return 0, 0
+	}
+	field := func(at int) float64 { return float64(binary.LittleEndian.Uint32(stream[at:])) }
+	scale, rate, start, count := field(16), field(20), field(24), field(28)
+	if one := scale / rate * float64(time.Second); one*(start+count) < math.MaxInt64 {
+		return time.Duration(one), time.Duration(one * (start + count))
+	}
+	return 0, 0
 }

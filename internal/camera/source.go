@@ -44,6 +44,10 @@ type span struct {
 	start, length time.Duration
 	// timesPictures says that its format gives each picture a duration. In any other, the last lasts as long as is usual.
 	timesPictures bool
+	// slide is the time for one picture that it states, if that is so long that it would pass for a jump of the stamps.
+	slide time.Duration
+	// lastPicture is the stamp of the last that was decoded.
+	lastPicture time.Duration
 	// missing is how much of the length the pictures turn out not to reach.
 	missing time.Duration
 }

@@ -199,7 +199,7 @@ func (f *feeder) holdLast(ctx context.Context) (err error) {
 	if f.span.timesPictures && f.decoder.Damage == "" {
 		until = end
 	}
-	f.span.missing = end - until
+	f.span.lastPicture, f.span.missing = f.shown.Stamp, end-until
 	for err == nil && f.out.frames < f.frames && f.timeline.Hold(until) {
 		err = f.show(ctx)
 	}
@@ -227,7 +227,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	var placing timeline.Placing
 	first := f.out.frames == 0
 	if first && f.span != nil {
-		f.timeline.Lead = f.span.lead(picture.Stamp, f.timeline.Indexed)
+		f.timeline.Lead, f.timeline.Stated = f.span.lead(picture.Stamp, f.timeline.Indexed), f.span.slide
 	}
 	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)

@@ -314,3 +314,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |
 | [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | **Open** |
 | [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | **Open** |
+| [T12-3](T12-3-page-keeps-an-old-address.md) | The page never learned an edge's new address | Mended |
+| [T12-5](T12-5-lengths-of-clips.md) | Whole AVIs were refused, slides were cut short, and a half-zeroed MOV passed | Mended |
+| [T12-6](T12-6-withdrawn-replay-returns.md) | A withdrawn replay came back to an open page | Mended |

@@ -62,6 +62,15 @@ test("TestBugTheListOfALinkThatIsDownOrHearsNoOriginGivesWayToAnother", async (t
   }
 });
 
+test("TestBugALinkThatHearsNoOriginIsPreferredToOneThatIsDown", async (t) => {
+  const { say } = open(t);
+  for (const id of [0, 1]) await say(id, { version: "1", feeds: [feed("main"), feed("bad")] });
+  await say(0, { then: (_: unknown, fail: () => void) => fail() } as unknown as Answer);
+  await say(1, { version: "2", feeds: [feed("main")] });
+  assert.equal(await say(1, { version: "3", feeds: [feed("main")], stale: true }), "main");
+  assert.match(await say(1, { version: "restarted", feeds: [], stale: true }), /main/);
+});
+
 /** What a page shows of its links' lists. */
 async function shownOf(lists: Feed[][]): Promise<Feed[]> {
   let shown: Feed[] = [];

@@ -18,8 +18,8 @@ interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
   failing: boolean;
-  /** The link does not answer, or says that it hears no origin. */
-  stale?: boolean;
+  /** 0 while its list is current, 1 while the link says that it hears no origin, and 2 while it does not answer. */
+  staleness: number;
 }
 
 /**
@@ -43,7 +43,9 @@ export class Programme {
   /** Follows the first few of these links, and forgets all that any other has said. */
   follow(links: Link[]): void {
     const old = this.sources;
-    this.sources = new Map(links.slice(0, FOLLOWED).map((link) => [link, old.get(link) ?? { failing: false }]));
+    this.sources = new Map(
+      links.slice(0, FOLLOWED).map((link) => [link, old.get(link) ?? { failing: false, staleness: 0 }]),
+    );
     for (const [link, source] of this.sources) if (!old.has(link)) void this.listen(link, source);
     this.show();
   }
@@ -61,11 +63,11 @@ export class Programme {
     for (let version = ""; this.sources.get(link) === source;) {
       try {
         const answer = await this.ask(link, version).catch((error) => {
-          source.stale = true;
+          source.staleness = 2;
           throw error;
         });
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
-        [version, source.failing, source.stale] = [short(answer.version), false, Boolean(answer.stale)];
+        [version, source.failing, source.staleness] = [short(answer.version), false, answer.stale ? 1 : 0];
       } catch {
         source.failing = true; // the version stays, so that a break in the network costs no whole list
       }
@@ -74,11 +76,13 @@ export class Programme {
     }
   }
 
-  /** A list that can no longer change would keep what has been withdrawn, so it counts only while there is no other. */
+  /** A list that can no longer change would keep what has been withdrawn, so it counts only while there is no fresher one. */
   private lists(): Feed[][] {
     const heard = [...this.sources.values()].filter((source) => source.feeds);
-    const current = heard.filter((source) => !source.stale);
-    return (current.length > 0 ? current : heard).map((source) => source.feeds!);
+    // An edge that restarted with no origin in reach has an empty list, which must not displace a real one.
+    const counts = (source: Source) => source.staleness === 0 || source.feeds!.length > 0;
+    const least = Math.min(...heard.filter(counts).map((source) => source.staleness));
+    return heard.filter((source) => source.staleness <= least).map((source) => source.feeds!);
   }
 
   private show(): void {

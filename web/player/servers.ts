@@ -1,10 +1,10 @@
 // Which servers a page uses: the venue's edges, or else a few of the links that have addresses of their own.
 import { type Edge, type Link, type Venue, fromBase64, getVenue, reaches } from "./discovery";
 import { Finder } from "./finder";
-import { Grade } from "./generated";
+import { GRANT_LIFE, Grade } from "./generated";
 import { Keys } from "./header";
-import type { LinkID } from "./plan";
-import type { Viewer } from "./viewer";
+import { type LinkID, MILLISECOND } from "./plan";
+import type { Server, Viewer } from "./viewer";
 
 /** How long a link must have been of no use before another is looked for. */
 const LOST_AFTER_MS = 2000;
@@ -12,6 +12,8 @@ const LOST_AFTER_MS = 2000;
 const REST_MS = 10_000;
 /** The least time between two readings of the list of edges. */
 const REREAD_MS = 3000;
+/** How long its link's sender must be out of reach before a page doubts the address. The links of an edge that has failed move sooner. */
+const UNREACHED_MS = (3 * GRANT_LIFE) / MILLISECOND;
 
 export interface Servers {
   /** Gives the viewer its first paths. */
@@ -27,6 +29,7 @@ export interface Servers {
 /** A page on a shared link has one path, and the phone chooses that path's edge. */
 export class Edges implements Servers {
   private readAt = -Infinity;
+  private senderAt = performance.now();
   private closed = false;
 
   constructor(
@@ -49,17 +52,27 @@ export class Edges implements Servers {
     return this.fittestFirst();
   }
 
-  /** It takes only new edges, which the venue has signed. One edge's word must not move or remove another, which may be the page's only honest one. */
+  /**
+   * It takes only addresses that the venue has signed. One edge's word must not move or remove another, which may be the page's only honest one.
+   * An old address is signed too, so a second does not replace the first: they take turns until one answers.
+   */
   async review(): Promise<void> {
-    if (!this.viewer.status().unknownEdge || performance.now() < this.readAt + REREAD_MS) return;
-    this.readAt = performance.now();
+    const [now, path] = [performance.now(), this.viewer.phone.paths.to(this.venue.link)];
+    if (!path?.placement || !this.viewer.unanswered(path.placement.edge)) this.senderAt = now;
+    const doubts = this.viewer.status().unknownEdge || now > this.senderAt + UNREACHED_MS;
+    if (!doubts || now < this.readAt + REREAD_MS) return;
+    this.readAt = this.senderAt = now;
     const { edges } = this.venue;
     try {
       const keys = new Keys(this.venue.manifestKeys.map(fromBase64));
-      for (const { id, name, url, signature } of (await this.ask(this.fittestFirst()[0].url)).edges) {
-        if (!Number.isInteger(id) || edges.some((known) => known.id === id)) continue;
+      const asked = edges.find(({ id }) => id === path?.edge) ?? edges[0];
+      for (const { id, name, url, signature } of (await this.ask(asked.url)).edges) {
+        const known: Server | undefined = edges.find((edge) => edge.id === id);
+        const urls = known ? (known.urls ?? [known.url]) : [];
+        if (!Number.isInteger(id) || urls.includes(url)) continue;
         if (!keys.signedEdge(id, url, fromBase64(signature ?? ""))) break;
-        edges.push({ id, name: String(name), url, signature });
+        if (known) known.urls = [...urls, url];
+        else edges.push({ id, name: String(name), url, signature });
       }
     } catch {
       return; // it asks again

@@ -17,6 +17,15 @@ interface Call {
   socket?: WebSocket;
   /** Why the server last turned the ticket away, until a later try ends otherwise. */
   refusal: string;
+  /** Nothing has come of this dial, so the next goes to the server's next address. */
+  unanswered: boolean;
+  turn: number;
+}
+
+/** `urls` has all the addresses that the venue has signed for an edge, if there are several. `url` is the one that answered last. */
+export interface Server {
+  url: string;
+  urls?: string[];
 }
 
 function hangUp(call: Call | undefined): void {
@@ -29,7 +38,7 @@ function hangUp(call: Call | undefined): void {
 
 export class Viewer {
   readonly phone: Phone;
-  private readonly urls = new Map<EdgeID, string>();
+  private readonly servers = new Map<EdgeID, Server>();
   private readonly calls = new Map<EdgeID, Call>();
   private timer = 0;
 
@@ -57,7 +66,7 @@ export class Viewer {
 
   /** Replaces the links in use. With none, the viewer holds no socket. */
   move(links: Link[]): void {
-    for (const { id, url } of links) this.urls.set(id, url);
+    for (const link of links) this.servers.set(link.id, link);
     this.phone.move(
       now(),
       links.map(({ id }) => ({ link: id, signalKbps: 0 })),
@@ -67,7 +76,7 @@ export class Viewer {
 
   /** Uses a shared link, at any of these edges. It begins with the first. */
   share(link: LinkID, edges: Edge[]): void {
-    for (const { id, url } of edges) this.urls.set(id, url);
+    for (const edge of edges) this.servers.set(edge.id, edge);
     const first = link % edges.length; // the place at which the phone begins
     this.phone.setEdges(edges.map((_, i) => edges.at(i - first)!.id));
     if (!this.phone.paths.to(link)) this.phone.move(now(), [{ link, signalKbps: 0, shared: true }]);
@@ -76,6 +85,10 @@ export class Viewer {
 
   status(): PhoneStatus {
     return this.phone.status(now());
+  }
+
+  unanswered(edge: EdgeID): boolean | undefined {
+    return this.calls.get(edge)?.unanswered;
   }
 
   admitted(): boolean {
@@ -100,12 +113,17 @@ export class Viewer {
 
   private dial(route: Route): void {
     const greeting = subprotocols(this.phone.greeting(now(), route));
-    const socket = new WebSocket(this.urls.get(route.edge)!.replace(/^http/, "ws") + PATH_URL, greeting);
-    const call: Call = { refusal: "", ...this.calls.get(route.edge), socket };
+    const [server, last] = [this.servers.get(route.edge)!, this.calls.get(route.edge)];
+    const urls = server.urls ?? [server.url];
+    const turn = last ? (last.turn + Number(last.unanswered)) % urls.length : 0;
+    const socket = new WebSocket(urls[turn].replace(/^http/, "ws") + PATH_URL, greeting);
+    const call: Call = { refusal: "", ...last, socket, turn, unanswered: true };
     this.calls.set(route.edge, call);
     socket.binaryType = "arraybuffer";
     socket.onmessage = ({ data }) => {
       call.refusal = "";
+      call.unanswered = false;
+      server.url = urls[turn];
       this.receive(route, new Uint8Array(data));
     };
     socket.onclose = ({ code, reason }) => {

@@ -49,6 +49,8 @@ type Timeline struct {
 	Unpaced bool
 	// Lead is for how long a recording has run when its first picture is due. That picture then stands for the time before it too.
 	Lead time.Duration
+	// Stated, unless 0, is the time for one picture that a recording states. It is the usual one until the stamps show another.
+	Stated time.Duration
 
 	runs   []run // the oldest first; empty until the first picture
 	frames int   // how many of the feed's frames have a picture
@@ -94,7 +96,7 @@ type Placing struct {
 // Picture takes in the source's next picture.
 func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	if len(t.runs) == 0 {
-		t.runs, t.began, t.usual = []run{{offset: t.Lead - stamp}}, arrived, t.timeOf(1)
+		t.runs, t.began, t.usual = []run{{offset: t.Lead - stamp}}, arrived, max(t.Stated, t.timeOf(1))
 	} else {
 		p.Jump = t.follow(stamp, arrived)
 	}
