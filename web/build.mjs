@@ -37,9 +37,11 @@ function bundle(folder) {
   return folder === "fan" ? inlined(files) : files;
 }
 
+const uncommented = (path) => readFileSync(path, "utf8").replace(/^\s*(\/\/|\/\*\*|\*) .*$/gm, "");
+
 // The properties that only the phone's own files mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 function namesOfThePhone({ inputs }) {
-  const wordsOf = (paths) => new Set(paths.flatMap((path) => readFileSync(path, "utf8").match(/[A-Za-z_]\w*/g) ?? []));
+  const wordsOf = (paths) => new Set(paths.flatMap((path) => uncommented(path).match(/[A-Za-z_]\w*/g) ?? []));
   const isPhone = (path) => path.startsWith("player/phone/");
   const elsewhere = wordsOf(Object.keys(inputs).filter((path) => !isPhone(path)));
   const builtIns = [
@@ -60,7 +62,20 @@ function namesOfThePhone({ inputs }) {
   const own = [...wordsOf(Object.keys(inputs).filter(isPhone))].filter(
     (name) => !elsewhere.has(name) && !isBuiltIn(name),
   );
-  return new RegExp(`^(${own.join("|")})$`);
+  return new RegExp(`^(${[...own, ...privateNames(Object.keys(inputs))].join("|")})$`);
+}
+
+// Private members can be shortened too, unless the name is also a key, a string or a member of something else, which may be the browser's.
+function privateNames(paths) {
+  const text = paths.map(uncommented).join("\n");
+  const declared = /\bprivate (?:readonly |async )?(\w+)/g;
+  const rest = new Set(
+    text
+      .replace(declared, "")
+      .replace(/\bthis\.\w+/g, "")
+      .match(/\w+/g),
+  );
+  return [...text.matchAll(declared)].map(([, name]) => name).filter((name) => !rest.has(name));
 }
 
 // Puts the style and the icon into the page. Links speak HTTP/1.1, so each would cost a phone a round trip or a handshake.

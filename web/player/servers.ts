@@ -12,7 +12,7 @@ const LOST_AFTER_MS = 2000;
 const REST_MS = 10_000;
 /** The least time between two readings of the list of edges. */
 const REREAD_MS = 3000;
-/** How long its link's sender must be out of reach before a page doubts the address. The links of an edge that has failed move sooner. */
+/** How long its link's sender must be out of reach before a page inDoubt the address. The links of an edge that has failed move sooner. */
 const UNREACHED_MS = (3 * GRANT_LIFE) / MILLISECOND;
 
 export interface Servers {
@@ -59,8 +59,8 @@ export class Edges implements Servers {
   async review(): Promise<void> {
     const [now, path] = [performance.now(), this.viewer.phone.paths.to(this.venue.link)];
     if (!path?.placement || !this.viewer.unanswered(path.placement.edge)) this.senderAt = now;
-    const doubts = this.viewer.status().unknownEdge || now > this.senderAt + UNREACHED_MS;
-    if (!doubts || now < this.readAt + REREAD_MS) return;
+    const inDoubt = this.viewer.status().unknownEdge || now > this.senderAt + UNREACHED_MS;
+    if (!inDoubt || now < this.readAt + REREAD_MS) return;
     this.readAt = this.senderAt = now;
     const { edges } = this.venue;
     try {
