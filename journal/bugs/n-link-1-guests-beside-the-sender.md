@@ -20,7 +20,8 @@ Each cell is one network, and the waits are noisy. What is left of them is the w
 - **Guests have one slot's bytes in any four between them**, three quarters of it the backup's. That is what promise 1 leaves over, so it needs no message.
 - **The plan tells the sender what they sent**, and it takes that out of its pace and its offer. By itself this would keep no bound, since it comes a second late.
 - **A guest that needs more borrows it through the plan.** At first (41b9aebc) it had only its part, and a tester found that fans whom their sender could not reach then stalled for good.
-  Letting the guest take what it asks for, with no answer, let 60 hostile phones starve the honest ones for 22 s. So the leader lends only what the sender's own phones leave at 1.5 times the lowest rung.
+  Letting the guest take what it asks for, with no answer, let 60 hostile phones starve the honest ones for 22 s. So the leader lends only what the sender's own phones leave at 1.5 times the lowest rung,
+  unless [the wire carries the lowest rung for all](T12-2-guests-on-a-tight-wire.md).
 - **An edge with no grants declares the whole link.**
 
 ## Open

@@ -142,9 +142,6 @@ func strand(t *testing.T, fans int, backupToo bool) {
 // The lowest rung takes 79% of the wire.
 func TestBugGuestsOnATightWireGetTheLowestRung(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T12-2") {
-		return
-	}
 	strand(t, 26, false)
 	strand(t, 26, true)
 }

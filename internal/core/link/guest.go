@@ -68,11 +68,11 @@ func (l *Link) guestBytes() int {
 	return all / 4 / others
 }
 
-// need is what the phones that answer need for the lowest rung, and at a guest by how much its part falls short of that. Those who have just
+// need is the bare lowest rung for the phones that answer, and that with some to spare, less a guest's own part. Those who have just
 // come to the backup have segments to finish, at higher rungs. A sender must be able to refill buffers after a goal.
-func (l *Link) need(now time.Duration) plan.Kbps {
+func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	if !l.settings.Shared {
-		return 0
+		return 0, 0
 	}
 	const refill = 1.5
 	var phones, fresh float64
@@ -83,19 +83,20 @@ func (l *Link) need(now time.Duration) plan.Kbps {
 			}
 		}
 	}
+	lowest = plan.Kbps(phones) * l.Ladder[0]
 	if !l.Guest() {
-		return plan.Kbps(refill * phones * float64(l.Ladder[0]))
+		return lowest, plan.Kbps(refill * phones * float64(l.Ladder[0]))
 	}
 	if at := l.control.placement; at == nil || at.Backup == l.Edge {
 		phones += fresh
 	}
-	return max(0, plan.Kbps(headroom*phones*float64(l.Ladder[0]))-plan.RateOf(l.guestBytes(), sharedSlots*plan.Slot))
+	return lowest, max(0, plan.Kbps(headroom*phones*float64(l.Ladder[0]))-plan.RateOf(l.guestBytes(), sharedSlots*plan.Slot))
 }
 
 // reviewLoan lets a guest that cannot ask help itself.
 func (l *Link) reviewLoan(now time.Duration) {
 	if at := l.control.placement; l.Guest() && (at == nil || now > at.Born+overdueAfter) {
-		l.guest.lent = l.need(now)
+		_, l.guest.lent = l.need(now)
 	}
 }
 

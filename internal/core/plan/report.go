@@ -112,8 +112,10 @@ type Status struct {
 	Guest bool
 	// NeedKbps is what a shared link needs for the lowest rung, with some to spare. A guest leaves out its own part of the link.
 	NeedKbps Kbps
-	Behind   Behind
-	Radio    Radio
+	// LowestKbps is the lowest rung for each phone that this edge serves on a shared link, with nothing to spare.
+	LowestKbps Kbps
+	Behind     Behind
+	Radio      Radio
 	// Unlocated says that the link is no bottleneck, but stands for some of the phones on the Wi-Fi whose radio is not known.
 	Unlocated bool
 }

@@ -111,6 +111,7 @@ func (m *LinkBatch) code(c *coder) {
 	flag(c, &m.Status.Pressed)
 	flag(c, &m.Status.Guest)
 	count(c, &m.Status.NeedKbps)
+	count(c, &m.Status.LowestKbps)
 	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
 	count(c, &m.Status.Behind.MedianMs)
 	count(c, &m.Status.Behind.P95Ms)

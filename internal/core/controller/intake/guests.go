@@ -19,8 +19,8 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 			continue
 		}
 		e := estimates[l.Link]
-		lendable, quarter := in.lendable(now, l)
-		most := lendable + quarter - e.GuestKbps
+		lendable, most := in.lendable(now, l)
+		most -= e.GuestKbps
 		for _, lent := range e.Loans {
 			lendable -= lent
 		}
@@ -39,11 +39,27 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 	}
 }
 
-// lendable is what the sender of a guest's link can spare beyond the guests' quarter.
-func (in *Intake) lendable(now time.Duration, guest *Link) (kbps, quarter plan.Kbps) {
+// lendable is what the sender of a guest's link can lend, and the most that it leaves to guests in all.
+// If the wire carries the lowest rung for everyone, that comes first. If not, the sender's phones also keep what refills their buffers.
+func (in *Intake) lendable(now time.Duration, guest *Link) (kbps, most plan.Kbps) {
 	sender := in.link(guest.Link)
 	if sender == nil || !sender.Alive(now) {
-		return guest.DeclaredKbps * 3 / 4, guest.DeclaredKbps / 4
+		return guest.DeclaredKbps * 3 / 4, guest.DeclaredKbps
 	}
-	return max(0, sender.DeclaredKbps*3/4-sender.NeedKbps), sender.DeclaredKbps / 4
+	kbps = max(0, sender.DeclaredKbps*3/4-sender.NeedKbps)
+	most = kbps + sender.DeclaredKbps/4
+	if spare := min(sender.DeclaredKbps, sender.WireKbps.Payload()) - sender.LowestKbps; in.guestsLowest(now, sender) <= spare {
+		return max(kbps, spare), max(most, spare)
+	}
+	return kbps, most
+}
+
+// guestsLowest is the lowest rung for the phones at all the other edges of a sender's link.
+func (in *Intake) guestsLowest(now time.Duration, sender *Link) (kbps plan.Kbps) {
+	for edge := range in.edges {
+		if l := in.word(route{sender.Link, edge}); l != nil && l.Guest && l.Edge != sender.Edge && l.Alive(now) {
+			kbps += l.LowestKbps
+		}
+	}
+	return kbps
 }
