@@ -18,3 +18,6 @@ A later run passed whole, on three cores. The grant had moved 3.6 and 3.9 s afte
 
 To answer another edge, a table went through all its facts, and workers waited for it. With 100,000 phones that took 9.6 ms, and five peers ask twice a second.
 It now keeps its changes in order, and gives them a page at a time. A hundred roams and the answer together take 0.2 ms (`BenchmarkAfter`).
+
+An edge that had restarted first asked another for its whole table in one call. On busy cores, under the race detector, it never learnt a stadium's in a minute. By reading, each call timed out and began again from nothing.
+An answer now has at most about 33,000 changes, so each call keeps its progress.

@@ -21,8 +21,9 @@ import (
 const (
 	askEvery   = plan.Slot
 	sweepEvery = 10 * time.Minute
-	// mostChangesBytes holds a full table.
-	mostChangesBytes = 512 << 20
+	// mostChanges ends an answer, give or take a page. A call that times out is lost whole, so a busy edge could never take in a stadium at once.
+	mostChanges      = 1 << 15
+	mostChangesBytes = mostChanges * 4 << 10
 )
 
 // changes is an edge's answer to another.
@@ -42,11 +43,16 @@ func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
 	if r.FormValue("life") != s.life {
 		after = 0
 	}
-	answer := changes{cursor: cursor{Life: s.life}}
+	answer, count := changes{cursor: cursor{Life: s.life}}, 0
 	answer.News, answer.Version = locator.CatchUp(after, func(version uint64) ([]locator.News, uint64) {
+		if count >= mostChanges {
+			return nil, version
+		}
 		s.mu.RLock()
 		defer s.mu.RUnlock()
-		return s.table.After(version)
+		news, next := s.table.After(version)
+		count += len(news)
+		return news, next
 	})
 	_ = json.NewEncoder(w).Encode(answer)
 }
