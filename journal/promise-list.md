@@ -166,7 +166,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P92 | The venue's ticketing system can sign tickets of its own, by EdDSA, ES256 or RS256, and seal them. | doors "Your own ticketing" |  | Watch with one of each. | held. **Since:** a ticket must have a key, and the keys may come by JWKS (P168) |
 | P93 | `kestrel init` lists every mistake in a venue file, and controllers can be added, removed and renamed. | operating | The second needs a stop of the whole venue. | Do each. | held (tests) |
 | P94 | Each alert fires on its fault, from metrics that the nodes serve. | operating "Alerts" | The dashboard has not been opened in Grafana. | Scrape the nodes amid faults. | held |
-| P95 | On match night, with 9,000 seats, the slowest 1% wait 0.07 s at quality 0.94, no stall is over 1 s, and screens are 2.5 s behind the camera. | README "Match night" | Drilled on one machine of 32 cores. | `make promises RUNS=match-night`. | **broken**: the mends have made it 0.077 to 0.081 s at 0.93, and one of those two drills had a stall over 1 s. In four more the machine fell behind. **Since:** withdrawn. The README and `make promises` now give the evening on three edges. See P156 |
+| P95 | On match night, with 9,000 seats, the slowest 1% wait 0.07 s at quality 0.94, no stall is over 1 s, and screens are 2.5 s behind the camera. | README "Match night" | Drilled on one machine of 32 cores. | `make promises RUNS=match-night`. | **broken**: the mends have made it 0.077 to 0.081 s at 0.93, and one of those two drills had a stall over 1 s. In four more the machine fell behind. **Since:** withdrawn. The README now gives the evening on three edges, and `make promises RUNS=match-night` still demands these figures. See P156 |
 
 ## Added with the mends of this version
 
