@@ -14,20 +14,26 @@ import (
 )
 
 // A file is the magic, the label's CRC-32 and its length (4 bytes each, big-endian), the label as JSON, and then each
-// rung's bytes. A file of Kestrel 0.1 has no magic and no CRC-32.
+// rung's bytes.
 const (
 	magic         = "KSTL"
 	headBytes     = 12
+	lengthBytes   = 4
 	maxLabelBytes = 1 << 20
 )
 
-var errDamaged = errors.New("the file is damaged")
+var (
+	errDamaged = errors.New("the file is damaged")
+	errLabel   = fmt.Errorf("%w: its label does not match its checksum", errDamaged)
+)
 
 // label says what a file holds: one of the three.
 type label struct {
 	Feed  *media.Description  `json:",omitempty"`
 	Set   *media.Announcement `json:",omitempty"`
 	Event *media.Event        `json:",omitempty"`
+
+	unsummed bool // the file has yet to be migrated
 }
 
 func (l label) key() key {
@@ -63,46 +69,28 @@ func readLabel(f File) (l label, end int64, err error) {
 	if err != nil {
 		return label{}, 0, err
 	}
-	old, start := string(head[:len(magic)]) != magic, int64(headBytes)
-	if old {
-		start = 4
+	if string(head[:len(magic)]) != magic {
+		return readUnsummedLabel(f, head)
 	}
-	text, err := readAt(f, start, int(min(binary.BigEndian.Uint32(head[start-4:]), maxLabelBytes)))
+	text, err := readText(f, head)
 	if err != nil {
 		return label{}, 0, err
 	}
-	impossible := func(size int) bool { return size <= 0 || size > media.MaxBytes }
-	if !old && crc32.ChecksumIEEE(text) != binary.BigEndian.Uint32(head[len(magic):]) || json.Unmarshal(text, &l) != nil ||
-		l.Set != nil && (len(l.Set.Sizes) != len(l.Set.Digests) || slices.ContainsFunc(l.Set.Sizes, impossible)) {
-		return label{}, 0, fmt.Errorf("%w: its label does not match its checksum", errDamaged)
+	if crc32.ChecksumIEEE(text) != binary.BigEndian.Uint32(head[len(magic):]) || !l.parse(text) {
+		return label{}, 0, errLabel
 	}
-	if old {
-		l = l.upgraded(text)
-	}
-	return l, start + int64(len(text)), nil
+	return l, int64(len(head) + len(text)), nil
 }
 
-// upgraded gives a file of Kestrel 0.1 what it lacks. A replay's name then had one content, so every origin derives the
-// same take from it, and its date is all that is known of its order. Live feeds are no longer saved.
-func (l label) upgraded(text []byte) label {
-	takeOf := func(feed string) media.Take {
-		digest := sha256.Sum256([]byte(feed))
-		return media.NewTake(digest[:])
-	}
-	var old struct{ Feed struct{ Withdrawn bool } }
-	switch d := l.Feed; {
-	case l.Set != nil:
-		l.Set.Take = takeOf(l.Set.Feed)
-	case d != nil && d.Kind == media.Replay:
-		stamp := uint64(max(1, d.Created.UnixMilli()))
-		d.Take, d.Stamps = takeOf(d.Feed), media.Stamps{Low: stamp, High: stamp}
-		if json.Unmarshal(text, &old) == nil && old.Feed.Withdrawn {
-			d.Removal = media.Withdrawn
-		}
-	default:
-		return label{}
-	}
-	return l
+// readText reads the label that follows a head, which ends in its length.
+func readText(f File, head []byte) ([]byte, error) {
+	return readAt(f, int64(len(head)), int(min(binary.BigEndian.Uint32(head[len(head)-lengthBytes:]), maxLabelBytes)))
+}
+
+func (l *label) parse(text []byte) (ok bool) {
+	impossible := func(size int) bool { return size <= 0 || size > media.MaxBytes }
+	return json.Unmarshal(text, l) == nil &&
+		(l.Set == nil || len(l.Set.Sizes) == len(l.Set.Digests) && !slices.ContainsFunc(l.Set.Sizes, impossible))
 }
 
 func readRung(f File, k key, rung int) ([]byte, *media.Announcement, error) {

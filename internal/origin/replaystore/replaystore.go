@@ -43,8 +43,7 @@ type Store struct {
 	takes  map[string]map[media.ID]summary
 	synced bool              // Sync has succeeded
 	buried map[media.ID]bool // the takes that have a tombstone
-	// unburied has the withdrawals that Load has found without one, as earlier versions left them.
-	unburied []media.Description
+	dated  []datedFile       // those that are still to be migrated
 
 	mu    sync.Mutex // guards files, and is never held across a call to the disk
 	files map[key]string
@@ -84,13 +83,11 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		if l.Feed != nil {
 			takes = append(takes, *l.Feed)
 			s.note(*l.Feed)
-			if s.lacksTombstone(*l.Feed) {
-				s.unburied = append(s.unburied, *l.Feed)
-			}
 		} else if l.Set != nil {
 			sets = append(sets, *l.Set)
 		}
 		s.file(l.key(), name)
+		s.noteIfDated(name, l)
 	}
 	if slices.SortFunc(takes, media.Description.Compare); first {
 		takes = append(takes, s.onlyBuried(takes)...)
@@ -115,14 +112,14 @@ func (s *Store) onlyBuried(read []media.Description) (takes []media.Description)
 // Sync makes safe what an earlier process left: it may have been killed between naming a file and syncing the folder. The folder
 // itself may be new, and is no safer than its name in its parent. Once that has succeeded it is not done again.
 //
-// It also writes the tombstones that Load found lacking. A failure there is no error, and the next call tries again.
+// It also migrates the files of earlier releases that Load has found. A failure there is no error, and the next call tries again.
 func (s *Store) Sync() (err error) {
 	if !s.synced {
 		err = errors.Join(s.syncFolder(filepath.Dir(s.dir)), s.syncFolder(s.dir))
 		s.synced = err == nil
 	}
-	for s.synced && len(s.unburied) > 0 && s.bury(s.unburied[0]) == nil {
-		s.unburied = s.unburied[1:]
+	if s.synced {
+		s.migrate()
 	}
 	return err
 }

@@ -1,0 +1,98 @@
+package replaystore
+
+import (
+	"archive/zip"
+	"bytes"
+	"os"
+	"path/filepath"
+	"reflect"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// folderOf is a copy of what an origin of a release wrote. "goal" and "wrong" were cut, and "wrong" was withdrawn.
+func folderOf(t *testing.T, release string) string {
+	files, err := zip.OpenReader("../../camera/testdata/" + release + ".zip")
+	must(t, err)
+	defer files.Close()
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, files))
+	return dir
+}
+
+// contents is all that a store gives.
+type contents struct {
+	takes  []media.Description
+	sets   []media.Announcement
+	videos [][]byte
+}
+
+func contentsOf(t *testing.T, s *Store) contents {
+	takes, sets, unread, err := s.Load()
+	if err != nil || len(unread) > 0 || len(takes) != 2 || len(sets) == 0 {
+		t.Fatalf("it has %d takes and %d seqs, and cannot read %v: %v", len(takes), len(sets), unread, err)
+	}
+	c := contents{takes: takes, sets: sets}
+	for _, set := range sets {
+		for rung := range set.Sizes {
+			video, _, err := s.Read(set.Ref(set.Seq, plan.Rung(rung)))
+			must(t, err)
+			c.videos = append(c.videos, video)
+		}
+	}
+	return c
+}
+
+// fillingDisk has room for so many more files.
+type fillingDisk struct {
+	OS
+	room *int
+}
+
+func (d fillingDisk) Rename(from, to string) error {
+	if *d.room--; *d.room < 0 {
+		return syscall.ENOSPC
+	}
+	return d.OS.Rename(from, to)
+}
+
+func TestEachReleasesFolderOpensWholeWhereverItsMigrationStops(t *testing.T) {
+	for _, release := range []string{"a857d0a", "7725995", "9105861", "f23da6c"} {
+		for room := range 5 {
+			dir := folderOf(t, release)
+			s := New(fillingDisk{room: &room}, dir)
+			want := contentsOf(t, s)
+			for range 2 {
+				if must(t, s.Sync()); !reflect.DeepEqual(contentsOf(t, New(OS{}, dir)), want) {
+					t.Fatalf("%s: the migration changed what is saved", release)
+				}
+				room = 100
+			}
+			for _, name := range []string{"goal", "goal@0", "wrong"} {
+				if file, err := os.ReadFile(filepath.Join(dir, name+extension)); !bytes.HasPrefix(file, []byte(magic)) {
+					t.Errorf("%s: %s still has no checksum: %v", release, name, err)
+				}
+			}
+			if buried, _ := filepath.Glob(filepath.Join(dir, "wrong*"+tombstone)); len(buried) != 1 {
+				t.Errorf("%s: the tombstones are %v", release, buried)
+			}
+		}
+	}
+}
+
+func TestAMigrationBringsBackNothingThatWasWithdrawnBeforeIt(t *testing.T) {
+	dir := folderOf(t, "a857d0a")
+	s := New(OS{}, dir)
+	for _, d := range contentsOf(t, s).takes {
+		d.Removal = media.Withdrawn
+		must(t, s.SaveTake(d))
+	}
+	must(t, s.Sync())
+	takes, sets, _, err := New(OS{}, dir).Load()
+	if err != nil || len(sets) > 0 || len(takes) != 2 || takes[0].Removal != media.Withdrawn || takes[1].Removal != media.Withdrawn {
+		t.Errorf("it has %+v and %+v: %v", takes, sets, err)
+	}
+}
