@@ -282,7 +282,7 @@ These are from the README, `docs/` and the changelog's "Unreleased", read by som
 | P173 | The report gives the fans, peak, views, minutes, bitrates and waits of an event, and of each feed, link and period, as a summary, HTML, CSV, JSON and metrics. | report | The figures are the phones' own, and a compromised edge can falsify them. A phone that vanishes leaves out about a second. Links do not add up to the event. | Compare it with what the clients played. | not checked yet: `TestTheReportOutlastsEachServerAndItsDisk`, `TestTalliesAddUpToWhatTheFanSaw`, `TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal` |
 | P174 | The death of any one node, with its disk, loses nothing of the report. A controller catches up before it answers, or says in `doubts` that it reaches no majority. | report "How far it can be trusted" | If all are down at once, viewings that end meanwhile or in the 15 s before may be missing. | Kill and wipe each server in turn while fans tap. | not checked yet: `TestTheReportOutlastsEachServerAndItsDisk` |
 | P175 | A new event starts a new report, and the earlier ones are kept. | report; video-in "Events" | The backup does not have them (P198). | Start one with a controller paused, and read `--back 1`. | not checked yet: `TestBugAFaultAcrossANewEventChangesNeitherReport`, `TestBugAPauseAcrossANewEventCountsNothingTwice` |
-| P176 | A report holds no ticket, address or other fact about any one fan, and controllers are sent no tickets. | report; changelog | Until the event ends, the controllers' files hold each viewer's number with its feeds. | Search each format, and `data/reports` after a new event. | not checked yet: `TestBugControllersAreSentNoTickets`. No test searches a report or those files |
+| P176 | A report holds no ticket, address or other fact about any one fan, and controllers are sent no tickets. | report; changelog | Until the event has ended and all controllers have compared it, their files hold each viewer's number with its feeds. | Search each format, and `data/reports` after a new event. | not checked yet: `TestBugControllersAreSentNoTickets`. No test searches a report or those files |
 | P177 | One ticket counts for at most two screens and one viewing in 2 s. A stock player that changes edges keeps its viewing. | report | After a burst of 120. An event counts at most 500,000 tickets. | Send false tallies; drain an edge under a player. | not checked yet: `TestALiarWeighsLittleAndFillsNothing`, `TestBugAViewingThatGoesOnAddsNoWaitOfZero` |
 
 ### The desk, cuts, publishing and events

@@ -17,7 +17,7 @@ Only the last was built. The others' figures are estimates.
 The totals are a message of their own, every 2 s in the frame of a report. Inside the report they would have made every report differ from the last.
 
 "Behind" goes by the number of tallies taken. Minutes would not do: a paused controller makes those up, and still has a hole in its time series and may have missed the peak.
-The cost is that two controllers which each saw a part that no other did keep only the larger. That takes two faults.
+The cost is that two controllers which each saw a part that no other did keep only the larger. [That was mended later](bugs/T11-5-report-in-a-half-cut.md).
 
 A feed is told as a hash of its name. The controller asks the origins for names after it has emptied its queue, so a hash that is still unknown is a lie, and goes into one row.
 

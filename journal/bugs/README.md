@@ -309,7 +309,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changed a listed segment's duration | Mended |
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
 | [T11-4](T11-5-report-in-a-half-cut.md) | A cut between two servers, with a new event in it, made the report lose half of the fans | Mended |
-| [T11-5](T11-5-report-in-a-half-cut.md) | A controller gave up fans that only it had counted | **Open** in part |
+| [T11-5](T11-5-report-in-a-half-cut.md) | A controller gave up fans that only it had counted | Mended |
 | [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |
 | [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |
 | [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | **Open** in part |

@@ -28,10 +28,31 @@ Stored counts open as they are. Their viewings lack that note, so they add nothi
 
 Tests: `TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin`, `TestBugTalliesThatAnAdoptedCountHasAlreadyAreNoProgress`, `TestBugControllersThatHeardDifferentEdgesKeepEveryFan`.
 
-## Still open
+## The second mend
 
-A count forgets a viewing once its phone no longer tells it, and forgets all fans when the event ends. If only the count that is given up had those, they are lost.
-That needs two controllers that each heard something which the other did not, and that did not compare in time. A mend would keep every viewing's totals, at a cost in memory.
-`TestBugControllersThatWereApartKeepAFansEarlierViewings` shows it.
+The first left four ways to lose what only one controller had heard.
 
-Time that is told again counts in the period of the fan's last tally, and raises no earlier peak. Two counts with exactly equal progress are not exchanged until one gains.
+| Cause | Mend |
+|---|---|
+| A count forgot a viewing once its phone no longer told it. | It keeps that for four rounds of 30 s in which it has compared with a majority, and notes the numbers that it never heard. One that is cut off forgets nothing. The count that may have forgotten more is the one that is kept. |
+| The better count never fetched the worse. | Each absorbs the others every 15 s, and before a whole report. |
+| An event forgot its fans when it ended. | It keeps them until it has absorbed every controller's count, for four events at most. A viewing is divided at the highest totals that anyone heard in the first event, and the next gives back what it counted below those. |
+| A controller that first heard a fan after minutes allowed it one, as a new ticket, and then took the viewing for up to date. | Refused time is noted. It counts once another controller has counted it, or has known the ticket for that long. |
+
+`TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` splits three controllers at random for 20 minutes, with fans who roam and a new event on one side. It runs 20 seeds.
+On 100, the time of both events together was exact to the millisecond. Also `TestBugControllersThatWereApartKeepAFansEarlierViewings`, `TestBugAnEventThatEndsInASplitGetsTheFansOfBothSides`,
+`TestACountStaysSmallWhileOneControllerIsAway`, `TestALiarGainsNothingFromAbsorbing`.
+
+| Tried or weighed | |
+|---|---|
+| Keep every viewing of the event | Not built: about 5 million in a stadium, written every 15 s to the disk on which plans wait. |
+| Forget only what all controllers have | Not built: the same cost, for as long as one is dead. |
+| Let the ended event take only what the next has not counted | Not built: the result depends on whether a phone or a controller is heard first. |
+| Treat refused time as one stretch at a viewing's start | 22 of 100 seeds were wrong. Fans who roam leave several stretches. |
+
+For 100,000 fans with one or two viewings each, a count grew from 12.6 to 15.4 MB, and encoding it from 183 to 229 ms. One exchange takes 0.58 s without gzip, which is 0.08 cores with two others. Each is one run on a shared machine.
+
+## Limits
+
+Peaks are samples, so those of two sides are not added. A majority that is cut off from a new event counts on in the old one, since it cannot tell that from an origin with a slow clock.
+A fan whose time is given back to the last event can still be among the next one's fans and views.

@@ -43,8 +43,9 @@ type Counter struct {
 	peers    *peer.Peers
 	counting sync.Mutex // is held by count, and guards origins
 	origins  origins
-	loaded   chan struct{} // is closed once the disk has been read
-	catching sync.Mutex    // is held while counts are fetched, so that many callers fetch once
+	loaded   chan struct{}    // is closed once the disk has been read
+	catching sync.Mutex       // is held while counts are fetched, so that many callers fetch once
+	merged   map[source]merge // is guarded by catching
 
 	queueMu sync.Mutex // guards queue and queued, which counts its tallies
 	queue   []arrival
@@ -55,6 +56,7 @@ type Counter struct {
 	counts []*audience.Count
 	alone  solitude
 	begun  time.Time // when it heard of the current event
+	round  time.Time // when the round began, or zero while it cannot compare with a majority
 }
 
 // solitude is what a controller has counted since it last compared its counts with a majority's.
@@ -80,7 +82,7 @@ type arrival struct {
 
 // New does nothing until Run, but adds its calls to the peer port.
 func New(n *node.Node, peers *peer.Peers) *Counter {
-	c := &Counter{node: n, peers: peers, origins: newOrigins(n), loaded: make(chan struct{})}
+	c := &Counter{node: n, peers: peers, origins: newOrigins(n), loaded: make(chan struct{}), merged: map[source]merge{}}
 	c.counts = []*audience.Count{audience.New(media.Event{})}
 	peer.HandleLarge(peers, marksPath, func(context.Context) (marks, error) {
 		if !c.awaitDisk() {
@@ -110,7 +112,7 @@ func (c *Counter) Run(ctx context.Context) {
 	var comparing sync.WaitGroup
 	comparing.Go(func() {
 		for ok := true; ok; ok = sleep.For(ctx, catchUpEvery) {
-			c.catchUp(ctx)
+			c.catchUp(ctx, mergeEvery)
 		}
 	})
 	for ok := true; ok; {
@@ -154,7 +156,7 @@ func (c *Counter) take(queue []arrival, event media.Event, everyOrigin bool, v a
 	slices.SortStableFunc(queue, func(a, b arrival) int { return cmp.Compare(min(a.event, event.Start()), min(b.event, event.Start())) })
 	for _, a := range queue {
 		if a.event >= event.Start() {
-			c.begin(event)
+			c.begin(event, v.Ladder)
 		}
 		count := c.current()
 		take, had := count.Take, count.Taken
@@ -170,7 +172,7 @@ func (c *Counter) take(queue []arrival, event media.Event, everyOrigin bool, v a
 			c.alone.from, c.alone.until, c.alone.tallies = cmp.Or(c.alone.from, a.at), a.at, c.alone.tallies+count.Taken-had
 		}
 	}
-	c.begin(event)
+	c.begin(event, v.Ladder)
 }
 
 // unlocated stands for all the links that are no radio's.
@@ -190,13 +192,13 @@ func joinUnlocated(queue []arrival) {
 func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
 
 // begin does nothing unless the event is a new one. It needs mu.
-func (c *Counter) begin(event media.Event) {
+func (c *Counter) begin(event media.Event, ladder plan.Ladder) {
 	if event.Started.After(c.current().Event.Started) {
+		next := c.current().Next(time.Now(), event)
 		if strays := c.alone.after(event.Started); strays > 0 { // it was cut off together with an edge
-			c.current().Overrun(strays)
+			c.current().Overrun(next, slices.MaxFunc([]time.Time{event.Started, c.alone.from}, time.Time.Compare), strays, ladder)
 		}
-		c.alone, c.begun = solitude{is: c.alone.is}, time.Now()
-		c.counts = append(c.counts, c.current().Next(time.Now(), event))
+		c.counts, c.alone, c.begun = append(c.counts, next), solitude{is: c.alone.is}, time.Now()
 	}
 }
 
@@ -208,10 +210,14 @@ func (c *Counter) Summary() audience.Report {
 }
 
 // Report is that of the current event, or of one so many back. It first catches up with the origins and the other controllers.
-// A brief one is only its Summary.
+// A brief one is only its Summary, and is asked for often. So it may lack what only another controller has heard in the last mergeEvery.
 func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Report, error) {
 	c.count(context.WithoutCancel(ctx))
-	unheard := c.catchUp(ctx)
+	var maxAge time.Duration
+	if brief {
+		maxAge = mergeEvery
+	}
+	unheard := c.catchUp(ctx, maxAge)
 	if !c.awaitDisk() {
 		unheard = append(unheard, "its own disk")
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var (
@@ -90,7 +89,7 @@ func TestAnEventThatNoOriginKnowsHoldsUpNoTally(t *testing.T) {
 }
 
 func counting(event media.Event) *Counter {
-	return &Counter{counts: []*audience.Count{audience.New(event)}}
+	return &Counter{counts: []*audience.Count{audience.New(event)}, merged: map[source]merge{}}
 }
 
 // played is a fan's tally of one viewing, from an edge that names the match.
@@ -145,9 +144,6 @@ func TestBugControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
 }
 
 func TestBugControllersThatWereApartKeepAFansEarlierViewings(t *testing.T) {
-	if knownbug.Fails(t, "T11-5") {
-		return
-	}
 	one, other := counting(match), counting(match)
 	one.take(sent(0, 61), match, true, hall)
 	other.take(append(played(30, 2, 0, 30), played(60, 2, 1, 30)...), match, true, hall)

@@ -59,7 +59,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 			slog.Warn("cannot read a report, so it is taken from the other controllers", "file", file.Name(), "error", err)
 			continue
 		}
-		saved[file.Name()] = mark{Progress: count.Progress(), Over: len(count.Fans) == 0}
+		saved[file.Name()] = markOf(count, false)
 		c.adopt(count, c.node.Venue().Ladder)
 	}
 	close(c.loaded)
@@ -67,7 +67,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 		ok = sleep.For(ctx, saveEvery)
 		for _, m := range c.marks() {
 			name := m.Started.UTC().Format("20060102-150405.000") + ".gob.gz"
-			if was, has := saved[name]; m.Started.IsZero() && m.Taken == 0 || has && was.Progress == m.Progress && was.Over == m.Over {
+			if was, has := saved[name]; m.Started.IsZero() && m.Taken == 0 || has && was.sameCount(m) {
 				continue
 			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
 				slog.Warn("cannot save the report of the night", "error", err)
@@ -84,6 +84,15 @@ func (c *Counter) save(path string, m mark) error {
 		return err
 	}
 	return atomicfile.WriteDurably(path, packed)
+}
+
+func (c *Counter) hasReadDisk() bool {
+	select {
+	case <-c.loaded:
+		return true
+	default:
+		return false
+	}
 }
 
 // awaitDisk tells whether the saved counts have been read.

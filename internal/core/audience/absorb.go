@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,11 +9,41 @@ import (
 )
 
 // Absorb counts what another Count of the same event has seen of each viewing beyond this one, as if the phones had told it again.
-// It adds no more time than the other has counted, so allowances hold, and what was played in an earlier event stays there.
-// It does nothing once the event is over, when the totals are gone.
+// It adds only time that the other has counted or that one screen could have shown, so allowances hold.
+// What either has left to an earlier event belongs there.
+// It does nothing once the totals are gone.
 func (c *Count) Absorb(other *Count, ladder plan.Ladder) {
-	if len(c.Fans) == 0 && c.All.Viewings > 0 {
+	if c.Closed || len(c.Fans) == 0 && c.All.Viewings > 0 {
 		return
+	}
+	v := c.learnNames(other, ladder)
+	for id, theirs := range other.Fans {
+		f := c.fan(id, time.UnixMilli(theirs.HeardMs))
+		if f == nil {
+			continue
+		}
+		if f.SinceMs = min(f.SinceMs, theirs.SinceMs); theirs.HeardMs >= f.HeardMs {
+			f.hear(time.UnixMilli(theirs.HeardMs))
+			f.Links = append(f.Links[:0], theirs.Links...)
+		}
+		for i := range theirs.Sessions {
+			if c.absorbSession(f, theirs, &theirs.Sessions[i], v) {
+				c.Taken++
+			}
+		}
+		c.believe(f, v)
+		f.boundPast()
+	}
+	c.watching, c.sampledAt = nil, time.Time{}
+	if !other.Overran {
+		c.raisePeaks(other)
+	}
+}
+
+// learnNames names the links as another Count does, and returns a Venue with that one's feeds.
+func (c *Count) learnNames(other *Count, ladder plan.Ladder) Venue {
+	for id, link := range other.Links {
+		row(c.Links, id).Label = cmp.Or(row(c.Links, id).Label, link.Label)
 	}
 	v := Venue{Ladder: ladder, Feeds: make(map[plan.FeedKey]Label, len(other.Feeds))}
 	for key, feed := range other.Feeds {
@@ -20,82 +51,84 @@ func (c *Count) Absorb(other *Count, ladder plan.Ladder) {
 			v.Feeds[key] = feed.Label
 		}
 	}
-	for id, theirs := range other.Fans {
-		for _, s := range theirs.Sessions {
-			if !c.lacks(id, s) {
-				continue
-			}
-			for _, link := range theirs.Links {
-				row(c.Links, link).Label = row(other.Links, link).Label
-			}
-			if c.retell(id, theirs, s, v) {
-				c.Taken++
-			}
-			c.watching, c.sampledAt = nil, time.Time{}
-		}
-	}
+	return v
 }
 
-// lacks tells whether another Count's session has more than this one's. A fan with maxSessions may have had it counted and forgotten.
-func (c *Count) lacks(id plan.ViewerID, theirs session) bool {
-	var own session
-	if f := c.Fans[id]; f == nil && len(c.Fans) >= MaxFans {
+// absorbSession answers as take does.
+func (c *Count) absorbSession(f, theirs *fan, from *session, v Venue) (gained bool) {
+	i := slices.IndexFunc(f.Sessions, func(s session) bool { return s.ID == from.ID })
+	if i < 0 && len(f.Sessions) >= maxSessions { // it may have been counted and forgotten
 		return false
-	} else if f != nil {
-		if i := slices.IndexFunc(f.Sessions, func(s session) bool { return s.ID == theirs.ID }); i >= 0 {
-			own = f.Sessions[i]
-		} else if len(f.Sessions) == maxSessions {
-			return false
+	} else if i < 0 {
+		i, f.Sessions = len(f.Sessions), append(f.Sessions, session{ID: from.ID, Heard: from.Heard})
+	}
+	for number, ahead := range from.all() {
+		seen := f.Sessions[i].find(from.First, number)
+		if seen == nil {
+			continue
 		}
-	}
-	for i := range theirs.Viewings {
-		if at := theirs.First + i - own.First; at >= len(own.Viewings) && theirs.Viewings[i].CountedMs > 0 ||
-			at >= 0 && at < len(own.Viewings) && theirs.Viewings[i].isAhead(&own.Viewings[at]) {
-			return true
+		if c.giveBack(f, seen, ahead.before(), v.Ladder); ahead.isAhead(seen) {
+			f.handOver(seen, number, ahead.told(totals{}))
+			gained = c.retell(f, theirs, seen, ahead, v) && seen.Feed != Other || gained
 		}
+		seen.Ended = seen.Ended || ahead.Ended
 	}
-	return false
-}
-
-// retell counts a session of another Count's fan. Its answer is as take's.
-func (c *Count) retell(id plan.ViewerID, theirs *fan, from session, v Venue) (gained bool) {
-	heard, f := time.UnixMilli(theirs.HeardMs), c.Fans[id]
-	if f == nil {
-		f = newFan(heard)
-		c.Fans[id] = f
-	}
-	if theirs.HeardMs >= f.HeardMs {
-		f.hear(heard)
-		f.Links = slices.Clone(theirs.Links)
-	}
-	s, allowance := f.session(from.ID), f.TimeMs
-	for i, ahead := range from.Viewings {
-		if seen := s.find(from.First, from.First+i); seen != nil && ahead.isAhead(seen) {
-			told := ahead.told()
-			f.handOver(seen, from.First+i, told)
-			seen.RunsOn = seen.RunsOn || ahead.RunsOn && !seen.Counted
-			f.TimeMs = ahead.CountedMs - seen.CountedMs
-			gained = c.count(heard, f, seen, told, v) && seen.Feed != Other || gained
-		}
-	}
-	f.TimeMs = allowance
 	return gained
 }
 
 // isAhead compares two Counts' knowledge of one viewing.
 func (v *viewing) isAhead(of *viewing) bool {
-	more := v.WaitedMs > of.WaitedMs
-	for rung, ms := range v.PlayedMs {
-		more = more || ms > of.PlayedMs[rung]
-	}
-	return more && v.CountedMs > of.CountedMs
+	return v.CountedMs > of.CountedMs || v.totals().max(of.totals()) != of.totals()
 }
 
-// told is the last that the phone has said of it.
-func (v *viewing) told() plan.Viewing {
-	told := plan.Viewing{Feed: v.Feed, Sought: v.Sought, Ended: v.Ended, WaitedMs: int(v.WaitedMs), StartMs: int(v.StartMs)}
-	for _, ms := range v.PlayedMs {
-		told.PlayedMs = append(told.PlayedMs, int(ms))
+// retell counts what another Count's viewing has beyond this one's.
+func (c *Count) retell(f, theirs *fan, seen, ahead *viewing, v Venue) (gained bool) {
+	seen.RunsOn, seen.Opens = seen.RunsOn || ahead.RunsOn && !seen.Counted, seen.Opens || ahead.Opens
+	f.TimeMs, f.TapsMs = min(f.TimeMs, theirs.TimeMs), min(f.TapsMs, theirs.TapsMs)
+	return c.recount(f, theirs, seen, *ahead, max(0, ahead.CountedMs-seen.CountedMs), v)
+}
+
+// believe counts as much of a fan's refused time as its credit covers.
+func (c *Count) believe(f *fan, v Venue) {
+	for i := range f.Sessions {
+		for _, seen := range f.Sessions[i].all() {
+			if seen.Refused != nil && f.creditMs() > 0 {
+				c.recount(f, f, seen, *seen, f.creditMs(), v)
+			}
+		}
 	}
-	return told
+}
+
+// recount raises a viewing to another's totals, a period at a time up to when those were heard. It counts so much time at most.
+func (c *Count) recount(f, theirs *fan, seen *viewing, to viewing, mostMs int64, v Venue) (gained bool) {
+	teller := fan{TimeMs: mostMs, Links: theirs.Links, Feeds: f.Feeds}
+	if to.Counted || to.HandedOver {
+		teller.TapsMs = tapEvery.Milliseconds()
+	}
+	from, last := seen.believed(), seen.totals().max(to.totals())
+	heardMs, stepMs := cmp.Or(to.HeardMs, theirs.HeardMs), c.Period.Milliseconds()
+	seen.set(from, from)
+	for steps := (min(mostMs, last.ms()-from.ms()) - 1) / stepMs; steps >= 0; steps-- {
+		gained = c.count(time.UnixMilli(heardMs-steps*stepMs), &teller, seen, to.told(last.earlier(steps*stepMs, from)), v) || gained
+	}
+	f.Feeds, f.CountedMs = teller.Feeds, f.CountedMs+teller.CountedMs
+	return gained
+}
+
+// raisePeaks takes the higher of each. Fans whom the two saw at the same time are not added up.
+func (c *Count) raisePeaks(other *Count) {
+	if other.All.Peak > c.All.Peak {
+		c.All.Peak, c.PeakAt = other.All.Peak, other.PeakAt
+	}
+	for key, feed := range other.Feeds {
+		if own := c.Feeds[key]; own != nil {
+			own.raise(feed)
+		}
+	}
+	for id, link := range other.Links {
+		row(c.Links, id).raise(link)
+	}
+	for began, period := range other.Periods {
+		c.period(time.Unix(began, 0)).raise(period)
+	}
 }

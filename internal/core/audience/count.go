@@ -7,7 +7,8 @@
 //
 // A tally that is lost is then made up for by the next, and one that comes twice or late adds nothing. And a controller may at any time
 // replace its whole Count with another's, even one that is some seconds old, and go on from there. Sums are never merged:
-// the viewings of the Count that is given up are told again to the one that is kept (Absorb).
+// the viewings of the Count that is given up are told again to the one that is kept (Absorb). For that a Count also keeps the viewings
+// that phones no longer tell, until a majority of the controllers has had them (progress.go).
 package audience
 
 import (
@@ -48,10 +49,9 @@ type Label struct {
 // Count is one event's. Its exported fields are all of its state, and only for an encoder to touch. It is not safe for concurrent use.
 type Count struct {
 	Event media.Event
-	// Taken and Before are as in Progress.
-	Taken, Before int64
-	// Overran says that it has some of the next event.
-	Overran bool
+	// These are as in Progress.
+	Taken, Before, Rounds int64
+	Overran, Closed       bool
 	// Full says that some fans were left out, beyond MaxFans.
 	Full bool
 
@@ -64,7 +64,7 @@ type Count struct {
 	Periods map[int64]*sums
 	Period  time.Duration
 
-	// Fans is empty once the event is over.
+	// Fans is empty once it is Closed.
 	Fans      map[plan.ViewerID]*fan
 	sampledAt time.Time
 	watching  []*fan // nil until it has been found anew
@@ -76,20 +76,6 @@ func New(event media.Event) *Count {
 		Event: event, Period: firstPeriod, MsByKbps: map[plan.Kbps]int64{}, Fans: map[plan.ViewerID]*fan{},
 		Feeds: map[plan.FeedKey]*sums{}, Links: map[plan.LinkID]*sums{}, Periods: map[int64]*sums{},
 	}
-}
-
-// Next ends the event, and returns the Count of the one that follows. What running viewings have played so far stays behind.
-func (c *Count) Next(now time.Time, event media.Event) *Count {
-	next := New(event)
-	next.Before = c.Taken
-	for id, f := range c.Fans {
-		if now.Sub(time.UnixMilli(f.HeardMs)) < time.Hour {
-			f.beginEvent()
-			next.Fans[id] = f
-		}
-	}
-	c.Fans, c.watching = map[plan.ViewerID]*fan{}, nil
-	return next
 }
 
 // Take counts a tally that has arrived now.
@@ -105,13 +91,9 @@ func (c *Count) TakeLate(now time.Time, t plan.Tally, v Venue) { c.take(now, t, 
 // take tells whether the tally added anything, and its feeds were all known.
 func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 	c.sample(now)
-	f := c.Fans[t.Viewer]
-	if f == nil && len(c.Fans) >= MaxFans {
-		c.Full = true
+	f := c.fan(t.Viewer, now)
+	if f == nil {
 		return false
-	} else if f == nil {
-		f = newFan(now)
-		c.Fans[t.Viewer] = f
 	}
 	f.hear(now)
 	f.Links = f.Links[:0]
@@ -125,47 +107,67 @@ func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 		if seen := s.find(t.First, t.First+i); seen != nil {
 			f.handOver(seen, t.First+i, told)
 			gained = c.count(now, f, seen, told, v) || gained
-			named = named && seen.Feed != Other
+			named, seen.Opens = named && seen.Feed != Other, seen.Opens || !s.Heard
 		}
 	}
+	s.Heard = true
+	f.boundPast()
 	if !f.listed {
 		f.listed, c.watching = true, append(c.watching, f)
 	}
 	return named && gained
 }
 
+// fan finds or adds one. It is nil beyond MaxFans, and once the Count is Closed.
+func (c *Count) fan(id plan.ViewerID, now time.Time) *fan {
+	f := c.Fans[id]
+	if f == nil && len(c.Fans) >= MaxFans {
+		c.Full = true
+	} else if f == nil && !c.Closed {
+		f = newFan(now)
+		c.Fans[id] = f
+	}
+	return f
+}
+
 // count adds what a viewing has gained since it was last seen, and tells whether that is anything.
 func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v Venue) bool {
 	var gain sums
+	spend := func(i int, ms int64) int64 {
+		allowed := f.spend(ms)
+		seen.refuse(i, ms-allowed)
+		return allowed
+	}
 	for rung, ms := range told.PlayedMs[:min(len(told.PlayedMs), len(v.Ladder))] {
-		if ms := f.spend(advance(&seen.PlayedMs[rung], ms)); ms > 0 {
+		if ms := spend(rung, advance(&seen.PlayedMs[rung], ms)); ms > 0 {
 			gain.PlayedMs, gain.Bits = gain.PlayedMs+ms, gain.Bits+ms*int64(v.Ladder[rung])
 			c.MsByKbps[v.Ladder[rung]] += ms
 		}
 	}
-	gain.WaitedMs = f.spend(advance(&seen.WaitedMs, told.WaitedMs))
-	gain.StartMs = min(advance(&seen.StartMs, told.StartMs), gain.WaitedMs)
+	gain.WaitedMs = spend(waited, advance(&seen.WaitedMs, told.WaitedMs))
+	startMs := advance(&seen.StartMs, told.StartMs)
+	gain.StartMs = min(startMs, gain.WaitedMs)
+	if seen.Refused != nil {
+		seen.refuse(startUp, startMs-gain.StartMs)
+	}
 	if seen.Ended && gain.PlayedMs+gain.WaitedMs == 0 { // it may have ended in an earlier event
 		return false
 	}
 	seen.Ended, seen.Sought, seen.CountedMs = seen.Ended || told.Ended, told.Sought, seen.CountedMs+gain.PlayedMs+gain.WaitedMs
+	seen.HeardMs = max(seen.HeardMs, now.UnixMilli())
 	if label, named := v.Feeds[told.Feed]; named && (!seen.Counted || seen.Feed == told.Feed) {
 		seen.Feed, row(c.Feeds, told.Feed).Label = told.Feed, label
 	}
 	feed := row(c.Feeds, seen.Feed)
 
-	was, hadWait := seen.CountedWaitMs, seen.hasWait()
-	seen.CountedWaitMs += gain.WaitedMs
+	if gain.WaitedMs > 0 {
+		c.countWait(seen, -1)
+		seen.CountedWaitMs += gain.WaitedMs
+		c.countWait(seen, 1)
+	}
 	if !seen.Counted && !seen.HandedOver && f.mayTap() {
 		seen.Counted, seen.Began, seen.Links, gain.Viewings = true, now.Unix(), slices.Clone(f.Links), 1
-	}
-	if seen.hasWait() && gain.Viewings+gain.WaitedMs > 0 {
-		for s := range c.rows(feed, time.Unix(seen.Began, 0), seen.Links) {
-			if hadWait {
-				s.Waits.add(was, -1)
-			}
-			s.Waits.add(seen.CountedWaitMs, 1)
-		}
+		c.countWait(seen, 1)
 	}
 	if gain.PlayedMs > 0 {
 		firstOfAll, firstOfFeed := f.watch(seen.Feed)
@@ -179,6 +181,15 @@ func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v
 		s.add(&gain)
 	}
 	return gain.PlayedMs+gain.WaitedMs+gain.Viewings > 0
+}
+
+// countWait puts a viewing among the waits, or with -1 takes it out.
+func (c *Count) countWait(seen *viewing, sign int64) {
+	if seen.hasWait() {
+		for s := range c.rows(row(c.Feeds, seen.Feed), time.Unix(seen.Began, 0), seen.Links) {
+			s.Waits.add(seen.CountedWaitMs, sign)
+		}
+	}
 }
 
 // advance raises a running total, and returns by how much.

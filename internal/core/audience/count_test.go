@@ -136,6 +136,7 @@ func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
 	first.Take(at(0), tally(30_000), hall)
 	second := first.Next(at(1), media.Event{Started: at(1)})
 	second.Take(at(6), tally(36_000), hall)
+	first.Close(true)
 	if got := first.Report(at(7)).All; got.Minutes != 0.6 || got.Views != 2 || len(first.Fans) > 0 {
 		t.Errorf("the first has %+v, and the fans %v", got, first.Fans)
 	}
@@ -207,6 +208,11 @@ func BenchmarkAStadium(b *testing.B) {
 		}
 		b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/10, "cores")
 	})
+	b.Run("exchange", func(b *testing.B) {
+		for b.Loop() {
+			c.Absorb(copyOf(b, c), hall.Ladder)
+		}
+	})
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
 			var file bytes.Buffer
@@ -233,5 +239,19 @@ func TestAbsorbingAddsNothingOfAnotherEventOrToOneThatIsOver(t *testing.T) {
 	take(deaf, 42)
 	if r := deaf.Report(at(42)); r.All.Minutes != 0.2 || r.All.Fans != 1 || r.All.Viewings != 1 || r.Links[0].Minutes != 0.2 {
 		t.Errorf("the next has %+v", r)
+	}
+}
+
+func TestALiarGainsNothingFromAbsorbing(t *testing.T) {
+	one, other := New(media.Event{}), New(media.Event{})
+	for second := range 300 {
+		lie := plan.Tally{First: second / 10, Viewings: []plan.Viewing{{Feed: camera, PlayedMs: []int{second % 10 * 1e8}}}}
+		one.Take(at(second), lie, hall)
+		other.Absorb(copyOf(t, one), hall.Ladder)
+		other.Take(at(second), lie, hall)
+		one, other = other, one
+	}
+	if got := one.Report(at(300)).All.Minutes; got > 11 {
+		t.Errorf("in 5 minutes it has made %v", got)
 	}
 }

@@ -14,15 +14,16 @@ const (
 	screens, savedTime = 2, time.Minute
 	// It may begin a viewing each tapEvery, and save up savedTaps for a spell of scrubbing.
 	tapEvery, savedTaps = 2 * time.Second, 120
-	// maxSessions is how many players of one ticket are remembered.
-	maxSessions = 8
+	// maxSessions is how many players of one ticket are remembered, and maxPast how many viewings that they no longer tell.
+	maxSessions, maxPast = 32, 512
 	// goneAfter is when a silent phone is no longer taken to be watching. It allows for one tally that is lost.
 	goneAfter = 2*proto.TallyEvery + 2*plan.Slot
 )
 
 // fan is one ticket.
 type fan struct {
-	HeardMs int64
+	// SinceMs is from when any controller has known it in this event. CountedMs is all the time that it has in the sums.
+	SinceMs, HeardMs, CountedMs int64
 	// TimeMs and TapsMs are what is left of its allowances.
 	TimeMs, TapsMs int64
 	Links          []plan.LinkID
@@ -33,20 +34,19 @@ type fan struct {
 	listed   bool // in Count.watching
 }
 
-// session is one life of a player. Its viewings before the number First are counted for good.
-type session struct {
-	ID       uint32
-	First    int
-	Viewings []viewing
-}
-
 type viewing struct {
 	// These are the highest totals that have been told.
 	PlayedMs          [plan.MaxRungs]int32
 	WaitedMs, StartMs int32
 	Ended, Sought     bool
-	// CountedMs is how much of its playing and waiting is in this event's sums.
-	CountedMs int64
+	// Before, unless nil, is how much of it belongs to earlier events. Opens says that it came with its session's first tally of this
+	// event, so that more of it may.
+	Before *totals
+	Opens  bool
+	// Refused, unless nil, is how much of the rest was beyond the ticket's allowance.
+	Refused *totals
+	// CountedMs is how much of its playing and waiting is in this event's sums, and HeardMs is when it was last counted.
+	CountedMs, HeardMs int64
 
 	Feed plan.FeedKey
 	// Counted says that its CountedWaitMs is among the waits of its Feed, its Links and the period in which it Began.
@@ -62,7 +62,7 @@ type viewing struct {
 func (v *viewing) hasWait() bool { return v.Counted && (!v.RunsOn || v.CountedWaitMs > 0) }
 
 func newFan(now time.Time) *fan {
-	return &fan{HeardMs: now.UnixMilli(), TimeMs: savedTime.Milliseconds(), TapsMs: savedTaps * tapEvery.Milliseconds()}
+	return &fan{SinceMs: now.UnixMilli(), HeardMs: now.UnixMilli(), TimeMs: savedTime.Milliseconds(), TapsMs: savedTaps * tapEvery.Milliseconds()}
 }
 
 func (f *fan) hear(now time.Time) {
@@ -74,8 +74,16 @@ func (f *fan) hear(now time.Time) {
 // spend returns as much of some time as the allowance covers.
 func (f *fan) spend(ms int64) int64 {
 	ms = min(ms, f.TimeMs)
-	f.TimeMs -= ms
+	f.TimeMs, f.CountedMs = f.TimeMs-ms, f.CountedMs+ms
 	return ms
+}
+
+// creditMs is how much more one screen could have shown. An honest phone's time is refused if only other controllers have heard it for long.
+func (f *fan) creditMs() int64 {
+	if f.SinceMs == 0 {
+		return 0
+	}
+	return max(0, savedTime.Milliseconds()+f.HeardMs-f.SinceMs-f.CountedMs)
 }
 
 func (f *fan) mayTap() bool {
@@ -122,18 +130,16 @@ func (f *fan) session(id uint32) *session {
 	return &f.Sessions[len(f.Sessions)-1]
 }
 
-// find is for a tally that begins with the number first. It is nil for a viewing that a later tally has already left out.
-func (s *session) find(first, number int) *viewing {
-	if first > s.First {
-		s.Viewings, s.First = slices.Delete(s.Viewings, 0, min(first-s.First, len(s.Viewings))), first
+// boundPast forgets the oldest viewings beyond maxPast.
+func (f *fan) boundPast() {
+	room := maxPast
+	for i := range slices.Backward(f.Sessions) {
+		s := &f.Sessions[i]
+		if len(s.Past) > room {
+			s.Past = slices.Clone(s.Past[len(s.Past)-room*7/8:]) // with room to spare, so that this is seldom done
+		}
+		room -= len(s.Past)
 	}
-	if number < s.First {
-		return nil
-	}
-	for len(s.Viewings) <= number-s.First {
-		s.Viewings = append(s.Viewings, viewing{})
-	}
-	return &s.Viewings[number-s.First]
 }
 
 // handOver is for a session whose first viewing goes on from another: that of a stock player which has come from another edge.
@@ -151,16 +157,6 @@ func (f *fan) handOver(to *viewing, number int, told plan.Viewing) {
 				from.Counted, from.HandedOver = false, true
 				return
 			}
-		}
-	}
-}
-
-// beginEvent keeps only the totals.
-func (f *fan) beginEvent() {
-	f.Feeds, f.Links, f.listed = nil, nil, false
-	for _, s := range f.Sessions {
-		for i, v := range s.Viewings {
-			s.Viewings[i] = viewing{PlayedMs: v.PlayedMs, WaitedMs: v.WaitedMs, StartMs: v.StartMs, Ended: v.Ended, RunsOn: true, HandedOver: v.HandedOver}
 		}
 	}
 }

@@ -28,6 +28,20 @@ func (s *sums) add(more *sums) {
 	}
 }
 
+// remove takes times back.
+func (s *sums) remove(less *sums) {
+	s.PlayedMs, s.Bits = max(0, s.PlayedMs-less.PlayedMs), max(0, s.Bits-less.Bits)
+	s.WaitedMs = max(0, s.WaitedMs-less.WaitedMs)
+	s.StartMs = min(max(0, s.StartMs-less.StartMs), s.WaitedMs)
+}
+
+// raise takes the higher peak of two Counts' sums, and the later sample.
+func (s *sums) raise(other *sums) {
+	if s.Peak = max(s.Peak, other.Peak); other.seenAt.After(s.seenAt) {
+		s.watching, s.seenAt = other.watching, other.seenAt
+	}
+}
+
 // see counts one more fan in the sample that is being taken.
 func (s *sums) see(now time.Time) {
 	if !s.seenAt.Equal(now) {
