@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -142,9 +141,6 @@ func TestBugAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock(t *testing.T) 
 }
 
 func TestBugAGapThatTheStampsHideIsDatedByTheClock(t *testing.T) {
-	if knownbug.Fails(t, "T8-5") {
-		return
-	}
 	if off := misdating(t, 0, 0); off > time.Millisecond {
 		t.Errorf("it is misdated by %v", off)
 	}

@@ -94,11 +94,13 @@ type feeder struct {
 	watchdog  *time.Timer
 	span      *span
 
-	shown           decode.Frame // the picture of the last frame
-	field           decode.Field // of the last picture
-	began           time.Time    // when the source was opened. One that is live after all has been filming since then.
-	skipped         int          // the timeline's frames, less those that were written
+	shown           decode.Frame   // the picture of the last frame
+	field           decode.Field   // of the last picture
+	began           time.Time      // when the source was opened. One that is live after all has been filming since then.
+	skipped         int            // the timeline's frames, less those that were written
+	ahead           []decode.Frame // the picture that has come, and any that were read after it
 	editor          soundEditor
+	pace            pace
 	heard           bool
 	jumps, refusals rate.Sometimes
 }
@@ -126,7 +128,7 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 			if f.hearTheRest(); !more {
 				return cmp.Or(<-decoded, f.holdLast(ctx), f.fillPart())
 			}
-			err = f.see(ctx, picture)
+			err = f.seeAll(ctx, picture)
 		}
 		if f.out.frames > 0 {
 			f.watchdog.Reset(stallTime)
@@ -237,6 +239,10 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 			f.log.Info("the camera's time stamps jumped, and the feed goes on by the clock", "by", placing.Jump)
 		})
 	}
+	if placing.Paused && f.outages != nil && f.keepsPace(picture) {
+		f.timeline.EndPause()
+		placing.Outage = true
+	}
 	if !first {
 		if err := f.repeat(ctx, placing); err != nil {
 			return err
@@ -269,8 +275,12 @@ func (f *feeder) show(ctx context.Context) error {
 		sleep.For(ctx, time.Until(f.began.Add(f.timeOf(f.out.frames))))
 	}
 	f.watchdog.Reset(stallTime)
+	offered := time.Now()
 	if err := f.out.picture(f.shown.Bytes); err != nil {
 		return err
+	}
+	if !f.timeline.Unpaced {
+		f.pace.note(f.log, f.timeOf(f.out.frames+f.skipped), offered)
 	}
 	f.hearTheRest()
 	return f.playSound()

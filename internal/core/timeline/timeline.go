@@ -25,6 +25,8 @@ const (
 	burstTime = time.Second
 	// hiccup is the longest that a sound network or mux holds a track back. MPEG-TS gathers up to 0.35 s of sound in a packet.
 	hiccup = 500 * time.Millisecond
+	// PaceTime is for how long a source that is Paused must be InPace to show that it has no backlog. A route with a quarter to spare is not.
+	PaceTime = 5 * maxJitter
 	// maxStill is the longest that a recording with no sound is believed to show each of its pictures.
 	maxStill = 10 * time.Second
 	// rounding is how far the difference of two stamps can be off, since FLV's are whole milliseconds.
@@ -65,6 +67,7 @@ type Timeline struct {
 	resumed int           // how many more pictures may have been held back over a pause
 	began   time.Time     // when the first picture arrived
 	prompts prompts
+	paused  bool // as in Placing
 
 	sound sound
 }
@@ -89,15 +92,18 @@ type Placing struct {
 	Repeats int           // so many frames repeat the picture that was shown last
 	Outage  bool          // those stand for a time when a live source was off the air
 	Late    bool          // this picture came later than its stamp says: it was held up, or more time has passed than the stamps show
+	Paused  bool          // it has been Late ever since a pause that the stamps do not show as an Outage
 	Shown   bool          // then one frame has this picture
 	Jump    time.Duration // by how much its stamp was found to have jumped, if at all
 }
 
 // Picture takes in the source's next picture.
 func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
+	var zero time.Time // the last picture's, as in a prompt
 	if len(t.runs) == 0 {
 		t.runs, t.began, t.usual = []run{{offset: t.Lead - stamp}}, arrived, max(t.Stated, t.timeOf(1))
 	} else {
+		zero = t.arrived.Add(-t.newest())
 		p.Jump = t.follow(stamp, arrived)
 	}
 	t.stamp, t.arrived = stamp, arrived
@@ -112,11 +118,19 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 		t.frames++
 	}
 	p.Outage = t.Live && t.timeOf(p.Repeats) > t.usual+hiccup
+	t.paused = p.Late && !p.Outage && (t.paused || arrived.Sub(zero)-at > 2*maxJitter)
+	p.Paused = t.paused
 	if p.Shown = at >= t.timeOf(t.frames)-min(frame, t.usual)/2-rounding; p.Shown {
 		t.frames++
 	}
 	return p
 }
+
+// InPace tells whether as much time has passed by a source's stamps as by the clock.
+func InPace(byStamps, byClock time.Duration) bool { return (byStamps - byClock).Abs() < maxJitter }
+
+// EndPause says that a pause has proved to be an outage.
+func (t *Timeline) EndPause() { t.paused = false }
 
 // Usual is the source's time for one picture.
 func (t *Timeline) Usual() time.Duration { return t.usual }
