@@ -51,7 +51,7 @@ So a step of over 0.1 s is now held against the promptest sound of the last 10 s
 Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.
 
 In MPEG-TS and FLV, tracks may appear or change at any time. Other sources, RTSP among them, keep the tracks that they began with, and their last colour tags.
-A step of under 0.1 s in only the sound's stamps passes for lost or repeated sound, and so moves the sound. A gap that [its stamps hide](bugs/T8-5-gap-longer-than-its-stamps.md) passes for a delay, and the next 10 s are dated early by the difference.
+A step of under 0.1 s in only the sound's stamps passes for lost or repeated sound, and so moves the sound. A gap that [its stamps hide](bugs/T8-5-gap-longer-than-its-stamps.md) is told from a delay by the pictures that follow it.
 
 If two `kestrel camera` run for one feed, fans see the one that the origins first heard of later, until it has been silent
 for 6 s. Each encoder keeps a stamp of its place in that order, so the order outlasts a restart of both origins. Just after

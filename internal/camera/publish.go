@@ -70,7 +70,9 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 	if err != nil { // so that a part of it takes up no room
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
-		_, _ = client.Withdraw(ctx, name) // fans are not offered it either way
+		if _, failure := client.Withdraw(ctx, name); failure == nil { // fans are not offered it either way
+			err = fmt.Errorf("%w; the name %s is used up, so publish it again under another", err, c.Name)
+		}
 	}
 	return ingest.Listed{Name: c.Name, FullName: name, Title: c.Title, LengthMs: length.Milliseconds(), SavedOn: savedOn}, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -28,12 +29,22 @@ func (p *Program) Main() {
 	var flags struct {
 		Version kong.VersionFlag `help:"Print this program's version."`
 	}
-	line := kong.Parse(&flags, append(p.commands,
+	parser := kong.Must(&flags, append(p.commands,
 		kong.Name(p.Name),
 		kong.Vars{"version": p.Version},
 		kong.Description(p.Description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
+	line, err := parser.Parse(withHelp(os.Args[1:]))
+	parser.FatalIfErrorf(err)
 	line.FatalIfErrorf(line.Run())
+}
+
+// withHelp makes "help [COMMAND]" stand for "[COMMAND] --help".
+func withHelp(args []string) []string {
+	if len(args) > 0 && args[0] == "help" {
+		return slices.Concat(args[1:], []string{"--help"})
+	}
+	return args
 }

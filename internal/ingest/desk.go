@@ -73,7 +73,7 @@ func askJSON[T any](ctx context.Context, c *Client, linger time.Duration, method
 
 func (l *Listed) add(s Status, origin string, saved bool) {
 	if l.FullName == "" {
-		*l = Listed{Name: s.Name, FullName: s.FullName, Title: s.Title, Created: s.Created, Earlier: true, SavedOn: []string{}}
+		*l = Listed{Name: s.Name, FullName: s.FullName, Title: cmp.Or(s.Title, media.ParseID(s.FullName).Feed), Created: s.Created, Earlier: true, SavedOn: []string{}}
 	}
 	if s.Retitled > l.retitled {
 		l.Title, l.retitled = s.Title, s.Retitled

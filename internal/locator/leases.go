@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -25,7 +26,7 @@ type lease struct {
 }
 
 func (s *source) followLeases(ctx context.Context) {
-	told, read := map[netip.Addr]lease{}, ""
+	told, read, renewed := map[netip.Addr]lease{}, "", time.Now()
 	for more := true; more; more = sleep.For(ctx, readLeasesEvery) {
 		info, err := os.Stat(s.name)
 		if err != nil {
@@ -33,8 +34,8 @@ func (s *source) followLeases(ctx context.Context) {
 			read = ""
 			continue
 		}
-		version := fmt.Sprint(info.ModTime(), info.Size())
-		if version == read {
+		version, renew := fmt.Sprint(info.ModTime(), info.Size()), time.Since(renewed) >= core.RenewEvery
+		if version == read && !renew {
 			continue
 		}
 		leases, err := readLeases(s.name, info.ModTime(), time.Now())
@@ -42,11 +43,17 @@ func (s *source) followLeases(ctx context.Context) {
 			continue
 		}
 		for address, l := range leases {
-			if told[address].mac != l.mac {
-				s.tell(locations.Station{Address: address.String(), MAC: l.mac, Since: l.held})
+			same := told[address].mac == l.mac
+			if same {
+				leases[address] = told[address] // whose date overrules nothing that has been heard since
+			}
+			if !same || renew {
+				s.tell(locations.Station{Address: address.String(), MAC: l.mac, Since: leases[address].held})
 			}
 		}
-		told, read = leases, version
+		if told, read = leases, version; renew {
+			renewed = time.Now()
+		}
 	}
 }
 

@@ -41,19 +41,23 @@ type locator struct {
 	sendErr  error
 }
 
-// Run is the role.
-func Run(ctx context.Context, n *node.Node) error {
-	settings, metrics := n.Venue().WiFi.Locator, promauto.With(n.Metrics)
-	if settings.RadiusPort == 0 && len(settings.Leases)+len(settings.Hostapd) == 0 {
-		return errors.New("wifi.locator: has no source, want radius_port, leases or hostapd")
-	}
-	bySource := []string{"source"}
-	l := &locator{
+func newLocator(n *node.Node) *locator {
+	metrics, bySource := promauto.With(n.Metrics), []string{"source"}
+	return &locator{
 		node: n, table: core.New(), sessions: sessions{}, sendErr: errors.New("starting"),
 		facts:    metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_locator_facts_total", Help: "Leases, associations and rates that a source has given."}, bySource),
 		failures: metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_locator_failures_total", Help: "Bad packets, unlisted radios and failed reads. The log names them."}, bySource),
 		up:       metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "kestrel_locator_source_up", Help: "1 while a lease file can be read, or a hostapd answers."}, bySource),
 	}
+}
+
+// Run is the role.
+func Run(ctx context.Context, n *node.Node) error {
+	settings := n.Venue().WiFi.Locator
+	if settings.RadiusPort == 0 && len(settings.Leases)+len(settings.Hostapd) == 0 {
+		return errors.New("wifi.locator: has no source, want radius_port, leases or hostapd")
+	}
+	l := newLocator(n)
 	l.load()
 	var work sync.WaitGroup
 	if settings.RadiusPort != 0 {

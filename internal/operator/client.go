@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// callTime is how long one controller has to answer before the next is asked.
+	// callTime is how long one controller has to answer.
 	callTime = 3 * time.Second
+	// headStart is how long it has before the next is asked too, if the question changes nothing.
+	headStart = 400 * time.Millisecond
 	// patientTime is for a call that asks other nodes, one of which takes all of its time not to answer.
 	patientTime    = 8 * time.Second
 	maxAnswerBytes = 16 << 20
@@ -45,25 +47,20 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Status asks every controller in turn until one knows of a leader, the hall and the drains. Failing that, it gives the best answer.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	var first *Status
-	var led Status
-	err := c.any(func(console string) error {
-		var status Status
-		if err := c.call(ctx, console, http.MethodGet, "/api/v1/status", nil, &status); err != nil {
-			return err
-		}
-		if led = status; status.Leader != "" && status.HallUnknown == "" && status.knowsDrains() {
+	var best *Status
+	status, err := ask(ctx, c, "/api/v1/status", func(status Status) error {
+		if status.Leader != "" && status.HallUnknown == "" && status.knowsDrains() {
 			return nil
 		}
-		if first == nil || status.knowledge() > first.knowledge() {
-			first = &status
+		if best == nil || status.knowledge() > best.knowledge() {
+			best = &status
 		}
 		return errors.New("no leader")
 	})
-	if err != nil && first != nil {
-		return *first, nil
+	if err != nil && best != nil {
+		return *best, nil
 	}
-	return led, err
+	return status, err
 }
 
 // knowledge ranks answers that each lack something.
@@ -77,11 +74,8 @@ func (s Status) knowledge() (rank int) {
 }
 
 // Viewer explains the rung of the viewer whose ticket has this subject.
-func (c *Client) Viewer(ctx context.Context, subject string) (viewer Viewer, err error) {
-	err = c.any(func(console string) error {
-		return c.call(ctx, console, http.MethodGet, "/api/v1/viewers/"+url.PathEscape(subject), nil, &viewer)
-	})
-	return viewer, err
+func (c *Client) Viewer(ctx context.Context, subject string) (Viewer, error) {
+	return ask(ctx, c, "/api/v1/viewers/"+url.PathEscape(subject), func(Viewer) error { return nil })
 }
 
 // Report is that of the current event, or of one so many back. It asks each controller in turn until one has no doubts, and failing
@@ -131,18 +125,64 @@ func (c *Client) Drain(ctx context.Context, name string, on bool) error {
 
 // any tries each console until one succeeds, or finds fault with the request itself.
 func (c *Client) any(try func(console string) error) error {
-	failures := []error{errors.New("no controller's console could answer"), c.node.Keys.Valid(time.Now())}
-	for _, controller := range c.node.Venue().Controllers {
-		if controller.Console == "" {
-			continue
-		}
+	var failures []error
+	for _, controller := range c.consoles() {
 		err := try(controller.Console)
-		if problem, ok := errors.AsType[*Problem](err); err == nil || ok && problem.Status < http.StatusInternalServerError {
+		if isFinal(err) {
 			return err
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", controller.Name, err))
 	}
-	return errors.Join(failures...)
+	return c.noAnswer(failures)
+}
+
+// ask is any for a question that changes nothing, so that a silent controller holds it up only for headStart. check may reject an answer.
+func ask[Answer any](ctx context.Context, c *Client, path string, check func(Answer) error) (none Answer, _ error) {
+	type reply struct {
+		from   string
+		answer Answer
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failures []error
+	all := c.consoles()
+	replies := make(chan reply, len(all))
+	for next := 0; len(failures) < len(all); next++ {
+		if next < len(all) {
+			go func() {
+				r := reply{from: all[next].Name}
+				r.err = c.call(ctx, all[next].Console, http.MethodGet, path, nil, &r.answer)
+				replies <- r
+			}()
+		}
+		select {
+		case <-time.After(headStart):
+		case r := <-replies:
+			if r.err == nil {
+				r.err = check(r.answer)
+			}
+			if isFinal(r.err) {
+				return r.answer, r.err
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", r.from, r.err))
+		}
+	}
+	return none, c.noAnswer(failures)
+}
+
+func (c *Client) consoles() []venue.Controller {
+	return slices.DeleteFunc(slices.Clone(c.node.Venue().Controllers), func(c venue.Controller) bool { return c.Console == "" })
+}
+
+// isFinal tells whether a call has succeeded, or has found fault with the request itself.
+func isFinal(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	return err == nil || ok && problem.Status < http.StatusInternalServerError
+}
+
+func (c *Client) noAnswer(failures []error) error {
+	return errors.Join(errors.New("no controller's console could answer"), c.node.Keys.Valid(time.Now()), errors.Join(failures...))
 }
 
 // call asks one console. A refusal is a *Problem.

@@ -93,6 +93,17 @@ func (c *Client) canStopAmong(ctx context.Context, name string, stopping, lost [
 			away = append(away, witness)
 		}
 	}
+	return errors.Join(err, h.doubts(c.node.Venue(), name, away))
+}
+
+// doubts has those that stand if a node stops. An edge that still runs, though it has left the venue file, is not meant to take over from another.
+func (h Handover) doubts(v *venue.Venue, name string, away []string) (err error) {
+	_, isEdge := v.Edge(name)
+	for _, other := range h.Status.Edges {
+		if _, listed := v.Edge(other.Name); isEdge && !listed {
+			away = append(away, other.Name)
+		}
+	}
 	for _, doubt := range h.Doubts {
 		if !slices.ContainsFunc(doubt.Nodes, func(node string) bool { return slices.Contains(away, node) }) {
 			err = errors.Join(err, errors.New(doubt.Why))

@@ -122,3 +122,20 @@ func TestCanStopLeavesEnoughWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAnEdgeThatHasLeftTheVenueNeedNotTakeOver(t *testing.T) {
+	v, status := inService(3)
+	v.Edges, v.Links = []venue.Edge{{Name: "e0"}, {Name: "e1"}}, nil
+	for _, name := range []string{"e0", "e1", "removed"} {
+		status.Edges = append(status.Edges, Edge{Service: Service{Name: name, State: Up}})
+	}
+	for _, c := range []struct {
+		stop, doubted string
+		refused       bool
+	}{{"e0", "removed", false}, {"e0", "e1", true}, {"c0", "removed", true}} { // the last may be a new one, which the operator's file lacks
+		h := Handover{status, []Doubt{{[]string{c.doubted}, "why"}}}
+		if err := h.doubts(v, c.stop, nil); (err != nil) != c.refused {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

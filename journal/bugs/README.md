@@ -317,3 +317,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T12-3](T12-3-page-keeps-an-old-address.md) | The page never learned an edge's new address | Mended |
 | [T12-5](T12-5-lengths-of-clips.md) | Whole AVIs were refused, slides were cut short, and a half-zeroed MOV passed | Mended |
 | [T12-6](T12-6-withdrawn-replay-returns.md) | A withdrawn replay came back to an open page | Mended |
+| [N-publish-1](n-publish-1-interrupted-upload-keeps-its-name.md) | An interrupted upload keeps its name | **Open** |
+| [Leases](n-locator-leases-forgotten.md) | Leases that did not change were forgotten after 12 hours | Mended |
+| [Commands](n-commands-small-faults.md) | Five small faults of the commands and the encoder's log | Mended |

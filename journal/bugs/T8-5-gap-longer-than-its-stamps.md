@@ -13,5 +13,24 @@ When pictures return, nothing tells a longer gap from a delay. Only a delay is c
 The cost is that cuts and changes of angle wait for those 8 s. A camera with true stamps that stays late for all of them is dated late from the outage on, and not only from 10 s after it.
 `TestBugAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock`, `TestACameraThatReturnsLateAgainAndAgainIsDatedByItsStamps`.
 
-**Open** where the stamps show no outage, that is, a gap of 0.5 s or less. That looks like any hiccup of the network. The same mend would end a segment and make cuts wait at each of those, so it was not built.
-It needs a date that can be doubted in the middle of a segment, and settled as soon as the source catches up, while `FinalAt` can only rise. `TestBugAGapThatTheStampsHideIsDatedByTheClock`.
+## Where the stamps show no outage
+
+A gap of 0.5 s or less in the stamps looked like any hiccup of the network, so the next 10 s were still early.
+
+| Option | |
+|---|---|
+| Take every late return for an outage | Ends a segment, and makes cuts wait 8 s, at each hiccup. Not built. |
+| Doubt the date at the next segment | Leaves up to 2 s misdated. Not built. |
+| **Read up to 0.5 s ahead, and see whether the source gains on the clock** | Built. A backlog shows within four pictures, which come at once, so fans lose nothing. With none, the pause becomes a hole. |
+
+Pictures that a starved encoder has kept waiting are a backlog too, since the encoder rests while they are read ahead.
+The cost is 0.5 s more of wait at a true gap. A route that has under a quarter to spare after a stall is taken for a gap, and gets a hole and a provisional date.
+`TestBugAGapThatTheStampsHideIsDatedByTheClock`, `TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot`.
+
+## What cannot be known
+
+**Open.** Take two cameras that count their stamps, fall silent for 3 s, send 1 s of pictures at once, and then go on 2 s late. One has kept the first second of the silence, and the other the last.
+Their stamps and arrivals are the same, and the second was filmed 2 s apart. So no rule dates both rightly. Nor can it be left undated: it was sent while it might have been the start of a whole catch-up, and a final date never moves.
+It is dated as the first kind. Only that backlog is wrong: 1 s in the test. `TestBugOnlyTheBacklogAfterAHiddenGapCanBeMisdated` holds that, and `TestBugABacklogAfterAHiddenGapIsDatedByTheClock` shows the rest.
+
+Likewise the few pictures that a decoder holds over a hidden gap are dated after it, and a gap of under 0.2 s passes for jitter.

@@ -24,6 +24,8 @@ const (
 	Most = 1 << 20
 	// KeptFor is how long a fact stands without being told again. It outlasts an event, since some sources tell only of changes.
 	KeptFor = 12 * time.Hour
+	// RenewEvery is how often a fact that stands unchanged is passed on again.
+	RenewEvery = time.Hour
 )
 
 // ErrFull means that news was of one address or station too many.
@@ -75,7 +77,8 @@ func (p Place) beats(o Place) bool {
 // fact is what each entry has.
 type fact struct {
 	since, heard time.Time
-	version      uint64 // the table's, when it last changed by more than a rate
+	version      uint64    // the table's, when it last changed by more than a rate, or was renewed
+	logged       time.Time // when that was
 }
 
 type lease struct {
@@ -156,11 +159,11 @@ func (t *Table) renew(f fact, of key, now, since time.Time, changed bool) fact {
 	if f.heard = now; since.After(f.since) {
 		f.since, changed = since, true // another table may have heard of a roam in between
 	}
-	if changed {
+	if changed || now.Sub(f.logged) >= RenewEvery {
 		t.version++
 		t.log.forget(f.version)
 		t.log.add(t.version, of)
-		f.version = t.version
+		f.version, f.logged = t.version, now
 	}
 	return f
 }

@@ -1,0 +1,12 @@
+# N-publish-1: an interrupted upload keeps its name
+
+Found by a tester. **Open.** Origins settle a replay's short name as soon as all have saved its declaration, and phones are then told, under signature, that it is that take's for ever. An upload that is given up has therefore used its name.
+The command now says so when it fails. An interruption while it encodes, which is most of its time, costs nothing.
+
+| Option | Why it was not built |
+|---|---|
+| Go on with the same take | x264 with a rate buffer and several threads need not give the same bytes twice, and a take must never stand for other bytes. |
+| Keep the encoded clip for the next run | Leaves gigabytes on the operator's disk. |
+| Settle only a whole upload, and free the name of one that never was | The right mend. It changes the one thing that origins agree on, and how a damaged file is traced to its take. It needs the origins' simulation to be extended first. |
+
+`TestBugAnInterruptedUploadLeavesItsNameFree`.
