@@ -35,7 +35,7 @@ func TestBugALeaseIsKnownForAsLongAsItStands(t *testing.T) {
 			}
 			follower.Sweep(time.Now())
 		}
-		if kept, _ := core.CatchUp(0, follower.After); len(kept) != 1 || kept[0].Station != phone {
+		if kept, _ := core.CatchUp(0, follower.After); len(kept) != 1 || kept[0].Address.String() != "192.0.2.1" {
 			t.Errorf("after 14 hours it has %+v", kept)
 		}
 	})
