@@ -46,10 +46,26 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
 		return
 	}
+	if seq == d.finalAt && d.catchesUp() {
+		d.doubted = 0
+	}
 	if young && seq <= d.finalAt {
 		seq = d.first
 	}
 	d.date(seq, fresh)
+}
+
+// catchesUp tells whether the parts have grown prompter over each of the last two segments. Then they have a backlog, and the stamps say more than they do.
+func (d *dater) catchesUp() bool {
+	zeros := d.zeros[d.doubted:]
+	for range 2 {
+		split := len(zeros) - media.Parts
+		if split <= 0 || slices.Min(zeros[:split]).Sub(slices.Min(zeros[split:])) <= 2*media.DateError {
+			return false
+		}
+		zeros = zeros[:split]
+	}
+	return true
 }
 
 // filmed is when a seq began, by the promptest of the last parts.

@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -135,10 +134,8 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 		return cmp.Or(err, errors.New("it has no picture"))
 	case err == nil && s.length() < length-time.Second && (damage != "" || said.statesLength && said.missing > time.Second):
 		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, cmp.Or(damage, "the rest is missing"))
-	case err == nil && damage != "" && said.timesPictures && said.missing > time.Second: // sound may have hidden the loss, since zeros are good PCM
-		if lost := lastStored(ctx, c.File) - said.lastPicture; lost > time.Second {
-			return fmt.Errorf("it is damaged, and its last %v have no pictures: %s", lost.Round(media.PartTime), damage)
-		}
+	case err == nil && said.timesPictures:
+		return checkStills(ctx, c.File, said.stills, damage)
 	}
 	return err
 }
@@ -151,8 +148,6 @@ var (
 	pictureWords  = regexp.MustCompile(`Stream #.*: Video: `)
 	rateWords     = regexp.MustCompile(`Stream #.*: Video: .* ([\d.]+) fps`)
 	timedWords    = regexp.MustCompile(`Input #0, (mov|matroska|gif),`)
-	// The flags of a picture that an edit list leaves out.
-	discardedWords = regexp.MustCompile(`F=0x[4-7]\b`)
 	// These formats have their length in a header. ffmpeg guesses that of others.
 	statedWords = regexp.MustCompile(`Input #0, (avi|mxf|flv),`)
 	// The stamps of these formats may jump, and players go on regardless.
@@ -202,7 +197,7 @@ func probe(ctx context.Context, file string) (container, error) {
 	case !hasPicture && said.indexed:
 		return said, errors.New("it has no picture")
 	}
-	if each, all := aviPictures(file); all > 0 { // ffmpeg's length is that of the longest track, which may be one that is not taken
+	if each, all := aviPictures(file); each > 0 { // ffmpeg's length is that of the longest track, which may be one that is not taken
 		if said.length = min(said.length, all); said.slide > 0 {
 			said.slide = each // which ffmpeg rounds
 		}
@@ -212,25 +207,6 @@ func probe(ctx context.Context, file string) (container, error) {
 
 // slideRate is the number of pictures a second under which they are slides.
 const slideRate = 2
-
-// lastStored is the latest stamp of the pictures that a file holds, whether or not they can be decoded. It is 0 if that is not known.
-func lastStored(ctx context.Context, file string) (last time.Duration) {
-	p, err := ffmpeg.Start(ctx, []string{"-copyts", "-i", "file:" + file, "-map", "0:V:0", "-c", "copy", "-f", "framecrc", ffmpeg.Out}, nil)
-	if err != nil {
-		return 0
-	}
-	defer p.Close()
-	var ticks, perSecond, dts, pts float64
-	for lines := bufio.NewScanner(p.Out); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "#tb 0: %f/%f", &ticks, &perSecond); err == nil {
-			continue
-		}
-		if _, err := fmt.Sscanf(lines.Text(), "0, %f, %f,", &dts, &pts); err == nil && perSecond > 0 && !discardedWords.MatchString(lines.Text()) {
-			last = max(last, time.Duration(pts*ticks/perSecond*float64(time.Second)))
-		}
-	}
-	return last
-}
 
 // choose takes the first two channels of sound that ffmpeg could not mix down. A broadcast master has its programme there.
 func (c container) choose(sound decode.Choice) decode.Choice {

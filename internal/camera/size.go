@@ -55,7 +55,8 @@ func statedSize(file io.ReaderAt) (end int64) {
 	}
 }
 
-// aviPictures is how long an AVI says that each of its pictures lasts, and all of them. Both are 0 for any other file.
+// aviPictures is how long an AVI says that each of its pictures lasts, and all of them. Both are 0 for any other file, and all is 0 for one
+// that was written to a pipe.
 func aviPictures(name string) (each, all time.Duration) {
 	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
 		return 0, 0
@@ -73,6 +74,9 @@ func aviPictures(name string) (each, all time.Duration) {
 	}
 	field := func(at int) float64 { return float64(binary.LittleEndian.Uint32(stream[at:])) }
 	scale, rate, start, count := field(16), field(20), field(24), field(28)
+	if binary.LittleEndian.Uint32(head[4:]) == math.MaxUint32 {
+		start, count = 0, 0
+	}
 	if one := scale / rate * float64(time.Second); one*(start+count) < math.MaxInt64 {
 		return time.Duration(one), time.Duration(one * (start + count))
 	}

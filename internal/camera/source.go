@@ -48,6 +48,7 @@ type span struct {
 	slide time.Duration
 	// lastPicture is the stamp of the last that was decoded.
 	lastPicture time.Duration
+	stills      []still
 	// missing is how much of the length the pictures turn out not to reach.
 	missing time.Duration
 }

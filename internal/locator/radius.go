@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // serveRadius takes packets one at a time, so that a session's stay in order.
@@ -56,16 +58,8 @@ func (s *source) account(arrived time.Time, request, secret []byte) ([]byte, err
 		return nil, errors.New("the secret is not the one in " + node.RadiusSecretFile)
 	}
 	if e, ok := s.eventOf(arrived, p); ok {
-		s.mu.Lock()
-		station := s.sessions.date(e)
-		s.mu.Unlock()
-		s.tell(station)
 		addresses, _ := rfc6911.FramedIPv6Address_Gets(p)
-		for _, address := range append(addresses, rfc2865.FramedIPAddress_Get(p)) {
-			if address != nil && !address.IsUnspecified() {
-				s.tell(locations.Station{Address: address.String(), MAC: e.mac, Since: station.Since})
-			}
-		}
+		s.tellEvent(e, append(addresses, rfc2865.FramedIPAddress_Get(p)))
 	}
 	response := p.Response(radius.CodeAccountingResponse)
 	states, _ := rfc2865.ProxyState_Gets(p)
@@ -73,6 +67,31 @@ func (s *source) account(arrived time.Time, request, secret []byte) ([]byte, err
 		response.Add(rfc2865.ProxyState_Type, state)
 	}
 	return response.Encode()
+}
+
+// tellEvent lets a session that is still going on outlast what has ended, whichever began last. An address may come long after
+// its session's start, and a packet that is repeated with no Acct-Delay-Time is dated too late.
+func (s *source) tellEvent(e event, addresses []net.IP) {
+	s.mu.Lock()
+	station := s.sessions.date(e)
+	goesOn, began := e.status == interim && !station.Left, station.Since
+	if mac, _ := venue.ParseMAC(e.mac); goesOn {
+		station.Since = s.table.Revive(mac, began)
+	}
+	news := []locations.Station{station}
+	for _, ip := range addresses {
+		if address, ok := netip.AddrFromSlice(ip); ok && !ip.IsUnspecified() {
+			lease := locations.Station{Address: ip.String(), MAC: e.mac, Since: began}
+			if goesOn {
+				lease.Since = s.table.Reclaim(address, began)
+			}
+			news = append(news, lease)
+		}
+	}
+	s.mu.Unlock()
+	for _, station := range news {
+		s.tell(station)
+	}
 }
 
 // event is what one packet says of a session.

@@ -320,3 +320,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-publish-1](n-publish-1-interrupted-upload-keeps-its-name.md) | An interrupted upload keeps its name | **Open** |
 | [Leases](n-locator-leases-forgotten.md) | Leases that did not change were forgotten after 12 hours | Mended |
 | [Commands](n-commands-small-faults.md) | Five small faults of the commands and the encoder's log | Mended |
+| [T13-1](T13-1-signed-out-cookie-returns.md) | A signed-out cookie worked again at a failover | Mended |
+| [T13-3](T13-3-phone-stays-unlocated.md) | A phone stayed unlocated though its updates named it | Mended |
+| [T14-2](T14-2-late-after-a-hole.md) | A camera that was slow to catch up after a hole was dated late | **Open** in part |
+| [T14-3](T14-3-new-camera-taken-for-stopped.md) | A tap on a new camera skipped the wait for its date | Mended |
+| [T14-4](T14-4-zeros-in-a-clip.md) | Clips with zeros for pictures were published | Mended |

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CameraChoice, EarlierTakes, offAirSinceMs, awaitsDate, withdrawn } from "./camera";
+import { CameraChoice, EarlierTakes, offAirSinceMs, awaitsDate, hasStopped, withdrawn } from "./camera";
 import { across } from "../player/playback";
 
 const cameras = (...names: string[]) => names.map((name) => ({ name, take: 1, title: name, length: 0, created: "" }));
@@ -83,4 +83,10 @@ test("TestBugAPictureFromBeforeAnOutageIsNotLive", () => {
     [19_000, 20_500].map((atMs) => offAirSinceMs(camera, { take: 1, atMs })),
     [25_000, 0],
   );
+});
+
+test("TestBugACameraThatHasJustComeHasNotStopped", () => {
+  const off = { ...cameras("side")[0], offAir: true };
+  const come = { ...off, provisional: [{ seq: 0, filmed: 1000 }] };
+  assert.deepEqual([hasStopped(off), hasStopped(come), hasStopped(come, 3000)], [true, false, true]);
 });

@@ -58,6 +58,10 @@ export function awaitsDate(point: Point | undefined, from: Feed, to: Feed, waite
   return waitedMs === undefined ? Boolean(from.provisional || to.provisional) : waitedMs < DATING_MS;
 }
 
+/** A camera that has just come is listed as off the air too, until its first part. So one with a provisional date gets a trial. */
+export const hasStopped = (camera: Feed, waitedMs = 0): boolean | undefined =>
+  camera.offAir && (!camera.provisional || waitedMs > TRIAL_MS);
+
 /** The list has only each camera's present take, but the origins' window may still hold the one before. */
 export class EarlierTakes {
   private takes: Feed[] = [];

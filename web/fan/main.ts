@@ -2,7 +2,7 @@
 import { type Angle, type Cue, type Feed, type Playback } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
-import { CameraChoice, EarlierTakes, awaitsDate, offAirSinceMs, withdrawn } from "./camera";
+import { CameraChoice, EarlierTakes, awaitsDate, hasStopped, offAirSinceMs, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
 import { askAtDoor, seemsExpired } from "./door";
@@ -156,7 +156,7 @@ function pick(feed: Feed): void {
 /** The fan stays on the old camera until the same instant can be found in the new one. */
 function changeCamera(to: Feed, waitedMs?: number): void {
   const point = playback?.showing();
-  const afresh = following() && (stillMs() > STOPPED_MS || watched!.offAir || to.offAir);
+  const afresh = following() && (stillMs() > STOPPED_MS || watched!.offAir || hasStopped(to, waitedMs));
   if (afresh || !awaitsDate(point, earlier.of(watched!, point), to, waitedMs)) {
     awaited = undefined;
     choice.keep(to);

@@ -17,10 +17,12 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/web"
@@ -63,9 +65,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return c.Run(ctx) })
+	served := &console{node: n, controller: c, revoker: c, counter: c.Counter(), origins: newOriginClient(n)}
+	both.Go(func() error { return served.serve(ctx, served.handler()) })
 	both.Go(func() error {
-		served := &console{node: n, controller: c, revoker: c, counter: c.Counter(), origins: newOriginClient(n)}
-		return served.serve(ctx, served.handler())
+		for sleep.For(ctx, plan.Slot) {
+			served.sessions.refresh(ctx, c.Register())
+		}
+		return nil
 	})
 	return both.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 // A session's cookie is good on every controller, so its end is a record, as durable as a drain. The console is needed most when no
 // majority can confirm that record. A controller then takes only the sessions that it has itself made or confirmed since it started.
-// For any other it asks for the password.
+// For any other it asks for the password. So it must hear of an end before it loses the majority, and not only when the cookie is shown.
 
 const (
 	// signedOutKey has JSON: for each session that was ended early, when it would have run out.
@@ -75,6 +76,22 @@ func (s *sessions) stands(ctx context.Context, records register.Client, session 
 	defer s.mu.Unlock()
 	s.unconfirmedUntil = time.Now().Add(signOutTime)
 	return known
+}
+
+// refresh learns which of the known sessions have been ended on other controllers.
+func (s *sessions) refresh(ctx context.Context, records register.Client) {
+	s.mu.Lock()
+	open := slices.ContainsFunc(slices.Collect(maps.Values(s.known)), func(k knownSession) bool { return !k.ended && time.Now().Before(k.until) })
+	s.mu.Unlock()
+	if !open {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, signOutTime)
+	defer cancel()
+	ended, _, _ := signedOut(ctx, records) // with no majority there are none
+	for id, until := range ended {
+		s.note(trust.SignIn{ID: id, Until: until}, true)
+	}
 }
 
 func (s *sessions) end(ctx context.Context, records register.Client, session trust.SignIn) error {

@@ -6,9 +6,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -53,4 +55,17 @@ func TestBugACookieIsWorthNothingAfterSignOut(t *testing.T) {
 		t.Errorf("a sign-out that no majority has stored is answered with %d", status)
 	}
 	want("a cookie that was signed out with no majority", false, alone, mine)
+}
+
+func TestBugASignedOutCookieDoesNotReturnAtAFailover(t *testing.T) {
+	store, session := &stadium{records: map[string]register.Record{}}, trust.SignIn{ID: "mine", Until: time.Now().Add(time.Hour)}
+	var leader, standby sessions
+	if !standby.stands(t.Context(), store.Register(), session) {
+		t.Fatal("it never stood")
+	}
+	rig.Must(t, leader.end(t.Context(), store.Register(), session))
+	standby.refresh(t.Context(), store.Register())
+	if store.noMajority = true; standby.stands(t.Context(), store.Register(), session) {
+		t.Error("it stands again")
+	}
 }

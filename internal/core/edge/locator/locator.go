@@ -168,9 +168,36 @@ func (t *Table) renew(f fact, of key, now, since time.Time, changed bool) fact {
 	return f
 }
 
-// Find tells where an address is.
+// Find tells where an address is. If its station is nowhere, a source that knows only addresses may have placed it since.
 func (t *Table) Find(address netip.Addr) Place {
-	return t.stations[t.leases[address.Unmap().WithZone("")].station].Place
+	address = address.Unmap().WithZone("")
+	l, leased := t.leases[address]
+	a := t.stations[l.station]
+	if leased && a.left() {
+		if other := t.stations[address.String()]; other.since.After(a.since) {
+			return other.Place
+		}
+	}
+	return a.Place
+}
+
+// Revive dates the word that a station is on a radio now. If it is taken to have left, that is just after the association that has ended.
+func (t *Table) Revive(station string, since time.Time) time.Time {
+	a := t.stations[station]
+	return a.fact.outlast(a, since)
+}
+
+// Reclaim is Revive for the word that an address is in use now, if the station that last had it has left.
+func (t *Table) Reclaim(address netip.Addr, since time.Time) time.Time {
+	l := t.leases[address.Unmap()]
+	return l.fact.outlast(t.stations[l.station], since)
+}
+
+func (f fact) outlast(of association, since time.Time) time.Time {
+	if of.heard.IsZero() || !of.left() || since.After(f.since) {
+		return since
+	}
+	return f.since.Add(time.Millisecond)
 }
 
 // After returns the next news by which a table that has had this one's up to some version catches up, and the version that it then has.

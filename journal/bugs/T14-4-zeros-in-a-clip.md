@@ -1,0 +1,9 @@
+# T14-4: clips with zeros for pictures were published, and an AVI from a pipe was refused
+
+Found by a tester. Only a clip's end was checked, and only if the decoder had complained, which that of MPEG-2 does not.
+Now every second with no picture is held against what the file stores for it. It is a loss if those pictures are zeros, or the decoder has complained, or Matroska's demuxer has had to skip.
+Stored pictures alone are no proof, since some codecs store "no change" and give nothing for it.
+
+An AVI that was written to a pipe has a made-up count of pictures. It is now taken to state no length.
+
+`TestBugAClipWithZerosForPicturesIsRefused`, `TestBugAnAVIFromAPipeIsWhole`.
