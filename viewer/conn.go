@@ -31,6 +31,7 @@ type route struct {
 	// unanswered counts each edge's dials since it last welcomed the viewer, and senderAt is when the link's sender last had none.
 	unanswered map[EdgeID]int
 	senderAt   time.Duration
+	rereading  rereading
 	err        error // why the last connection ended, until the next brings a frame
 }
 

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,6 +24,26 @@ const askEvery = plan.SegmentTime
 // unreachedFor is how long a viewer must be away from its link's sender before it doubts the address. The links of an edge that has failed move sooner,
 // so that a failure does not have every phone ask.
 const unreachedFor = 3 * plan.GrantLife
+
+// A backup's new address must be known before the sender fails, since nobody can be asked afterwards. So a viewer also asks about every
+// rereadEvery, and about rereadAfter its link has a backup again. Each wait is drawn at random, since a question costs a handshake.
+const rereadEvery, rereadAfter = 5 * time.Minute, 8 * time.Second
+
+// rereading is when a viewer next asks without being in doubt. Zero means that it has yet to be drawn.
+type rereading time.Duration
+
+func (r *rereading) due(now time.Duration, at *proto.Placement) (due bool) {
+	switch {
+	case at.Backup == at.Edge:
+		r.draw(now, rereadAfter)
+	case now >= time.Duration(*r):
+		due = *r != 0
+		r.draw(now, rereadEvery)
+	}
+	return due
+}
+
+func (r *rereading) draw(now, mean time.Duration) { *r = rereading(now + mean/2 + rand.N(mean)) }
 
 // nextAddress is the one for a dial.
 func (v *Viewer) nextAddress(r *route, id EdgeID) string {
@@ -61,7 +82,7 @@ func (c *conn) hearPlacement(now time.Duration, at *proto.Placement) {
 	if at == nil || r.unanswered[at.Edge] == 0 {
 		r.senderAt = now
 	}
-	if at != nil && (r.Address != "" || v.edgeAddress(at.Edge) == "" || v.edgeAddress(at.Backup) == "" || now > r.senderAt+unreachedFor) {
+	if at != nil && (r.rereading.due(now, at) || r.Address != "" || v.edgeAddress(at.Edge) == "" || v.edgeAddress(at.Backup) == "" || now > r.senderAt+unreachedFor) {
 		r.senderAt = now
 		c.askForEdges(now)
 	}

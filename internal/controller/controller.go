@@ -32,6 +32,7 @@ import (
 // Controller is one replica.
 type Controller struct {
 	revocations atomic.Pointer[proto.Revocations] // nil until the store has been read
+	revoking    revocationQueue
 
 	node    *node.Node
 	peers   *peer.Peers

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
@@ -43,6 +45,59 @@ func (c *Controller) readRevocations(ctx context.Context) (all proto.Revocations
 
 // Revoke ends the tickets that a viewer has been issued so far, or undoes that. A nil error means that the store and the witnesses have it.
 func (c *Controller) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool) error {
+	call := revocationCall{ctx: ctx, viewer: viewer, revoked: revoked, done: make(chan error, 1)}
+	if c.revoking.add(call) {
+		go func() {
+			for calls := c.revoking.take(); len(calls) > 0; calls = c.revoking.take() {
+				err := c.writeRevocations(context.WithoutCancel(ctx), calls)
+				for _, call := range calls {
+					call.done <- cmp.Or(call.refusal, err)
+				}
+			}
+		}()
+	}
+	select {
+	case err := <-call.done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type revocationCall struct {
+	ctx     context.Context
+	viewer  plan.ViewerID
+	revoked bool
+	done    chan error
+	refusal error // why the last write left it out
+}
+
+// revocationQueue lets the calls that come during one write share the next. If they raced for the one record, most would be outbid.
+type revocationQueue struct {
+	mu      sync.Mutex // guards the rest
+	calls   []revocationCall
+	writing bool
+}
+
+// add tells whether the caller must start a writer.
+func (q *revocationQueue) add(call revocationCall) (first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.calls, first, q.writing = append(q.calls, call), !q.writing, true
+	return first
+}
+
+// take empties the queue. The writer must end if it gets no call.
+func (q *revocationQueue) take() []revocationCall {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	calls := q.calls
+	q.calls, q.writing = nil, len(calls) > 0
+	return calls
+}
+
+// writeRevocations leaves out a call that has been given up, since its caller may have gone on to undo it through another controller.
+func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCall) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*leadership.CallTime)
 	defer cancel()
 	for {
@@ -50,8 +105,18 @@ func (c *Controller) Revoke(ctx context.Context, viewer plan.ViewerID, revoked b
 		if err != nil {
 			return c.nameWitnesses(err)
 		}
-		if all = withRevocation(all, viewer, revoked, time.Now()); len(all.List) > proto.MaxRevocations {
-			return ErrTooManyRevocations
+		stored := all.Version
+		for i, call := range calls {
+			next := withRevocation(all, call.viewer, call.revoked, time.Now())
+			if calls[i].refusal = call.ctx.Err(); len(next.List) > proto.MaxRevocations {
+				calls[i].refusal = ErrTooManyRevocations
+			}
+			if calls[i].refusal == nil {
+				all = next
+			}
+		}
+		if all.Version == stored {
+			return nil
 		}
 		text, _ := json.Marshal(all) // it has only numbers
 		if err = c.store.Register().Write(ctx, revocationsKey, version, string(text)); err == nil {

@@ -76,7 +76,7 @@ func (s *Server) Run(ctx context.Context) {
 			if p := peers[e.Address]; e.Name != s.node.Name && s.node.Topology().HasRadios() && p.asking.TryLock() {
 				calls.Go(func() {
 					defer p.asking.Unlock()
-					p.cursor = s.ask(ctx, client, e.Address, p.cursor)
+					p.cursor = s.catchUp(ctx, client, e.Address, p.cursor)
 				})
 			}
 		}
@@ -89,11 +89,19 @@ func (s *Server) Run(ctx context.Context) {
 	}
 }
 
-func (s *Server) ask(ctx context.Context, client *http.Client, address string, from cursor) cursor {
+func (s *Server) catchUp(ctx context.Context, client *http.Client, address string, at cursor) cursor {
+	const mostAnswers = 2 * locator.Most / mostChanges // a whole table, so that no edge can keep another asking without a pause
+	for i, more := 0, true; more && i < mostAnswers; i++ {
+		at, more = s.ask(ctx, client, address, at)
+	}
+	return at
+}
+
+func (s *Server) ask(ctx context.Context, client *http.Client, address string, from cursor) (_ cursor, more bool) {
 	var answer changes
 	query := url.Values{"life": {from.Life}, "after": {fmt.Sprint(from.Version)}}
 	if httpcall.Get(ctx, client, "https://"+address+URL+"?"+query.Encode(), mostChangesBytes, &answer) != nil {
-		return from // the controllers tell of an edge that is away
+		return from, false // the controllers tell of an edge that is away
 	}
 	now := time.Now()
 	for _, news := range answer.News {
@@ -102,5 +110,5 @@ func (s *Server) ask(ctx context.Context, client *http.Client, address string, f
 			_ = s.tell(now, news) // the locator is told if the table is full
 		}
 	}
-	return answer.cursor
+	return answer.cursor, len(answer.News) >= mostChanges
 }

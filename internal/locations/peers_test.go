@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -34,5 +35,39 @@ func TestBugAnEdgeCatchesUpInAnswersOfBoundedSize(t *testing.T) {
 	}
 	if len(heard) != stations {
 		t.Errorf("two answers tell of %d stations of %d", len(heard), stations)
+	}
+}
+
+func caughtUpWith(t *testing.T, s *Server) *Server {
+	peer := httptest.NewTLSServer(http.HandlerFunc(s.serveChanges))
+	defer peer.Close()
+	other := NewServer(nil)
+	other.catchUp(t.Context(), peer.Client(), peer.Listener.Addr().String(), cursor{})
+	return other
+}
+
+func TestBugAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
+	s, now, address := NewServer(nil), time.Now(), netip.MustParseAddr("10.0.0.0")
+	for range mostChanges + 3*locator.PageSize {
+		address = address.Next()
+		_ = s.tell(now, locator.News{Address: address, Place: &locator.Place{Known: true}, Since: now})
+	}
+	if !caughtUpWith(t, s).Find(address).Known {
+		t.Error("it lacks the newest place")
+	}
+}
+
+func TestBugNoDateKeepsAnEdgeFromPassingPlacesOn(t *testing.T) {
+	for _, since := range []string{"2020-01-01T00:00:00+24:00", "0000-01-01T00:00:00+01:00"} {
+		var odd Station
+		if err := json.Unmarshal([]byte(`{"address": "10.0.0.1", "mac": "020000000001", "since": "`+since+`"}`), &odd); err != nil {
+			t.Fatal(err)
+		}
+		s, now, address := NewServer(nil), time.Now(), netip.MustParseAddr("10.0.0.2")
+		_ = odd.TellTo(s.tell, now, nil)
+		_ = s.tell(now, locator.News{Address: address, Place: &locator.Place{Known: true}, Since: now})
+		if !caughtUpWith(t, s).Find(address).Known {
+			t.Errorf("after a lease since %s, a place is not passed on", since)
+		}
 	}
 }

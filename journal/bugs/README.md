@@ -325,3 +325,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T14-2](T14-2-late-after-a-hole.md) | A camera that was slow to catch up after a hole was dated late | **Open** in part |
 | [T14-3](T14-3-new-camera-taken-for-stopped.md) | A tap on a new camera skipped the wait for its date | Mended |
 | [T14-4](T14-4-zeros-in-a-clip.md) | Clips with zeros for pictures were published | Mended |
+| [T13-4 to T13-6](T13-4-places-and-revocations.md) | Places that were not passed on, and revocations that failed each other | Mended |
+| [T14-1](T14-1-backup-with-a-new-address.md) | Clients did not learn their backup's new address | Mended |

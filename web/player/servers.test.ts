@@ -79,3 +79,26 @@ test("TestBugAPageLearnsTheNewAddressOfItsLinksSender", async (t) => {
   for (; ms < 30_000; ms += 1000) await edges.review();
   assert.deepEqual([asked.length, venue.edges[1].url, dial()], [1, "https://new.example", "new.example"]);
 });
+
+test("TestBugAPageAsksForItsBackupsAddressBeforeItNeedsIt", async (t) => {
+  let [ms, backup, asked] = [0, 1, 0];
+  t.mock.method(performance, "now", () => ms);
+  const viewer = {
+    phone: { paths: { to: () => ({ edge: 0, placement: { edge: 0, backup } }) } },
+    status: () => ({}),
+    unanswered: () => false,
+    share() {},
+  };
+  const venue = { link: 7, edges: [edge(0), edge(1)], manifestKeys: [] as string[] } as Venue;
+  const edges = new Edges(venue, viewer as unknown as Viewer, async () => (asked++, venue));
+  for (const [id, seconds, least, most] of [
+    [1, 60, 0, 0],
+    [0, 3600, 0, 0],
+    [1, 13, 1, 1],
+    [1, 3600, 7, 24],
+  ]) {
+    [backup, asked] = [id, 0];
+    for (const end = ms + seconds * 1000; ms < end; ms += 1000) await edges.review();
+    assert.ok(least <= asked && asked <= most, `it asked ${asked} times in ${seconds} s with the backup e${id}`);
+  }
+});

@@ -12,8 +12,14 @@ const LOST_AFTER_MS = 2000;
 const REST_MS = 10_000;
 /** The least time between two readings of the list of edges. */
 const REREAD_MS = 3000;
-/** How long its link's sender must be out of reach before a page inDoubt the address. The links of an edge that has failed move sooner. */
+/** How long its link's sender must be out of reach before a page doubts the address. The links of an edge that has failed move sooner. */
 const UNREACHED_MS = (3 * GRANT_LIFE) / MILLISECOND;
+
+/** A backup's new address must be known before the sender fails. So the list is read about this often, and this soon once there is a backup again. */
+const REFRESH_MS = 300_000;
+const RETURNED_MS = 8000;
+
+const afterAbout = (meanMs: number) => performance.now() + meanMs * (0.5 + Math.random());
 
 export interface Servers {
   /** Gives the viewer its first paths. */
@@ -29,6 +35,7 @@ export interface Servers {
 /** A page on a shared link has one path, and the phone chooses that path's edge. */
 export class Edges implements Servers {
   private readAt = -Infinity;
+  private refreshAt = afterAbout(REFRESH_MS);
   private senderAt = performance.now();
   private closed = false;
 
@@ -58,10 +65,13 @@ export class Edges implements Servers {
    */
   async review(): Promise<void> {
     const [now, path] = [performance.now(), this.viewer.phone.paths.to(this.venue.link)];
-    if (!path?.placement || !this.viewer.unanswered(path.placement.edge)) this.senderAt = now;
-    const inDoubt = this.viewer.status().unknownEdge || now > this.senderAt + UNREACHED_MS;
+    const placement = path?.placement;
+    if (!placement || !this.viewer.unanswered(placement.edge)) this.senderAt = now;
+    if (placement && placement.backup === placement.edge) this.refreshAt = afterAbout(RETURNED_MS);
+    const inDoubt = this.viewer.status().unknownEdge || now > this.senderAt + UNREACHED_MS || now > this.refreshAt;
     if (!inDoubt || now < this.readAt + REREAD_MS) return;
     this.readAt = this.senderAt = now;
+    this.refreshAt = afterAbout(REFRESH_MS);
     const { edges } = this.venue;
     try {
       const keys = new Keys(this.venue.manifestKeys.map(fromBase64));

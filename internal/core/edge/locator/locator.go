@@ -105,7 +105,7 @@ func New() *Table { return &Table{leases: map[netip.Addr]lease{}, stations: map[
 
 // Tell takes in some news.
 func (t *Table) Tell(now time.Time, n News) error {
-	n.Address, n.Since, n.Seen = n.Address.Unmap().WithZone(""), n.Since.Round(0), n.Seen.Round(0) // other tables have only the wall clock
+	n.Address, n.Since, n.Seen = n.Address.Unmap().WithZone(""), portable(n.Since), portable(n.Seen)
 	if n.Station == "" {
 		n.Station = n.Address.String()
 	}
@@ -121,6 +121,14 @@ func (t *Table) Tell(now time.Time, n News) error {
 		t.associate(now, n)
 	}
 	return nil
+}
+
+// portable is a time as other tables can be told it: by the wall clock, in UTC, and not before the year 1.
+func portable(t time.Time) time.Time {
+	if t.Before(time.Time{}) {
+		return time.Time{}
+	}
+	return t.Round(0).UTC()
 }
 
 func (t *Table) lease(now time.Time, n News) {

@@ -1,0 +1,11 @@
+# T13-4 to T13-6: places that were not passed on, and revocations that failed each other
+
+All were found by a tester. Nothing confirmed was lost.
+
+| Fault | Cause | Mend |
+|---|---|---|
+| One date with the zone `+24:00` stopped an edge from passing on any place | Go reads that, and will not write it | The table keeps UTC. `TestBugNoDateKeepsAnEdgeFromPassingPlacesOn` |
+| A stadium's places took 4 to 8 s to reach another edge | It paused for a slot after each full answer | It no longer does. `TestBugAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp` |
+| Of 96 revocations, 32 at a time, 53 failed | All are one record, and each call was a proposer for it | The calls that come during one write share the next. `TestBugRevocationsThatAreMadeAtOnceAllSucceed` |
+
+We first let revocations only take turns. With 96 at once on busy cores, the last then outlasted the caller's 3 s.
