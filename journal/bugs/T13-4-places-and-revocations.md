@@ -8,4 +8,4 @@ All were found by a tester. Nothing confirmed was lost.
 | A stadium's places took 4 to 8 s to reach another edge | It paused for a slot after each full answer | It no longer does. `TestBugAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp` |
 | Of 96 revocations, 32 at a time, 53 failed | All are one record, and each call was a proposer for it | The calls that come during one write share the next. `TestBugRevocationsThatAreMadeAtOnceAllSucceed` |
 
-We first let revocations only take turns. With 96 at once on busy cores, the last then outlasted the caller's 3 s.
+We first let revocations only take turns. But the last then waits for every other's write, and the command gives up after 3 s.
