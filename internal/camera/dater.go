@@ -51,6 +51,8 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	}
 	if young && seq <= d.finalAt {
 		seq = d.first
+	} else if d.catchesUp() && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
+		return
 	}
 	d.date(seq, fresh)
 }

@@ -119,7 +119,7 @@ func TestBugAStarvedEncoderSaysSo(t *testing.T) {
 func TestBugACameraThatCatchesUpSlowlyIsDatedByItsStamps(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []time.Duration{0, 2 * time.Second} {
-		if misdated, _ := (pause{lost: lost, shown: lost, heldUp: 900 * time.Millisecond, speed: 1.09}).outcome(t); misdated > 0 {
+		if misdated, _ := (pause{lost: lost, shown: lost, heldUp: 900 * time.Millisecond, speed: 1.06}).outcome(t); misdated > 0 {
 			t.Errorf("after a loss of %v, %v are misdated", lost, misdated)
 		}
 	}

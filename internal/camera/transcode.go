@@ -245,7 +245,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	}
 	if placing.Paused && f.outages != nil && f.keepsPace(picture) {
 		f.timeline.EndPause()
-		placing.Outage = true
+		placing.Outage, f.pace = true, pace{}
 	}
 	if !first {
 		if err := f.repeat(ctx, placing); err != nil {

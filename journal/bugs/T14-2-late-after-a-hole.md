@@ -1,7 +1,7 @@
 # T14-2: a camera with true stamps that was slow to catch up after a hole was dated late
 
 Found by a tester. It came with [the mend of T8-5](T8-5-gap-longer-than-its-stamps.md), which believes the clock if a camera is still late after 8 s.
-The date now goes by the stamps if the parts have gained over 32 ms in each of the last two segments, since only a backlog does that. `TestBugACameraThatCatchesUpSlowlyIsDatedByItsStamps`.
+The date now goes by the stamps if the parts have gained over 32 ms in each of the last two segments, since only a backlog does that. Nor is a later date begun while that goes on. `TestBugACameraThatCatchesUpSlowlyIsDatedByItsStamps`.
 
 **Open** where nothing shows in the time that a date may take. In each row the two cameras send the same stamps at the same instants until the date is final.
 
