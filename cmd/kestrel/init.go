@@ -35,10 +35,11 @@ type initCmd struct {
 	// With KeepCertificates a second run changes no file, so no node need reload; that gain was not measured. It is off so that a run by
 	// hand renews every certificate. Turn it on where init runs at each deployment, as the playbook does (journal/installing.md).
 	KeepCertificates bool `help:"Keep each certificate that still fits its node and has half a year left."`
-	// These two allow a change that cannot be undone, and have no gain to measure. They are off because a slip or a file that was cut
+	// These three allow a change that cannot be undone, and have no gain to measure. They are off because a slip or a file that was cut
 	// short looks the same. Give one for the single run that means it (journal/bugs/d3-cut-venue-file.md).
 	ExpireReplays bool `help:"Allow a lower max_replays or replays_mb, by which the origins delete replays."`
 	Unrevoke      bool `help:"Allow a name to leave revoked, by which its node can connect again."`
+	EndTickets    bool `help:"Allow --drop-old-roots while fans may hold tickets that open doors made under those roots."`
 	// Each of the rest is a step in making a stolen key worthless, with no gain to measure. They are off because tickets, cameras or
 	// nodes must then be renewed. Give them after a theft, or to retire a key (journal/bugs/s5-thief-stays.md).
 	NewTicketKey bool `help:"Sign tickets with a new key from now on. Older tickets stay good."`
@@ -108,6 +109,11 @@ func (c *initCmd) change(v *venue.Venue) error {
 
 // checkLosses refuses the changes that do lasting harm, unless they were asked for. They may come from a slip.
 func (c *initCmd) checkLosses(last, v *venue.Venue) error {
+	if c.DropOldRoots && v.Doors.Open && !c.EndTickets {
+		if until := trust.RootsReplacedAt(filepath.Join(c.Out, node.AuthorityFolder)).Add(trust.WalkInLife); time.Now().Before(until) {
+			return fmt.Errorf("dropping the old roots ends the tickets that open doors made under them: wait until %s, or add --end-tickets", until.Local().Format(time.DateTime))
+		}
+	}
 	if last == nil {
 		return nil
 	}

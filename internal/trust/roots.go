@@ -85,6 +85,15 @@ func DropOldRoots(dir string) error {
 	return errors.Join(err, atomicfile.SyncFolder(filepath.Join(dir, rootsFolder)))
 }
 
+// RootsReplacedAt is when old roots that are still trusted stopped signing. It is zero if there are none, or they cannot be read.
+func RootsReplacedAt(dir string) time.Time {
+	all, _ := readGenerations(dir)
+	if len(all) <= 2 {
+		return time.Time{}
+	}
+	return all[1].node.Leaf.NotBefore.Add(backdating) // the spare was made then
+}
+
 // generationsIn lists an authority's generations, the newest first.
 func generationsIn(dir string) (folders []string, err error) {
 	entries, err := os.ReadDir(filepath.Join(dir, rootsFolder))

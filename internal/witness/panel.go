@@ -60,7 +60,7 @@ func (p *Panel) Client(store register.Store) register.Client {
 	return register.Client{
 		Store: store, Witnesses: len(remotes), FirstRound: time.Now().UnixMilli(),
 		Ask: func(ctx context.Context, message register.Votes) iter.Seq[register.Votes] {
-			return p.askAll(ctx, remotes, message)
+			return p.askAll(ctx, remotes, "", message)
 		},
 		Sign: func(key string, proposal register.Proposal) string {
 			return base64.StdEncoding.EncodeToString(p.node.Keys.SignProposal(signedText(key, proposal)))
@@ -79,9 +79,9 @@ func (p *Panel) Failures() map[string]error {
 	return failures
 }
 
-// Poll calls every witness and waits for all, so that Failures is no older than the call.
+// Poll has every witness write, and waits for all, so that Failures is no older than the call.
 func (p *Panel) Poll(ctx context.Context) {
-	for range p.askAll(ctx, p.current(), nil) {
+	for range p.askAll(ctx, p.current(), "&"+tryQuery, nil) {
 	}
 }
 
@@ -123,10 +123,10 @@ func roleOf(v *venue.Venue, name string) trust.Role {
 }
 
 // askAll lets each call run on after its caller has a quorum, so that the slowest witness is written to as well and keeps its connection.
-func (p *Panel) askAll(ctx context.Context, remotes []*remote, message register.Votes) iter.Seq[register.Votes] {
+func (p *Panel) askAll(ctx context.Context, remotes []*remote, query string, message register.Votes) iter.Seq[register.Votes] {
 	body, answers := stateOf(message).text, make(chan register.Votes, len(remotes))
 	for _, r := range remotes {
-		go func() { answers <- p.ask(context.WithoutCancel(ctx), r, body) }()
+		go func() { answers <- p.ask(context.WithoutCancel(ctx), r, query, body) }()
 	}
 	return func(yield func(register.Votes) bool) {
 		for range remotes {
@@ -143,14 +143,14 @@ func (p *Panel) askAll(ctx context.Context, remotes []*remote, message register.
 }
 
 // ask is nil if the call fails.
-func (p *Panel) ask(ctx context.Context, r *remote, body []byte) register.Votes {
+func (p *Panel) ask(ctx context.Context, r *remote, query string, body []byte) register.Votes {
 	p.mu.Lock()
 	known, keys := r.last, p.node.Keys.Digest()
 	if !bytes.Equal(keys, r.keys) { // a vote that is no longer trusted must be missed, so that it is signed again
 		known = state{}
 	}
 	p.mu.Unlock()
-	said, err := p.call(ctx, r, body, known)
+	said, err := p.call(ctx, r, query, body, known)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r.failure = cmp.Or(err, said.trouble); err != nil {
@@ -171,8 +171,8 @@ func (r *remote) post(ctx context.Context, query string, body []byte) (httpcall.
 	return answer, nil
 }
 
-func (p *Panel) call(ctx context.Context, r *remote, body []byte, known state) (state, error) {
-	answer, err := r.post(ctx, "known="+known.tag, body)
+func (p *Panel) call(ctx context.Context, r *remote, query string, body []byte, known state) (state, error) {
+	answer, err := r.post(ctx, "known="+known.tag+query, body)
 	if err != nil {
 		return state{}, err
 	}

@@ -38,14 +38,15 @@ type planKeeper struct {
 	synced atomic.Pointer[signedPlan] // nil until the disk has been read
 }
 
-func (k *planKeeper) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
+func (w *Witness) servePlan(answer http.ResponseWriter, r *http.Request) {
 	var call planCall
 	if err := json.NewDecoder(http.MaxBytesReader(answer, r.Body, maxPlanBytes)).Decode(&call); err != nil {
 		http.Error(answer, err.Error(), http.StatusBadRequest)
-	} else if err := k.take(r.Context(), call); err != nil {
+	} else if err := w.plans.take(r.Context(), call); err != nil {
+		w.trouble.Store(&err) // the votes are on the same disk, so the next call tries them
 		http.Error(answer, err.Error(), http.StatusInsufficientStorage)
 	} else {
-		_ = json.NewEncoder(answer).Encode(k.synced.Load()) // it fails only if the caller has gone
+		_ = json.NewEncoder(answer).Encode(w.plans.synced.Load()) // it fails only if the caller has gone
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	Route = "POST " + path
 	// troubleHeader comes with the answers of a witness whose last write has failed, and says why.
 	troubleHeader = "Kestrel-Trouble"
+	// tryQuery asks the witness to show that it can write, though it has nothing new.
+	tryQuery = "try"
 	// maxBytes holds the votes on about 20,000 keys.
 	maxBytes = 8 << 20
 	// strangers is how many handshakes may be under way on a witness's own port.
@@ -70,7 +72,7 @@ func Open(dataDir string) *Witness {
 
 func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has(planQuery) {
-		w.plans.ServeHTTP(answer, r)
+		w.servePlan(answer, r)
 		return
 	}
 	var message register.Votes
@@ -81,6 +83,9 @@ func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 	if err := w.take(r.Context(), message); err != nil {
 		http.Error(answer, err.Error(), http.StatusInsufficientStorage)
 		return
+	}
+	if r.URL.Query().Has(tryQuery) {
+		w.try(r.Context())
 	}
 	if trouble := w.trouble.Load(); trouble != nil {
 		answer.Header().Set(troubleHeader, (*trouble).Error())
@@ -111,6 +116,14 @@ func (w *Witness) take(ctx context.Context, message register.Votes) error {
 		_ = w.save(w.synced.Load()) // only to see whether that has passed
 	}
 	return nil
+}
+
+// try follows take.
+func (w *Witness) try(ctx context.Context) {
+	if done, err := w.disk.use(ctx); err == nil { // or else the caller has gone
+		defer done()
+		_ = w.save(w.synced.Load()) // which notes any trouble
+	}
 }
 
 func (w *Witness) load() {

@@ -205,3 +205,22 @@ func TestBugAWitnessThatAnswersLateIsHeardAtTheNextPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded(t *testing.T) {
+	for name, call := range map[string]func(*Panel){
+		"a poll": func(p *Panel) { p.Poll(t.Context()) },
+		"a plan and a read": func(p *Panel) {
+			p.KeepPlan(t.Context(), plan.ID{Epoch: 1}, "")
+			_ = slices.Collect(p.Client(nil).Ask(t.Context(), nil))
+		},
+	} {
+		dir := t.TempDir()
+		panel := panelOf(t, Open(dir), t.TempDir())
+		if panel.Poll(t.Context()); panel.Failures()["o0"] != nil || os.RemoveAll(dir) != nil {
+			t.Fatal("it was not well at first")
+		}
+		if call(panel); panel.Failures()["o0"] == nil {
+			t.Errorf("after %s it is still taken for well", name)
+		}
+	}
+}

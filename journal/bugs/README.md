@@ -327,3 +327,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T14-4](T14-4-zeros-in-a-clip.md) | Clips with zeros for pictures were published | Mended |
 | [T13-4 to T13-6](T13-4-places-and-revocations.md) | Places that were not passed on, and revocations that failed each other | Mended |
 | [T14-1](T14-1-backup-with-a-new-address.md) | Clients did not learn their backup's new address | Mended |
+| [T15-1](T15-1-witness-with-a-bad-disk.md) | A witness whose disk had turned read-only passed for well | Mended |
+| [T15-2](T15-2-dropped-roots-end-tickets.md) | Dropping the old roots ended every ticket from open doors | Mended |
