@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -52,7 +50,7 @@ func TestBugTheOldCameraKeyOpensNothingAfterAReload(t *testing.T) {
 	h.reload(t, node.EncoderFolder)
 	time.Sleep(3 * time.Second)
 	if push(old) == nil {
-		operator := ingest.New(h.venue, h.keys(node.OperatorFolder).ClientTLS(trust.Origin))
+		operator := h.ClientOf(h.venue, node.OperatorFolder)
 		defer operator.Close()
 		feeds, _ := operator.Feeds(t.Context())
 		t.Errorf("3 s after the reload the old key went on air, and the origins have %+v", feeds)

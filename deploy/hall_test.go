@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -38,7 +37,6 @@ type hall struct {
 	*cluster.Cluster
 	t           *testing.T
 	venue       *venue.Venue
-	authority   *trust.Authority
 	secrets     []string // every ticket that was signed
 	camera      *trust.Keys
 	oldOperator *tls.Config // from before the roots were replaced
@@ -83,6 +81,7 @@ func (h *hall) listLink() { cluster.AddLink(h.t, h.venue, linkKbps()) }
 func (h *hall) path(names ...string) string    { return h.Path(names...) }
 func (h *hall) keys(folder string) *trust.Keys { return h.Keys(folder) }
 func (h *hall) log(name string) string         { return h.Log(name) }
+func (h *hall) phoneTLS() *tls.Config          { return h.PhoneTLS() }
 
 // kestrel runs a subcommand to its end.
 func (h *hall) kestrel(args ...string) string {
@@ -99,10 +98,8 @@ func (h *hall) kestrel(args ...string) string {
 func (h *hall) init(flags ...string) {
 	rig.Must(h.t, h.venue.Save(h.path("venue.yaml")))
 	h.kestrel(append([]string{"init", "venue.yaml", "--out", "hall"}, flags...)...)
-	var err error
-	h.authority, err = trust.OpenAuthority(h.path("hall", node.AuthorityFolder))
-	rig.Must(h.t, err)
-	h.secrets = append(h.secrets, h.authority.Password())
+	h.OpenAuthority()
+	h.secrets = append(h.secrets, h.Authority.Password())
 }
 
 func (h *hall) tickets(args ...string) []string {
@@ -116,8 +113,6 @@ func (h *hall) status() (status operator.Status) {
 	return status
 }
 
-func (h *hall) phoneTLS() *tls.Config { return &tls.Config{RootCAs: h.authority.PhoneRoots()} }
-
 // ask makes one request, with headers given as name and value in turn. The status is 0 if there was no answer.
 func ask(config *tls.Config, method, url, body string, headers ...string) (status int, answer string) {
 	request, _ := http.NewRequest(method, url, strings.NewReader(body))
@@ -125,21 +120,19 @@ func ask(config *tls.Config, method, url, body string, headers ...string) (statu
 		request.Header.Set(header[0], header[1])
 	}
 	client := http.Client{Timeout: 30 * time.Second, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
-	response, err := client.Do(request)
-	if err != nil {
+	status, answer, err := rig.Do(&client, request)
+	if status == 0 {
 		return 0, err.Error()
 	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	return response.StatusCode, string(text)
+	return status, answer
 }
 
 // film feeds the camera "main" until the test ends. It begins a few segments in the past.
 func (h *hall) film() {
 	h.camera = h.keys(node.EncoderFolder)
-	client, segments := ingest.New(h.venue, h.camera.ClientTLS(trust.Origin)), rig.Rig{Venue: &venue.Venue{Ladder: h.venue.Ladder}}
+	client := ingest.New(h.venue, h.camera.ClientTLS(trust.Origin))
 	put := func(ctx context.Context, seq int) {
-		if err := client.Put(ctx, ingest.Feed{Name: "main"}, seq, segments.Rungs(seq, 0)); err != nil && ctx.Err() == nil {
+		if err := client.Put(ctx, ingest.Feed{Name: "main"}, seq, h.Rungs(seq, 0)); err != nil && ctx.Err() == nil {
 			h.t.Errorf("the camera lost seq %d: %v", seq, err)
 		}
 	}
@@ -165,7 +158,7 @@ func (h *hall) film() {
 // seat has a fan watch "main" over the given links until the test ends.
 func (h *hall) seat(ticket string, links ...int) *fan {
 	f := new(fan)
-	config := viewer.Config{Ticket: ticket, TLS: h.phoneTLS(), ManifestKeys: h.authority.ManifestKeys(), OnPart: func(p *viewer.Part) {
+	config := viewer.Config{Ticket: ticket, Paths: h.Paths(links...), OnPart: func(p *viewer.Part) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if gap := p.Plays.Sub(f.last.Plays) - f.last.PlayTime; f.last.Ref.Feed != "" && gap > 0 {
@@ -174,13 +167,7 @@ func (h *hall) seat(ticket string, links ...int) *fan {
 		f.last = *p
 		f.last.Pieces = nil
 	}}
-	for _, i := range links {
-		config.Paths = append(config.Paths, viewer.Path{Link: h.venue.Links[i].ID, Address: h.venue.Links[i].Public})
-	}
-	var err error
-	f.Viewer, err = viewer.Open(config)
-	rig.Must(h.t, err)
-	h.t.Cleanup(f.Close)
+	f.Viewer = h.OpenFan(config)
 	f.Watch("main")
 	h.fans = append(h.fans, f)
 	return f

@@ -99,7 +99,7 @@ func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{800, 1400} })
 	securityServe(h, "o0", "o1")
 	h.film()
-	operator := ingest.New(h.venue, h.keys(node.OperatorFolder).ClientTLS(trust.Origin))
+	operator := h.ClientOf(h.venue, node.OperatorFolder)
 	defer operator.Close()
 	const cut = 5
 	for i := range cut {

@@ -50,7 +50,7 @@ func (h *hall) rotateAndGrow(t *testing.T) {
 		defer conn.Close()
 		return conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
 	}
-	oldSerial, oldPassword, oldTicket := serial(), h.authority.Password(), h.tickets("old")[0]
+	oldSerial, oldPassword, oldTicket := serial(), h.Authority.Password(), h.tickets("old")[0]
 	before := h.Nodes()
 	h.listLink()
 	h.init("--new-ticket-key", "--new-password")
@@ -64,7 +64,7 @@ func (h *hall) rotateAndGrow(t *testing.T) {
 	if serial() == oldSerial {
 		t.Error("phones still see the old certificate")
 	}
-	for password, want := range map[string]int{oldPassword: http.StatusUnauthorized, h.authority.Password(): http.StatusOK} {
+	for password, want := range map[string]int{oldPassword: http.StatusUnauthorized, h.Authority.Password(): http.StatusOK} {
 		url := "https://" + h.venue.Controllers[0].Console + "/api/v1/status"
 		if status, _ := ask(h.phoneTLS(), http.MethodGet, url, "", "Authorization", "Bearer "+password); status != want {
 			t.Errorf("a password got %d, want %d", status, want)

@@ -21,7 +21,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -79,7 +78,7 @@ func TestBugAStolenLinkCannotStallFansWhoDoNotReachIt(t *testing.T) {
 			h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{800, 1400} })
 			securityServe(h, "c0", "o0", "o1", "L0", "L1")
 			h.film()
-			operator := ingest.New(h.venue, h.keys(node.OperatorFolder).ClientTLS(trust.Origin))
+			operator := h.ClientOf(h.venue, node.OperatorFolder)
 			defer operator.Close()
 			feeds, err := operator.Feeds(t.Context())
 			rig.Must(t, err)

@@ -22,7 +22,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -44,7 +43,7 @@ func TestBugARevokedLinkIsSentNoMoreVideo(t *testing.T) {
 	h.reload(t, "o1")
 	time.Sleep(5 * time.Second)
 
-	operator := ingest.New(h.venue, h.keys(node.OperatorFolder).ClientTLS(trust.Origin))
+	operator := h.ClientOf(h.venue, node.OperatorFolder)
 	defer operator.Close()
 	feeds, err := operator.Feeds(t.Context())
 	rig.Must(t, err)
@@ -101,8 +100,8 @@ func TestBugALinksKeysCannotPoseAsTheConsole(t *testing.T) {
 	go func() { _ = thief.Serve(listener) }()
 	defer thief.Close()
 	browser := &tls.Config{RootCAs: roots, ServerName: "c0.hall.example"}
-	ask(browser, http.MethodGet, "https://"+listener.Addr().String()+"/api/v1/status", "", "Authorization", "Bearer "+h.authority.Password())
-	if len(heard) > 0 && strings.Contains(<-heard, h.authority.Password()) {
+	ask(browser, http.MethodGet, "https://"+listener.Addr().String()+"/api/v1/status", "", "Authorization", "Bearer "+h.Authority.Password())
+	if len(heard) > 0 && strings.Contains(<-heard, h.Authority.Password()) {
 		t.Error("a client that checks certificates took a link's keys for the console's, and sent them the password")
 	}
 }
@@ -131,7 +130,7 @@ func (h *hall) loot() map[string]func() bool {
 	rig.Must(t, err)
 	loot := map[string]func() bool{
 		"a link's open connection": holds(supply),
-		"the password":             answers(anyServer, status, "Authorization", "Bearer "+h.authority.Password()),
+		"the password":             answers(anyServer, status, "Authorization", "Bearer "+h.Authority.Password()),
 		"a cookie":                 answers(anyServer, status, "Cookie", "__Host-kestrel="+cookie),
 		"a ticket":                 answers(anyServer, v.Links[0].Public+"/hls/"+ticket+"/main/index.m3u8"),
 		"the cameras' key":         func() bool { return h.keys(node.EncoderFolder).CameraKey() == cameraKey },
@@ -161,7 +160,7 @@ func (h *hall) loot() map[string]func() bool {
 		loot["posing as a link to phones by the "+roots] = func() bool {
 			shown, err := link.PhoneTLS().GetCertificate(nil)
 			rig.Must(t, err)
-			_, err = shown.Leaf.Verify(x509.VerifyOptions{Roots: h.authority.PhoneRoots()})
+			_, err = shown.Leaf.Verify(x509.VerifyOptions{Roots: h.Authority.PhoneRoots()})
 			return err == nil
 		}
 		rig.Must(t, trust.RotateRoots(stolen))

@@ -182,7 +182,7 @@ func (h *hall) forgePlans(t *testing.T) {
 }
 
 func (h *hall) strangers(t *testing.T) {
-	password := h.authority.Password()
+	password := h.Authority.Password()
 	for _, c := range h.venue.Controllers {
 		for _, call := range []string{"GET status", "GET viewers/0", "PUT links/L0/drain", "POST replays"} {
 			method, path, _ := strings.Cut(call, " ")

@@ -25,9 +25,9 @@ var slow = flag.Bool("slow", false, "also run the tests that take over a minute,
 
 // cutReplays makes replays of a camera's whole window.
 func (a *arena) cutReplays(camera string, count int) (replays []ingest.Status) {
-	operator := a.client(node.OperatorFolder)
+	operator := a.ClientOf(a.Venue, node.OperatorFolder)
 	for i := range count {
-		_, err := operator.Cut(a.t.Context(), ingest.Cut{Name: fmt.Sprint("goal-", i), Feed: camera, Seconds: a.venue.WindowSeconds})
+		_, err := operator.Cut(a.t.Context(), ingest.Cut{Name: fmt.Sprint("goal-", i), Feed: camera, Seconds: a.Venue.WindowSeconds})
 		rig.Must(a.t, err)
 	}
 	all, err := operator.Feeds(a.t.Context())
@@ -43,9 +43,9 @@ func (a *arena) cutReplays(camera string, count int) (replays []ingest.Status) {
 // leaf is a phone that leafs through the replays. It asks for one slice of as many segments as it may, only ever at its
 // granted rung, and keeps under the limit on messages. It stops when ctx ends.
 func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
-	hello := &proto.Hello{Version: proto.PhoneVersion, Ticket: proto.Shown(a.ticket(seat), plan.EdgeID(a.venue.Links[0].ID))}
-	dialer := websocket.Dialer{TLSClientConfig: a.phoneTLS(), Subprotocols: proto.Subprotocols(hello)}
-	ws, _, err := dialer.Dial("wss://"+a.venue.Links[0].Public+proto.PathURL, nil)
+	hello := &proto.Hello{Version: proto.PhoneVersion, Ticket: proto.Shown(a.Ticket(seat), plan.EdgeID(a.Venue.Links[0].ID))}
+	dialer := websocket.Dialer{TLSClientConfig: a.PhoneTLS(), Subprotocols: proto.Subprotocols(hello)}
+	ws, _, err := dialer.Dial("wss://"+a.Venue.Links[0].Public+proto.PathURL, nil)
 	rig.Must(a.t, err)
 	var granted atomic.Int64
 	go func() {
@@ -62,7 +62,7 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 		defer ws.Close()
 		for turn := seat; ; turn++ {
 			replay, rung := replays[turn%len(replays)], plan.Rung(granted.Load())
-			report := plan.Report{Phase: plan.Playing, MaxRung: a.venue.Ladder.Top(), Held: rung, BufferMs: 4000, Paths: []plan.Path{{}}}
+			report := plan.Report{Phase: plan.Playing, MaxRung: a.Venue.Ladder.Top(), Held: rung, BufferMs: 4000, Paths: []plan.Path{{}}}
 			wants := &proto.Subscription{Viewing: turn, Feed: replay.FullName, Take: media.ParseID(replay.FullName).Take, PartTime: media.PartTime}
 			for i := range proto.MaxWishes {
 				seq := (turn/len(replays)*proto.MaxWishes + i) % replay.Length
@@ -84,15 +84,15 @@ func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	const while = 20 * time.Second
 	a := newArena(t)
 	a.limitBackhaul(500_000)
-	a.open()
+	a.Open()
 	a.film("main")
 	replays := a.cutReplays("main", 6)
 	fans := a.seat(15, "main")
 	time.Sleep(12 * time.Second)
 	measure := func() (viewing, plan.Kbps) {
-		before := a.metric("o0", "kestrel_origin_sent_bytes_total") + a.metric("o1", "kestrel_origin_sent_bytes_total")
+		before := a.Metric("o0", "kestrel_origin_sent_bytes_total") + a.Metric("o1", "kestrel_origin_sent_bytes_total")
 		played := fans.watch(while)
-		after := a.metric("o0", "kestrel_origin_sent_bytes_total") + a.metric("o1", "kestrel_origin_sent_bytes_total")
+		after := a.Metric("o0", "kestrel_origin_sent_bytes_total") + a.Metric("o1", "kestrel_origin_sent_bytes_total")
 		return played, plan.RateOf(int(after-before), while)
 	}
 	calm, calmKbps := measure()
@@ -102,7 +102,7 @@ func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	t.Logf("without the phone: the origins send %d kbit/s, and fans play %v", calmKbps, calm)
 	t.Logf("with it:           the origins send %d kbit/s, and fans play %v", attackedKbps, attacked)
 
-	top := a.venue.Ladder[a.venue.Ladder.Top()]
+	top := a.Venue.Ladder[a.Venue.Ladder.Top()]
 	if calm.segments < 15*int(while/plan.SegmentTime)*3/4 || calmKbps < top/2 || attackedKbps < calmKbps+top/2 {
 		t.Fatal("too little was played or fetched for the test to mean much")
 	}

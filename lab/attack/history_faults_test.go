@@ -49,14 +49,14 @@ func (h *originsHall) keepStriking(ctx context.Context, random *rand.Rand, name,
 		switch link := "L" + name[1:]; kind {
 		case 0, 1:
 			h.tell("kills", "%s is killed for %v", name, lasts)
-			h.process(func() { h.kill(name) })
+			h.process(func() { h.Kill(name) })
 			time.Sleep(lasts)
-			h.process(func() { h.launch(name) })
+			h.process(func() { h.Start(name) })
 		case 2:
 			h.tell("pauses", "%s is paused for %v, and its disk is copied", name, lasts)
 			h.signal(name, syscall.SIGSTOP)
 			time.Sleep(lasts)
-			rig.Must(h.t, errors.Join(os.RemoveAll(h.path(name+".old")), os.CopyFS(h.path(name+".old"), os.DirFS(h.path("nodes", name, node.DataFolder)))))
+			rig.Must(h.t, errors.Join(os.RemoveAll(h.Path(name+".old")), os.CopyFS(h.Path(name+".old"), os.DirFS(h.Path("nodes", name, node.DataFolder)))))
 			h.signal(name, syscall.SIGCONT)
 		case 3:
 			h.tell("full disks", "%s's disk is full for %v", name, lasts)
@@ -66,7 +66,7 @@ func (h *originsHall) keepStriking(ctx context.Context, random *rand.Rand, name,
 		case 4:
 			if name == "o0" { // one link stays up, to remember withdrawals
 				h.tell("restarts of a link", "%s restarts", link)
-				h.process(func() { h.kill(link); h.launch(link) })
+				h.process(func() { h.Kill(link); h.Start(link) })
 			}
 		default:
 			ways := [][]string{{"its peer"}, {"its peer", "the operators"}, {"its peer", "the cameras"}, {"its peer", "the links", "the cameras", "the operators"}}[kind-5]
@@ -92,7 +92,7 @@ func (h *originsHall) replaceDisk(random *rand.Rand, name, other string) {
 	time.Sleep(plan.Slot) // the console's figures may be that old
 	rig.Eventually(h.t, func() error {
 		var status operator.Status
-		h.awaitReady(other)
+		h.AwaitReady(other)
 		if err := h.console(http.MethodGet, "/api/v1/status", nil, &status); err != nil {
 			return err
 		}
@@ -103,25 +103,25 @@ func (h *originsHall) replaceDisk(random *rand.Rand, name, other string) {
 		}
 		return nil
 	})
-	h.kill(name)
-	data, disk := h.path("nodes", name, node.DataFolder), "empty"
+	h.Kill(name)
+	data, disk := h.Path("nodes", name, node.DataFolder), "empty"
 	rig.Must(h.t, os.RemoveAll(data))
-	if _, err := os.Stat(h.path(name + ".old")); err == nil && random.IntN(3) > 0 {
-		rig.Must(h.t, os.CopyFS(data, os.DirFS(h.path(name+".old"))))
+	if _, err := os.Stat(h.Path(name + ".old")); err == nil && random.IntN(3) > 0 {
+		rig.Must(h.t, os.CopyFS(data, os.DirFS(h.Path(name+".old"))))
 		disk = "old"
 	}
 	alone := random.IntN(2) == 0
 	h.tell(disk+" disks", "%s starts on an %s disk; %s is down meanwhile: %v", name, disk, other, alone)
 	if !alone {
-		h.launch(name)
+		h.Start(name)
 		return
 	}
-	h.kill(other)
-	h.launch(name)
+	h.Kill(other)
+	h.Start(name)
 	time.Sleep(time.Second + plan.SegmentTime)
 	for range 3 { // the other operators are waiting
 		[]func(*rand.Rand, string){h.cutByCommand, h.cutByConsole, h.upload, h.withdraw}[random.IntN(4)](random, "the repairer")
 	}
 	h.tell("", "%s starts", other)
-	h.launch(other)
+	h.Start(other)
 }

@@ -31,8 +31,8 @@ import (
 // programme asks a link for all that it lists, from a new address each time, as a crowd does.
 func (h *originsHall) programme(ctx context.Context, link int) (discovery.Programme, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(rand.N(256)), byte(1+rand.N(254)))}}
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: h.phoneTLS(), DialContext: dialer.DialContext, DisableKeepAlives: true}, Timeout: 5 * time.Second}
-	return discovery.Client{HTTP: client, URLs: []string{"https://" + h.venue.Links[link].Public}}.Programme(ctx)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: h.PhoneTLS(), DialContext: dialer.DialContext, DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	return discovery.Client{HTTP: client, URLs: []string{"https://" + h.Venue.Links[link].Public}}.Programme(ctx)
 }
 
 func originsFullName(f discovery.Feed) string {
@@ -90,7 +90,7 @@ func (h *originsHall) shown(name, camera string, dates media.Dates, endMs int) (
 // mayHaveExpired tells whether enough replays can be newer than this one.
 func (h *originsHall) mayHaveExpired(play *originsPlay) bool {
 	newer := slices.DeleteFunc(slices.Clone(h.plays), func(p *originsPlay) bool { return p == play || p.name != "" && p.ended.Before(play.began) })
-	return len(newer) >= h.venue.MaxReplays
+	return len(newer) >= h.Venue.MaxReplays
 }
 
 // wasAsked tells whether anyone tried to withdraw a replay, by either name.
@@ -158,8 +158,8 @@ func (h *originsHall) owed(programme discovery.Programme) (all []originsShown, _
 
 // stock is the replays that an origin holds, once it is ready.
 func (h *originsHall) stock(o venue.Origin) (all []ingest.Status) {
-	h.awaitReady(o.Name)
-	client := ingest.New(&venue.Venue{Origins: []venue.Origin{o}}, h.keys(node.OperatorFolder).ClientTLS(trust.Origin))
+	h.AwaitReady(o.Name)
+	client := h.Client(node.OperatorFolder, o.Name)
 	defer client.Close()
 	all, err := client.Feeds(h.t.Context())
 	rig.Must(h.t, err)
@@ -171,7 +171,7 @@ func (h *originsHall) stock(o venue.Origin) (all []ingest.Status) {
 func (h *originsHall) judge() {
 	t := h.t
 	h.tell("", "the storm is over, and both origins are killed, so that only their disks count")
-	for _, do := range []func(string){h.kill, h.launch} {
+	for _, do := range []func(...string){h.Kill, h.Start} {
 		do("o0")
 		do("o1")
 	}
@@ -179,8 +179,8 @@ func (h *originsHall) judge() {
 	for range 2 { // with time between, for calls that were held up, and for replays to expire
 		time.Sleep(1500 * time.Millisecond)
 		rig.Eventually(t, func() error {
-			stock = h.stock(h.venue.Origins[0])
-			if others := h.stock(h.venue.Origins[1]); fmt.Sprint(stock) != fmt.Sprint(others) {
+			stock = h.stock(h.Venue.Origins[0])
+			if others := h.stock(h.Venue.Origins[1]); fmt.Sprint(stock) != fmt.Sprint(others) {
 				return fmt.Errorf("the origins never agree: one has\n%v\nand the other\n%v", stock, others)
 			}
 			return nil
@@ -192,7 +192,7 @@ func (h *originsHall) judge() {
 		}
 	}
 	for _, o := range originsBoth {
-		files, _ := filepath.Glob(h.path("nodes", o, node.DataFolder, "*@*.kestrel"))
+		files, _ := filepath.Glob(h.Path("nodes", o, node.DataFolder, "*@*.kestrel"))
 		held := 0
 		for _, s := range stock {
 			held += len(s.Seqs)
@@ -203,7 +203,7 @@ func (h *originsHall) judge() {
 	}
 
 	var shown []originsShown
-	for link := range h.venue.Links {
+	for link := range h.Venue.Links {
 		var err error
 		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(200 * time.Millisecond) {
 			var programme discovery.Programme
@@ -226,7 +226,7 @@ func (h *originsHall) judge() {
 	for seat, s := range shown {
 		fans.Go(func() { h.play(seat, s) })
 	}
-	for i, o := range h.venue.Origins {
+	for i, o := range h.Venue.Origins {
 		h.audit(o, originsBoth[1-i], shown)
 	}
 	fans.Wait()
@@ -238,9 +238,9 @@ func (h *originsHall) judge() {
 // play has a phone watch a replay to its end.
 func (h *originsHall) play(seat int, s originsShown) {
 	next, done := media.Position(0), make(chan struct{})
-	link := h.venue.Links[seat%2]
-	fan, err := viewer.Open(viewer.Config{
-		Ticket: h.ticket(seat), TLS: h.phoneTLS(), ManifestKeys: h.authority.ManifestKeys(),
+	link := h.Venue.Links[seat%2]
+	fan := h.OpenFan(viewer.Config{
+		Ticket:      h.Ticket(seat),
 		Paths:       []viewer.Path{{Link: link.ID, Address: link.Public}},
 		DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 2, byte(seat/250), byte(1+seat%250))}}).DialContext,
 		OnPart: func(p *viewer.Part) {
@@ -255,7 +255,6 @@ func (h *originsHall) play(seat int, s originsShown) {
 			}
 		},
 	})
-	rig.Must(h.t, err)
 	fan.Watch(s.name)
 	select {
 	case <-done:
@@ -268,11 +267,11 @@ func (h *originsHall) play(seat int, s originsShown) {
 
 // audit reads every rung from an origin, as its peer would.
 func (h *originsHall) audit(o venue.Origin, peer string, shown []originsShown) {
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: h.keys(peer).ClientTLS(trust.Origin)}, Timeout: 10 * time.Second}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: h.Keys(peer).ClientTLS(trust.Origin)}, Timeout: 10 * time.Second}
 	defer client.CloseIdleConnections()
 	for _, s := range shown {
 		for seq := range (s.end - 1).Seq() + 1 {
-			for rung := range h.venue.Ladder {
+			for rung := range h.Venue.Ladder {
 				var want []byte
 				for at := media.PositionOf(seq, 0); at < min(s.end, media.PositionOf(seq+1, 0)); at++ {
 					want = append(want, s.part(at, rung)...)

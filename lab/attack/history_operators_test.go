@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -56,7 +55,7 @@ func (h *originsHall) confirm(play *originsPlay, as originsPlay) {
 
 func (h *originsHall) command(who string, args ...string) (said, warned string, err error) {
 	h.tell("", "%s: kestrel %s", who, strings.Join(args, " "))
-	cmd := exec.Command(h.path("kestrel"), append(args, "--dir", h.path("nodes", node.OperatorFolder))...)
+	cmd := h.Command(context.Background(), node.OperatorFolder, args...)
 	var stdout, stderr bytes.Buffer
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &stdout, &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	err = cmd.Run()
@@ -78,11 +77,11 @@ func (h *originsHall) cutByCommand(random *rand.Rand, who string) {
 }
 
 func (h *originsHall) console(method, path string, question, answer any) error {
-	config := h.keys(node.OperatorFolder).ClientTLS(trust.Controller)
+	config := h.Keys(node.OperatorFolder).ClientTLS(trust.Controller)
 	config.ServerName = operator.ServerName
 	body, _ := json.Marshal(question) // a cut, or nothing
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: 30 * time.Second}
-	response, err := httpcall.Do(context.Background(), client, method, "https://"+h.venue.Controllers[0].Console+path, body, 1<<20)
+	response, err := httpcall.Do(context.Background(), client, method, "https://"+h.Venue.Controllers[0].Console+path, body, 1<<20)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -29,11 +28,11 @@ import (
 // originsOnly is an arena in which only the origins run.
 func originsOnly(t *testing.T, edits ...func(*venue.Venue)) *arena {
 	a := newArena(t, edits...)
-	for _, o := range a.venue.Origins {
-		a.launch(o.Name)
+	for _, o := range a.Venue.Origins {
+		a.Start(o.Name)
 	}
-	for _, o := range a.venue.Origins {
-		a.awaitReady(o.Name)
+	for _, o := range a.Venue.Origins {
+		a.AwaitReady(o.Name)
 	}
 	return a
 }
@@ -62,7 +61,7 @@ func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := originsOnly(t, func(v *venue.Venue) { v.Origins, v.Ladder = v.Origins[:1], v.Ladder[:1] })
-			encoder, before := a.client(node.EncoderFolder), a.PeakMB("o0")
+			encoder, before := a.ClientOf(a.Venue, node.EncoderFolder), a.PeakMB("o0")
 			answer := make(chan error, 1)
 			go func() {
 				answer <- encoder.PutParts(t.Context(), ingest.Feed{Name: "main", Inits: [][]byte{c.init}}, 0, []ingest.Part{{c.part}}, 0)
@@ -82,9 +81,9 @@ func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testin
 	a.film("main")
 	rig.Must(t, unix.Prlimit(a.Pid("o0"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: unix.RLIM_INFINITY}, nil)) // no write to a file succeeds
 
-	said, err := exec.Command(a.path("kestrel"), "replay", "--dir", a.path("nodes", node.OperatorFolder), "main", "goal", "--seconds", "4").CombinedOutput()
-	a.venue.Origins = a.venue.Origins[1:]
-	o1 := a.client(node.OperatorFolder)
+	said, err := a.Command(t.Context(), node.OperatorFolder, "replay", "main", "goal", "--seconds", "4").CombinedOutput()
+	a.Venue.Origins = a.Venue.Origins[1:]
+	o1 := a.ClientOf(a.Venue, node.OperatorFolder)
 	rig.Eventually(t, func() error {
 		if all, err := o1.Feeds(t.Context()); !slices.ContainsFunc(all, func(s ingest.Status) bool { return s.Name == "goal" && s.Saved }) {
 			return fmt.Errorf("o1 holds %v: %w", all, err)
@@ -104,9 +103,9 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 	// A pipe that nobody reads takes the place of the first file of video.
 	for camera := range cameras {
 		name := strings.TrimSuffix(fmt.Sprint("goal0.camera", camera), ".camera0")
-		rig.Must(t, syscall.Mkfifo(a.path("nodes", "o0", node.DataFolder, name+"@0.kestrel.partial"), 0o600))
+		rig.Must(t, syscall.Mkfifo(a.Path("nodes", "o0", node.DataFolder, name+"@0.kestrel.partial"), 0o600))
 	}
-	c, rungs, seq := a.client(node.EncoderFolder), (&rig.Rig{Venue: a.venue}).Rungs(0, 0), 0
+	c, rungs, seq := a.ClientOf(a.Venue, node.EncoderFolder), a.Rungs(0, 0), 0
 	film := func(seqs int) {
 		for end := seq + seqs; seq < end; seq++ {
 			for camera := range cameras {
@@ -122,7 +121,7 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 		film(8)
 		pressed, leave := context.WithTimeout(ctx, time.Second)
 		operators.Go(func() {
-			operator := a.client(node.OperatorFolder)
+			operator := a.ClientOf(a.Venue, node.OperatorFolder)
 			defer operator.Close()
 			defer leave()
 			_, _ = operator.Cut(pressed, ingest.Cut{Name: fmt.Sprint("goal", play), Feed: "camera0", Seconds: 16}) // none is confirmed
@@ -130,7 +129,7 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 		sleep.For(ctx, time.Second)
 	}
 	film(15)
-	if peak, most := a.PeakMB("o0"), a.venue.WindowMB+1024; peak > most {
+	if peak, most := a.PeakMB("o0"), a.Venue.WindowMB+1024; peak > most {
 		t.Errorf("the origin took %d MB, and may take %d", peak, most)
 	}
 }
@@ -138,10 +137,10 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 // docs/api.md: an upload leaves the fans' list if it is unfinished and gains no segment for 30 s. No camera is on air.
 func TestBugAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges(t *testing.T) {
 	a := newArena(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
-	a.open()
+	a.Open()
 	feed := ingest.Feed{Name: "goal", Length: 2, Inits: [][]byte{cmaftest.Header()}}
-	rig.Must(t, a.client(node.EncoderFolder).Put(t.Context(), feed, 0, [][]byte{cmaftest.Segment{}.Bytes()}))
-	link := discovery.Client{HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: a.phoneTLS()}}, URLs: []string{"https://" + a.venue.Links[0].Public}}
+	rig.Must(t, a.ClientOf(a.Venue, node.EncoderFolder).Put(t.Context(), feed, 0, [][]byte{cmaftest.Segment{}.Bytes()}))
+	link := discovery.Client{HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: a.PhoneTLS()}}, URLs: []string{"https://" + a.Venue.Links[0].Public}}
 	listed := func() bool {
 		programme, err := link.Programme(t.Context())
 		rig.Must(t, err)

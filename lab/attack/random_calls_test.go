@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -38,22 +37,21 @@ func TestRandomCallsOfTheViewer(t *testing.T) {
 			for round := range 25 {
 				var closed atomic.Bool
 				paths := []viewer.Path{
-					{Address: a.venue.Links[0].Public}, {Link: 1, Address: "127.0.0.1:1"}, {Link: 2, Address: a.venue.Links[0].Public},
-					{Link: 3, Address: "::bad"}, {Link: 4, Address: "https://" + a.venue.Links[0].Public},
+					{Address: a.Venue.Links[0].Public}, {Link: 1, Address: "127.0.0.1:1"}, {Link: 2, Address: a.Venue.Links[0].Public},
+					{Link: 3, Address: "::bad"}, {Link: 4, Address: "https://" + a.Venue.Links[0].Public},
 				}
-				v, err := viewer.Open(viewer.Config{
-					Ticket: a.ticket(100*seat + round), TLS: a.phoneTLS(), ManifestKeys: a.authority.ManifestKeys(), Paths: paths[:1], Rungs: round%5 - 1,
+				v := a.OpenFan(viewer.Config{
+					Ticket: a.Ticket(100*seat + round), Paths: paths[:1], Rungs: round%5 - 1,
 					OnPart: func(p *viewer.Part) {
 						total.Add(1)
 						if closed.Load() {
 							t.Error("OnPart after Close")
 						}
-						if want := (&rig.Rig{Venue: a.venue}).Parts(p.Ref.Seq, 0)[p.Index][p.Ref.Rung]; !bytes.Equal(want, p.AppendTo(nil)) {
+						if want := a.Parts(p.Ref.Seq, 0)[p.Index][p.Ref.Rung]; !bytes.Equal(want, p.AppendTo(nil)) {
 							t.Errorf("wrong bytes %v %d", p.Ref, p.Index)
 						}
 					},
 				})
-				rig.Must(t, err)
 				var users sync.WaitGroup
 				until := time.Now().Add(rand.N(2500 * time.Millisecond))
 				for range 3 {

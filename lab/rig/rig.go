@@ -1,15 +1,15 @@
-// Package rig is for tests: origins and links' caches in one process, on loopback, with real keys and TLS. Every node
-// is reached through a gate that a test can shut.
+// Package rig raises venues of real nodes for tests, on loopback, with real keys and TLS.
+//
+// A Hall is a venue's folders, and the clients that their keys make: encoders, the operator and fans. Its nodes run in one of two
+// ways: a Rig runs them inside the test's process, where the test can look into them, and package cluster runs each as a process,
+// which can be killed and paused. Either way, a Gate cuts off or slows what passes between them.
 package rig
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -19,29 +19,24 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
-	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // Rig is a venue with the origins o0 and o1 and the links L0, L1 and so on. Nothing runs until it is started.
 type Rig struct {
-	Venue     *venue.Venue // with the gates' addresses
-	Gates     map[string]*Gate
-	Authority *trust.Authority
+	*Hall // whose venue has the gates' addresses
+	Gates map[string]*Gate
 
-	t     testing.TB
-	dir   string
 	stops map[string]func()
 }
 
 // New makes the venue's folders. Edit, unless nil, may change the venue first.
 func New(t testing.TB, links int, edit func(*venue.Venue)) *Rig {
-	r := &Rig{Venue: venue.Default(), Gates: map[string]*Gate{}, t: t, dir: t.TempDir(), stops: map[string]func(){}}
+	r := &Rig{Hall: NewHall(t, venue.Default(), t.TempDir()), Gates: map[string]*Gate{}, stops: map[string]func(){}}
 	gate := func(name string) string {
 		r.Gates[name] = NewGate(t, freeport.Address(t))
 		return r.Gates[name].Address()
@@ -57,48 +52,23 @@ func New(t testing.TB, links int, edit func(*venue.Venue)) *Rig {
 	if edit != nil {
 		edit(v)
 	}
-	var err error
-	r.Authority, err = node.Init(v, r.dir)
-	Must(t, err)
+	r.Init()
 	return r
 }
-
-// Must ends the test on an error.
-func Must(t testing.TB, err error) {
-	if t.Helper(); err != nil {
-		t.Fatal(err)
-	}
-}
-
-// Eventually waits until check returns nil. Its limit is only there to end a test that would hang.
-func Eventually(t testing.TB, check func() error) {
-	t.Helper()
-	for start := time.Now(); ; time.Sleep(5 * time.Millisecond) {
-		if err := check(); err == nil {
-			return
-		} else if time.Since(start) > time.Minute {
-			t.Fatal(err)
-		}
-	}
-}
-
-// Dir is a node's folder.
-func (r *Rig) Dir(name string) string { return filepath.Join(r.dir, name) }
 
 // Records is the folder of all records.
 func (r *Rig) Records() string { return r.Dir("records") }
 
 // open opens a node's folder, with a venue in which the node itself lies behind its gate.
 func (r *Rig) open(name string) *node.Node {
-	v := *r.Venue
-	v.Origins, v.Links = slices.Clone(v.Origins), slices.Clone(v.Links)
+	v := r.CopyVenue()
 	if i := slices.IndexFunc(v.Origins, func(o venue.Origin) bool { return o.Name == name }); i >= 0 {
-		v.Origins[i].Address = r.Gates[name].behind
+		v.Origins[i].Address = r.Gates[name].Behind()
 	}
 	if i := slices.IndexFunc(v.Links, func(l venue.Link) bool { return l.Name == name }); i >= 0 && v.Links[i].Address != "" {
-		v.Links[i].Address = r.Gates[name].behind
+		v.Links[i].Address = r.Gates[name].Behind()
 	}
-	Must(r.t, v.Save(filepath.Join(r.Dir(name), node.VenueFile)))
+	r.SaveVenue(name, v)
 	n, err := node.Open(r.Dir(name), r.Records())
 	Must(r.t, err)
 	return n
@@ -204,7 +174,7 @@ func (r *Rig) Stop(name string) {
 	r.stops[name]()
 	if gate := r.Gates[name]; gate != nil {
 		Eventually(r.t, func() error {
-			conn, err := net.Dial("tcp", gate.behind)
+			conn, err := net.Dial("tcp", gate.Behind())
 			if err != nil {
 				return nil
 			}
@@ -212,69 +182,4 @@ func (r *Rig) Stop(name string) {
 			return errors.New(name + " still listens")
 		})
 	}
-}
-
-// Wipe empties the disk of a node that is stopped.
-func (r *Rig) Wipe(name string) {
-	Must(r.t, os.RemoveAll(filepath.Join(r.Dir(name), node.DataFolder)))
-}
-
-// Keys loads the keys in a folder, such as node.EncoderFolder.
-func (r *Rig) Keys(folder string) *trust.Keys {
-	keys, err := trust.Load(filepath.Join(r.Dir(folder), node.KeysFolder))
-	Must(r.t, err)
-	return keys
-}
-
-// Client calls the named origins, or all if none is named, with the keys in a folder.
-func (r *Rig) Client(folder string, origins ...string) *ingest.Client {
-	v := venue.Venue{Origins: slices.DeleteFunc(slices.Clone(r.Venue.Origins), func(o venue.Origin) bool {
-		return len(origins) > 0 && !slices.Contains(origins, o.Name)
-	})}
-	c := ingest.New(&v, r.Keys(folder).ClientTLS(trust.Origin))
-	r.t.Cleanup(c.Close)
-	return c
-}
-
-// Rungs makes the same opaque segments, of nominal size, whenever it is given the same seq and salt.
-func (r *Rig) Rungs(seq int, salt byte) (rungs [][]byte) {
-	for rung, kbps := range r.Venue.Ladder {
-		b := make([]byte, kbps.Bytes(plan.SegmentTime))
-		_, _ = rand.NewChaCha8([32]byte{salt, byte(rung), byte(seq), byte(seq >> 8)}).Read(b) // it cannot fail
-		rungs = append(rungs, b)
-	}
-	return rungs
-}
-
-// Parts cuts the same segments into parts, of which the first is the longest, as with a key frame.
-func (r *Rig) Parts(seq int, salt byte) []ingest.Part {
-	parts := make([]ingest.Part, media.Parts)
-	for _, rest := range r.Rungs(seq, salt) {
-		size := len(rest) / (media.Parts + 1) / media.PartAlign * media.PartAlign
-		for i := range parts {
-			n := size
-			switch i {
-			case 0:
-				n *= 2
-			case media.Parts - 1:
-				n = len(rest)
-			}
-			parts[i], rest = append(parts[i], rest[:n]), rest[n:]
-		}
-	}
-	return parts
-}
-
-// Metric adds up a node's counters or gauges of one name, or only those with the given value of a label.
-func Metric(t testing.TB, n *node.Node, name, label string) (sum int) {
-	families, err := n.Metrics.Gather()
-	Must(t, err)
-	for _, family := range families {
-		for _, m := range family.GetMetric() {
-			if family.GetName() == name && (label == "" || m.GetLabel()[0].GetValue() == label) {
-				sum += int(m.GetCounter().GetValue() + m.GetGauge().GetValue())
-			}
-		}
-	}
-	return sum
 }

@@ -8,22 +8,21 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
 	"fmt"
-	"io"
 	"log"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -57,10 +56,14 @@ type Config struct {
 	Folder string
 	// Records has the nodes write their records, beside the logs.
 	Records bool
+	// Program, unless it is empty, stands in for kestrel. The package then needs no Main.
+	Program string
 }
 
 // Cluster is the processes of one test, by name. Its methods may be called from any goroutine.
 type Cluster struct {
+	*rig.Hall
+
 	t      testing.TB
 	config Config
 	dir    string
@@ -71,11 +74,13 @@ type Cluster struct {
 
 // New makes a folder that holds the program, as "kestrel", and the logs, in "records". Nothing runs yet.
 func New(t testing.TB, config Config) *Cluster {
-	if os.Getenv(built) == "" {
+	program := cmp.Or(config.Program, os.Getenv(built))
+	if program == "" {
 		t.Fatal("the package's TestMain does not call cluster.Main")
 	}
 	c := &Cluster{t: t, config: config, dir: t.TempDir(), running: map[string]*exec.Cmd{}}
-	rig.Must(t, os.Symlink(os.Getenv(built), c.Program()))
+	c.Hall = rig.NewHall(t, config.Venue, c.Path(config.Folder))
+	rig.Must(t, os.Symlink(program, c.Program()))
 	rig.Must(t, os.Mkdir(c.Path("records"), 0o755))
 	t.Cleanup(c.Close)
 	return c
@@ -100,16 +105,9 @@ func (c *Cluster) Path(names ...string) string {
 // Program is the path of kestrel.
 func (c *Cluster) Program() string { return c.Path("kestrel") }
 
-// Keys loads the keys in a node's folder, the encoder's or the operator's.
-func (c *Cluster) Keys(folder string) *trust.Keys {
-	keys, err := trust.Load(c.Path(c.config.Folder, folder, node.KeysFolder))
-	rig.Must(c.t, err)
-	return keys
-}
-
-// Wipe empties the disk of a node that is down.
-func (c *Cluster) Wipe(name string) {
-	rig.Must(c.t, os.RemoveAll(c.Path(c.config.Folder, name, node.DataFolder)))
+// Command is one of kestrel's commands, to be run with the keys in a folder.
+func (c *Cluster) Command(ctx context.Context, folder string, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, c.Program(), slices.Concat(args, []string{"--dir", c.Dir(folder)})...)
 }
 
 // Node is one of the venue's nodes. Its role is the subcommand that runs it.
@@ -117,16 +115,16 @@ type Node struct{ Name, Role, Ops string }
 
 // Nodes lists the controllers, the origins, the edges, and then the links that are edges of their own.
 func (c *Cluster) Nodes() (all []Node) {
-	for _, n := range c.config.Venue.Controllers {
+	for _, n := range c.Venue.Controllers {
 		all = append(all, Node{n.Name, "controller", n.Ops})
 	}
-	for _, n := range c.config.Venue.Origins {
+	for _, n := range c.Venue.Origins {
 		all = append(all, Node{n.Name, "origin", n.Ops})
 	}
-	for _, n := range c.config.Venue.Edges {
+	for _, n := range c.Venue.Edges {
 		all = append(all, Node{n.Name, "edge", n.Ops})
 	}
-	for _, n := range c.config.Venue.Links {
+	for _, n := range c.Venue.Links {
 		if !n.Shared() {
 			all = append(all, Node{n.Name, "link", n.Ops})
 		}
@@ -158,7 +156,7 @@ func (c *Cluster) Open() {
 // Start starts nodes, on the disks that they last had.
 func (c *Cluster) Start(names ...string) {
 	for _, name := range names {
-		command := []string{c.Program(), c.Node(name).Role, "--dir", c.Path(c.config.Folder, name)}
+		command := []string{c.Program(), c.Node(name).Role, "--dir", c.Dir(name)}
 		if c.config.Records {
 			command = append(command, "--records", c.Path("records"))
 		}
@@ -209,9 +207,22 @@ func (c *Cluster) Signal(s syscall.Signal, names ...string) {
 	}
 }
 
-// Stop signals processes all at once, and waits for them to go. It tells of the first that did not exit with 0.
-func (c *Cluster) Stop(s syscall.Signal, names ...string) (first error) {
+// Pause returns once every thread of some processes has stopped. They must be running, and not paused. SIGCONT lets them go on.
+func (c *Cluster) Pause(names ...string) {
+	c.Signal(syscall.SIGSTOP, names...)
+	for _, name := range names {
+		rig.Must(c.t, unix.Waitid(unix.P_PID, c.Pid(name), new(unix.Siginfo), unix.WSTOPPED, nil))
+	}
+}
+
+// Stop signals processes all at once, and waits for them to go.
+func (c *Cluster) Stop(s syscall.Signal, names ...string) error {
 	c.Signal(s, names...)
+	return c.Wait(names...)
+}
+
+// Wait waits for processes to go. It tells of the first that did not exit with 0.
+func (c *Cluster) Wait(names ...string) (first error) {
 	for _, name := range names {
 		c.mu.Lock()
 		cmd := c.running[name]
@@ -259,36 +270,4 @@ func (c *Cluster) PeakMB(name string) int {
 		c.t.Fatalf("%s has died", name)
 	}
 	return int(status.VmHWM >> 20)
-}
-
-// Ops fetches a page from a node's operations port, such as /readyz. Any status but 200 is an error.
-func (c *Cluster) Ops(name, path string) (string, error) {
-	client := http.Client{Timeout: 30 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get("http://" + c.Node(name).Ops + path)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answers %s with %d: %s", name, path, response.StatusCode, text)
-	}
-	return string(text), err
-}
-
-// Await waits until each of some nodes serves a page of its operations port.
-func (c *Cluster) Await(path string, names ...string) {
-	c.t.Helper()
-	for _, name := range names {
-		rig.Eventually(c.t, func() error {
-			_, err := c.Ops(name, path)
-			return err
-		})
-	}
-}
-
-// AwaitReady waits until each of some nodes says that it is ready.
-func (c *Cluster) AwaitReady(names ...string) {
-	c.t.Helper()
-	c.Await("/readyz", names...)
 }
