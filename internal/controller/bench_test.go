@@ -34,7 +34,7 @@ var pinned = flag.String("pin", "", `the cores of each of BenchmarkSlot's contro
 func (h *hall) startPinned() {
 	for i, name := range h.names() {
 		if cores := strings.Fields(*pinned); i < len(cores) {
-			h.spawn(name, "taskset", "-c", cores[i], os.Args[0], "controller", filepath.Join(h.dir, name), filepath.Join(h.dir, "records"))
+			h.startBy(name, "taskset", "-c", cores[i], os.Args[0])
 		} else {
 			h.start(name)
 		}

@@ -1,9 +1,7 @@
 package controller_test
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
@@ -40,9 +37,7 @@ func withConsoles(t testing.TB) func(*venue.Venue) {
 // awaitStatus returns once `kestrel status` would print this, or fail with it.
 func (h *hall) awaitStatus(text string) {
 	h.t.Helper()
-	n, err := node.Open(filepath.Join(h.dir, node.OperatorFolder), "")
-	h.must(err)
-	client := operator.NewClient(n)
+	client := h.Operator()
 	defer client.Close()
 	h.await(fmt.Sprintf("the status says %q", text), func() bool {
 		var printed strings.Builder
@@ -81,13 +76,11 @@ func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
 	})
 	h.await("every controller has logged it", func() bool {
 		return !slices.ContainsFunc(h.names(), func(name string) bool {
-			log, _ := os.ReadFile(h.logFile(name))
-			return !bytes.Contains(log, []byte("renew with kestrel init"))
+			return !strings.Contains(h.Log(name), "renew with kestrel init")
 		})
 	})
 
-	_, err := node.Init(h.venue, h.dir)
-	h.must(err)
+	h.Init()
 	h.signal(syscall.SIGHUP, h.names()...)
 	h.must(h.links[0].node.Reload())
 	h.awaitReady(h.names()...)
@@ -101,8 +94,7 @@ func TestTheStoreKeepsTheOldKeysWhenAReloadRefusesTheNew(t *testing.T) {
 	h.signal(syscall.SIGHUP, h.names()...)
 	for _, name := range h.names() {
 		h.await(name+" refuses the keys", func() bool {
-			log, _ := os.ReadFile(h.logFile(name))
-			return bytes.Contains(log, []byte("keeping the old keys"))
+			return strings.Contains(h.Log(name), "keeping the old keys")
 		})
 	}
 	h.pause(h.names()...)

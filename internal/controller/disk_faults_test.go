@@ -112,15 +112,15 @@ func (s *siege) flipABit(name string) {
 }
 
 // holdSyncs is the arguments with which strace holds up every sync of a process.
-func holdSyncs(process *exec.Cmd, delay string) []string {
-	return []string{"-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=" + delay, "-p", fmt.Sprint(process.Process.Pid)}
+func holdSyncs(pid int, delay string) []string {
+	return []string{"-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=" + delay, "-p", fmt.Sprint(pid)}
 }
 
 func (s *siege) hang(name string) {
-	if s.processes[name] == nil || s.paused[name] || s.hung[name] != nil {
+	if s.Pid(name) == 0 || s.paused[name] || s.hung[name] != nil {
 		return
 	}
-	strace := exec.Command("strace", holdSyncs(s.processes[name], "600s")...)
+	strace := exec.Command("strace", holdSyncs(s.Pid(name), "600s")...)
 	strace.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	err := strace.Start()
 	if s.tell("hang %s's disk: %v", name, err); err != nil {
@@ -142,7 +142,7 @@ func (s *siege) unhang(name string) {
 
 // hasProof tells whether a controller's replica has started since its machine did. It may be false while the replica starts again.
 func (s *siege) hasProof(name string) bool {
-	for _, text := range s.proofs(name) {
+	for _, text := range s.Proofs(name) {
 		var proof struct{ Stamp int64 }
 		return json.NewDecoder(bytes.NewReader(text)).Decode(&proof) == nil && proof.Stamp != 0
 	}
@@ -161,8 +161,7 @@ type stops struct {
 
 func newStops(h *hall) stops {
 	return stops{started: map[string]time.Time{}, lastRan: map[string]time.Time{}, long: map[string]int{}, caughtUp: func(name string) int {
-		log, _ := os.ReadFile(h.logFile(name))
-		return bytes.Count(log, []byte("the store's replica has caught up"))
+		return strings.Count(h.Log(name), "the store's replica has caught up")
 	}}
 }
 

@@ -2,8 +2,6 @@ package controller_test
 
 import (
 	"net/http"
-	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -46,11 +44,10 @@ func TestBugADrainThatWasUndoneDoesNotComeBackAfterACut(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 12, 120, withConsoles(t)).open()
 	api := newConsoleAPI(h)
-	seen := *h.venue
-	seen.Controllers = slices.Clone(seen.Controllers)
+	seen := h.CopyVenue()
 	gate := rig.NewGate(t, seen.Controllers[0].Console)
 	seen.Controllers[0].Console = gate.Address()
-	h.must(seen.Save(filepath.Join(h.dir, node.OperatorFolder, node.VenueFile)))
+	h.SaveVenue(node.OperatorFolder, seen)
 
 	for round := 0; round < 3 && !t.Failed(); round++ {
 		clients := newOperators(h)
@@ -126,8 +123,7 @@ func TestBugAControllerThatWakesGivesNoOldDrains(t *testing.T) {
 		h.pause(paused)
 		h.await("the wish is confirmed", func() bool { return api.drain(h.names(paused)[0], "L1", want) })
 		time.Sleep(3 * time.Second)
-		process := h.processes[paused].Process
-		time.AfterFunc(100*time.Millisecond, func() { _ = process.Signal(syscall.SIGCONT) })
+		time.AfterFunc(100*time.Millisecond, func() { h.Signal(syscall.SIGCONT, paused) })
 		s, _ := api.status(paused)
 		if drained, told := s.drains["L1"]; told && drained != want {
 			t.Errorf("3 s after drain=%v was confirmed, %s answers drain=%v, with healthy=%v and leader=%q", want, paused, drained, s.healthy, s.leader)

@@ -30,7 +30,7 @@ func (h *hall) startEtcd() {
 		if *etcdProgram != "" {
 			command = []string{*etcdProgram}
 		}
-		h.spawn(name, command[0], append(command[1:], "--name", name, "--data-dir", filepath.Join(h.dir, name),
+		h.Launch(name, append(command, "--name", name, "--data-dir", filepath.Join(h.dir, name),
 			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", strings.Join(peers, ","),
 			"--listen-client-urls", endpoint, "--advertise-client-urls", endpoint,
 			"--client-cert-auth", "--trusted-ca-file", config.CA, "--cert-file", config.Cert, "--key-file", config.Key)...)

@@ -188,7 +188,7 @@ func TestALinkLearnsTheEpochOnlyFromAMajority(t *testing.T) {
 func TestAFullDiskCostsOneReplica(t *testing.T) {
 	h := smallHall(t, 3).open()
 	full := h.leader()
-	h.must(unix.Prlimit(h.processes[full].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil)) // every write fails
+	h.must(unix.Prlimit(h.Pid(full), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil)) // every write fails
 	h.await("another leads", func() bool { return h.leader() != full })
 	h.awaitPlans()
 	h.kill(full)
@@ -202,7 +202,7 @@ func TestASlowDiskCostsOneReplica(t *testing.T) {
 	}
 	h := smallHall(t, 3).open()
 	slow := h.leader()
-	h.spawn("strace", "strace", holdSyncs(h.processes[slow], "2s")...)
+	h.Launch("strace", append([]string{"strace"}, holdSyncs(h.Pid(slow), "2s")...)...)
 	h.await("another leads", func() bool { return h.leader() != slow })
 	for range 3 {
 		h.awaitPlans()
@@ -239,7 +239,7 @@ func TestReplicasDoNotWaitOnConnectionsThatWereCut(t *testing.T) {
 
 // deafen has the kernel drop all that arrives on the connections that a controller now has with the others.
 func (h *hall) deafen(name string) {
-	pid := h.processes[name].Process.Pid
+	pid := h.Pid(name)
 	process, err := unix.PidfdOpen(pid, 0)
 	h.must(err)
 	defer unix.Close(process)

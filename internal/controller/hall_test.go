@@ -1,18 +1,14 @@
 package controller_test
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -22,13 +18,14 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/console"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
@@ -51,13 +48,13 @@ func TestMain(m *testing.M) {
 		etcdmain.Main(os.Args[1:])
 		return
 	}
-	if len(os.Args) != 4 || os.Args[1] != "controller" {
+	if len(os.Args) != 6 || os.Args[1] != "controller" { // controller --dir DIR --records DIR
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 		os.Exit(m.Run())
 	}
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
-	n, err := node.Open(os.Args[2], os.Args[3])
+	n, err := node.Open(os.Args[3], os.Args[5])
 	if err == nil {
 		err = n.Run(ctx, console.Run)
 	}
@@ -69,18 +66,21 @@ func TestMain(m *testing.M) {
 
 // hall is real controllers, each a process, and synthetic links in this one.
 type hall struct {
-	t         testing.TB
-	dir       string
-	venue     *venue.Venue
-	processes map[string]*exec.Cmd
-	embedded  map[string]func() // stops a node that runs in this process
-	links     []*syntheticLink
-	crowd     *crowd
+	*cluster.Cluster
+	t        testing.TB
+	dir      string
+	venue    *venue.Venue
+	embedded map[string]func() // stops a node that runs in this process
+	links    []*syntheticLink
+	crowd    *crowd
 }
 
 // newHall starts the links, but no controller. When the test ends it holds the records against promise 3.
 func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue.Venue)) *hall {
-	h := &hall{t: t, dir: t.TempDir(), venue: venue.Default(), processes: map[string]*exec.Cmd{}, embedded: map[string]func(){}, crowd: newCrowd(links, viewers)}
+	program, err := os.Executable()
+	rig.Must(t, err)
+	c := cluster.New(t, cluster.Config{Venue: venue.Default(), Records: true, Program: program})
+	h := &hall{Cluster: c, t: t, dir: c.Path(), venue: c.Venue, embedded: map[string]func(){}, crowd: newCrowd(links, viewers)}
 	h.venue.Origins = []venue.Origin{{Name: "o0", Address: "unused:1"}}
 	for i := range controllers {
 		h.venue.Controllers = append(h.venue.Controllers,
@@ -92,9 +92,7 @@ func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue
 	for _, edit := range edits {
 		edit(h.venue)
 	}
-	if _, err := node.Init(h.venue, h.dir); err != nil {
-		t.Fatal(err)
-	}
+	h.Init()
 	t.Cleanup(h.close)
 	for _, l := range h.venue.Links {
 		if !l.Shared() {
@@ -105,14 +103,12 @@ func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue
 }
 
 func (h *hall) close() {
-	for name := range h.processes {
-		h.kill(name)
-	}
+	h.Close()
 	h.reboot(h.names()...)
 	h.checkDurability()
 	for _, name := range h.names() {
-		log, _ := os.ReadFile(h.logFile(name))
-		if bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic")) {
+		log := h.Log(name)
+		if strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic") {
 			h.t.Errorf("%s raced or panicked", name)
 		}
 		if h.t.Failed() {
@@ -123,9 +119,7 @@ func (h *hall) close() {
 
 func (h *hall) must(err error) {
 	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
+	rig.Must(h.t, err)
 }
 
 // names lists the controllers but for the given ones.
@@ -138,23 +132,15 @@ func (h *hall) names(but ...string) (names []string) {
 	return names
 }
 
-func (h *hall) logFile(name string) string { return filepath.Join(h.dir, name+".log") }
 func (h *hall) dataDir(name string) string { return filepath.Join(h.dir, name, node.DataFolder) }
 
-func (h *hall) start(names ...string) {
-	for _, name := range names {
-		h.spawn(name, os.Args[0], "controller", filepath.Join(h.dir, name), filepath.Join(h.dir, "records"))
-	}
-}
+func (h *hall) start(names ...string)  { h.Start(names...) }
+func (h *hall) pause(names ...string)  { h.Pause(names...) }
+func (h *hall) reboot(names ...string) { h.Reboot(names...) }
 
-func (h *hall) spawn(name, program string, args ...string) {
-	log, err := os.OpenFile(h.logFile(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	h.must(err)
-	defer log.Close()
-	cmd := exec.Command(program, args...)
-	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	h.must(cmd.Start())
-	h.processes[name] = cmd
+// startBy starts a controller by a command of the test's own, which ends with the program.
+func (h *hall) startBy(name string, command ...string) {
+	h.Launch(name, append(command, "controller", "--dir", h.Dir(name), "--records", h.Path("records"))...)
 }
 
 // open starts every controller, and waits until all have caught up and plans flow.
@@ -165,31 +151,22 @@ func (h *hall) open() *hall {
 	return h
 }
 
+// signal fails the test if a process is not there to take the fault.
 func (h *hall) signal(s syscall.Signal, names ...string) {
 	for _, name := range names {
-		h.must(h.processes[name].Process.Signal(s))
+		if h.Pid(name) == 0 {
+			h.t.Fatalf("%s is not running", name)
+		}
 	}
-}
-
-// pause returns once every thread has stopped.
-func (h *hall) pause(names ...string) {
-	h.signal(syscall.SIGSTOP, names...)
-	for _, name := range names {
-		h.must(unix.Waitid(unix.P_PID, h.processes[name].Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
-	}
+	h.Signal(s, names...)
 }
 
 func (h *hall) kill(names ...string) {
 	h.signal(syscall.SIGKILL, names...)
-	for _, name := range names {
-		_ = h.reap(name)
-	}
+	_ = h.Wait(names...)
 }
 
-func (h *hall) reap(name string) error {
-	defer delete(h.processes, name)
-	return h.processes[name].Wait()
-}
+func (h *hall) reap(name string) error { return h.Wait(name) }
 
 func (h *hall) wipe(names ...string) {
 	for _, name := range names {
@@ -209,47 +186,24 @@ func (h *hall) restartLinkOnItsDisk(i int) {
 	h.links[i] = startLink(h.t, filepath.Join(h.dir, h.venue.Links[i].Name), h.crowd)
 }
 
-// proofs is what the machines of some controllers know of their disks, by the files that hold it.
-func (h *hall) proofs(names ...string) map[string][]byte {
-	found := map[string][]byte{}
-	notes, _ := filepath.Glob(fmt.Sprintf("/dev/shm/kestrel-%d/*", os.Geteuid()))
-	for _, path := range notes {
-		text, _ := os.ReadFile(path)
-		if slices.ContainsFunc(names, func(name string) bool {
-			return bytes.Contains(text, fmt.Appendf(nil, "%q", filepath.Join(h.dir, name)))
-		}) {
-			found[path] = text
-		}
-	}
-	return found
-}
-
-// reboot has the machines of some controllers that are down forget what they knew of their disks, as a power cut does.
-func (h *hall) reboot(names ...string) {
-	for path := range h.proofs(names...) {
-		h.must(os.Remove(path))
-	}
-}
-
 // forgetPlans holds the records against promise 3 and then drops them, before a fault that the promise does not cover. No
 // controller may be running.
 func (h *hall) forgetPlans() {
 	h.checkDurability()
-	h.must(os.RemoveAll(filepath.Join(h.dir, "records")))
+	h.must(dropRecords(h))
 }
 
 // logged counts a text in all the controllers' logs.
 func (h *hall) logged(text string) (n int) {
 	for _, name := range h.names() {
-		log, _ := os.ReadFile(h.logFile(name))
-		n += bytes.Count(log, []byte(text))
+		n += strings.Count(h.Log(name), text)
 	}
 	return n
 }
 
 // copyDisk copies a controller's disk as it is now, and returns a function that puts the copy back.
 func (h *hall) copyDisk(name string) (restore func()) {
-	if h.processes[name] != nil {
+	if h.Pid(name) != 0 {
 		h.pause(name)
 		defer h.signal(syscall.SIGCONT, name)
 	}
@@ -291,13 +245,8 @@ func (h *hall) await(what string, holds func() bool) {
 
 func (h *hall) get(name, path string) (status int, body string) {
 	c, _ := h.venue.Controller(name)
-	response, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + c.Ops + path)
-	if err != nil {
-		return 0, ""
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	return response.StatusCode, string(text)
+	status, body, _ = rig.Get(context.Background(), &http.Client{Timeout: 2 * time.Second}, "http://"+c.Ops+path)
+	return status, body
 }
 
 func (h *hall) awaitReady(names ...string) {
@@ -323,19 +272,9 @@ func (h *hall) awaitPlans() {
 }
 
 // records reads every line of one kind.
-func records[L record.Line](h *hall) (lines []L) {
-	files, _ := filepath.Glob(filepath.Join(h.dir, "records", "*.jsonl"))
-	for _, file := range files {
-		text, err := os.ReadFile(file)
-		h.must(err)
-		for raw := range bytes.Lines(text) {
-			var line L
-			if bytes.HasPrefix(raw, fmt.Appendf(nil, `{"ev":%q`, line.Ev())) && json.Unmarshal(raw, &line) == nil {
-				lines = append(lines, line)
-			}
-		}
-	}
-	return lines
+func records[L record.Line](h *hall) []L {
+	var line L
+	return rig.Records[L](h.t, h.Path("records"), "", line.Ev())
 }
 
 func (h *hall) newestTakeover() record.Takeover {

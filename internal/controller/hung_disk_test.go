@@ -19,7 +19,7 @@ func hangDisk(t *testing.T) (h *hall, hung string) {
 		h.awaitPlans()
 	}
 	hung = h.names(h.leader())[0]
-	h.spawn("strace", "strace", holdSyncs(h.processes[hung], "600s")...)
+	h.Launch("strace", append([]string{"strace"}, holdSyncs(h.Pid(hung), "600s")...)...)
 	t.Cleanup(func() { h.kill("strace") })
 	return h, hung
 }

@@ -112,7 +112,7 @@ func (h *hall) wantPlans() {
 		var says []string
 		for _, name := range h.names() {
 			_, why := h.get(name, "/readyz")
-			says = append(says, fmt.Sprintf("%s (running: %v): %s", name, h.processes[name] != nil, strings.TrimSpace(why)))
+			says = append(says, fmt.Sprintf("%s (running: %v): %s", name, h.Pid(name) != 0, strings.TrimSpace(why)))
 		}
 		h.t.Fatalf("no plan for %v\n%s", stuckAfter, strings.Join(says, "\n"))
 	}

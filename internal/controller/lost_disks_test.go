@@ -94,7 +94,7 @@ func TestFoundingAgainStartsAboveTheLinks(t *testing.T) {
 
 // absent lists the controllers that have no process.
 func (h *hall) absent() []string {
-	return slices.DeleteFunc(h.names(), func(name string) bool { return h.processes[name] != nil })
+	return slices.DeleteFunc(h.names(), func(name string) bool { return h.Pid(name) != 0 })
 }
 
 // The whole venue loses power, and one controller's machine does not start again. Nothing shows that the other two disks are
@@ -214,7 +214,7 @@ func TestBugAReplicaThatCannotWriteItsStoreStillSaysWhatItHolds(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill(h.names()...)
 	for _, name := range h.names("c0") { // no file may grow past 4 KB
-		h.spawn(name, "prlimit", "--fsize=4096", "sh", "-c", `exec "$@" 2>/dev/null`, "sh", os.Args[0], "controller", filepath.Join(h.dir, name), "")
+		h.Launch(name, "prlimit", "--fsize=4096", "sh", "-c", `exec "$@" 2>/dev/null`, "sh", os.Args[0], "controller", "--dir", h.Dir(name), "--records", "")
 	}
 	h.start("c0")
 	for _, name := range h.names("c0") {

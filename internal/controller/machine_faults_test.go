@@ -172,7 +172,7 @@ func TestStepsOfTheWallClocksStopNoPlansAndLoseNothing(t *testing.T) {
 	}
 	start := func(names ...string) {
 		for _, name := range names {
-			h.spawn(name, "env", "KESTREL_WALL_STEP="+steps[name].Name(), program, "controller", filepath.Join(h.dir, name), filepath.Join(h.dir, "records"))
+			h.startBy(name, "env", "KESTREL_WALL_STEP="+steps[name].Name(), program)
 		}
 		h.awaitReady(h.names()...)
 	}

@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
@@ -37,8 +36,7 @@ func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 			}
 
 			c.edit(h.venue)
-			_, err := node.Init(h.venue, h.dir)
-			h.must(err)
+			h.Init()
 			for i := range h.links {
 				h.restartLink(i)
 			}
@@ -69,8 +67,7 @@ func TestBugGrowingFromOneControllerToThreeRaisesNoAlert(t *testing.T) {
 		h.venue.Controllers = append(h.venue.Controllers,
 			venue.Controller{Name: name, Address: freeport.Address(t), Peer: freeport.Address(t), Ops: freeport.Address(t), Console: freeport.Address(t)})
 	}
-	_, err := node.Init(h.venue, h.dir)
-	h.must(err)
+	h.Init()
 	for i := range h.links {
 		h.restartLinkOnItsDisk(i)
 	}

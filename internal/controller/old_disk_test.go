@@ -105,7 +105,7 @@ func TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog(t *testing.T) {
 	if gap := h.gapAfter(func() { h.kill(h.leader()) }); gap > 2*plan.GrantLife {
 		t.Errorf("all three controllers said that they were ready, and the loss of one stopped plans for %v", gap.Round(100*time.Millisecond))
 	}
-	for name := range h.processes {
+	for _, name := range h.Running() {
 		h.kill(name)
 	}
 	h.must(dropRecords(h)) // what was lost is the other test's subject
@@ -175,7 +175,7 @@ func withNumber(proof []byte, key string, value int64) []byte {
 // copyMachine copies the volume and the proof of a controller that is down. The proof is put back with no time of the folder,
 // since a snapshot would have kept that.
 func (h *hall) copyMachine(name string) (restore func()) {
-	restoreDisk, proofs := h.copyDisk(name), h.proofs(name)
+	restoreDisk, proofs := h.copyDisk(name), h.Proofs(name)
 	return func() {
 		restoreDisk()
 		for path, text := range proofs {
@@ -241,7 +241,7 @@ func putBack(h *hall, meanwhile func(), setClocks func(name string, proof []byte
 	h.must(unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime))
 	date := time.Now()
 	for _, name := range []string{oldOne, behindOne} {
-		for path, text := range h.proofs(name) {
+		for path, text := range h.Proofs(name) {
 			justStopped := withNumber(withNumber(text, "Running", uptime.Nano()), "RunningDate", date.UnixNano())
 			h.must(os.WriteFile(path, setClocks(name, justStopped), 0o600))
 		}
@@ -342,7 +342,7 @@ func putBackBeforeSomePlans(t *testing.T, thenOff ...string) {
 func TestAProofOutlastsALongStopBesideAControllerThatHasRun(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill(oldOne, awayOne)
-	for path, text := range h.proofs(oldOne) {
+	for path, text := range h.Proofs(oldOne) {
 		h.must(os.WriteFile(path, stoppedFor(time.Hour, text), 0o600))
 	}
 	h.start(oldOne)
@@ -356,7 +356,7 @@ func putBackAfterARunWithoutProof(t *testing.T, asFound func(h *hall, proof []by
 	}
 	time.Sleep(2 * time.Second)
 	h.kill(behindOne, oldOne)
-	restore, proofs := h.copyDisk(oldOne), h.proofs(oldOne)
+	restore, proofs := h.copyDisk(oldOne), h.Proofs(oldOne)
 	h.reboot(oldOne)
 	h.start(oldOne)
 	h.awaitWaiting(oldOne, "kestrel resume")
@@ -382,7 +382,7 @@ func putBackAfterARunWithoutProof(t *testing.T, asFound func(h *hall, proof []by
 func TestAStepOfAStoppedControllersClockEndsItsProof(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill(oldOne)
-	for path, text := range h.proofs(oldOne) {
+	for path, text := range h.Proofs(oldOne) {
 		h.must(os.WriteFile(path, withNumber(text, "RunningDate", time.Now().Add(-time.Minute).UnixNano()), 0o600))
 	}
 	h.awaitPlans()

@@ -4,14 +4,12 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -99,8 +97,7 @@ func newSiege(h *hall, seed, stream uint64) *siege {
 // layCables gives each node a venue file in which it reaches the controllers through gates.
 func (s *siege) layCables() {
 	for _, from := range append(s.names(), theLinks) {
-		seen := *s.venue
-		seen.Controllers = slices.Clone(seen.Controllers)
+		seen := s.CopyVenue()
 		for i, to := range seen.Controllers {
 			address := &seen.Controllers[i].Peer
 			if from == theLinks {
@@ -112,11 +109,11 @@ func (s *siege) layCables() {
 			}
 		}
 		if from != theLinks {
-			s.must(seen.Save(filepath.Join(s.dir, from, node.VenueFile)))
+			s.SaveVenue(from, seen)
 			continue
 		}
 		for i, l := range s.venue.Links {
-			s.must(seen.Save(filepath.Join(s.dir, l.Name, node.VenueFile)))
+			s.SaveVenue(l.Name, seen)
 			s.restartLink(i)
 		}
 	}
@@ -230,7 +227,7 @@ func (s *siege) strike() {
 		s.up(name)
 	case n < 10:
 		s.tell("pause %s", name)
-		if s.unhang(name); s.processes[name] != nil && !s.paused[name] {
+		if s.unhang(name); s.Pid(name) != 0 && !s.paused[name] {
 			s.pause(name)
 			s.paused[name] = true
 			s.stops.stop(name)
@@ -302,7 +299,7 @@ func (s *siege) spoil(name string) {
 
 // down kills, at the same moment, those of some controllers that have a process.
 func (s *siege) down(names ...string) {
-	running := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.processes[name] == nil })
+	running := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.Pid(name) == 0 })
 	s.signal(syscall.SIGKILL, running...)
 	for _, name := range running {
 		s.unhang(name)
@@ -316,7 +313,7 @@ func (s *siege) down(names ...string) {
 // up starts or wakes a controller.
 func (s *siege) up(name string) {
 	before := time.Now()
-	if s.unhang(name); s.processes[name] == nil {
+	if s.unhang(name); s.Pid(name) == 0 {
 		s.start(name)
 	}
 	s.signal(syscall.SIGCONT, name)
@@ -327,7 +324,7 @@ func (s *siege) up(name string) {
 	}
 }
 
-func (s *siege) majorityRuns() bool { return len(s.processes)-len(s.paused) >= s.majority() }
+func (s *siege) majorityRuns() bool { return len(s.Running())-len(s.paused) >= s.majority() }
 
 func (s *siege) inOutage() bool {
 	return len(s.outages) > 0 && s.outages[len(s.outages)-1].until.IsZero()
@@ -342,7 +339,7 @@ func (s *siege) noteOutage() {
 // mend brings back some controllers, one by one, and the cables between them and to the links.
 func (s *siege) mend(names []string) {
 	for _, name := range names {
-		if s.setCut(false, name, append(slices.Clone(names), theLinks)...); s.processes[name] == nil || s.paused[name] || s.hung[name] != nil {
+		if s.setCut(false, name, append(slices.Clone(names), theLinks)...); s.Pid(name) == 0 || s.paused[name] || s.hung[name] != nil {
 			s.up(name)
 		}
 		s.gap()
