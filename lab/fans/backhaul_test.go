@@ -84,7 +84,7 @@ func TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds(t *testing.T) {
 // fansSlowDown stands between a link and its parent. It passes on every message at once, but the parts of a segment no faster than
 // one in so long.
 func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
-	address, behind := freeport.Address(h.t), *h.hops[[2]string{child, parent}].behind.Load()
+	address, behind := freeport.Address(h.t), h.hops[[2]string{child, parent}].Behind()
 	listener, err := relay.Listen(address, h.keysOf(parent).ServerTLS(trust.Link))
 	rig.Must(h.t, err)
 	asChild := h.keysOf(child).ClientTLS(trust.Link)
@@ -118,7 +118,7 @@ func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
 		return func(m proto.Message) { asked <- m }, func() { stop(); close(asked) }
 	}})
 	h.work.Go(func() { _ = relay.Serve(h.ctx, listener, mux) })
-	h.hops[[2]string{child, parent}].behind.Store(&address)
+	h.hops[[2]string{child, parent}].Divert(address)
 }
 
 // Promise 5. No fan reaches the slow link, and their own links and both origins are well and idle. They are at the lowest rung:

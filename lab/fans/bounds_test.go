@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"math"
@@ -28,7 +27,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -227,21 +225,8 @@ func TestNightChallengeFloods(t *testing.T) {
 
 // overhear stands between a link and a controller or an origin, for the connections that the link makes from now on, and shows what the link says.
 func (h *fansHall) overhear(link, other string, hear func(proto.Message)) {
-	edge, address := h.hops[[2]string{link, other}], freeport.Address(h.t)
-	behind := *edge.behind.Load()
-	listener, err := tls.Listen("tcp", address, h.keysOf(other).ServerTLS(trust.Link))
-	rig.Must(h.t, err)
-	context.AfterFunc(h.ctx, func() { listener.Close() })
-	edge.behind.Store(&address)
 	role := map[byte]trust.Role{'c': trust.Controller, 'o': trust.Origin}[other[0]]
-	asLink := h.keysOf(link).ClientTLS(role)
-	pass := func(front net.Conn) {
-		defer front.Close()
-		back, err := tls.Dial("tcp", behind, asLink)
-		if err != nil {
-			return
-		}
-		defer back.Close()
+	h.intercept(link, other, role, func(front, back net.Conn) {
 		go func() { _, _ = io.Copy(front, back); front.Close() }()
 		in := bufio.NewReader(io.TeeReader(front, back))
 		if role == trust.Origin {
@@ -254,12 +239,7 @@ func (h *fansHall) overhear(link, other string, hear func(proto.Message)) {
 			}
 			_ = proto.Each(frame, func(m proto.Message) error { hear(m); return nil })
 		}
-	}
-	go func() {
-		for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
-			go pass(front)
-		}
-	}()
+	})
 }
 
 // A link that runs only once in 100 ms is cut from the leader, and must tell a standby. Its machine then goes on waking it a little late.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -51,11 +50,11 @@ func (h *fansHall) admits(server, ticket string) bool {
 
 func (h *fansHall) asOperator(args ...string) string {
 	h.t.Helper()
-	out, err := exec.Command(h.bin, append(args, "--dir", h.path(node.OperatorFolder))...).CombinedOutput()
+	out, err := h.command(node.OperatorFolder, args...)
 	if err != nil {
 		h.t.Fatalf("kestrel %s: %v: %s", args[0], err, out)
 	}
-	return string(out)
+	return out
 }
 
 func TestAFanWhoScansTheCodeWatchesUntilRevoked(t *testing.T) {
@@ -82,7 +81,7 @@ func TestARevocationOutlastsTheLeaderAndAnEdgesDisk(t *testing.T) {
 	entry, err := h.walkIn(h.web(nil), "e2")
 	rig.Must(t, err)
 	seat := func(name string) string {
-		ticket, err := h.authority.Ticket(name, time.Hour)
+		ticket, err := h.Authority.Ticket(name, time.Hour)
 		rig.Must(t, err)
 		return ticket
 	}

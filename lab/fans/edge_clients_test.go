@@ -1,9 +1,7 @@
 package fans
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -92,21 +90,11 @@ func TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges(t *testing.T) {
 
 // anyEdge stands for a name that has the addresses of all edges. Its connections go to the first of them that is up.
 func (h *fansHall) anyEdge(edges ...string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	rig.Must(h.t, err)
-	context.AfterFunc(h.ctx, func() { listener.Close() })
-	go func() {
-		for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
-			for _, name := range edges {
-				if back, err := net.Dial("tcp", strings.TrimPrefix(h.url(name), "https://")); err == nil {
-					go new(fansHop).carry(h.ctx, back, front, false)
-					go new(fansHop).carry(h.ctx, front, back, false)
-					break
-				}
-			}
-		}
-	}()
-	return "https://" + listener.Addr().String()
+	var addresses []string
+	for _, name := range edges {
+		addresses = append(addresses, strings.TrimPrefix(h.url(name), "https://"))
+	}
+	return "https://" + rig.AnyOf(h.ctx, h.t, addresses...)
 }
 
 // frames lists the numbers of those that a player has logged.

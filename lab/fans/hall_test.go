@@ -3,14 +3,11 @@
 package fans
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"net/http"
@@ -68,11 +65,10 @@ type fansHall struct {
 	work      sync.WaitGroup
 	bin       string
 	venue     *venue.Venue // with the addresses on which the nodes listen
-	authority *trust.Authority
 	keys      []ed25519.PublicKey
-	hops      map[[2]string]*fansHop // by who dials whom
-	detours   map[string]string      // by link: where new phones dial in place of its public address
-	linksLost int                    // how many are gone for good
+	hops      map[[2]string]*rig.Gate // by who dials whom
+	detours   map[string]string       // by link: where new phones dial in place of its public address
+	linksLost int                     // how many are gone for good
 	zero      time.Time
 	tickets   atomic.Int32
 
@@ -105,14 +101,12 @@ func fansOpen(t testing.TB, s fansSetup) *fansHall {
 	}
 	c := cluster.New(t, cluster.Config{Venue: v, Records: true})
 	h := &fansHall{
-		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, hops: map[[2]string]*fansHop{}, zero: time.Now(),
+		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, hops: map[[2]string]*rig.Gate{}, zero: time.Now(),
 		detours: map[string]string{},
 		lastSeq: map[string]int{}, filmed: map[fansSource]float64{}, short: map[fansSource]bool{},
 		takes: map[media.ID]fansSource{}, sound: map[fansChecked]fansSource{}, breaches: map[string][]string{},
 	}
-	var err error
-	h.authority, err = node.Init(v, h.path())
-	rig.Must(t, err)
+	h.Init()
 	h.keys = h.keysOf(h.servers()[0]).ManifestKeys()
 
 	var stop context.CancelFunc
@@ -174,20 +168,19 @@ func (h *fansHall) servers() []string {
 // saveVenues gives each node that dials through hops its own venue file.
 func (h *fansHall) saveVenues() {
 	for _, name := range slices.Concat(h.names('o'), h.servers(), []string{node.EncoderFolder}) {
-		rig.Must(h.t, h.venueOf(name).Save(h.path(name, node.VenueFile)))
+		h.SaveVenue(name, h.venueOf(name))
 	}
 }
 
 // venueOf is the venue as one node sees it: with a hop before each of the others.
 func (h *fansHall) venueOf(name string) *venue.Venue {
-	v := *h.venue
-	v.Controllers, v.Origins, v.Edges, v.Links = slices.Clone(v.Controllers), slices.Clone(v.Origins), slices.Clone(v.Edges), slices.Clone(v.Links)
+	v := h.CopyVenue()
 	via := func(other string, address *string) {
 		if key := [2]string{name, other}; other != name && *address != "" {
 			if h.hops[key] == nil {
-				h.hops[key] = h.newHop(*address)
+				h.hops[key] = rig.NewGateOn(h.ctx, h.t, *address, hopWire)
 			}
-			*address = h.hops[key].address
+			*address = h.hops[key].Address()
 		}
 	}
 	for i := range v.Origins {
@@ -204,7 +197,7 @@ func (h *fansHall) venueOf(name string) *venue.Venue {
 			via(v.Links[i].Name, &v.Links[i].Address)
 		}
 	}
-	return &v
+	return v
 }
 
 func (h *fansHall) now() float64 { return h.time(time.Now()) }
@@ -247,26 +240,15 @@ func (h *fansHall) end(s syscall.Signal, names ...string) {
 	_ = h.Stop(s, names...)
 }
 
-func fansGet(ctx context.Context, client *http.Client, url string) (status int, text string, err error) {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	response, err := client.Do(request)
-	if err != nil {
-		return 0, "", err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	return response.StatusCode, string(body), err
-}
+var fansGet = rig.Get
 
 // newFan gives a ticket, and a loopback address of its own, since links limit each address.
 func (h *fansHall) newFan() (number int, ticket string, from net.IP) {
 	number = int(h.tickets.Add(1))
-	ticket, err := h.authority.Ticket(fmt.Sprint(number), time.Hour)
-	rig.Must(h.t, err)
-	return number, ticket, net.IPv4(127, 1, byte(number/250), byte(1+number%250))
+	return number, h.Ticket(number), net.IPv4(127, 1, byte(number/250), byte(1+number%250))
 }
 
-func (h *fansHall) phoneTLS() *tls.Config { return &tls.Config{RootCAs: h.authority.PhoneRoots()} }
+func (h *fansHall) phoneTLS() *tls.Config { return h.PhoneTLS() }
 
 func (h *fansHall) web(from net.IP) *http.Client {
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
@@ -329,16 +311,9 @@ func (r fansRecord) plan() plan.ID { return plan.ID{Epoch: r.Epoch, Slot: r.Slot
 
 // records has the controllers' or the links' records of one kind, in order, and dated by the hall's clock.
 func (h *fansHall) records(nodes, kind string) (all []fansRecord) {
-	files, _ := filepath.Glob(h.path("records", nodes+"*.jsonl"))
-	for _, name := range files {
-		text, _ := os.ReadFile(name)
-		for line := range bytes.Lines(text) {
-			var r fansRecord
-			if bytes.HasPrefix(line, []byte(`{"ev":"`+kind+`"`)) && json.Unmarshal(line, &r) == nil {
-				r.T -= float64(h.zero.UnixMicro()) / 1e6
-				all = append(all, r)
-			}
-		}
+	all = rig.Records[fansRecord](h.t, h.path("records"), nodes, kind)
+	for i := range all {
+		all[i].T -= float64(h.zero.UnixMicro()) / 1e6
 	}
 	slices.SortFunc(all, func(a, b fansRecord) int { return cmp.Compare(a.T, b.T) })
 	return all

@@ -137,7 +137,7 @@ func (h *fansHall) phoneIn(namespace string) *fansPhone {
 	rig.Must(h.t, err)
 	_, ticket, _ := h.newFan()
 	p := &fansPhone{h: h, name: "phone", links: []string{"L0"}}
-	config := viewer.Config{Ticket: ticket, TLS: h.phoneTLS(), ManifestKeys: h.keys, OnPart: p.onPart, Paths: []viewer.Path{{}}}
+	config := viewer.Config{Ticket: ticket, ManifestKeys: h.keys, OnPart: p.onPart, Paths: []viewer.Path{{}}}
 	for _, e := range h.venue.Edges {
 		config.Edges = append(config.Edges, viewer.Edge{ID: e.ID, Address: e.Public})
 	}
@@ -154,9 +154,7 @@ func (h *fansHall) phoneIn(namespace string) *fansPhone {
 		<-done
 		return conn, err
 	}
-	p.Viewer, err = viewer.Open(config)
-	rig.Must(h.t, err)
-	h.t.Cleanup(p.Close)
+	p.Viewer = h.OpenFan(config)
 	h.phones = append(h.phones, p)
 	return p
 }

@@ -1,14 +1,10 @@
 package fans
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,17 +19,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-func (h *fansHall) console() *operator.Client {
-	n, err := node.Open(h.path(node.OperatorFolder), "")
-	rig.Must(h.t, err)
-	client := operator.NewClient(n)
-	h.t.Cleanup(client.Close)
-	return client
-}
+func (h *fansHall) console() *operator.Client { return h.Operator() }
 
 // command runs one of kestrel's commands in a folder, and gives all that it prints.
 func (h *fansHall) command(folder string, arguments ...string) (string, error) {
-	said, err := exec.CommandContext(h.ctx, h.bin, append(arguments, "--dir", h.path(folder))...).CombinedOutput()
+	said, err := h.Command(h.ctx, folder, arguments...).CombinedOutput()
 	return string(said), err
 }
 
@@ -77,15 +67,7 @@ func (h *fansHall) savedReplays(origin int) (names []string) {
 	return names
 }
 
-// reboot has the machine of a controller that is down forget the proof of its disk.
-func (h *fansHall) reboot(name string) {
-	proofs, _ := filepath.Glob(fmt.Sprintf("/dev/shm/kestrel-%d/*", os.Geteuid()))
-	for _, path := range proofs {
-		if text, _ := os.ReadFile(path); bytes.Contains(text, fmt.Appendf(nil, "%q", h.path(name))) {
-			rig.Must(h.t, os.Remove(path))
-		}
-	}
-}
+func (h *fansHall) reboot(name string) { h.Reboot(name) }
 
 // One controller is dead, and another loses its disk or its machine restarts. The operator asks why there are no plans, and resumes.
 func TestNightResume(t *testing.T) {

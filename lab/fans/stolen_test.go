@@ -1,13 +1,10 @@
 package fans
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,27 +16,15 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // steal puts a thief before a link, for the phones that open from now on. He sees, and may alter, each greeting and all that the link sends.
 func (h *fansHall) steal(link string, alter func(proto.Message)) {
-	h.detours[link] = freeport.Address(h.t)
-	listener, err := tls.Listen("tcp", h.detours[link], h.keysOf(link).PhoneTLS())
-	rig.Must(h.t, err)
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_ = proto.Each(proto.Greeting(websocket.Subprotocols(r)), func(m proto.Message) error { alter(m); return nil })
-		dialer := websocket.Dialer{TLSClientConfig: h.phoneTLS(), Subprotocols: websocket.Subprotocols(r)}
-		back, _, err := dialer.Dial(strings.Replace(h.url(link), "https", "wss", 1)+proto.PathURL, nil)
-		if err != nil {
-			return
-		}
-		defer back.Close()
-		front, err := (&websocket.Upgrader{Subprotocols: []string{proto.Subprotocol}}).Upgrade(w, r, nil)
-		if err != nil {
-			return
-		}
-		defer front.Close()
+	greet := func(offered []string) []string {
+		_ = proto.Each(proto.Greeting(offered), func(m proto.Message) error { alter(m); return nil })
+		return offered
+	}
+	h.detours[link] = h.interceptPhones(link, greet, func(front, back *websocket.Conn) {
 		go func() {
 			defer back.Close()
 			for _, frame, err := front.ReadMessage(); err == nil; _, frame, err = front.ReadMessage() {
@@ -51,9 +36,7 @@ func (h *fansHall) steal(link string, alter func(proto.Message)) {
 			_ = proto.Each(frame, func(m proto.Message) error { alter(m); altered = proto.Append(altered, m); return nil })
 			_ = front.WriteMessage(websocket.BinaryMessage, altered)
 		}
-	})}
-	context.AfterFunc(h.ctx, func() { server.Close() })
-	go func() { _ = server.Serve(listener) }()
+	})
 }
 
 // letsIn tells whether a link takes a token, on a path or from a stock player.

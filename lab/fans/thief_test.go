@@ -2,7 +2,6 @@ package fans
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -17,26 +16,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // tamper has a stolen link alter a third of the parts that it passes to another, in the video or in the header.
 func (h *fansHall) tamper(parent, child string, altered *atomic.Int64) {
-	edge, address := h.hops[[2]string{child, parent}], freeport.Address(h.t)
-	behind, asChild := *edge.behind.Load(), h.keysOf(child).ClientTLS(trust.Link)
-	listener, err := tls.Listen("tcp", address, h.keysOf(parent).ServerTLS(trust.Link))
-	rig.Must(h.t, err)
-	context.AfterFunc(h.ctx, func() { listener.Close() })
-	edge.behind.Store(&address)
-	pass := func(front net.Conn) {
-		defer front.Close()
-		back, err := tls.Dial("tcp", behind, asChild)
-		if err != nil {
-			return
-		}
+	h.intercept(child, parent, trust.Link, func(front, back net.Conn) {
 		go func() { _, _ = io.Copy(back, front); back.Close() }()
 		in, rng := bufio.NewReader(back), rand.New(rand.NewPCG(*seed, uint64(altered.Load())))
+		var err error
 		for line := ""; line != "\r\n" && err == nil; _, _ = io.WriteString(front, line) {
 			line, err = in.ReadString('\n')
 		}
@@ -54,12 +41,7 @@ func (h *fansHall) tamper(parent, child string, altered *atomic.Int64) {
 				return err
 			})
 		}
-	}
-	go func() {
-		for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
-			go pass(front)
-		}
-	}()
+	})
 }
 
 // Two links alter what they relay. Stock players check nothing, so they show what their own links let through.

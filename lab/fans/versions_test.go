@@ -86,7 +86,7 @@ func playVersions(t *testing.T, release string, sameTickets bool) {
 				t.Fatalf("init, in round %d: %v: %s", round, err, said)
 			}
 		}
-		h.authority, err = trust.OpenAuthority(h.path(node.AuthorityFolder))
+		h.Authority, err = trust.OpenAuthority(h.path(node.AuthorityFolder))
 		rig.Must(t, err)
 		if tickets[program] == "" {
 			said, err := exec.Command(h.bin, "ticket", "--authority", h.path(node.AuthorityFolder), fmt.Sprint(5000+round)).Output()

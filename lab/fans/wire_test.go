@@ -1,7 +1,6 @@
 package fans
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
@@ -23,7 +22,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // asNewerVersion puts a message of an unknown kind before each of a frame's, and a field after the last of each but a piece,
@@ -50,21 +48,11 @@ type tap struct {
 }
 
 func (h *fansHall) tapLink(link string) *tap {
-	p, address := &tap{address: freeport.Address(h.t)}, strings.Replace(h.url(link), "https", "wss", 1)+proto.PathURL
-	listener, err := tls.Listen("tcp", p.address, h.keysOf(link).PhoneTLS())
-	rig.Must(h.t, err)
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		greeting := base64.RawURLEncoding.EncodeToString(asNewerVersion(proto.Greeting(websocket.Subprotocols(r))))
-		back, _, err := (&websocket.Dialer{TLSClientConfig: h.phoneTLS(), Subprotocols: []string{proto.Subprotocol, greeting}}).Dial(address, nil)
-		if err != nil {
-			return
-		}
-		defer back.Close()
-		front, err := (&websocket.Upgrader{Subprotocols: []string{proto.Subprotocol}}).Upgrade(w, r, nil)
-		if err != nil {
-			return
-		}
-		defer front.Close()
+	p := new(tap)
+	greet := func(offered []string) []string {
+		return []string{proto.Subprotocol, base64.RawURLEncoding.EncodeToString(asNewerVersion(proto.Greeting(offered)))}
+	}
+	p.address = h.interceptPhones(link, greet, func(front, back *websocket.Conn) {
 		p.connections.Add(1)
 		go func() {
 			defer back.Close()
@@ -88,9 +76,7 @@ func (h *fansHall) tapLink(link string) *tap {
 			p.frames.Add(1)
 			_ = front.WriteMessage(websocket.BinaryMessage, asNewerVersion(frame))
 		}
-	})}
-	context.AfterFunc(h.ctx, func() { server.Close() })
-	go func() { _ = server.Serve(listener) }()
+	})
 	return p
 }
 
@@ -167,7 +153,7 @@ func TestNightRudeCallers(t *testing.T) {
 	}
 	wrong := func() {
 		_, ticket, _ := n.newFan()
-		expired, err := n.authority.Ticket("expired", time.Second)
+		expired, err := n.Authority.Ticket("expired", time.Second)
 		rig.Must(t, err)
 		n.wait(3)
 		for promise, hellos := range map[string][]proto.Hello{
