@@ -3,7 +3,6 @@ package camera_test
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"os"
 	"os/exec"
@@ -120,13 +119,10 @@ type segment struct {
 
 // watch opens a phone on the feed, and returns a look at what it has played.
 func (h hall) watch() (played func() []segment) {
-	ticket, err := h.Authority.Ticket("1", time.Hour)
-	rig.Must(h.t, err)
 	var mu sync.Mutex
 	var segments []segment
-	phone, err := viewer.Open(viewer.Config{
-		Ticket: ticket, TLS: &tls.Config{RootCAs: h.Authority.PhoneRoots()}, ManifestKeys: h.Authority.ManifestKeys(),
-		Paths: []viewer.Path{{Link: 1, Address: h.Venue.Links[1].Public}},
+	phone := h.OpenFan(viewer.Config{
+		Ticket: h.Ticket(1), Paths: h.Paths(1),
 		OnPart: func(p *viewer.Part) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -137,8 +133,6 @@ func (h hall) watch() (played func() []segment) {
 			last.Bytes = p.AppendTo(last.Bytes)
 		},
 	})
-	rig.Must(h.t, err)
-	h.t.Cleanup(phone.Close)
 	phone.Watch(feed.Name)
 	return func() []segment {
 		mu.Lock()

@@ -128,16 +128,14 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 	for _, link := range f.Venue.Links {
 		paths = append(paths, viewer.Path{Link: link.ID, Address: link.Public})
 	}
-	var err error
-	f.app, err = viewer.Open(viewer.Config{
-		Ticket: f.ticket(t), TLS: &tls.Config{RootCAs: f.Authority.PhoneRoots()}, ManifestKeys: f.Authority.ManifestKeys(), Paths: paths,
+	f.app = f.rig.OpenFan(viewer.Config{
+		Ticket: f.ticket(t), Paths: paths,
 		DialContext: f.air.dial, OnPart: func(p *viewer.Part) {
 			if p.Index == 0 {
 				f.appPlays.Add(1)
 			}
 		},
 	})
-	rig.Must(t, err)
 	f.app.Watch("camera2")
 
 	f.do(t, "goto", "https://"+f.public(0)+"/#ticket="+f.ticket(t))

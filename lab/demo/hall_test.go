@@ -3,7 +3,6 @@ package demo_test
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +36,7 @@ const lowestHeight, topHeight = 144, 360
 // hall is the hall of `kestrel-lab up`, with two ways in: its door, and the air.
 type hall struct {
 	*demo.Demo
+	rig  *rig.Hall // the same folders
 	door string
 	air  *air
 }
@@ -47,18 +47,25 @@ func openHall(t testing.TB, source string, config demo.Config) *hall {
 }
 
 func openHallOnLoop(t testing.TB, source string, seconds int, config demo.Config) *hall {
-	config.Dir, config.Programs, config.Loopback = t.TempDir(), t.TempDir(), !emulate.Allowed()
-	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
+	config.Loopback = !emulate.Allowed()
 	clip := t.TempDir()
 	rig.Must(t, camera.Encode(t.Context(), source, seconds, config.Ladder, clip))
 	config.Cameras = []demo.Camera{{Name: "camera1", Title: "One", Clip: clip}, {Name: "camera2", Title: "Two", Clip: clip}}
+	h := startHall(t, config, (*demo.Demo).Door)
+	h.awaitFeed(t, "camera1")
+	h.awaitFeed(t, "camera2")
+	return h
+}
+
+// startHall waits for no camera. Browsers come in by the given door.
+func startHall(t testing.TB, config demo.Config, door func(*demo.Demo) http.Handler) *hall {
+	config.Dir, config.Programs = t.TempDir(), t.TempDir()
+	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
 	d, err := demo.Open(t.Context(), config)
 	rig.Must(t, err)
 	t.Cleanup(d.Close)
-	h := &hall{Demo: d, door: serve(t, d.Door()), air: &air{hall: d, conns: map[net.Conn]string{}}}
-	h.air.url = serve(t, h.air)
-	h.awaitFeed(t, "camera1")
-	h.awaitFeed(t, "camera2")
+	h := &hall{Demo: d, rig: rig.NewHall(t, d.Venue, d.Folder("")), door: serve(t, door(d)), air: &air{hall: d, conns: map[net.Conn]string{}}}
+	h.rig.Authority, h.air.url = d.Authority, serve(t, h.air)
 	return h
 }
 
@@ -100,21 +107,18 @@ func (h *hall) ticket(t testing.TB) string {
 
 func (h *hall) public(link int) string { return h.Venue.Links[link].Public }
 
+// records reads every line of one kind, of the nodes whose names begin with a prefix.
+func records[L record.Line](t testing.TB, h *hall, prefix string) []L {
+	var line L
+	return rig.Records[L](t, filepath.Join(h.Dir, drill.RecordsFolder), prefix, line.Ev())
+}
+
 // published is what the origins have written down, by digest.
 func (h *hall) published(t testing.TB) map[string]media.Ref {
 	refs := map[string]media.Ref{}
 	for _, origin := range h.Venue.Origins {
-		files, err := filepath.Glob(filepath.Join(h.Dir, drill.RecordsFolder, origin.Name+"*"))
-		rig.Must(t, err)
-		for _, file := range files {
-			text, err := os.ReadFile(file)
-			rig.Must(t, err)
-			for line := range bytes.Lines(text) {
-				var p record.Published
-				if json.Unmarshal(line, &p) == nil && p.SHA256 != "" {
-					refs[p.Feed+" "+p.SHA256] = media.Ref{Feed: p.Feed, Seq: p.Seq, Rung: p.Rung}
-				}
-			}
+		for _, p := range records[record.Published](t, h, origin.Name) {
+			refs[p.Feed+" "+p.SHA256] = media.Ref{Feed: p.Feed, Seq: p.Seq, Rung: p.Rung}
 		}
 	}
 	return refs

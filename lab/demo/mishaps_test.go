@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -78,9 +77,7 @@ func (e *phonesEvening) through(door http.Handler) http.Handler {
 
 // film starts an encoder, and so a new take of each camera.
 func (e *phonesEvening) film(t *testing.T) {
-	keys, err := trust.Load(filepath.Join(e.Folder(node.EncoderFolder), node.KeysFolder))
-	rig.Must(t, err)
-	encoder, began := ingest.New(e.Venue, keys.ClientTLS(trust.Origin)), time.Now()
+	encoder, began := ingest.New(e.Venue, e.rig.Keys(node.EncoderFolder).ClientTLS(trust.Origin)), time.Now()
 	ctx, cancel := context.WithCancel(t.Context())
 	var filming sync.WaitGroup
 	for _, name := range []string{"camera1", "camera2"} {

@@ -29,7 +29,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
-	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -367,16 +366,9 @@ func (c countingConn) Write(b []byte) (int, error) {
 // fullness is the share of their budgets that the links have spent since a time.
 func (h *hall) fullness(t *testing.T, since time.Time) float64 {
 	var sent, budget int
-	files, err := filepath.Glob(filepath.Join(h.Dir, drill.RecordsFolder, "L*"))
-	rig.Must(t, err)
-	for _, file := range files {
-		text, err := os.ReadFile(file)
-		rig.Must(t, err)
-		for line := range bytes.Lines(text) {
-			var slot record.Slot
-			if json.Unmarshal(line, &slot) == nil && slot.T > record.Seconds(since) {
-				sent, budget = sent+slot.SentBytes, budget+slot.DeclaredKbps.Bytes(plan.Slot)
-			}
+	for _, slot := range records[record.Slot](t, h, "L") {
+		if slot.T > record.Seconds(since) {
+			sent, budget = sent+slot.SentBytes, budget+slot.DeclaredKbps.Bytes(plan.Slot)
 		}
 	}
 	return float64(sent) / float64(budget)

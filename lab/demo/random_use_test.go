@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -96,9 +95,7 @@ func (c *unsteadyCamera) run() {
 	if c.stopRun != nil {
 		return
 	}
-	keys, err := trust.Load(filepath.Join(c.h.Folder(node.EncoderFolder), node.KeysFolder))
-	rig.Must(c.t, err)
-	client := ingest.New(c.h.Venue, keys.ClientTLS(trust.Origin))
+	client := ingest.New(c.h.Venue, c.h.rig.Keys(node.EncoderFolder).ClientTLS(trust.Origin))
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() {

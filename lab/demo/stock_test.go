@@ -1,8 +1,8 @@
 package demo_test
 
 import (
+	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -79,13 +79,11 @@ func (h *hall) noTicketNoHLS(t *testing.T) {
 }
 
 func get(url string) (status int, body string) {
-	response, err := http.Get(url)
-	if err != nil {
+	status, body, err := rig.Get(context.Background(), http.DefaultClient, url)
+	if status == 0 {
 		return 0, err.Error()
 	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	return response.StatusCode, string(text)
+	return status, body
 }
 
 // openStockHLS borrows the video element of a page that has no ticket, on another link than it plays from.

@@ -3,7 +3,6 @@ package demo_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -32,27 +30,15 @@ type screens struct {
 }
 
 func openScreens(t *testing.T) *screens {
-	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Dir: t.TempDir(), Programs: t.TempDir(), Loopback: true}
+	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Loopback: true}
 	config.Cameras = []demo.Camera{{Name: "main"}, {Name: "bench"}}
-	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
 	clip := t.TempDir()
 	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, thin, clip))
-	d, err := demo.Open(t.Context(), config)
-	rig.Must(t, err)
-	t.Cleanup(d.Close)
-	h := &hall{Demo: d, door: serve(t, d.Console()), air: &air{hall: d, conns: map[net.Conn]string{}}}
-	h.air.url = serve(t, h.air)
-	folder := func(name string) *node.Node {
-		n, err := node.Open(h.Folder(name), "")
-		rig.Must(t, err)
-		return n
-	}
-	s := &screens{fan: fan{h, h.openBrowser(t)}, console: h.openBrowser(t), operator: operator.NewClient(folder(node.OperatorFolder))}
-	t.Cleanup(s.operator.Close)
-	keys := folder(node.EncoderFolder).Keys
+	h := startHall(t, config, (*demo.Demo).Console)
+	s := &screens{fan: fan{h, h.openBrowser(t)}, console: h.openBrowser(t), operator: h.rig.Operator()}
 	s.stops = map[string]func(){}
 	s.film = func(name string) {
-		encoder := ingest.New(h.Venue, keys.ClientTLS(trust.Origin))
+		encoder := h.rig.ClientOf(h.Venue, node.EncoderFolder)
 		ctx, cancel := context.WithCancel(t.Context())
 		var filming sync.WaitGroup
 		filming.Go(func() { _ = camera.Loop(ctx, encoder, ingest.Feed{Name: name, Title: name}, clip, time.Now()) })

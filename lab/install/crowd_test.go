@@ -3,7 +3,6 @@ package install
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -55,12 +53,9 @@ func longest(stalls []stall) stall {
 }
 
 func (h *hall) newFan(seat int) *fan {
-	authority, err := trust.OpenAuthority(h.path("hall", node.AuthorityFolder))
-	rig.Must(h.t, err)
-	ticket, err := authority.Ticket(fmt.Sprint(seat), time.Hour)
-	rig.Must(h.t, err)
-	f := &fan{seat: seat}
-	config := viewer.Config{Ticket: ticket, TLS: &tls.Config{RootCAs: authority.PhoneRoots()}, ManifestKeys: authority.ManifestKeys(), OnPart: f.play}
+	f, folders := &fan{seat: seat}, rig.NewHall(h.t, h.venue, h.path("hall"))
+	folders.OpenAuthority() // the playbook may have replaced the roots
+	config := viewer.Config{Ticket: folders.Ticket(seat), OnPart: f.play}
 	for i := range 2 {
 		link := h.venue.Links[(seat+i)%len(h.venue.Links)]
 		config.Paths = append(config.Paths, viewer.Path{Link: link.ID, Address: link.Public})
@@ -71,9 +66,7 @@ func (h *hall) newFan(seat int) *fan {
 	for _, e := range h.venue.Edges {
 		config.Edges = append(config.Edges, viewer.Edge{ID: e.ID, Address: e.Public})
 	}
-	f.Viewer, err = viewer.Open(config)
-	rig.Must(h.t, err)
-	h.t.Cleanup(f.Close)
+	f.Viewer = folders.OpenFan(config)
 	return f
 }
 
@@ -146,11 +139,7 @@ func (c *crowd) seat(seat int) {
 }
 
 func (h *hall) origins(origins ...venue.Origin) *ingest.Client {
-	keys, err := trust.Load(h.path("hall", node.OperatorFolder, node.KeysFolder))
-	rig.Must(h.t, err)
-	client := ingest.New(&venue.Venue{Origins: origins}, keys.ClientTLS(trust.Origin))
-	h.t.Cleanup(client.Close)
-	return client
+	return rig.NewHall(h.t, &venue.Venue{Origins: origins}, h.path("hall")).Client(node.OperatorFolder)
 }
 
 // cutReplays reads the operator's keys for each cut, as `kestrel replay` does. Those of dropped roots open nothing.
