@@ -1,21 +1,57 @@
 package ingest
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
+// pipes is a listener in memory, since a fake clock stands still while a socket is read.
+type pipes struct {
+	conns  chan net.Conn
+	closed sync.Once
+}
+
+func (p *pipes) dial() net.Conn {
+	near, far := net.Pipe()
+	p.conns <- far
+	return near
+}
+
+func (p *pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p.conns; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p *pipes) Close() error   { p.closed.Do(func() { close(p.conns) }); return nil }
+func (p *pipes) Addr() net.Addr { return new(net.TCPAddr) }
+
 func TestPartsDoNotOvertakeEachOtherOnTheWayToASlowOrigin(t *testing.T) {
+	synctest.Test(t, partsKeepTheirTurns)
+}
+
+func partsKeepTheirTurns(t *testing.T) {
 	var mu sync.Mutex
 	var taken []string
-	quick := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
-	slow := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	listeners := map[string]*pipes{}
+	serve := func(address string, handler http.HandlerFunc) *httptest.Server {
+		listeners[address] = &pipes{conns: make(chan net.Conn)}
+		server := &httptest.Server{Listener: listeners[address], Config: &http.Server{Handler: handler}}
+		server.StartTLS()
+		return server
+	}
+	quick := serve("127.0.0.1:1", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) })
+	slow := serve("127.0.0.1:2", func(w http.ResponseWriter, r *http.Request) {
 		part := r.URL.Query().Get("part")
 		if part == "0" {
 			time.Sleep(100 * time.Millisecond)
@@ -26,11 +62,12 @@ func TestPartsDoNotOvertakeEachOtherOnTheWayToASlowOrigin(t *testing.T) {
 			taken = append(taken, part)
 		}
 		_, _ = w.Write([]byte("{}"))
-	}))
+	})
 	defer quick.Close()
 	defer slow.Close()
-	origins := []venue.Origin{{Name: "quick", Address: quick.Listener.Addr().String()}, {Name: "slow", Address: slow.Listener.Addr().String()}}
+	origins := []venue.Origin{{Name: "quick", Address: "127.0.0.1:1"}, {Name: "slow", Address: "127.0.0.1:2"}}
 	c := New(&venue.Venue{Origins: origins}, quick.Client().Transport.(*http.Transport).TLSClientConfig)
+	c.DialWith(func(_ context.Context, _, address string) (net.Conn, error) { return listeners[address].dial(), nil })
 	defer c.Close()
 
 	var parts []Part
