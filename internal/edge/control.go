@@ -4,6 +4,7 @@ import (
 	"time"
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -38,3 +39,14 @@ func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
 
 // Revoke implements uplink.Workers.
 func (e *edge) Revoke(m *proto.Revocations) { e.revocations.Take(m) }
+
+// claim is what the other edges are told once a slot.
+func (e *edge) claim() loan.Claims {
+	claims := loan.Claims{}
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Claim(now, claims) })
+	return claims
+}
+
+func (e *edge) hearClaims(from plan.EdgeID, claims loan.Claims) {
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Hear(now, from, claims) })
+}

@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
+	"github.com/kestrel-fabric/kestrel/internal/edge/claims"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/edge/ticketing"
 	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
@@ -93,6 +94,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	e.checkFiles()
 	e.checkTrains()
 	e.locations.Mount(&store.Mux)
+	claims.Mount(&store.Mux, n, e.hearClaims)
 	mountLists := func(mux *http.ServeMux) {
 		programme.Mount(mux)
 		discovery.MountSegments(mux, store)
@@ -113,6 +115,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
+	group.Go(func() error { claims.Tell(running, n, e.claim); return nil })
 	go paceCollector(running, e.phones)
 	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
 		go keepHugePages(running, e)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay"
@@ -137,4 +138,15 @@ func (l *edgeNode) hear(o *origin) {
 		l.relay.Hear(l.clock(), l.news(f))
 	}
 	l.relay.CaughtUp()
+}
+
+// claim tells the other edges what this one keeps of each link.
+func (l *edgeNode) claim() {
+	claims := loan.Claims{}
+	l.worker.Claim(l.clock(), claims)
+	for _, to := range l.edges {
+		if to != l && !l.alone && !to.alone && together(&l.process, &to.process) {
+			to.later(backhaulTime, func() { to.worker.Hear(to.clock(), l.id, claims) })
+		}
+	}
 }

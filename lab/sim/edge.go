@@ -26,6 +26,7 @@ type edgeNode struct {
 	id      plan.EdgeID
 	host    network.Host
 	corrupt bool
+	alone   bool                // it and the other edges do not hear each other's claims
 	writes  map[plan.LinkID]int // in this slot
 	processor
 	edgeMemory
@@ -68,6 +69,8 @@ func (l *edgeNode) begin() {
 	l.worker = edge.NewWorker(0, edge.Config{Edge: l.id, Ladder: ladder, Store: l.relay}, l.settings())
 	if l.promises.started(l); l.scenario.Edges == 0 {
 		l.worker.Link(0, plan.LinkID(l.id))
+	} else {
+		l.every(plan.Slot, l.claim)
 	}
 	l.every(lag.Every, func() { l.lag.Woke(l.clock()) })
 	l.batch.set(l.session.BatchDue())

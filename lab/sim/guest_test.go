@@ -19,6 +19,7 @@ type strays struct {
 	edges    []plan.EdgeID
 	wireKbps plan.Kbps // what the wire would really carry
 	faults   []scenario.Event
+	alone    bool // the first of those edges hears no other
 }
 
 // play fails the test if a promise breaks, and returns the longest that an honest fan waits in all.
@@ -39,7 +40,7 @@ func (h strays) play(t *testing.T) float64 {
 	}
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	_, gaps := playJudged(t, s, 0.01, func(w *world) {
-		w.links[0].wire.Kbps = h.wireKbps
+		w.links[0].wire.Kbps, w.edges[h.edges[0]].alone = h.wireKbps, h.alone
 		for i, f := range w.fans[honest:] {
 			f.knows = []plan.EdgeID{h.edges[i%len(h.edges)]}
 		}
@@ -77,13 +78,61 @@ func TestBugHostilePhonesAtGuestsDoNotMakeFansWait(t *testing.T) {
 	}
 }
 
-// The edge cannot tell that from a venue with no controllers whose sender has failed, where it owes every phone the lowest rung.
 func TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
+}
+
+func TestBugACrowdAtASenderThatHasLostTheControllersKeepsToTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	for _, atS := range []float64{10, 23} {
+		cut := scenario.Event{AtS: atS, Do: scenario.Cut, Node: "e0", From: scenario.FromControllers}
+		strays{phones: 60, edges: []plan.EdgeID{0}, wireKbps: 200_000, faults: []scenario.Event{cut}}.play(t)
+	}
+}
+
+func noControllersFrom(atS float64) (kills []scenario.Event) {
+	for _, name := range []string{"c0", "c1", "c2"} {
+		kills = append(kills, scenario.Event{AtS: atS, Do: scenario.Kill, Node: name})
+	}
+	return kills
+}
+
+func TestBugEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	for _, phones := range []int{60, 120} {
+		strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 200_000, faults: noControllersFrom(10)}.play(t)
+	}
+}
+
+// The edge cannot tell that from a venue whose other servers are dead, as in the next test.
+func TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-1") {
 		return
 	}
-	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
+	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, alone: true}.play(t)
+}
+
+// The lowest rung takes 60% of the link.
+func TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*world, plan.Sender){
+		"the sender dies":           func(w *world, s plan.Sender) { w.edges[s.Edge].kill() },
+		"the sender and backup die": func(w *world, s plan.Sender) { w.edges[s.Edge].kill(); w.edges[s.Backup].kill() },
+		"half lose the sender": func(w *world, s plan.Sender) {
+			for _, f := range w.fans[:15] {
+				f.lose(s.Edge)
+			}
+		},
+	} {
+		s := ring(1, 30, 10_000, 50)
+		s.Events = append(s.Events, noControllersFrom(10)...)
+		_, gaps := playJudged(t, s, 0.3, func(w *world) { w.at(20.2, func() { fault(w, w.store.newest.plan.Senders[0]) }) })
+		if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.FromS < 10 }); len(gaps) > 0 {
+			t.Errorf("if %s there are %d stalls: %+v", name, len(gaps), gaps[:min(3, len(gaps))])
+		}
+	}
 }
 
 // The lowest rung takes 60% of the link. The sender can no longer reach some of its phones, or any, and still hears the controllers.

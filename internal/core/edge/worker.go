@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -45,13 +46,14 @@ type Worker struct {
 	settings Settings
 	links    []*link.Link
 	orders   *proto.Orders // nil before the first
+	claims   loan.Board
 	supply   supply
 	stopping bool
 }
 
 // NewWorker has no links.
 func NewWorker(now time.Duration, config Config, settings Settings) *Worker {
-	return &Worker{Governor: overload.New(now), slotEnd: now.Truncate(plan.Slot) + plan.Slot, config: config, settings: settings}
+	return &Worker{Governor: overload.New(now), slotEnd: now.Truncate(plan.Slot) + plan.Slot, config: config, settings: settings, claims: loan.Board{}}
 }
 
 // Links lists them. The caller ticks each as package link says. The list is good until the next call of any other method.
@@ -62,7 +64,7 @@ func (w *Worker) Link(now time.Duration, id plan.LinkID) *link.Link {
 	if i := w.index(id); i >= 0 {
 		return w.links[i]
 	}
-	l := link.New(now, link.Config{ID: id, Edge: w.config.Edge, Ladder: w.config.Ladder, Store: w.config.Store, Governor: w.Governor}, w.settings.of(id))
+	l := link.New(now, link.Config{ID: id, Edge: w.config.Edge, Ladder: w.config.Ladder, Store: w.config.Store, Governor: w.Governor, Claims: w.claims}, w.settings.of(id))
 	if w.stopping {
 		l.Stop()
 	}
@@ -82,6 +84,7 @@ func (w *Worker) index(id plan.LinkID) int {
 func (w *Worker) Give(id plan.LinkID, to *Worker) {
 	if i := w.index(id); i >= 0 {
 		to.links, w.links[i].Governor, w.links[i].Store = append(to.links, w.links[i]), to.Governor, to.config.Store
+		w.links[i].Claims = to.claims
 		w.links = slices.Delete(w.links, i, i+1)
 	}
 }
@@ -151,4 +154,16 @@ func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
 		b.Links = append(b.Links, l.Batch(now))
 		rosters[l.ID] = l.Roster()
 	}
+}
+
+// Claim adds the worker's links to what the other edges are told once a slot.
+func (w *Worker) Claim(now time.Duration, claims loan.Claims) {
+	for _, l := range w.links {
+		claims[l.ID] = l.Claim(now)
+	}
+}
+
+// Hear takes in another edge's claims.
+func (w *Worker) Hear(now time.Duration, from plan.EdgeID, claims loan.Claims) {
+	w.claims.Post(now, from, claims)
 }

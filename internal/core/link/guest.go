@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -15,20 +16,22 @@ import (
 // between them. A guest whose phones need more asks for it in its next batch. The plan that follows lends it what the sender
 // can spare. That is within a slot, which is about what its part of the fifth lasts for.
 //
-// A guest whose plans are overdue cannot ask, and promise 4 owes all its phones the lowest rung. So it takes what they need.
+// An edge whose plans are overdue cannot ask the leader, and promise 4 owes all its phones the lowest rung. So it takes what the other edges
+// leave it (package loan). So does a sender whose grants have run out, since the link may have another by now.
 
-const (
-	// sharedSlots is the length of the time in which the guests may send one slot's bytes.
-	sharedSlots = 4
-	// overdueAfter is the age at which a plan should have been followed by another.
-	overdueAfter = 3 * plan.Slot / 2
-)
+// sharedSlots is the length of the time in which the guests may send one slot's bytes.
+const sharedSlots = 4
 
 // guest is what a link keeps as one.
 type guest struct {
 	// sent is its bytes, less those that the sender made room for, in this slot and in those before it.
 	sent [sharedSlots]int
-	lent plan.Kbps // by the newest plan
+	lent plan.Kbps // by the newest plan, or else by the other edges
+	// others is what those claim, as of the last review. yields says that a sender with no plan is held to a loan for their sake.
+	others loan.Others
+	yields bool
+	// lends is what a sender leaves to those of them that hear no plans.
+	lends plan.Kbps
 }
 
 func (g *guest) turn() { copy(g.sent[1:], g.sent[:]); g.sent[0] = 0 }
@@ -41,7 +44,7 @@ func (g *guest) repay(bytes int) {
 }
 
 func (g *guest) follow(link plan.LinkID, orders *proto.Orders) {
-	g.lent = plan.Grant{Split: orders.Loans}.On(link)
+	g.lent, g.yields = plan.Grant{Split: orders.Loans}.On(link), false
 }
 
 // Guest tells whether the link is shared, and no plan or the newest has another edge send on it.
@@ -62,7 +65,7 @@ func (l *Link) guestBytes() int {
 	switch at := l.control.placement; {
 	case others <= 0:
 		return all
-	case at != nil && at.Backup == l.Edge:
+	case at != nil && at.Backup == l.Edge && !l.guest.others.OtherBackup:
 		return all * 3 / 4
 	}
 	return all / 4 / others
@@ -93,16 +96,62 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	return lowest, max(0, plan.Kbps(headroom*phones*float64(l.Ladder[0]))-plan.RateOf(l.guestBytes(), sharedSlots*plan.Slot))
 }
 
-// reviewLoan lets a guest that cannot ask help itself.
+// borrows tells whether the edge may send only a guest's own part of the link, and what it is lent.
+func (l *Link) borrows() bool { return l.Guest() || l.guest.yields }
+
+// overdue tells whether the edge should have had a newer plan.
+func (l *Link) overdue(now time.Duration) bool {
+	at := l.control.placement
+	return at == nil || now > at.Born+loan.OverdueAfter
+}
+
+// reviewLoan follows the other edges' claims.
 func (l *Link) reviewLoan(now time.Duration) {
-	if at := l.control.placement; l.Guest() && (at == nil || now > at.Born+overdueAfter) {
-		_, l.guest.lent = l.need(now)
+	if !l.settings.Shared {
+		return
 	}
+	g, capacity := &l.guest, l.wire.MostDeclarable()
+	g.others, g.lends = l.Claims.On(now, l.ID, capacity, l.Edge), 0
+	g.yields = l.overdue(now) && !l.ledger.Fresh(now) && g.others.KeptKbps+g.others.NeedKbps > 0
+	switch {
+	case l.borrows() && l.overdue(now):
+		lowest, wanted := l.need(now)
+		if g.lent = g.others.Leave(capacity, lowest); l.Guest() {
+			g.lent = min(g.lent, wanted)
+		}
+	case !l.borrows() && g.others.NeedKbps > 0:
+		own := plan.Status{DeclaredKbps: l.ledger.Declared(), WireKbps: l.wire.Kbps()}
+		own.LowestKbps, own.NeedKbps = l.need(now)
+		spare, _ := loan.Spare(own, g.others.LowestKbps)
+		g.lends = max(0, min(g.others.NeedKbps, spare-l.control.guestKbps))
+	}
+}
+
+// Claim is what the other edges are to be told of a shared link.
+func (l *Link) Claim(now time.Duration) loan.Claim {
+	l.reviewLoan(now)
+	c := loan.Claim{Asks: l.overdue(now), KeepsKbps: l.guest.lent}
+	if c.LowestKbps, c.NeedKbps = l.need(now); !c.Asks {
+		c.Backup = l.control.placement.Backup
+	}
+	if !l.borrows() {
+		c.KeepsKbps = l.wire.MostDeclarable() - l.leftToGuests(now)
+	}
+	return c
+}
+
+// leftToGuests is what a sender does not use of its link.
+func (l *Link) leftToGuests(now time.Duration) plan.Kbps {
+	kbps := l.guest.lends
+	if l.ledger.Fresh(now) {
+		kbps += l.control.guestKbps
+	}
+	return min(kbps, l.wire.Kbps().Payload())
 }
 
 // budget is the payload that may still be sent in this slot.
 func (l *Link) budget() int {
-	if !l.Guest() {
+	if !l.borrows() {
 		return l.ledger.Budget()
 	}
 	left := l.guestBytes()
@@ -114,7 +163,7 @@ func (l *Link) budget() int {
 
 // spend counts payload against the budget.
 func (l *Link) spend(bytes int) {
-	if l.ledger.Spend(bytes); l.Guest() {
+	if l.ledger.Spend(bytes); l.borrows() {
 		l.guest.sent[0] += bytes
 	}
 }
@@ -130,9 +179,9 @@ func (l *Link) declarable(now time.Duration) plan.Kbps {
 // share begins a tick. A guest is credited with what it is lent, and a sender takes that out of its pace and of its offer.
 func (l *Link) share(now time.Duration) {
 	passed := min(now-l.tickedAt, plan.Slot)
-	if l.Guest() {
+	if l.borrows() {
 		l.guest.repay(l.guest.lent.Bytes(passed))
-	} else if kbps := min(l.control.guestKbps, l.wire.Kbps().Payload()); kbps > 0 && l.ledger.Fresh(now) {
+	} else if kbps := l.leftToGuests(now); kbps > 0 {
 		l.wire.Foreign(kbps.Bytes(passed))
 	}
 }

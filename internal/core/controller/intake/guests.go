@@ -3,6 +3,7 @@ package intake
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -40,18 +41,12 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 }
 
 // lendable is what the sender of a guest's link can lend, and the most that it leaves to guests in all.
-// If the wire carries the lowest rung for everyone, that comes first. If not, the sender's phones also keep what refills their buffers.
 func (in *Intake) lendable(now time.Duration, guest *Link) (kbps, most plan.Kbps) {
 	sender := in.link(guest.Link)
 	if sender == nil || !sender.Alive(now) {
 		return guest.DeclaredKbps * 3 / 4, guest.DeclaredKbps
 	}
-	kbps = max(0, sender.DeclaredKbps*3/4-sender.NeedKbps)
-	most = kbps + sender.DeclaredKbps/4
-	if spare := min(sender.DeclaredKbps, sender.WireKbps.Payload()) - sender.LowestKbps; in.guestsLowest(now, sender) <= spare {
-		return max(kbps, spare), max(most, spare)
-	}
-	return kbps, most
+	return loan.Spare(sender.Status, in.guestsLowest(now, sender))
 }
 
 // guestsLowest is the lowest rung for the phones at all the other edges of a sender's link.

@@ -1,0 +1,83 @@
+package loan
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// An edge that hears no plans cannot borrow through them, and does not know whether the others still hear any. So once a slot every edge
+// tells every other what it keeps of each link. The invariant is:
+//
+//	An edge with no plan takes only what the edges that it hears have not kept.
+//
+// A sender with a plan keeps all that it has not lent, and lends to those who ask as the leader would. With no plans at all, each
+// edge keeps no more than its phones' part of the link, so room passes to where the phones go.
+//
+// An edge that is not heard is taken for dead. No rule can do better (journal/bugs/n-link-1-guests-beside-the-sender.md).
+
+// OverdueAfter is the age at which a plan or a claim should have been followed by another.
+const OverdueAfter = 3 * plan.Slot / 2
+
+// Claim is what an edge tells the others of one shared link.
+type Claim struct {
+	// Asks says that its plans are overdue. If they are not, Backup is the link's.
+	Asks   bool        `json:"asks,omitempty"`
+	Backup plan.EdgeID `json:"backup"`
+	// KeepsKbps is what it may send, besides a guest's own part. The others are as in plan.Status.
+	KeepsKbps  plan.Kbps `json:"keeps_kbps"`
+	LowestKbps plan.Kbps `json:"lowest_kbps"`
+	NeedKbps   plan.Kbps `json:"need_kbps"`
+}
+
+// Claims are all of one edge's. They are not changed once they have been told.
+type Claims map[plan.LinkID]Claim
+
+// Board has the last claims of the other edges.
+type Board map[plan.EdgeID]posted
+
+type posted struct {
+	claims Claims
+	at     time.Duration
+}
+
+// Post replaces an edge's claims.
+func (b Board) Post(now time.Duration, from plan.EdgeID, claims Claims) {
+	b[from] = posted{claims, now}
+}
+
+// Others is the sum of the claims on one link.
+type Others struct {
+	// KeptKbps is by all of them, and PlannedKbps by those that hear plans.
+	KeptKbps, PlannedKbps plan.Kbps
+	// These are of those that ask.
+	LowestKbps, NeedKbps plan.Kbps
+	// OtherBackup says that a fresh plan has a backup which is not the edge that reads the board.
+	OtherBackup bool
+}
+
+// On adds up the claims that are not overdue. None counts for more than the link's capacity.
+func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reader plan.EdgeID) (o Others) {
+	within := func(kbps plan.Kbps) plan.Kbps { return min(max(kbps, 0), capacity) }
+	for _, p := range b {
+		c, has := p.claims[link]
+		if !has || now > p.at+OverdueAfter {
+			continue
+		}
+		if o.KeptKbps += within(c.KeepsKbps); c.Asks {
+			o.LowestKbps, o.NeedKbps = o.LowestKbps+within(c.LowestKbps), o.NeedKbps+within(c.NeedKbps)
+		} else {
+			o.PlannedKbps, o.OtherBackup = o.PlannedKbps+within(c.KeepsKbps), o.OtherBackup || c.Backup != reader
+		}
+	}
+	return o
+}
+
+// Leave is what an edge with no plan may take, if the lowest rung for its phones comes to lowest.
+func (o Others) Leave(capacity, lowest plan.Kbps) plan.Kbps {
+	part := capacity - o.PlannedKbps
+	if o.LowestKbps > 0 {
+		part = part * lowest / (lowest + o.LowestKbps)
+	}
+	return max(0, min(part, capacity-o.KeptKbps))
+}
