@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/loan"
@@ -19,19 +20,19 @@ import (
 // An edge whose plans are overdue cannot ask the leader, and promise 4 owes all its phones the lowest rung. So it takes what the other edges
 // leave it (package loan). So does a sender whose grants have run out, since the link may have another by now.
 
-// sharedSlots is the length of the time in which the guests may send one slot's bytes.
-const sharedSlots = 4
-
 // guest is what a link keeps as one.
 type guest struct {
 	// sent is its bytes, less those that the sender made room for, in this slot and in those before it.
-	sent [sharedSlots]int
+	sent [loan.SharedSlots]int
 	lent plan.Kbps // by the newest plan, or else by the other edges
 	// others is what those claim, as of the last review. yields says that a sender with no plan is held to a loan for their sake.
 	others loan.Others
 	yields bool
+	// unplanned is a sender's proto.Estimates.UnplannedKbps.
+	unplanned plan.Kbps
 	// lends is what a sender leaves to those of them that hear no plans.
-	lends plan.Kbps
+	lends    plan.Kbps
+	unplaced []plan.ViewerID // by the newest plan
 }
 
 func (g *guest) turn() { copy(g.sent[1:], g.sent[:]); g.sent[0] = 0 }
@@ -44,8 +45,14 @@ func (g *guest) repay(bytes int) {
 }
 
 func (g *guest) follow(link plan.LinkID, orders *proto.Orders) {
-	g.lent, g.yields = plan.Grant{Split: orders.Loans}.On(link), false
+	g.lent, g.yields, g.unplaced = plan.Grant{Split: orders.Loans}.On(link), false, orders.Unplaced
 }
+
+// planless is the lowest rung of the phones at edges that hear no plans, as far as the sender lends it.
+func (g *guest) planless() plan.Kbps { return min(g.lends, g.others.LowestKbps) }
+
+// usable is what is bookable and not taken by the guests' phones that have no grants.
+func (l *Link) usable() plan.Kbps { return max(0, l.bookable()-l.guest.unplanned-l.guest.planless()) }
 
 // Guest tells whether the link is shared, and no plan or the newest has another edge send on it.
 func (l *Link) Guest() bool {
@@ -80,7 +87,7 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	const refill = 1.5
 	var phones, fresh float64
 	for _, p := range l.paths {
-		if p.counts() && p.wishes.feed != "" && p.meter.Quiet() < proto.MostQuiet {
+		if p.counts() && p.wishes.feed != "" && p.viewer.account.share > 0 && p.meter.Quiet() < proto.MostQuiet {
 			if phones++; now < p.wishes.tappedAt+plan.SegmentTime {
 				fresh++
 			}
@@ -93,7 +100,7 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	if at := l.control.placement; at == nil || at.Backup == l.Edge {
 		phones += fresh
 	}
-	return lowest, max(0, plan.Kbps(headroom*phones*float64(l.Ladder[0]))-plan.RateOf(l.guestBytes(), sharedSlots*plan.Slot))
+	return lowest, plan.Kbps(headroom * phones * float64(l.Ladder[0]))
 }
 
 // borrows tells whether the edge may send only a guest's own part of the link, and what it is lent.
@@ -122,7 +129,7 @@ func (l *Link) reviewLoan(now time.Duration) {
 	case !l.borrows() && g.others.NeedKbps > 0:
 		own := plan.Status{DeclaredKbps: l.ledger.Declared(), WireKbps: l.wire.Kbps()}
 		own.LowestKbps, own.NeedKbps = l.need(now)
-		spare, _ := loan.Spare(own, g.others.LowestKbps)
+		spare := loan.Spare(own, g.others.LowestKbps)
 		g.lends = max(0, min(g.others.NeedKbps, spare-l.control.guestKbps))
 	}
 }
@@ -147,6 +154,21 @@ func (l *Link) leftToGuests(now time.Duration) plan.Kbps {
 		kbps += l.control.guestKbps
 	}
 	return min(kbps, l.wire.Kbps().Payload())
+}
+
+// turnsAway tells whether a guest is to have a viewer wait, as the sender would.
+func (l *Link) turnsAway(now time.Duration, id plan.ViewerID) bool {
+	_, waits := slices.BinarySearch(l.guest.unplaced, id)
+	return waits && l.sentElsewhere(now)
+}
+
+// bookedUp tells whether the plan has granted about all that it could. On a shared link, the solver's reserve may have cut into a place.
+func (l *Link) bookedUp(now time.Duration) bool {
+	granted := l.ledger.Granted(now)
+	if l.settings.Shared {
+		granted += l.Ladder[0]
+	}
+	return granted >= l.usable()*9/10
 }
 
 // budget is the payload that may still be sent in this slot.
@@ -180,8 +202,8 @@ func (l *Link) declarable(now time.Duration) plan.Kbps {
 func (l *Link) share(now time.Duration) {
 	passed := min(now-l.tickedAt, plan.Slot)
 	if l.borrows() {
-		l.guest.repay(l.guest.lent.Bytes(passed))
-	} else if kbps := l.leftToGuests(now); kbps > 0 {
+		l.guest.repay(max(0, l.guest.lent-plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot)).Bytes(passed))
+	} else if kbps := l.leftToGuests(now) + l.callKbps(now); kbps > 0 {
 		l.wire.Foreign(kbps.Bytes(passed))
 	}
 }

@@ -22,12 +22,27 @@ func (l *Link) followSender(orders *proto.Orders) {
 		return
 	}
 	l.ledger.Expire(orders.Born + sender.Stage.GrantLife())
+	if sender.Edge != l.Edge || sender.Stage == plan.Steady {
+		l.control.calledAt = 0
+	} else if l.control.calledAt == 0 {
+		l.control.calledAt = l.tickedAt
+	}
 	switch {
 	case sender.Edge == l.Edge && sender.Stage == plan.Final:
 		l.control.partsUntil = orders.Born + partingFor
 	case sender.Edge == l.Edge || sender.Pending:
 		l.control.partsUntil = 0
 	}
+}
+
+// callKbps is what the next edge's handshakes take of the wire while the link's phones are called to it. A sender that did not leave
+// them room would fill the wire's queue, and take that for a slow wire or slow paths, for which fans lose their places.
+func (l *Link) callKbps(now time.Duration) plan.Kbps {
+	const handshakeBytes = 4 << 10 // with a chain of two certificates
+	if at := l.control.calledAt; at == 0 || now > at+proto.CallSpread {
+		return 0
+	}
+	return min(plan.RateOf(len(l.paths)*handshakeBytes, proto.CallSpread), l.wire.Kbps().Payload())
 }
 
 // parted tells whether the link has just been left to its successor.

@@ -100,11 +100,11 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	v.waits = l.Governor.LowestOnly() && (g.Waiting || !granted && v.waits)
 	var share plan.Kbps
 	// A link that is drained turns viewers away too.
-	full := l.ledger.TurnsAway(now) && (l.radio != nil && !l.leaving(now) || l.ledger.Granted(now) >= l.bookable()*9/10)
+	full := l.ledger.TurnsAway(now) && (l.radio != nil && !l.leaving(now) || l.bookedUp(now))
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 	}
-	if now < v.keptUntil || !full && !v.waits {
+	if now < v.keptUntil || !full && !v.waits && !l.turnsAway(now, v.id) {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
 	v.account.entitle(now, share, v.rate.kbps)

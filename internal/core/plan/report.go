@@ -116,6 +116,8 @@ type Status struct {
 	LowestKbps Kbps
 	Behind     Behind
 	Radio      Radio
+	// Movable says that the link can change hands. The controller fills it in.
+	Movable bool
 	// Unlocated says that the link is no bottleneck, but stands for some of the phones on the Wi-Fi whose radio is not known.
 	Unlocated bool
 }

@@ -24,6 +24,8 @@ type Orders struct {
 	Tables []Table
 	// Loans are what the senders of other links leave this edge, since it has asked.
 	Loans []plan.Share
+	// Unplaced is sorted, and has the viewers at this edge who must wait for a place on such a link.
+	Unplaced []plan.ViewerID
 }
 
 func (*Orders) kind() byte { return 50 }
@@ -43,6 +45,7 @@ func (m *Orders) code(c *coder) {
 		linkID(c, &s.Link)
 		count(c, &s.Kbps)
 	})
+	viewers(c, &m.Unplaced)
 }
 
 // Table finds one link's. A link that has none is Withheld.
@@ -53,6 +56,9 @@ func (m *Orders) Table(link plan.LinkID) Table {
 	}
 	return m.Tables[i]
 }
+
+// CallSpread is the time over which a link's phones dial, once they have been called to its next edge.
+const CallSpread = 3 * plan.Slot / 2
 
 // These bound a Table's lists.
 const MaxNeighbours, MaxSponsors = 2, 16
@@ -70,7 +76,7 @@ type Table struct {
 	// Spares are the Neighbours that are up, and neither draining nor set aside.
 	Spares []plan.LinkID
 	Grants []plan.Grant // sorted by viewer
-	// But for GuestKbps, Estimates is zero except in the first plan that gives a shared link to this edge.
+	// But for the guests' rates, Estimates is zero except in the first plan that gives a shared link to this edge.
 	Estimates Estimates
 }
 
@@ -79,9 +85,13 @@ type Estimates struct {
 	WireKbps          plan.Kbps
 	FreeAir, UsualAir plan.Air
 	Paths             []Measurement // sorted by viewer
+	// UnplannedKbps is the part of GuestKbps that goes to phones which the plan does not count, and so was left out of it.
+	UnplannedKbps plan.Kbps
 	// GuestKbps is the payload that other edges have just sent on the link, or are lent. Loans has the latter by edge, and goes to those edges alone.
 	GuestKbps plan.Kbps
 	Loans     map[plan.EdgeID]plan.Kbps
+	// Seated likewise has the viewers whom each of them is to serve only if the plan gives them places.
+	Seated map[plan.EdgeID][]plan.ViewerID
 }
 
 func (t *Table) code(c *coder) {
@@ -97,6 +107,7 @@ func (t *Table) code(c *coder) {
 	upTo(c, &t.Estimates.UsualAir, plan.AllAir)
 	measurements(c, &t.Estimates.Paths)
 	count(c, &t.Estimates.GuestKbps)
+	count(c, &t.Estimates.UnplannedKbps)
 	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

@@ -33,7 +33,8 @@ type memory struct {
 	ceilings [plan.MaxPaths]gauge // in the order of its usable paths
 	paths    uint8                // how many of them it has
 	newFor   uint8                // slots left as a newcomer
-	echoIn   uint8                // slots left in which a report of no grant is only behind the times
+	place    place
+	echoIn   uint8 // slots left in which a report of no grant is only behind the times
 }
 
 // gauge follows the underside of a reading that wobbles, so that plans neither exceed it nor wobble with it.

@@ -27,10 +27,14 @@ func (n *sector) fill(top rung) {
 // fillLowest places everyone's lowest rung. Under overload those who are watching come before those who are not, and
 // within each, those who had a grant before those who had none.
 func (n *sector) fillLowest() {
+	defer n.release()
+	var absent []int32
 	for _, watching := range []bool{true, false} {
 		newcomers := n.queues.climbers[:0]
 		for i := range n.viewers {
 			switch v := &n.viewers[i]; {
+			case watching && v.stage == away && v.top == none:
+				absent = append(absent, int32(i))
 			case (v.stage != starting) != watching || v.top == none:
 			case v.kept == none:
 				newcomers = append(newcomers, int32(i))
@@ -38,7 +42,10 @@ func (n *sector) fillLowest() {
 				n.offer(int32(i))
 			}
 		}
-		n.insist(0)
+		if n.insist(0); watching {
+			newcomers = n.readmit(newcomers)
+			n.reserve(absent)
+		}
 		for _, i := range newcomers {
 			n.offer(i)
 		}

@@ -25,7 +25,7 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		if capacity == 0 {
 			continue
 		}
-		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly})
+		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly, movable: status.Movable})
 		s.index[status.Link] = int32(len(s.links))
 	}
 	s.history.links = gauges
@@ -50,6 +50,7 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 		s.hopes[s.places[first+i]] = s.readPaths(v, r, m)
 		m.pace(v, r, held)
 		s.readWish(v, shares)
+		s.readPlace(v, &m.place, shares)
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *Solver) shareLinks() {
 	}
 	if len(s.sectors) == 1 {
 		for l, whole := range s.links {
-			s.sectors[0].links[l] = emptyLink(whole.id, whole.capacityKbps)
+			s.sectors[0].links[l] = emptyLink(whole, whole.capacityKbps)
 		}
 		return
 	}
@@ -102,7 +102,7 @@ func (s *Solver) shareLinks() {
 			all.wishedKbps, all.paths = all.wishedKbps+claims[i][l].wishedKbps, all.paths+claims[i][l].paths
 		}
 		for i := range claims {
-			s.sectors[i].links[l] = emptyLink(whole.id, claims[i][l].part(all, whole.capacityKbps))
+			s.sectors[i].links[l] = emptyLink(whole, claims[i][l].part(all, whole.capacityKbps))
 		}
 	}
 }

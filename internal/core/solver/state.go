@@ -46,23 +46,26 @@ type stage uint8
 const (
 	starting stage = iota
 	playing
+	away  // it has only just lost its place (places.go)
 	paced // it has played for a while, so what it gains over kept counts against its links' climbKbps
 )
 
 type link struct {
 	roomKbps     int64 // capacity less the viewers' shares; never negative
 	capacityKbps int64
+	reservedKbps int64 // what was taken off its room while the lowest rung was filled
 	climbKbps    int64 // how much more may go to climbing viewers in this plan
 	id           plan.LinkID
 	lowestOnly   bool
+	movable      bool
 	mayReach     rung // see floor.go
 	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
 	closedAt [efforts]rung
 }
 
-func emptyLink(id plan.LinkID, capacityKbps int64) link {
+func emptyLink(whole link, capacityKbps int64) link {
 	return link{
-		id: id, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
+		id: whole.id, movable: whole.movable, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
 		closedAt: [efforts]rung{never, never, never},
 	}
 }

@@ -87,7 +87,8 @@ func (in *Intake) TakeBatch(now, sent time.Duration, edge plan.EdgeID, b *proto.
 	contact := Contact{Sent: sent, Starved: b.Starved, Lapsed: b.Lapsed}
 	in.hear(now, edge, Edge{b.Status, contact, in.edges[edge].reported})
 	for _, l := range b.Links {
-		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link)})
+		l.Status.Movable = len(v.Topology.Link(l.Status.Link).Edges) > 1
+		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link), placeKbps: v.Ladder[0]})
 	}
 }
 

@@ -1,6 +1,9 @@
 package intake
 
 import (
+	"cmp"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/loan"
@@ -20,11 +23,7 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 			continue
 		}
 		e := estimates[l.Link]
-		lendable, most := in.lendable(now, l)
-		most -= e.GuestKbps
-		for _, lent := range e.Loans {
-			lendable -= lent
-		}
+		lendable := max(0, in.lendable(now, l)-e.GuestKbps)
 		kbps := min(l.NeedKbps, lendable)
 		if kbps > 0 && e.Loans == nil {
 			e.Loans = map[plan.EdgeID]plan.Kbps{}
@@ -33,28 +32,87 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 			e.Loans[l.Edge] = kbps
 		}
 		if now >= s.since+plan.GrantLife { // or else it is the last sender's, and is over
-			kbps = max(kbps, min(l.SentKbps, most))
+			kbps = max(kbps, min(l.SentKbps, max(lendable, l.DeclaredKbps/loan.SharedSlots-e.GuestKbps)))
 		}
 		e.GuestKbps += kbps
 		estimates[l.Link] = e
 	}
 }
 
-// lendable is what the sender of a guest's link can lend, and the most that it leaves to guests in all.
-func (in *Intake) lendable(now time.Duration, guest *Link) (kbps, most plan.Kbps) {
+// lendable is what the sender of a guest's link can lend.
+func (in *Intake) lendable(now time.Duration, guest *Link) plan.Kbps {
 	sender := in.link(guest.Link)
 	if sender == nil || !sender.Alive(now) {
-		return guest.DeclaredKbps * 3 / 4, guest.DeclaredKbps
+		return guest.DeclaredKbps
 	}
 	return loan.Spare(sender.Status, in.guestsLowest(now, sender))
 }
 
 // guestsLowest is the lowest rung for the phones at all the other edges of a sender's link.
 func (in *Intake) guestsLowest(now time.Duration, sender *Link) (kbps plan.Kbps) {
-	for edge := range in.edges {
-		if l := in.word(route{sender.Link, edge}); l != nil && l.Guest && l.Edge != sender.Edge && l.Alive(now) {
-			kbps += l.LowestKbps
-		}
+	for l := range in.guestsOf(now, sender.Link) {
+		kbps += l.LowestKbps
 	}
 	return kbps
+}
+
+// SeatGuests readies the reports and statuses of a plan for the phones that guests serve.
+//
+// A place is on a link, whichever edge sends it. So a phone that has nothing but a guest is planned like any other, or its place would go to a fan
+// who waits while the wire still carries both. The lowest rung of those whom the plan cannot so count is taken off the link's offer.
+func (in *Intake) SeatGuests(now time.Duration, reports []plan.Report, statuses []plan.Status, estimates map[plan.LinkID]proto.Estimates) {
+	for i := range statuses {
+		s := &statuses[i]
+		var unseated plan.Kbps
+		for guest := range in.guestsOf(now, s.Link) {
+			seated, counted := in.seat(guest, reports)
+			unseated += max(0, guest.LowestKbps-plan.Kbps(counted)*guest.placeKbps)
+			if s.LowestOnly || s.Unsupplied || 2*s.BookableKbps < guest.DeclaredKbps {
+				continue // if they get no places, that may be the sender's fault and not the wire's
+			}
+			e := estimates[s.Link]
+			if e.Seated == nil {
+				e.Seated = map[plan.EdgeID][]plan.ViewerID{}
+			}
+			e.Seated[guest.Edge], estimates[s.Link] = seated, e
+		}
+		if unseated > 0 {
+			e := estimates[s.Link]
+			e.UnplannedKbps = min(unseated, e.GuestKbps)
+			s.BookableKbps, estimates[s.Link] = loan.Offer(*s, e.UnplannedKbps), e
+		}
+	}
+}
+
+// seat has the plan count the phones that have nothing but a guest. It returns them, and how many of the guest's viewers the plan counts on its link in all.
+func (in *Intake) seat(guest *Link, reports []plan.Report) (seated []plan.ViewerID, counted int) {
+	here := func(p plan.Path) bool { return p.Link == guest.Link }
+	upElsewhere := func(p plan.Path) bool { return !here(p) && p.State == plan.Up }
+	for viewer := range in.rosters[guest.Link][guest.Edge] {
+		i, reported := slices.BinarySearchFunc(reports, viewer, func(r plan.Report, v plan.ViewerID) int { return cmp.Compare(r.Viewer, v) })
+		if !reported || !slices.ContainsFunc(reports[i].Paths, here) {
+			continue
+		}
+		r := reports[i]
+		p := &r.Paths[slices.IndexFunc(r.Paths, here)]
+		if in.viewers[viewer].via == guest.route() && sealed(r) && !slices.ContainsFunc(r.Paths, upElsewhere) && (p.State == plan.Up || p.State == plan.Elsewhere) {
+			p.State, p.MeasuredKbps = plan.Up, 0 // the sender has measured only its own loss of the phone
+			seated = append(seated, viewer)
+		}
+		if p.State == plan.Up {
+			counted++
+		}
+	}
+	return seated, counted
+}
+
+// guestsOf yields the words of the other edges that serve phones on a sender's link.
+func (in *Intake) guestsOf(now time.Duration, link plan.LinkID) iter.Seq[*Link] {
+	return func(yield func(*Link) bool) {
+		for i, _ := in.find(route{link: link}); i < len(in.links) && in.links[i].Link == link; i++ {
+			if l := &in.links[i]; l.Guest && (l.LowestKbps > 0 || l.reporting > 0) && !in.sends(l) && l.Alive(now) && !yield(l) {
+				return
+			}
+		}
+	}
 }

@@ -36,6 +36,7 @@ type Link struct {
 	// Serves is how many viewers its wire can serve at the lowest rung, by the venue file.
 	Serves int
 
+	placeKbps  plan.Kbps     // the lowest rung
 	reporting  int64         // how many of the reports that are held came through it
 	suppliedAt time.Duration // when it was last supplied, or first said that it was not
 }

@@ -129,7 +129,13 @@ func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *
 		if kbps := ps.Estimates[link].Loans[edge]; kbps > 0 {
 			change.Loans = append(change.Loans, plan.Share{Link: link, Kbps: kbps})
 		}
+		for _, viewer := range ps.Estimates[link].Seated[edge] {
+			if g, _ := ps.Grant(viewer); g.Waiting && len(change.Unplaced) < proto.MaxViewersPerLink {
+				change.Unplaced = append(change.Unplaced, viewer)
+			}
+		}
 	}
+	slices.Sort(change.Unplaced)
 	if change.SameSenders = slices.Equal(next.senders, told.senders); !change.SameSenders {
 		change.Senders = next.senders
 	}

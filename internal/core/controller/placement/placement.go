@@ -118,5 +118,7 @@ func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *t
 	}
 	senders := p.Next(now, input)
 	estimates := in.Place(now, senders, func(e plan.EdgeID) bool { return p.health[e] != nil && p.health[e].fitness == impaired })
-	return Problem{input.Reports, in.Statuses(now), senders, estimates}
+	statuses := in.Statuses(now)
+	in.SeatGuests(now, input.Reports, statuses, estimates)
+	return Problem{input.Reports, statuses, senders, estimates}
 }

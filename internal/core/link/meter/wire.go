@@ -189,7 +189,7 @@ func (w *Wire) Overhead(cost int) {
 
 // Foreign counts payload that another edge has put on the wire.
 func (w *Wire) Foreign(bytes int) {
-	w.Overhead(framed(bytes))
+	w.Video(framed(bytes))
 	w.written -= int64(framed(bytes))
 }
 

@@ -269,7 +269,7 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	case failing || astray || !c.Reached(a.waryUntil):
 		return 0, true
 	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
-		return a.within(unhurried * 3 / 4), true
+		return a.within(proto.CallSpread), true
 	}
 	return a.spread(unhurried), a.missesPlans() && (a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans) || ps.looks(c, a))
 }

@@ -1,0 +1,79 @@
+package solver
+
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A place is the lowest rung on a link. Where phones may have to change edge, two kinds of room are given to no newcomer:
+//
+//   - The reserve. A change of edge costs the wire handshakes and a short gap. At the lowest rung there is nothing to shed, so buffers pay for
+//     that, and only room on the wire refills them. Those who have places may use it, so a small dip in the link's offer costs none.
+//   - The places of viewers who have only just lost them, as while a phone looks for an edge that it can reach.
+
+const (
+	// One part in reserveShare is the reserve. Promise 5 covers fans while their link has an eleventh to spare, and its offer leaves out a fortieth or so.
+	reserveShare = 16
+	// awaySlots is long enough for a phone to give up on two edges, and for its report to come from a third.
+	awaySlots = 10
+)
+
+// place is what is remembered of a viewer's.
+type place struct {
+	link  plan.LinkID
+	slots uint8 // for which it is still kept
+}
+
+// readPlace is given the viewer's split in the last plan. One that is away and has no path is left with its place's link first.
+func (s *Solver) readPlace(v *viewer, p *place, shares []plan.Share) {
+	if len(shares) > 0 {
+		*p = place{shares[0].Link, awaySlots}
+	}
+	if v.kept != none {
+		return
+	}
+	p.slots = max(p.slots, 1) - 1
+	if l := s.index[p.link] - 1; p.slots > 0 && l >= 0 && s.links[l].movable {
+		if v.stage = away; v.paths == 0 {
+			v.link[0] = uint16(l)
+		}
+	}
+}
+
+// readmit offers the lowest rung to those of the newcomers who were only away, and returns the others.
+func (n *sector) readmit(newcomers []int32) []int32 {
+	defer n.insist(0)
+	return slices.DeleteFunc(newcomers, func(i int32) bool {
+		returns := n.viewers[i].stage == away
+		if returns {
+			n.offer(i)
+		}
+		return returns
+	})
+}
+
+// reserve takes both kinds of room off the links.
+func (n *sector) reserve(absent []int32) {
+	take := func(l *link, kbps int64) {
+		if kbps = min(kbps, l.roomKbps); l.movable {
+			l.roomKbps, l.reservedKbps = l.roomKbps-kbps, l.reservedKbps+kbps
+		}
+	}
+	for i := range n.links {
+		take(&n.links[i], n.links[i].capacityKbps/reserveShare)
+	}
+	for _, i := range absent {
+		v := &n.viewers[i]
+		take(&n.links[v.link[0]], int64(n.need(v)))
+	}
+}
+
+// release gives it back for higher rungs, unless somebody waits for the link.
+func (n *sector) release() {
+	for i := range n.links {
+		if l := &n.links[i]; l.closedAt[strained] == never {
+			l.roomKbps += l.reservedKbps
+		}
+	}
+}
