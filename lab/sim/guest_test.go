@@ -154,13 +154,13 @@ func TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup(t *testing.T) {
 	}
 }
 
-// places is how many fans the wire of oneWire carries at the lowest rung.
-const places = 30
+// places is how many fans the plan admits to the wire of oneWire.
+const places = 28
 
-// oneWire is an evening on which fans beyond the places come late, and wait.
+// oneWire is an evening on which all but the first 30 fans come late, and wait.
 func oneWire(fans int) *scenario.Scenario {
 	s := ring(1, fans, 6600, 70)
-	for i := places; i < fans; i++ {
+	for i := 30; i < fans; i++ {
 		s.Events[i].AtS += 7
 	}
 	return s
@@ -197,10 +197,47 @@ func TestBugGuestsOnATightWireGetTheLowestRung(t *testing.T) {
 
 func TestBugGuestsOnAnOverfullWireKeepTheirPlaces(t *testing.T) {
 	t.Parallel()
+	strand(t, 42, false)
+	strand(t, 42, true)
+}
+
+func TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "T12-2") {
 		return
 	}
-	strand(t, 42, false)
+	strand(t, places, true)
+}
+
+// With every place that the link's offer has room for, fans would stall by a few milliseconds for each part.
+func TestBugAWireCarriesAllThePlacesThatItGives(t *testing.T) {
+	t.Parallel()
+	_, gaps := playJudged(t, oneWire(42), 0.001, func(*world) {})
+	if gaps = stallsOfWatchers(gaps); len(gaps) > 0 {
+		t.Errorf("%d stalls with no fault: %+v", len(gaps), gaps[:min(3, len(gaps))])
+	}
+}
+
+// The lowest rung takes 76% of the wire. A guest's phones that tap all the time need far more than that rung.
+func TestBugGuestsWhoTapCostTheSendersFansNothing(t *testing.T) {
+	t.Parallel()
+	const lost = 11
+	s := oneWire(25)
+	for tap := range 15 {
+		for i := range lost {
+			s.Events = append(s.Events, scenario.Event{AtS: 30 + 2*float64(tap) + float64(i)/100, Do: scenario.Watch, Viewer: i, Feed: s.Feeds[tap%2].ID})
+		}
+	}
+	_, gaps := playJudged(t, s, 0.1, func(w *world) {
+		w.at(15.2, func() {
+			for _, f := range w.fans[:lost] {
+				f.lose(w.store.newest.plan.Senders[0].Edge)
+			}
+		})
+	})
+	if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 20 || g.Viewer < lost }); len(gaps) > 0 {
+		t.Errorf("%d stalls: %+v", len(gaps), gaps[:min(3, len(gaps))])
+	}
 }
 
 // lose has all that the fan and an edge send each other vanish from now on.

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -76,9 +75,6 @@ func TestFullLinksChangeHandsWithinOneBudgetAndWithNoStall(t *testing.T) {
 
 func TestBugAPlannedMoveOnAnOverfullWireCostsNoWatcherAPlace(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T12-4") {
-		return
-	}
 	w, gaps := playJudged(t, oneWire(42), 0.1, func(w *world) {
 		for atS := 20.0; atS < 65; atS += 8 {
 			w.at(atS, func() { w.store.leader.placer.Drained = []plan.EdgeID{w.store.newest.plan.Senders[0].Edge} })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 // All servers lose power. Two come back, and their controllers take 16 s more. Fans meanwhile go to either edge, though one is drained,
@@ -13,6 +14,7 @@ import (
 func TestBugAfterAPowerCutEveryFanSoonFindsTheSender(t *testing.T) {
 	t.Parallel()
 	const cutAtS, plansAtS, withinS = 8, 28, 8
+	unheard := scenario.Event{Do: scenario.Cut, From: scenario.FromLinks}
 	for i := range 9 {
 		off, drained := i%3, plan.EdgeID(i/3)
 		w, _ := playJudged(t, ring(1, 12, 20_000, plansAtS+withinS), 1, func(w *world) {
@@ -25,7 +27,7 @@ func TestBugAfterAPowerCutEveryFanSoonFindsTheSender(t *testing.T) {
 			for j, e := range w.edges {
 				if w.at(cutAtS, e.kill); j != off {
 					w.at(12, e.boot)
-					w.at(cutAtS, func() { w.at(plansAtS, w.controllers[j].pause()) })
+					w.at(cutAtS, func() { w.at(plansAtS, w.apply(unheard, &w.controllers[j].process)) })
 				}
 			}
 		})

@@ -13,12 +13,13 @@ import (
 // sender has grants. At any other edge the link is a guest: it finishes begun segments and serves the lowest rung, as with no plan,
 // and tells its phones where to go. It cannot see how full the wire is, so it lends nobody idle capacity.
 //
-// Promise 1 lets all edges together send five slots' bytes in any four slots. The sender may use four, so the guests have the fifth
-// between them. A guest whose phones need more asks for it in its next batch. The plan that follows lends it what the sender
-// can spare. That is within a slot, which is about what its part of the fifth lasts for.
+// A guest asks in each batch for what its phones need, and the plan that follows lends it what the sender can spare (package loan). The
+// sender leaves all of that unused. But a guest must begin before it has been answered, and its sender may be one that answers no more. Promise 1 lets
+// all edges together send five slots' bytes in any four slots, and the sender may use four. So each guest has a part of the fifth, and
+// sends that part or its loan, whichever is more.
 //
 // An edge whose plans are overdue cannot ask the leader, and promise 4 owes all its phones the lowest rung. So it takes what the other edges
-// leave it (package loan). So does a sender whose grants have run out, since the link may have another by now.
+// leave it. So does a sender whose grants have run out, since the link may have another by now.
 
 // guest is what a link keeps as one.
 type guest struct {
@@ -78,7 +79,7 @@ func (l *Link) guestBytes() int {
 	return all / 4 / others
 }
 
-// need is the bare lowest rung for the phones that answer, and that with some to spare, less a guest's own part. Those who have just
+// need is the bare lowest rung for the phones that answer, and that with some to spare. Those who have just
 // come to the backup have segments to finish, at higher rungs. A sender must be able to refill buffers after a goal.
 func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	if !l.settings.Shared {
@@ -103,7 +104,7 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	return lowest, plan.Kbps(headroom * phones * float64(l.Ladder[0]))
 }
 
-// borrows tells whether the edge may send only a guest's own part of the link, and what it is lent.
+// borrows tells whether the edge may send only a guest's own part of the link, or what it is lent.
 func (l *Link) borrows() bool { return l.Guest() || l.guest.yields }
 
 // overdue tells whether the edge should have had a newer plan.
@@ -198,7 +199,7 @@ func (l *Link) declarable(now time.Duration) plan.Kbps {
 	return l.wire.Declarable()
 }
 
-// share begins a tick. A guest is credited with what it is lent, and a sender takes that out of its pace and of its offer.
+// share begins a tick. A guest is credited with what it is lent beyond its own part, and a sender takes other edges' bytes out of its pace.
 func (l *Link) share(now time.Duration) {
 	passed := min(now-l.tickedAt, plan.Slot)
 	if l.borrows() {

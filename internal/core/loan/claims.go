@@ -24,7 +24,7 @@ type Claim struct {
 	// Asks says that its plans are overdue. If they are not, Backup is the link's.
 	Asks   bool        `json:"asks,omitempty"`
 	Backup plan.EdgeID `json:"backup"`
-	// KeepsKbps is what it may send, besides a guest's own part. The others are as in plan.Status.
+	// KeepsKbps is what it may send, unless a guest's own part is more. The others are as in plan.Status.
 	KeepsKbps  plan.Kbps `json:"keeps_kbps"`
 	LowestKbps plan.Kbps `json:"lowest_kbps"`
 	NeedKbps   plan.Kbps `json:"need_kbps"`

@@ -110,7 +110,7 @@ type Status struct {
 	Pressed bool
 	// Guest says that the edge which speaks is not, as far as it knows, the one to send on the link.
 	Guest bool
-	// NeedKbps is what a shared link needs for the lowest rung, with some to spare. A guest leaves out its own part of the link.
+	// NeedKbps is what a shared link needs for the lowest rung, with some to spare.
 	NeedKbps Kbps
 	// LowestKbps is the lowest rung for each phone that this edge serves on a shared link, with nothing to spare.
 	LowestKbps Kbps

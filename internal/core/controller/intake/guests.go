@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// The edges that are not a link's sender have a quarter of it between them, and may borrow more (package link). The sender leaves them
+// The edges that are not a link's sender borrow what their phones need (package loan). The sender leaves them
 // what they send or are lent. Whatever they say, it keeps the lowest rung for the phones that it serves.
 
 // countGuests adds their part to the estimates.

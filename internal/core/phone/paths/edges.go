@@ -189,6 +189,8 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	}
 	if failing && s.stage == idle { // it may have been pausing for long, while the path was well
 		s.dialAt = min(s.dialAt, c.Now+s.spread(redialPause))
+	} else if !seeks && s.stage == idle { // or while there were no plans
+		s.dialAt = min(s.dialAt, c.Now+s.spread(unhurried))
 	}
 	if s.giveUp(c, false) {
 		if ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge}); !failing { // that edge may have more dials than it can queue

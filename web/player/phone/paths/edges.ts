@@ -130,6 +130,8 @@ export class Steerer {
     }
     if (failing && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(REDIAL_PAUSE));
+    else if (!seeks && dialer.stage === Stage.Idle)
+      dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(UNHURRIED));
     if (dialer.giveUp(c, false)) {
       paths.hangups.push({ link, edge: s.edge });
       if (!failing) dialer.lost(c.now, UNHURRIED);
