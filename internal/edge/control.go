@@ -22,6 +22,10 @@ func (e *edge) Obey(orders *proto.Orders) {
 		e.sponsors.Store(plan.EdgeID(sponsor), true)
 	}
 	e.orders.Store(orders)
+	select {
+	case e.obeyed <- struct{}{}:
+	default:
+	}
 }
 
 // Report implements uplink.Workers.
@@ -40,7 +44,7 @@ func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
 // Revoke implements uplink.Workers.
 func (e *edge) Revoke(m *proto.Revocations) { e.revocations.Take(m) }
 
-// claim is what the other edges are told once a slot.
+// claim is what the other edges are told.
 func (e *edge) claim() loan.Claims {
 	claims := loan.Claims{}
 	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Claim(now, claims) })

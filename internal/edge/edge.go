@@ -77,6 +77,7 @@ type edge struct {
 	sponsors sync.Map                     // has each plan.EdgeID that a plan has named as one
 	orders   atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
 	deal     coreedge.Deal                // only Obey uses it
+	obeyed   chan struct{}                // wakes the telling of claims
 }
 
 // Run runs an edge until ctx ends and it has drained.
@@ -115,7 +116,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
-	group.Go(func() error { claims.Tell(running, n, e.claim); return nil })
+	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim); return nil })
 	go paceCollector(running, e.phones)
 	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
 		go keepHugePages(running, e)
@@ -139,7 +140,7 @@ func workersFor(n *node.Node) int {
 
 func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	e := &edge{
-		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(),
+		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(), obeyed: make(chan struct{}, 1),
 		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{}, locations: locations.NewServer(n),
 	}
 	e.keySet = &ticketing.KeySet{URL: func() string { return n.Venue().Doors.JWKS }, Client: &http.Client{}, DataDir: n.DataDir, Set: n.Keys.SetPublishedKeys}

@@ -141,7 +141,8 @@ func (l *edgeNode) hear(o *origin) {
 }
 
 // claim tells the other edges what this one keeps of each link.
-func (l *edgeNode) claim() {
+func (l *edgeNode) claim(planned bool) {
+	l.claims.set(l.clock() + loan.Wait(planned))
 	claims := loan.Claims{}
 	l.worker.Claim(l.clock(), claims)
 	for _, to := range l.edges {

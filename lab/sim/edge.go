@@ -39,6 +39,7 @@ type edgeMemory struct {
 	lag         lag.Meter
 	slots       *record.Slots
 	tick, batch *alarm
+	claims      *alarm            // nil unless it shares links
 	conns       map[*edgeConn]int // with the order in which they were accepted
 	accepted    int
 	lines       []*line // by controller; nil where there is none
@@ -70,7 +71,8 @@ func (l *edgeNode) begin() {
 	if l.promises.started(l); l.scenario.Edges == 0 {
 		l.worker.Link(0, plan.LinkID(l.id))
 	} else {
-		l.every(plan.Slot, l.claim)
+		l.claims = l.newAlarm(func() { l.claim(false) })
+		l.claims.set(plan.Slot)
 	}
 	l.every(lag.Every, func() { l.lag.Woke(l.clock()) })
 	l.batch.set(l.session.BatchDue())
@@ -259,6 +261,9 @@ func (l *edgeNode) control(m proto.Message) {
 		l.worker.Obey(now, orders)
 		for _, table := range orders.Tables {
 			l.worker.Link(now, table.Link)
+		}
+		if l.claims != nil {
+			l.claim(true)
 		}
 	})
 	if orders, ok := m.(*proto.Orders); ok && err == nil {

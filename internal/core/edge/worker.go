@@ -156,7 +156,7 @@ func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
 	}
 }
 
-// Claim adds the worker's links to what the other edges are told once a slot.
+// Claim adds the worker's links to what the other edges are told.
 func (w *Worker) Claim(now time.Duration, claims loan.Claims) {
 	for _, l := range w.links {
 		claims[l.ID] = l.Claim(now)

@@ -25,18 +25,26 @@ import (
 type guest struct {
 	// sent is its bytes, less those that the sender made room for, in this slot and in those before it.
 	sent [loan.SharedSlots]int
-	lent plan.Kbps // by the newest plan, or else by the other edges
+	// spent is all that it has sent as one in this slot, and lastSpent in the one before.
+	spent, lastSpent int
+	// offered is its loan by the newest plan. lent is what it may take, given what the other edges keep.
+	offered, lent plan.Kbps
+	// backupFrom is when the last backup's bytes have left the time of the fifth slot, so that this edge may have its part.
+	backupFrom time.Duration
 	// others is what those claim, as of the last review. yields says that a sender with no plan is held to a loan for their sake.
 	others loan.Others
 	yields bool
 	// unplanned is a sender's proto.Estimates.UnplannedKbps.
 	unplanned plan.Kbps
-	// lends is what a sender leaves to those of them that hear no plans.
+	// lends is what a sender leaves to the edges that ask it directly.
 	lends    plan.Kbps
 	unplaced []plan.ViewerID // by the newest plan
 }
 
-func (g *guest) turn() { copy(g.sent[1:], g.sent[:]); g.sent[0] = 0 }
+func (g *guest) turn() {
+	copy(g.sent[1:], g.sent[:])
+	g.sent[0], g.spent, g.lastSpent = 0, 0, g.spent
+}
 
 // repay takes bytes off what has been sent, the newest first. What is lent cannot be saved up.
 func (g *guest) repay(bytes int) {
@@ -44,16 +52,6 @@ func (g *guest) repay(bytes int) {
 		g.sent[i], bytes = max(0, sent-bytes), max(0, bytes-sent)
 	}
 }
-
-func (g *guest) follow(link plan.LinkID, orders *proto.Orders) {
-	g.lent, g.yields, g.unplaced = plan.Grant{Split: orders.Loans}.On(link), false, orders.Unplaced
-}
-
-// planless is the lowest rung of the phones at edges that hear no plans, as far as the sender lends it.
-func (g *guest) planless() plan.Kbps { return min(g.lends, g.others.LowestKbps) }
-
-// usable is what is bookable and not taken by the guests' phones that have no grants.
-func (l *Link) usable() plan.Kbps { return max(0, l.bookable()-l.guest.unplanned-l.guest.planless()) }
 
 // Guest tells whether the link is shared, and no plan or the newest has another edge send on it.
 func (l *Link) Guest() bool {
@@ -73,7 +71,7 @@ func (l *Link) guestBytes() int {
 	switch at := l.control.placement; {
 	case others <= 0:
 		return all
-	case at != nil && at.Backup == l.Edge && !l.guest.others.OtherBackup:
+	case at != nil && at.Backup == l.Edge && !l.guest.others.OtherBackup && l.tickedAt >= l.guest.backupFrom:
 		return all * 3 / 4
 	}
 	return all / 4 / others
@@ -107,69 +105,10 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 // borrows tells whether the edge may send only a guest's own part of the link, or what it is lent.
 func (l *Link) borrows() bool { return l.Guest() || l.guest.yields }
 
-// overdue tells whether the edge should have had a newer plan.
-func (l *Link) overdue(now time.Duration) bool {
-	at := l.control.placement
-	return at == nil || now > at.Born+loan.OverdueAfter
-}
-
-// reviewLoan follows the other edges' claims.
-func (l *Link) reviewLoan(now time.Duration) {
-	if !l.settings.Shared {
-		return
-	}
-	g, capacity := &l.guest, l.wire.MostDeclarable()
-	g.others, g.lends = l.Claims.On(now, l.ID, capacity, l.Edge), 0
-	g.yields = l.overdue(now) && !l.ledger.Fresh(now) && g.others.KeptKbps+g.others.NeedKbps > 0
-	switch {
-	case l.borrows() && l.overdue(now):
-		lowest, wanted := l.need(now)
-		if g.lent = g.others.Leave(capacity, lowest); l.Guest() {
-			g.lent = min(g.lent, wanted)
-		}
-	case !l.borrows() && g.others.NeedKbps > 0:
-		own := plan.Status{DeclaredKbps: l.ledger.Declared(), WireKbps: l.wire.Kbps()}
-		own.LowestKbps, own.NeedKbps = l.need(now)
-		spare := loan.Spare(own, g.others.LowestKbps)
-		g.lends = max(0, min(g.others.NeedKbps, spare-l.control.guestKbps))
-	}
-}
-
-// Claim is what the other edges are to be told of a shared link.
-func (l *Link) Claim(now time.Duration) loan.Claim {
-	l.reviewLoan(now)
-	c := loan.Claim{Asks: l.overdue(now), KeepsKbps: l.guest.lent}
-	if c.LowestKbps, c.NeedKbps = l.need(now); !c.Asks {
-		c.Backup = l.control.placement.Backup
-	}
-	if !l.borrows() {
-		c.KeepsKbps = l.wire.MostDeclarable() - l.leftToGuests(now)
-	}
-	return c
-}
-
-// leftToGuests is what a sender does not use of its link.
-func (l *Link) leftToGuests(now time.Duration) plan.Kbps {
-	kbps := l.guest.lends
-	if l.ledger.Fresh(now) {
-		kbps += l.control.guestKbps
-	}
-	return min(kbps, l.wire.Kbps().Payload())
-}
-
 // turnsAway tells whether a guest is to have a viewer wait, as the sender would.
 func (l *Link) turnsAway(now time.Duration, id plan.ViewerID) bool {
 	_, waits := slices.BinarySearch(l.guest.unplaced, id)
 	return waits && l.sentElsewhere(now)
-}
-
-// bookedUp tells whether the plan has granted about all that it could. On a shared link, the solver's reserve may have cut into a place.
-func (l *Link) bookedUp(now time.Duration) bool {
-	granted := l.ledger.Granted(now)
-	if l.settings.Shared {
-		granted += l.Ladder[0]
-	}
-	return granted >= l.usable()*9/10
 }
 
 // budget is the payload that may still be sent in this slot.
@@ -188,6 +127,7 @@ func (l *Link) budget() int {
 func (l *Link) spend(bytes int) {
 	if l.ledger.Spend(bytes); l.borrows() {
 		l.guest.sent[0] += bytes
+		l.guest.spent += bytes
 	}
 }
 

@@ -6,10 +6,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// An edge that hears no plans cannot borrow through them, and does not know whether the others still hear any. So once a slot every edge
-// tells every other what it keeps of each link. The invariant is:
+// An edge that hears no plans cannot borrow through them, and a sender that hears none does not know what they have lent. So after each
+// plan, or else once a slot, every edge tells every other what it keeps of each link. The invariant is:
 //
-//	An edge with no plan takes only what the edges that it hears have not kept.
+//	A guest, or a sender whose grants have run out, takes as a loan only what the edges that it hears have not kept.
 //
 // A sender with a plan keeps all that it has not lent, and lends to those who ask as the leader would. With no plans at all, each
 // edge keeps no more than its phones' part of the link, so room passes to where the phones go.
@@ -19,9 +19,17 @@ import (
 // OverdueAfter is the age at which a plan or a claim should have been followed by another.
 const OverdueAfter = 3 * plan.Slot / 2
 
+// Wait is how long after its claims an edge tells the next, unless a plan comes first. It gives a plan that is expected some time to be late.
+func Wait(planned bool) time.Duration {
+	if planned {
+		return plan.Slot * 9 / 8
+	}
+	return plan.Slot
+}
+
 // Claim is what an edge tells the others of one shared link.
 type Claim struct {
-	// Asks says that its plans are overdue. If they are not, Backup is the link's.
+	// Asks says that no plan tells it what it may send. If one does, Backup is the link's.
 	Asks   bool        `json:"asks,omitempty"`
 	Backup plan.EdgeID `json:"backup"`
 	// KeepsKbps is what it may send, unless a guest's own part is more. The others are as in plan.Status.
@@ -37,13 +45,13 @@ type Claims map[plan.LinkID]Claim
 type Board map[plan.EdgeID]posted
 
 type posted struct {
-	claims Claims
-	at     time.Duration
+	claims, before Claims
+	at             time.Duration
 }
 
 // Post replaces an edge's claims.
 func (b Board) Post(now time.Duration, from plan.EdgeID, claims Claims) {
-	b[from] = posted{claims, now}
+	b[from] = posted{claims, b[from].claims, now}
 }
 
 // Others is the sum of the claims on one link.
@@ -51,12 +59,13 @@ type Others struct {
 	// KeptKbps is by all of them, and PlannedKbps by those that hear plans.
 	KeptKbps, PlannedKbps plan.Kbps
 	// These are of those that ask.
-	LowestKbps, NeedKbps plan.Kbps
+	LowestKbps, AskedKbps plan.Kbps
 	// OtherBackup says that a fresh plan has a backup which is not the edge that reads the board.
 	OtherBackup bool
 }
 
 // On adds up the claims that are not overdue. None counts for more than the link's capacity.
+// Edges' slots are not in phase, so what one gives up is free only from its next claim on.
 func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reader plan.EdgeID) (o Others) {
 	within := func(kbps plan.Kbps) plan.Kbps { return min(max(kbps, 0), capacity) }
 	for _, p := range b {
@@ -64,8 +73,8 @@ func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reade
 		if !has || now > p.at+OverdueAfter {
 			continue
 		}
-		if o.KeptKbps += within(c.KeepsKbps); c.Asks {
-			o.LowestKbps, o.NeedKbps = o.LowestKbps+within(c.LowestKbps), o.NeedKbps+within(c.NeedKbps)
+		if o.KeptKbps += within(max(c.KeepsKbps, p.before[link].KeepsKbps)); c.Asks {
+			o.LowestKbps, o.AskedKbps = o.LowestKbps+within(c.LowestKbps), o.AskedKbps+within(c.NeedKbps)
 		} else {
 			o.PlannedKbps, o.OtherBackup = o.PlannedKbps+within(c.KeepsKbps), o.OtherBackup || c.Backup != reader
 		}

@@ -41,8 +41,8 @@ func Mount(mux *http.ServeMux, n *node.Node, hear func(plan.EdgeID, loan.Claims)
 	mux.Handle("POST "+URL, trust.Only(http.HandlerFunc(serve), trust.Link))
 }
 
-// Tell sends every other edge the node's own claims once a slot, until ctx ends. An edge that is slow misses some, and holds up no other.
-func Tell(ctx context.Context, n *node.Node, own func() loan.Claims) {
+// Tell sends every other edge the node's own claims after each plan, or else once a slot, until ctx ends. An edge that is slow misses some, and holds up no other.
+func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() loan.Claims) {
 	client := &http.Client{Timeout: plan.GrantLife, Transport: &http.Transport{
 		TLSClientConfig: n.Keys.ClientTLS(trust.Link), TLSHandshakeTimeout: plan.GrantLife, DialContext: dial,
 	}}
@@ -50,11 +50,14 @@ func Tell(ctx context.Context, n *node.Node, own func() loan.Claims) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var busy sync.Map // has the addresses that are being called, so that claims arrive in order
-	for slot := time.Tick(plan.Slot); ; {
+	for planned := false; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-slot:
+		case <-plans:
+			planned = true
+		case <-time.After(loan.Wait(planned)):
+			planned = false
 		}
 		if len(n.Topology().SharedBy(n.Keys.Identity().Edge)) == 0 {
 			continue

@@ -31,10 +31,7 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 		if kbps > 0 {
 			e.Loans[l.Edge] = kbps
 		}
-		if now >= s.since+plan.GrantLife { // or else it is the last sender's, and is over
-			kbps = max(kbps, min(l.SentKbps, max(lendable, l.DeclaredKbps/loan.SharedSlots-e.GuestKbps)))
-		}
-		e.GuestKbps += kbps
+		e.GuestKbps += max(kbps, min(l.SentKbps, max(lendable, l.DeclaredKbps/loan.SharedSlots-e.GuestKbps)))
 		estimates[l.Link] = e
 	}
 }
