@@ -44,7 +44,7 @@ edges:
   - name: e0
     id: 10000 # 0 to 65535; its certificate has it, so it never changes
     public: e0.watch.hall.example:443 # phones dial it, and the certificate that they see must name this host
-    address: server0.hall.example:7300 # other edges fetch segments from it
+    address: server0.hall.example:7300 # other edges must reach it there
     ops: server0.hall.example:7309
   - { name: e1, id: 10001, public: e1.watch.hall.example:443, address: server1.hall.example:7300, ops: server1.hall.example:7309 }
   - { name: e2, id: 10002, public: e2.watch.hall.example:443, address: server2.hall.example:7300, ops: server2.hall.example:7309 }

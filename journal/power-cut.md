@@ -101,6 +101,8 @@ Each loss of power dropped the unsynced writes on its disk. The machines did not
 
 A drain and a replay that were confirmed under a second before the first cut were kept throughout.
 
-- **The doubt.** With server 1 off, one of the two fans stayed at the lowest rung for the last 12 s of the watch, though plans had resumed. One edge was drained. It did not recur in the other two rounds, and was not traced.
+- **The doubt.** With server 1 off, one of the two fans stayed at the lowest rung for the last 12 s of the watch, though plans had resumed. One edge was drained. It did not recur in the other two rounds.
+  The simulation later showed a cause that fits. With no controllers, a phone looks for them only every 5 to 15 s. When its own edge then named another as the sender, the phone still sat out that pause.
+  Over nine choices of the dead server and the drained edge, the last of 12 fans left the lowest rung 12 to 14 s after the controllers' return in eight, and now does after 6 s in all (`TestBugAfterAPowerCutEveryFanSoonFindsTheSender`). The real cut was not repeated.
 - `kestrel status` takes 3 s while the first controller is silent, since it asks in turn. The watch allows it 2 s, so it had no status then.
 - A fan whose only address is that of the dead server gets nothing. A venue's [one address](../docs/doors.md) names every edge for that reason.

@@ -237,7 +237,7 @@ These are from the README, `docs/` and the changelog's "Unreleased", read by som
 |---|---|---|---|---|---|
 | P144 | Any one edge may fail. The others take over its links, and it gets links back after 2 s. | README; edges | After 10 to 60 s if it had failed its phones. Nothing takes over a link that has its own machine. | Kill each edge under load, and read each link's `edge` in the status. | not checked yet: `TestTheLinksOfAKilledEdgeMoveAndReturn`, `TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely` |
 | P145 | A link is never booked twice. Its next sender gets no grants until the last one's have been given up or have expired. | edges; promises "Their exact sense" |  | Tape every edge's statuses through kills, pauses and cuts: the grants in force add up to no more than the link declares. | not checked yet: `TestNoHandoverBooksALinkTwice`, `TestNoHandoverThatIsStruckHalfwayBooksALinkTwice`, `TestDrillHoldsEveryPromiseAsAnEdgeFails` |
-| P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless the plan lends them more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. `TestBugGuestsAndTheSenderKeepToOneBudget` guards the rest |
+| P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless they are lent more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers and the other edges. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. `TestBugGuestsAndTheSenderKeepToOneBudget` guards the rest |
 | P147 | A killed edge's links move after 0.5 s, and a paused or cut one's after 1.5 to 2 s. They then have no grants for 1.5 s more. | edges |  | Time each link's `moving` from the fault. | not checked yet: `TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire`. No test of those times on real processes |
 | P148 | An edge that is short of processor time loses its links after 1 s. One that alone is late, corrupt or out of phones' reach loses them after about 2 s. | edges; sending "Overload" | Only to edges under 60% busy, in the first case. An edge that is merely poor keeps its links until it is drained. | Starve, slow or cut one edge, and then all. | not checked yet: `TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter`, `TestALinkLeavesASenderThatItsPhonesCannotReachAndNeverGoesBack`, `TestEdgesThatAreAllShortOfProcessorTimeDoNotPassTheirLinksRound` |
 | P149 | Stopping, draining or adding an edge costs fans no stall and no rung. | edges; changelog | The move is called off if most phones cannot reach the next edge. A drained edge is used again if all the others fail. | Do each under a full hall, and compare stalls and rungs. | not checked yet: `TestAnEdgesDrainCostsNoStallAndOutlastsRestarts`, `TestAddingAnEdgeCostsNoStall`, `TestAnEdgeThatStopsAndReturnsCostsNoFanAStallOrARung` |

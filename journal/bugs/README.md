@@ -8,7 +8,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | Id | What happened | State |
 |---|---|---|
 | [D1](d1-old-disk.md) | One old disk lost acknowledged plans and a drain while another controller was away | Mended |
-| [N-link-1](n-link-1-guests-beside-the-sender.md) | Edges that were not a link's sender sent beside its whole budget | Mended, but for an edge that hears no plans |
+| [N-link-1](n-link-1-guests-beside-the-sender.md) | Edges that were not a link's sender sent beside its whole budget | Mended, but for an edge that hears no other server |
 | [D2](d2-flipped-bit.md) | One flipped bit on one disk spread to all controllers | Mended |
 | [D3](d3-cut-venue-file.md) | A venue file that was cut short destroyed confirmed replays | Mended |
 | [D4](d4-late-drain.md) | A confirmed undo was overwritten by an earlier try of the drain | Mended |
@@ -313,7 +313,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |
 | [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |
 | [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | **Open** in part |
-| [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | **Open** |
+| [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | Mended |
+| [T13-2](T12-2-guests-on-a-tight-wire.md#guests-who-tap-t13-2) | Guests who tapped stalled the sender's fans | Mended |
 | [T12-3](T12-3-page-keeps-an-old-address.md) | The page never learned an edge's new address | Mended |
 | [T12-5](T12-5-lengths-of-clips.md) | Whole AVIs were refused, slides were cut short, and a half-zeroed MOV passed | Mended |
 | [T12-6](T12-6-withdrawn-replay-returns.md) | A withdrawn replay came back to an open page | Mended |

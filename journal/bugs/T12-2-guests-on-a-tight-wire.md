@@ -27,8 +27,30 @@ It has a cost. Hostile phones at other edges look like stranded fans, so while t
 
 Cutting the guests' headroom as the wire fills was worse on both counts: up to 3.2 s here, and 4 and 17 stalls with 28 fans.
 
+## With more fans than places
+
+A trace showed four causes.
+
+- The plan took a phone at a guest for gone, and gave its place to a fan who waited. The wire then carried both. Now a phone that has nothing but a guest is planned on its link like any other.
+- A phone that needs over a second to find an edge lost its place meanwhile. A place is now kept for 5 s.
+- The sender counted those who wait among its phones, so it had nothing to lend. And a guest served them. The plan now tells it who waits.
+- The wire [never carried 30 places](T12-4-planned-move-on-an-overfull-wire.md). It now has 28.
+
+| 42 fans, and the 12 are at | Before, on four networks | After, on six |
+|---|---|---|
+| The backup | 775 to 865 stalls, 450 to 457 s | None, but for one of 0.1 s on one network |
+| The third edge | 331 to 448, 533 to 541 s | 0 to 11, at most 1.7 s in all |
+
+These leave out the first 5 s, in which the phones change edge. Hostile phones that report nothing are taken off the link's offer at once, and no longer by a moving average.
+At first that cost honest fans their places, for up to 27 s, so it now stops at what the sender's phones need. Beside 30, 55 and 60 of them, the slowest fan waits 0.31, 0.21 and 0.41 s on the worst of three networks, against 0.83, 2.12 and 0.29 s.
+
+## Guests who tap (T13-2)
+
+A tester found that the first mend lent all but the sender's bare lowest rung as soon as the guests' phones tapped, and that the moving average then took a place from one of the sender's fans, for 20 s.
+Each edge now has its phones' part of the wire, and the offer is not lowered for phones that the plan counts. In the simulation that fan had waited 15 s, and now none stalls.
+
 ## Open
 
-With 42 fans nothing has changed, and the sender's phones stall too. Guests have no grants, so their places seem to go to those who wait. That was not traced.
+On a wire that is full at the lowest rung, buffers refill by only a few percent. A guest's budget comes back in steps, so it sends in bursts with a period of 2 s, which probably causes the short stalls that remain.
 
-Tests: `TestBugGuestsOnATightWireGetTheLowestRung`, and the open `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`.
+Tests: `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and the open `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.

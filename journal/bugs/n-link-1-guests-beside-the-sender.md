@@ -24,12 +24,68 @@ Each cell is one network, and the waits are noisy. What is left of them is the w
   unless [the wire carries the lowest rung for all](T12-2-guests-on-a-tight-wire.md).
 - **An edge with no grants declares the whole link.**
 
-## Open
+## Edges that hear no plans
 
-An edge that hears no plans cannot tell whether the others do. If they do not, and the sender has failed, it owes every phone the lowest rung. So it lends itself what it needs.
-To break the sum, an edge must so be cut off from the controllers, a crowd of hostile tickets must come to it (12 held, on a link with 125 places), and the wire must be faster than the
-venue file says. Not built: asking the other edges whether they hear plans.
+At first an edge whose plans were overdue lent itself what it needed, since it could not tell whether the others had any. That was listed as one case. Trying its neighbours showed four, each with 60 hostile phones
+on a wire that would carry twice its `kbps`:
 
-Tests: `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup`, `TestBugGuestsAndTheSenderKeepToOneBudget`, `TestBugHostilePhonesAtGuestsDoNotMakeFansWait`, and the open `TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget`.
+- at a guest that is cut off from the controllers;
+- at a sender that is, and so keeps its whole budget beside its successor's;
+- at guests, with no controllers at all;
+- at guests that hear plans, while the sender is cut off or paused, and so does not learn of their loans.
 
-Drilled once after the mend, with 300 seats on three links and three edges and 5% of the phones hostile, every promise held and the slowest 1% waited 0.24 s. The 1.6 s was not drilled again at its own size.
+Now the edges tell each other what they keep of each link, after each plan or else once a slot (`core/loan`). An edge without grants takes only what the others have not kept.
+
+| Option | |
+|---|---|
+| Ask the other edges only whether they hear plans | Not built. It mends the first two cases, and leaves honest phones at such an edge with no loan. |
+| Reach the controllers through another edge | Not built. It does nothing when there are none. |
+| Borrow only with a majority of the edges | Not built. The last server of three could not carry the hall. |
+| **Claims** | Chosen. They need no majority, and a sender with a plan never waits for them. |
+
+The most that all edges sent in four slots, in slots' bytes, of which promise 1 allows 5. The first column is the worst of 45 evenings with a guest cut off, no controllers or no fault.
+The second is of 48 on which an edge is cut off, killed or paused, at six moments around the crowd's two bursts.
+
+| Each row adds to the last | | |
+|---|---|---|
+| Claims, for edges with overdue plans | 5.16 | Not run |
+| A guest sends its own part or its loan, and not their sum | 4.78 | 6.37 |
+| The plan's loans, and a sender that waits for its grants, go by the claims too | 4.77 | 5.26 |
+| What an edge gives up is free only from its next claim on, and a new sender leaves room for guests at once | 4.77 | 5.11 |
+| A new backup gets the backup's part only after four slots | Not run | 4.92 |
+
+The last two rows were wrong guesses put right. The fifth slot had been spent twice: on the guests' own parts, and on the phase between edges' slots, for which it is meant. And two edges had each used the backup's part within 2 s.
+The bound is measured, and not proven: a handover still uses some of the fifth slot for its phase, beside the guests' small parts. The cost is that a loan begins a slot later.
+
+## What cannot be mended
+
+Take an edge E that hears no controller and no other edge, but has video and a crowd of phones whose lowest rung takes over a quarter of a link. Compare three evenings:
+
+1. All other servers are dead, and the phones are honest. Promise 4 has E send them the lowest rung.
+2. E is dead, and other fans fill the link. The hall must regain its full quality, so their sender uses all of the link.
+3. Both are alive, and cut off from each other. E's phones behave as on the first evening, and the sender's as on the second.
+
+E receives the same on the third evening as on the first, and the other servers the same as on the second. So each does the same, and the sum is over five quarters. No rule of the servers avoids that.
+Honest phones end it, since they look for the edge that has plans. So it takes hostile ones, or ones that reach only E. And only a wire that is faster than its `kbps` would carry the excess.
+
+There are three ways out, and none was taken. E could keep to its own part, so that the last server alive stalls the hall. The sender could leave room for as long as any edge is silent, which costs most of the quality while one is dead.
+Or word could cross the cut on the fans' network, between the edges' public addresses or in honest phones. That would narrow the case further, to a cut of that network too.
+
+Tests: those in `lab/sim/guest_test.go` that name the budget, of which `TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget` is open. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is the first evening.
+
+## Can guests do without the fifth slot, and without fractions?
+
+A guest that serves at once, beside a sender that may be silent and still sending all of its budget, must exceed the budget for a while. So it either waits, or the sender always leaves room, or the promise allows for it.
+
+| Simulated, `edge-faults` with 450 seats on six links, one network | The wait at p99, s | Stalls of over 1 s | The longest, s | Quality |
+|---|---|---|---|---|
+| Before the claims | 0.21 | 0 | 0.19 | 0.919 |
+| **With them** | 0.22 | 0 | 0.06 | 0.918 |
+| No own part: a guest sends only what it is lent | 1.23 | 26 | 1.44 | 0.919 |
+| Equal parts for all guests, and nothing kept back | 0.24 | 0 | 0.46 | 0.918 |
+
+The last two are one-line changes of `guestBytes`. So the own part stays, and the backup's three quarters of it. But a guest now asks for all that it needs, so the fifth slot is only what it has before an answer, or after a refusal.
+
+## Drills
+
+The claims have not been drilled. Drilled once after the first mend, with 300 seats on three links and three edges and 5% of the phones hostile, every promise held and the slowest 1% waited 0.24 s. The 1.6 s was not drilled again at its own size.
