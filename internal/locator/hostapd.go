@@ -10,6 +10,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -60,6 +61,7 @@ func (a *accessPoint) follow(ctx context.Context) (err error) {
 		return err
 	}
 	defer conn.Close()
+	stampArrivals(conn.(syscall.Conn))
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if a.conn, a.cookie = conn, ""; network == "udp" {
 		if a.cookie, err = a.ask("GET_COOKIE"); err != nil {
@@ -117,8 +119,8 @@ func (a *accessPoint) read(within time.Duration) (string, error) {
 	deadline := time.Now().Add(within)
 	_ = a.conn.SetReadDeadline(deadline)
 	for {
-		n, err := a.conn.Read(a.buffer[:])
-		if time.Since(deadline) > time.Second { // events have no dates, and those that have waited would pass for new
+		n, _, arrived, err := receive(a.conn, a.buffer[:])
+		if time.Since(deadline) > time.Second { // hostapd may have dropped events, or its listener
 			return "", errors.New("the locator has been paused")
 		}
 		text := strings.TrimSpace(string(a.buffer[:max(n, 0)]))
@@ -128,9 +130,8 @@ func (a *accessPoint) read(within time.Duration) (string, error) {
 		switch words := strings.Fields(text); {
 		case len(words) < 2:
 		case strings.HasSuffix(words[0], ">AP-STA-CONNECTED"):
-			now := time.Now()
-			a.stations[words[1]] = &association{since: now, seen: now}
-			a.tell(locations.Station{MAC: words[1], Radio: a.radio, Since: now})
+			a.stations[words[1]] = &association{since: arrived, seen: time.Now()}
+			a.tell(locations.Station{MAC: words[1], Radio: a.radio, Since: arrived})
 		case strings.HasSuffix(words[0], ">AP-STA-DISCONNECTED"):
 			a.leave(words[1])
 		}

@@ -247,3 +247,37 @@ func TestBugAPacketIsDatedByItsArrivalAndNotByItsReading(t *testing.T) {
 		t.Errorf("it is dated %v after the reader woke (%v)", arrived.Sub(woke), err)
 	}
 }
+
+// The table's lock stands for a pause: the second event waits in the socket until that is over.
+func TestBugAnEventOfHostapdIsDatedByItsArrival(t *testing.T) {
+	for network, address := range map[string]string{"udp": "127.0.0.1:0", "unixgram": filepath.Join(t.TempDir(), "0")} {
+		h, l := newHostapd(t, network, address, "02:00:00:00:00:00", ""), newLocator(unstarted(t))
+		if h.station.Store(time.Now().Add(-time.Hour)); network == "udp" {
+			h.cookie.Store("COOKIE=01 ")
+		}
+		awaitSince := func(after time.Time) (since time.Time) {
+			rig.Eventually(t, func() error {
+				for _, s := range l.all() {
+					if since = s.Since; s.MAC == strings.ReplaceAll(phone, ":", "") && since.After(after) {
+						return nil
+					}
+				}
+				return fmt.Errorf("it has %v", l.all())
+			})
+			return since
+		}
+		go l.source(h.LocalAddr().String()).followHostapd(t.Context())
+		first := awaitSince(time.Time{})
+		time.Sleep(100 * time.Millisecond) // the kernel turns its stamps on a moment later
+		l.mu.Lock()
+		for _, mac := range []string{"02:00:00:00:03:00", phone} {
+			_, _ = h.WriteTo([]byte("<3>AP-STA-CONNECTED "+mac), h.listener.Load().(net.Addr))
+		}
+		time.Sleep(100 * time.Millisecond)
+		woke := time.Now()
+		l.mu.Unlock()
+		if since := awaitSince(first); !since.Before(woke) {
+			t.Errorf("by %s it is dated %v after the pause", network, since.Sub(woke))
+		}
+	}
+}

@@ -330,3 +330,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T14-1](T14-1-backup-with-a-new-address.md) | Clients did not learn their backup's new address | Mended |
 | [T15-1](T15-1-witness-with-a-bad-disk.md) | A witness whose disk had turned read-only passed for well | Mended |
 | [T15-2](T15-2-dropped-roots-end-tickets.md) | Dropping the old roots ended every ticket from open doors | Mended |
+| [T14-5](T14-5-hostapd-after-a-short-pause.md) | After a short pause of the locator, a phone stayed on its old radio | Mended |
