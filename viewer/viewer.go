@@ -333,7 +333,7 @@ func (v *Viewer) do(input func(now time.Duration)) {
 			v.handOver(part)
 		}
 	}
-	if v.timerAt == 0 || next < v.timerAt { // a wake-up that comes too early does no harm
+	if v.timerAt == 0 || next != v.timerAt { // to put a timer off costs far less than to wake for nothing
 		v.timerAt = max(1, next)
 		v.timer.Reset(next - now)
 	}

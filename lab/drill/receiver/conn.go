@@ -45,13 +45,16 @@ type Conn struct {
 	local, remote net.Addr
 	packetBytes   int // of payload
 
-	fd int // -1 once it is closed
+	place int // in the receiver's waitlist, from 1; 0 if it is not there. The receiver's lock guards it.
+
+	mu sync.Mutex // guards the rest, and is taken before the receiver's
+	fd int        // -1 once it is closed
 	// The program has read buffer up to read, and may read it up to released. It is nil while it would be empty.
 	buffer         []byte
 	read, released int
 	readable       sync.Cond
 	err            error // follows the last byte
-	place          int   // in the receiver's waitlist, from 1; 0 if it is not there
+	held           bool  // it is in the receiver's waitlist
 	began, isTLS   bool  // the first byte has come, and was that of a TLS handshake
 	clock          clock
 	pulled         time.Time // when the socket was last read
@@ -64,7 +67,7 @@ type Conn struct {
 func (r *Receiver) Adopt(tcp *net.TCPConn, path Path) (*Conn, error) {
 	defer tcp.Close()
 	c := &Conn{receiver: r, path: path, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), fd: -1, pulled: time.Now()}
-	c.readable.L = &r.mu
+	c.readable.L = &c.mu
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -73,18 +76,17 @@ func (r *Receiver) Adopt(tcp *net.TCPConn, path Path) (*Conn, error) {
 	if err := raw.Control(func(fd uintptr) { c.fd, refused = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || refused != nil {
 		return nil, fmt.Errorf("adopt a socket: %w", errors.Join(err, refused))
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	c.packetBytes = int(info.Advmss)
+	fd := c.fd
+	r.locked(func() { r.conns[int32(fd)] = c })
 	err = errors.Join(err,
-		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-		unix.EpollCtl(r.epoll, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.EpollCtl(r.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}),
 	)
 	if err != nil {
-		c.unwatch()
-		return nil, errors.Join(fmt.Errorf("adopt a socket: %w", err), unix.Close(c.fd))
+		return nil, errors.Join(fmt.Errorf("adopt a socket: %w", err), c.Close())
 	}
-	c.packetBytes, r.conns[int32(c.fd)] = int(info.Advmss), c
 	return c, nil
 }
 
@@ -138,11 +140,8 @@ func (c *Conn) waited() int {
 
 // room is where the next bytes go.
 func (c *Conn) room() []byte {
-	if spare := &c.receiver.spare; c.buffer == nil && len(*spare) > 0 {
-		c.buffer, *spare = (*spare)[len(*spare)-1], (*spare)[:len(*spare)-1]
-	}
 	if c.buffer == nil {
-		c.buffer = make([]byte, 0, 2*readBytes)
+		c.buffer = c.receiver.takeBuffer()
 	}
 	if cap(c.buffer)-len(c.buffer) < readBytes {
 		c.buffer = slices.Grow(c.buffer[:copy(c.buffer, c.buffer[c.read:])], readBytes)
@@ -186,10 +185,11 @@ func (c *Conn) release(now time.Time) {
 			c.released = passed
 		}
 	}
-	if next := c.nextStop(); next <= len(c.buffer) {
-		c.receiver.holding.set(c, now.Add(time.Duration(float64(next-passed)/rate*float64(time.Second))))
-	} else {
-		c.receiver.holding.remove(c)
+	r, next, wasHeld := c.receiver, c.nextStop(), c.held
+	if c.held = next <= len(c.buffer); c.held {
+		r.locked(func() { r.holding.set(c, now.Add(time.Duration(float64(next-passed)/rate*float64(time.Second)))) })
+	} else if wasHeld {
+		r.locked(func() { r.holding.remove(c) })
 	}
 	if c.released > before || c.err != nil {
 		c.readable.Broadcast()
@@ -221,9 +221,8 @@ func (c *Conn) nextStop() int {
 }
 
 func (c *Conn) Read(b []byte) (int, error) {
-	r := c.receiver
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for {
 		switch {
 		case c.fd < 0:
@@ -244,18 +243,17 @@ func (c *Conn) Read(b []byte) (int, error) {
 }
 
 func (c *Conn) dropBuffer() {
-	if c.buffer != nil {
-		c.receiver.spare = append(c.receiver.spare, c.buffer[:0])
+	if r := c.receiver; c.buffer != nil {
+		r.locked(func() { r.spare = append(r.spare, c.buffer[:0]) })
 	}
 	c.buffer, c.read, c.released = nil, 0, 0
 }
 
 // Unread tells whether there are bytes that the program would have read by now, had it had the processor.
 func (c *Conn) Unread() bool {
-	r := c.receiver
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if c.fd >= 0 && time.Since(r.tickedAt) > 2*Tick {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fd >= 0 && c.receiver.overdue() {
 		c.pull()
 	}
 	return c.read < c.released
@@ -263,8 +261,8 @@ func (c *Conn) Unread() bool {
 
 // Offer writes as much as the kernel has room for now.
 func (c *Conn) Offer(b []byte) (int, error) {
-	c.receiver.mu.Lock()
-	defer c.receiver.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.fd < 0 {
 		return 0, net.ErrClosed
 	}
@@ -291,14 +289,16 @@ func (c *Conn) Write(b []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	c.receiver.mu.Lock()
-	defer c.receiver.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.fd < 0 {
 		return net.ErrClosed
 	}
 	c.unwatch()
-	c.receiver.holding.remove(c)
-	delete(c.receiver.conns, int32(c.fd))
+	c.receiver.locked(func() {
+		c.receiver.holding.remove(c)
+		delete(c.receiver.conns, int32(c.fd))
+	})
 	err := unix.Close(c.fd)
 	c.fd = -1
 	c.dropBuffer()
@@ -308,15 +308,15 @@ func (c *Conn) Close() error {
 
 // SetReadDeadline implements net.Conn.
 func (c *Conn) SetReadDeadline(t time.Time) error {
-	c.receiver.mu.Lock()
-	defer c.receiver.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}
 	if c.deadline = t; !t.IsZero() {
 		c.alarm = time.AfterFunc(time.Until(t), func() {
-			c.receiver.mu.Lock()
-			defer c.receiver.mu.Unlock()
+			c.mu.Lock()
+			defer c.mu.Unlock()
 			c.readable.Broadcast()
 		})
 	}

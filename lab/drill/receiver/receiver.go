@@ -30,13 +30,17 @@ type Receiver struct {
 	epoll int
 	timer *os.File
 
-	mu       sync.Mutex      // guards the rest, and every Conn
+	// These are the tick's own.
+	events []unix.EpollEvent
+	turn   []*Conn
+
+	// mu guards the rest. No system call is made under it, so a second thread can play one phone while the first reads another's socket.
+	mu       sync.Mutex
 	conns    map[int32]*Conn // by descriptor
 	holding  waitlist
 	spare    [][]byte // emptied buffers; the last is the likeliest to be in the processor's cache
 	tickedAt time.Time
 	stalled  time.Duration
-	events   []unix.EpollEvent
 }
 
 // New starts a receiver. It calls behind, unless that is nil, whenever it has missed two ticks.
@@ -82,22 +86,61 @@ func (r *Receiver) run(behind func()) {
 	}
 }
 
-func (r *Receiver) tick() {
+func (r *Receiver) locked(do func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	began := time.Now()
-	r.events = slices.Grow(r.events[:0], len(r.conns)+1)
+	do()
+}
+
+func (r *Receiver) tick() {
+	r.locked(func() {
+		began := time.Now()
+		r.stalled += max(0, began.Sub(r.tickedAt)-Tick-StalledAfter)
+		r.tickedAt, r.events = began, slices.Grow(r.events[:0], len(r.conns)+1)
+	})
 	ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(r.epoll),
 		uintptr(unsafe.Pointer(unsafe.SliceData(r.events))), uintptr(cap(r.events)), 0, 0, 0)
 	if errno != 0 { // the next tick finds them
 		ready = 0
 	}
-	for _, event := range r.events[:ready] {
-		r.conns[event.Fd].pull()
+	r.locked(func() {
+		for _, event := range r.events[:ready] {
+			if c := r.conns[event.Fd]; c != nil {
+				r.turn = append(r.turn, c)
+			}
+		}
+	})
+	r.serve((*Conn).pull)
+	now := time.Now()
+	r.locked(func() { r.turn = r.holding.appendDue(r.turn, now) })
+	r.serve(func(c *Conn) { c.release(now) })
+}
+
+// serve takes the connections whose turn it is, but for those that have been closed meanwhile.
+func (r *Receiver) serve(do func(*Conn)) {
+	for _, c := range r.turn {
+		if c.mu.Lock(); c.fd >= 0 {
+			do(c)
+		}
+		c.mu.Unlock()
 	}
-	r.holding.each(time.Now(), (*Conn).release)
-	r.stalled += max(0, began.Sub(r.tickedAt)-Tick-StalledAfter)
-	r.tickedAt = began
+	r.turn = r.turn[:0]
+}
+
+// overdue tells whether a tick has been missed.
+func (r *Receiver) overdue() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.tickedAt) > 2*Tick
+}
+
+func (r *Receiver) takeBuffer() (buffer []byte) {
+	r.locked(func() {
+		if last := len(r.spare) - 1; last >= 0 {
+			buffer, r.spare = r.spare[last], r.spare[:last]
+		}
+	})
+	return slices.Grow(buffer, 2*readBytes)
 }
 
 // StalledAfter is how late a tick may be before the phones count as stalled.
@@ -138,11 +181,11 @@ func (w *waitlist) remove(c *Conn) {
 	}
 }
 
-// each calls do for the connections that are due. It may set or remove the one that it is given.
-func (w *waitlist) each(now time.Time, do func(*Conn, time.Time)) {
-	for _, entry := range slices.Backward(*w) {
+func (w *waitlist) appendDue(due []*Conn, now time.Time) []*Conn {
+	for _, entry := range *w {
 		if !entry.due.After(now) {
-			do(entry.conn, now)
+			due = append(due, entry.conn)
 		}
 	}
+	return due
 }
