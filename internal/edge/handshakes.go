@@ -1,6 +1,11 @@
 package edge
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
+)
 
 // keyExchanges leaves out ML-KEM, which makes a handshake a third dearer, and thousands come at once when an edge fails. It guards a
 // recording against the computers of years to come, and what crosses these connections is public video and tickets for one evening.
@@ -15,15 +20,16 @@ type handshakes chan struct{}
 
 func newHandshakes(workers int) handshakes { return make(handshakes, workers*handshakesPerTick) }
 
-// allow lets more begin. An overloaded worker's core would go on little else, so it lets only one.
-func (h handshakes) allow(overloaded bool) {
+// allow lets more begin, after a tick that took so long. An overloaded worker that has no time between its ticks lets only one. One that has
+// some must not hold them back: those who wait have no video at all, and an overload is declared for a second or more after its cause has gone.
+func (h handshakes) allow(g *overload.Governor, took time.Duration) {
 	for range handshakesPerTick {
 		select {
 		case <-h:
 		default:
 			return
 		}
-		if overloaded {
+		if g.Overloaded() && took >= g.NextTick() {
 			return
 		}
 	}
