@@ -25,7 +25,7 @@ const (
 	rateMemory, garbageTime     = 10 * time.Second, 4 * time.Second
 )
 
-// What a collection does cost is to scan the paths' state. So an edge may have garbagePerPath for each, and collects no more often for having thousands.
+// What a collection does cost is to scan the paths' state. So an edge may have garbagePerPath more for each, and collects no more often for having thousands.
 const garbagePerPath = 12 << 10
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
@@ -38,7 +38,7 @@ func paceCollector(ctx context.Context, paths func() int) {
 		allocated = int(heap[1].Value.Uint64())
 		rate += ((allocated-before)*int(time.Second/every) - rate) / int(rateMemory/every)
 		garbage := min((rate-usualRate)*int(garbageTime/time.Second), mostGarbageBytes)
-		garbage = max(garbage, garbagePerPath*paths())
+		garbage = max(garbage, 0) + garbagePerPath*paths()
 		if next := max(leastGrowthPercent, 100*max(roomyBytes-live, garbage)/live); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
