@@ -63,7 +63,10 @@ func (n *Network) AddWiFi(edges []*Host, lossy bool) (w *WiFi, err error) {
 		return nil, err
 	}
 	return &WiFi{network: n, began: time.Now(), lossy: lossy}, errors.Join(
-		far.claim(WiFiRange), near.route(WiFiRange, netip.Addr{}), n.wifi.Do(func() error { return sysctl("ipv4/ip_forward", "1") }),
+		far.claim(WiFiRange), near.route(WiFiRange, netip.Addr{}), n.wifi.Do(func() error {
+			// The router has no sockets, so it need not look for each packet's.
+			return errors.Join(sysctl("ipv4/ip_forward", "1"), sysctl("ipv4/ip_early_demux", "0"))
+		}),
 	)
 }
 
