@@ -20,16 +20,21 @@ type handshakes chan struct{}
 
 func newHandshakes(workers int) handshakes { return make(handshakes, workers*handshakesPerTick) }
 
-// allow lets more begin, after a tick that took so long. An overloaded worker that has no time between its ticks lets only one. One that has
-// some must not hold them back: those who wait have no video at all, and an overload is declared for a second or more after its cause has gone.
-func (h handshakes) allow(g *overload.Governor, took time.Duration) {
+// hasNoTime tells whether a worker whose last tick took so long must hold handshakes back. To be overloaded is not enough: that lasts for
+// a second or more after its cause, and those who wait have no video at all.
+func hasNoTime(g *overload.Governor, took time.Duration) bool {
+	return g.Overloaded() && took >= g.NextTick()
+}
+
+// allow lets more begin, or only one.
+func (h handshakes) allow(onlyOne bool) {
 	for range handshakesPerTick {
 		select {
 		case <-h:
 		default:
 			return
 		}
-		if g.Overloaded() && took >= g.NextTick() {
+		if onlyOne {
 			return
 		}
 	}

@@ -25,7 +25,7 @@ func TestHandshakesAreHeldBackOnlyByAnOverloadedWorkerWithFullTicks(t *testing.T
 		for range cap(begun) {
 			begun <- struct{}{}
 		}
-		begun.allow(c.governor, c.took)
+		begun.allow(hasNoTime(c.governor, c.took))
 		if got := cap(begun) - len(begun); got != c.want {
 			t.Errorf("overloaded %v, and a tick of %v: %d may begin, want %d", c.governor.Overloaded(), c.took, got, c.want)
 		}
