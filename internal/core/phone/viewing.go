@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -14,12 +12,11 @@ import (
 )
 
 // linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and then start on a grant.
-var linger = time.Duration(env("LINGER", 4000)) * time.Millisecond
+const linger = 2 * plan.SegmentTime
 
 // viewing is what follows one tap.
 type viewing struct {
 	fetch.Buffer
-	cap   plan.Rung
 	name  string // as it was tapped; empty if the fan is not watching
 	takes *programme.Programme
 	// played is the end of what has been played of the take, and left has the same for the takes that it has left.
@@ -109,23 +106,4 @@ func (p *Phone) fetch(c *clock.Clock) {
 	}
 	p.dealer.Deal(now, &v.Buffer)
 	v.WatchDebts(c)
-}
-
-func env(n string, d int) int {
-	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
-		return v
-	}
-	return d
-}
-
-var drop = env("DROP", -1)
-
-func (p *Phone) asks(now time.Duration) plan.Rung {
-	v, top := &p.viewing, p.chooser.top(p.paths.Ladder())
-	done := v.ended || v.Feed.Kind == media.Replay && !v.goesOn() && len(v.Segments) > 0 && v.Segments[len(v.Segments)-1].Parts[media.Parts-1].Whole
-	if drop < 0 || !done {
-		v.cap = p.paths.Granted(now).Grant.Rung
-		return top
-	}
-	return min(top, max(1, v.cap-plan.Rung(drop)))
 }
