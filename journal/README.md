@@ -23,6 +23,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [One choice of rung](one-choice-of-rung.md): one forecast of the buffer in place of four sets of rules, and what each remaining rule buys.
 - [Six wrong forecasts](phone-forecasts.md): lost footage, useless helpers, heavy scenes and failed links, and what lost.
+- [Where the quality goes](where-quality-goes.md): taps and the ends of replays, and four cures that gained nothing.
 - [Spares](spares.md): a phone holds more paths than a plan can use, and gives none up to try another.
 - [One proof of what is current](one-proof.md): smaller, but slower for cold phones and dearer on the air. It lost.
 - [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before.

@@ -62,3 +62,19 @@ whom the fault struck, at quality 0.74. Four steady waits were over 1 s, and 79 
 | Fans with no grant when an edge is killed on Wi-Fi: 900 simulated, and 300 drilled | Only for the 1.5 s in which the dead edge's grants must run out. Nobody stalled |
 | Every node restarted in turn, 180 fans, two runs | Stalls of 0.025 s and none. With 300, on cores that could not keep up, 0.16 s. The 0.56 s that was once seen did not recur |
 | 1,250 cold phones in 1.5 s at two edges, which is the stadium's rate for each | Three shared cores could not keep up, and fans waited 7 s. It shows nothing |
+
+## On an idle machine
+
+At 537cd939, on 32 virtual cores of a Zen 3, with each of three controllers on eight of its own and the edges on the rest. That is slower than the shared Zen 5 above: three of its cores, for one controller and the edges together, gave a median of 137 to 147 ms.
+
+| Viewers | Median, ms | p99 | Solve, steady | Gap when the leader is killed in a rush, s |
+|---|---|---|---|---|
+| 100,000 | 134, 137, 143 | 232, 204, 232 | 60 | 0.72, 0.61, 0.58 |
+| 250,000 | 231, 233 | 1,044, 472 | 105 to 110 | 1.11, 0.99 |
+| 1,000,000 | 623 | 1,347 | 612 | 8.3. The leader also changed by itself, and at worst a third of the fans held grants |
+
+We had guessed that cores of its own would bring the leader under 100 ms. They do not. The leader's profile is flat: seals 12%, the search 12%, taking reports in 10%, reading them 6%, and every other pass 3 to 5%.
+So no local change is worth making, and the aim needs a slot that passes over only what has changed.
+
+`stadium-night-thin` was drilled once there, and did not fit: the cores were full, the crowd took 24 of them at the peak, and it was held up for 68 s. Fans waited 69 s at p99, at quality 0.40. Promises 1 to 4 held, and plans were at most 1.3 s apart.
+So 25,000 cold phones have not been shown to get in. Nine thousand who scanned the code within 30 s (`make rush`) had a picture after 0.09 s at p99, and 0.42 s at worst.
