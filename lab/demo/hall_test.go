@@ -117,7 +117,11 @@ func records[L record.Line](t testing.TB, h *hall, prefix string) []L {
 func (h *hall) published(t testing.TB) map[string]media.Ref {
 	refs := map[string]media.Ref{}
 	for _, origin := range h.Venue.Origins {
-		for _, p := range records[record.Published](t, h, origin.Name) {
+		all := records[record.Published](t, h, origin.Name)
+		for _, part := range records[record.Part](t, h, origin.Name) {
+			all = append(all, part.Published)
+		}
+		for _, p := range all {
 			refs[p.Feed+" "+p.SHA256] = media.Ref{Feed: p.Feed, Seq: p.Seq, Rung: p.Rung}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -39,15 +38,10 @@ type phonesEvening struct {
 }
 
 func phonesOpen(t *testing.T) *phonesEvening {
-	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Dir: t.TempDir(), Programs: t.TempDir(), Loopback: true}
-	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
+	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Loopback: true}
 	e := &phonesEvening{clip: t.TempDir()}
 	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, thin, e.clip))
-	d, err := demo.Open(t.Context(), config)
-	rig.Must(t, err)
-	t.Cleanup(d.Close)
-	e.hall = &hall{Demo: d, air: &air{hall: d, conns: map[net.Conn]string{}}}
-	e.door, e.air.url = serve(t, e.through(d.Door())), serve(t, e.air)
+	e.hall = startHall(t, config, func(d *demo.Demo) http.Handler { return e.through(d.Door()) })
 	e.film(t)
 	e.awaitFeed(t, "camera1")
 	e.awaitFeed(t, "camera2")

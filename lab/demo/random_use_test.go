@@ -37,13 +37,9 @@ var (
 
 // openFarHall has no cameras, and 20 ms each way between the browser and the links.
 func openFarHall(t *testing.T) *hall {
-	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Dir: t.TempDir(), Programs: t.TempDir(), Loopback: true}
-	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
-	d, err := demo.Open(t.Context(), config)
-	rig.Must(t, err)
-	t.Cleanup(d.Close)
-	h := &hall{Demo: d, door: serve(t, d.Door()), air: &air{hall: d, conns: map[net.Conn]string{}}}
-	to := strings.TrimPrefix(serve(t, h.air), "http://")
+	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Loopback: true}
+	h := startHall(t, config, (*demo.Demo).Door)
+	to := strings.TrimPrefix(h.air.url, "http://")
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	rig.Must(t, err)
 	t.Cleanup(func() { l.Close() })
