@@ -14,9 +14,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// Version is the release that this program was built as. `make dist` sets it.
-var Version = "unreleased"
-
 // Fingerprint says what a node runs. An installer compares a running node's with that of the folder that the node
 // should run, and the first field that differs says what to do. What files were copied would not tell it: an
 // earlier run may have been cut short after copying them, and a node may refuse a reload.
