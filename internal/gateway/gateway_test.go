@@ -249,3 +249,14 @@ func TestBugAListedSegmentKeepsItsDuration(t *testing.T) {
 		t.Errorf("the segments begin with the parts %v of their seqs, want %v", firsts, want)
 	}
 }
+
+func TestAReplaysShortSegmentEndsWhenTheNextBegins(t *testing.T) {
+	v := newViewing(1, "goal")
+	for seq := range 2 {
+		v.reach(media.Header{Ref: media.Ref{Feed: "goal", Take: 1, Seq: seq}, Length: 3})
+		v.add(0, []byte("video"))
+	}
+	if first := v.at(0); !first.whole || len(first.parts) != 1 || len(v.at(1).parts) != 1 {
+		t.Errorf("the segments are %+v and %+v", first, v.at(1))
+	}
+}

@@ -33,6 +33,8 @@ type remuxer struct {
 	writer       *mpegts.Writer // nil before the first part
 	video, audio *mpegts.Track
 	parts        int64
+	// described says that this part has had the decoder's parameters. hls.js makes no buffer for video if its first segment lacks them.
+	described bool
 	// rest is the start of a CMAF chunk. A segment that was put whole is cut into parts with no regard for its chunks.
 	rest []byte
 }
@@ -62,6 +64,7 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 		}
 	}
 	r.out.Reset()
+	r.described = false
 	if at.Index() > 0 { // a camera's segment may begin with any part, and only a key frame brings the tables by itself
 		if _, err := r.writer.WriteTables(); err != nil {
 			return nil, err
@@ -147,8 +150,8 @@ func (r *remuxer) write(f frame) error {
 		if len(units) == 0 {
 			return nil
 		}
-		if h264.IsRandomAccess(units) {
-			units = append([][]byte{codec.SPS, codec.PPS}, units...)
+		if !r.described || h264.IsRandomAccess(units) {
+			units, r.described = append([][]byte{codec.SPS, codec.PPS}, units...), true
 		}
 		return r.writer.WriteH264(r.video, f.pts, f.dts, units)
 	case *mp4codecs.MPEG4Audio:

@@ -95,3 +95,13 @@ func TestBugTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts(t *testing.T) {
 		t.Errorf("it made %d bytes: %v", len(packets), err)
 	}
 }
+
+func TestBugAPartWithNoKeyFrameHasTheDecodersParameters(t *testing.T) {
+	var r remuxer
+	init, key := oneFrame(t, 0, 7)
+	for index, part := range [][]byte{key, bytes.Replace(key, []byte{0x65, 0x88}, []byte{0x41, 0x9a}, 1)} {
+		if packets, err := r.remux(init, part, media.PositionOf(0, index)); !bytes.Contains(packets, []byte{0, 0, 1, 0x68, 7}) {
+			t.Errorf("part %d lacks them: %v", index, err)
+		}
+	}
+}

@@ -118,6 +118,8 @@ func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 		{"o0:1", "C0:2", `origins[0].address's port: is "2", and so is controllers[0].peer's port`},
 		{"l0:443", "l0:2\n    address: c0:3", `links[0].public's port: is "2", and so is controllers[0].peer's port`},
 		{"c0:1", "0.0.0.0:1", `controllers[0].address: has the host "0.0.0.0"`},
+		{"c0:1", "10.0.0.256:1", `has the host "10.0.0.256"`},
+		{"c0:1", "c0..hall.example:1", `has the host "c0..hall.example"`},
 		{"l0:443", "l0 :443", `links[0].public: has the host "l0 "`},
 		{"name: side,", "name: side, host: admin@encoder,", `feeds[1].host: has the host "admin@encoder"`},
 		{"name: side,", "name: side, host: 'encoder:22',", `feeds[1].host: has the host "encoder:22"`},

@@ -58,10 +58,13 @@ func (v *Venue) checkRuns() error {
 var hostName = regexp.MustCompile(`^[\w.-]+$`)
 
 func (m *mistakes) checkHost(key, host string) {
-	if ip, err := netip.ParseAddr(host); host != "" && (ip.IsUnspecified() || err != nil && !hostName.MatchString(host)) {
+	if ip, err := netip.ParseAddr(host); host != "" && (ip.IsUnspecified() || err != nil && (!hostName.MatchString(host) || mistyped.MatchString(host))) {
 		m.add(key, "has the host %q, want only the name or the IP address by which other machines reach it", host)
 	}
 }
+
+// mistyped finds a name with an empty label, or one that ends in a number and so was meant for an IP address.
+var mistyped = regexp.MustCompile(`^\.|\.\.|(^|\.)\d+$`)
 
 // machines has the ports that are claimed on each, by its host in lower case.
 type machines map[string]taken

@@ -304,7 +304,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T9-3](T9-3-mistakes-that-init-took.md) | `init` took files that it misread, or that no node could run | Mended |
 | [T7-9](T7-9-status-of-fans-in-passing.md) | The status misjudged fans who were cut off, or had just arrived | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
-| [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | Mended, but for one still in 30 |
+| [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | **Open** in part |
 | [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | **Open** in part |
 | [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changed a listed segment's duration | Mended |
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
@@ -319,8 +319,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T12-5](T12-5-lengths-of-clips.md) | Whole AVIs were refused, slides were cut short, and a half-zeroed MOV passed | Mended |
 | [T12-6](T12-6-withdrawn-replay-returns.md) | A withdrawn replay came back to an open page | Mended |
 | [N-publish-1](n-publish-1-interrupted-upload-keeps-its-name.md) | An interrupted upload keeps its name | **Open** |
-| [Leases](n-locator-leases-forgotten.md) | Leases that did not change were forgotten after 12 hours | Mended |
-| [Commands](n-commands-small-faults.md) | Five small faults of the commands and the encoder's log | Mended |
+| [T14-6](n-locator-leases-forgotten.md) | Leases that did not change were forgotten after 12 hours | Mended |
+| [Commands](n-commands-small-faults.md) | Small faults of the commands and the encoder's log | Mended |
 | [T13-1](T13-1-signed-out-cookie-returns.md) | A signed-out cookie worked again at a failover | Mended |
 | [T13-3](T13-3-phone-stays-unlocated.md) | A phone stayed unlocated though its updates named it | Mended |
 | [T14-2](T14-2-late-after-a-hole.md) | A camera that was slow to catch up after a hole was dated late | **Open** in part |
@@ -331,3 +331,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T15-1](T15-1-witness-with-a-bad-disk.md) | A witness whose disk had turned read-only passed for well | Mended |
 | [T15-2](T15-2-dropped-roots-end-tickets.md) | Dropping the old roots ended every ticket from open doors | Mended |
 | [T14-5](T14-5-hostapd-after-a-short-pause.md) | After a short pause of the locator, a phone stayed on its old radio | Mended |
+| [T14-7](T14-7-gateway-segment-with-no-parameters.md) | hls.js died if it joined a gateway just after holes | Mended |
+| [T14-8](T14-8-older-list-preferred.md) | The page preferred an older list of feeds | Mended |
+| [T15-5](T15-5-viewings-of-an-unnamed-feed.md) | Fans who came before a camera counted under "(other)", and were never saved | Mended |

@@ -9,3 +9,4 @@ Found by testers.
 | `replays` showed an empty title. | Only the fans' list fell back on the name. | `TestBugAReplayWithNoTitleIsListedAsFansSeeIt` |
 | `kestrel help` was an error. | Only `--help` was known. | `TestBugHelpIsACommand` |
 | A starved encoder logged nothing. | Nothing compared the feed with the clock. It now warns when it loses 1 s in 10, and says whether it was waiting for the encoder or for pictures. | `TestBugAStarvedEncoderSaysSo` |
+| `init` took `10.0.0.256` and `a..b` for hosts (T15-7). | They passed for names. It still takes two controllers on one host, as a trial on one machine has them. | Two cases in `venue/read_test.go` |

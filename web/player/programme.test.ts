@@ -71,6 +71,14 @@ test("TestBugALinkThatHearsNoOriginIsPreferredToOneThatIsDown", async (t) => {
   assert.match(await say(1, { version: "restarted", feeds: [], stale: true }), /main/);
 });
 
+test("TestBugTheListThatWasCurrentLastStands", async (t) => {
+  const { say } = open(t);
+  for (const id of [0, 1]) await say(id, { version: "1", feeds: [feed("bad")] });
+  await say(1, { version: "2", feeds: [feed("bad")], stale: true });
+  await say(0, { version: "2", feeds: [feed("goal")] });
+  assert.equal(await say(0, { then: (_: unknown, fail: () => void) => fail() } as unknown as Answer), "goal");
+});
+
 /** What a page shows of its links' lists. */
 async function shownOf(lists: Feed[][]): Promise<Feed[]> {
   let shown: Feed[] = [];

@@ -18,8 +18,8 @@ interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
   failing: boolean;
-  /** 0 while its list is current, 1 while the link says that it hears no origin, and 2 while it does not answer. */
-  staleness: number;
+  /** When the link stopped answering, or began to say that it hears no origin. Infinity while its list is current. */
+  currentUntil: number;
 }
 
 /**
@@ -44,7 +44,7 @@ export class Programme {
   follow(links: Link[]): void {
     const old = this.sources;
     this.sources = new Map(
-      links.slice(0, FOLLOWED).map((link) => [link, old.get(link) ?? { failing: false, staleness: 0 }]),
+      links.slice(0, FOLLOWED).map((link) => [link, old.get(link) ?? { failing: false, currentUntil: 0 }]),
     );
     for (const [link, source] of this.sources) if (!old.has(link)) void this.listen(link, source);
     this.show();
@@ -60,14 +60,19 @@ export class Programme {
   }
 
   private async listen(link: Link, source: Source): Promise<void> {
+    const lapse = () => (source.currentUntil = Math.min(source.currentUntil, performance.now()));
     for (let version = ""; this.sources.get(link) === source;) {
       try {
         const answer = await this.ask(link, version).catch((error) => {
-          source.staleness = 2;
+          lapse();
           throw error;
         });
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
-        [version, source.failing, source.staleness] = [short(answer.version), false, answer.stale ? 1 : 0];
+        [version, source.failing, source.currentUntil] = [
+          short(answer.version),
+          false,
+          answer.stale ? lapse() : Infinity,
+        ];
       } catch {
         source.failing = true; // the version stays, so that a break in the network costs no whole list
       }
@@ -80,9 +85,9 @@ export class Programme {
   private lists(): Feed[][] {
     const heard = [...this.sources.values()].filter((source) => source.feeds);
     // An edge that restarted with no origin in reach has an empty list, which must not displace a real one.
-    const counts = (source: Source) => source.staleness === 0 || source.feeds!.length > 0;
-    const least = Math.min(...heard.filter(counts).map((source) => source.staleness));
-    return heard.filter((source) => source.staleness <= least).map((source) => source.feeds!);
+    const counts = (source: Source) => source.currentUntil === Infinity || source.feeds!.length > 0;
+    const latest = Math.max(...heard.filter(counts).map((source) => source.currentUntil));
+    return heard.filter((source) => source.currentUntil >= latest).map((source) => source.feeds!);
   }
 
   private show(): void {

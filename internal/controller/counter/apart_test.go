@@ -175,3 +175,10 @@ func TestACountStaysSmallWhileOneControllerIsAway(t *testing.T) {
 		}
 	})
 }
+
+func TestBugFansOfAnUnnamedFeedAreCopiedToo(t *testing.T) {
+	tr := newTrio(match)
+	tr.counters[0].take(sent(0, 61), match, true, audience.Venue{Ladder: hall.Ladder})
+	tr.catchUp(t, 0)
+	wantAll(t, 1, 1, tr.counters[:]...)
+}

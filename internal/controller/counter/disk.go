@@ -67,7 +67,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 		ok = sleep.For(ctx, saveEvery)
 		for _, m := range c.marks() {
 			name := m.Started.UTC().Format("20060102-150405.000") + ".gob.gz"
-			if was, has := saved[name]; m.Started.IsZero() && m.Taken == 0 || has && was.sameCount(m) {
+			if was, has := saved[name]; m.Started.IsZero() && m.Taken+m.Ms == 0 || has && was.sameCount(m) {
 				continue
 			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
 				slog.Warn("cannot save the report of the night", "error", err)

@@ -78,7 +78,7 @@ func (c *Count) absorbSession(f, theirs *fan, from *session, v Venue) (gained bo
 
 // isAhead compares two Counts' knowledge of one viewing.
 func (v *viewing) isAhead(of *viewing) bool {
-	return v.CountedMs > of.CountedMs || v.totals().max(of.totals()) != of.totals()
+	return v.CountedMs > of.CountedMs || v.totals().max(of.totals()) != of.totals() || v.Feed != Other && of.Feed == Other && of.Counted
 }
 
 // retell counts what another Count's viewing has beyond this one's.

@@ -132,6 +132,10 @@ func (c *Count) fan(id plan.ViewerID, now time.Time) *fan {
 
 // count adds what a viewing has gained since it was last seen, and tells whether that is anything.
 func (c *Count) count(now time.Time, f *fan, seen *viewing, told plan.Viewing, v Venue) bool {
+	if label, named := v.Feeds[told.Feed]; named && seen.Feed == Other && seen.Counted {
+		row(c.Feeds, told.Feed).Label = label
+		c.name(f, seen, told.Feed, v.Ladder)
+	}
 	var gain sums
 	spend := func(i int, ms int64) int64 {
 		allowed := f.spend(ms)

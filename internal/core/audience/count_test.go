@@ -255,3 +255,20 @@ func TestALiarGainsNothingFromAbsorbing(t *testing.T) {
 		t.Errorf("in 5 minutes it has made %v", got)
 	}
 }
+
+func TestBugAViewingGetsItsFeedsNameHoweverLate(t *testing.T) {
+	var reports []string
+	for namedFrom := range 3 {
+		c := New(media.Event{})
+		for i := range 4 {
+			v := hall
+			if i < namedFrom {
+				v.Feeds = nil
+			}
+			c.Take(at(2*i), plan.Tally{Viewings: []plan.Viewing{{Feed: camera, WaitedMs: 900, StartMs: 900, PlayedMs: []int{1000 * i, 1000 * i}}}}, v)
+		}
+		if reports = append(reports, fmt.Sprintf("%+v", c.Report(at(60)))); reports[namedFrom] != reports[0] {
+			t.Errorf("got  %s\nwant %s", reports[namedFrom], reports[0])
+		}
+	}
+}

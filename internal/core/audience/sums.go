@@ -28,8 +28,9 @@ func (s *sums) add(more *sums) {
 	}
 }
 
-// remove takes times back.
+// remove undoes add, but for peaks and waits.
 func (s *sums) remove(less *sums) {
+	s.Views, s.Viewings = s.Views-less.Views, s.Viewings-less.Viewings
 	s.PlayedMs, s.Bits = max(0, s.PlayedMs-less.PlayedMs), max(0, s.Bits-less.Bits)
 	s.WaitedMs = max(0, s.WaitedMs-less.WaitedMs)
 	s.StartMs = min(max(0, s.StartMs-less.StartMs), s.WaitedMs)
