@@ -242,7 +242,7 @@ These are from the README, `docs/` and the changelog's "Unreleased", read by som
 | P148 | An edge that is short of processor time loses its links after 1 s. One that alone is late, corrupt or out of phones' reach loses them after about 2 s. | edges; sending "Overload" | Only to edges under 60% busy, in the first case. An edge that is merely poor keeps its links until it is drained. | Starve, slow or cut one edge, and then all. | not checked yet: `TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter`, `TestALinkLeavesASenderThatItsPhonesCannotReachAndNeverGoesBack`, `TestEdgesThatAreAllShortOfProcessorTimeDoNotPassTheirLinksRound` |
 | P149 | Stopping, draining or adding an edge costs fans no stall and no rung. | edges; changelog | The move is called off if most phones cannot reach the next edge. A drained edge is used again if all the others fail. | Do each under a full hall, and compare stalls and rungs. | not checked yet: `TestAnEdgesDrainCostsNoStallAndOutlastsRestarts`, `TestAddingAnEdgeCostsNoStall`, `TestAnEdgeThatStopsAndReturnsCostsNoFanAStallOrARung` |
 | P150 | Fans do not wait for a handover. A phone leaves a silent edge within a second, and any edge finishes its segment and serves the lowest rung. | edges; protocol "Choosing an edge" | Within four if its other paths carry it. By default, losing all its links for 2 s is a stall. | Pause an edge under fans with one link, and time their stalls. | not checked yet: `TestAFailingEdgeCostsNoStall`, `TestAPhoneFindsTheThirdEdgeWhenSenderAndBackupFail`, `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup` |
-| P151 | The page, the libraries, the gateway and apps may start at any edge, and follow their link from edge to edge. | players; protocol "Choosing an edge" | The page learns an edge's changed address only when it is reloaded, and plays the lowest rung until then. | Give each client one address, then stop, kill and move edges. | not checked yet: `TestAnEveningOnEdges`, `TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges`, `TestBugAppsLearnAnEdgesNewAddress` |
+| P151 | The page, the libraries, the gateway and apps may start at any edge, and follow their link from edge to edge. | players; protocol "Choosing an edge" | | Give each client one address, then stop, kill and move edges. | not checked yet: `TestAnEveningOnEdges`, `TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges`, `TestBugAppsLearnAnEdgesNewAddress` |
 | P152 | Stock players play on when their edge is stopped or drained. When it is killed, hls.js moves within a second or two. | players "Stock HLS" | Players that ignore steering lose the segments that they ask for in the next 0.5 s. All wait for their own time-outs at a hung edge. | Stop and kill the sender under hls.js and ffmpeg. | not checked yet: `TestStockPlayersPlayThroughAStoppedAndAKilledEdge`. [H19](bugs/H19-hlsjs-at-a-handover.md) saw hls.js stand for 2 s in one planned handover of 30, which is no known issue and has no test |
 | P153 | A connection belongs to the link with the narrowest subnet that has the phone's address, and one in no subnet is refused. | edges | No NAT, unless all behind it are one link. | Connect from nested subnets, and move one by a reload. | not checked yet: `TestALinkFollowsFromThePhonesAddress`, `TestBugFansFollowTheirSubnetToAnotherLinkAtAReload` |
 | P154 | The plan balances the edges' loads, and puts the links that one phone reaches on different edges. | edges |  | Read the senders in a full hall. | not checked yet: `TestLinksAreSpreadEvenlyAndPhonesPathsPartedHoweverTheyAreNumbered` |
@@ -312,7 +312,7 @@ These are from the README, `docs/` and the changelog's "Unreleased", read by som
 | P188 | `viewer/mobile` gives an Android or iOS app a local HLS address for each feed, from the QR code's address alone. | players "Apps" | It has run only through its Java binding on a desktop, and no AAR or framework has been built. | `make mobile`. | not checked yet: `TestAnAppWalksInAndPlaysAtAnAddressThatOnlyItKnows`, `TestTheJavaBindingPlaysThroughAKilledEdge` |
 | P189 | With `setNetworks` and `setBinder`, an app has a path over each of its networks. | players "Apps" | As P188. | Name two networks, and count the binder's calls and each one's bytes. | not checked yet: `TestTheJavaBindingPlaysThroughAKilledEdge`. Only `make mobile` runs it, and one of its two networks has no signal |
 | P190 | The gateway lists a replay whole, loses none of it after a pause, and refuses a withdrawn one. Its numbers go on after a restart. | players "The gateway"; changelog | A camera cannot be rewound. | Pause, seek, withdraw and restart under ffmpeg. | not checked yet: `TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestBugTheGatewayServesNoWithdrawnReplay`, `TestBugARestartedGatewaysNumbersGoOn` |
-| P191 | Playlists have capture times and true durations. | players "Stock HLS"; changelog | The gateway lists a segment that is being filmed as 2 s. | Drop a camera in mid-segment, and compare successive playlists. | **broken**: T10-7, for the gateway. `TestBugAPlaylistStatesTrueDurations` guards the edges' |
+| P191 | Playlists have capture times and true durations. | players "Stock HLS"; changelog | The gateway lists a segment that is being filmed as 2 s. | Drop a camera in mid-segment, and compare successive playlists. | T10-7 broke it for the gateway, and is mended: `TestBugAListedSegmentKeepsItsDuration`. `TestBugAPlaylistStatesTrueDurations` guards the edges' |
 | P192 | The page opens on the first camera that is on the air, says "Live" only of a live picture, and says when it skips. It reloads while its edge is down. | players "The fan page"; changelog | No real phone, and no Safari, has been tried. | A browser, with a camera and an edge killed. | not checked yet: `TestBugThePageSaysWhereInTimeItIs`, `TestAnEveningOnEdges` |
 
 ### Power cuts, stops, backups and upgrades
