@@ -124,6 +124,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
 - [Wild nights](wild-nights.md): evenings at the limits of the scenario format, and the causes behind the worst.
 - [Testing the cores that play parts](testing-parts.md): what the old tests found in the new cores, which bounds moved, and one report for each viewer.
+- [One rig](one-rig.md): what the tests' halls now share, which stay apart, and why few tests can leave the real clock.
 - [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.
 
 ## Replaced: phones that fetched whole segments
