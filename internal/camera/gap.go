@@ -11,7 +11,8 @@ import (
 // A live source may pause while its stamps run on unbroken. Either it was held up, or it has lost pictures and stamps them by count.
 // The picture that ends the pause looks the same in both cases, and a date cannot be moved later once a replay may have been cut by it.
 // So that picture waits for the next ones. A source that was held up has a backlog, and shows that at once by gaining on the clock.
-// The encoder rests meanwhile, so a backlog of its own making shows in the same way.
+// The encoder rests meanwhile, so a backlog of its own making shows in the same way. A machine that is short of processor time may not
+// gain even so. It is late again and again, which is why only a source that has long been prompt is judged.
 
 // seeAll is see, and then the same for the pictures that have had to be read ahead.
 func (f *feeder) seeAll(ctx context.Context, picture decode.Frame) (err error) {

@@ -21,10 +21,12 @@ A gap of 0.5 s or less in the stamps looked like any hiccup of the network, so t
 |---|---|
 | Take every late return for an outage | Ends a segment, and makes cuts wait 8 s, at each hiccup. Not built. |
 | Doubt the date at the next segment | Leaves up to 2 s misdated. Not built. |
-| **Read up to 0.5 s ahead, and see whether the source gains on the clock** | Built. A backlog shows within four pictures, which come at once, so fans lose nothing. With none, the pause becomes a hole. |
+| **Read up to 0.5 s ahead, and see whether the source gains on the clock** | Built. A backlog shows within a few pictures, which come at once, so fans lose nothing. With none, the pause becomes a hole. |
 
 Pictures that a starved encoder has kept waiting are a backlog too, since the encoder rests while they are read ahead.
-The cost is 0.5 s more of wait at a true gap. A route that has under a quarter to spare after a stall is taken for a gap, and gets a hole and a provisional date.
+That was not enough. On two cores that also ran a browser, the decoder could not gain either: a new camera got a false hole in every segment and was never dated, and `make page` failed in 3 runs of 3.
+So only a source that has been prompt for 10 s is judged, and its pace must hold to 50 ms and not 100. `TestBugASourceThatIsLateAgainAndAgainIsPausedOnceAtMost`.
+The cost is 0.5 s more of wait at a true gap. A route that has under an eighth to spare after a stall is taken for a gap, and gets a hole and a provisional date.
 `TestBugAGapThatTheStampsHideIsDatedByTheClock`, `TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot`.
 
 ## What cannot be known

@@ -25,7 +25,7 @@ const (
 	burstTime = time.Second
 	// hiccup is the longest that a sound network or mux holds a track back. MPEG-TS gathers up to 0.35 s of sound in a packet.
 	hiccup = 500 * time.Millisecond
-	// PaceTime is for how long a source that is Paused must be InPace to show that it has no backlog. A route with a quarter to spare is not.
+	// PaceTime is for how long a source that is Paused must be InPace to show that it has no backlog. A route with an eighth to spare is not.
 	PaceTime = 5 * maxJitter
 	// maxStill is the longest that a recording with no sound is believed to show each of its pictures.
 	maxStill = 10 * time.Second
@@ -67,7 +67,8 @@ type Timeline struct {
 	resumed int           // how many more pictures may have been held back over a pause
 	began   time.Time     // when the first picture arrived
 	prompts prompts
-	paused  bool // as in Placing
+	paused  bool          // as in Placing
+	lateAt  time.Duration // the feed's time of the last picture that was Late
 
 	sound sound
 }
@@ -92,7 +93,7 @@ type Placing struct {
 	Repeats int           // so many frames repeat the picture that was shown last
 	Outage  bool          // those stand for a time when a live source was off the air
 	Late    bool          // this picture came later than its stamp says: it was held up, or more time has passed than the stamps show
-	Paused  bool          // it has been Late ever since a pause that the stamps do not show as an Outage
+	Paused  bool          // it has been Late ever since a pause that the stamps do not show as an Outage, and was not for clockMemory before
 	Shown   bool          // then one frame has this picture
 	Jump    time.Duration // by how much its stamp was found to have jumped, if at all
 }
@@ -118,8 +119,10 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 		t.frames++
 	}
 	p.Outage = t.Live && t.timeOf(p.Repeats) > t.usual+hiccup
-	t.paused = p.Late && !p.Outage && (t.paused || arrived.Sub(zero)-at > 2*maxJitter)
-	p.Paused = t.paused
+	t.paused = p.Late && !p.Outage && (t.paused || arrived.Sub(zero)-at > 2*maxJitter && at-t.lateAt > clockMemory)
+	if p.Paused = t.paused; p.Late {
+		t.lateAt = at
+	}
 	if p.Shown = at >= t.timeOf(t.frames)-min(frame, t.usual)/2-rounding; p.Shown {
 		t.frames++
 	}
@@ -127,7 +130,7 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 }
 
 // InPace tells whether as much time has passed by a source's stamps as by the clock.
-func InPace(byStamps, byClock time.Duration) bool { return (byStamps - byClock).Abs() < maxJitter }
+func InPace(byStamps, byClock time.Duration) bool { return (byStamps - byClock).Abs() < maxJitter/2 }
 
 // EndPause says that a pause has proved to be an outage.
 func (t *Timeline) EndPause() { t.paused = false }
