@@ -312,7 +312,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T11-5](T11-5-report-in-a-half-cut.md) | A controller gave up fans that only it had counted | Mended |
 | [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |
 | [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |
-| [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | **Open** in part |
+| [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | Mended |
 | [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | Mended |
 | [T13-2](T12-2-guests-on-a-tight-wire.md#guests-who-tap-t13-2) | Guests who tapped stalled the sender's fans | Mended |
 | [T12-3](T12-3-page-keeps-an-old-address.md) | The page never learned an edge's new address | Mended |

@@ -29,19 +29,20 @@ Cutting the guests' headroom as the wire fills was worse on both counts: up to 3
 
 ## With more fans than places
 
-A trace showed four causes.
+A trace showed five causes.
 
 - The plan took a phone at a guest for gone, and gave its place to a fan who waited. The wire then carried both. Now a phone that has nothing but a guest is planned on its link like any other.
 - A phone that needs over a second to find an edge lost its place meanwhile. A place is now kept for 5 s.
 - The sender counted those who wait among its phones, so it had nothing to lend. And a guest served them. The plan now tells it who waits.
 - The wire [never carried 30 places](T12-4-planned-move-on-an-overfull-wire.md). It now has 28.
+- A guest's budget came back in steps, so it sent in bursts with a period of 2 s, into a queue that the sender kept full. It now keeps to the pace of its loan.
 
-| 42 fans, and the 12 are at | Before, on four networks | After, on six |
-|---|---|---|
-| The backup | 775 to 865 stalls, 450 to 457 s | None, but for one of 0.1 s on one network |
-| The third edge | 331 to 448, 533 to 541 s | 0 to 11, at most 1.7 s in all |
+| 42 fans, and the 12 are at | Before, on four networks | With all but the pace, on six | With all |
+|---|---|---|---|
+| The backup | 775 to 865 stalls, 450 to 457 s | One of 0.1 s, on one network | None |
+| The third edge | 331 to 448, 533 to 541 s | 0 to 11, at most 1.7 s in all | None |
 
-These leave out the first 5 s, in which the phones change edge. Hostile phones that report nothing are taken off the link's offer at once, and no longer by a moving average.
+These leave out the first 5 s, in which the phones change edge, and can stall for a second or so. Hostile phones that report nothing are taken off the link's offer at once, and no longer by a moving average.
 At first that cost honest fans their places, for up to 27 s, so it now stops at what the sender's phones need. Beside 30, 55 and 60 of them, the slowest fan waits 0.31, 0.21 and 0.41 s on the worst of three networks, against 0.83, 2.12 and 0.29 s.
 
 ## Guests who tap (T13-2)
@@ -49,8 +50,4 @@ At first that cost honest fans their places, for up to 27 s, so it now stops at 
 A tester found that the first mend lent all but the sender's bare lowest rung as soon as the guests' phones tapped, and that the moving average then took a place from one of the sender's fans, for 20 s.
 Each edge now has its phones' part of the wire, and the offer is not lowered for phones that the plan counts. In the simulation that fan had waited 15 s, and now none stalls.
 
-## Open
-
-On a wire that is full at the lowest rung, buffers refill by only a few percent. A guest's budget comes back in steps, so it sends in bursts with a period of 2 s, which probably causes the short stalls that remain.
-
-Tests: `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and the open `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.
+Tests: `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.

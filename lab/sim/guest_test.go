@@ -214,9 +214,6 @@ func TestBugGuestsOnAnOverfullWireKeepTheirPlaces(t *testing.T) {
 
 func TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T12-2") {
-		return
-	}
 	strand(t, 42, true)
 }
 

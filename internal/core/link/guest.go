@@ -139,12 +139,18 @@ func (l *Link) declarable(now time.Duration) plan.Kbps {
 	return l.wire.Declarable()
 }
 
-// share begins a tick. A guest is credited with what it is lent beyond its own part, and a sender takes other edges' bytes out of its pace.
+// share begins a tick, and takes other edges' bytes out of the pace. A guest is credited with what it is lent beyond its own part. It then keeps
+// to the pace of its loan, or it would send in bursts as that part comes back, and fill the wire's queue.
 func (l *Link) share(now time.Duration) {
+	var others plan.Kbps
 	passed := min(now-l.tickedAt, plan.Slot)
-	if l.borrows() {
-		l.guest.repay(max(0, l.guest.lent-plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot)).Bytes(passed))
-	} else if kbps := l.leftToGuests(now) + l.callKbps(now); kbps > 0 {
-		l.wire.Foreign(kbps.Bytes(passed))
+	if !l.borrows() {
+		others = l.leftToGuests(now) + l.callKbps(now)
+	} else if own := plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot); l.guest.lent > own {
+		l.guest.repay((l.guest.lent - own).Bytes(passed))
+		others = l.wire.Kbps().Payload() - l.guest.lent
+	}
+	if others > 0 {
+		l.wire.Foreign(others.Bytes(passed))
 	}
 }
