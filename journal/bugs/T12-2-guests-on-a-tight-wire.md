@@ -43,11 +43,11 @@ A trace showed five causes.
 | The third edge | 331 to 448, 533 to 541 s | 0 to 11, at most 1.7 s in all | None |
 
 These leave out the first 5 s, in which the phones change edge, and can stall for a second or so. Hostile phones that report nothing are taken off the link's offer at once, and no longer by a moving average.
-At first that cost honest fans their places, for up to 27 s, so it now stops at what the sender's phones need. Beside 30, 55 and 60 of them, the slowest fan waits 0.31, 0.21 and 0.41 s on the worst of three networks, against 0.83, 2.12 and 0.29 s.
+At first that cost honest fans their places, for up to 27 s, so it now stops at what the sender's phones need. Beside 30, 55 and 60 of them, the slowest fan waits 0.27, 0.24 and 0.41 s on the worst of three networks, against 0.83, 2.12 and 0.29 s.
 
 ## Guests who tap (T13-2)
 
 A tester found that the first mend lent all but the sender's bare lowest rung as soon as the guests' phones tapped, and that the moving average then took a place from one of the sender's fans, for 20 s.
-Each edge now has its phones' part of the wire, and the offer is not lowered for phones that the plan counts. In the simulation that fan had waited 15 s, and now none stalls.
+Each edge now has its phones' part of the wire, and the offer is not lowered for phones that the plan counts. In the simulation that fan had waited 15 s, and now none stalls. The tester's case was run once more on real processes. The sender's fans had no stall, and the guests up to 1.5 s as they changed edge, and 0.3 s in all while they tapped.
 
 Tests: `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.

@@ -86,6 +86,8 @@ A guest that serves at once, beside a sender that may be silent and still sendin
 
 The last two are one-line changes of `guestBytes`. So the own part stays, and the backup's three quarters of it. But a guest now asks for all that it needs, so the fifth slot is only what it has before an answer, or after a refusal.
 
-## Drills
+## What it costs on match night
+
+Simulated, `edge-night` with 2,700 seats waits 0.083 s at p99 before all this and 0.075 s after, at qualities of 0.925 and 0.927, on one network. With 450 seats on six links, five networks gave 0.31 to 0.54 s before, and 0.25 to 0.68 s after.
 
 The claims have not been drilled. Drilled once after the first mend, with 300 seats on three links and three edges and 5% of the phones hostile, every promise held and the slowest 1% waited 0.24 s. The 1.6 s was not drilled again at its own size.
