@@ -31,6 +31,8 @@ type guest struct {
 	offered, lent plan.Kbps
 	// backupFrom is when the last backup's bytes have left the time of the fifth slot, so that this edge may have its part.
 	backupFrom time.Duration
+	// steady is what its phones may take in the long run, as of the last batch.
+	steady plan.Kbps
 	// others is what those claim, as of the last review. yields says that a sender with no plan is held to a loan for their sake.
 	others loan.Others
 	yields bool
@@ -139,8 +141,8 @@ func (l *Link) declarable(now time.Duration) plan.Kbps {
 	return l.wire.Declarable()
 }
 
-// share begins a tick, and takes other edges' bytes out of the pace. A guest is credited with what it is lent beyond its own part. It then keeps
-// to the pace of its loan, or it would send in bursts as that part comes back, and fill the wire's queue.
+// share begins a tick, and takes other edges' bytes out of the pace. A guest is credited with what it is lent beyond its own part. A loan that falls short
+// shows a full wire. The guest then keeps to that pace, or it would send in bursts as that part comes back, and fill the wire's queue.
 func (l *Link) share(now time.Duration) {
 	var others plan.Kbps
 	passed := min(now-l.tickedAt, plan.Slot)
@@ -148,7 +150,9 @@ func (l *Link) share(now time.Duration) {
 		others = l.leftToGuests(now) + l.callKbps(now)
 	} else if own := plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot); l.guest.lent > own {
 		l.guest.repay((l.guest.lent - own).Bytes(passed))
-		others = l.wire.Kbps().Payload() - l.guest.lent
+		if l.guest.lent < l.guest.steady {
+			others = l.wire.Kbps().Payload() - l.guest.lent
+		}
 	}
 	if others > 0 {
 		l.wire.Foreign(others.Bytes(passed))
