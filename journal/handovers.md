@@ -7,6 +7,7 @@ The old sender is released by its word that it has accepted a plan without the l
 
 The simulation checks at every acceptance that no other edge holds grants, and at every slot's end that all edges together kept to one budget. Each rule has a mutant that it catches.
 One storm aims its faults at planned moves: 1,000 seeds struck 2,146 final plans.
+With [the edges' claims](bugs/n-link-1-guests-beside-the-sender.md), both storms held on 5,000 seeds each, which struck 10,404.
 
 ## A planned move
 

@@ -35,7 +35,7 @@ A trace showed five causes.
 - A phone that needs over a second to find an edge lost its place meanwhile. A place is now kept for 5 s.
 - The sender counted those who wait among its phones, so it had nothing to lend. And a guest served them. The plan now tells it who waits.
 - The wire [never carried 30 places](T12-4-planned-move-on-an-overfull-wire.md). It now has 28.
-- A guest's budget came back in steps, so it sent in bursts with a period of 2 s, into a queue that the sender kept full. It now keeps to the pace of its loan.
+- A guest's budget came back in steps, so it sent in bursts with a period of 2 s, into a queue that the sender kept full. It now keeps to the pace of a loan that falls short. Pacing every loan stalled a fan on a wire with room.
 
 | 42 fans, and the 12 are at | Before, on four networks | With all but the pace, on six | With all |
 |---|---|---|---|
@@ -43,7 +43,7 @@ A trace showed five causes.
 | The third edge | 331 to 448, 533 to 541 s | 0 to 11, at most 1.7 s in all | None |
 
 These leave out the first 5 s, in which the phones change edge, and can stall for a second or so. Hostile phones that report nothing are taken off the link's offer at once, and no longer by a moving average.
-At first that cost honest fans their places, for up to 27 s, so it now stops at what the sender's phones need. Beside 30, 55 and 60 of them, the slowest fan waits 0.27, 0.24 and 0.41 s on the worst of three networks, against 0.83, 2.12 and 0.29 s.
+At first that cost honest fans their places, for up to 27 s, so it now stops at what the sender's phones need. Beside 30, 55 and 60 of them, the slowest fan waits 0.28, 0.43 and 0.41 s on the worst of three networks, against 0.83, 2.12 and 0.29 s.
 
 ## Guests who tap (T13-2)
 

@@ -53,9 +53,13 @@ The second is of 48 on which an edge is cut off, killed or paused, at six moment
 | The plan's loans, and a sender that waits for its grants, go by the claims too | 4.77 | 5.26 |
 | What an edge gives up is free only from its next claim on, and a new sender leaves room for guests at once | 4.77 | 5.11 |
 | A new backup gets the backup's part only after four slots | Not run | 4.92 |
+| A sender with a plan frees room at once after all, and a guest on a full wire is paced | 4.77 | 4.84 |
 
-The last two rows were wrong guesses put right. The fifth slot had been spent twice: on the guests' own parts, and on the phase between edges' slots, for which it is meant. And two edges had each used the backup's part within 2 s.
-The bound is measured, and not proven: a handover still uses some of the fifth slot for its phase, beside the guests' small parts. The cost is that a loan begins a slot later.
+The second and fifth rows were wrong guesses put right. The fifth slot had been spent twice: on the guests' own parts, and on the phase between edges' slots, for which it is meant. And two edges had each used the backup's part within 2 s.
+The bound is measured, and not proven: a handover still uses some of the fifth slot for its phase, beside the guests' small parts.
+
+The wait for the next claim had been costly. When a sender loses 13 or all 30 of its phones, whose lowest rung takes 60% of the wire, it stalled them on nine runs of twelve, for up to 1.3 s.
+Now two runs have stalls, as before the claims. But the longest is 0.69 s, where it was 0.09 s. That was not traced.
 
 ## What cannot be mended
 
@@ -88,6 +92,7 @@ The last two are one-line changes of `guestBytes`. So the own part stays, and th
 
 ## What it costs on match night
 
+These runs, and those of the last table, are from before the last row of the first.
 Simulated, `edge-night` with 2,700 seats waits 0.083 s at p99 before all this and 0.075 s after, at qualities of 0.925 and 0.927, on one network. With 450 seats on six links, five networks gave 0.31 to 0.54 s before, and 0.25 to 0.68 s after.
 
 The claims have not been drilled. Drilled once after the first mend, with 300 seats on three links and three edges and 5% of the phones hostile, every promise held and the slowest 1% waited 0.24 s. The 1.6 s was not drilled again at its own size.

@@ -65,7 +65,7 @@ type Others struct {
 }
 
 // On adds up the claims that are not overdue. None counts for more than the link's capacity.
-// Edges' slots are not in phase, so what one gives up is free only from its next claim on.
+// Edges' slots are not in phase, so what one without grants gives up is free only from its next claim on. A plan's loan counts at once: fans would stall for it.
 func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reader plan.EdgeID) (o Others) {
 	within := func(kbps plan.Kbps) plan.Kbps { return min(max(kbps, 0), capacity) }
 	for _, p := range b {
@@ -73,9 +73,11 @@ func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reade
 		if !has || now > p.at+OverdueAfter {
 			continue
 		}
-		if o.KeptKbps += within(max(c.KeepsKbps, p.before[link].KeepsKbps)); c.Asks {
+		if c.Asks {
+			o.KeptKbps += within(max(c.KeepsKbps, p.before[link].KeepsKbps))
 			o.LowestKbps, o.AskedKbps = o.LowestKbps+within(c.LowestKbps), o.AskedKbps+within(c.NeedKbps)
 		} else {
+			o.KeptKbps += within(c.KeepsKbps)
 			o.PlannedKbps, o.OtherBackup = o.PlannedKbps+within(c.KeepsKbps), o.OtherBackup || c.Backup != reader
 		}
 	}

@@ -15,8 +15,8 @@ func TestWhatTheOthersLeaveAnEdgeWithNoPlan(t *testing.T) {
 	}{
 		"nobody is heard":              {nil, capacity},
 		"the sender keeps all":         {[]Claim{{KeepsKbps: capacity}}, 0},
-		"it has only just lent some":   {[]Claim{{KeepsKbps: capacity}, {KeepsKbps: 600}}, 0},
-		"it has said so twice":         {[]Claim{{KeepsKbps: capacity}, {KeepsKbps: 600}, {KeepsKbps: 600}}, 400},
+		"it has lent some":             {[]Claim{{KeepsKbps: capacity}, {KeepsKbps: 600}}, 400},
+		"one with no plan just has":    {[]Claim{{Asks: true, KeepsKbps: capacity}, {Asks: true, KeepsKbps: 600}}, 0},
 		"another has three times more": {[]Claim{{Asks: true, LowestKbps: 3 * lowest}}, 250},
 		"and still keeps more":         {[]Claim{{Asks: true, LowestKbps: 3 * lowest, KeepsKbps: 900}}, 100},
 		"nonsense makes no room":       {[]Claim{{Asks: true, LowestKbps: math.MinInt, KeepsKbps: -capacity}}, capacity},
