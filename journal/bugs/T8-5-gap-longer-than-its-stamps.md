@@ -26,6 +26,7 @@ A gap of 0.5 s or less in the stamps looked like any hiccup of the network, so t
 Pictures that a starved encoder has kept waiting are a backlog too, since the encoder rests while they are read ahead.
 That was not enough. On two cores that also ran a browser, the decoder could not gain either: a new camera got a false hole in every segment and was never dated, and `make page` failed in 3 runs of 3.
 So only a source that has been prompt for 10 s is judged, and its pace must hold to 50 ms and not 100. `TestBugASourceThatIsLateAgainAndAgainIsPausedOnceAtMost`.
+Two more runs had no false hole. One still failed, while both encoders made only 8 s of video in 10 and so dated it late.
 The cost is 0.5 s more of wait at a true gap. A route that has under an eighth to spare after a stall is taken for a gap, and gets a hole and a provisional date.
 `TestBugAGapThatTheStampsHideIsDatedByTheClock`, `TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot`.
 
