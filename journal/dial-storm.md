@@ -46,6 +46,24 @@ gains in the wait could not be told apart**. The counts are steadier.
 
 The last two rows are of a shorter evening. Two later runs, on cores that other work kept 80% busy, waited 1.3 and 1.6 s. [The roofline](roofline.md) has the full hall.
 
+## On Wi-Fi
+
+A phone on Wi-Fi has one path, so nothing covers it, and all 3,000 of a dead edge's phones dialled at once. In the full hall, 210 of the slowest 239 viewings were taps in the
+second after the kill. Without the taps of those seconds, p99 was 0.17 s and not 0.44.
+
+**A phone with video in hand now waits its turn**, for up to 1.5 s, and one that has just tapped goes first. The simulation has no processor, and showed only the cost: 0.079 s became 0.093.
+Eight drills of 1,200 seats on five cores of a busy host showed nothing but noise. These are evenings of 50 s with an edge killed at a goal, in turn on 32 idle cores:
+
+| Seats, seed | At once: wait p99, s | p99.9 | Struck | In turns: wait p99, s | p99.9 | Struck |
+|---|---|---|---|---|---|---|
+| 6,750, 1 | 0.241 | 0.50 | 0.32 | 0.197 | 0.38 | 0.22 |
+| 6,750, 3 | 0.225 | 0.52 | 0.31 | 0.171 | 0.33 | 0.20 |
+| 9,000, 2 | 0.438 | 0.92 | 0.55 | 0.358, with the machine behind for 4 s | 0.66 | 0.46 |
+
+**An overloaded worker let one handshake begin for each tick**, and its ticks are then 16 ms apart. That is 620 a second for an edge of ten workers. On a host that withheld four cores, over a tenth of the
+taps just after the kill had no answer within 2 s. In a small overloaded drill, about three in four of the ticks that held handshakes back took under 8 ms. Now only a tick that leaves no time holds them back.
+The ticks that found the queue full fell from about 370 and 60 to 55 and 35, in two runs each. The wait's gain was lost in the noise, and a hall that keeps up gains nothing.
+
 ## What failed
 
 - **Not counting a miss while another path merely answers** raised the slowest 0.1% from 0.35 to 0.45 s when an edge was paused.

@@ -53,10 +53,24 @@ One build's cost moves by a tenth between runs here, so small gains are read fro
 | A phone's timer grows its stack at once | Up to 2.3% of the crowd |
 | Wires of one delay share a netfilter queue | Resizing the queues' tables, at a goal, from 16% of the delay to 5% |
 | A thread of the delay has 2.5 Gbit/s, not 4 | With the last row, late packets from 5% to 0.4% |
+| A phone puts its timer off, where it used to wake for nothing | Those were 25 to 55% of its timer's wake-ups, but cheap ones. The timers' share of the crowd fell from 13.6% to 11.9% |
+| Each of the crowd's connections has its own lock | None that could be measured. A process's second thread no longer waits for the first's system calls |
+| An edge's garbage for its paths is added to that for its video | Worked out, not measured: half the collections on Wi-Fi, for 32 MB. They were about a tenth of an edge as another died |
+| The Wi-Fi's router looks for no sockets | At most 2% of the delay, by the profile |
 
 The crowd's gains are spent on the second thread that a process gets when it is behind, so it costs what it did.
 
 The aims for [one edge](../docs/performance.md#what-an-edge-costs) are missed too: it carries 1.1 to 2.7 Gbit/s a core and not 5, and takes up to 30% more than nginx for each Gbit/s, or twice as much with short trains.
+
+## Wrong guesses
+
+On a host that withheld three to five cores, `edge-night` waited 1.4 s and `wifi-hall` 18 s (`653a9c81`, seed 2). Fans again stalled 21 s in, as the house became full. Three of the four whom we
+looked at were in one of the crowd's 18 processes. That points to the drill, but we could not reproduce it.
+
+- **That a crowd process which has fallen behind stays behind.** Stopped for 1.6 s, and then given a quarter of the time, one caught up and dialled almost nothing.
+- **That putting an edge's heap in huge pages holds up its ticks.** It takes up to 0.3 s of a core while the heap grows, but no tick was over 48 ms late, nor in an edge without it.
+- **That smaller crowd processes would help.** With 250 phones each the crowd took 11.3 cores and not 9.5, and waited as long.
+- **That a phone could reuse its buffers at a tap**, which is when it makes garbage. A path on probation keeps pieces across a tap, so that would corrupt them.
 
 ## Short trains
 
