@@ -1,15 +1,15 @@
 package deploy
 
 import (
-	"bytes"
-	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 func TestTheVenueFileShowsTheDefaults(t *testing.T) {
@@ -25,23 +25,32 @@ func TestTheVenueFileShowsTheDefaults(t *testing.T) {
 	}
 }
 
+// otherLinksKeys exclude the subnets that the first link has, so examples in comments show them.
+var otherLinksKeys = []string{"public", "address", "ops", "air", "aliases"}
+
 func TestTheVenueFileShowsEveryKey(t *testing.T) {
 	var shown any
-	if err := yaml.Unmarshal(bytes.ReplaceAll(VenueFile, []byte("  # - "), []byte("  - ")), &shown); err != nil {
-		t.Fatal(err)
-	}
+	rig.Must(t, yaml.Unmarshal(VenueFile, &shown))
 	wantKeys(t, "", reflect.TypeFor[venue.Venue](), shown)
 }
 
-// wantKeys looks for every field of typ in shown. The items of a list count together, since some keys exclude each other.
+func TestTheVenueFilesOtherKindsOfLinkWork(t *testing.T) {
+	text := []byte(strings.NewReplacer("  # - ", "  - ", "subnets: []", "subnets: [10.30.0.0/16]").Replace(string(VenueFile)))
+	_, err := venue.Parse(text)
+	rig.Must(t, err)
+	var shown struct{ Links []map[string]any }
+	rig.Must(t, yaml.Unmarshal(text, &shown))
+	for _, key := range otherLinksKeys {
+		if !slices.ContainsFunc(shown.Links, func(link map[string]any) bool { return link[key] != nil }) {
+			t.Errorf("venue.yaml does not show links.%s", key)
+		}
+	}
+}
+
+// wantKeys looks for every field of typ in shown. The first item of a list speaks for the list.
 func wantKeys(t *testing.T, prefix string, typ reflect.Type, shown any) {
 	if list, ok := shown.([]any); ok && len(list) > 0 {
-		together := map[string]any{}
-		for _, item := range list {
-			values, _ := item.(map[string]any)
-			maps.Copy(together, values)
-		}
-		shown = together
+		shown = list[0]
 	}
 	if typ.Kind() == reflect.Slice || typ.Kind() == reflect.Pointer {
 		typ = typ.Elem()
@@ -53,6 +62,9 @@ func wantKeys(t *testing.T, prefix string, typ reflect.Type, shown any) {
 	for field := range typ.Fields() {
 		key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
 		value, ok := values[key]
+		if prefix == "links." && slices.Contains(otherLinksKeys, key) {
+			continue
+		}
 		if !ok {
 			t.Errorf("venue.yaml does not show %s%s", prefix, key)
 		}
