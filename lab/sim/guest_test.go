@@ -166,21 +166,27 @@ func TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup(t *testing.T) {
 	}
 }
 
-// places is how many fans the plan admits to the wire of oneWire.
-const places = 28
+// Of the early fans of oneWire, promise 5 owes so many a place: the wire's payload has 1.1 times the lowest rung for 28.5.
+const early, places = 30, 28
 
-// oneWire is an evening on which all but the first 30 fans come late, and wait.
+// oneWire is an evening on which all but the early fans come late, and wait.
 func oneWire(fans int) *scenario.Scenario {
 	s := ring(1, fans, 6600, 70)
-	for i := 30; i < fans; i++ {
+	for i := early; i < fans; i++ {
 		s.Events[i].AtS += 7
 	}
 	return s
 }
 
-// stallsOfWatchers keeps those of the fans who came in time for a place, from 20 s on.
+// stallsOfWatchers keeps those of the early fans, from 20 s on. One beyond the places is excused only if it was waiting before the first fault.
 func stallsOfWatchers(gaps []judge.Gap) []judge.Gap {
-	return slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 20 || g.Viewer >= places })
+	waits := map[plan.ViewerID]bool{}
+	for _, g := range gaps {
+		if g.Viewer >= places && g.FromS < 14 && g.ToS > 15 {
+			waits[g.Viewer] = true
+		}
+	}
+	return slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 20 || g.Viewer >= early || waits[g.Viewer] })
 }
 
 // strand has the sender of oneWire lose 12 of its phones, and the backup too if asked. Nobody who has a place may stall.
