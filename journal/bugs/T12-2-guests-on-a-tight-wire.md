@@ -50,4 +50,9 @@ At first that cost honest fans their places, for up to 27 s, so it now stops at 
 A tester found that the first mend lent all but the sender's bare lowest rung as soon as the guests' phones tapped, and that the moving average then took a place from one of the sender's fans, for 20 s.
 Each edge now has its phones' part of the wire, and the offer is not lowered for phones that the plan counts. In the simulation that fan had waited 15 s, and now none stalls. The tester's case was run once more on real processes. The sender's fans had no stall, and the guests up to 1.5 s as they changed edge, and 0.3 s in all while they tapped.
 
-Tests: `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.
+## Fans with several links (T16-1, T16-2)
+
+A tester found that a sender counted the whole lowest rung for each of its phones, on each of that phone's links. In a hall that was half full it then had nothing to lend. With no controllers the claims starved the guests likewise, which was new.
+All the evenings above had one link. A sender now counts its own part of each phone's last grant. A phone that has never had one still counts whole.
+
+Tests: `TestBugGuestsAreLentRoomBesideFansWithSeveralLinks`, `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.

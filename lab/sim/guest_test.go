@@ -254,6 +254,31 @@ func TestBugGuestsWhoTapCostTheSendersFansNothing(t *testing.T) {
 	}
 }
 
+// Three wires are half full at the lowest rung. The first one's sender loses the 12 fans who have no other, and keeps 36 who have all three.
+func TestBugGuestsAreLentRoomBesideFansWithSeveralLinks(t *testing.T) {
+	t.Parallel()
+	const lost = 12
+	for _, faults := range [][]scenario.Event{nil, noControllersFrom(10)} {
+		s := ring(3, lost+36, 6600, 45)
+		s.Events = append(s.Events, faults...)
+		for i := range s.Viewers {
+			if s.Viewers[i].Paths = (scenario.Paths{"L0": 9000}); i >= lost {
+				s.Viewers[i].Paths = scenario.Paths{"L0": 9000, "L1": 9000, "L2": 9000}
+			}
+		}
+		_, gaps := playJudged(t, s, 0.1, func(w *world) {
+			w.at(15.2, func() {
+				for _, f := range w.fans[:lost] {
+					f.lose(w.store.newest.plan.Senders[0].Edge)
+				}
+			})
+		})
+		if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 20 }); len(gaps) > 0 {
+			t.Errorf("with %d controllers dead there are %d stalls: %+v", len(faults), len(gaps), gaps[:min(3, len(gaps))])
+		}
+	}
+}
+
 // lose has all that the fan and an edge send each other vanish from now on.
 func (f *fan) lose(edge plan.EdgeID) {
 	if f.unreachable == nil {

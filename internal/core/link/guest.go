@@ -81,6 +81,7 @@ func (l *Link) guestBytes() int {
 
 // need is the bare lowest rung for the phones that answer, and that with some to spare. Those who have just
 // come to the backup have segments to finish, at higher rungs. A sender must be able to refill buffers after a goal.
+// It counts only its own part of a phone that has other links too.
 func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	if !l.settings.Shared {
 		return 0, 0
@@ -92,9 +93,12 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 			if phones++; now < p.wishes.tappedAt+plan.SegmentTime {
 				fresh++
 			}
+			if !l.Guest() {
+				phones -= p.viewer.elsewhere
+			}
 		}
 	}
-	lowest = plan.Kbps(phones) * l.Ladder[0]
+	lowest = plan.Kbps(phones * float64(l.Ladder[0]))
 	if !l.Guest() {
 		return lowest, plan.Kbps(refill * phones * float64(l.Ladder[0]))
 	}

@@ -40,6 +40,8 @@ type viewer struct {
 	bitrate, rate recentHigh
 	// place is what its lowest rung takes of a radio, as of the last plan that granted it any.
 	place plan.Air
+	// elsewhere is the part of its last grant that was on other links.
+	elsewhere float64
 	// cutTo is its share of the link if that is less than the plan's, and otherwise plan.Unlimited.
 	cutTo plan.Kbps
 	// level differs whenever the grant does in a way that the phone should hear of at once.
@@ -86,6 +88,9 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	var planned plan.Kbps
 	for _, s := range g.Split {
 		planned += s.Kbps
+	}
+	if planned > 0 {
+		v.elsewhere = 1 - float64(g.On(l.ID))/float64(planned)
 	}
 	v.rate.note(now, max(planned, l.Ladder[0]))
 	v.level, v.cutTo = 0, plan.Unlimited
