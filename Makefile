@@ -45,7 +45,7 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 
 faults: deps ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
 	go test -race ./lab/demo -count=1 -run CertificatesRunOut -slow
-	go test ./internal/controller ./internal/core/phone ./lab/attack -count=1 -timeout 30m -slow
+	go test ./internal/controller ./internal/core/phone ./lab/attack ./lab/sim/service -count=1 -timeout 30m -slow
 	go test ./internal/controller -count=1 -timeout 0 -run ^TestRandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
 	go test ./internal/controller -count=1 -timeout 0 -run HistoryOfDrains -halls 20 -rounds 25 -parallel $$(nproc)
 

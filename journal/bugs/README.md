@@ -217,7 +217,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-71](n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | Mended |
 | [N-phone-72](n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | Mended |
 | [N-phone-73](n-phone-73-heavy-scene-on-full-links.md) | On small, full links, a heavy scene's forecast makes fans wait | **Open** |
-| [N-phone-74](n-phone-74-dated-by-the-tap.md) | A later segment is recorded as asked for at the tap | **Open** |
+| [N-phone-74](n-phone-74-dated-by-the-tap.md) | A later segment is recorded as asked for at the tap | Mended |
 | [N-plan-1](n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
 | [N-plan-3](n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
@@ -136,5 +137,28 @@ func TestATapIsNotMissingOnTheWordOfLinksThatRest(t *testing.T) {
 	h.tap("main")
 	if h.crawl(20*time.Second, h.links...); h.status().Missing || !h.status().Waiting {
 		t.Errorf("it says %+v", h.status())
+	}
+}
+
+// A link that hears a tap seconds late says that the viewing starts at a segment which the tap cannot have meant.
+func TestALinkThatHearsATapLateDatesNoLaterSegmentByIt(t *testing.T) {
+	t.Parallel()
+	for late := 1; late <= 5; late++ {
+		take := live(1, 0, forEver)
+		h := newHall(t, 2, take)
+		h.grant.Rung, h.grant.Base = 0, 0
+		h.run(time.Second)
+		h.tap("main")
+		h.run(plan.Slot)
+		h.links[1].lie = says(func(s *proto.Status) { s.Feed.Start += late })
+		h.run(16 * time.Second)
+		for _, p := range h.segments() {
+			if early := take.FilmedAt(p.Position()) - p.Requested; early > plan.SegmentTime {
+				t.Errorf("%d segments late: seq %d was asked for %v before its filming", late, p.Ref.Seq, early)
+			}
+		}
+		if len(h.segments()) < 8 {
+			t.Errorf("%d segments late: %s", late, h.story())
+		}
 	}
 }

@@ -39,7 +39,7 @@ func (v *viewing) identify(feed proto.Feed) bool {
 		v.Next = media.PositionOf(min(feed.Start, feed.End.Seq()), 0)
 	}
 	// A link that heard the tap a moment later is sending the next segment for it.
-	if live && len(v.Segments) == 1 && feed.Take == v.Feed.Take && feed.Start == v.Next.Seq()+1 {
+	if live && len(v.Segments) == 1 && feed.Take == v.Feed.Take && feed.Start == v.Next.Seq()+1 && v.CanMean(v.Segments[0].Choice, 1) {
 		v.Set(1, v.Segments[0].Choice)
 	}
 	return first

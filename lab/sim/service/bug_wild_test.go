@@ -1,6 +1,7 @@
 package service
 
 import (
+	"flag"
 	"slices"
 	"testing"
 
@@ -8,6 +9,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
+
+// slow adds the remaining networks; no gain was measured. It is off because they take four minutes. Turn it on after a change to the
+// phone (journal/test-time.md).
+var slow = flag.Bool("slow", false, "play every network of the longer tests, as make faults does")
 
 // Thirty-one fans fill three far links of 4.5 Mbit/s, and the picture grows a quarter heavier. No link fails.
 func TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T) {
@@ -61,11 +66,11 @@ func TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
 // A fan taps while one of its two paths crawls.
 func TestBugOnlyATapsFirstSegmentsAreDatedByIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-74") {
-		return
+	h, networks := wildNight(t, 940480), uint64(12)
+	if *slow {
+		networks = 60
 	}
-	h := wildNight(t, 940480)
-	for network := uint64(1); network <= 60 && !t.Failed(); network++ { // one in twelve shows it
+	for network := uint64(1); network <= networks && !t.Failed(); network++ { // one in twelve shows it
 		h.holds(t, network)
 	}
 }

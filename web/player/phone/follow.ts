@@ -28,7 +28,8 @@ export function identify(v: Viewing, feed: Feed): boolean {
   if (first) v.feed = feed;
   if (first && live) v.next = positionOf(Math.min(feed.start, seqOf(feed.end)));
   if (live && v.segments.length === 1 && feed.take === v.feed.take && feed.start === seqOf(v.next) + 1) {
-    v.set(1, new Segment(v.segments[0].choice, v.weight));
+    const { choice } = v.segments[0];
+    if (v.canMean(choice, feed.start)) v.set(1, new Segment(choice, v.weight));
   }
   return first;
 }

@@ -96,11 +96,17 @@ func (b *Buffer) find(h *media.Header, sender *proto.Status) *Part {
 		return nil
 	}
 	s := b.Segments[i]
-	tap := slices.IndexFunc(b.blind, func(c Choice) bool { return c.Rung == s.Rung })
+	tap := slices.IndexFunc(b.blind, func(c Choice) bool { return c.Rung == s.Rung && b.CanMean(c, i) })
 	if tap >= 0 && sender.Feed.Start == h.Ref.Seq && h.Ref.Seq > 0 {
 		s.Requested, s.Plan, s.GrantedRung = b.blind[tap].Requested, b.blind[tap].Plan, b.blind[tap].GrantedRung
 	}
 	return &s.Parts[h.Index]
+}
+
+// CanMean tells whether a choice is recent enough to count for the segment at a place. A link that hears a tap seconds late takes it
+// for a segment that was then far from being filmed, and which the viewing chooses for itself.
+func (b *Buffer) CanMean(c Choice, i int) bool {
+	return c.Requested >= b.Feed.FilmedAt(b.Start(i))-plan.SegmentTime
 }
 
 // InHand is for how long the viewing can play on with what it has.

@@ -85,11 +85,15 @@ export class PartBuffer extends Playhead {
       .filter(({ at }) => at >= this.next && this.leftOut(at + 1) === this.leftOut(at));
   }
 
+  canMean({ requested }: Choice, seq: number): boolean {
+    return requested >= filmedAt(this.feed, positionOf(seq)) - SEGMENT_TIME;
+  }
+
   find(h: Header, sender: Status): Fetch | undefined {
     const segment = this.segments[h.seq - seqOf(this.next)];
     const mine = h.feed === this.feedName && h.take === this.feed.take;
     if (!mine || positionOf(h.seq, h.index) < this.next || segment?.rung !== h.rung) return undefined;
-    const tap = this.blind.find(({ rung }) => rung === segment.rung);
+    const tap = this.blind.find((choice) => choice.rung === segment.rung && this.canMean(choice, h.seq));
     if (tap && sender.feed.start === h.seq && h.seq > 0) {
       segment.choice = { ...segment.choice, requested: tap.requested };
     }
