@@ -5,15 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/capacity"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Other traffic can take far more than its mean for seconds, and a new ceiling takes a segment to change what phones ask for. So a radio
 // gives way early, and it is those who take the most time that do, whatever their rungs. They go down to their floors, which are promise 5, to
-// keep the buffers full. They go further only if those would otherwise run dry, since a stall is worse. And if pictures are
-// so heavy that the usual time cannot carry the lowest rung for all, the dearest wait, and not everybody.
+// keep the buffers full. They go further only if the fans would otherwise stall for long, which is worse. And if even the lowest
+// rung for all would run them dry, or is so heavy that the usual time cannot carry it, the dearest wait, and not everybody.
 
 // These are parts of the live delay.
 const (
@@ -21,13 +20,14 @@ const (
 	usualLack = 0.2
 	// A radio aims to have aimInHand after a segment and a half, at what it carries just now.
 	aimInHand, aimWithin = 0.6, 3 * plan.SegmentTime / 2
-	// A path is lagging, and then dry, once it lacks so much.
-	laggingLack, dryLack = 0.5, 0.85
-	// One that is astray begins again at the lowest rung once it lacks so much.
+	// A path that is astray begins again at the lowest rung once it lacks so much.
 	astrayLack = 0.65
 	// The dearest wait only once the radio lacks so much.
 	deferringLack = 0.5
 )
+
+// bearable is the stall that a radio risks before it goes under the floors: half of what promise 5 allows. Most runs of other traffic end sooner than forecast.
+const bearable = plan.Slot
 
 // step is a viewer's giving up a rung that costs it some time.
 type step struct{ costs, saves plan.Air }
@@ -79,7 +79,7 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 	if r.load*3/2 <= room {
 		return limit{ceiling: proto.NoCeiling}
 	}
-	found, load, dry := limit{ceiling: proto.CeilingAt(plan.MaxRungs - 1)}, r.load, max(room, leaving(0, plan.SegmentTime))
+	found, load, dry := limit{ceiling: proto.CeilingAt(plan.MaxRungs - 1)}, r.load, max(room, leaving(-bearable, plan.SegmentTime))
 	for i := 0; i < len(r.steps) && load > room; i++ {
 		found.under, load = r.steps[i].costs, load-r.steps[i].saves
 	}
@@ -87,8 +87,8 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 		found.floorsUnder, load = r.lastSteps[i].costs, load-r.lastSteps[i].saves
 	}
 	if l.lacking(inHand) > deferringLack {
-		load, usual := r.lowest, plan.Air(float64(r.Usual())/weight)
-		for i := 0; i < len(r.places) && load > usual; i++ {
+		load, fits := r.lowest, min(plan.Air(float64(r.Usual())/weight), leaving(0, plan.SegmentTime))
+		for i := 0; i < len(r.places) && load > fits; i++ {
 			found.placesUnder, load = r.places[i].costs, load-r.places[i].saves
 		}
 	}
@@ -108,8 +108,6 @@ func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.
 		return 0
 	case rung > l.Ladder.Top() || limit.under+limit.floorsUnder == 0 && now >= p.laggingUntil:
 		return limit.ceiling
-	case now < p.dryUntil:
-		rung = max(0, g.Floor()-1)
 	case now < p.laggingUntil:
 		rung = g.Floor()
 	}
@@ -122,21 +120,3 @@ func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.
 
 // astray tells whether the path has lately been silent for as long as a roam takes. Its phone may now be on another radio, at a lower rate, and the news is seconds late.
 func (p *Path) astray(now time.Duration) bool { return now < p.astrayUntil }
-
-// reviewTurns notes a path that is falling behind although its socket is kept full. A radio gives it only an equal turn, whatever its
-// deadline and its grant. One that has less than two turns on its way is held up by TCP, and one that has just tapped had nothing in hand.
-func (p *Path) reviewTurns(now time.Duration) {
-	if p.link.radio != nil && p.meter.Quiet() > proto.MostQuiet {
-		p.astrayUntil, p.meter.LeastFeed = now+plan.SegmentTime, 0
-	}
-	if p.next.part == nil || p.flow.Held() <= 2*capacity.Turn || p.meter.Room() > 0 || now <= p.wishes.tappedAt+plan.SegmentTime {
-		return
-	}
-	lack := p.link.lacking(p.next.due - now)
-	if lack > laggingLack {
-		p.laggingUntil = now + plan.SegmentTime/2
-	}
-	if lack > dryLack {
-		p.dryUntil = p.laggingUntil
-	}
-}

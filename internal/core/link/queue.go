@@ -15,6 +15,7 @@ type owed struct {
 	before []*media.Part // of the same segment
 	slices media.Slices  // all that is wished for of the part
 	due    time.Duration
+	lead   time.Duration // see turns.go
 }
 
 // inherit lets the rest of a part keep its deadline. Late pieces are served in turn, and a slow path takes a part in many small

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -81,5 +82,67 @@ func TestBugPhonesAreToldTheTrueDateOfAFinalPlan(t *testing.T) {
 	e := b.open(0)
 	if b.wait(20 * ms); e.status().Granted.Born < born-10*ms {
 		t.Errorf("a plan of %v is told as %+v", born, e.status().Granted)
+	}
+}
+
+// The weak phone needs a twelfth of the radio, and its parts are due 0.4 s after the other's.
+func TestARadioServesAWeakPhoneEarlyUnlessAnotherIsAboutToWait(t *testing.T) {
+	t.Parallel()
+	for due, early := range map[time.Duration]bool{600 * ms: true, 0: false} {
+		b := radioBench(t)
+		b.govern(2, 0)
+		strong, weak := b.open(0), b.open(1)
+		weak.path.TellSolo(10_000)
+		b.wait(100 * ms)
+		strong.ask(1, 0, due)
+		weak.ask(1, 0, due+400*ms)
+		for _, ref := range b.origin.Supply(b.now) {
+			b.Grown(b.now, ref)
+		}
+		if first := b.Advance(b.now + link.TickEvery).Sends[0]; (first.Path == weak.path) != early || first.Bytes < 1000 {
+			t.Errorf("with the strong phone due in %v, viewer %d is first, and gets %d bytes", due, first.Path.Viewer(), first.Bytes)
+		}
+	}
+}
+
+// trickle acknowledges a little of what a phone has been sent, for some time.
+func (e *ear) trickle(d time.Duration) {
+	e.manual = true
+	for range d / (20 * ms) {
+		e.unacked = max(0, e.unacked-1000)
+		e.bench.wait(20 * ms)
+	}
+}
+
+// A weak phone gets 400 kbit/s. Then six others wish for more than the window holds, with time to spare.
+func TestARadioQueuesLessWhileAPhoneThatUsesEveryTurnFallsBehind(t *testing.T) {
+	t.Parallel()
+	queued := func(weakDue time.Duration) int {
+		b := radioBench(t)
+		b.govern(7, 4)
+		weak := b.open(0)
+		weak.path.TellSolo(14_000)
+		weak.ask(1, 1, weakDue).trickle(3 * time.Second)
+		var others []*ear
+		for id := range plan.ViewerID(6) {
+			others = append(others, b.open(1+id).ask(1, 0, 2*time.Second))
+			others[id].manual = true
+		}
+		weak.trickle(40 * ms)
+		return videoOf(others)
+	}
+	if behind, ahead := queued(3*time.Second), queued(5*time.Second); behind == 0 || behind > ahead*3/4 {
+		t.Errorf("the others are sent %d bytes while it is behind, and %d while it is not", behind, ahead)
+	}
+}
+
+// A segment that begins again at a lower rung is due at once, though the phone has the rest of the last one in hand.
+func TestBugOneLatePathIsToldItsFloorAndNoLess(t *testing.T) {
+	t.Parallel()
+	b := radioBench(t)
+	b.govern(1, 3)
+	e := b.open(0).ask(1, 3, 2*time.Second)
+	if e.trickle(3 * time.Second); e.status().Ceiling != proto.CeilingAt(2) || e.status().Granted.Grant.Floor() != 2 {
+		t.Errorf("its ceiling is %v, and its grant %+v", e.status().Ceiling, e.status().Granted.Grant)
 	}
 }

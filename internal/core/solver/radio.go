@@ -73,7 +73,7 @@ func (r *radio) share() {
 	}
 	r.giveFloors(load{whole.air + lent, whole.kbps})
 	r.room.air -= lent
-	level := r.level(whole)
+	level := r.level(whole, func(v *station) rung { return v.top })
 	for _, v := range r.stations {
 		for v.rung < v.most && v.at(v.rung+1).air <= level && r.raise(v) {
 			v.base = v.rung
@@ -87,7 +87,7 @@ func (r *radio) share() {
 // their paths were measured to carry, which dips with every loss.
 func (r *radio) giveFloors(room load) {
 	room.air = plan.Air(float64(room.air) * roughness)
-	fair := plan.Air(float64(r.level(room)) * roughness)
+	fair := plan.Air(float64(r.level(room, func(v *station) rung { return v.screen })) * roughness)
 	for _, v := range r.stations {
 		for !r.lowestOnly && v.floor+2 <= v.screen && v.at(v.floor+2).air <= fair {
 			v.floor++
@@ -128,14 +128,14 @@ func (r *radio) admit() (all bool) {
 }
 
 // level is the equal time that fills some room, if nobody has less than its lowest rung or more than its top.
-func (r *radio) level(room load) plan.Air {
+func (r *radio) level(room load, top func(*station) rung) plan.Air {
 	type span struct {
 		least, most plan.Air
 		solo        int
 	}
 	spans := make([]span, len(r.stations))
 	for i, v := range r.stations {
-		spans[i] = span{v.at(0).air, v.at(v.top).air, int(v.solo)}
+		spans[i] = span{v.at(0).air, v.at(top(v)).air, int(v.solo)}
 	}
 	return plan.Air(sort.Search(int(plan.AllAir), func(level int) bool {
 		var air, bits int

@@ -149,3 +149,18 @@ func TestBugNoFloorOnARadioIsUnderWhatItsUsualTimePromises(t *testing.T) {
 		}
 	}
 }
+
+// The other screens want no more than they have, so the equal time would be nearly all of it if the weak phone's reading counted.
+func TestBugALowReadingOfAWeakPathMovesNoFloor(t *testing.T) {
+	floors := func(measured plan.Kbps) (all []plan.Rung) {
+		reports := onRadio(12_000, 130_000, 130_000, 130_000, 130_000, 130_000, 130_000, 130_000)
+		reports[0].Paths[0].MeasuredKbps = measured
+		for _, g := range New(radioLadder).Next(plan.ID{Epoch: 1}, reports, []plan.Status{aRadio(0, 800_000)}, plan.Plan{}).Grants {
+			all = append(all, g.Floor())
+		}
+		return all
+	}
+	if usual, low := floors(12_000), floors(900); !slices.Equal(usual, low) {
+		t.Errorf("the floors go from %v to %v", usual, low)
+	}
+}

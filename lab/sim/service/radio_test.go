@@ -29,6 +29,20 @@ func TestBugOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene(t *testing.T) {
 	}
 }
 
+// The lowest rung for all takes the whole of what other traffic leaves on average, and a mean of 20 s shows a run of it too late.
+func TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio(t *testing.T) {
+	t.Parallel()
+	h := oneRadio(60, 25, append(slices.Repeat([]plan.Kbps{110_000}, 40), slices.Repeat([]plan.Kbps{21_000}, 8)...)...)
+	const networks = 10
+	var wait float64
+	for network := range uint64(networks) {
+		wait += h.holds(t, network+1)["covered_wait_p99_s"] / networks
+	}
+	if wait == 0 || wait > 0.85 { // 1.2 s if all wait alike
+		t.Errorf("the strong phones wait %.2f s", wait)
+	}
+}
+
 // Other traffic takes a third of the time on average, and the lowest rung for all takes nine tenths of the rest.
 func TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung(t *testing.T) {
 	t.Parallel()

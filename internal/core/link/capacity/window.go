@@ -171,5 +171,5 @@ func (w *Window) End(now time.Duration, waiting bool, lag time.Duration) {
 	w.follow(now, max(0, time.Duration(float64(w.held)/w.quick)-w.roundTrip))
 }
 
-// Press widens the window, up to twice at 1. A short queue leaves other traffic more than its share, which viewers who are running dry cannot afford.
+// Press widens the window, up to twice at 1, or narrows it if need is negative. A short queue leaves other traffic more than its share, which viewers who are running dry cannot afford.
 func (w *Window) Press(need float64) { w.wider = need }

@@ -104,7 +104,7 @@ func (l *Learner) correct(p *period, excess, doubt float64) {
 	noise := params.caution * max(l.noise, p.had*p.had*params.leastNoise*params.leastNoise)
 	for _, t := range p.terms {
 		gain := t.variance * t.took / (doubt + noise)
-		t.kbps = min(max(t.kbps*math.Exp(gain*excess), min(t.kbps, float64(params.least))), float64(plan.Unlimited))
+		t.kbps = min(max(t.kbps*math.Exp(gain*excess), min(t.kbps, t.least())), float64(plan.Unlimited))
 		t.variance *= 1 - gain*t.took
 		l.usual += (math.Log(t.kbps/float64(plan.GuessSolo)) - l.usual) * min(1, t.took) // over about a second
 	}

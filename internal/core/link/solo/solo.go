@@ -20,6 +20,8 @@ var params = struct {
 	guessDoubt, toldDoubt float64
 	// Its wobble is a mean of wordMemory words. One that is moved standard deviations from the estimate shows that the phone has moved.
 	wordMemory, moved float64
+	// Equations take a rate no more than underTold standard deviations under its last word, and no word is surer than leastDoubt.
+	underTold, leastDoubt float64
 	// drift is how far a rate may wander in a second, likewise.
 	drift float64
 	// period is the shortest time for one equation: a few turns of the radio, so that it matters little when within one a poll came.
@@ -33,7 +35,7 @@ var params = struct {
 	// least is about the slowest that Wi-Fi sends at.
 	least plan.Kbps
 }{
-	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, drift: 0.02,
+	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, underTold: 2, leastDoubt: 0.03, drift: 0.02,
 	period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
 	noiseMemory: 64, leastNoise: 1.0 / 8, caution: 3, least: 5000,
 }
@@ -55,6 +57,11 @@ func (r *Rate) Kbps() plan.Kbps {
 		return plan.GuessSolo
 	}
 	return plan.Kbps(r.kbps)
+}
+
+// least is as far as equations can lower the rate. A run of other traffic sways hundreds of them in the same way, and they would outvote an access point that has been steady.
+func (r *Rate) least() float64 {
+	return max(float64(params.least), r.told*math.Exp(-params.underTold*math.Hypot(math.Sqrt(r.wobble), params.leastDoubt)))
 }
 
 // age brings the variance up to now.

@@ -65,3 +65,17 @@ func TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves(t *testing.T) {
 		t.Errorf("after a fall it is %d", r.Kbps())
 	}
 }
+
+func TestBugOtherTrafficDoesNotOutvoteASteadyAccessPoint(t *testing.T) {
+	r, l := &Rate{}, &Learner{tickedAt: 30 * time.Second}
+	for i, told := range []plan.Kbps{100_000, 110_000, 95_000, 105_000} {
+		r.Tell(time.Duration(i)*10*time.Second, told)
+	}
+	for now := 30*time.Second + tick; now < 40*time.Second; now += tick { // it gets half of the time that the radio seems to have
+		l.Arrived(r, r.Kbps().Time(plan.Kbps(100_000).Bytes(tick/2)), true)
+		l.Tick(now, plan.AllAir, true)
+	}
+	if off(r, 100_000) > 0.15 {
+		t.Errorf("it is taken to get %d", r.Kbps())
+	}
+}
