@@ -449,3 +449,21 @@ func TestBugAPhoneLeavesAnEdgeThatHasBeenRemoved(t *testing.T) {
 		v.wantSettled()
 	})
 }
+
+// The phone has looked for plans at every edge, and rests. Then one names another sender, which may be the edge that it tried last.
+func TestBugAPhoneThatHasGivenUpLookingFollowsTheFirstPlan(t *testing.T) {
+	t.Parallel()
+	for _, sender := range edges[1:] {
+		for away := 8 * time.Second; away <= 12*time.Second; away += 2 * time.Second {
+			v := watchingVenue(t, 1, 3*time.Second)
+			v.epoch = 0
+			v.run(away)
+			v.epoch, v.senders[0].Edge, v.senders[0].Backup = 3, sender, edges[0]
+			if v.run(2 * time.Second); v.links[0].conn != nil {
+				t.Errorf("after %v with no plan, it has not gone to edge %d", away, sender)
+			}
+			v.run(6 * time.Second)
+			v.wantSettled()
+		}
+	}
+}

@@ -54,10 +54,11 @@ type steering struct {
 	// placement is the one that it goes by, or nil.
 	placement *proto.Placement
 	// wantedAt is since when a standby has been wanted, if one is, and turn counts its dials since the path's own edge last answered.
-	wantedAt    time.Duration
-	wanted      bool
-	turn        int
-	wasStranded bool
+	wantedAt time.Duration
+	wanted   bool
+	turn     int
+	// These are as of the last step.
+	wasStranded, heardPlans bool
 
 	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
 	waryUntil, hastyAt time.Duration
@@ -151,10 +152,11 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if !failing && !a.missesPlans() {
 		a.turn = 0
 	}
-	if a.stranded() && !a.wasStranded && a.standby != nil && a.standby.stage == idle { // it may have given up looking for plans
+	news := a.stranded() && !a.wasStranded || a.hearsPlans() && !a.heardPlans
+	if news && a.standby != nil && a.standby.stage == idle { // it may have given up looking for plans
 		a.standby, a.turn = nil, 0
 	}
-	a.wasStranded = a.stranded()
+	a.wasStranded, a.heardPlans = a.stranded(), a.hearsPlans()
 	delay, wanted := ps.standbyDelay(c, a, failing)
 	if wanted && !a.wanted {
 		a.wantedAt = c.Now

@@ -83,8 +83,9 @@ export class Steerer {
       failing = false;
     }
     if (!failing && !missesPlans(a)) a.turn = 0;
-    if (stranded(a) && !a.wasStranded && a.standby?.dialer.stage === Stage.Idle) [a.standby, a.turn] = [undefined, 0];
-    a.wasStranded = stranded(a);
+    const news = (stranded(a) && !a.wasStranded) || (hearsPlans(a) && !a.heardPlans);
+    if (news && a.standby?.dialer.stage === Stage.Idle) [a.standby, a.turn] = [undefined, 0];
+    [a.wasStranded, a.heardPlans] = [stranded(a), hearsPlans(a)];
     const delay = this.standbyDelay(a, failing);
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
     a.wanted = delay !== undefined;

@@ -52,6 +52,7 @@ export class Path extends Leg {
   wanted = false;
   turn = 0;
   wasStranded = false;
+  heardPlans = false;
   waryUntil: Duration = 0;
   hastyAt: Duration = 0;
   shunned: EdgeID = 0;
