@@ -62,3 +62,5 @@ The first row is the place to go on: going under the floors was chosen on 24 eve
 | `busy-wifi` | 0.32 to 0.35 | 0.72, 1.38, 1.14, 0.73 | 0.860 to 0.874 | 0, 3, 5, 0. Seed 3 broke promise 5 |
 
 The first two rows are from before the dearest were served last. None of this was drilled at that size.
+
+[Equal turns, and runs of other traffic](turns-on-radios.md) traces those breaches.

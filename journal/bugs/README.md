@@ -328,6 +328,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T14-3](T14-3-new-camera-taken-for-stopped.md) | A tap on a new camera skipped the wait for its date | Mended |
 | [T14-4](T14-4-zeros-in-a-clip.md) | Clips with zeros for pictures were published | Mended |
 | [T13-4 to T13-6](T13-4-places-and-revocations.md) | Places that were not passed on, and revocations that failed each other | Mended |
+| [T13-7](T13-7-standby-rested-through-the-first-plan.md) | A phone stayed at the wrong edge after plans returned | Mended |
 | [T14-1](T14-1-backup-with-a-new-address.md) | Clients did not learn their backup's new address | Mended |
 | [T15-1](T15-1-witness-with-a-bad-disk.md) | A witness whose disk had turned read-only passed for well | Mended |
 | [T15-2](T15-2-dropped-roots-end-tickets.md) | Dropping the old roots ended every ticket from open doors | Mended |

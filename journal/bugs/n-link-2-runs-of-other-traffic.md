@@ -5,4 +5,6 @@ most of the mean, there is then no rung left to give up, and 2.5 s of buffer is 
 
 A wider window borrows more time from the other traffic, and starves those phones. [The figures](../floors-on-radios.md). Not tried: a longer live delay for fans who are already watching on such a radio.
 
+[Serving the weakest early](../turns-on-radios.md), and having them wait alone when nothing else fits, made it rarer.
+
 Test: `TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung`.
