@@ -39,10 +39,11 @@ function bundle(folder) {
 
 const uncommented = (path) => readFileSync(path, "utf8").replace(/^\s*(\/\/|\/\*\*|\*) .*$/gm, "");
 
-// The properties that only the phone's own files mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
+// The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
+// Members of enums keep their names, so that they are inlined.
 function namesOfThePhone({ inputs }) {
   const wordsOf = (paths) => new Set(paths.flatMap((path) => uncommented(path).match(/[A-Za-z_]\w*/g) ?? []));
-  const isPhone = (path) => path.startsWith("player/phone/");
+  const isPhone = (path) => path.startsWith("player/phone/") || path === GENERATED;
   const elsewhere = wordsOf(Object.keys(inputs).filter((path) => !isPhone(path)));
   const builtIns = [
     Object,
@@ -60,7 +61,7 @@ function namesOfThePhone({ inputs }) {
   ];
   const isBuiltIn = (name) => builtIns.some((b) => name in b || name in (b.prototype ?? {}));
   const own = [...wordsOf(Object.keys(inputs).filter(isPhone))].filter(
-    (name) => !elsewhere.has(name) && !isBuiltIn(name),
+    (name) => /^[a-z]/.test(name) && !elsewhere.has(name) && !isBuiltIn(name),
   );
   return new RegExp(`^(${[...own, ...privateNames(Object.keys(inputs))].join("|")})$`);
 }

@@ -467,3 +467,32 @@ func TestBugAPhoneThatHasGivenUpLookingFollowsTheFirstPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestPhonesWithVideoInHandDialAfterThoseWhoseFansWait(t *testing.T) {
+	t.Parallel()
+	const phones = 20
+	for _, taps := range []bool{false, true} {
+		early := 0
+		for seed := range uint32(phones) {
+			v := newVenue(t, 1, live(1, 0, 0))
+			v.phone = phone.New(phone.Config{Checker: countingChecker{opened: &v.opened}, Edges: edges, Seed: seed * 2654435761})
+			v.phone.Move(v.now, []phone.Reach{{Link: 0, SignalKbps: 2000, Shared: true}})
+			v.work()
+			v.tap("main")
+			v.run(10 * time.Second)
+			v.strike(10, edgeFaults["killed"])
+			if v.run(20 * ms); taps {
+				v.tap("main")
+			}
+			if v.run(100 * ms); v.links[1].conn != nil {
+				early++
+			}
+			if v.run(4 * time.Second); v.links[1].conn == nil || v.longestStall() > 0 {
+				t.Errorf("seed %d: at the backup: %v; %s", seed, v.links[1].conn != nil, v.story())
+			}
+		}
+		if taps && early < phones || !taps && early > phones/4 {
+			t.Errorf("if taps is %v, %d phones of %d dial at once", taps, early, phones)
+		}
+	}
+}

@@ -158,7 +158,7 @@ export class Phone {
       if (a.statements.length > 0) this.hearFeed(c, a);
       if (a.latest) this.programme.latest.read(now, v.progress(now), a, this.config.keys);
     }
-    paths.steer(c, v.name !== "");
+    paths.steer(c, v.name !== "", v.inHand(c.now));
     if (v.active) {
       this.follow(c);
       this.play(c);

@@ -57,6 +57,8 @@ type steering struct {
 	wantedAt time.Duration
 	wanted   bool
 	turn     int
+	// canWait is what the viewing had to spare when the path went down, and 0 once the fan has tapped.
+	canWait time.Duration
 	// These are as of the last step.
 	wasStranded, heardPlans bool
 
@@ -125,13 +127,23 @@ func (a *Path) hearStandby(now time.Duration, message proto.Message) {
 	}
 }
 
-// Steer grades the paths, and sees to the standbys of those to shared links.
-func (ps *Set) Steer(c *clock.Clock, watching bool) {
+// Steer grades the paths, and sees to the standbys of those to shared links. inHand tells for how long the viewing can play on.
+func (ps *Set) Steer(c *clock.Clock, watching bool, inHand func(now time.Duration) time.Duration) {
 	ps.Regrade(c, watching)
 	for _, a := range ps.All {
 		if a.Shared {
+			a.reviewWait(c.Now, inHand)
 			ps.steerOne(c, a, watching)
 		}
+	}
+}
+
+// reviewWait lets a phone with video in hand dial after those whose fans are waiting.
+func (a *Path) reviewWait(now time.Duration, inHand func(now time.Duration) time.Duration) {
+	if !a.wanted && a.Grade == Down {
+		a.canWait = min(max(inHand(now)-proto.SilentAfter, 0), unhurried*3/2)
+	} else if a.canWait > 0 && (!a.wanted || inHand(now) == 0) {
+		a.canWait = 0
 	}
 }
 
@@ -271,7 +283,7 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	case (failing || astray) && ps.Best == Good:
 		return a.spread(redialPause), true
 	case failing || astray || !c.Reached(a.waryUntil):
-		return 0, true
+		return a.within(a.canWait), true
 	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
 		return a.within(proto.CallSpread), true
 	}

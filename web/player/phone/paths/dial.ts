@@ -51,6 +51,10 @@ export class Dialer {
     return pause / 2 + div(pause * (this.seed >>> 22), 1 << 10);
   }
 
+  within(most: Duration): Duration {
+    return this.spread(most) - div(most, 2);
+  }
+
   giveUp(c: Clock, dead: boolean): boolean {
     const over = dead || (this.dialling && c.reached(this.giveUpAt()));
     if (over && this.stage === Stage.Connecting && !this.hurried) this.misses++;

@@ -7,6 +7,7 @@ import {
   REDIAL_PAUSE,
   REPAIR_TIME,
   SHUN_FOR,
+  SILENT_AFTER,
   Stage,
   UNHURRIED,
   WARY_FOR,
@@ -68,8 +69,11 @@ export class Steerer {
     private readonly paths: Paths,
   ) {}
 
-  steer(a: Path, watching: boolean): void {
+  steer(a: Path, watching: boolean, inHand: Duration): void {
     const [{ c, paths }, s] = [this, a.standby];
+    if (!a.wanted && a.grade === Grade.Down)
+      a.canWait = Math.min(Math.max(inHand - SILENT_AFTER, 0), (UNHURRIED * 3) / 2);
+    else if (!a.wanted || inHand === 0) a.canWait = 0;
     let failing = a.connected
       ? a.probe !== undefined || (watching && c.reached(a.silentAt))
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
@@ -98,11 +102,11 @@ export class Steerer {
       sender !== a.edge &&
       this.paths.config.edges.includes(sender) &&
       (sender !== a.shunned || c.reached(a.shunnedUntil));
-    if (failing && covers(c.now, paths, a)) return a.dialer.spread(3 * UNHURRIED) - (3 * UNHURRIED) / 2;
+    if (failing && covers(c.now, paths, a)) return a.dialer.within(3 * UNHURRIED);
     if ((failing || astray) && paths.best === Grade.Good) return a.dialer.spread(REDIAL_PAUSE);
-    if (failing || astray || !c.reached(a.waryUntil)) return 0;
+    if (failing || astray || !c.reached(a.waryUntil)) return a.dialer.within(a.canWait);
     if (a.placement?.moving && sender === a.edge && paths.config.edges.includes(a.placement.backup))
-      return a.dialer.spread((UNHURRIED * 3) / 4) - (UNHURRIED * 3) / 8;
+      return a.dialer.within((UNHURRIED * 3) / 4);
     const looks = () =>
       a === paths.all.find(({ connected }) => connected) &&
       (!paths.all.some((other) => other.edge !== a.edge && missesPlans(other)) ||

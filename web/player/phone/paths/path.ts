@@ -53,6 +53,7 @@ export class Path extends Leg {
   turn = 0;
   wasStranded = false;
   heardPlans = false;
+  canWait: Duration = 0;
   waryUntil: Duration = 0;
   hastyAt: Duration = 0;
   shunned: EdgeID = 0;

@@ -45,9 +45,9 @@ export class Connections extends Paths {
     }
   }
 
-  steer(c: Clock, watching: boolean): void {
+  steer(c: Clock, watching: boolean, inHand: Duration): void {
     this.grade(c, watching);
-    for (const a of this.all) if (a.shared) new Steerer(c, this).steer(a, watching);
+    for (const a of this.all) if (a.shared) new Steerer(c, this).steer(a, watching, inHand);
   }
 
   accepted({ link, edge }: Route): void {
