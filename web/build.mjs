@@ -39,11 +39,14 @@ function bundle(folder) {
 
 const uncommented = (path) => readFileSync(path, "utf8").replace(/^\s*(\/\/|\/\*\*|\*) .*$/gm, "");
 
+// Other files mention these too, but never as a property of the browser's, of JSON or of a library.
+const ALSO_THE_PHONES = ["placement", "standby", "inHand", "hangups", "partTime", "weight", "granted"];
+
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 // Members of enums keep their names, so that they are inlined.
 function namesOfThePhone({ inputs }) {
   const wordsOf = (paths) => new Set(paths.flatMap((path) => uncommented(path).match(/[A-Za-z_]\w*/g) ?? []));
-  const isPhone = (path) => path.startsWith("player/phone/") || path === GENERATED;
+  const isPhone = (path) => /^player\/(phone\/|(generated|joiner|media|plan)\.ts$)/.test(path);
   const elsewhere = wordsOf(Object.keys(inputs).filter((path) => !isPhone(path)));
   const builtIns = [
     Object,
@@ -63,7 +66,7 @@ function namesOfThePhone({ inputs }) {
   const own = [...wordsOf(Object.keys(inputs).filter(isPhone))].filter(
     (name) => /^[a-z]/.test(name) && !elsewhere.has(name) && !isBuiltIn(name),
   );
-  return new RegExp(`^(${[...own, ...privateNames(Object.keys(inputs))].join("|")})$`);
+  return new RegExp(`^(${[...own, ...ALSO_THE_PHONES, ...privateNames(Object.keys(inputs))].join("|")})$`);
 }
 
 // Private members can be shortened too, unless the name is also a key, a string or a member of something else, which may be the browser's.
