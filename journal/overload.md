@@ -110,7 +110,7 @@ It gives way in three steps, and comes back by the same steps.
 A link whose ticks run on time offers as many places as would keep it busy for a third of its time, then an eighth more each slot up to a half, and beyond that 3% more. It serves higher rungs again once
 nobody waits and its ticks take under half of its time, or a quarter if it has no plan. So within 5 s of the cause going it offers all of its wire, unless the lowest rung alone takes
 over half of its time, or the machine stays late and the link is waiting to try again, which is [a known issue](bugs/n-supply-12-late-machine-recovers-slowly.md). Phones then climb a rung with each segment.
-However late it is, a tick writes a bounded amount and lets only 8 handshakes begin, or one while the link is overloaded, so plans and parts are still read.
+However late it is, a tick writes a bounded amount and lets only 8 handshakes begin, or one while an overloaded link has no time between its ticks, so plans and parts are still read.
 A link tells the standbys that plans are overdue after 750 ms, to which one tick adds 16 ms at most, since it may only have failed to read them.
 Once it has read any controller's answer to a batch, the time until that batch counts in full. With ticks of 100 ms it so tells within 1.6 s.
 
