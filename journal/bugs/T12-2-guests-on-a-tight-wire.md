@@ -55,4 +55,14 @@ Each edge now has its phones' part of the wire, and the offer is not lowered for
 A tester found that a sender counted the whole lowest rung for each of its phones, on each of that phone's links. In a hall that was half full it then had nothing to lend. With no controllers the claims starved the guests likewise, which was new.
 All the evenings above had one link. A sender now counts its own part of each phone's last grant. A phone that has never had one still counts whole.
 
+## On real processes (T16-3, T16-4)
+
+After that mend, the tester's two cases with several links had no stall from 10 s after the cut on, in one run each.
+
+With 42 fans, the tester had seen those who wait begin to play, and watchers stall, in five runs of six (T16-3). On the last build, two runs of two had no stall from 10 s after the cut on, and all 28 kept their places.
+In one of them, some who wait still played briefly at the cut. The cause was not traced, so two runs do not show that it is gone.
+
+**Open (T16-4).** A sender that loses all 25 of its phones stalls them for up to 1.4 s, and for 0.8 and 1.3 s on the last build. Before the claims no such stall was over 1 s, in seven runs. Probably that sender's estimate of the wire falls, and it lends by that.
+The test is `TestBugASenderThatLosesAllItsPhonesStallsNone`.
+
 Tests: `TestBugGuestsAreLentRoomBesideFansWithSeveralLinks`, `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.

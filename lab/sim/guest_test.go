@@ -291,3 +291,23 @@ func (f *fan) lose(edge plan.EdgeID) {
 		}
 	}
 }
+
+// The lowest rung takes 76% of the wire.
+func TestBugASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T16-4") {
+		return
+	}
+	for _, atS := range []float64{15, 15.1, 15.2, 15.3, 15.4} {
+		_, gaps := playJudged(t, oneWire(25), 0.3, func(w *world) {
+			w.at(atS, func() {
+				for _, f := range w.fans {
+					f.lose(w.store.newest.plan.Senders[0].Edge)
+				}
+			})
+		})
+		if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.FromS < atS }); len(gaps) > 0 {
+			t.Errorf("after a loss at %v s there are %d stalls: %+v", atS, len(gaps), gaps[:min(3, len(gaps))])
+		}
+	}
+}
