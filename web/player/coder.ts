@@ -22,6 +22,10 @@ export class Reader {
     return this.bytes.length - this.at;
   }
 
+  get next(): number {
+    return this.bytes[this.at] ?? NaN;
+  }
+
   /** The next n bytes, not copied. */
   take(n: number): Uint8Array {
     if (n > this.left) throw new Malformed();
@@ -107,12 +111,12 @@ export const list = <T>(most: number, item: Codec<T>): Codec<T[]> => ({
   read: (from) => array(from.upTo(most), item).read(from),
 });
 
-/** A message's last field, which takes no bytes if it is undefined. */
+/** A message's last field, which begins with a flag. Anything else there, or nothing, means undefined. */
 export const trailing = <T>(field: Codec<T>): Codec<T | undefined> => ({
   write(out, value) {
     if (value !== undefined) field.write(out, value);
   },
-  read: (from) => (from.left > 0 ? field.read(from) : undefined),
+  read: (from) => (from.next <= 1 ? field.read(from) : undefined),
 });
 
 /** The fields go in the order in which they are listed. */

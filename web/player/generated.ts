@@ -267,7 +267,7 @@ export const Status = c.message(
     }),
     statements: c.list(2, c.blob(2048)),
     placement: c.trailing(
-      c.record({ link: c.upTo(65535), edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis, moving: c.flag }),
+      c.record({ moving: c.flag, link: c.upTo(65535), edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis }),
     ),
   }),
 );

@@ -228,9 +228,10 @@ func list[T any](c *coder, items *[]T, most int, item func(*coder, *T)) {
 	}
 }
 
-// trailing codes a message's last field, which takes no bytes if it is nil.
+// trailing codes a message's last field, which begins with a flag, and takes no bytes if it is nil. A later version that adds
+// fields after it writes a byte over 1 for nil, so that they are not read as this one.
 func trailing[T any](c *coder, field **T, code func(*coder, *T)) {
-	if c.reading && len(c.b) > 0 {
+	if c.reading && len(c.b) > 0 && c.b[0] <= 1 {
 		*field = new(T)
 	}
 	if *field != nil {

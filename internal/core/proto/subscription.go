@@ -207,10 +207,10 @@ func (m *Status) code(c *coder) {
 	upTo(c, &m.Feed.Oldest, media.MaxSeq)
 	list(c, &m.Statements, MaxStatements, func(c *coder, signed *[]byte) { blob(c, signed, media.MaxSignedBytes) })
 	trailing(c, &m.Placement, func(c *coder, p *Placement) {
+		flag(c, &p.Moving)
 		linkID(c, &p.Link)
 		edgeID(c, &p.Edge)
 		edgeID(c, &p.Backup)
 		millis(c, &p.Born)
-		flag(c, &p.Moving)
 	})
 }
