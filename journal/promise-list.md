@@ -254,7 +254,7 @@ These are from the README, `docs/` and the changelog's "Unreleased", read by som
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P157 | A radio is planned in airtime, and none is granted more of it than it declares. Fans get equal time, the lowest rung for all comes first, and the weakest wait if even that does not fit. | wifi "How a radio is shared"; promises | No real radio has been tried. | Drill `wifi-night`, and check it. | not checked yet: `TestEverybodyOnARadioHasTheRungOfEqualTimeAndNoTimeIsLeft`, `TestARadiosSharesShrinkToItsTime`, `TestWhoWaitsOnARadio` |
-| P158 | Other traffic and interference need no report: the edge measures what is left, and promise 5 holds on a radio. | wifi "How a radio is shared"; README | Not if the lowest rung needs over about two thirds of what is left. Promise 5 broke on 25 of 200 simulated evenings. | Drill `busy-wifi`. | **broken**: N-link-2, N-link-3 |
+| P158 | Other traffic and interference need no report: the edge measures what is left, and promise 5 holds on a radio. | wifi "How a radio is shared"; README | Not if the lowest rung needs over about two thirds of what is left. Promise 5 broke on 26 of 200 simulated evenings. | Drill `busy-wifi`. | **broken**: N-link-2, N-link-3 |
 | P159 | A few phones that hold back acknowledgements cost the rest of a radio under a tenth of their bitrate. | wifi "How a radio is shared" |  | Compare the others' rungs with and without them. | not checked yet: `TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio` |
 | P160 | Each phone's rate is learned within seconds once its radio is busy. An access point's figure is used as far as it agrees. | wifi "How a radio is shared" | Without that figure, other traffic is partly mistaken for slower phones. | Give wrong rates, or none, and read the grants. | not checked yet: `TestAFullRadioShowsEachPhonesRate`, `TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves` |
 | P161 | A phone keeps its connection as it roams, and plays on. | wifi "The network"; changelog | With a new address it must connect again. With 802.11r, hostapd sends no accounting for a roam. | Roam phones under load, and count dials and stalls; `make hwsim`. | not checked yet: `TestARoamNeedsNoDial`, `TestAPhonePlaysThroughRoamsBetweenRealAccessPoints` |

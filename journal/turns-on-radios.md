@@ -52,18 +52,33 @@ These were a few lines each, and were not committed. Each is beside the same set
 
 | `any-wifi`, seeds 9001 to 9200 | Before | After |
 |---|---|---|
-| **Evenings that broke promise 5** | **48** | **25** |
-| Segments two rungs under fair | 152 | 54 |
-| Steady stalls of over 1 s | 95 | 39 |
-| Long stalls in 10,000 viewings | 14 | 10 |
-| Wait p99: the median evening, and the worst in 20 | 0.325, 1.02 | 0.318, 0.80 |
+| **Evenings that broke promise 5** | **48** | **26** |
+| Segments two rungs under fair | 152 | 68 |
+| Steady stalls of over 1 s | 95 | 24 |
+| Long stalls in 10,000 viewings | 14 | 9 |
+| Wait p99: the median evening, and the worst in 20 | 0.325, 1.02 | 0.312, 0.84 |
 | Quality, mean | 0.843 | 0.841 |
 | Changes of rung a minute | 4.9 | 5.0 |
 
-The aim was none. Those 25 were not traced. On the bench, most of what is left is a radio on which other traffic takes half of all time for 5 s or more,
+"After" also has the [spread dials](dial-storm.md). Without them, 25 evenings broke it.
+
+The aim was none. Those 26 were not traced. On the bench, most of what is left is a radio on which other traffic takes half of all time for 5 s or more,
 often in a heavy scene. The floors then do not fit, and 2.5 s of buffer cannot bridge that. A longer live delay was not tried.
 
-| Wait p99, struck, and quality | Before | After |
+| Wait p99, struck, and quality. The first two rows are without the spread dials | Before | After |
 |---|---|---|
 | `wifi-night`, seeds 11 to 13 | 0.079, 0.22, 0.928 | 0.078, 0.19, 0.928 |
 | `blind-wifi`, the same | 0.091, 0.29, 0.923 | 0.090, 0.34, 0.921 |
+| `busy-wifi`, seeds 11 and 12. Seed 11 broke promise 5 both times, and **long stalls went from 5 to 10** | 0.56, 2.07, 0.858 | 0.49, 2.21, 0.859 |
+| 900 seats on wires and three edges, two seeds | 0.072, 0.09, 0.917 | The same |
+| Wild nights 950001 to 950012 | 0.71, 0.29, 0.871 | The same |
+
+## Small drills
+
+Each was played once, with 200 seats on six radios, of which one dies. Both held every promise, and showed nothing that the simulator lacks.
+The busy one had all the mends but the last, and the extra restarts of BBR.
+
+| Wait p99, struck, quality, long stalls | Simulated | Drilled |
+|---|---|---|
+| Like `wifi-night` | 0.12, 1.29, 0.863, 0 | 0.15, 0.90, 0.860, 0 |
+| Like `busy-wifi` | 2.08, 3.08, 0.834, 5 | 1.02, 2.89, 0.833, 2 |
