@@ -17,12 +17,23 @@ import (
 const leastLoss = time.Second
 
 // still is a time of over leastLoss in which a clip gave no picture. That may be as it was made.
-type still struct{ from, to time.Duration }
+type still struct {
+	from, to time.Duration
+	// leading says that it comes before the first picture. A decoder complains there of any clip that was cut between key frames.
+	leading bool
+}
+
+// begin notes the stamp of a clip's first picture.
+func (s *span) begin(stamp time.Duration) {
+	if s.lastPicture = stamp; stamp-s.start > leastLoss {
+		s.stills = append(s.stills, still{from: s.start, to: stamp, leading: true})
+	}
+}
 
 // reach notes the stamp of a clip's next picture, or its end.
 func (s *span) reach(stamp time.Duration) {
 	if stamp-s.lastPicture > leastLoss {
-		s.stills = append(s.stills, still{s.lastPicture, stamp})
+		s.stills = append(s.stills, still{from: s.lastPicture, to: stamp})
 	}
 	s.lastPicture = max(s.lastPicture, stamp)
 }
@@ -58,7 +69,7 @@ func checkStills(ctx context.Context, file string, stills []still, damage string
 		}
 		stamp := time.Duration(pts * ticks / perSecond * float64(time.Second))
 		i, _ := slices.BinarySearchFunc(stills, stamp+time.Millisecond, func(s still, at time.Duration) int { return cmp.Compare(s.to, at) })
-		if last = max(last, stamp); i == len(stills) || stamp < stills[i].from+time.Millisecond || damage == "" && sum != 0 {
+		if last = max(last, stamp); i == len(stills) || stamp < stills[i].from+time.Millisecond || (damage == "" || stills[i].leading) && sum != 0 {
 			continue
 		}
 		if firstLost[i] = cmp.Or(firstLost[i], stamp); stamp-firstLost[i] > leastLoss {

@@ -32,6 +32,18 @@ func TestBugAClipWithZerosForPicturesIsRefused(t *testing.T) {
 	}
 }
 
+func TestBugAClipThatBeginsWithZerosIsRefused(t *testing.T) {
+	r, file := publishing(t), fileOf(t, "mov", flashes+beeps+"-t 10 -c:v prores -c:a pcm_s16le")
+	bytes, err := os.ReadFile(file)
+	rig.Must(t, err)
+	clear(bytes[strings.Index(string(bytes), "mdat")+len("mdat") : len(bytes)/2])
+	rig.Must(t, os.WriteFile(file, bytes, 0o600))
+	_, err = Clip{File: file, Name: "zeros", Progress: unheeded}.Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue)
+	if err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestBugAnAVIFromAPipeIsWhole(t *testing.T) {
 	r, file := publishing(t), filepath.Join(t.TempDir(), "piped.avi")
 	bytes, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(flashes+beeps+"-t 4 -f avi -")...).Output()

@@ -231,7 +231,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	first := f.out.frames == 0
 	if first && f.span != nil {
 		f.timeline.Lead, f.timeline.Stated = f.span.lead(picture.Stamp, f.timeline.Indexed), f.span.slide
-		f.span.lastPicture = picture.Stamp
+		f.span.begin(picture.Stamp)
 	} else if f.span != nil {
 		f.span.reach(picture.Stamp)
 	}
