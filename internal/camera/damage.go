@@ -48,7 +48,7 @@ func checkStills(ctx context.Context, file string, stills []still, damage string
 		return nil
 	}
 	var broken string
-	p, err := ffmpeg.Start(ctx, []string{"-copyts", "-i", "file:" + file, "-map", "0:V:0", "-c", "copy", "-f", "framecrc", ffmpeg.Out}, func(line string) {
+	p, err := ffmpeg.Start(ctx, []string{"-copyts", "-i", "file:" + file, "-map", "0:V:0", "-c", "copy", "-copyinkf", "-f", "framecrc", ffmpeg.Out}, func(line string) {
 		if m := brokenWords.FindStringSubmatch(line); m != nil {
 			broken = m[1]
 		}

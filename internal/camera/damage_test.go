@@ -33,14 +33,37 @@ func TestBugAClipWithZerosForPicturesIsRefused(t *testing.T) {
 }
 
 func TestBugAClipThatBeginsWithZerosIsRefused(t *testing.T) {
-	r, file := publishing(t), fileOf(t, "mov", flashes+beeps+"-t 10 -c:v prores -c:a pcm_s16le")
+	r := publishing(t)
+	for _, codec := range []string{"-c:v prores ", x264} {
+		file := fileOf(t, "mov", flashes+beeps+"-t 10 "+codec+"-g 25 -c:a pcm_s16le")
+		bytes, err := os.ReadFile(file)
+		rig.Must(t, err)
+		clear(bytes[strings.Index(string(bytes), "mdat")+len("mdat") : len(bytes)/2])
+		rig.Must(t, os.WriteFile(file, bytes, 0o600))
+		_, err = Clip{File: file, Name: "zeros", Progress: unheeded}.Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue)
+		if err == nil || !strings.Contains(err.Error(), "is damaged") {
+			t.Errorf("%s: got %v", codec, err)
+		}
+	}
+}
+
+func TestAClipThatWasCutBetweenKeyFramesIsTaken(t *testing.T) {
+	r, whole := publishing(t), fileOf(t, "ts", flashes+beeps+"-t 8 "+x264+"-g 100 -sc_threshold 0")
+	for _, suffix := range []string{"ts", "mp4"} {
+		file := fileOf(t, suffix, "-i "+whole+" -ss 1 -c copy -copyinkf")
+		_, err := Clip{File: file, Name: suffix, Progress: unheeded}.Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue)
+		rig.Must(t, err)
+	}
+}
+
+func TestBugAFragmentedClipWithZerosInItsMiddleIsRefused(t *testing.T) {
+	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25 -movflags frag_keyframe+empty_moov")
 	bytes, err := os.ReadFile(file)
 	rig.Must(t, err)
-	clear(bytes[strings.Index(string(bytes), "mdat")+len("mdat") : len(bytes)/2])
+	clear(bytes[len(bytes)/4:][:len(bytes)/2])
 	rig.Must(t, os.WriteFile(file, bytes, 0o600))
-	_, err = Clip{File: file, Name: "zeros", Progress: unheeded}.Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue)
-	if err == nil || !strings.Contains(err.Error(), "is damaged") {
-		t.Errorf("got %v", err)
+	if _, err = (Clip{File: file, Name: "zeros", Progress: unheeded}).Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue); err == nil {
+		t.Error("it is published")
 	}
 }
 

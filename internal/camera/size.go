@@ -32,7 +32,29 @@ func checkSize(name string) error {
 	if stated := statedSize(file); stated > info.Size() {
 		return fmt.Errorf("it is damaged, and ends after %d of %d bytes: the rest is missing", info.Size(), stated)
 	}
-	return nil
+	return checkFragments(file, info.Size())
+}
+
+// checkFragments refuses a fragmented MP4 that goes on after zeros where a box should begin. ffmpeg takes those for its end.
+func checkFragments(file io.ReaderAt, size int64) error {
+	fragmented := false
+	for at := int64(0); ; {
+		var head [8]byte
+		if _, err := file.ReadAt(head[:], at); err != nil {
+			return nil
+		}
+		if fragmented && head == [8]byte{} {
+			tail := make([]byte, min(size-at, 4<<10))
+			if n, _ := file.ReadAt(tail, size-int64(len(tail))); len(bytes.Trim(tail[:n], "\x00")) > 0 {
+				return fmt.Errorf("it is damaged, and has zeros for its fragment at byte %d of %d", at, size)
+			}
+		}
+		length := int64(binary.BigEndian.Uint32(head[:]))
+		if length < int64(len(head)) {
+			return nil
+		}
+		fragmented, at = fragmented || string(head[4:]) == "moof", at+length
+	}
 }
 
 // statedSize is where the last of a file's outer chunks ends, or 0 for other formats. A file that was written to a pipe states too little, or nothing.

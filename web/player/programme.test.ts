@@ -169,3 +169,29 @@ test("TestBugTheFirstCameraIsOneThatIsOnTheAir", async () => {
   programme.follow([]);
   assert.deepEqual(told, [["dead"], ["main", "dead"]]);
 });
+
+test("TestBugASilentEdgesListIsAsOldAsItsLastAnswer", async (t) => {
+  let [ms, shown] = [0, [] as string[]];
+  t.mock.method(performance, "now", () => ms);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const answers: ((answer: never) => void)[] = [];
+  const programme = new Programme(
+    (feeds) => (shown = feeds.map(({ name }) => name)),
+    ({ id }) => new Promise((answer) => (answers[id] = answer)),
+  );
+  programme.follow(links);
+  for (const [id, answer] of [
+    [0, () => ({ version: "1", feeds: [feed("bad"), feed("goal")] })],
+    [1, () => ({ version: "1", feeds: [feed("bad"), feed("goal")] })],
+    [0, () => ({ version: "2", feeds: [feed("goal")], stale: true })],
+    [1, () => Promise.reject(new Error("timed out"))],
+  ] as const) {
+    ms += 1000;
+    answers[id](answer() as never);
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1000);
+    await new Promise(setImmediate);
+  }
+  assert.deepEqual(shown, ["goal"]);
+  programme.follow([]);
+});

@@ -18,7 +18,7 @@ interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
   failing: boolean;
-  /** When the link stopped answering, or began to say that it hears no origin. Infinity while its list is current. */
+  /** When the link was first asked in vain, or began to say that it hears no origin. Infinity while its list is current. */
   currentUntil: number;
 }
 
@@ -60,18 +60,19 @@ export class Programme {
   }
 
   private async listen(link: Link, source: Source): Promise<void> {
-    const lapse = () => (source.currentUntil = Math.min(source.currentUntil, performance.now()));
+    const lapse = (at: number) => (source.currentUntil = Math.min(source.currentUntil, at));
     for (let version = ""; this.sources.get(link) === source;) {
       try {
+        const askedAt = performance.now();
         const answer = await this.ask(link, version).catch((error) => {
-          lapse();
+          lapse(askedAt);
           throw error;
         });
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
         [version, source.failing, source.currentUntil] = [
           short(answer.version),
           false,
-          answer.stale ? lapse() : Infinity,
+          answer.stale ? lapse(performance.now()) : Infinity,
         ];
       } catch {
         source.failing = true; // the version stays, so that a break in the network costs no whole list
