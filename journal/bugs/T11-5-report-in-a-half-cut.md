@@ -56,3 +56,8 @@ For 100,000 fans with one or two viewings each, a count grew from 12.6 to 15.4 M
 
 Peaks are samples, so those of two sides are not added. A majority that is cut off from a new event counts on in the old one, since it cannot tell that from an origin with a slow clock.
 A fan whose time is given back to the last event can still be among the next one's fans and views.
+
+## Rounds were not saved (T17-3)
+
+A tester found this in the mend, by reading. Counts are ranked by their rounds, and a count was saved only when it had counted more. So two controllers that restarted after a quiet time ranked under the third, which had been away.
+Its count then replaced theirs, and the viewings that they had forgotten were lost: 15 s of 21 in `TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted`. A round is now saved too.

@@ -48,7 +48,7 @@ func decode(packed []byte) (count *audience.Count, err error) {
 	return count, err
 }
 
-// keepOnDisk reads the saved counts, and then saves those that change, for the last time when ctx ends.
+// keepOnDisk reads the saved counts, and then saves those that change, for the last time when ctx ends. A round is a change, since rounds rank the counts.
 func (c *Counter) keepOnDisk(ctx context.Context) {
 	dir, saved := filepath.Join(c.node.DataDir, folder), map[string]mark{}
 	files, _ := os.ReadDir(dir)                   // there is none before the first fan
@@ -67,7 +67,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 		ok = sleep.For(ctx, saveEvery)
 		for _, m := range c.marks() {
 			name := m.Started.UTC().Format("20060102-150405.000") + ".gob.gz"
-			if was, has := saved[name]; m.Started.IsZero() && m.Taken+m.Ms == 0 || has && was.sameCount(m) {
+			if was, has := saved[name]; m.Started.IsZero() && m.Taken+m.Ms == 0 || has && was.sameCount(m) && was.Rounds == m.Rounds {
 				continue
 			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
 				slog.Warn("cannot save the report of the night", "error", err)

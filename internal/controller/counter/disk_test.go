@@ -1,0 +1,62 @@
+package counter
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// restarted saves a counter, lets some quiet rounds pass, stops it, and gives what it then reads from its disk.
+func restarted(t *testing.T, n *node.Node, c *Counter, rounds func()) *Counter {
+	for next := counting(match); ; c, rounds = next, func() {} {
+		ctx, stop := context.WithCancel(t.Context())
+		c.node, c.loaded = n, make(chan struct{})
+		go c.keepOnDisk(ctx)
+		time.Sleep(saveEvery + time.Second)
+		rounds()
+		stop()
+		if synctest.Wait(); c == next {
+			return c
+		}
+	}
+}
+
+// After a quiet time two controllers restart, and count a fan while the third is away.
+func TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted(t *testing.T) {
+	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
+	rig.Must(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTrio(match)
+		quiet := func() {
+			for range 8 {
+				time.Sleep(roundTime)
+				tr.catchUp(t, 0)
+			}
+		}
+		tr.counters[0].take(played(1, 1, 0, 1), match, true, hall)
+		tr.heal(t)
+		tr.counters[0] = restarted(t, n, tr.counters[0], quiet)
+		tr.counters[1], tr.sides[2] = counting(match), 1
+		for viewing := range 4 {
+			told := played(10*(viewing+1), 2, viewing, 5)
+			told[0].tallies[0].Viewings[0].Ended = true
+			tr.counters[0].take(told, match, true, hall)
+		}
+		want := tr.counters[0].marks()[0].Ms
+		for range 7 {
+			time.Sleep(roundTime)
+			tr.catchUp(t, 0)
+		}
+		tr.counters[2].counts[0].Taken += 100 // it has heard more tallies
+		tr.heal(t)
+		for i, c := range tr.counters {
+			if got := c.marks()[0].Ms; got != want {
+				t.Errorf("controller %d has counted %d ms of %d", i, got, want)
+			}
+		}
+	})
+}
