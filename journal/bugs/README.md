@@ -315,7 +315,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | Mended |
 | [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | Mended |
 | [T16-1, T16-2](T12-2-guests-on-a-tight-wire.md#fans-with-several-links-t16-1-t16-2) | Guests were lent too little beside fans with several links | Mended |
-| [T16-4](T12-2-guests-on-a-tight-wire.md#on-real-processes-t16-3-t16-4) | A sender that loses all its phones stalls them | **Open** |
+| [T16-4](T12-2-guests-on-a-tight-wire.md#on-real-processes-t16-3-t16-4) | A sender that loses all its phones stalls them | Mended |
 | [T13-2](T12-2-guests-on-a-tight-wire.md#guests-who-tap-t13-2) | Guests who tapped stalled the sender's fans | Mended |
 | [T12-3](T12-3-page-keeps-an-old-address.md) | The page never learned an edge's new address | Mended |
 | [T12-5](T12-5-lengths-of-clips.md) | Whole AVIs were refused, slides were cut short, and a half-zeroed MOV passed | Mended |

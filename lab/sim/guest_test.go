@@ -295,9 +295,6 @@ func (f *fan) lose(edge plan.EdgeID) {
 // The lowest rung takes 76% of the wire.
 func TestBugASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T16-4") {
-		return
-	}
 	for _, atS := range []float64{15, 15.1, 15.2, 15.3, 15.4} {
 		_, gaps := playJudged(t, oneWire(25), 0.3, func(w *world) {
 			w.at(atS, func() {

@@ -151,7 +151,7 @@ func (l *Link) share(now time.Duration) {
 	var others plan.Kbps
 	passed := min(now-l.tickedAt, plan.Slot)
 	if !l.borrows() {
-		others = l.leftToGuests(now) + l.callKbps(now)
+		others = min(l.leftToGuests(now), l.wire.Kbps().Payload()) + l.callKbps(now)
 	} else if own := plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot); l.guest.lent > own {
 		l.guest.repay((l.guest.lent - own).Bytes(passed))
 		if l.guest.lent < l.guest.steady {

@@ -80,7 +80,7 @@ func (l *Link) leftToGuests(now time.Duration) plan.Kbps {
 	if l.ledger.Fresh(now) || !l.overdue(now) {
 		kbps += l.control.guestKbps
 	}
-	return min(kbps, l.wire.Kbps().Payload())
+	return min(kbps, l.wire.MostDeclarable())
 }
 
 // bookedUp tells whether the plan has granted about all that it could. On a shared link, the solver's reserve may have cut into a place.

@@ -39,7 +39,7 @@ func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto
 // lendable is what the sender of a guest's link can lend.
 func (in *Intake) lendable(now time.Duration, guest *Link) plan.Kbps {
 	sender := in.link(guest.Link)
-	if sender == nil || !sender.Alive(now) {
+	if sender == nil || !sender.Alive(now) || sender.LowestKbps == 0 { // one that has lost all its phones takes the wire for dead
 		return guest.DeclaredKbps
 	}
 	return loan.Spare(sender.Status, in.guestsLowest(now, sender))
