@@ -228,7 +228,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 
 ## Added after v0.4.0
 
-These are from the README, `docs/` and the changelog's "Unreleased", read by someone who wrote none of them. **Nothing was run for this section.**
+These are from the README, `docs/` and the changelog of v0.5.0, read by someone who wrote none of them. **Nothing was run for this section.**
 "Broken" rests on [a known issue](../docs/known-issues.md). A test is named for what it sets out to show, mostly by its name: it may guard only a part of the promise, and may be simulated.
 
 ### Edges and handovers
