@@ -74,3 +74,10 @@ Late writes that shut the window also left the radio idle, which was taken for l
 Letting the late writes take less as the queue shortened did as well, but made the queue swing.
 
 [Promise 5 on radios](floors-on-radios.md) goes on from here, and replaces the tight grants.
+
+## The sending rules as built
+
+- **Other traffic and interference need no report.** The edge keeps about 24 ms of airtime queued at each radio, sees how fast that drains, and offers the plan
+  that much. In a burst of other traffic, the phones that use the most airtime give way first. Their parts are sent ahead of the others', since they cannot catch up later.
+  A few phones that hold back acknowledgements cost the rest under a tenth of their bitrate.
+- **Small parts are sent together**, up to three at a time, since each write costs a turn on the air. Writes, reports and acknowledgements still take about 12% of a 20 MHz radio and 25% of an 80 MHz one (in ns-3).

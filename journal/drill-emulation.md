@@ -106,3 +106,13 @@ over the edges at random, and try the next when one fails. They cannot seek, and
   its path's ceiling allows, but on a wire TCP acknowledges a train at once.
 - **Phones read every 4 ms**, and those in one process share the work of hashing.
 - **An edge's processor time includes most of the shaping.** TCP's work on a packet that NFQUEUE held is counted as the runner's.
+
+## How it differs from a real network
+
+A **wire** is an `htb` class at the link's rate, with a leaf for each path. It holds back the edges' sockets, and drops nothing.
+A **radio** queues real packets and releases them by airtime. It does not hold back sockets, and drops what exceeds 512 KiB for a phone.
+
+- The whole round trip is added to what phones send, and jitter does not reorder. Without netem in the kernel, packets may be 2 ms late.
+- Packets move in trains of up to 32 KiB, and phones read every 4 ms.
+- An edge's processor time includes most of the shaping. Edges and controllers go ahead of the phones for the cores.
+- The backhaul is not shaped, except by `make supply`.

@@ -72,3 +72,8 @@ opens a second connection, and keeps the first until the second has been welcome
 - when its edge closes the connection, is silent for about 0.9 s, or sends bytes that fail their check. It then goes to the backup;
 - after about 0.25 s, when its edge is silent, a part is overdue and no other path is good, as at a tap;
 - when its edge has lost the controllers. It then tries every other edge in turn, and after that one every 10 s. If that edge loses its video too, it takes any that has some.
+
+## The timings as built
+
+An edge that returns gets links back after 2 s, or after 10 to 60 s if it had failed its phones. One whose video came slowly stays empty until it has kept up with a camera.
+A phone leaves a silent edge within a second, or within four if its other paths carry it meanwhile. Any edge finishes its segment and serves the lowest rung. The sender leaves such edges the room that their phones need.

@@ -62,3 +62,15 @@ On grpc's `bufconn` it failed 25 of 100 under the race detector, probably from t
   copies of the demo's opening were missed too, and left a nil pointer. Both were mended.
 - Run three at a time on two cores, six of 69 tests of `lab/fans` failed. Run alone, as `make test` does, each passed once on the old rig and once on the new.
 - `TestNightNewerPeers` fails on the old rig and the new alike: two phones make about 450 connections to a link that seems newer.
+
+## The rig's calls
+
+| To | Call |
+|---|---|
+| Start a venue of processes | `Init`, then `Open`, or `Start` for some nodes |
+| Break a node | `Kill`, `Pause`, `Signal`, `Wipe` (its disk), `Reboot` (its machine) |
+| Cut it off, or slow it | `Shut` or `Narrow` on a `rig.Gate` before it |
+| Wait | `AwaitReady`, `AwaitPlan`, `rig.Eventually` |
+| Act as the operator or an encoder | `Operator`, `Command`, `Client` |
+| Open a fan | `OpenFan`, with `Ticket` and `Paths` |
+| See what happened | `Metric`, `Log`, `rig.Records` |

@@ -38,3 +38,8 @@ It is not in the tree, because `TestBugFansOutlastFadesOnASlowWire` then failed 
 
 Those counts also show that these tests pass on their own few networks partly by luck. At f23da6c the first evening broke on 1 network of 100, and the second on 5 of 80.
 So any change of timing can turn one red.
+
+## What a trial is for
+
+Many weak phones look like one slow wire. To tell them apart, the edge sends less for about half a second, and sees whether the paths speed up.
+Until a path has been measured, its rate is taken to be the phone's signal, or 20 Mbit/s.
