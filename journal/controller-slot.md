@@ -78,3 +78,6 @@ So no local change is worth making, and the aim needs a slot that passes over on
 
 `stadium-night-thin` was drilled once there, and did not fit: the cores were full, the crowd took 24 of them at the peak, and it was held up for 68 s. Fans waited 69 s at p99, at quality 0.40. Promises 1 to 4 held, and plans were at most 1.3 s apart.
 So 25,000 cold phones have not been shown to get in. Nine thousand who scanned the code within 30 s (`make rush`) had a picture after 0.09 s at p99, and 0.42 s at worst.
+
+The whole of `stadium-night` was simulated at 590d4789, in 57 minutes. Covered fans waited 0.56 s at p99, and those whom a fault struck 2.7 s, at quality 0.852. Promises 1 to 4 held. Promise 5 did not, with 23 steady waits and 275 segments of 1.25 million.
+That was before [the turns on radios](turns-on-radios.md). [Where the quality goes](where-quality-goes.md) has the same night at a twenty-fifth of the size.

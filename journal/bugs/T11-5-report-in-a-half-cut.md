@@ -60,4 +60,4 @@ A fan whose time is given back to the last event can still be among the next one
 ## Rounds were not saved (T17-3)
 
 A tester found this in the mend, by reading. Counts are ranked by their rounds, and a count was saved only when it had counted more. So two controllers that restarted after a quiet time ranked under the third, which had been away.
-Its count then replaced theirs, and the viewings that they had forgotten were lost: 15 s of 21 in `TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted`. A round is now saved too.
+Its count then replaced theirs, and the viewings that they had forgotten were lost: 213 of 240, on real processes. A round is now saved too. `TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted`
