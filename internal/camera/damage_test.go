@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -74,4 +75,39 @@ func TestBugAnAVIFromAPipeIsWhole(t *testing.T) {
 	rig.Must(t, os.WriteFile(file, bytes, 0o600))
 	_, err = Clip{File: file, Name: "piped", Progress: unheeded}.Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue)
 	rig.Must(t, err)
+}
+
+// erase fills bytes as erased flash memory reads.
+func erase(bytes []byte) {
+	for i := range bytes {
+		bytes[i] = 0xff
+	}
+}
+
+func TestBugAClipWhoseStartIsErasedIsRefused(t *testing.T) {
+	if knownbug.Fails(t, "N-publish-2") {
+		return
+	}
+	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25")
+	bytes, err := os.ReadFile(file)
+	rig.Must(t, err)
+	erase(bytes[strings.Index(string(bytes), "mdat")+len("mdat") : len(bytes)/2])
+	rig.Must(t, os.WriteFile(file, bytes, 0o600))
+	if _, err = (Clip{File: file, Name: "erased", Progress: unheeded}).Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue); err == nil {
+		t.Error("it is published")
+	}
+}
+
+func TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused(t *testing.T) {
+	if knownbug.Fails(t, "N-publish-2") {
+		return
+	}
+	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25 -movflags frag_keyframe+empty_moov")
+	bytes, err := os.ReadFile(file)
+	rig.Must(t, err)
+	erase(bytes[len(bytes)/4:][:len(bytes)/2])
+	rig.Must(t, os.WriteFile(file, bytes, 0o600))
+	if _, err = (Clip{File: file, Name: "erased", Progress: unheeded}).Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue); err == nil {
+		t.Error("it is published")
+	}
 }
