@@ -339,3 +339,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T15-5](T15-5-viewings-of-an-unnamed-feed.md) | Fans who came before a camera counted under "(other)", and were never saved | Mended |
 | [Newer peers](n-proto-absent-last-field.md) | A status could not gain a field | Mended |
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros are published | **Open** |
+| [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |

@@ -308,3 +308,25 @@ func TestBugASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
 		}
 	}
 }
+
+func TestBugGuestsOnAnOverfullRadioStallNoWatcher(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T16-3") {
+		return
+	}
+	s := oneWire(36)
+	s.Links[0].Kbps, s.Links[0].Air, s.Locator = 1_000_000, 0.88, scenario.Locator{AfterS: 1, RateEveryS: 1}
+	for i := range s.Viewers {
+		s.Viewers[i].Paths = scenario.Paths{"L0": 7000}
+	}
+	_, gaps := playJudged(t, s, 0.1, func(w *world) {
+		w.at(15.2, func() {
+			for _, f := range w.fans[:12] {
+				f.lose(w.store.newest.plan.Senders[0].Edge)
+			}
+		})
+	})
+	if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.FromS < 20 || g.Viewer >= 24 }); len(gaps) > 0 {
+		t.Errorf("%d stalls: %+v", len(gaps), gaps[:min(3, len(gaps))])
+	}
+}

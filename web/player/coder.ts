@@ -22,8 +22,8 @@ export class Reader {
     return this.bytes.length - this.at;
   }
 
-  get next(): number {
-    return this.bytes[this.at] ?? NaN;
+  get atFlag(): boolean {
+    return this.bytes[this.at] <= 1;
   }
 
   /** The next n bytes, not copied. */
@@ -116,7 +116,7 @@ export const trailing = <T>(field: Codec<T>): Codec<T | undefined> => ({
   write(out, value) {
     if (value !== undefined) field.write(out, value);
   },
-  read: (from) => (from.next <= 1 ? field.read(from) : undefined),
+  read: (from) => (from.atFlag ? field.read(from) : undefined),
 });
 
 /** The fields go in the order in which they are listed. */

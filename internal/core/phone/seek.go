@@ -29,8 +29,10 @@ type Cue struct {
 // Seek is Watch from a cue.
 func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	v, feed := &p.viewing, media.ParseID(name).Feed
-	if p.tallier.end(now + max(cue.In, 0)); name != "" {
-		p.tallier.begin(now+max(cue.In, 0), feed, cue.Take != 0)
+	at := now + max(cue.In, 0)
+	p.tallier.playsOn(now, at)
+	if p.tallier.end(at); name != "" {
+		p.tallier.begin(at, feed, cue.Take != 0)
 	}
 	p.paths.Tap(now, v.name != "")
 	v.takes.Tap(name)

@@ -47,6 +47,17 @@ func (t *tallier) end(at time.Duration) {
 	}
 }
 
+// playsOn says that the player has video until some time. That is later than the parts were due if the fan has slowed them down.
+func (t *tallier) playsOn(now, until time.Duration) {
+	if len(t.viewings) == 0 {
+		return
+	}
+	if ahead := t.viewings[len(t.viewings)-1].ahead; len(ahead) > 0 {
+		last := ahead[len(ahead)-1]
+		t.play(now, shown{last.rung, max(now, last.until), until}, 0)
+	}
+}
+
 func (t *tallier) begin(at time.Duration, feed string, cued bool) {
 	sought := cued && feed == t.feed
 	t.feed = feed

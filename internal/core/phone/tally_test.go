@@ -77,3 +77,20 @@ func TestLivePictureThatIsSkippedCountsAsWait(t *testing.T) {
 		t.Errorf("it told of %+v, after %s", told, h.story())
 	}
 }
+
+// The page slows down what it has in hand, and has the phone go on from there.
+func TestBugSlowingDownIsNoWait(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 10))
+	told, _ := h.tallied()
+	h.tap("main")
+	h.run(3 * time.Second)
+	want := h.seen().WaitedMs
+	h.tapped, h.played, h.cue = h.now, nil, phone.Cue{Take: 1, At: 4 * time.Second, Speed: plan.QuarterSpeed, In: 16 * time.Second}
+	h.phone.Seek(h.now, "main", h.cue)
+	h.work()
+	h.run(20 * time.Second)
+	if !told[0].Ended || told[0].WaitedMs != want {
+		t.Errorf("it told of %+v, and the fan waited %d ms", told[0], want)
+	}
+}

@@ -66,3 +66,17 @@ func TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
 		h.holds(t, network)
 	}
 }
+
+// Three fans of ten walk to where they get an eighth of their rate, and the Wi-Fi does not say so.
+func TestBugFansWhoFadeUnreportedLeaveTheOthersFair(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T18-2") {
+		return
+	}
+	h := oneRadio(56, 0, slices.Repeat([]plan.Kbps{100_000}, 10)...)
+	h.Locator = scenario.Locator{AfterS: 1000, RateEveryS: 3600}
+	for viewer := range 3 {
+		h.Events = append(h.Events, scenario.Event{AtS: 12, Do: scenario.Move, Viewer: viewer, Paths: scenario.Paths{"L0": 12_000}, Silent: true})
+	}
+	h.holds(t, 1)
+}

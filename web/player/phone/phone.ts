@@ -117,8 +117,10 @@ export class Phone {
   }
 
   seek(now: Duration, name: string, cue: Cue): void {
-    this.tallier.end(now + Math.max(cue.in, 0));
-    if (name !== "") this.tallier.begin(now + Math.max(cue.in, 0), parseID(name).feed, cue.take !== 0);
+    const at = now + Math.max(cue.in, 0);
+    this.tallier.playsOn(now, at);
+    this.tallier.end(at);
+    if (name !== "") this.tallier.begin(at, parseID(name).feed, cue.take !== 0);
     this.paths.tap(now, this.viewing.name !== "");
     this.chooser.disturb(now);
     this.reporter.waited += this.viewing.stalled(now);

@@ -58,6 +58,11 @@ export class Tallier {
     for (const v of this.viewings) v.until = Math.min(v.until, at);
   }
 
+  playsOn(now: Duration, until: Duration): void {
+    const last = this.viewings.at(-1)?.ahead.at(-1);
+    if (last) this.play(now, { rung: last.rung, from: Math.max(now, last.until), until }, 0);
+  }
+
   begin(at: Duration, feed: string, cued: boolean): void {
     const sought = cued && feed === this.feed;
     this.feed = feed;

@@ -22,6 +22,8 @@ var params = struct {
 	wordMemory, moved float64
 	// Equations take a rate no more than underTold standard deviations under its last word, and no word is surer than leastDoubt.
 	underTold, leastDoubt float64
+	// That holds for wordLife after the word, which outlasts the 10 s at which some access points speak.
+	wordLife time.Duration
 	// drift is how far a rate may wander in a second, likewise.
 	drift float64
 	// period is the shortest time for one equation: a few turns of the radio, so that it matters little when within one a poll came.
@@ -36,7 +38,7 @@ var params = struct {
 	least plan.Kbps
 }{
 	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, underTold: 2, leastDoubt: 0.03, drift: 0.02,
-	period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
+	wordLife: 15 * time.Second, period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
 	noiseMemory: 64, leastNoise: 1.0 / 8, caution: 3, least: 5000,
 }
 
@@ -49,6 +51,7 @@ type Rate struct {
 	// told is the access point's last word, and wobble the variance that its words have shown.
 	told, wobble float64
 	words        float64 // how many that is a mean of
+	toldAt       time.Duration
 }
 
 // Kbps is the estimate.
@@ -61,6 +64,9 @@ func (r *Rate) Kbps() plan.Kbps {
 
 // least is as far as equations can lower the rate. A run of other traffic sways hundreds of them in the same way, and they would outvote an access point that has been steady.
 func (r *Rate) least() float64 {
+	if r.at > r.toldAt+params.wordLife {
+		return float64(params.least)
+	}
 	return max(float64(params.least), r.told*math.Exp(-params.underTold*math.Hypot(math.Sqrt(r.wobble), params.leastDoubt)))
 }
 
@@ -83,6 +89,7 @@ func (r *Rate) Inherit(now time.Duration, kbps plan.Kbps) {
 // Tell takes in what the access point says.
 func (r *Rate) Tell(now time.Duration, kbps plan.Kbps) {
 	r.age(now)
+	r.toldAt = now
 	told := float64(kbps)
 	if r.told == 0 {
 		r.kbps, r.told, r.wobble, r.variance = told, told, params.toldDoubt*params.toldDoubt, params.toldDoubt*params.toldDoubt

@@ -79,3 +79,15 @@ func TestBugOtherTrafficDoesNotOutvoteASteadyAccessPoint(t *testing.T) {
 		t.Errorf("it is taken to get %d", r.Kbps())
 	}
 }
+
+func TestBugAnOldWordDoesNotHoldARateUp(t *testing.T) {
+	r, l := &Rate{}, &Learner{tickedAt: 30 * time.Second}
+	r.Tell(0, 100_000)
+	for now := 30*time.Second + tick; now < 40*time.Second; now += tick { // the fan has walked away since
+		l.Arrived(r, r.Kbps().Time(plan.Kbps(12_000).Bytes(tick)), true)
+		l.Tick(now, plan.AllAir, true)
+	}
+	if off(r, 12_000) > 0.15 {
+		t.Errorf("it is taken to get %d", r.Kbps())
+	}
+}
