@@ -56,7 +56,7 @@ export const RESTATED = 4000000000;
 export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
 
-export const PHONE_VERSION = 10;
+export const PHONE_VERSION = 11;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;

@@ -17,10 +17,10 @@ import (
 
 // PhoneVersion is in a Hello and a Welcome. Apps are not upgraded with the venue, so it does not follow Version. Their messages may gain
 // kinds, and fields at their ends, since a reader passes over both. Read such a field only if bytes are left.
-const PhoneVersion = 10
+const PhoneVersion = 11
 
 // Version is sent in the first message of every connection between nodes. Those of different versions refuse each other.
-const Version = 10
+const Version = 11
 
 // ErrMalformed is returned for bytes that are not a message.
 var ErrMalformed = errors.New("malformed message")
