@@ -21,3 +21,8 @@ Both give up plans in common faults for data that is recomputed twice a second.
 
 That judged the names by what they stop, and missed what they allow: [a return from a power cut](../power-cut.md). Witnesses now keep them, and a plan waits 100 ms at most for that.
 `TestBugASnapshotOfAWholeMachineLosesNoPlan` passes. It still takes two marked tests to say what is left: the same with no witness answering that knows of the plans, and a copy from the moment at which the witnesses were lost.
+
+## An epoch is claimed twice
+
+`make simulate` found this on one seed of 5,000, and fails for it. c1's disk is copied 50 ms after c2 stops. c1 claims epoch 5, and the power fails before it has a plan. The copy is put back, and c1 and c2 go on without c0. c1 then claims epoch 5 again.
+No plan is lost, and no other controller has that epoch. But the old wait would have prevented it. A leader that follows such a return could leap some epochs; that was not built. `TestBugARestoredControllerClaimsNoEpochTwice`

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
@@ -181,6 +182,20 @@ func TestAPowerCutNeedsNobodyAndLosesNoPlan(t *testing.T) {
 	})
 	if *count >= 60 && (2*sum.returned < *count || sum.waited < *count || sum.lostEntries == 0) {
 		t.Errorf("too little happened for the checks to mean much: %+v", sum)
+	}
+}
+
+// A disk is copied just after another controller has stopped. Its controller claims an epoch, the power fails, and the copy is put back.
+func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
+	if knownbug.Fails(t, "N-controllers-8") {
+		return
+	}
+	p := newPowerCuts(4468, nil)
+	for range 2 {
+		p.round(&powerTally{})
+	}
+	if p.promises.broken != nil {
+		t.Error(p.promises.broken)
 	}
 }
 
