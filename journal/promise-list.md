@@ -7,344 +7,357 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 - **Source** is the brief, the README, a page of `docs/`, or the venue file in `deploy/`. Pages and sections have today's names, though the shorter manual leaves out some of the old details.
 - **Exception** is where the documents then narrowed a promise or took it back. The promise stands all the same. **W** marks wording that was
   weakened, or a limit that was added, after a run had failed.
-- **Result** is of [the newest check](check-of-v0.4.0.md#results), of v0.4.0, for P1 to P143.
+- **Result** is of [the newest check](check-of-v0.5.0.md), of v0.5.0, which says what its drills, nights and edge runs were.
   - **Broken** means that a run broke it, or that an open bug with a marked test does. [The journal](bugs/README.md) has each bug by its id.
   - **Held** means only that no breach was seen in that check's runs: real processes, in small halls on one machine, with one seed. It says where only a part was tried.
-    "Tests" marks one for which the project's own tests on real processes stood in.
+    "Tests" marks one for which the project's own tests of real nodes stood in, a few commits earlier. "Unit tests" marks one that only tests of parts, or simulations, have tried.
+  - **Not checked** means that no run of that check tried it.
   - **Since** says what today's documents have changed, and which bugs the journal now calls mended. It is no new result.
 
 ## The customer's requirements: the five, word for word
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P1 | "Grants carry an epoch. Links honor only the newest epoch, so no link is granted more than its declared capacity in any slot, even across failover." | brief; README 1 | After a link lowers what it declares, the plan may exceed that for 3 slots, and shares shrink alike (promises "Their exact sense"). **W** The judge stopped counting expired grants. | Tape statuses: no epoch goes back on a link, also across its restart, and one plan's shares add up to no more than it declared. | held. **Since:** it also covers a change of edge, and counts airtime on a radio (P145, P146, P157) |
-| P2 | "Every played segment is byte-identical to the origin. Pieces are never duplicated or mixed across bitrates." | brief; README 2 | A moved piece may cross two wires, and is kept once. The gateway repacks, so only its pictures are the same. Stock players check nothing. Encoders are trusted. | Compare every part that a client hands on with what the encoder sent: once, in order, one rung to a segment. | held |
-| P3 | "A plan acknowledged by the controller survives the loss of any minority of replicas." | brief; README 3 | A lost disk counts as lost until it has copied a log. **W** With one controller absent and another on an old disk, "a few losses cannot be detected" (controllers). | Kill, wipe or rewind a minority: each new leader found the newest plan that was acknowledged or that any phone saw. | **broken**: N-controllers-8. Held with kills, pauses, cuts and lost disks. **Since:** witnesses have narrowed that bug, which is still open |
-| P4 | "If the controller is unreachable, clients keep their last grant for at most 4 slots, then fall to the lowest bitrate. They are never left with no plan." | brief; README 4 | A segment that has begun is finished, and the buffer plays: a higher rung can show for about 6 s, or 12 s at quarter speed. | Stop all controllers: no segment above rung 0 is begun over 2 s after the last plan, and every client plays on. | held |
-| P5 | "In steady state, if one path is alive and has capacity for the lowest bitrate, no viewer stalls longer than 1 second, and none sits more than one bitrate below an offline fair optimum." | brief; README 5 | **W** Steady means 10 s with no tap, seek, move or fault on the viewer's links, and spare processor time. **W** README "Limits" admits breaches: one wild night in six, one random night in 100, slow relays, slow origins, the stadium. None for stock players. | Play each viewing again from when its parts came; compare its rungs with the optimum (`kestrel-lab check`). | **broken**: N-check-9 in a drill, and N-check-15 in a night. Also F-4, F-5, F-B, F-C, N-check-7, N-check-13, N-plan-2, N-plan-10, N-plan-14, N-plan-16, N-phone-20, N-phone-32, N-phone-34, N-phone-63, N-phone-69, N-phone-70, N-phone-71, N-meter-5, N-meter-7, N-meter-9, N-meter-14. **Since:** N-check-15, N-check-13, N-phone-63, N-phone-69, N-phone-71 and N-meter-7 are mended. N-phone-73, N-link-2 and N-link-3 break it too |
+| P1 | "Grants carry an epoch. Links honor only the newest epoch, so no link is granted more than its declared capacity in any slot, even across failover." | brief; README 1 | After a link lowers what it declares, the plan may exceed that for 3 slots, and shares shrink alike (promises "Their exact sense"). **W** The judge stopped counting expired grants. | Tape statuses: no epoch goes back on a link, also across its restart, and one plan's shares add up to no more than it declared. | held: drills, nights and edge runs. **Since:** it also covers a change of edge, and counts airtime on a radio (P145, P146, P157) |
+| P2 | "Every played segment is byte-identical to the origin. Pieces are never duplicated or mixed across bitrates." | brief; README 2 | A moved piece may cross two wires, and is kept once. The gateway repacks, so only its pictures are the same. Stock players check nothing. Encoders are trusted. | Compare every part that a client hands on with what the encoder sent: once, in order, one rung to a segment. | held: drills, nights and edge runs |
+| P3 | "A plan acknowledged by the controller survives the loss of any minority of replicas." | brief; README 3 | A lost disk counts as lost until it has copied a log. **W** With one controller absent and another on an old disk, "a few losses cannot be detected" (controllers). | Kill, wipe or rewind a minority: each new leader found the newest plan that was acknowledged or that any phone saw. | **broken**: N-controllers-8, which the edge run `idlecopy` showed again. Held with kills, pauses, cuts and lost disks. **Since:** witnesses have narrowed that bug, which is still open |
+| P4 | "If the controller is unreachable, clients keep their last grant for at most 4 slots, then fall to the lowest bitrate. They are never left with no plan." | brief; README 4 | A segment that has begun is finished, and the buffer plays: a higher rung can show for about 6 s, or 12 s at quarter speed. | Stop all controllers: no segment above rung 0 is begun over 2 s after the last plan, and every client plays on. | held: drills, nights and edge runs |
+| P5 | "In steady state, if one path is alive and has capacity for the lowest bitrate, no viewer stalls longer than 1 second, and none sits more than one bitrate below an offline fair optimum." | brief; README 5 | **W** Steady means 10 s with no tap, seek, move or fault on the viewer's links, and spare processor time. **W** README "Limits" admits breaches: one wild night in six, one random night in 100, slow relays, slow origins, the stadium. None for stock players. | Play each viewing again from when its parts came; compare its rungs with the optimum (`kestrel-lab check`). | **broken**: in the drill `restless` and the edge run `storm`, and by [the known issues](../docs/known-issues.md#promise-5) |
 
 ## The customer's other requirements
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P6 | Every phone fetches over two or three links at once, and its bytes follow the plan's split. | brief; architecture | A page cannot choose a radio. Stock players have one path. | Count each link's bytes for each phone (`multipath`, `split_followed`). | held |
-| P7 | There is a plan every 500 ms, solved well inside the slot for 9,000 viewers. | brief; controllers | For 100,000 the last link had its grants after 258 ms, against an aim of 250 (performance). | The gaps between plans in phones' statuses; `solve_ms` in the status. | held, with up to 450 seats. **Since:** for 100,000, p99 is 209 ms against an aim of 100. Controllers that are all too slow plan less often |
-| P8 | Fans who all climb or tap at once do not congest the links together. | brief; sending |  | The `herd` evening: no stall over 1 s. | held, with 450 seats |
-| P9 | When a link dies, hangs, crawls or alters bytes, its pieces move to another link in time, and a fan with another good link does not stall. | brief; architecture; protocol "Which rung, and which path" | A fault that takes all of a fan's links for 2 s is a stall (README). | Fail one link of each fan, and time the stalls from the moment of the fault. | **broken**: N-meter-7, N-phone-32, N-phone-69. Held in the nights. In a drill, three fans whose other paths were all weak stalled for up to 1.7 s when their strong link hung. **Since:** N-meter-7 and N-phone-69 are mended |
+| P6 | Every phone fetches over two or three links at once, and its bytes follow the plan's split. | brief; architecture | A page cannot choose a radio. Stock players have one path. | Count each link's bytes for each phone (`multipath`, `split_followed`). | held: drills |
+| P7 | There is a plan every 500 ms, solved well inside the slot for 9,000 viewers. | brief; controllers | For 100,000 the last link had its grants after 258 ms, against an aim of 250 (performance). | The gaps between plans in phones' statuses; `solve_ms` in the status. | held: drills, in small halls. **Since:** for 100,000, p99 is 209 ms against an aim of 100. Controllers that are all too slow plan less often |
+| P8 | Fans who all climb or tap at once do not congest the links together. | brief; sending |  | The `herd` evening: no stall over 1 s. | not checked: `herd` was not drilled |
+| P9 | When a link dies, hangs, crawls or alters bytes, its pieces move to another link in time, and a fan with another good link does not stall. | brief; architecture; protocol "Which rung, and which path" | A fault that takes all of a fan's links for 2 s is a stall (README). | Fail one link of each fan, and time the stalls from the moment of the fault. | **broken**: N-phone-32. Held in the nights |
 
 ## Controllers
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P10 | Another controller leads, before grants expire, when the leader is killed, paused, stopped, cut from its peers or its links, or short of processor time. | controllers | "No test of the time" (promises). With an external etcd's stock time-outs it can be later. | With a majority well, no gap between plans is over 2 s. | held: 1.14 s at most in the drills, and 1.72 s in the nights |
-| P11 | No two controllers ever lead the same epoch. | controllers | One controller may lead its own epoch twice after an undetected loss. | One leader for each epoch in the takeover records. | held |
-| P12 | A replica with an empty, old or damaged disk catches up before it votes, and a majority of good disks resumes by itself after any order of restarts. | controllers "Coming back" | They wait for an absent one unless a majority can prove its disks (README): not after a restart of a machine, a step of a wall clock since that replica last committed, or a stop of all of them for over 10 s. | Restart in random orders with such disks: plans resume, and P3 holds. | **broken**: N-controllers-8. Held with empty, old and damaged disks. **Since:** with witnesses they resume in about 15 s after a reboot, a step of a clock or a long stop (P193) |
-| P13 | Controllers that wait say for what, and `kestrel resume` lets a majority go on. | controllers | The absent ones must really be off. | `/readyz`, `kestrel status`. | held |
-| P14 | With every controller running, planning resumes above every link's epoch whatever the disks hold, and a loss is reported. | controllers | Three undetectable cases are listed there. | Wipe all disks: the epoch rises, and `KestrelPlansMayBeLost` fires. | held |
+| P10 | Another controller leads, before grants expire, when the leader is killed, paused, stopped, cut from its peers or its links, or short of processor time. | controllers | "No test of the time" (promises). With an external etcd's stock time-outs it can be later. | With a majority well, no gap between plans is over 2 s. | held: nights, and drills, where the longest gap was 1.52 s |
+| P11 | No two controllers ever lead the same epoch. | controllers | One controller may lead its own epoch twice after an undetected loss. | One leader for each epoch in the takeover records. | held: drills, nights and edge runs. A restored controller's repeated epoch has since become [a known issue](../docs/known-issues.md) |
+| P12 | A replica with an empty, old or damaged disk catches up before it votes, and a majority of good disks resumes by itself after any order of restarts. | controllers "Coming back" | They wait for an absent one unless a majority can prove its disks (README): not after a restart of a machine, a step of a wall clock since that replica last committed, or a stop of all of them for over 10 s. | Restart in random orders with such disks: plans resume, and P3 holds. | **broken**: N-controllers-8. Held in the drill `disks`. **Since:** with witnesses they resume in about 15 s after a reboot, a step of a clock or a long stop (P193) |
+| P13 | Controllers that wait say for what, and `kestrel resume` lets a majority go on. | controllers | The absent ones must really be off. | `/readyz`, `kestrel status`. | held: the night `Resume` |
+| P14 | With every controller running, planning resumes above every link's epoch whatever the disks hold, and a loss is reported. | controllers | Three undetectable cases are listed there. | Wipe all disks: the epoch rises, and `KestrelPlansMayBeLost` fires. | held: the night `LostStore` |
 | P15 | A full or slow disk costs one replica, and no more. | promises |  | Fill one disk: plans go on. | held (tests) |
-| P16 | After an outage of the controllers of any length, grants return and bitrates climb with no action by the fans. | operating "Repair" |  | Stop all for a minute and start them: rungs are back within 10 s of the first plan. | held |
-| P17 | A drain answered with 204 outlasts restarts, and moves the viewers to their other links. | api | Viewers with no other link wait. It may be lost with a majority of disks. | Drain, restart the controllers, read the status and the link's bytes. | Held amid random faults, and with a restored machine where there are witnesses. **Since:** an edge can be drained too, and fans with no other way are still served (P149, P197) |
+| P16 | After an outage of the controllers of any length, grants return and bitrates climb with no action by the fans. | operating "Repair" |  | Stop all for a minute and start them: rungs are back within 10 s of the first plan. | held: the night `WithoutControllers` |
+| P17 | A drain answered with 204 outlasts restarts, and moves the viewers to their other links. | api | Viewers with no other link wait. It may be lost with a majority of disks. | Drain, restart the controllers, read the status and the link's bytes. | held: the nights `ProvenDisks` and `Storms`. **Since:** an edge can be drained too, and fans with no other way are still served (P149, P197) |
 
 ## Phones: taps, seeks and live viewing
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P18 | A tap needs no controller, and has its first part after one round trip, or three with no connection. | protocol "A tap" | **W** One who taps a newly cut replay every few seconds can stall for about a second (README). | Time from tap to first part, with and without controllers. | **broken**: N-check-14, for fast taps beside a dead link. Held in the nights. **Since:** the README no longer has the exception |
-| P19 | A replay plays every part once and in order, from its start, and the client then says that it has ended. | protocol |  | The parts handed over, and `Status.Ended`. | held, for the Go client and the gateway |
-| P20 | A seek starts at its point, within 0.1 s, and plays at its speed. Slow motion is granted only the rate that it plays at. | protocol "A tap"; drill | A point that has left the window gives the oldest but one. It missed on 5 of 1,600 wild nights (journal). | The first part's position and `Skip`; each part's `PlayTime`. | held |
-| P21 | A rewound viewing stays as far behind the camera as it is, and plays on. | protocol "A tap" | If its next segment has left the window, it goes to the oldest but one. | Rewind, and watch for a minute amid faults: no stall over 1 s, and no skip inside the window. | **broken**: N-check-15, in the night `BothOrigins`. Also N-phone-71. **Since:** N-check-15 and N-phone-71 are mended |
-| P22 | A change of angle shows the same instant, at the same speed. | players; video-in "Capture times" | Encoders need the same time. It starts at a low rung. **W** Not for a camera's first 8 s while their date is provisional, nor ever if it drops within them (video-in). | Compare when the last picture and the first were filmed. | held, for dated pictures |
+| P18 | A tap needs no controller, and has its first part after one round trip, or three with no connection. | protocol "A tap" | **W** One who taps a newly cut replay every few seconds can stall for about a second (README). | Time from tap to first part, with and without controllers. | **broken**: N-check-14. Held in the nights. **Since:** the README no longer has the exception |
+| P19 | A replay plays every part once and in order, from its start, and the client then says that it has ended. | protocol |  | The parts handed over, and `Status.Ended`. | held: nights, for the Go client and the gateway |
+| P20 | A seek starts at its point, within 0.1 s, and plays at its speed. Slow motion is granted only the rate that it plays at. | protocol "A tap"; drill | A point that has left the window gives the oldest but one. It missed on 5 of 1,600 wild nights (journal). | The first part's position and `Skip`; each part's `PlayTime`. | held: nights, and the drill `restless` |
+| P21 | A rewound viewing stays as far behind the camera as it is, and plays on. | protocol "A tap" | If its next segment has left the window, it goes to the oldest but one. | Rewind, and watch for a minute amid faults: no stall over 1 s, and no skip inside the window. | held: nights, `BothOrigins` among them |
+| P22 | A change of angle shows the same instant, at the same speed. | players; video-in "Capture times" | Encoders need the same time. It starts at a low rung. **W** Not for a camera's first 8 s while their date is provisional, nor ever if it drops within them (video-in). | Compare when the last picture and the first were filmed. | held: nights, for dated pictures |
 | P23 | A live viewing starts up to 2 s too far back, and settles at `live_delay_s` plus at most 1 s within about 20 s. | protocol "Behind the camera"; venue file | Whole segments add 1.8 s. | Time from filming to playing. | held (tests), after an outage |
-| P24 | A live viewing that has fallen behind, as after a stop of the phone or of its links, moves to where a new one would start. | protocol "Behind the camera" | Only if it has nothing to play, or is over 16 s behind. | Stop a phone for 20 s: it plays within a second, near the camera. | held |
-| P25 | A live viewing plays on past a segment that ends short, when a camera drops and returns. | protocol; video-in | The feed pauses while the camera is away. | Drop a camera for some seconds: pictures resume as it returns. | held |
-| P26 | When an encoder restarts, the page, the library, the Go client and the gateway go on with the new take by themselves. | players; video-in "Names"; operating "Alerts" | Not after a tap on a full name. | Restart an encoder, alone or with the origins: every client plays the new take with no tap. | held |
-| P27 | An encoder's restart stalls that feed's fans for up to about 3 s. | operating "Upgrade" |  | Restart `kestrel camera`, and time the stalls. | held. **Since:** the playbook leaves encoders for the operator to restart |
-| P28 | A full name stands for one take for ever, on every client. | video-in; protocol |  | Every part under a full name has that take's bytes. | held |
-| P29 | A viewing ends early only when its links agree that the feed has been withdrawn. | protocol "What a phone believes" | A stolen link can end a replay of which nothing has come for 8 s. | `Status.Ended`, or `#EXT-X-ENDLIST`, never comes on a camera or in mid-replay unless it was withdrawn. | held, also beside a thief who shows old expiries |
-| P30 | A withdrawn replay, with its angles, leaves every link's list and is served no more, and its viewings end. | video-in; players | It can return while all that know of the withdrawal are down. A stolen link can go on serving it. | Withdraw while fans watch and links fail; list, tap and ask by HLS afterwards. | held |
-| P31 | A camera whose feed is withdrawn loses its footage, and returns as a new take within two segments. | video-in |  | Withdraw a camera: its fans play again within 4 s, and the old take is 404. | held |
-| P32 | Fans see a replay as soon as it is cut: 0.3 to 0.4 s from the press to the first frame. | video-in "Replays" | As P18. | Cut, tap when it is listed, and time the first part and the stalls. | held, for the Go client |
-| P33 | A link sends only what was wished for, and nothing twice unless asked again. The newest subscription replaces all others. | protocol "Subscriptions" |  | Tape subscriptions and pieces. | held |
-| P34 | No clocks are compared, and delay can only shorten a grant. | protocol "The age of a grant" | No test steps a running node's wall clock. | No grant is dated later than its plan, also after pauses. | held. No wall clock was stepped |
-| P35 | A link writes to a watching phone at least every 0.5 s, and closes one that acknowledges nothing for 8 s. | protocol; sending | 0.9 s when overloaded. | Gaps between frames on the tape. | held. **Since:** an overloaded edge writes only every 4 s to a fan who has no place |
-| P36 | A phone dials again by itself after any failure, for as long as it is open. | protocol "Connecting" | The gateway looks for no other links. | Restart all of a phone's links: it plays again. | held. **Since:** the gateway follows the edges (P151) |
-| P37 | Readers skip kinds of message and trailing fields that they do not know. | protocol |  | Send some: the connection lives. | held, for links and the Go client |
+| P24 | A live viewing that has fallen behind, as after a stop of the phone or of its links, moves to where a new one would start. | protocol "Behind the camera" | Only if it has nothing to play, or is over 16 s behind. | Stop a phone for 20 s: it plays within a second, near the camera. | held: the night `StoppedPhones` |
+| P25 | A live viewing plays on past a segment that ends short, when a camera drops and returns. | protocol; video-in | The feed pauses while the camera is away. | Drop a camera for some seconds: pictures resume as it returns. | held: the night `Encoder` |
+| P26 | When an encoder restarts, the page, the library, the Go client and the gateway go on with the new take by themselves. | players; video-in "Names"; operating "Alerts" | Not after a tap on a full name. | Restart an encoder, alone or with the origins: every client plays the new take with no tap. | held: the nights `Encoder` and `MachineRoom` |
+| P27 | An encoder's restart stalls that feed's fans for up to about 3 s. | operating "Upgrade" |  | Restart `kestrel camera`, and time the stalls. | held (tests). **Since:** the playbook leaves encoders for the operator to restart |
+| P28 | A full name stands for one take for ever, on every client. | video-in; protocol |  | Every part under a full name has that take's bytes. | held: nights |
+| P29 | A viewing ends early only when its links agree that the feed has been withdrawn. | protocol "What a phone believes" | A stolen link can end a replay of which nothing has come for 8 s. | `Status.Ended`, or `#EXT-X-ENDLIST`, never comes on a camera or in mid-replay unless it was withdrawn. | held: nights, `Expiries` among them |
+| P30 | A withdrawn replay, with its angles, leaves every link's list and is served no more, and its viewings end. | video-in; players | It can return while all that know of the withdrawal are down. A stolen link can go on serving it. | Withdraw while fans watch and links fail; list, tap and ask by HLS afterwards. | held: the nights `Withdrawals` and `Storms` |
+| P31 | A camera whose feed is withdrawn loses its footage, and returns as a new take within two segments. | video-in |  | Withdraw a camera: its fans play again within 4 s, and the old take is 404. | held: the night `Withdrawals` |
+| P32 | Fans see a replay as soon as it is cut: 0.3 to 0.4 s from the press to the first frame. | video-in "Replays" | As P18. | Cut, tap when it is listed, and time the first part and the stalls. | held: the night `NewReplays`, for the Go client |
+| P33 | A link sends only what was wished for, and nothing twice unless asked again. The newest subscription replaces all others. | protocol "Subscriptions" |  | Tape subscriptions and pieces. | held: drills |
+| P34 | No clocks are compared, and delay can only shorten a grant. | protocol "The age of a grant" | No test steps a running node's wall clock. | No grant is dated later than its plan, also after pauses. | held: drills. No wall clock was stepped |
+| P35 | A link writes to a watching phone at least every 0.5 s, and closes one that acknowledges nothing for 8 s. | protocol; sending | 0.9 s when overloaded. | Gaps between frames on the tape. | held: the nights `NewerPeers` and `RudeCallers`. **Since:** an overloaded edge writes only every 4 s to a fan who has no place |
+| P36 | A phone dials again by itself after any failure, for as long as it is open. | protocol "Connecting" | The gateway looks for no other links. | Restart all of a phone's links: it plays again. | held: the night `Links`. **Since:** the gateway follows the edges (P151) |
+| P37 | Readers skip kinds of message and trailing fields that they do not know. | protocol |  | Send some: the connection lives. | held: the night `NewerPeers` |
 
 ## Links and their supply
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P38 | Loss and jitter cost round trips, and are not taken for a slow wire or a weak phone. | sending | **W** README: p99 0.2 s at 0.5% loss, 0.4 s at 2%, which needs BBR. | The lossy evenings: waits and quality. | **broken**: F-5, N-plan-2, N-plan-10, N-plan-14, N-meter-5. Held in the drills with loss |
-| P39 | A link measures its wire and paths, so the plan follows a silent sag, a fade or a dead wire. | sending | A path may read 6% too high (journal). | Shape silently: grants fall, and P5 holds. | **broken**: F-4, F-5, F-B, N-check-7, N-check-9, N-plan-2, N-plan-10, N-plan-14, N-phone-20, N-meter-9, N-meter-14, N-meter-15, N-meter-17, N-meter-18. Held in the drills of sags and fades |
-| P40 | A link short of processor time sheds bitrate, then has some fans wait, and offers all of its wire again within 5 s. | sending "Overload" | **W** Many stall in the seconds before that. | Starve a link, and watch rungs and stalls. | **broken**: N-supply-3, N-supply-10, N-supply-12. Held in the nights |
-| P41 | When capacity is short, those who watch go on, and newcomers are told to wait and start once there is room. | promises; operating |  | Overfill a link. | **broken**: N-supply-3 and N-supply-10, for a lack of processor time. Held for a lack of bandwidth |
-| P42 | Losing one origin loses no segment and stalls nobody. | architecture; venue file | While an encoder reaches only one origin, its newest parts come from that one. | Kill, pause or cut each origin under load. | held |
-| P43 | An origin or a relaying link that is late, silent, wrong or short of processor time is passed by. | architecture "From a camera to the screen"; sending | **W** A link that relays slowly, but still answers, holds up the links below it (README). | Slow one link's backhaul: fans of the other links do not stall. | held. **Since:** the README no longer has the exception |
-| P44 | The origins send each segment twice however large the venue, and slow origins are not then asked by every link. | video-in; promises | **W** If they fall over a second behind, every link turns to them, and they may not recover (README). | Count the origins' bytes; hold them up for some seconds on a narrow backhaul, and see fans recover. | held. **Since:** the README no longer has the exception |
-| P45 | When a link fails in any way, as by losing the origins, phones ask their other links. | architecture; operating "Alerts" |  | Cut one link from both origins: fans with another link play on. | held |
-| P46 | A link keeps and passes on only parts that an origin signed. | video-in |  | Have a parent alter bytes. | held |
-| P47 | A link holds at most `cache_mb` of video, and 65 to 100 MB besides. | venue file |  | Its memory under many feeds. | held, in the night `ManyFeeds`; under strangers and a thief (tests). **Since:** the guide to installing allows 1 GB besides |
+| P38 | Loss and jitter cost round trips, and are not taken for a slow wire or a weak phone. | sending | **W** README: p99 0.2 s at 0.5% loss, 0.4 s at 2%, which needs BBR. | The lossy evenings: waits and quality. | **broken**: F-5, N-plan-2, N-plan-10, N-plan-14, N-meter-5. Held in the drill `lossy-faults` |
+| P39 | A link measures its wire and paths, so the plan follows a silent sag, a fade or a dead wire. | sending | A path may read 6% too high (journal). | Shape silently: grants fall, and P5 holds. | **broken**: F-4, F-5, F-B, N-check-7, N-check-9, N-plan-2, N-plan-10, N-plan-14, N-phone-20, N-meter-9, N-meter-14, N-meter-15, N-meter-17, N-meter-18 |
+| P40 | A link short of processor time sheds bitrate, then has some fans wait, and offers all of its wire again within 5 s. | sending "Overload" | **W** Many stall in the seconds before that. | Starve a link, and watch rungs and stalls. | **broken**: N-supply-3, N-supply-10, N-supply-12. Held in the night `StarvedLink` |
+| P41 | When capacity is short, those who watch go on, and newcomers are told to wait and start once there is room. | promises; operating |  | Overfill a link. | **broken**: N-supply-3 and N-supply-10, for a lack of processor time. Held in the night `Overfull` |
+| P42 | Losing one origin loses no segment and stalls nobody. | architecture; venue file | While an encoder reaches only one origin, its newest parts come from that one. | Kill, pause or cut each origin under load. | held: the night `OneOrigin` |
+| P43 | An origin or a relaying link that is late, silent, wrong or short of processor time is passed by. | architecture "From a camera to the screen"; sending | **W** A link that relays slowly, but still answers, holds up the links below it (README). | Slow one link's backhaul: fans of the other links do not stall. | held: the night `SlowRelay`. **Since:** the README no longer has the exception |
+| P44 | The origins send each segment twice however large the venue, and slow origins are not then asked by every link. | video-in; promises | **W** If they fall over a second behind, every link turns to them, and they may not recover (README). | Count the origins' bytes; hold them up for some seconds on a narrow backhaul, and see fans recover. | held: the night `SlowOrigins`. **Since:** the README no longer has the exception |
+| P45 | When a link fails in any way, as by losing the origins, phones ask their other links. | architecture; operating "Alerts" |  | Cut one link from both origins: fans with another link play on. | held: the nights `SetAside` and `StrandedLink` |
+| P46 | A link keeps and passes on only parts that an origin signed. | video-in |  | Have a parent alter bytes. | held: the night `TamperingParents` |
+| P47 | A link holds at most `cache_mb` of video, and 65 to 100 MB besides. | venue file |  | Its memory under many feeds. | held: the night `ManyFeeds`. **Since:** the guide to installing allows 1 GB besides |
 
 ## Stock players and the gateway
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P48 | A stock player's segments, parts and init segments are the origin's bytes, at one rung to a segment. No address ever has two takes' contents. | players "Stock HLS" | The variant `granted` has each segment at the rung granted just then. The player cannot catch a link that lies. | Compare every 200 answer with the encoder's bytes. A cut body never looks whole. | held |
-| P49 | Under `index.m3u8` the link picks each segment's rung by the grant, the first one or two at the lowest. | players | Only for switchable takes. | The rung of each answer. | held |
-| P50 | With no controller a stock player gets the lowest rung and plays on. The segment that it is in is finished, and other rungs get 403. | players | A player held to one rung stops. | Stop all controllers under each kind of player. | held |
-| P51 | Under a short name a playlist carries on when the encoder restarts: its numbers never go back, and hls.js and ffmpeg play on. | players | Links that have restarted may number differently if the seqs went back. ffmpeg needs a switchable take. | Restart the encoder under ffmpeg, and under a client that checks each playlist. | held; with ffmpeg (tests) |
-| P52 | Live playlists are low-latency HLS: a request for a later playlist, or for the part being filmed, is held until that exists. | players | HTTP/1.1 only. | A client that blocks on each part. | held |
-| P53 | Content Steering offers the two neighbours, and puts them first while the link is draining or has no room. | players |  | Read `steering.json` during a drain. | held |
-| P54 | hls.js, Shaka, ffmpeg, mpv and GStreamer play on a full link without a break. | README; players | **W** VLC loses a second at each change of rung. | `make players`. | **broken**: H18, for VLC. `TestPlayers` passed. **Since:** it is promised as no freeze or jump over 0.3 s, with no edge failing |
-| P55 | Any HLS player can watch any listed feed through the gateway, which passes on the same pictures and sound, checked, as one stream. | players "The gateway" | One feed at a time, and no rewinding. | Unpack its MPEG-TS and compare the frames; its playlist's numbers never go back under a player. | held, for pictures. Sound was not compared. **Since:** a player can pause and seek in a replay (P190) |
-| P56 | The page, the library and the gateway keep P1 to P5. | players | They trust the first link for the keys. | The checks of P1 to P5, on each of them. | **broken**: as P3 and P5 are, and N-players-5. In one test of `make players` the page never started in WebKitGTK. Chromium and the gateway showed no breach of their own. **Since:** N-players-9 is open for the page |
+| P48 | A stock player's segments, parts and init segments are the origin's bytes, at one rung to a segment. No address ever has two takes' contents. | players "Stock HLS" | The variant `granted` has each segment at the rung granted just then. The player cannot catch a link that lies. | Compare every 200 answer with the encoder's bytes. A cut body never looks whole. | held: nights |
+| P49 | Under `index.m3u8` the link picks each segment's rung by the grant, the first one or two at the lowest. | players | Only for switchable takes. | The rung of each answer. | held (tests) |
+| P50 | With no controller a stock player gets the lowest rung and plays on. The segment that it is in is finished, and other rungs get 403. | players | A player held to one rung stops. | Stop all controllers under each kind of player. | **broken**: by its check in the night `NearLive`. Held in the night `WithoutControllers` |
+| P51 | Under a short name a playlist carries on when the encoder restarts: its numbers never go back, and hls.js and ffmpeg play on. | players | Links that have restarted may number differently if the seqs went back. ffmpeg needs a switchable take. | Restart the encoder under ffmpeg, and under a client that checks each playlist. | held: the night `Encoder`; with ffmpeg (tests) |
+| P52 | Live playlists are low-latency HLS: a request for a later playlist, or for the part being filmed, is held until that exists. | players | HTTP/1.1 only. | A client that blocks on each part. | held: the night `Handovers` |
+| P53 | Content Steering offers the two neighbours, and puts them first while the link is draining or has no room. | players |  | Read `steering.json` during a drain. | held: nights |
+| P54 | hls.js, Shaka, ffmpeg, mpv and GStreamer play on a full link without a break. | README; players | **W** VLC loses a second at each change of rung. | `make players`. | **broken**: H18, for VLC. `make players` was not part of the check. **Since:** it is promised as no freeze or jump over 0.3 s, with no edge failing |
+| P55 | Any HLS player can watch any listed feed through the gateway, which passes on the same pictures and sound, checked, as one stream. | players "The gateway" | One feed at a time, and no rewinding. | Unpack its MPEG-TS and compare the frames; its playlist's numbers never go back under a player. | held: nights, for pictures. Sound was not compared. **Since:** a player can pause and seek in a replay (P190) |
+| P56 | The page, the library and the gateway keep P1 to P5. | players | They trust the first link for the keys. | The checks of P1 to P5, on each of them. | **broken**: as P3 and P5 are, and N-players-5 and N-players-9. The gateway showed no breach of its own |
 
 ## The fan page and the list of feeds
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P57 | The page plays the first camera, shows replays as they are cut, and returns to the camera when one ends or is withdrawn. It says when it is offline, waiting or turned away. | players | No real phone has been tried. | A browser. | held, in Chromium |
-| P58 | The page can scrub, pause, step, slow down and change angle. Paused or hidden, it gives its share back. | players |  | `make page`. | held, in Chromium |
-| P59 | Every link lists the cameras and the 30 newest replays, and a held request returns when the list changes. An older replay plays by name. | api "The edges' public API" | The list is not signed. | `/v1/feeds` on each link after each cut and withdrawal. | held |
+| P57 | The page plays the first camera, shows replays as they are cut, and returns to the camera when one ends or is withdrawn. It says when it is offline, waiting or turned away. | players | No real phone has been tried. | A browser. | held (tests), in Chromium |
+| P58 | The page can scrub, pause, step, slow down and change angle. Paused or hidden, it gives its share back. | players |  | `make page`. | not checked: it needs `make page` |
+| P59 | Every link lists the cameras and the 30 newest replays, and a held request returns when the list changes. An older replay plays by name. | api "The edges' public API" | The list is not signed. | `/v1/feeds` on each link after each cut and withdrawal. | **broken**: T9-9, which the edge run `halfcut` showed again. Held in the night `Storms` |
 
 ## Origins, replays and cameras
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P60 | A confirmed replay, with every angle, survives crashes and power cuts, and a damaged copy is replaced from the other origin. | video-in "What is kept" | Live windows are lost if both origins go down. | Cut, kill, restart, and play it back. | held, with kills for power cuts |
-| P61 | Nothing withdrawn comes back, and no name ever has two contents, whatever the order of crashes, cuts, clock jumps and bad disks. | video-in; promises | "What cannot be known": not while all that know are down. A short name may be lent while an origin is away. | Random faults on origins, then compare names and bytes. | held |
-| P62 | A cut covers its marks from every camera that filmed it: from up to 2 s early to up to 0.2 s late. | video-in; api | No further back than the window. At most 15 other angles. **W** A camera that drops within 8 s of coming counts as off for those seconds (video-in). | Compare its frames with the cameras'. | held, for the end of the play and for dated pictures. **Since:** strengthened by P179 and P180 |
-| P63 | Replays expire oldest first by a logical clock, with their angles, and an origin keeps within `window_mb`, `max_replays` and `replays_mb`. | video-in; venue file | Origins that were apart may exceed the limits for a while. | List and measure the disk. | held, for expiry; `window_mb` beside a hung disk (tests). **Since:** an origin whose peer is down deletes nothing (P184) |
-| P64 | An origin that starts carries live video within a second, and is ready only once it has saved all that it knows its peer to have. | video-in | With its peer down it cannot know what it lacks. | `/readyz`, and fans' stalls. | held |
-| P65 | A full or hung disk confirms nothing and stops nothing. A replay with no good copy is not listed. | video-in | Past 512 MB the oldest unsaved replays are given up. | Fill the disk, cut, and play. | held; a hung disk (tests) |
-| P66 | A bad segment is refused with its reason and the feed goes on. Any PUT under a full name may be repeated. Unfinished uploads push out nothing. | api "The origins' API" |  | The ingest API. | held (tests), for malformed and abandoned uploads |
-| P67 | A camera may drop and return, at another size too, and the feed resumes by itself. Of two encoders the later keeps the feed. | video-in "Cameras" | The earlier may have it briefly after both origins restart. | Push, stop and push again. | held |
+| P60 | A confirmed replay, with every angle, survives crashes and power cuts, and a damaged copy is replaced from the other origin. | video-in "What is kept" | Live windows are lost if both origins go down. | Cut, kill, restart, and play it back. | held: the nights `Storms` and `AnyOrder`, with kills for power cuts |
+| P61 | Nothing withdrawn comes back, and no name ever has two contents, whatever the order of crashes, cuts, clock jumps and bad disks. | video-in; promises | "What cannot be known": not while all that know are down. A short name may be lent while an origin is away. | Random faults on origins, then compare names and bytes. | held: the night `WorseStorms` |
+| P62 | A cut covers its marks from every camera that filmed it: from up to 2 s early to up to 0.2 s late. | video-in; api | No further back than the window. At most 15 other angles. **W** A camera that drops within 8 s of coming counts as off for those seconds (video-in). | Compare its frames with the cameras'. | held: the nights `LateCamera` and `FinalDates`. **Since:** strengthened by P179 and P180 |
+| P63 | Replays expire oldest first by a logical clock, with their angles, and an origin keeps within `window_mb`, `max_replays` and `replays_mb`. | video-in; venue file | Origins that were apart may exceed the limits for a while. | List and measure the disk. | held: the night `Expiries`; `window_mb` (tests). **Since:** an origin whose peer is down deletes nothing (P184) |
+| P64 | An origin that starts carries live video within a second, and is ready only once it has saved all that it knows its peer to have. | video-in | With its peer down it cannot know what it lacks. | `/readyz`, and fans' stalls. | held: the night `ReturningOrigins` |
+| P65 | A full or hung disk confirms nothing and stops nothing. A replay with no good copy is not listed. | video-in | Past 512 MB the oldest unsaved replays are given up. | Fill the disk, cut, and play. | held: the nights `BadDisks` and `HalfCopied` |
+| P66 | A bad segment is refused with its reason and the feed goes on. Any PUT under a full name may be repeated. Unfinished uploads push out nothing. | api "The origins' API" |  | The ingest API. | held (tests) |
+| P67 | A camera may drop and return, at another size too, and the feed resumes by itself. Of two encoders the later keeps the feed. | video-in "Cameras" | The earlier may have it briefly after both origins restart. | Push, stop and push again. | held: the nights `ReturningCamera` and `RivalEncoders` |
 
 ## Operating
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P68 | Any controller's API gives figures at most about a second old, the true state of each node, and the reason for a viewer's rung. Errors are 4xx or 503, in JSON. | api | Figures on viewers are the phones' word. | Compare with the faults applied. | held, for drains |
-| P69 | `kestrel replay` and `withdraw` return only when their work is on disk, name the origins that have it, and warn of any other. | video-in |  | Run them with an origin down. | held |
-| P70 | Nodes may start in any order, and one that has lost its disk catches up by itself. | operating | A new venue waits for all of its controllers. | Start in random orders. | held |
-| P71 | When nodes restart in turn, or links are added or drained, fans who reach two links notice nothing. | operating | Not cameras (P27). | SIGTERM each node in turn: no stall. | held, also in `make restart` |
-| P72 | A reload applies the listed keys and drops no connection. A bad file is ignored. | operating; venue file |  | SIGHUP under load. | held |
+| P68 | Any controller's API gives figures at most about a second old, the true state of each node, and the reason for a viewer's rung. Errors are 4xx or 503, in JSON. | api | Figures on viewers are the phones' word. | Compare with the faults applied. | held: the night `Storms`, for drains |
+| P69 | `kestrel replay` and `withdraw` return only when their work is on disk, name the origins that have it, and warn of any other. | video-in |  | Run them with an origin down. | held: the night `ReturningOrigins` |
+| P70 | Nodes may start in any order, and one that has lost its disk catches up by itself. | operating | A new venue waits for all of its controllers. | Start in random orders. | held: the night `AnyOrder` |
+| P71 | When nodes restart in turn, or links are added or drained, fans who reach two links notice nothing. | operating | Not cameras (P27). | SIGTERM each node in turn: no stall. | held: the nights `Upgrade` and `CanStop` |
+| P72 | A reload applies the listed keys and drops no connection. A bad file is ignored. | operating; venue file |  | SIGHUP under load. | held: the nights `Upgrade` and `OwnTickets` |
 | P73 | Keys, and the roots, can be replaced during a match, and the old ones then open nothing. | operating | Open connections outlast that. A page outlasts one replacement. | Replace them under load, then try the old ones. | held (tests). **Since:** the steps are now in keys "Replace keys" |
-| P74 | The playbook changes nothing if nothing is to do, and stops before it would leave no majority, no origin, no link or no copy of a replay. | operating | Tried only on containers. | `make test-install`; the night `CanStop`. | held, for `kestrel can-stop` and in `TestInstallAndChange` |
-| P75 | A stuck node fails `/healthz` after 5 s. One that lacks its controllers, its origins or a valid certificate fails `/readyz`, and says why. | operating |  | Poll both under faults. | held, for `/readyz` |
+| P74 | The playbook changes nothing if nothing is to do, and stops before it would leave no majority, no origin, no link or no copy of a replay. | operating | Tried only on containers. | `make test-install`; the night `CanStop`. | held: the night `CanStop`, for `kestrel can-stop` |
+| P75 | A stuck node fails `/healthz` after 5 s. One that lacks its controllers, its origins or a valid certificate fails `/readyz`, and says why. | operating |  | Poll both under faults. | held: the night `Resume`, for `/readyz` |
 
 ## Security
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P76 | Nobody watches without a signed ticket that has not expired. | threat-model | Tickets cannot be revoked, and a connection outlasts its ticket. | Paths and HLS with no, forged and expired tickets. | held. **Since:** tickets can be revoked (P170), a connection ends within 0.5 s of its ticket, and open doors give anyone a ticket (P165) |
+| P76 | Nobody watches without a signed ticket that has not expired. | threat-model | Tickets cannot be revoked, and a connection outlasts its ticket. | Paths and HLS with no, forged and expired tickets. | held: the night `RudeCallers`. **Since:** tickets can be revoked (P170), a connection ends within 0.5 s of its ticket, and open doors give anyone a ticket (P165) |
 | P77 | The console, the API, ingest and cameras' ports need their password, key or role, and other origins' requests are refused. | threat-model; api | `ops` ports have no sign-in. RTMP and RTSP are not encrypted. | Call each without. | held (tests) |
-| P78 | No input crashes a node, and a peer that floods or never reads holds up only its own connection. | threat-model; protocol "Limits" | Floods under TLS, and strangers behind the same router or on many addresses. | `make fuzz`, `make hostile`. | mended, and not checked again. No node crashed, with no fuzzing |
-| P79 | A ticket gets one viewer's share of a link and idle capacity for one screen, whatever it claims. With 5% hostile phones, honest fans wait under 0.5 s and keep 95% of their bitrate. | threat-model | On each link, not in the whole venue. **W** One row kept 94.9%, and the full size failed on full cores. | `make hostile`. | **broken**: in a run of 450 seats, honest fans waited 1.67 s, at 94.6% of their bitrate. The machine fell behind, and [the cause is not settled](check-of-v0.4.0.md#the-last-check). It held in the check before. **Since:** the documents promise only the share, and give the rest as one measurement, of 4,500 seats. N-link-1 is open for hostile phones |
-| P80 | A stolen link cannot alter video, mint tickets, send plans, publish, operate, or raise the epoch. | threat-model | It can show old footage as live, and serve a withdrawn replay. | Use a link's keys against each. | held (tests), and in the night `ForgedReports`. **Since:** an edge can make tickets if the doors are open |
-| P81 | A stolen link cannot forge or overrule a sealed report, or book another link. | threat-model; controllers | It can with the ticket's secret, and can speak for stock players. | Forge reports, and read the plan. | held |
-| P82 | A phone with one honest link plays on, whatever another sends. | protocol; threat-model | At any rung. **W** "a few lies do stop a phone". | A link that lies, beside an honest one. | held in the night `StolenTickets` |
+| P78 | No input crashes a node, and a peer that floods or never reads holds up only its own connection. | threat-model; protocol "Limits" | Floods under TLS, and strangers behind the same router or on many addresses. | `make fuzz`, `make hostile`. | held in part: no node crashed in the nights. There was no fuzzing |
+| P79 | A ticket gets one viewer's share of a link and idle capacity for one screen, whatever it claims. With 5% hostile phones, honest fans wait under 0.5 s and keep 95% of their bitrate. | threat-model | On each link, not in the whole venue. **W** One row kept 94.9%, and the full size failed on full cores. | `make hostile`. | held in part (tests): the share, in a small hall. `make hostile`, which [failed in the check before](check-of-v0.4.0.md#the-last-check), was not run. **Since:** the documents promise only the share, and give the rest as one measurement, of 4,500 seats. N-link-1 is open for hostile phones |
+| P80 | A stolen link cannot alter video, mint tickets, send plans, publish, operate, or raise the epoch. | threat-model | It can show old footage as live, and serve a withdrawn replay. | Use a link's keys against each. | held: the night `ForgedReports`. **Since:** an edge can make tickets if the doors are open |
+| P81 | A stolen link cannot forge or overrule a sealed report, or book another link. | threat-model; controllers | It can with the ticket's secret, and can speak for stock players. | Forge reports, and read the plan. | held: the night `ForgedReports` |
+| P82 | A phone with one honest link plays on, whatever another sends. | protocol; threat-model | At any rung. **W** "a few lies do stop a phone". | A link that lies, beside an honest one. | held: the night `StolenTickets` |
 | P83 | No secret is logged, key files are private, and a revoked node cannot connect. | threat-model; venue file | HLS addresses contain the ticket. Revoking refuses new connections only. | Search the logs; connect as a revoked node. | held (tests) |
 
 ## The lab
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P84 | A drill leaves no process or namespace behind, and exits 1 on a broken promise. The same scenario always simulates to the same records. | drill; simulation |  | List processes afterwards; compare two simulations. | held |
+| P84 | A drill leaves no process or namespace behind, and exits 1 on a broken promise. The same scenario always simulates to the same records. | drill; simulation |  | List processes afterwards; compare two simulations. | held (tests), and the drill `restless` did exit 1 |
 
 ## Added by a later reading of the same documents
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P85 | A link sends the earliest deadline first, among the viewers that are within their grants and then among the rest. | sending | About one part at a time is believed to be urgent. | The time from a tap to its first part, on a full link. | held, for a tap behind a crowd on one link |
-| P86 | A bad greeting, or one of another version, is closed with status 1008 and its reason. An HTTP request must arrive whole within 10 s. | protocol "Connecting", "Limits" |  | Send each. | held |
-| P87 | A replay that an older version saved still plays, and the playbook takes a venue to a newer version and back. | video-in "What is kept"; operating | Not across a change of protocol without `stop_all`, nor under another ladder. | Start on an old disk; `make test-install`. | held, in the night `Versions` and in `make test-install`. **Since:** see P199 to P202 |
-| P88 | A certificate that runs out touches no data and is named. Phones play on over the other links, and a reload mends it. | keys "When a certificate has expired" | The page cannot be opened from such a link. | Let one run out under a page. | held |
-| P89 | The replay desk shows every camera at one instant, and cuts what was marked. A replay has a small picture of at most 3,000 bytes. | video-in "Replays" | An uploaded replay has no picture. | `make desk`. | held. `make desk` failed once, by [a mistake in its test](bugs/README.md) (N-lab-9), and passed after that was mended. **Since:** a published file has a picture too |
-| P90 | The page finds other links when one has been of no use for 2 s, and one bad link can hide no feed from it. | players; threat-model | That link can add false feeds. | Put its links out of reach; have one lie. | held |
-| P91 | The page loads nothing from elsewhere, and each control has a name and a state for a screen reader. | players | No screen reader has been tried. | `make page`. | held |
-| P92 | The venue's ticketing system can sign tickets of its own, by EdDSA, ES256 or RS256, and seal them. | doors "Your own ticketing" |  | Watch with one of each. | held. **Since:** a ticket must have a key, and the keys may come by JWKS (P168) |
+| P85 | A link sends the earliest deadline first, among the viewers that are within their grants and then among the rest. | sending | About one part at a time is believed to be urgent. | The time from a tap to its first part, on a full link. | held: the night `Deadlines` |
+| P86 | A bad greeting, or one of another version, is closed with status 1008 and its reason. An HTTP request must arrive whole within 10 s. | protocol "Connecting", "Limits" |  | Send each. | held: the night `RudeCallers` |
+| P87 | A replay that an older version saved still plays, and the playbook takes a venue to a newer version and back. | video-in "What is kept"; operating | Not across a change of protocol without `stop_all`, nor under another ladder. | Start on an old disk; `make test-install`. | held: the night `Versions`, for the replays. **Since:** see P199 to P202 |
+| P88 | A certificate that runs out touches no data and is named. Phones play on over the other links, and a reload mends it. | keys "When a certificate has expired" | The page cannot be opened from such a link. | Let one run out under a page. | held (tests) |
+| P89 | The replay desk shows every camera at one instant, and cuts what was marked. A replay has a small picture of at most 3,000 bytes. | video-in "Replays" | An uploaded replay has no picture. | `make desk`. | not checked: it needs `make desk`. **Since:** a published file has a picture too |
+| P90 | The page finds other links when one has been of no use for 2 s, and one bad link can hide no feed from it. | players; threat-model | That link can add false feeds. | Put its links out of reach; have one lie. | held: the page of `make promises` |
+| P91 | The page loads nothing from elsewhere, and each control has a name and a state for a screen reader. | players | No screen reader has been tried. | `make page`. | not checked: it needs `make page` |
+| P92 | The venue's ticketing system can sign tickets of its own, by EdDSA, ES256 or RS256, and seal them. | doors "Your own ticketing" |  | Watch with one of each. | held: the night `OwnTickets`. **Since:** a ticket must have a key, and the keys may come by JWKS (P168) |
 | P93 | `kestrel init` lists every mistake in a venue file, and controllers can be added, removed and renamed. | operating | The second needs a stop of the whole venue. | Do each. | held (tests) |
-| P94 | Each alert fires on its fault, from metrics that the nodes serve. | operating "Alerts" | The dashboard has not been opened in Grafana. | Scrape the nodes amid faults. | held |
-| P95 | On match night, with 9,000 seats, the slowest 1% wait 0.07 s at quality 0.94, no stall is over 1 s, and screens are 2.5 s behind the camera. | README "Match night" | Drilled on one machine of 32 cores. | `make promises RUNS=match-night`. | **broken**: the mends have made it 0.077 to 0.081 s at 0.93, and one of those two drills had a stall over 1 s. In four more the machine fell behind. **Since:** withdrawn. The README now gives the evening on three edges, and `make promises RUNS=match-night` still demands these figures. See P156 |
+| P94 | Each alert fires on its fault, from metrics that the nodes serve. | operating "Alerts" | The dashboard has not been opened in Grafana. | Scrape the nodes amid faults. | held: the night `Alerts` |
+| P95 | On match night, with 9,000 seats, the slowest 1% wait 0.07 s at quality 0.94, no stall is over 1 s, and screens are 2.5 s behind the camera. | README "Match night" | Drilled on one machine of 32 cores. | `make promises RUNS=match-night`. | **broken**: the README's own drills miss these figures. This check did not play it. **Since:** withdrawn. The README now gives the evening on three edges, and `make promises RUNS=match-night` still demands these figures. See P156 |
 
 ## Added with the mends of this version
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P96 | A path ends within a slot of its ticket's expiry, or of the removal of the key that signed it. | threat-model; changelog | | The night `OwnTickets`. | held |
-| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held. **Since:** with witnesses they wait only about 15 s (P193). A container needs the host's `/dev/shm` |
-| P98 | A late call never overwrites a later wish to drain: it gets 409, and one with no version gets 307 and stores nothing. A status tells of drains only if a majority has just confirmed them. | api | | The night `ProvenDisks`. | held. **Since:** the witnesses must confirm them too |
-| P99 | A link that is short of supply is set aside by the leader, and comes back by itself. The loss of all origins sets none aside, and replays that are in the caches play on. | sending "Overload" | It keeps the fans who have no supplied link. | The nights `SetAside` and `SlowRelay`. | held. **Since:** an edge that gets video too slowly loses its links to other edges (P148) |
-| P100 | A cut waits for the end of the play from every camera that is on the air, for 5 s at most, and names any camera of which it lacks some. | video-in "Replays" | Not for a camera that has sent nothing for 3 s. `delay_ms` adds to the 5 s. | The night `LateCamera`. | held |
-| P101 | A live viewing outlasts a restart of both origins. A replay that they have lost does not end: after 8 s the Go client says `Missing`, and the gateway answers 404. | protocol "What a phone believes" | | The night `LostReplay`. | held |
-| P102 | Data and files of v0.3.0 are read as they are, and that version reads this one's store. | changelog; operating | Every controller must run for the upgrade. The operator's own venue file needs one more line. | The night `Versions`. | held. **Since:** withdrawn for nodes' folders of v0.3.0, which are refused until `init` runs again, and for its tickets. Replays, withdrawals and drains are kept |
-| P103 | A withdrawn camera sends nothing again that it filmed before, and links and origins keep a withdrawal on their disks. | video-in; changelog | As P30. | The night `WorseStorms`. | held |
-| P104 | A page shows what either of two links lists, so one bad link can hide or change nothing in it, a replay's angles included. | threat-model | It can add feeds, and change their order. | Have one link leave things out of its list. | held. **Since:** the threat model now says that a compromised edge can falsify the list, titles, angles and capture times |
-| P105 | A flipped bit in a controller's store, or a disk that hangs, costs one replica and does not spread. | controllers | Not in a store of v0.3.0. | `go test ./internal/controller/...` | held (tests) |
-| P106 | Links keep the name of their newest plan, so a loss of the controllers' store is reported, and no epoch is used twice, though the links restart too. | controllers | Not if the links' disks go back too. | The night `LostStore`. | held |
+| P96 | A path ends within a slot of its ticket's expiry, or of the removal of the key that signed it. | threat-model; changelog | | The night `OwnTickets`. | held: the night `OwnTickets` |
+| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193). A container needs the host's `/dev/shm` |
+| P98 | A late call never overwrites a later wish to drain: it gets 409, and one with no version gets 307 and stores nothing. A status tells of drains only if a majority has just confirmed them. | api | | The night `ProvenDisks`. | held: that night. Its test of a drain after a cut [timed out in `make test`](check-of-v0.5.0.md#failures). **Since:** the witnesses must confirm them too |
+| P99 | A link that is short of supply is set aside by the leader, and comes back by itself. The loss of all origins sets none aside, and replays that are in the caches play on. | sending "Overload" | It keeps the fans who have no supplied link. | The nights `SetAside` and `SlowRelay`. | held: those nights. **Since:** an edge that gets video too slowly loses its links to other edges (P148) |
+| P100 | A cut waits for the end of the play from every camera that is on the air, for 5 s at most, and names any camera of which it lacks some. | video-in "Replays" | Not for a camera that has sent nothing for 3 s. `delay_ms` adds to the 5 s. | The night `LateCamera`. | held: that night |
+| P101 | A live viewing outlasts a restart of both origins. A replay that they have lost does not end: after 8 s the Go client says `Missing`, and the gateway answers 404. | protocol "What a phone believes" | | The night `LostReplay`. | held: that night |
+| P102 | Data and files of v0.3.0 are read as they are, and that version reads this one's store. | changelog; operating | Every controller must run for the upgrade. The operator's own venue file needs one more line. | The night `Versions`. | not checked: the night `VersionsWithKeylessTickets` failed at its start. **Since:** withdrawn for nodes' folders of v0.3.0, which are refused until `init` runs again, and for its tickets. Replays, withdrawals and drains are kept |
+| P103 | A withdrawn camera sends nothing again that it filmed before, and links and origins keep a withdrawal on their disks. | video-in; changelog | As P30. | The night `WorseStorms`. | held: that night |
+| P104 | A page shows what either of two links lists, so one bad link can hide or change nothing in it, a replay's angles included. | threat-model | It can add feeds, and change their order. | Have one link leave things out of its list. | held: the page of `make promises`. **Since:** the threat model now says that a compromised edge can falsify the list, titles, angles and capture times |
+| P105 | A flipped bit in a controller's store, or a disk that hangs, costs one replica and does not spread. | controllers | Not in a store of v0.3.0. | `go test ./internal/controller/...` | not checked: two tests of flipped bits [timed out in `make test`](check-of-v0.5.0.md#failures). Those of a hung disk passed |
+| P106 | Links keep the name of their newest plan, so a loss of the controllers' store is reported, and no epoch is used twice, though the links restart too. | controllers | Not if the links' disks go back too. | The night `LostStore`. | held: that night |
 | P107 | A node refuses a venue file that was cut short or edited. `init` lowers no bound on replays, and lets no revoked node back, unless it is told to. | operating | | `go test ./deploy` | held (tests) |
 | P108 | A reload hangs up on nodes that are revoked or whose roots were dropped. After the steps for a theft, nothing that the thief holds works. A link's keys cannot pose as a console. | keys "After a break-in" | A page trusts the old keys until it starts again. | `go test ./deploy` | held (tests) |
 | P109 | Every port bounds headers, handshakes and connections, and idle connections lock nobody out. The gateway answers no other site's page. | protocol "Limits" | Strangers on many addresses. | `go test ./deploy` | held (tests) |
 | P110 | A stolen link cannot hang a node with requests, or have others fetch or hold video without limit. | threat-model | | `go test ./deploy ./lab/attack` | held (tests) |
-| P111 | After the origins have stopped or sagged, every fan of 60 links plays within 5 s, and the origins' load comes back. | architecture "From a camera to the screen"; testing | The origins' wires need three times their load. | `make supply`. | held, in a thin hall: 3.9 s at most. **Since:** the documents no longer give the 5 s |
-| P112 | A phone believes of a feed only what an origin has signed. One lying link cannot stop a tap or a seek, end a viewing, or keep a phone busy with signatures. | protocol "What a phone believes" | A statement says what was once true, and not when. | A link that lies, beside an honest one. | mended, and not checked again |
-| P113 | Two stock players on one ticket each get a segment at one rung, and no player is given two contents of one segment. | players "Stock HLS" | Each must be given `index.m3u8`. | Two players on one ticket; an encoder that gives the origins different bytes. | held, in the night `Handovers`. No encoder gave the origins different bytes |
-| P114 | After 15 s with no request the gateway starts afresh, and its numbers go on from where they were. It plays a feed by its full name. | players "The gateway" | A replay then starts again. | The nights `StoppedPhones` and `GatewayReplays`. | held |
-| P115 | Replays play from a disk that has turned read-only, a file on a bad sector is replaced, and a hung disk stalls no live video. | video-in "What is kept" | | `go test ./internal/origin` | held, on real file systems, in the night `BadDisks` |
-| P116 | A crowd that stands up, or long jitter, is not taken for a slow wire. A wire that stays slow is not offered in full again, and one that has healed comes back in steps. | sending "What is measured" | An access point that lets first packets overtake its queue. | Shape paths and wires silently. | **broken**: F-5, N-meter-9, N-meter-14, N-meter-15, N-meter-18. Held in a drill of sags |
-| P117 | A phone that has slept keeps a grant for no longer than any other, and a path with a round trip of up to 1.95 s connects. | protocol; changelog | | Stop a phone's clock; delay a path. | held in part: paths of 0.8, 1.4 and 1.93 s connected and played, though N-check-9 breaks P5 there. No phone slept |
+| P111 | After the origins have stopped or sagged, every fan of 60 links plays within 5 s, and the origins' load comes back. | architecture "From a camera to the screen"; testing | The origins' wires need three times their load. | `make supply`. | not checked: it needs `make supply`. **Since:** the documents no longer give the 5 s |
+| P112 | A phone believes of a feed only what an origin has signed. One lying link cannot stop a tap or a seek, end a viewing, or keep a phone busy with signatures. | protocol "What a phone believes" | A statement says what was once true, and not when. | A link that lies, beside an honest one. | held (unit tests) |
+| P113 | Two stock players on one ticket each get a segment at one rung, and no player is given two contents of one segment. | players "Stock HLS" | Each must be given `index.m3u8`. | Two players on one ticket; an encoder that gives the origins different bytes. | held: the night `Handovers`. No encoder gave the origins different bytes |
+| P114 | After 15 s with no request the gateway starts afresh, and its numbers go on from where they were. It plays a feed by its full name. | players "The gateway" | A replay then starts again. | The nights `StoppedPhones` and `GatewayReplays`. | held: those nights |
+| P115 | Replays play from a disk that has turned read-only, a file on a bad sector is replaced, and a hung disk stalls no live video. | video-in "What is kept" | | `go test ./internal/origin` | held: the night `BadDisks` |
+| P116 | A crowd that stands up, or long jitter, is not taken for a slow wire. A wire that stays slow is not offered in full again, and one that has healed comes back in steps. | sending "What is measured" | An access point that lets first packets overtake its queue. | Shape paths and wires silently. | **broken**: F-5, N-meter-9, N-meter-14, N-meter-15, N-meter-18 |
+| P117 | A phone that has slept keeps a grant for no longer than any other, and a path with a round trip of up to 1.95 s connects. | protocol; changelog | | Stop a phone's clock; delay a path. | not checked: no phone slept, and no far path was drilled |
 
 ## Added with the last mends of this version
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P118 | A camera's take that a link in reach does not list, or that seems old, begins only once an origin has signed it with the phone's nonce. So no link can start a tap on a standby encoder's take, or on footage from before the origins' clocks were set back. | protocol "Challenges"; threat-model; changelog | Every link in reach is stolen, or an honest link's news is still on its way. | The night `Taps`, for a link that is out of date. For one that lies, `go test ./internal/core/phone`. | held, for links that are out of date. None lied |
-| P119 | A link that has live video can get an origin's answer. So while a link in reach is not connected or disputes the take, a tap on a camera takes at most one more round trip and 50 ms. While the links agree and the statement is fresh, nothing is asked. | protocol "Challenges"; threat-model; changelog |  | The nights `Taps` and `TapsWithoutOrigins`, which allow 1 s. | **broken**: N-check-14, for a fan who taps more than twice a second |
-| P120 | Replays, seeks and full names are never held up by a dispute. | protocol "Challenges" |  | The night `TapsWithoutOrigins`. | held, for replays |
-| P121 | Only one link sends a stock player single parts under its name, and any other lists and sends whole segments. So a player that leaves a link in mid-segment and returns is never given two contents of it. | players "Stock HLS"; changelog | Not if a balancer or a playlist of the venue's own spreads one player over two links. | The night `Handovers`. | held |
-| P122 | A redirect hands the right to send parts over, and the player plays on. So does one that follows Content Steering. | players "Stock HLS" | A steered player needs over 2 s of buffer while it is away. | The night `Handovers`; `make players`. | held, in the night and in `TestPlayers` |
-| P123 | A cut waits until the dates of its footage are final, for 10 s at most. Only a date of the first 8 s after a camera has come ever moves. | video-in "Capture times", "Replays"; changelog | Not if the start of the play is leaving the window. The desk and a change of angle go by the best date so far. | The night `FinalDates`. | held |
-| P124 | Footage that a camera's newest 16 dates would misdate by over 50 ms leaves the window. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | held |
-| P125 | No link or phone can keep an origin busy with challenges: it signs 20 a second for each connection, and a link takes two a second on each path. A phone checks at most four attestations a second of one link. | protocol "Challenges"; threat-model | Each after a burst. | The night `ChallengeFloods`; `go test ./internal/core/link ./internal/edge/cache`. | held, for origins and links. A phone's checks cannot be seen from outside |
-| P126 | An overloaded link recovers on a machine that always wakes it a little late. With ticks of 100 ms it tells of a lost leader within 1.6 s, before its grants expire. | sending "Overload"; changelog | It may wait up to 64 s before it tries again. | The night `StarvedLink`. | held, after one overload |
-| P127 | A link's cache grows with its rate, so it drops no segment that it is still sending. It needs 512 MB, and 300 MB for each Gbit/s beyond its first. | changelog; operating | Not if the venue file gives `cache_mb`. | The night `ManyFeeds`. | held, at 800 Mbit/s. **Since:** the guide to installing asks for `cache_mb` and 1 GB |
-| P128 | A link that hears no origin still gives the rungs that its parent brings. | sending "Overload"; changelog | A rung of which nothing has come for 0.4 s is turned to the lowest. Only replays: a link has live video only while it hears an origin. And in a hall of up to 16 links, one segment in eight or more has no parent. | The night `LinkWithoutOrigins`. | held, for replays |
+| P118 | A camera's take that a link in reach does not list, or that seems old, begins only once an origin has signed it with the phone's nonce. So no link can start a tap on a standby encoder's take, or on footage from before the origins' clocks were set back. | protocol "Challenges"; threat-model; changelog | Every link in reach is stolen, or an honest link's news is still on its way. | The night `Taps`, for a link that is out of date. For one that lies, `go test ./internal/core/phone`. | held: the night `Taps`, for links that are out of date. None lied |
+| P119 | A link that has live video can get an origin's answer. So while a link in reach is not connected or disputes the take, a tap on a camera takes at most one more round trip and 50 ms. While the links agree and the statement is fresh, nothing is asked. | protocol "Challenges"; threat-model; changelog |  | The nights `Taps` and `TapsWithoutOrigins`, which allow 1 s. | **broken**: N-check-14. Held in those nights |
+| P120 | Replays, seeks and full names are never held up by a dispute. | protocol "Challenges" |  | The night `TapsWithoutOrigins`. | held: that night, for replays |
+| P121 | Only one link sends a stock player single parts under its name, and any other lists and sends whole segments. So a player that leaves a link in mid-segment and returns is never given two contents of it. | players "Stock HLS"; changelog | Not if a balancer or a playlist of the venue's own spreads one player over two links. | The night `Handovers`. | held: that night |
+| P122 | A redirect hands the right to send parts over, and the player plays on. So does one that follows Content Steering. | players "Stock HLS" | A steered player needs over 2 s of buffer while it is away. | The night `Handovers`; `make players`. | **broken**: H19, for hls.js. Held in that night |
+| P123 | A cut waits until the dates of its footage are final, for 10 s at most. Only a date of the first 8 s after a camera has come ever moves. | video-in "Capture times", "Replays"; changelog | Not if the start of the play is leaving the window. The desk and a change of angle go by the best date so far. | The night `FinalDates`. | held: that night |
+| P124 | Footage that a camera's newest 16 dates would misdate by over 50 ms leaves the window. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | **broken**: by its check in that night, which met slow refusals and no wrong date |
+| P125 | No link or phone can keep an origin busy with challenges: it signs 20 a second for each connection, and a link takes two a second on each path. A phone checks at most four attestations a second of one link. | protocol "Challenges"; threat-model | Each after a burst. | The night `ChallengeFloods`; `go test ./internal/core/link ./internal/edge/cache`. | held: that night, for origins and links |
+| P126 | An overloaded link recovers on a machine that always wakes it a little late. With ticks of 100 ms it tells of a lost leader within 1.6 s, before its grants expire. | sending "Overload"; changelog | It may wait up to 64 s before it tries again. | The night `StarvedLink`. | held: that night |
+| P127 | A link's cache grows with its rate, so it drops no segment that it is still sending. It needs 512 MB, and 300 MB for each Gbit/s beyond its first. | changelog; operating | Not if the venue file gives `cache_mb`. | The night `ManyFeeds`. | held: that night. **Since:** the guide to installing asks for `cache_mb` and 1 GB |
+| P128 | A link that hears no origin still gives the rungs that its parent brings. | sending "Overload"; changelog | A rung of which nothing has come for 0.4 s is turned to the lowest. Only replays: a link has live video only while it hears an origin. And in a hall of up to 16 links, one segment in eight or more has no parent. | The night `LinkWithoutOrigins`. | held: that night, for replays |
 | P129 | A phone is told only what a path has shown, and a crawling path is not handed seconds of bytes. Under long jitter, a path that has healed is soon used again. | sending; changelog |  | Fade and heal paths silently. | **broken**: F-4, N-plan-2, N-plan-10 |
-| P130 | The Go client chooses no rung by a grant that expired while it was held up. `Showing` and `Pause` are right before a seek's first picture. | changelog |  | The night `HeldUpClients`; `go test ./viewer ./internal/core/phone`. | held. When a rung was chosen is the client's own word |
-| P131 | A phone that reaches more than four links tries the others when the four that it holds are weak. | protocol; changelog | One at a time, and only one that promises twice as much as the weakest. | Drill fans with four weak paths and a strong one. | **broken**: N-phone-69. Held in a drill of 12 fans. **Since:** N-phone-69 is mended. A phone may hold a path over each link that it reaches, and reports the best four |
-| P132 | A silent sag is seen under loss and jitter, and over far paths. A link takes its wire for slow only if a trial bears that out, and then paces it. | sending "What is measured"; changelog | No trial is made on a link with under four viewers, or for under an eighth of its wire. | Shape a wire silently, under lossy, far and weak paths. | **broken**: F-5, N-check-7, N-meter-9, N-meter-14, N-meter-15, N-meter-17, N-meter-18. Held in a drill of sags |
-| P133 | A phone that reaches more than four links returns to a good path that has failed for a moment. | changelog; protocol "Messages" |  | Pause and kill the strong link of such a phone. | held, in a drill of 12 fans |
-| P134 | A replay that has expired ends its viewings, and a stolen link cannot go on serving it. No old expiry ends a replay that the origins hold again. | changelog; protocol "What a phone believes" | With no origin in reach, the viewing waits, or a stolen link can serve it. **W** Of two origins that are apart, one can end it though the other holds it. | The night `Expiries`; `go test ./internal/core/phone -run Expir`. | held. A tap after the expiry says `Missing`, and does not end |
-| P135 | A fan who has waited for a place starts where a tap would, and does not stall again at once. | changelog |  | The night `WaitingFans`. | held |
-| P136 | What a phone shows one link of its ticket opens no other, on a path or by HLS. So a stolen link cannot pose as the fan there. | protocol "Tickets"; threat-model; changelog | Not for a fan whose stock player has shown the stolen link its key, or one who took the page or the list of links from it. | The night `StolenTickets`. | held for the Go client; mended for stock players, and not checked again. **Since:** a redirected stock player shows the next edge only what is valid there |
-| P137 | A ticket that lacks its secret still plays. One that lacks its key is refused. | doors "Your own ticketing"; changelog | Tickets of v0.3.0 have no key. | The nights `Versions` and `OwnTickets`. | changed, and not checked again |
-| P138 | Where a hypervisor counts restores, a controller whose machine is put back exits, and comes back as after a restart of the machine. | controllers "Coming back"; changelog | It needs `/dev/vmclock0`, and has been tested only with a file in its place. | The night `CountedRestores`. | held, with such a file. No machine was put back |
-| P139 | A link lists a camera's date as `provisional` until it is final. Meanwhile the page changes neither to nor from those pictures, and the desk leaves them out. | video-in "Capture times"; players; changelog | If the camera drops again within the 8 s, the change is made as for a feed with no dates. | The night `FinalDates`; `make page`. | held, for the list and the page |
-| P140 | A cut over more drops than 16 dates can tell is refused, or lacks that camera's angle and says so. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | held in part: long cuts had the right dates, and none was refused |
-| P141 | One or two phones that stall on purpose cannot hide the sag of a wire. | sending "What is measured"; changelog | **W** Not if they and the very weak paths are half of those compared (sending). | `go test ./internal/core/link/meter -run Sag`. | **broken**: N-meter-17. Not checked on real processes |
-| P142 | A phone that reaches more than four links gives up a path only once the other link has answered. Until then the fifth path is dealt nothing. | protocol "Messages"; changelog | A weak spare that answers is tried once (README). | Drill fans with four weak paths, and a strong one that dies or alters bytes. | held in part: in a drill of 12 such fans none had a steady wait or fell two rungs under fair. **Since:** an app gives up no path to try another, and the README no longer has the exception |
-| P143 | On a machine that always wakes it a little late, a link recovers as fast after a later overload as after the first. | sending "Overload"; changelog | Not if that comes before its phones have been back at their rungs for 4 s (README). | The night `RepeatedOverloads`. | **broken**: N-supply-12. Held for overloads 25 s apart |
+| P130 | The Go client chooses no rung by a grant that expired while it was held up. `Showing` and `Pause` are right before a seek's first picture. | changelog |  | The night `HeldUpClients`; `go test ./viewer ./internal/core/phone`. | held: that night. When a rung was chosen is the client's own word |
+| P131 | A phone that reaches more than four links tries the others when the four that it holds are weak. | protocol; changelog | One at a time, and only one that promises twice as much as the weakest. | Drill fans with four weak paths and a strong one. | not checked: no spare links were drilled. **Since:** N-phone-69 is mended. A phone may hold a path over each link that it reaches, and reports the best four |
+| P132 | A silent sag is seen under loss and jitter, and over far paths. A link takes its wire for slow only if a trial bears that out, and then paces it. | sending "What is measured"; changelog | No trial is made on a link with under four viewers, or for under an eighth of its wire. | Shape a wire silently, under lossy, far and weak paths. | **broken**: F-5, N-check-7, N-meter-9, N-meter-14, N-meter-15, N-meter-17, N-meter-18 |
+| P133 | A phone that reaches more than four links returns to a good path that has failed for a moment. | changelog; protocol "Messages" |  | Pause and kill the strong link of such a phone. | not checked: no spare links were drilled |
+| P134 | A replay that has expired ends its viewings, and a stolen link cannot go on serving it. No old expiry ends a replay that the origins hold again. | changelog; protocol "What a phone believes" | With no origin in reach, the viewing waits, or a stolen link can serve it. **W** Of two origins that are apart, one can end it though the other holds it. | The night `Expiries`; `go test ./internal/core/phone -run Expir`. | held: that night |
+| P135 | A fan who has waited for a place starts where a tap would, and does not stall again at once. | changelog |  | The night `WaitingFans`. | held: that night |
+| P136 | What a phone shows one link of its ticket opens no other, on a path or by HLS. So a stolen link cannot pose as the fan there. | protocol "Tickets"; threat-model; changelog | Not for a fan whose stock player has shown the stolen link its key, or one who took the page or the list of links from it. | The night `StolenTickets`. | held: that night. **Since:** a redirected stock player shows the next edge only what is valid there |
+| P137 | A ticket that lacks its secret still plays. One that lacks its key is refused. | doors "Your own ticketing"; changelog | Tickets of v0.3.0 have no key. | The nights `Versions` and `OwnTickets`. | held in part: `Versions` and `OwnTickets`. The night with tickets of v0.3.0 failed at its start |
+| P138 | Where a hypervisor counts restores, a controller whose machine is put back exits, and comes back as after a restart of the machine. | controllers "Coming back"; changelog | It needs `/dev/vmclock0`, and has been tested only with a file in its place. | The night `CountedRestores`. | held: that night, with such a file |
+| P139 | A link lists a camera's date as `provisional` until it is final. Meanwhile the page changes neither to nor from those pictures, and the desk leaves them out. | video-in "Capture times"; players; changelog | If the camera drops again within the 8 s, the change is made as for a feed with no dates. | The night `FinalDates`; `make page`. | held: that night, for the list |
+| P140 | A cut over more drops than 16 dates can tell is refused, or lacks that camera's angle and says so. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | held in part: that night, for the dates of long cuts |
+| P141 | One or two phones that stall on purpose cannot hide the sag of a wire. | sending "What is measured"; changelog | **W** Not if they and the very weak paths are half of those compared (sending). | `go test ./internal/core/link/meter -run Sag`. | **broken**: N-meter-17 |
+| P142 | A phone that reaches more than four links gives up a path only once the other link has answered. Until then the fifth path is dealt nothing. | protocol "Messages"; changelog | A weak spare that answers is tried once (README). | Drill fans with four weak paths, and a strong one that dies or alters bytes. | not checked: no spare links were drilled. N-phone-63 is open for such phones. **Since:** an app gives up no path to try another, and the README no longer has the exception |
+| P143 | On a machine that always wakes it a little late, a link recovers as fast after a later overload as after the first. | sending "Overload"; changelog | Not if that comes before its phones have been back at their rungs for 4 s (README). | The night `RepeatedOverloads`. | **broken**: N-supply-12. Held in that night |
 
 ## Added after v0.4.0
 
-These are from the README, `docs/` and the changelog of v0.5.0, read by someone who wrote none of them. **Nothing was run for this section.**
-"Broken" rests on [a known issue](../docs/known-issues.md). A test is named for what it sets out to show, mostly by its name: it may guard only a part of the promise, and may be simulated.
+These are from the README, `docs/` and the changelog of v0.5.0, read by someone who wrote none of them.
+A test is named for what it sets out to show, mostly by its name: it may guard only a part of the promise, and may be simulated.
 
 ### Edges and handovers
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P144 | Any one edge may fail. The others take over its links, and it gets links back after 2 s. | README; edges | After 10 to 60 s if it had failed its phones. Nothing takes over a link that has its own machine. | Kill each edge under load, and read each link's `edge` in the status. | not checked yet: `TestTheLinksOfAKilledEdgeMoveAndReturn`, `TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely` |
-| P145 | A link is never booked twice. Its next sender gets no grants until the last one's have been given up or have expired. | edges; promises "Their exact sense" |  | Tape every edge's statuses through kills, pauses and cuts: the grants in force add up to no more than the link declares. | not checked yet: `TestNoHandoverBooksALinkTwice`, `TestNoHandoverThatIsStruckHalfwayBooksALinkTwice`, `TestDrillHoldsEveryPromiseAsAnEdgeFails` |
-| P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless they are lent more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers and the other edges. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. `TestBugGuestsAndTheSenderKeepToOneBudget` guards the rest |
-| P147 | A killed edge's links move after 0.5 s, and a paused or cut one's after 1.5 to 2 s. They then have no grants for 1.5 s more. | edges |  | Time each link's `moving` from the fault. | not checked yet: `TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire`. No test of those times on real processes |
-| P148 | An edge that is short of processor time loses its links after 1 s. One that alone is late, corrupt or out of phones' reach loses them after about 2 s. | edges; sending "Overload" | Only to edges under 60% busy, in the first case. An edge that is merely poor keeps its links until it is drained. | Starve, slow or cut one edge, and then all. | not checked yet: `TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter`, `TestALinkLeavesASenderThatItsPhonesCannotReachAndNeverGoesBack`, `TestEdgesThatAreAllShortOfProcessorTimeDoNotPassTheirLinksRound` |
-| P149 | Stopping, draining or adding an edge costs fans no stall and no rung. | edges; changelog | The move is called off if most phones cannot reach the next edge. A drained edge is used again if all the others fail. | Do each under a full hall, and compare stalls and rungs. | not checked yet: `TestAnEdgesDrainCostsNoStallAndOutlastsRestarts`, `TestAddingAnEdgeCostsNoStall`, `TestAnEdgeThatStopsAndReturnsCostsNoFanAStallOrARung` |
-| P150 | Fans do not wait for a handover. A phone leaves a silent edge within a second, and any edge finishes its segment and serves the lowest rung. | edges; protocol "Choosing an edge" | Within four if its other paths carry it. By default, losing all its links for 2 s is a stall. | Pause an edge under fans with one link, and time their stalls. | not checked yet: `TestAFailingEdgeCostsNoStall`, `TestAPhoneFindsTheThirdEdgeWhenSenderAndBackupFail`, `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup` |
-| P151 | The page, the libraries, the gateway and apps may start at any edge, and follow their link from edge to edge. | players; protocol "Choosing an edge" | | Give each client one address, then stop, kill and move edges. | not checked yet: `TestAnEveningOnEdges`, `TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges`, `TestBugAppsLearnAnEdgesNewAddress` |
-| P152 | Stock players play on when their edge is stopped or drained. When it is killed, hls.js moves within a second or two. | players "Stock HLS" | Players that ignore steering lose the segments that they ask for in the next 0.5 s. All wait for their own time-outs at a hung edge. | Stop and kill the sender under hls.js and ffmpeg. | not checked yet: `TestStockPlayersPlayThroughAStoppedAndAKilledEdge`. [H19](bugs/H19-hlsjs-at-a-handover.md) saw hls.js stand for 2 s in one planned handover of 30, which is no known issue and has no test |
-| P153 | A connection belongs to the link with the narrowest subnet that has the phone's address, and one in no subnet is refused. | edges | No NAT, unless all behind it are one link. | Connect from nested subnets, and move one by a reload. | not checked yet: `TestALinkFollowsFromThePhonesAddress`, `TestBugFansFollowTheirSubnetToAnotherLinkAtAReload` |
-| P154 | The plan balances the edges' loads, and puts the links that one phone reaches on different edges. | edges |  | Read the senders in a full hall. | not checked yet: `TestLinksAreSpreadEvenlyAndPhonesPathsPartedHoweverTheyAreNumbered` |
-| P155 | An edge that has yet to hear every origin answers 503 for an unknown feed, and never denies a confirmed replay. | api "The edges' public API"; changelog | While the origins are apart, it neither lists nor plays the new replays of one that it cannot reach (T9-9). | Restart an edge with an origin paused, and ask for that one's replay. | not checked yet: `TestBugAFeedThatIsNotKnownYetIsNotCalledMissing`, `TestBugALinkThatMissesAnOriginDoesNotDenyThatOnesReplay` |
-| P156 | On three edges, of which one is killed at a goal, the slowest 1% of 9,000 wait 0.14 to 0.15 s at quality 0.93. A core for each Gbit/s is enough for an edge. | performance "What an edge costs" | One of the three runs broke promise 5. Up to three times the cores without the sysctl file, or with loss. | `make bench` and `make throughput`, on 32 idle cores. | not checked yet: **no test**. Only those benchmarks measure it |
+| P144 | Any one edge may fail. The others take over its links, and it gets links back after 2 s. | README; edges | After 10 to 60 s if it had failed its phones. Nothing takes over a link that has its own machine. | Kill each edge under load, and read each link's `edge` in the status. | held: the edge run `handovers`. `TestTheLinksOfAKilledEdgeMoveAndReturn`, `TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely` |
+| P145 | A link is never booked twice. Its next sender gets no grants until the last one's have been given up or have expired. | edges; promises "Their exact sense" |  | Tape every edge's statuses through kills, pauses and cuts: the grants in force add up to no more than the link declares. | held: edge runs. `TestNoHandoverBooksALinkTwice`, `TestNoHandoverThatIsStruckHalfwayBooksALinkTwice`, `TestDrillHoldsEveryPromiseAsAnEdgeFails` |
+| P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless they are lent more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers and the other edges. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. Held in the edge runs. `TestBugGuestsAndTheSenderKeepToOneBudget` |
+| P147 | A killed edge's links move after 0.5 s, and a paused or cut one's after 1.5 to 2 s. They then have no grants for 1.5 s more. | edges |  | Time each link's `moving` from the fault. | held: the edge run `handovers`, for the moves, with 1 s allowed for the status's age. `TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire` |
+| P148 | An edge that is short of processor time loses its links after 1 s. One that alone is late, corrupt or out of phones' reach loses them after about 2 s. | edges; sending "Overload" | Only to edges under 60% busy, in the first case. An edge that is merely poor keeps its links until it is drained. | Starve, slow or cut one edge, and then all. | held: the edge run `handovers`. `TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter`, `TestALinkLeavesASenderThatItsPhonesCannotReachAndNeverGoesBack`, `TestEdgesThatAreAllShortOfProcessorTimeDoNotPassTheirLinksRound` |
+| P149 | Stopping, draining or adding an edge costs fans no stall and no rung. | edges; changelog | The move is called off if most phones cannot reach the next edge. A drained edge is used again if all the others fail. | Do each under a full hall, and compare stalls and rungs. | held: the edge run `handovers`. `TestAnEdgesDrainCostsNoStallAndOutlastsRestarts`, `TestAddingAnEdgeCostsNoStall`, `TestAnEdgeThatStopsAndReturnsCostsNoFanAStallOrARung` |
+| P150 | Fans do not wait for a handover. A phone leaves a silent edge within a second, and any edge finishes its segment and serves the lowest rung. | edges; protocol "Choosing an edge" | Within four if its other paths carry it. By default, losing all its links for 2 s is a stall. | Pause an edge under fans with one link, and time their stalls. | held: the edge run `handovers`, and a sender that lost all its phones. `TestAFailingEdgeCostsNoStall`, `TestAPhoneFindsTheThirdEdgeWhenSenderAndBackupFail`, `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup` |
+| P151 | The page, the libraries, the gateway and apps may start at any edge, and follow their link from edge to edge. | players; protocol "Choosing an edge" | | Give each client one address, then stop, kill and move edges. | held (tests). `TestAnEveningOnEdges`, `TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges`, `TestBugAppsLearnAnEdgesNewAddress` |
+| P152 | Stock players play on when their edge is stopped or drained. When it is killed, hls.js moves within a second or two. | players "Stock HLS" | Players that ignore steering lose the segments that they ask for in the next 0.5 s. All wait for their own time-outs at a hung edge. | Stop and kill the sender under hls.js and ffmpeg. | **broken**: H19. `TestStockPlayersPlayThroughAStoppedAndAKilledEdge` passed |
+| P153 | A connection belongs to the link with the narrowest subnet that has the phone's address, and one in no subnet is refused. | edges | No NAT, unless all behind it are one link. | Connect from nested subnets, and move one by a reload. | held: the edge run `handovers`. `TestALinkFollowsFromThePhonesAddress`, `TestBugFansFollowTheirSubnetToAnotherLinkAtAReload` |
+| P154 | The plan balances the edges' loads, and puts the links that one phone reaches on different edges. | edges |  | Read the senders in a full hall. | held: the edge run `handovers`, for the balance. `TestLinksAreSpreadEvenlyAndPhonesPathsPartedHoweverTheyAreNumbered` |
+| P155 | An edge that has yet to hear every origin answers 503 for an unknown feed, and never denies a confirmed replay. | api "The edges' public API"; changelog | While the origins are apart, it neither lists nor plays the new replays of one that it cannot reach (T9-9). | Restart an edge with an origin paused, and ask for that one's replay. | held: the edge runs `storm` and `halfcut`. `TestBugAFeedThatIsNotKnownYetIsNotCalledMissing`, `TestBugALinkThatMissesAnOriginDoesNotDenyThatOnesReplay` |
+| P156 | On three edges, of which one is killed at a goal, the slowest 1% of 9,000 wait 0.14 to 0.15 s at quality 0.93. A core for each Gbit/s is enough for an edge. | performance "What an edge costs" | One of the three runs broke promise 5. Up to three times the cores without the sysctl file, or with loss. | `make bench` and `make throughput`, on 32 idle cores. | not checked: **no test**. Only those benchmarks measure it. **Since:** the README gives 0.14 to 0.17 s |
 
 ### Wi-Fi, roams and the locator
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P157 | A radio is planned in airtime, and none is granted more of it than it declares. Fans get equal time, the lowest rung for all comes first, and the weakest wait if even that does not fit. | wifi "How a radio is shared"; promises | No real radio has been tried. | Drill `wifi-night`, and check it. | not checked yet: `TestEverybodyOnARadioHasTheRungOfEqualTimeAndNoTimeIsLeft`, `TestARadiosSharesShrinkToItsTime`, `TestWhoWaitsOnARadio` |
+| P157 | A radio is planned in airtime, and none is granted more of it than it declares. Fans get equal time, the lowest rung for all comes first, and the weakest wait if even that does not fit. | wifi "How a radio is shared"; promises | No real radio has been tried. | Drill `wifi-night`, and check it. | held: the edge runs `roams` and `storm-wifi`, for the grants. `TestEverybodyOnARadioHasTheRungOfEqualTimeAndNoTimeIsLeft`, `TestARadiosSharesShrinkToItsTime`, `TestWhoWaitsOnARadio` |
 | P158 | Other traffic and interference need no report: the edge measures what is left, and promise 5 holds on a radio. | wifi "How a radio is shared"; README | Not if the lowest rung needs over about two thirds of what is left. Promise 5 broke on 26 of 200 simulated evenings. | Drill `busy-wifi`. | **broken**: N-link-2, N-link-3 |
-| P159 | A few phones that hold back acknowledgements cost the rest of a radio under a tenth of their bitrate. | wifi "How a radio is shared" |  | Compare the others' rungs with and without them. | not checked yet: `TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio` |
-| P160 | Each phone's rate is learned within seconds once its radio is busy. An access point's figure is used as far as it agrees. | wifi "How a radio is shared" | Without that figure, other traffic is partly mistaken for slower phones. | Give wrong rates, or none, and read the grants. | not checked yet: `TestAFullRadioShowsEachPhonesRate`, `TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves` |
-| P161 | A phone keeps its connection as it roams, and plays on. | wifi "The network"; changelog | With a new address it must connect again. With 802.11r, hostapd sends no accounting for a roam. | Roam phones under load, and count dials and stalls; `make hwsim`. | not checked yet: `TestARoamNeedsNoDial`, `TestAPhonePlaysThroughRoamsBetweenRealAccessPoints` |
-| P162 | A phone whose radio is not known still plays, on the link `unlocated`. If all locators are lost, fans play on and edges keep the places that they know. | wifi "The locator" | An edge forgets what it has not heard for 12 hours. | Kill the locators, and restart the edges in turn. | not checked yet: `TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt`, `TestWiresRadiosAndUnlocatedViewersShareAPlan` |
-| P163 | The locator places phones from RADIUS accounting, DHCP leases and hostapd together, and several may run at once. | wifi "The locator" | SLAAC addresses come only from accounting. | Feed each source, and read `kestrel status --viewer`. | not checked yet: `TestAccountingPlacesAPhoneThroughRestarts`, `TestLeaseFiles`, `TestHostapdPlacesAPhoneByEventsAndByLists`, `TestBugARoamCountsWhicheverLocatorHearsOfIt` |
-| P164 | A place that is posted to one edge reaches the others within a second, and the latest wins in any order. Only the locator's certificate may post. | wifi "A source of your own" | Rates must be sent to every edge, and everything again to one that has restarted. | Post out of order to different edges, with one paused. | not checked yet: `TestTablesThatHeardDifferentNewsComeToAgree`, `TestAPausedEdgeHoldsUpNobodyAndThenLearnsAStadium`, `TestOnlyTheLocatorTellsAndOnlyEdgesRead` |
+| P159 | A few phones that hold back acknowledgements cost the rest of a radio under a tenth of their bitrate. | wifi "How a radio is shared" |  | Compare the others' rungs with and without them. | held (unit tests). `TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio` |
+| P160 | Each phone's rate is learned within seconds once its radio is busy. An access point's figure is used as far as it agrees. | wifi "How a radio is shared" | Without that figure, other traffic is partly mistaken for slower phones. | Give wrong rates, or none, and read the grants. | held (unit tests). `TestAFullRadioShowsEachPhonesRate`, `TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves` |
+| P161 | A phone keeps its connection as it roams, and plays on. | wifi "The network"; changelog | With a new address it must connect again. With 802.11r, hostapd sends no accounting for a roam. | Roam phones under load, and count dials and stalls; `make hwsim`. | held: the edge run `roams`. `make hwsim` was not run. `TestARoamNeedsNoDial`, `TestAPhonePlaysThroughRoamsBetweenRealAccessPoints` |
+| P162 | A phone whose radio is not known still plays, on the link `unlocated`. If all locators are lost, fans play on and edges keep the places that they know. | wifi "The locator" | An edge forgets what it has not heard for 12 hours. | Kill the locators, and restart the edges in turn. | held: the edge run `roams`. `TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt`, `TestWiresRadiosAndUnlocatedViewersShareAPlan` |
+| P163 | The locator places phones from RADIUS accounting, DHCP leases and hostapd together, and several may run at once. | wifi "The locator" | SLAAC addresses come only from accounting. | Feed each source, and read `kestrel status --viewer`. | held: the edge runs `roams` and `sources`. `TestAccountingPlacesAPhoneThroughRestarts`, `TestLeaseFiles`, `TestHostapdPlacesAPhoneByEventsAndByLists`, `TestBugARoamCountsWhicheverLocatorHearsOfIt` |
+| P164 | A place that is posted to one edge reaches the others within a second, and the latest wins in any order. Only the locator's certificate may post. | wifi "A source of your own" | Rates must be sent to every edge, and everything again to one that has restarted. | Post out of order to different edges, with one paused. | **broken**: in the edge run `pages`, a place took 1.4 to 1.6 s to reach a restarted edge. **Since:** a whole stadium's places may take about 3 s. `TestTablesThatHeardDifferentNewsComeToAgree`, `TestAPausedEdgeHoldsUpNobodyAndThenLearnsAStadium`, `TestOnlyTheLocatorTellsAndOnlyEdgesRead` |
 
 ### Doors and tickets
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P165 | The doors are closed by default. When they are open, each device that scans the QR code gets the page and a ticket for 12 hours, which is valid at every edge. | doors "Open doors" | With no `address`, the code leads to the first edge alone. | `POST /v1/ticket`, then kill that edge; `make rush`. | not checked yet: `TestAFanWhoScansTheCodeWatchesUntilRevoked`, `TestAnEveningFromTheCodeToTheReport` |
-| P166 | An edge makes at most `tickets_per_minute` for each link, and then answers 429. A flood of tickets pushes no watching fan off. | doors "Open doors"; threat-model "Fans" | It can lower fans to the lowest rung, and take newcomers' places. | Take tickets in a loop beside watching fans. | not checked yet: `TestAFloodOfTicketsIsBoundedAndPushesNobodyOff` |
-| P167 | Closing the doors, or revoking an edge, ends for good the tickets that were made so. | doors "Open doors" | So does `init` after a restore. | Close and reopen the doors, then try old and new tickets. | not checked yet: `TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation`, `TestBugATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge` |
-| P168 | Edges fetch `jwks` every minute, and within 2 s of meeting an unknown key. Removing a key ends its tickets, and while the URL fails the last keys stand. | doors "Your own ticketing" | Whoever controls the URL can sign tickets. | Rotate a key, stop the server, and restart an edge. | not checked yet: `TestTheVenuesOwnTicketingPublishesItsKeys`. No test of the fetch every minute, or of `kestrel_link_jwks_failing` |
-| P169 | A fan with no ticket is sent to `sign_in`, and plays on return. | doors "Your own ticketing" |  | A browser, and a ticketing page of one's own. | not checked yet: `TestAPageWithNoTicketGetsOneFromTheVenuesTicketing` |
-| P170 | `kestrel revoke` ends a subject's tickets so far, and closes its connections within 2 s. It is as durable as a drain, and can be undone. | doors "Revoke a ticket" | A later `iat` is valid. An edge that has missed it accepts the ticket until it hears a controller. With open doors the fan can take a new ticket. | Revoke, kill and wipe nodes, and try the ticket at each edge. | not checked yet: `TestARevocationOutlastsTheLeaderAndAnEdgesDisk`, `TestBugAGatewayWhoseTicketIsRevokedTellsItsPlayer`. The first allows 4 s |
-| P171 | Up to 5,000 revocations can stand, and one more gets 409. | doors "Revoke a ticket"; api "Drains and revocations" |  | Fill the list. | not checked yet: **no test** |
-| P172 | `kestrel ticket --for ID` makes a ticket for a stock player that is valid at one edge only. | players "Stock HLS"; changelog | It gets no failover. | Try it at each edge. | not checked yet: **no test**. `TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother` guards such proofs, but not the flag |
+| P165 | The doors are closed by default. When they are open, each device that scans the QR code gets the page and a ticket for 12 hours, which is valid at every edge. | doors "Open doors" | With no `address`, the code leads to the first edge alone. | `POST /v1/ticket`, then kill that edge; `make rush`. | held (tests). `TestAFanWhoScansTheCodeWatchesUntilRevoked`, `TestAnEveningFromTheCodeToTheReport` |
+| P166 | An edge makes at most `tickets_per_minute` for each link, and then answers 429. A flood of tickets pushes no watching fan off. | doors "Open doors"; threat-model "Fans" | It can lower fans to the lowest rung, and take newcomers' places. | Take tickets in a loop beside watching fans. | held (tests). `TestAFloodOfTicketsIsBoundedAndPushesNobodyOff` |
+| P167 | Closing the doors, or revoking an edge, ends for good the tickets that were made so. | doors "Open doors" | So does `init` after a restore. | Close and reopen the doors, then try old and new tickets. | held (unit tests). `TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation`, `TestBugATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge` |
+| P168 | Edges fetch `jwks` every minute, and within 2 s of meeting an unknown key. Removing a key ends its tickets, and while the URL fails the last keys stand. | doors "Your own ticketing" | Whoever controls the URL can sign tickets. | Rotate a key, stop the server, and restart an edge. | held in part (tests): `TestTheVenuesOwnTicketingPublishesItsKeys`. No test of the fetch every minute, or of `kestrel_link_jwks_failing` |
+| P169 | A fan with no ticket is sent to `sign_in`, and plays on return. | doors "Your own ticketing" |  | A browser, and a ticketing page of one's own. | held (tests). `TestAPageWithNoTicketGetsOneFromTheVenuesTicketing` |
+| P170 | `kestrel revoke` ends a subject's tickets so far, and closes its connections within 2 s. It is as durable as a drain, and can be undone. | doors "Revoke a ticket" | A later `iat` is valid. An edge that has missed it accepts the ticket until it hears a controller. With open doors the fan can take a new ticket. | Revoke, kill and wipe nodes, and try the ticket at each edge. | held: the edge runs `storm` and `bulk`. `TestARevocationOutlastsTheLeaderAndAnEdgesDisk`, `TestBugAGatewayWhoseTicketIsRevokedTellsItsPlayer` |
+| P171 | Up to 5,000 revocations can stand, and one more gets 409. | doors "Revoke a ticket"; api "Drains and revocations" |  | Fill the list. | not checked: **no test**. It held for a tester on an earlier build |
+| P172 | `kestrel ticket --for ID` makes a ticket for a stock player that is valid at one edge only. | players "Stock HLS"; changelog | It gets no failover. | Try it at each edge. | held: the edge run `handovers`. The flag has **no test** |
 
 ### The report of the night
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P173 | The report gives the fans, peak, views, minutes, bitrates and waits of an event, and of each feed, link and period, as a summary, HTML, CSV, JSON and metrics. | report | The figures are the phones' own, and a compromised edge can falsify them. A phone that vanishes leaves out about a second. Links do not add up to the event. | Compare it with what the clients played. | not checked yet: `TestTheReportOutlastsEachServerAndItsDisk`, `TestTalliesAddUpToWhatTheFanSaw`, `TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal` |
-| P174 | The death of any one node, with its disk, loses nothing of the report. A controller catches up before it answers, or says in `doubts` that it reaches no majority. | report "How far it can be trusted" | If all are down at once, viewings that end meanwhile or in the 15 s before may be missing. | Kill and wipe each server in turn while fans tap. | not checked yet: `TestTheReportOutlastsEachServerAndItsDisk` |
-| P175 | A new event starts a new report, and the earlier ones are kept. | report; video-in "Events" | The backup does not have them (P198). | Start one with a controller paused, and read `--back 1`. | not checked yet: `TestBugAFaultAcrossANewEventChangesNeitherReport`, `TestBugAPauseAcrossANewEventCountsNothingTwice` |
-| P176 | A report holds no ticket, address or other fact about any one fan, and controllers are sent no tickets. | report; changelog | Until the event has ended and all controllers have compared it, their files hold each viewer's number with its feeds. | Search each format, and `data/reports` after a new event. | not checked yet: `TestBugControllersAreSentNoTickets`. No test searches a report or those files |
-| P177 | One ticket counts for at most two screens and one viewing in 2 s. A stock player that changes edges keeps its viewing. | report | After a burst of 120. An event counts at most 500,000 tickets. | Send false tallies; drain an edge under a player. | not checked yet: `TestALiarWeighsLittleAndFillsNothing`, `TestBugAViewingThatGoesOnAddsNoWaitOfZero` |
+| P173 | The report gives the fans, peak, views, minutes, bitrates and waits of an event, and of each feed, link and period, as a summary, HTML, CSV, JSON and metrics. | report | The figures are the phones' own, and a compromised edge can falsify them. A phone that vanishes leaves out about a second. Links do not add up to the event. | Compare it with what the clients played. | held: the edge run `storm`, for fans and minutes. `TestTheReportOutlastsEachServerAndItsDisk`, `TestTalliesAddUpToWhatTheFanSaw`, `TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal` |
+| P174 | The death of any one node, with its disk, loses nothing of the report. A controller catches up before it answers, or says in `doubts` that it reaches no majority. | report "How far it can be trusted" | If all are down at once, viewings that end meanwhile or in the 15 s before may be missing. | Kill and wipe each server in turn while fans tap. | held: the edge run `storm`, and the report's rounds. `TestTheReportOutlastsEachServerAndItsDisk` |
+| P175 | A new event starts a new report, and the earlier ones are kept. | report; video-in "Events" | The backup does not have them (P198). | Start one with a controller paused, and read `--back 1`. | held (tests). `TestBugAFaultAcrossANewEventChangesNeitherReport`, `TestBugAPauseAcrossANewEventCountsNothingTwice` |
+| P176 | A report holds no ticket, address or other fact about any one fan, and controllers are sent no tickets. | report; changelog | Until the event has ended and all controllers have compared it, their files hold each viewer's number with its feeds. | Search each format, and `data/reports` after a new event. | held in part (unit tests): `TestBugControllersAreSentNoTickets`. No test searches a report or those files |
+| P177 | One ticket counts for at most two screens and one viewing in 2 s. A stock player that changes edges keeps its viewing. | report | After a burst of 120. An event counts at most 500,000 tickets. | Send false tallies; drain an edge under a player. | held (unit tests). `TestALiarWeighsLittleAndFillsNothing`, `TestBugAViewingThatGoesOnAddsNoWaitOfZero` |
 
 ### The desk, cuts, publishing and events
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P178 | Replays are cut, listed, retitled and withdrawn from the console, the API and the commands, with any one node down. Each change returns once it is on disk. | video-in "Replays"; api "Replays and events" | A replay that only an absent origin has is withdrawn by its full name. After 507 fans see a replay that no disk has. | Make each change with one node dead, then kill another. | not checked yet: `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestATitleThatComesLateUndoesNoLaterOne` |
-| P179 | An angle has all that its camera filmed of the play, across holes and restarts, and `lacks` says what is missing and why. | video-in "What a cut keeps"; changelog | No further back than the window, and 15 angles. It waits 5 s and `delay_ms` for video, and 10 s for dates. | Drop cameras and restart encoders in a play, and compare the frames and `lacks` with what was sent. | not checked yet: `TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestBugACutOverAHoleSaysWhatItLacks`, `TestBugACutOverAnEncodersRestartSaysWhatItLacks` |
-| P180 | A cut with no end runs up to now. If the named camera has none of the play, another leads, and the answer says which. | video-in "What a cut keeps"; changelog |  | Kill a camera, wait, and cut its last 16 s. | not checked yet: `TestBugNowMeansNow`, `TestBugACutOfADeadCameraIsNotConfirmedAsThePlay` |
-| P181 | A cut is safe to repeat, at any controller, and one press makes one replay. 400, 404 and 409 cut nothing. | video-in "What a cut keeps"; api "Replays and events" | With no `to` it needs a `key`. A command with relative marks is refused if its first run succeeded. A desk that is closed stops trying. | Lose answers and kill nodes in mid-cut, repeat, and count the replays. | not checked yet: `TestBugEachPressOfCutMakesOneReplay`, `TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestBugACutThatMayHaveBeenMadeIsNotCalledRefused` |
-| P182 | `kestrel publish` makes a replay of any video of up to 12 hours. If it fails, fans are offered nothing. | video-in "Publishing a file" | It can make old replays expire. It is refused if it needs more than is free and over half of `replays_mb`, or is shorter than it says. | Publish whole and damaged files, and kill the command or an origin midway. | not checked yet: `TestAnyClipIsPublishedWholeWithAPoster`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestBugARefusedUploadIsNotOfferedByALinkThatStartsLater` |
-| P183 | A new event empties the fans' list and deletes nothing. Earlier replays play by name, and `--keep` or Offer again puts one back. | video-in "Events" | `POST /api/v1/event` is not safe to repeat. | Start one with an origin down, then list and play. | not checked yet: `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestAnEventHidesJustTheReplaysBeforeItWhateverTheClockDoes` |
-| P184 | An origin whose peer is down deletes no replay, and one with an older venue file deletes none by its lower limits. | video-in "Expiry and withdrawal"; changelog | Unless its disk is nearly full, or the operator lowers the limits. | Start an origin on an old file, with and without its peer. | not checked yet: `TestBugReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin`, `TestBugAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard` |
+| P178 | Replays are cut, listed, retitled and withdrawn from the console, the API and the commands, with any one node down. Each change returns once it is on disk. | video-in "Replays"; api "Replays and events" | A replay that only an absent origin has is withdrawn by its full name. After 507 fans see a replay that no disk has. | Make each change with one node dead, then kill another. | held: the edge run `storm`. `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestATitleThatComesLateUndoesNoLaterOne` |
+| P179 | An angle has all that its camera filmed of the play, across holes and restarts, and `lacks` says what is missing and why. | video-in "What a cut keeps"; changelog | No further back than the window, and 15 angles. It waits 5 s and `delay_ms` for video, and 10 s for dates. | Drop cameras and restart encoders in a play, and compare the frames and `lacks` with what was sent. | held (tests). `TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestBugACutOverAHoleSaysWhatItLacks`, `TestBugACutOverAnEncodersRestartSaysWhatItLacks` |
+| P180 | A cut with no end runs up to now. If the named camera has none of the play, another leads, and the answer says which. | video-in "What a cut keeps"; changelog |  | Kill a camera, wait, and cut its last 16 s. | held (tests). `TestBugNowMeansNow`, `TestBugACutOfADeadCameraIsNotConfirmedAsThePlay` |
+| P181 | A cut is safe to repeat, at any controller, and one press makes one replay. 400, 404 and 409 cut nothing. | video-in "What a cut keeps"; api "Replays and events" | With no `to` it needs a `key`. A command with relative marks is refused if its first run succeeded. A desk that is closed stops trying. | Lose answers and kill nodes in mid-cut, repeat, and count the replays. | held: the edge run `storm`. `TestBugEachPressOfCutMakesOneReplay`, `TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestBugACutThatMayHaveBeenMadeIsNotCalledRefused` |
+| P182 | `kestrel publish` makes a replay of any video of up to 12 hours. If it fails, fans are offered nothing. | video-in "Publishing a file" | It can make old replays expire. It is refused if it needs more than is free and over half of `replays_mb`, or is shorter than it says. | Publish whole and damaged files, and kill the command or an origin midway. | held: whole and damaged clips, but see P215. `TestAnyClipIsPublishedWholeWithAPoster`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestBugARefusedUploadIsNotOfferedByALinkThatStartsLater` |
+| P183 | A new event empties the fans' list and deletes nothing. Earlier replays play by name, and `--keep` or Offer again puts one back. | video-in "Events" | `POST /api/v1/event` is not safe to repeat. | Start one with an origin down, then list and play. | held (tests). `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestAnEventHidesJustTheReplaysBeforeItWhateverTheClockDoes` |
+| P184 | An origin whose peer is down deletes no replay, and one with an older venue file deletes none by its lower limits. | video-in "Expiry and withdrawal"; changelog | Unless its disk is nearly full, or the operator lowers the limits. | Start an origin on an old file, with and without its peer. | held (unit tests). `TestBugReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin`, `TestBugAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard` |
 
 ### Cameras' sound and colours
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | not checked yet: `TestBugAFileKeepsItsPaceAndItsSound`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
-| P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | not checked yet: `TestBugColoursComeOutAsTheyWereFilmed`, `TestBugASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
-| P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | not checked yet: `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugAnOutageIsAHoleAndNotAFrozenPicture`, `TestBugStockPlayersPlayOnAfterEachDropOfTheCamera` |
+| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | held (tests). `TestBugAFileKeepsItsPaceAndItsSound`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
+| P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | held (tests). `TestBugColoursComeOutAsTheyWereFilmed`, `TestBugASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
+| P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | held (tests), but see P214. `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugAnOutageIsAHoleAndNotAFrozenPicture`, `TestBugStockPlayersPlayOnAfterEachDropOfTheCamera` |
 
 ### Clients
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P188 | `viewer/mobile` gives an Android or iOS app a local HLS address for each feed, from the QR code's address alone. | players "Apps" | It has run only through its Java binding on a desktop, and no AAR or framework has been built. | `make mobile`. | not checked yet: `TestAnAppWalksInAndPlaysAtAnAddressThatOnlyItKnows`, `TestTheJavaBindingPlaysThroughAKilledEdge` |
-| P189 | With `setNetworks` and `setBinder`, an app has a path over each of its networks. | players "Apps" | As P188. | Name two networks, and count the binder's calls and each one's bytes. | not checked yet: `TestTheJavaBindingPlaysThroughAKilledEdge`. Only `make mobile` runs it, and one of its two networks has no signal |
-| P190 | The gateway lists a replay whole, loses none of it after a pause, and refuses a withdrawn one. Its numbers go on after a restart. | players "The gateway"; changelog | A camera cannot be rewound. | Pause, seek, withdraw and restart under ffmpeg. | not checked yet: `TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestBugTheGatewayServesNoWithdrawnReplay`, `TestBugARestartedGatewaysNumbersGoOn` |
-| P191 | Playlists have capture times and true durations. | players "Stock HLS"; changelog | The gateway lists a segment that is being filmed as 2 s. | Drop a camera in mid-segment, and compare successive playlists. | T10-7 broke it for the gateway, and is mended: `TestBugAListedSegmentKeepsItsDuration`. `TestBugAPlaylistStatesTrueDurations` guards the edges' |
-| P192 | The page opens on the first camera that is on the air, says "Live" only of a live picture, and says when it skips. It reloads while its edge is down. | players "The fan page"; changelog | No real phone, and no Safari, has been tried. | A browser, with a camera and an edge killed. | not checked yet: `TestBugThePageSaysWhereInTimeItIs`, `TestAnEveningOnEdges` |
+| P188 | `viewer/mobile` gives an Android or iOS app a local HLS address for each feed, from the QR code's address alone. | players "Apps" | It has run only through its Java binding on a desktop, and no AAR or framework has been built. | `make mobile`. | held in part (tests): the Java binding was not run. `TestAnAppWalksInAndPlaysAtAnAddressThatOnlyItKnows`, `TestTheJavaBindingPlaysThroughAKilledEdge` |
+| P189 | With `setNetworks` and `setBinder`, an app has a path over each of its networks. | players "Apps" | As P188. | Name two networks, and count the binder's calls and each one's bytes. | not checked: only `make mobile` runs `TestTheJavaBindingPlaysThroughAKilledEdge`, and one of its two networks has no signal |
+| P190 | The gateway lists a replay whole, loses none of it after a pause, and refuses a withdrawn one. Its numbers go on after a restart. | players "The gateway"; changelog | A camera cannot be rewound. | Pause, seek, withdraw and restart under ffmpeg. | held (tests). `TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestBugTheGatewayServesNoWithdrawnReplay`, `TestBugARestartedGatewaysNumbersGoOn` |
+| P191 | Playlists have capture times and true durations. | players "Stock HLS"; changelog | The gateway lists a segment that is being filmed as 2 s. | Drop a camera in mid-segment, and compare successive playlists. | held (unit tests). `TestBugAListedSegmentKeepsItsDuration`, `TestBugAPlaylistStatesTrueDurations` |
+| P192 | The page opens on the first camera that is on the air, says "Live" only of a live picture, and says when it skips. It reloads while its edge is down. | players "The fan page"; changelog | No real phone, and no Safari, has been tried. | A browser, with a camera and an edge killed. | held (tests). `TestBugThePageSaysWhereInTimeItIs`, `TestAnEveningOnEdges` |
 
 ### Power cuts, stops, backups and upgrades
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | not checked yet: `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits`. The first allows 10 s and 30 s |
-| P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | not checked yet: `TestBugARestoredServerLosesNoDrainAndNoUndo`, `TestBugASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
-| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | not checked yet: `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers` |
-| P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | not checked yet: `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestBugCanStopWantsTheOthersToHearWhatTheNodeHears` |
-| P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | not checked yet: `TestBugCanStopWantsPhonesToReachTheOtherEdge`, `TestBugADrainedRadioServesThoseWhoHaveNoOtherLink` |
-| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. The reports of P175 are in no backup, and the page does not say so. | Follow the steps on empty machines, and play with an old ticket. | not checked yet: `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret` |
-| P199 | An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | not checked yet: `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
-| P200 | Links' machines can be replaced by edges, and a link that keeps its `id` keeps its drain. | changelog "Upgrading" | It needs `stop_all`. | Follow the steps with a link drained. | not checked yet: `TestUpgradeFromTheLastRelease` |
-| P201 | A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked yet: **no test**. `TestNightVersions` rolls back a venue that has no edges |
-| P202 | Within one protocol version the playbook upgrades three servers a node at a time, and fans notice nothing. It stops and says why if it cannot go on safely. | operating "Upgrade" | Encoders are only named. Tried only on containers of Debian 12. | `make test-install`. | not checked yet: `TestThreeServers`, `TestUpgrade`, `TestTheLocatorIsInstalledAndUpgraded` |
+| P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits` |
+| P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestBugARestoredServerLosesNoDrainAndNoUndo`, `TestBugASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
+| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers` |
+| P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestBugCanStopWantsTheOthersToHearWhatTheNodeHears` |
+| P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestBugCanStopWantsPhonesToReachTheOtherEdge`, `TestBugADrainedRadioServesThoseWhoHaveNoOtherLink` |
+| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret` |
+| P199 | An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | held: the night `Versions`. `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
+| P200 | Links' machines can be replaced by edges, and a link that keeps its `id` keeps its drain. | changelog "Upgrading" | It needs `stop_all`. | Follow the steps with a link drained. | not checked: it needs `make test-install`. `TestUpgradeFromTheLastRelease` |
+| P201 | A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked: **no test**. `TestNightVersions` rolls back a venue that has no edges. **Since:** the edges' units must be disabled first |
+| P202 | Within one protocol version the playbook upgrades three servers a node at a time, and fans notice nothing. It stops and says why if it cannot go on safely. | operating "Upgrade" | Encoders are only named. Tried only on containers of Debian 12. | `make test-install`. | held, in `make test-install`, for three servers. `TestThreeServers`, `TestUpgrade`, `TestTheLocatorIsInstalledAndUpgraded` |
 
 ### The status, the venue file and shared servers
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P203 | The status gives one true `verdict`, with edges, cameras that are off the air and fans who are cut off, or says that it does not know. | api "Status"; changelog | Its words may change. | Compare it with the faults applied. | not checked yet: `TestBugTheVerdictIsTrueInAFault`, `TestBugBothPagesTellTheTruthInAFault`, `TestBugFansWhoLoseEveryLinkAreCounted` |
-| P204 | `init` refuses what it would misread, and says what to write. Nodes with different ladders refuse each other. | changelog | Installed nodes' files load as before. | Write `300.000`, `010` or an unquoted `#`. | not checked yet: `TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause`, `TestBugNodesWithDifferentLaddersRefuseEachOtherAndSayWhy` |
-| P205 | On a shared server the edge cannot read the controller's or the origin's keys. | threat-model "A compromised edge" | Root can. | Read them as the edge's user. | not checked yet: `TestThreeServers` |
-| P206 | Signing out ends the session on every controller. | changelog; api "The operator's API" | Not on one that is cut off. | Use the cookie at each afterwards. | not checked yet: `TestBugACookieIsWorthNothingAfterSignOut` |
+| P203 | The status gives one true `verdict`, with edges, cameras that are off the air and fans who are cut off, or says that it does not know. | api "Status"; changelog | Its words may change. | Compare it with the faults applied. | held (tests), and in the edge run `handovers`. `TestBugTheVerdictIsTrueInAFault`, `TestBugBothPagesTellTheTruthInAFault`, `TestBugFansWhoLoseEveryLinkAreCounted` |
+| P204 | `init` refuses what it would misread, and says what to write. Nodes with different ladders refuse each other. | changelog | Installed nodes' files load as before. | Write `300.000`, `010` or an unquoted `#`. | held (tests). `TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause`, `TestBugNodesWithDifferentLaddersRefuseEachOtherAndSayWhy` |
+| P205 | On a shared server the edge cannot read the controller's or the origin's keys. | threat-model "A compromised edge" | Root can. | Read them as the edge's user. | held, in `make test-install`. `TestThreeServers` |
+| P206 | Signing out ends the session on every controller. | changelog; api "The operator's API" | Not on one that is cut off. | Use the cookie at each afterwards. | held: the edge run `signout`. `TestBugACookieIsWorthNothingAfterSignOut` |
 
-### Where the documents disagree
+### Added with the last mends of v0.5.0
 
-- **P198 and P175.** Operating says that only the keys and the replays cannot be made again. Reports, drains and revocations cannot either, and the backup has none of them.
-- **P152.** Players says that hls.js plays on when its edge is stopped. The journal has a freeze of 2 s that is left, and the known issues lack it.
-- **P95.** The README and the guarantees say that `make bench` and `make promises RUNS=match-night` give the README's figures, which are from a process for each link. Both now play on three edges (P156).
-  The second demands a wait under 0.075 s and a quality of 0.935, which neither the README's v0.4.0 nor the figures for edges meet.
+| Id | Promise | Source | Exception | How to see it from outside | Result |
+|---|---|---|---|---|---|
+| P207 | A wire that edges share admits fans until the lowest rung takes 94% of it, and a planned move then costs no stall. | edges; changelog | **W** That is 6% fewer than a link with its own address admits. | Overfill a wire, and drain its sender. | held: the edge run `move` |
+| P208 | The sender leaves other edges the room that their phones need, and a fan's place is kept for 5 s while its phone changes edge. | edges; changelog |  | Cut some or all phones from the sender of a full wire. | held: the edge runs `stranded` and `guesttap`, and a sender that lost all its phones |
+| P209 | Edges share one budget for a link even with no controllers. | edges; changelog | An edge that hears no other takes them for dead. | Stop the controllers, split the phones, and add up the edges' bytes. | **broken**: N-link-1. Held for a sender that lost all its phones with no controllers |
+| P210 | Clients learn an edge's new address by themselves, and their backup's before they need it. | protocol "Choosing an edge"; changelog |  | Move the backup, then kill the sender. | held (tests). `TestBugAppsLearnAnEdgesNewAddress`, `TestBugAViewerAsksForItsBackupsAddressBeforeItNeedsIt` |
+| P211 | When an edge fails, fans with no video connect first. The others wait for up to 1.5 s. | protocol; changelog |  | Kill an edge, and time the dials against the buffers. | held (unit tests). `TestPhonesWithVideoInHandDialAfterThoseWhoseFansWait` |
+| P212 | In a burst of other traffic, the phones that use the most airtime give way first, and their parts are sent early. | wifi "How a radio is shared"; sending |  | Drill `busy-wifi`. | held (unit tests), though they stall (P158). `TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio` |
+| P213 | The locator repeats each lease every hour, so no edge forgets one that stands. | wifi |  | Keep a lease for over 12 hours. | held (unit tests). `TestBugALeaseIsKnownForAsLongAsItStands` |
+| P214 | A camera that has been prompt for 10 s, pauses for over 0.2 s and does not catch up has a hole, whatever its time stamps say. An encoder that falls behind logs it. | video-in "Capture times"; changelog | **W** The changelog says "usually". | Drop pictures and hide that in the stamps; starve an encoder. | **broken**: T8-5, T14-2 |
+| P215 | `kestrel publish` refuses an MP4, MOV or MKV that has lost over a second of its pictures. | video-in "Publishing a file"; changelog | **W** MPEG-TS that was cut off passes, and so can an MXF with a hole. An interrupted upload uses up its name (N-publish-1). | Overwrite parts of a clip, and publish it. | **broken**: N-publish-2, which this check found |
+| P216 | Controllers that were split add up their reports once they meet, even four events later. | report; changelog | `peak` is the higher side's. A ticket keeps its last 32 players and 512 viewings. | Split them under fans, or keep one away while the others restart. | held: the report's rounds; for splits (unit tests). `TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` |
+| P217 | With open doors, `init --drop-old-roots` is refused for 12 hours after `--new-roots`, since it would end fans' tickets. | keys; changelog | Unless `--end-tickets` is given. | Run both. | held (tests). `TestBugDroppingRootsEndsNoTicketsOfOpenDoorsUnasked` |
+| P218 | The status and `KestrelWitnessDown` name a witness that cannot write. | changelog |  | Make its disk read-only. | held (unit tests). `TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded` |
+| P219 | `kestrel help` works, `status` does not wait for a silent controller, and `replays` shows the title that fans see. | changelog |  | Run each, with a controller paused. | held (unit tests). `TestBugHelpIsACommand`, `TestBugSilentControllersDoNotHoldUpTheStatus`, `TestBugAReplayWithNoTitleIsListedAsFansSeeIt` |
+| P220 | With the leader killed in a rush, plans are at most 0.7 s apart for 100,000 viewers, and 1.1 s for 250,000. | performance "The controllers in a stadium" | Both miss their aims for p99. A million do not hold. | The benchmark of that page. | not checked |
 
 ## The tests that guard what the documents promise
 
