@@ -34,3 +34,46 @@ over twice that for round trips, TLS and a busy machine.
 The same model, with the same plan, gave 21 s when links paced viewers at their grants, 2.6 s when they shared equally
 and 0.11 s when they sent the earliest deadline first and late pieces were moved. So the plan decides the quality and
 the link decides the wait. A tap must never wait for a plan, and effort on speed goes to the link and the phone first.
+
+## The runs for v0.5.0
+
+Seeds 51 to 53 had never been played. The scenarios and the judge were independent of the lab's. Each block took turns on one fresh machine of 32 cores (Zen 3), and no run was repeated.
+nginx is held only to the promise on bytes and the rules of play. "Behind" is the drill's count of seconds, where it said that the machine did not keep up.
+
+| Commit, evening | Seed | Wait p99, s | p99.9 | Struck | Quality | Long stalls | Cores; for each Gbit/s | MiB: largest; all | Behind, s | Promises |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `f23da6c`, `match-night` | 51 | 0.164 | 0.36 | 0.30 | 0.937 | 0 | 11.7; 0.72 | 152; 6,821 | 5 | Held |
+| | 52 | 0.093 | 0.21 | 0.09 | 0.942 | 0 | 11.2; 0.70 | 123; 6,588 | | Held |
+| | 53 | 0.115 | 0.45 | 0.14 | 0.939 | 0 | 11.8; 0.73 | 123; 6,664 | 4 | Held |
+| `0a7eca69`, `edge-night` | 51 | 0.109 | 0.20 | 0.16 | 0.933 | 0 | 7.9; 0.49 | 457; 1,332 | | Held |
+| | 52 | 0.133 | 0.27 | 0.18 | 0.936 | 0 | 7.9; 0.50 | 440; 1,299 | | Held |
+| | 53 | 0.113 | 0.24 | 0.15 | 0.933 | 0 | 8.2; 0.51 | 450; 1,318 | | Held |
+| The same with nginx | 51 | 1.45 | 5.5 | 6.9 | 0.825 | 481 | 5.3; 0.35 | 528; 1,187 | 40 | |
+| | 52 | 1.65 | 5.3 | 6.8 | 0.827 | 481 | 5.3; 0.36 | 492; 1,094 | 32 | |
+| | 53 | 2.11 | 5.9 | 7.6 | 0.826 | 590 | 5.8; 0.39 | 504; 1,167 | 74 | |
+| **The second machine** | | | | | | | | | | |
+| `e337fcc`, `match-night`, with no delay | 51 | 1.78 | 2.6 | 2.5 | 0.830 | 182 | 11.9; 0.83 | 205; 10,061 | 16 | **5 broke**, and the rule on where a live viewing starts |
+| | 52 | 0.144 | 0.21 | 0.33 | 0.911 | 0 | 11.6; 0.75 | 169; 9,354 | 11 | **5 broke**, for one segment |
+| | 53 | 0.192 | 0.28 | 0.26 | 0.895 | 0 | 12.0; 0.78 | 171; 9,253 | 46 | Held |
+| `c79a6fd1`, `wifi-hall` | 51 | 0.305 | 0.68 | 0.43 | 0.913 | 0 | 9.7; 0.54 | 427; 1,153 | 3 | Held |
+| | 52 | 0.265 | 0.53 | 0.52 | 0.915 | 0 | 9.7; 0.54 | 445; 1,145 | 3 | Held |
+| | 53 | 0.258 | 0.64 | 0.38 | 0.912 | 1 | 9.4; 0.53 | 435; 1,160 | 3 | **5 broke** |
+| The same with nginx | 51 | 6.7 | 26 | 6.5 | 0.870 | 4,127 | 4.2; 0.25 | 403; 808 | 14 | |
+| | 52 | 6.4 | 26 | 6.2 | 0.880 | 3,926 | 4.1; 0.24 | 406; 804 | 10 | |
+| | 53 | 7.1 | 26 | 6.4 | 0.879 | 4,670 | 3.9; 0.23 | 404; 811 | 8 | |
+
+`edge-night` had waited 0.139 to 0.166 s, on other seeds and another machine, so we cannot say which change won the difference. Its aims of 0.1 s and 0.33 cores for each Gbit/s are still missed.
+`wifi-hall` had waited 0.38 s. Its covered fans now wait 0.295, 0.262 and 0.257 s, so its aim of 0.25 is missed too.
+On seed 53, viewer 5046 on radio L229 waited from 31.03 to 32.78 s, with no fault and a machine that kept up. That was not traced.
+
+Once each on seed 41, at `192b462b`, which is before phones took turns to dial:
+
+| Evening | Cores | Wait p99, s | Struck | Quality | Long stalls | Promises |
+|---|---|---|---|---|---|---|
+| `match-night` | 32 | 0.079 | 0.09 | 0.938 | 0 | Held |
+| `wifi-night` | 8 | 0.094 | 0.15 | 0.927 | 0 | Held |
+| `blind-wifi` | 8 | 0.116 | 0.35 | 0.922 | 0 | Held |
+| `busy-wifi` | 8, which did not keep up | 2.2 | 4.8 | 0.746 | 71 | 5 broke |
+| `edge-faults` | 8, which held the crowd up for 16 s | 61 | 69 | 0.435 | 18,300 | 5 broke, and the rule that a buffer holds 6 s |
+
+The last two lose packets, which the drill must then move singly or in pairs. To give them 8 cores was our mistake, and they were not repeated on more.
