@@ -25,12 +25,27 @@ Only N-publish-2 has a marked test. The drill and the nights are not marked, and
 |---|---|---|
 | `NearLive` | A stock player had no video for 5.2 s, from 2.6 s after its link had returned with an empty disk. An origin, a link and a controller were paused in that time. | Not traced. **Probably the product**: only nodes that had been paused logged a lack of processor time. |
 | `ManyDrops` | With either origin away, nothing could be cut. No date was wrong. | **The product and the test**, by the log's times. A refusal then takes 5.2 s, and the night moves on 4 s with each cut. So it asked only for footage that had left the window. |
-| `VersionsWithKeylessTickets` | It stopped in its first round. | **The test**, by its error. It runs today's `kestrel status` on a folder of v0.3.0, which is refused on purpose. |
+| `VersionsWithKeylessTickets` | It stopped in its first round. | **The test**, by its error. It runs today's `kestrel status` on a folder of v0.3.0, which is refused on purpose. It now runs `init` first, as the changelog says, and passed. |
 | `restless` | Ten segments were two rungs under fair. No stall was over 0.3 s. | **Probably the machine.** The check had just built two programs and started three halls on those cores. Parts reached the origins up to 0.18 s late, and all links sent less. But the drill did not call the machine behind, and no control was run. |
 | The edge run `storm` | Fans were two rungs under fair at 2 of 13 calm moments. | **Probably the machine.** Its cores were full, and every node logged a lack of processor time. |
 | The edge run `pages` (P164) | A place took 1.4 and 1.6 s to reach a restarted edge, and 2.9 s after a whole crowd's. | **Probably the product**, as in [T13-5](bugs/T13-4-places-and-revocations.md). The manual now allows about 3 s for a stadium's places. |
 | The edge run `handovers` (P195) | An undo of a drain, just as a second witness was killed, was not refused with both named. Plans went on. | Not settled, since the answer was not kept. It was tried at both living controllers, so it was probably refused, with a name missing. |
 | `make test`, a few commits earlier | Three tests of the controllers' disks and drains timed out, and a drill of a corrupt link failed. | **The machine** fell behind in the drill, and the controllers logged a lack of processor time. |
+
+## The other targets
+
+The authors ran these side by side, once each. Those marked * ran after the last change to the product, 7bac6acd, and the rest on ce669edc.
+
+| Target | Result |
+|---|---|
+| `faults` | Passed, in 48 minutes on ten cores. |
+| `test-install` | All ten passed, the upgrade from v0.4.0 among them. On 653a9c81 one had **failed**, for a stall of 59 ms as its fans arrived. |
+| `restart`*, `page`*, `players`*, `desk`, `mobile`, `up`* | Passed. `players` excuses VLC's known issue. |
+| `simulate` | **Failed.** One power cut of 5,000 seeds [reused an epoch](bugs/N-controllers-8-snapshot-loses-plans.md#an-epoch-is-claimed-twice). It then ran out of time, at the lowest priority. The remaining tests* passed. |
+| `sweep`, seeds 870001 to 870400 | **Failed.** 18 wild nights had a steady wait, and 8 went two rungs under needlessly. v0.4.0 had 14 and 8. Promises 1 to 4 held. |
+| 200 ordinary evenings, simulated, by the second judge | None broke a promise. One did on v0.4.0. The median wait was 0.19 s for both. |
+| `rush` | Passed on 537cd939, at 0.09 s. |
+| `bugs`, `hostile`, `supply`, `seeds`, `random`, `throughput`, `netem`, `hwsim`, `fuzz` | Not run on this version. |
 
 ## What these runs do not show
 

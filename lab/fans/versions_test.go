@@ -81,7 +81,7 @@ func playVersions(t *testing.T, release string, sameTickets bool) {
 	for round, program := range []string{older, newer, older, newer} {
 		rig.Must(t, os.Remove(h.bin))
 		rig.Must(t, os.Symlink(program, h.bin))
-		if round != 1 { // at first this version runs on the older one's files and keys
+		if round != 1 || !sameTickets { // at first this version runs on the files and keys of v0.4.0; those of v0.3.0 need init
 			if said, err := exec.Command(h.bin, "init", h.path("venue.yaml"), "--out", h.path()).CombinedOutput(); err != nil {
 				t.Fatalf("init, in round %d: %v: %s", round, err, said)
 			}
