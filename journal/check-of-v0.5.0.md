@@ -34,7 +34,7 @@ Only N-publish-2 has a marked test. The drill and the nights are not marked, and
 
 ## The other targets
 
-The authors ran these side by side, once each. Those marked * ran after the last change to the product, 7bac6acd, and the rest on ce669edc.
+The authors ran these side by side, once each. Those marked * ran on the code of 7bac6acd, and the rest on ce669edc.
 
 | Target | Result |
 |---|---|
@@ -49,7 +49,7 @@ The authors ran these side by side, once each. Those marked * ran after the last
 
 ## What these runs do not show
 
-- **Later commits.** The phone's tallies, the ageing of an access point's rates and the protocol's number changed afterwards.
+- **Later commits.** The phone's tallies, the ageing of an access point's rates, the protocol's number and an edge's last 0.1 s changed afterwards.
 - A full hall, hostile phones, `herd`, far paths, spare links, real phones or real radios. Kills stood in for power cuts.
 - Much of promise 5 in three drills, where under a twentieth of the segments were steady. A fan of `lossy-faults` who was left with 300 kbit/s waited 22 s, which no promise covers.
 - Five first runs of T16-4 and T17-3 were void. Their phones had been built before a change to the status's fields, and played nothing. The table has the runs with rebuilt phones.

@@ -3,7 +3,6 @@ package edge
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,6 +20,9 @@ import (
 
 // helloWithin is how long a connection may take to send a whole request.
 const helloWithin = 10 * time.Second
+
+// lastRequestsWithin is how long an edge that stops waits for the requests of the connections that it has just accepted.
+const lastRequestsWithin = media.PartTime / 2
 
 // idleProbes find a phone that has left the hall while it was not watching, within 40 s. Statuses find one that was watching sooner.
 var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Interval: 5 * time.Second, Count: 4}
@@ -64,13 +66,16 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 	closed := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
 		defer close(closed)
+		_ = listener.Close()
+		time.Sleep(lastRequestsWithin) // Shutdown would hang up on those who are still in their handshakes
+
 		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), media.PartTime) // ffmpeg stops for good if a playlist is cut off
 		defer cancel()
 		_, _ = server.Shutdown(finishing), server.Close()
 	})()
 	config := e.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled, config.CurvePreferences = true, keyExchanges
-	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); ctx.Err() == nil {
 		return err
 	}
 	<-closed
