@@ -101,7 +101,9 @@ func (l *leader) view() leadership.View {
 	links := l.intake.Summary(l.now(), len(l.node.Topology().Edges()))
 	unlock()
 	state, err := l.store.State()
-	return leadership.View{StoreReady: err == nil, Head: state.Head, Pulse: state.Pulse, WonTerm: l.store.WonTerm(), Links: links, Tired: l.node.Tired()}
+	return leadership.View{
+		StoreReady: err == nil, Head: state.Head, Pulse: state.Pulse, WonTerm: l.store.WonTerm(), ResumedIn: state.ResumedIn, Links: links, Tired: l.node.Tired(),
+	}
 }
 
 func (l *leader) noteLeading() {
@@ -162,7 +164,7 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.mu.Lock()
 	acknowledged := l.intake.NewestPlan()
 	l.mu.Unlock()
-	reign, err := l.store.Claim(ctx, step.Over, step.Head)
+	reign, err := l.store.Claim(ctx, step)
 	if err != nil {
 		return err
 	}

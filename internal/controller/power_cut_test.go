@@ -210,6 +210,37 @@ func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 	plansFlow(h, returnsWithin)
 }
 
+// The same, but with an epoch that the copy lacks, and c1 returns at the end.
+func TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss(t *testing.T) {
+	t.Parallel()
+	h := threeServers.hall(t, 3, 30).open()
+	for leader := h.leader(); leader != awayOne; leader = h.leader() {
+		h.kill(leader)
+		h.awaitPlans()
+		h.start(leader)
+		h.awaitReady(leader)
+	}
+	h.awaitPlans()
+	h.switchOff(behindOne, venue.EncoderName)
+	restore := h.copyVolumeAndWitness(oldOne)
+	h.kill(awayOne)
+	h.start(awayOne)
+	for range 3 {
+		h.awaitPlans()
+	}
+	h.powerOff()
+	forgotten := h.newestTakeover().Epoch
+	h.forgetPlans()
+	restore()
+	if h.powerOn(awayOne); !plansFlow(h, returnsWithin) {
+		t.Fatalf("no plan for %v\n%s", returnsWithin, readiness(h))
+	}
+	h.wantEpochsAbove(forgotten)
+	h.start(awayOne)
+	h.awaitReady(awayOne)
+	h.awaitStatus(lossLine + ": this controller had plan")
+}
+
 // No plan is made after the copy, so nothing shows that c0's disk is old. The others go on, and the witnesses give the drain back. But c1
 // was only paused, and wakes with committed entries that the new leader lacks.
 func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {

@@ -24,5 +24,28 @@ That judged the names by what they stop, and missed what they allow: [a return f
 
 ## An epoch is claimed twice
 
-`make simulate` found this on one seed of 5,000, and fails for it. c1's disk is copied 50 ms after c2 stops. c1 claims epoch 5, and the power fails before it has a plan. The copy is put back, and c1 and c2 go on without c0. c1 then claims epoch 5 again.
-No plan is lost, and no other controller has that epoch. But the old wait would have prevented it. A leader that follows such a return could leap some epochs; that was not built. `TestBugARestoredControllerClaimsNoEpochTwice`
+**Mended.** `make simulate` found this on one seed of 5,000. c1's disk is copied 50 ms after c2 stops. c1 claims epoch 5, and the power fails before it has a plan. The copy is put back, and c1 and c2 go on without c0. c1 then claims epoch 5 again.
+No plan is lost, and no other controller has that epoch. But the old wait would have prevented it.
+
+| Option | |
+|---|---|
+| Witnesses keep claims, as they keep plans | Not built. The witnesses may be gone when the claim is made. |
+| A controller that has resumed leaps at its own next claim | Not built. It forgets that if it restarts first, and another may claim before it. |
+| **The first claim after any resumption leaps 1,000 epochs** | Built. Raft's term already leaps then, so the store needs only the term of the last such claim. That is a key of its own, which v0.4.0 ignores. |
+
+The same key has the plan that the claim found. A returning replica that had applied a later one now reports the loss, which was silent. At first we read that key from the log too, and five tests reported
+false losses: the log also has the claims that were refused.
+`TestBugARestoredControllerClaimsNoEpochTwice`, and with real processes `TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss`.
+
+## Why the rest cannot be mended
+
+Compare two evenings, on which c2 and the encoder's machine stop at the same moment T.
+
+1. That is a power cut, and c0 and c1 stop too. All but c1 start again.
+2. c0's volume is snapshotted at T, and c0 and c1 plan on. Later they stop, the snapshot is put back, and all but c1 start again.
+
+Every byte that the three have is the same. So one of three things must go: that a majority plans on, that two servers return with nobody there, or the plans after T on the second evening.
+The first two are needed in common faults. The third takes the loss of two controllers' disks of three, one old and one absent, which is outside promise 3, and the plans are solved again within a slot.
+A snapshot with the machine's memory needs no power cut, and did the same to v0.4.0.
+
+So against v0.4.0's wait, the unattended return costs exactly the second evening. The witnesses of drains cost no safety.

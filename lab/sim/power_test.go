@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
@@ -187,9 +186,6 @@ func TestAPowerCutNeedsNobodyAndLosesNoPlan(t *testing.T) {
 
 // A disk is copied just after another controller has stopped. Its controller claims an epoch, the power fails, and the copy is put back.
 func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
-	if knownbug.Fails(t, "N-controllers-8") {
-		return
-	}
 	p := newPowerCuts(4468, nil)
 	for range 2 {
 		p.round(&powerTally{})
@@ -208,7 +204,7 @@ func TestEveryMutantOfTheWitnessesIsCaught(t *testing.T) {
 		{"any number of witnesses will do", "len(s.Testimony.Newest) < needed", "len(s.Testimony.Newest) < 0*needed", "promise 3"},
 		{"only one of five may forget", "max(1, (len(s.Controllers)-1)/2)", "1", "promise 3"},
 		{"a disk that was behind counts", "best.Slot <= r.Log.Plan.Slot+lastSlots", "true", "promise 3"},
-		{"nobody is fenced", "sent > own+fenceTerms &&", "false &&", "promise 3"},
+		{"nobody is fenced", "Leapt(own, sent) &&", "false &&", "promise 3"},
 		{"the disks must end at the very same plan", "r.Log.Plan.Slot+lastSlots", "r.Log.Plan.Slot", "no recovery"},
 	} {
 		t.Run(m.name, func(t *testing.T) {

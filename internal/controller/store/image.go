@@ -135,12 +135,17 @@ func (s *summary) addRevision(_, record []byte) error {
 	var kv mvccpb.KeyValue
 	err := proto.Unmarshal(record, &kv)
 	s.addKey(kv.Key, kv.Value)
+	if string(kv.Key) == embeddedPrefix+resumedName { // not from the log, which also has the claims that were refused
+		if resumed := parseResumption(kv.Value); resumed.Epoch > s.Resumed.Epoch {
+			s.Resumed = resumed
+		}
+	}
 	return err
 }
 
-// addLog counts a plan that was only proposed too: a log that holds it holds every plan acknowledged before it.
+// addLog comes after the database. It counts a plan that was only proposed too: a log that holds it holds every plan acknowledged before it.
 func (s *summary) addLog(l raftLog) {
-	s.End, s.Term = l.end(), l.Term
+	s.End, s.Term, s.Committed = l.end(), l.Term, s.Plan
 	for _, e := range l.Entries {
 		var request pb.InternalRaftRequest
 		if e.Type != raftpb.EntryNormal || proto.Unmarshal(e.Data, &request) != nil {
@@ -222,10 +227,10 @@ func (m *member) summary() (rejoin.Log, error) {
 		return rejoin.Log{}, err
 	}
 	var keys summary
-	keys.addLog(log)
 	tx := m.server.Backend().ConcurrentReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
 	err = tx.UnsafeForEach(schema.Key, keys.addRevision)
+	keys.addLog(log)
 	return keys.Log, err
 }

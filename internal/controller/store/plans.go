@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/delta"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -48,9 +49,14 @@ type Receipt struct {
 	Bytes  int
 }
 
-// Claim replaces the Head over with next, and in the same transaction reads the newest plan.
-func (s *Store) Claim(ctx context.Context, over, next leadership.Head) (*Reign, error) {
-	answer, err := s.transact(ctx, s.headIs(over), clientv3.OpGet(s.planPrefix(), clientv3.WithPrefix()), s.putHead(next))
+// Claim replaces the Head, and in the same transaction reads the newest plan.
+func (s *Store) Claim(ctx context.Context, claim leadership.Step) (*Reign, error) {
+	ops := []clientv3.Op{clientv3.OpGet(s.planPrefix(), clientv3.WithPrefix()), s.putHead(claim.Head)}
+	if claim.ResumedIn > 0 {
+		note := rejoin.Resumption{Term: claim.ResumedIn, Epoch: claim.Head.Epoch, Found: claim.Over.Plan}
+		ops = append(ops, clientv3.OpPut(s.prefix+resumedName, formatResumption(note)))
+	}
+	answer, err := s.transact(ctx, s.headIs(claim.Over), ops...)
 	if err != nil {
 		return nil, err
 	}

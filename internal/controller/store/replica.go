@@ -201,7 +201,21 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if d.Loss != "" { // before the evidence for it is overwritten
 		r.controller.NoteLoss(d.Loss)
 	}
-	return r.start(copied, d.Term, r.proof.nextLineage(self.Proven))
+	m, err := r.start(copied, d.Term, r.proof.nextLineage(self.Proven))
+	if err == nil && d.Loss == "" {
+		r.noteLeftBehind(self.Log, m)
+	}
+	return m, err
+}
+
+// noteLeftBehind holds the log that the disk had against the one on which its member has started.
+func (r *replica) noteLeftBehind(had rejoin.Log, m *member) {
+	taken, err := m.summary()
+	if err != nil {
+		slog.Warn("cannot check that the store still has this controller's plans", "error", err)
+	} else if why := rejoin.LeftBehind(had, taken); why != "" {
+		r.controller.NoteLoss(why)
+	}
 }
 
 // askWitnesses starts to, so that those that are silent cost no more time than a controller that is.

@@ -4,6 +4,7 @@
 //
 //	state/head                    the leadership.Head; every write of a leader is conditional on it
 //	state/pulse                   empty; a leader that is at work for long writes it again and again
+//	state/resumed                 the last rejoin.Resumption
 //	state/drain/TARGET            one for each link or edge that an operator is draining
 //	records/KEY                   a register.Record; state/drain follows those of the drains
 //	wishes/LINK                   until it is read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
@@ -26,6 +27,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
@@ -33,6 +35,7 @@ import (
 
 const (
 	headName     = "state/head"
+	resumedName  = "state/resumed"
 	glanceEvery  = 20 * time.Millisecond
 	compactEvery = 3 * time.Second
 )
@@ -58,6 +61,7 @@ type State struct {
 	Pulse        int64 // see leadership.View
 	Draining     map[plan.LinkID]bool
 	DrainedEdges []plan.EdgeID
+	ResumedIn    uint64 // see leadership.View
 }
 
 // Store is safe for concurrent use.
@@ -195,7 +199,7 @@ func (s *Store) transact(ctx context.Context, conditions []clientv3.Cmp, ops ...
 	if err != nil {
 		return answer{}, err
 	}
-	state, err := s.parseState(response.Responses[len(response.Responses)-1].GetResponseRange())
+	state, err := s.parseState(response.Responses[len(response.Responses)-1].GetResponseRange(), response.Header.RaftTerm)
 	if err != nil {
 		return answer{}, err
 	}
@@ -211,12 +215,15 @@ func (s *Store) transact(ctx context.Context, conditions []clientv3.Cmp, ops ...
 	return answer{state, response.Responses}, nil
 }
 
-func (s *Store) parseState(keys *pb.RangeResponse) (state State, err error) {
+func (s *Store) parseState(keys *pb.RangeResponse, term uint64) (state State, err error) {
+	var resumed rejoin.Resumption
 	for _, kv := range keys.GetKvs() {
 		if string(kv.Key) == s.headKey() {
 			if state.Head, err = parseHead(kv.Value); err != nil {
 				return State{}, err
 			}
+		} else if string(kv.Key) == s.prefix+resumedName {
+			resumed = parseResumption(kv.Value)
 		} else if string(kv.Key) == s.pulseKey() {
 			state.Pulse = kv.ModRevision
 		} else if target, isDrain := targetAfter(s.drainPrefix(), string(kv.Key)); isDrain && target.edge {
@@ -228,7 +235,22 @@ func (s *Store) parseState(keys *pb.RangeResponse) (state State, err error) {
 			state.Draining[plan.LinkID(target.id)] = true
 		}
 	}
+	if rejoin.Leapt(resumed.Term, term) {
+		state.ResumedIn = term
+	}
 	return state, nil
+}
+
+func formatResumption(r rejoin.Resumption) string {
+	return fmt.Sprintf("%d %d %d %d", r.Term, r.Epoch, r.Found.Epoch, r.Found.Slot)
+}
+
+// parseResumption is zero for a malformed value, which the next claim then replaces.
+func parseResumption(value []byte) (r rejoin.Resumption) {
+	if _, err := fmt.Sscan(string(value), &r.Term, &r.Epoch, &r.Found.Epoch, &r.Found.Slot); err != nil {
+		return rejoin.Resumption{}
+	}
+	return r
 }
 
 // A Head's bytes begin with its epoch and then its plan, so etcd's comparison of values orders them that way.

@@ -87,7 +87,7 @@ func claim(t *testing.T, s *Store) (*Reign, plan.Epoch) {
 	state, _ := s.State()
 	next := state.Head
 	next.Epoch++
-	return must(s.Claim(t.Context(), state.Head, next)), next.Epoch
+	return must(s.Claim(t.Context(), leadership.Step{Over: state.Head, Head: next})), next.Epoch
 }
 
 // makePlan differs from its neighbours in a few grants.
@@ -111,7 +111,7 @@ func TestOnlyTheNewestEpochAndSlotAreWritten(t *testing.T) {
 	if _, err := commit(t, old, makePlan(1, 1, 5)); !errors.Is(err, ErrRefused) {
 		t.Errorf("a commit that was overtaken: %v", err)
 	}
-	if _, err := s.Claim(t.Context(), leadership.Head{Epoch: 1}, leadership.Head{Epoch: 2}); !errors.Is(err, ErrRefused) {
+	if _, err := s.Claim(t.Context(), leadership.Step{Over: leadership.Head{Epoch: 1}, Head: leadership.Head{Epoch: 2}}); !errors.Is(err, ErrRefused) {
 		t.Errorf("a claim over a head that has moved on: %v", err)
 	}
 	reign, _ := claim(t, s)

@@ -36,6 +36,8 @@ const (
 	longSolve, gatherEvery = 10 * time.Millisecond, time.Millisecond
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
+	// forgottenEpochs is ample for the claims that an old disk can hide from a store that resumes.
+	forgottenEpochs = 1000
 )
 
 // Head is the one value in the store that says who leads and which plan is the newest.
@@ -75,7 +77,9 @@ type View struct {
 	Pulse int64
 	// WonTerm is the Raft term in which this controller's own replica leads the store, and otherwise 0.
 	WonTerm uint64
-	Links   Links
+	// ResumedIn is the store's term if it has resumed since the last claim (package rejoin), and otherwise 0.
+	ResumedIn uint64
+	Links     Links
 	// Tired says that this process is short of processor time.
 	Tired bool
 }
@@ -117,8 +121,9 @@ type Step struct {
 	Over, Head Head
 	// Born is the plan's beat. Its Solve may begin before that, but not its Commit. Dated, for Send, is when its grants count from.
 	Born, Dated time.Duration
-	// Why is the reason for a Claim.
-	Why string
+	// Why is the reason for a Claim, and ResumedIn is as in its View.
+	Why       string
+	ResumedIn uint64
 }
 
 // Machine is one life of one controller. It has one step under way at a time. Times are on a monotonic clock.
@@ -219,9 +224,12 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 		return Step{}
 	}
 	// The links' epoch is the higher one if the Head is out of date, or the store has lost plans.
-	epoch := m.epochAfter(max(m.seen.Epoch, v.Links.Newest.Epoch))
-	m.mine = Head{Epoch: epoch, Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard, Tired: v.Tired}
-	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why}
+	used := max(m.seen.Epoch, v.Links.Newest.Epoch)
+	if v.ResumedIn > 0 && used > 0 {
+		used += forgottenEpochs
+	}
+	m.mine = Head{Epoch: m.epochAfter(used), Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard, Tired: v.Tired}
+	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why, ResumedIn: v.ResumedIn}
 }
 
 // allowForSilence gives the leader a slot from the end of a silence of all links: it may have been waiting for batches too, and its wait

@@ -53,8 +53,10 @@ type Log struct {
 	End Position
 	// Term is the highest that the replica has heard of.
 	Term uint64
-	// Plan is the newest on the disk, committed or not.
-	Plan plan.ID
+	// Plan is the newest on the disk, committed or not. Committed is the newest that the replica has applied.
+	Plan, Committed plan.ID
+	// Resumed is the last such note.
+	Resumed Resumption
 	// Held is, by name, a committed entry that each replica has had on its own disk. Each writes it to the store before it is
 	// first ready, and after every plan.
 	Held map[string]Position

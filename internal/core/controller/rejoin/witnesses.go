@@ -19,8 +19,8 @@ import (
 // majority of them must end at the same plan, as they do when the power fails. A copy from while another controller was behind does not. Only a
 // copy from the moment at which that one stopped looks like a power cut at that moment, and then only if no witness that answers knows better.
 //
-// Witnesses know nothing of the other entries, such as claims and pulses. To lose those harms nobody, unless an absent replica still runs
-// on a log that has them. That one is fenced: a resumption leaps to a far later term, and a replica that sees such a leap must stop and copy.
+// Witnesses know nothing of the other entries, such as claims and pulses. To lose those harms nobody (resumption.go), unless an absent replica
+// still runs on a log that has them. That one is fenced: a resumption leaps to a far later term, and a replica that sees such a leap must stop and copy.
 
 // Testimony is what the witnesses say.
 type Testimony struct {
@@ -45,7 +45,7 @@ const (
 // Fenced tells whether a replica that runs in one term, and is sent a message of another, has missed a resumption. It must then
 // stop without taking that message in. outOfTouch is how long it has committed nothing.
 func Fenced(own, sent uint64, outOfTouch time.Duration) bool {
-	return sent > own+fenceTerms && outOfTouch > fenceAfter
+	return Leapt(own, sent) && outOfTouch > fenceAfter
 }
 
 // fencing has a resumption fence the absent even if the clocks have gone back, as they may in a power cut.

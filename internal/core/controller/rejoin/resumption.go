@@ -1,0 +1,33 @@
+package rejoin
+
+import (
+	"fmt"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Whoever resumes may have been deceived by an old disk, and cannot know. So the first leader afterwards passes over the epochs that the store
+// may have forgotten, and notes which plan it found. An absent replica that had a later one shows the loss when it returns.
+
+// Resumption is that note. The zero one is none.
+type Resumption struct {
+	// Term and Epoch are those of the leader's claim.
+	Term  uint64
+	Epoch plan.Epoch
+	Found plan.ID
+}
+
+// Leapt tells whether two terms are further apart than elections make them, so that the store has resumed in between.
+func Leapt(from, to uint64) bool { return to > from+fenceTerms }
+
+// LeftBehind is empty unless the log that a replica has taken went on without a plan that its own had committed.
+func LeftBehind(own, taken Log) string {
+	found := taken.Plan
+	if own.Committed.Epoch < taken.Resumed.Epoch {
+		found = taken.Resumed.Found
+	}
+	if !found.Before(own.Committed) {
+		return ""
+	}
+	return fmt.Sprintf("this controller had plan %v, but the others went on from plan %v while it was away", own.Committed, found)
+}

@@ -1,0 +1,29 @@
+package rejoin
+
+import (
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+func TestAReturningReplicaShowsOnlyPlansThatWereCommittedAndLeftBehind(t *testing.T) {
+	id := func(epoch plan.Epoch, slot uint64) plan.ID { return plan.ID{Epoch: epoch, Slot: slot} }
+	resumed := Log{Plan: id(1004, 90), Resumed: Resumption{Epoch: 1004, Found: id(2, 10)}}
+	for name, c := range map[string]struct {
+		own, taken Log
+		lost       bool
+	}{
+		"an empty disk":                  {Log{}, resumed, false},
+		"one that was behind":            {Log{Committed: id(2, 7)}, resumed, false},
+		"one that had the same plans":    {Log{Committed: id(2, 10)}, resumed, false},
+		"and had proposed another":       {Log{Committed: id(2, 10), Plan: id(2, 11)}, resumed, false},
+		"one from after the resumption":  {Log{Committed: id(1004, 50)}, resumed, false},
+		"one that had committed another": {Log{Committed: id(2, 11)}, resumed, true},
+		"and in a later epoch":           {Log{Committed: id(5, 11)}, resumed, true},
+		"before anyone has led again":    {Log{Committed: id(2, 11)}, Log{Plan: id(2, 10)}, true},
+	} {
+		if why := LeftBehind(c.own, c.taken); (why != "") != c.lost {
+			t.Errorf("%s: %q", name, why)
+		}
+	}
+}
