@@ -22,8 +22,11 @@ const (
 	askEvery   = plan.Slot
 	sweepEvery = 10 * time.Minute
 	// mostChanges ends an answer, give or take a page. A call that times out is lost whole, so a busy edge could never take in a stadium at once.
-	mostChanges      = 1 << 15
+	mostChanges      = 1 << 13
 	mostChangesBytes = mostChanges * 4 << 10
+	// An answer that cannot have all keeps room for the newest, out of turn, so that a place does not wait behind a stadium's older ones.
+	newestChanges = mostChanges / 8
+	oldestChanges = mostChanges - newestChanges
 )
 
 // changes is an edge's answer to another.
@@ -43,9 +46,22 @@ func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
 	if r.FormValue("life") != s.life {
 		after = 0
 	}
-	answer, count := changes{cursor: cursor{Life: s.life}}, 0
-	answer.News, answer.Version = locator.CatchUp(after, func(version uint64) ([]locator.News, uint64) {
-		if count >= mostChanges {
+	answer := changes{cursor: cursor{Life: s.life}}
+	if answer.News, answer.Version = s.changesAfter(after, oldestChanges); len(answer.News) >= oldestChanges {
+		s.mu.RLock()
+		version := s.table.Version()
+		s.mu.RUnlock()
+		newest, _ := s.changesAfter(max(answer.Version, version-newestChanges), newestChanges)
+		answer.News = append(answer.News, newest...)
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+// changesAfter returns at most so many, give or take a page, and the version up to which they go.
+func (s *Server) changesAfter(after uint64, most int) ([]locator.News, uint64) {
+	count := 0
+	return locator.CatchUp(after, func(version uint64) ([]locator.News, uint64) {
+		if count >= most {
 			return nil, version
 		}
 		s.mu.RLock()
@@ -54,7 +70,6 @@ func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
 		count += len(news)
 		return news, next
 	})
-	_ = json.NewEncoder(w).Encode(answer)
 }
 
 // peer is another edge.
@@ -110,5 +125,5 @@ func (s *Server) ask(ctx context.Context, client *http.Client, address string, f
 			_ = s.tell(now, news) // the locator is told if the table is full
 		}
 	}
-	return answer.cursor, len(answer.News) >= mostChanges
+	return answer.cursor, len(answer.News) >= oldestChanges
 }

@@ -57,6 +57,32 @@ func TestBugAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
 	}
 }
 
+func TestBugANewPlaceDoesNotWaitBehindAStadiumsOlderOnes(t *testing.T) {
+	s, other, address := NewServer(nil), NewServer(nil), netip.MustParseAddr("10.0.0.0")
+	place := func(count int) {
+		for range count {
+			address = address.Next()
+			_ = s.tell(time.Now(), locator.News{Address: address, Place: &locator.Place{Known: true}, Since: time.Now()})
+		}
+	}
+	peer := httptest.NewTLSServer(http.HandlerFunc(s.serveChanges))
+	defer peer.Close()
+	place(50_000)
+	for at, more := (cursor{}), true; more; {
+		place(1)
+		fresh := address
+		place(250)
+		if at, more = other.ask(t.Context(), peer.Client(), peer.Listener.Addr().String(), at); !other.Find(fresh).Known {
+			t.Fatalf("the answer that goes up to version %d lacks a new place", at.Version)
+		}
+	}
+	for ; address != netip.MustParseAddr("10.0.0.0"); address = address.Prev() {
+		if !other.Find(address).Known {
+			t.Fatalf("%v was passed over", address)
+		}
+	}
+}
+
 func TestBugNoDateKeepsAnEdgeFromPassingPlacesOn(t *testing.T) {
 	for _, since := range []string{"2020-01-01T00:00:00+24:00", "0000-01-01T00:00:00+01:00"} {
 		var odd Station

@@ -208,6 +208,9 @@ func (f fact) outlast(of association, since time.Time) time.Time {
 	return f.since.Add(time.Millisecond)
 }
 
+// Version counts the table's changes.
+func (t *Table) Version() uint64 { return t.version }
+
 // After returns the next news by which a table that has had this one's up to some version catches up, and the version that it then has.
 // It looks at no more than PageSize changes: see CatchUp.
 func (t *Table) After(version uint64) (news []News, next uint64) {
