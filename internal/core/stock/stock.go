@@ -26,6 +26,9 @@ const (
 	// margin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
 	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
 	margin = plan.SegmentTime / 2
+	// longestLiveWait is the latest that a request for a camera is due, whatever the player has in hand. It leaves a part's time to
+	// reload the playlist, so the player is fed as fast as it plays. A full link would otherwise use up the buffer with which it must outlast a failure.
+	longestLiveWait = plan.SegmentTime - media.PartTime
 )
 
 // These are why a download is refused.
@@ -198,7 +201,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		return 0, ErrElsewhere
 	}
 	due := player.asked(now, d, l.Ladder)
-	finishes := begun != nil && d.First > 0
+	finishes, kind := begun != nil && d.First > 0, l.Store.Feed(d.Ref.ID().String()).Kind
 	switch {
 	case !d.Led:
 	case finishes || begun != nil && standing.Planned:
@@ -219,7 +222,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		return 0, ErrNoSegment
 	case !l.Store.Expects(d.Ref) || elsewhere:
 		return 0, ErrNoSegment
-	case whole && begun == nil && player.waitsForGrant(d, standing, due-now) && l.Store.Feed(d.Ref.ID().String()).Kind == media.Replay:
+	case whole && begun == nil && player.waitsForGrant(d, standing, due-now) && kind == media.Replay:
 		return 0, ErrEarly
 	}
 	player.tally.ask(now, l, d)
@@ -242,6 +245,9 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+mostBuffer)
 	// Most players can use a response only once it is whole, so all its parts are due at once.
 	c.requests, c.due = c.requests+1, max(due-margin, now)
+	if kind == media.Live {
+		c.due = min(c.due, now+longestLiveWait)
+	}
 	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: c.due}
 	for i := range d.Count {
 		wish.Slices[d.First+i] = media.AllSlices

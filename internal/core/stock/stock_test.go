@@ -94,8 +94,23 @@ func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 	}
 }
 
+type oneReplay struct{ linktest.OneCamera }
+
+func (oneReplay) Feed(string) proto.Feed { return proto.Feed{Take: 1, Kind: media.Replay} }
+
+// A full link serves each request just as it is due.
+func TestBugAFullLinkFeedsALivePlayerAsFastAsItPlays(t *testing.T) {
+	b := newStockBench(t)
+	for seq := range 5 {
+		if due := b.download(wholeSegment(seq, 0, Hints{})); due >= plan.SegmentTime || seq > 1 && due < margin {
+			t.Errorf("with %d segments in hand, the next is due in %v", seq, due)
+		}
+	}
+}
+
 func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
 	b := newStockBench(t)
+	b.Store = oneReplay{}
 	b.Set(link.Settings{Kbps: settings.Kbps, LiveDelay: 2 * time.Second})
 	var dues []time.Duration
 	for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * time.Millisecond, HasBuffer: true}} {
