@@ -21,10 +21,25 @@ func (e *edge) Obey(orders *proto.Orders) {
 	for _, sponsor := range orders.Table(plan.LinkID(e.id)).Sponsors {
 		e.sponsors.Store(plan.EdgeID(sponsor), true)
 	}
+	if last := e.orders.Load(); last != nil {
+		e.noteHandovers(last.Senders, orders.Senders)
+	}
 	e.orders.Store(orders)
 	select {
 	case e.obeyed <- struct{}{}:
 	default:
+	}
+}
+
+// noteHandovers finds the planned moves that a plan completes.
+func (e *edge) noteHandovers(before, after plan.Senders) {
+	for _, was := range before {
+		if was.Stage == plan.Steady {
+			continue
+		}
+		if is, named := after.Of(was.Link); named && is.Edge != was.Edge && e.node.Topology().MayServe(e.id, was.Link) {
+			e.link(was.Link).handedOverAt.Store(new(time.Now()))
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -75,6 +76,9 @@ func (l *link) Standing(id plan.ViewerID) stock.Standing {
 func (l *link) HandOver(id plan.ViewerID, h stock.Handover) stock.Player {
 	return ask(l, func(now time.Duration) stock.Player { return l.players.HandOver(now, id, h) })
 }
+
+// HandedOverAt implements hlsserver.Link.
+func (l *link) HandedOverAt() time.Time { return *cmp.Or(l.handedOverAt.Load(), &time.Time{}) }
 
 // Serve implements hlsserver.Link.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d stock.Download) error {

@@ -22,7 +22,8 @@ type link struct {
 	pages     *pageAllowance
 	door      door
 	// worker changes only while both the old and the new one are locked. It is nil for the addresses that are on no link.
-	worker atomic.Pointer[worker]
+	worker       atomic.Pointer[worker]
+	handedOverAt atomic.Pointer[time.Time] // nil until it has been
 
 	mounted sync.Once
 	handler http.Handler

@@ -1,18 +1,28 @@
 package fans
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugHlsJSPlaysThroughEveryHandover(t *testing.T) {
-	if knownbug.MayFail(t, "H19") {
-		return
+func TestBugHlsJSPlaysThroughEveryHandover(t *testing.T) { handOverHlsJS(t, 0) }
+
+// A part is nearly always on its way, and would arrive before the new sender's first playlist.
+func TestBugHlsJSDropsNoPartAsItChangesPathway(t *testing.T) {
+	if said := handOverHlsJS(t, media.PartTime*3/4); strings.Contains(said, "Dropping fragment") || strings.Count(said, "pathway link-") < 4 {
+		t.Errorf("it dropped a part, or was not steered. It said:\n%s", said)
 	}
+}
+
+// handOverHlsJS stops the sender three times, and returns what the player said.
+func handOverHlsJS(t *testing.T, slow time.Duration) string {
 	h := fansOpen(t, fansSetup{edges: 4, links: 4, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
 	h.filmPattern()
 	h.until(10)
@@ -21,7 +31,7 @@ func TestBugHlsJSPlaysThroughEveryHandover(t *testing.T) {
 		order = append(order, e.Name)
 	}
 	_, ticket, _ := h.newFan()
-	h.launch("hls.js", "node", "testdata/watch.mjs", h.anyEdge(order...)+"/hls/"+ticket+"/main/index.m3u8")
+	h.launch("hls.js", "node", "testdata/watch.mjs", h.anyEdge(order...)+"/hls/"+ticket+"/main/index.m3u8", fmt.Sprint(slow.Milliseconds()))
 	h.awaitFrames("hls.js", 90)
 	for handover := range 3 {
 		done := h.screen("hls.js")
@@ -31,4 +41,5 @@ func TestBugHlsJSPlaysThroughEveryHandover(t *testing.T) {
 			t.Fatalf("at handover %d it stood for %.2f s and left out %.2f s. It said:\n%s", handover, still, skipped, h.said("hls.js"))
 		}
 	}
+	return h.said("hls.js")
 }

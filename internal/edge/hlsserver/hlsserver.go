@@ -107,6 +107,8 @@ type Link interface {
 	Vouch(jwt string, at plan.EdgeID) (string, error)
 	Standing(plan.ViewerID) stock.Standing
 	HandOver(plan.ViewerID, stock.Handover) stock.Player
+	// HandedOverAt is when the link last got another sender as planned, and not by a failure. It is zero if it never has.
+	HandedOverAt() time.Time
 	LiveDelay() time.Duration
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
 	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d stock.Download) error
@@ -348,6 +350,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	switch err := s.serve(w, c, download); {
 	case err == nil:
+		s.holdVideo(c)
 	case errors.Is(err, stock.ErrElsewhere) && isPart:
 		s.sendOn(w, c, spare, s.handOver(c, spare, false))
 	case errors.Is(err, stock.ErrElsewhere):

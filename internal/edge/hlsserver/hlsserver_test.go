@@ -42,8 +42,9 @@ type model struct {
 	dates              media.Dates
 	gone, unsure, deaf bool
 
-	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
-	handovers []stock.Handover
+	shared       bool // it is edge 1 of three, of which edge 2 sends on the link
+	handovers    []stock.Handover
+	handedOverAt time.Time
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -78,6 +79,8 @@ func (m *model) HandOver(_ plan.ViewerID, h stock.Handover) stock.Player {
 	m.handovers = append(m.handovers, h)
 	return h.To>>32<<32 | 0xb
 }
+
+func (m *model) HandedOverAt() time.Time { return m.handedOverAt }
 
 func (*model) LiveDelay() time.Duration { return time.Second }
 

@@ -22,11 +22,13 @@ type route struct {
 func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	folder := c.URL.Query().Get("folder")
 	_, player := parseFolder(folder)
-	steering, base := hls.Steering{Version: 1, TTL: 1}, route{id: pathway(s.id)}
+	steering, base := hls.Steering{Version: 1, TTL: int(steeringTTL.Seconds())}, route{id: pathway(s.id)}
 	var routes []route
 	if s.shared {
 		base.id = pathway(player.Home())
-		routes = s.toEdges(c, base, player)
+		if routes = s.toEdges(c, base, player); c.player != 0 && routes[0].name != c.player {
+			s.holdSteering(c)
+		}
 		steering.ReloadURI = "steering.json?" + url.Values{"folder": {folder}, renamed: {fmt.Sprintf("%08x", routes[0].name)}}.Encode()
 	} else {
 		routes = s.toNeighbours(c, base, player)

@@ -68,6 +68,37 @@ func TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts(t *testing
 	})
 }
 
+func TestBugNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered(t *testing.T) {
+	const ms, steering = time.Millisecond, "steering.json?folder=0_10000000a&as="
+	for _, c := range []struct {
+		path        string
+		asked, ends time.Duration // since edge 1 handed the link to edge 2
+	}{
+		{steering + "10000000a", 0, 1200 * ms},
+		{steering + "10000000a", 1100 * ms, 1200 * ms},
+		{steering + "10000000a", 1300 * ms, 1300 * ms},
+		{steering + "300020000000b", 500 * ms, 500 * ms},
+		{"steering.json?folder=0_10000000a", 500 * ms, 500 * ms}, // it has yet to ask for video
+		{"0_10000000a/5.3.m4s", 1000 * ms, 1000 * ms},
+		{"0_10000000a/5.3.m4s", 1100 * ms, 1600 * ms},
+		{"0_10000000a/5.m4s?steered=1", 1500 * ms, 1600 * ms},
+		{"0_10000000a/5.0.m4s?as=300020000000c&sent-on=1", 1200 * ms, 1600 * ms},
+		{"0_10000000a/5.3.m4s", 1700 * ms, 1700 * ms},
+		{"0_300020000000b/5.0.m4s?steered=1", 1300 * ms, 1300 * ms},
+		{"0/5.m4s", 1300 * ms, 1300 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &model{shared: true, handedOverAt: time.Now()}
+			get := m.open()
+			m.publish(1, 5)
+			time.Sleep(c.asked)
+			if code := get(keyedTicket + "/camera/" + c.path).Code; code != http.StatusOK || time.Since(m.handedOverAt) != c.ends {
+				t.Errorf("%+v is answered with %d, at %v", c, code, time.Since(m.handedOverAt))
+			}
+		})
+	}
+}
+
 func TestBugAnEdgeThatMayBeBehindLeavesPlaylistsToTheSender(t *testing.T) {
 	for _, c := range []struct {
 		link model
