@@ -121,6 +121,7 @@ export const NOMINAL = 100;
 export const MOST_WEIGHT = 2000;
 
 export const FEW_PARTS = 2;
+export const MOST_AHEAD = 1000000000;
 export const MOST_CREDIT = 4;
 export const IN_THE_WAY = 6144;
 export const RESCUE_LEAD = 600000000;

@@ -140,6 +140,28 @@ func TestATapIsNotMissingOnTheWordOfLinksThatRest(t *testing.T) {
 	}
 }
 
+// The phone knows a camera's timing only as well as the links' clocks.
+func TestBugATapDatesNoLaterSegmentThoughTheFilmingSeemsEarlier(t *testing.T) {
+	t.Parallel()
+	for tap := time.Second; tap < time.Second+plan.SegmentTime; tap += 200 * ms {
+		take := live(1, 0, forEver)
+		h := newHall(t, 2, take)
+		h.grant.Rung, h.grant.Base = 0, 0
+		h.links[0].lie = says(func(s *proto.Status) { s.Feed.EndAt -= 300 * ms })
+		h.links[1].lie = h.links[0].lie
+		h.run(tap)
+		h.tap("main")
+		h.run(plan.Slot)
+		h.links[1].lie = says(func(s *proto.Status) { s.Feed.Start, s.Feed.EndAt = s.Feed.Start+2, s.Feed.EndAt-300*ms })
+		h.run(8 * time.Second)
+		for _, p := range h.segments() {
+			if early := take.FilmedAt(p.Position()) - p.Requested; early > plan.SegmentTime {
+				t.Errorf("a tap at %v: seq %d was asked for %v before its filming", tap, p.Ref.Seq, early)
+			}
+		}
+	}
+}
+
 // A link that hears a tap seconds late says that the viewing starts at a segment which the tap cannot have meant.
 func TestALinkThatHearsATapLateDatesNoLaterSegmentByIt(t *testing.T) {
 	t.Parallel()

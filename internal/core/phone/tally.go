@@ -17,7 +17,8 @@ type tallier struct {
 	session  uint32
 	first    int // the number of viewings[0]
 	viewings []*tallied
-	feed     string // of the last, which a pause may have followed
+	feed     string    // of the last, which a pause may have followed
+	rung     plan.Rung // the last to be played
 	sentAt   time.Duration
 }
 
@@ -52,10 +53,12 @@ func (t *tallier) playsOn(now, until time.Duration) {
 	if len(t.viewings) == 0 {
 		return
 	}
-	if ahead := t.viewings[len(t.viewings)-1].ahead; len(ahead) > 0 {
-		last := ahead[len(ahead)-1]
-		t.play(now, shown{last.rung, max(now, last.until), until}, 0)
+	v := t.viewings[len(t.viewings)-1]
+	from := max(now, v.from)
+	for _, s := range v.ahead {
+		from = max(from, s.until)
 	}
+	t.play(now, shown{t.rung, from, until}, 0)
 }
 
 func (t *tallier) begin(at time.Duration, feed string, cued bool) {
@@ -75,12 +78,13 @@ func (t *tallier) play(now time.Duration, s shown, skipped time.Duration) {
 	for int(s.rung) >= len(v.played) {
 		v.played = append(v.played, 0)
 	}
+	t.rung = s.rung
 	v.skipped += skipped
 	v.played[s.rung] += s.until - s.from
 	v.startsAt, v.ahead = min(v.startsAt, s.from), append(slices.DeleteFunc(v.ahead, func(s shown) bool { return s.until <= now }), s)
 }
 
-// tally is the one to go with a report, or nil.
+// tally is nil unless one is due.
 func (t *tallier) tally(now time.Duration, paths []plan.Path) *proto.Tally {
 	due := now >= t.sentAt+proto.TallyEvery
 	for _, v := range t.viewings {
@@ -108,6 +112,13 @@ func (t *tallier) tally(now time.Duration, paths []plan.Path) *proto.Tally {
 		t.viewings = t.viewings[1:]
 	}
 	return &proto.Tally{Tally: tally}
+}
+
+// remind wakes a phone that sends no reports when its next tally is due.
+func (t *tallier) remind(c *clock.Clock) {
+	if len(t.viewings) > 0 {
+		c.Reached(t.sentAt + proto.TallyEvery)
+	}
 }
 
 func (v *tallied) at(now time.Duration) plan.Viewing {

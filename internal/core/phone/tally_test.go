@@ -94,3 +94,36 @@ func TestBugSlowingDownIsNoWait(t *testing.T) {
 		t.Errorf("it told of %+v, and the fan waited %d ms", told[0], want)
 	}
 }
+
+// The page's button goes to a quarter by way of a half.
+func TestBugSlowingDownTwiceIsNoWait(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 10))
+	told, _ := h.tallied()
+	h.tap("main")
+	h.run(3 * time.Second)
+	for _, cue := range []phone.Cue{{Speed: plan.HalfSpeed, In: 8 * time.Second}, {Speed: plan.QuarterSpeed, In: 14 * time.Second}} {
+		cue.Take, cue.At = 1, 4*time.Second
+		h.tapped, h.played, h.cue = h.now, nil, cue
+		h.phone.Seek(h.now, "main", cue)
+		h.work()
+		h.run(time.Second)
+	}
+	h.run(20 * time.Second)
+	if !told[1].Ended || told[1].WaitedMs != 0 {
+		t.Errorf("it told of %+v, and the fan did not wait", told[1])
+	}
+}
+
+// Such a phone gives up its place, and so stops reporting, as soon as it has the last part.
+func TestBugTheEndOfAReplayOnTheLowestRungIsTallied(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 10))
+	h.grant.Rung = 0
+	told, ends := h.tallied()
+	h.tap("main")
+	h.run(30 * time.Second)
+	if !reflect.DeepEqual(told[0], h.seen()) || ends[0] != 3 {
+		t.Errorf("it told of %+v, and of its end %d times, and the fan saw %+v", told[0], ends[0], h.seen())
+	}
+}

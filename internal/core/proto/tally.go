@@ -8,10 +8,10 @@ import (
 
 func init() { register[Tally]() }
 
-// TallyEvery is the longest that a phone which is watching waits before its next Report takes a Tally along.
+// TallyEvery is the longest that a phone which is watching waits before its next Tally.
 const TallyEvery = plan.SegmentTime
 
-// Tally goes in the frame of a Report, and so costs a radio no turn of its own. The link passes it on.
+// Tally goes in the frame of a Report while the phone sends any, and so costs a radio no turn of its own. The link passes it on.
 type Tally struct{ Tally plan.Tally }
 
 func (*Tally) kind() byte      { return 11 }

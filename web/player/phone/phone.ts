@@ -292,9 +292,11 @@ export class Phone {
       const messages: FromPhone[] = [];
       if (a.subscribes) messages.push(this.subscription(c.now, a));
       messages.push(...programme.latest.offer(c.now, progress, a), ...programme.ask(c.now, progress, a));
-      if (a === carrier) messages.push(...this.tallier.tally(c.now, paths.describe()));
+      if (a === carrier || (!carrier && !wants && a.connected && a.grade <= paths.best))
+        messages.push(...this.tallier.tally(c.now, paths.describe()));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, edge: a.edge, messages });
     }
+    if (!wants) this.tallier.remind(c);
   }
 }

@@ -1,6 +1,7 @@
 // Counts what the fan has seen, for the report of the night, as in tally.go.
 import { MAX_TALLIED, TALLY_EVERY, TOLD_ENDED, type Tally } from "../generated";
 import { type Duration, MILLISECOND, type PathReport, type Rung, div } from "../plan";
+import type { Clock } from "./clock";
 
 interface Shown {
   rung: Rung;
@@ -50,6 +51,7 @@ export class Tallier {
   private first = 0;
   private feed = "";
   private readonly viewings: Tallied[] = [];
+  private rung: Rung = 0;
   private sentAt: Duration = 0;
 
   constructor(private readonly session: number) {}
@@ -59,8 +61,8 @@ export class Tallier {
   }
 
   playsOn(now: Duration, until: Duration): void {
-    const last = this.viewings.at(-1)?.ahead.at(-1);
-    if (last) this.play(now, { rung: last.rung, from: Math.max(now, last.until), until }, 0);
+    const v = this.viewings.at(-1);
+    if (v) this.play(now, { rung: this.rung, from: Math.max(now, v.from, ...v.ahead.map((s) => s.until)), until }, 0);
   }
 
   begin(at: Duration, feed: string, cued: boolean): void {
@@ -73,6 +75,7 @@ export class Tallier {
     if (s.until <= s.from) return;
     const v = this.viewings.at(-1)!;
     while (s.rung >= v.played.length) v.played.push(0);
+    this.rung = s.rung;
     v.skipped += skipped;
     v.played[s.rung] += s.until - s.from;
     [v.startsAt, v.ahead] = [Math.min(v.startsAt, s.from), [...v.ahead.filter(({ until }) => until > now), s]];
@@ -91,6 +94,10 @@ export class Tallier {
     while (viewings[0]?.ends >= TOLD_ENDED) this.forget();
     this.sentAt = now;
     return [{ type: "tally", tally }];
+  }
+
+  remind(c: Clock): void {
+    if (this.viewings.length > 0) c.reached(this.sentAt + TALLY_EVERY);
   }
 
   private forget(): void {

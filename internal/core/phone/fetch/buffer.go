@@ -21,6 +21,9 @@ import (
 // without leaving the links idle, unless one path is far ahead of the others (see idles).
 const fewParts = 2
 
+// mostAhead is how long before its filming a segment may be chosen.
+const mostAhead = plan.SegmentTime / 2
+
 // Buffer is what one viewing is fetching, or has yet to play.
 type Buffer struct {
 	playout.Playhead
@@ -73,7 +76,7 @@ func (b *Buffer) WantsAnother(c *clock.Clock) bool {
 	}
 	return (lacking <= fewParts+int(b.paths.Nearest()/media.PartTime) || b.idles(c.Now)) && n < proto.MaxWishes &&
 		c.Reached(b.Plays(c.Now, b.Start(n+1))-proto.MostBuffer-b.Speed.Stretch(plan.SegmentTime)+plan.SegmentTime) &&
-		c.Reached(b.Feed.FilmedAt(b.Start(n))-plan.SegmentTime/2)
+		c.Reached(b.Feed.FilmedAt(b.Start(n))-mostAhead)
 }
 
 // Needs is the rate that it really takes to play a bitrate.
@@ -106,7 +109,7 @@ func (b *Buffer) find(h *media.Header, sender *proto.Status) *Part {
 // CanMean tells whether a choice is recent enough to count for the segment at a place. A link that hears a tap seconds late takes it
 // for a segment that was then far from being filmed, and which the viewing chooses for itself.
 func (b *Buffer) CanMean(c Choice, i int) bool {
-	return c.Requested >= b.Feed.FilmedAt(b.Start(i))-plan.SegmentTime
+	return c.Requested >= b.Feed.FilmedAt(b.Start(i))-mostAhead
 }
 
 // InHand is for how long the viewing can play on with what it has.

@@ -2,6 +2,7 @@
 import {
   ALL_SLICES,
   FEW_PARTS,
+  MOST_AHEAD,
   Grade,
   MAX_WISHES,
   MOST_BUFFER,
@@ -86,7 +87,7 @@ export class PartBuffer extends Playhead {
   }
 
   canMean({ requested }: Choice, seq: number): boolean {
-    return requested >= filmedAt(this.feed, positionOf(seq)) - SEGMENT_TIME;
+    return requested >= filmedAt(this.feed, positionOf(seq)) - MOST_AHEAD;
   }
 
   find(h: Header, sender: Status): Fetch | undefined {
@@ -134,7 +135,7 @@ export class PartBuffer extends Playhead {
       c.reached(
         this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
       ) &&
-      c.reached(filmedAt(this.feed, this.start(n)) - SEGMENT_TIME / 2)
+      c.reached(filmedAt(this.feed, this.start(n)) - MOST_AHEAD)
     );
   }
 
