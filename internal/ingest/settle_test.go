@@ -199,3 +199,15 @@ func TestBugACutIsNotSettledOnAnOldAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestBugACutOfFootageThatHasLeftTheWindowIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		_, _, err := Cut{Feed: "main", From: testNow - 90_000, To: testNow - 80_000}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+			return [][]Camera{{arriving("main", began, 0, time.Hour)}}, nil
+		})
+		if err == nil || time.Since(began) > 0 {
+			t.Errorf("after %v it gives %v", time.Since(began), err)
+		}
+	})
+}

@@ -9,7 +9,7 @@
 //   - That origin is the one with the most of it, among those that can make the lead. A lead that has none of the play gives its place
 //     to the camera that has the most (decide.go).
 //   - Every instant of the play is, for every camera, either in its angle or in a Lack, which says why. Footage that is kept by a
-//     provisional date is in both (lack.go).
+//     provisional or a doubted date is in both (lack.go).
 //   - The cut waits, for a bounded time, while that can give it more of the play or a better date, and costs it none of the play.
 package cut
 
@@ -144,10 +144,13 @@ func (c choice) decision() Decision {
 }
 
 // arriving tells whether a camera is on the air and can, in the time that is left, bring the chosen origin the end of the play. That origin
-// can then confirm every angle.
+// can then confirm every angle. If none has any of the play, none is chosen, and one that has later pictures shows that none will come.
 func (l look) arriving(c choice, camera string, left time.Duration) bool {
-	takes := l.all.of(camera)
-	if left <= 0 || c.origin.of(camera).footage().extent().to >= c.play.to {
+	takes, held := l.all.of(camera), c.origin.of(camera)
+	if c.origin == nil {
+		held = takes
+	}
+	if left <= 0 || held.footage().extent().to >= c.play.to {
 		return false
 	}
 	return slices.ContainsFunc(takes, Take.onAir) && c.play.to <= takes.footage().extent().to.Add(left)
