@@ -5,87 +5,184 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-// leastLoss is how long a clip must lack its pictures to be refused.
-const leastLoss = time.Second
+// A time with no picture proves nothing, since a clip may have been made so. Nor does a complaint of ffmpeg's, which one bad picture brings.
+// A clip has lost pictures if it gives none for over leastLoss, although the file has bytes for that time. What is in those bytes does not
+// matter. They are packets that do not decode or, where the damage has taken the packets' own headers too, bytes that are in no packet.
 
-// still is a time of over leastLoss in which a clip gave no picture. That may be as it was made.
-type still struct {
-	from, to time.Duration
-	// leading says that it comes before the first picture. A decoder complains there of any clip that was cut between key frames.
-	leading bool
+const (
+	leastLoss = time.Second
+	// noChangeBytes is the most in which a codec says that the last picture stays. Its decoder may give nothing for that.
+	noChangeBytes = 8
+	// indexBytes is the most that a file's index takes for each packet.
+	indexBytes = 32
+	// paddedPictures is for how many pictures' time a stream of a constant rate may hold only padding. Its stamps jump where it was spliced.
+	paddedPictures = 10
+)
+
+// packet is a picture, or a piece of any other track, as a file stores it.
+type packet struct {
+	stamp    time.Duration
+	at, size int64
+	// hole is how many bytes just before it are in no packet.
+	hole         int64
+	picture, key bool
+	// decoded is also true of a picture that an edit list leaves out.
+	decoded bool
 }
 
-// begin notes the stamp of a clip's first picture.
-func (s *span) begin(stamp time.Duration) {
-	if s.lastPicture = stamp; stamp-s.start > leastLoss {
-		s.stills = append(s.stills, still{from: s.start, to: stamp, leading: true})
+// contents is all that ffmpeg finds in a file.
+type contents struct {
+	packets   []packet // in the order of their bytes
+	complaint string
+}
+
+// checkWhole refuses a file that has lost pictures.
+func checkWhole(ctx context.Context, name string, said container, progress func(time.Duration)) error {
+	return readRegular(name, func(file io.ReaderAt, size int64) error {
+		c, err := contentsOf(ctx, name, said, progress)
+		if err == nil && said.indexed { // a stream may change its codec, which ffprobe does not follow
+			err = c.checkDecoded()
+		}
+		return cmp.Or(err, c.checkHoles(said.indexed), checkFragments(file, size, c.complaint != ""))
+	})
+}
+
+// checkDecoded looks for stored pictures that gave none. Those before the first key frame never could.
+func (c contents) checkDecoded() error {
+	var began, losing bool
+	var from time.Duration
+	for _, p := range c.packets {
+		if began = began || p.picture && p.key; !began || !p.picture {
+			continue
+		}
+		lost := !p.decoded && p.size > noChangeBytes
+		// A lone packet that gives nothing, and no complaint either, is a second field or a hidden reference.
+		if losing && p.stamp-from > leastLoss && (lost || c.complaint != "") {
+			return c.lost(from)
+		}
+		if p.decoded || lost && !losing {
+			from, losing = p.stamp, lost
+		}
 	}
+	return nil
 }
 
-// reach notes the stamp of a clip's next picture, or its end.
-func (s *span) reach(stamp time.Duration) {
-	if stamp-s.lastPicture > leastLoss {
-		s.stills = append(s.stills, still{from: s.lastPicture, to: stamp})
-	}
-	s.lastPicture = max(s.lastPicture, stamp)
-}
-
-// The flags of a picture that an edit list leaves out.
-var discardedWords = regexp.MustCompile(`F=0x[4-7]\b`)
-
-// checkStills refuses a file in which one is a loss. Sound may have hidden that, since zeros are good PCM. It is a loss if the file stores
-// pictures for it that are zeros or that the decoder has complained of, or if the container itself is damaged and goes on after it.
-func checkStills(ctx context.Context, file string, stills []still, damage string) error {
-	if len(stills) == 0 {
+// checkHoles looks for a step of the stamps across a hole that has room for a picture. Padding is a hole too, but brings no complaint.
+func (c contents) checkHoles(indexed bool) error {
+	pictures := slices.DeleteFunc(slices.Clone(c.packets), func(p packet) bool { return !p.picture })
+	if c.complaint == "" || len(pictures) == 0 {
 		return nil
 	}
-	var broken string
-	p, err := ffmpeg.Start(ctx, []string{"-copyts", "-i", "file:" + file, "-map", "0:V:0", "-c", "copy", "-copyinkf", "-f", "framecrc", ffmpeg.Out}, func(line string) {
-		if m := brokenWords.FindStringSubmatch(line); m != nil {
-			broken = m[1]
-		}
-	})
-	if err != nil {
-		return err
+	var bytes, hole int64
+	for _, p := range pictures {
+		bytes += p.size
 	}
-	defer p.Close()
-	var ticks, perSecond, pts, other float64
-	var last time.Duration
-	firstLost := map[int]time.Duration{}
-	for lines := bufio.NewScanner(p.Out); lines.Scan(); {
-		var sum uint32
-		if _, err := fmt.Sscanf(lines.Text(), "#tb 0: %f/%f", &ticks, &perSecond); err == nil || discardedWords.MatchString(lines.Text()) {
-			continue
-		} else if _, err := fmt.Sscanf(lines.Text(), "0, %f, %f, %f, %f, 0x%x", &other, &pts, &other, &other, &sum); err != nil || perSecond == 0 {
+	first, reached := c.packets[0], pictures[0].stamp
+	perSecond := float64(bytes) / max(leastLoss, pictures[len(pictures)-1].stamp-reached).Seconds()
+	if header := int64(indexBytes * len(c.packets)); first.stamp > leastLoss && float64(first.hole-header) > perSecond {
+		return c.lost(0)
+	}
+	room := bytes / int64(len(pictures))
+	if !indexed {
+		room = paddedPictures * pictures[len(pictures)-1].at / int64(len(pictures))
+	}
+	for _, p := range c.packets[1:] {
+		if hole = max(hole, p.hole); !p.picture {
 			continue
 		}
-		stamp := time.Duration(pts * ticks / perSecond * float64(time.Second))
-		i, _ := slices.BinarySearchFunc(stills, stamp+time.Millisecond, func(s still, at time.Duration) int { return cmp.Compare(s.to, at) })
-		if last = max(last, stamp); i == len(stills) || stamp < stills[i].from+time.Millisecond || (damage == "" || stills[i].leading) && sum != 0 {
-			continue
+		if p.stamp-reached > leastLoss && hole > room {
+			return c.lost(reached)
 		}
-		if firstLost[i] = cmp.Or(firstLost[i], stamp); stamp-firstLost[i] > leastLoss {
-			return stills[i].lost(cmp.Or(damage, "they are zeros"))
-		}
+		hole, reached = 0, max(reached, p.stamp)
 	}
-	_ = p.Wait() // what it has read is all that is known
-	if broken != "" && stills[0].to < last+time.Millisecond {
-		return stills[0].lost(broken)
-	}
-	return ctx.Err()
+	return nil
 }
 
-// Matroska has no list of its pictures, so only its demuxer can tell that some are gone.
-var brokenWords = regexp.MustCompile(`^\[matroska[^]]*\] \[error\] (.*)`)
+func (c contents) lost(from time.Duration) error {
+	return fmt.Errorf("it is damaged, and has lost pictures from %v on: %s", from.Round(media.PartTime), cmp.Or(c.complaint, "they do not decode"))
+}
 
-func (s still) lost(why string) error {
-	return fmt.Errorf("it is damaged, and has no pictures from %v to %v: %s", s.from.Round(media.PartTime), s.to.Round(media.PartTime), why)
+// Some demuxers only warn when they skip.
+var skipWords = regexp.MustCompile(`Packet corrupt|edit unit sync lost`)
+
+// contentsOf decodes all of a file.
+func contentsOf(ctx context.Context, file string, said container, progress func(time.Duration)) (c contents, _ error) {
+	// showall also gives the pictures that a gradual refresh has not yet made whole.
+	args := "-threads 0 -skip_loop_filter all -flags2 showall -of compact" +
+		" -show_entries packet=stream_index,pts_time,dts_time,size,pos,flags:frame=stream_index,pts_time,pkt_pos"
+	if said.timesPictures { // so that the container says which are key frames. A parser would go by the damaged bytes.
+		args += " -fflags noparse+nofillin"
+	}
+	if said.transportStream { // or it would end at a hole of over 64 KiB
+		args += " -resync_size 2000000000"
+	}
+	var skipped string
+	p, err := ffmpeg.Probe(ctx, append(strings.Fields(args), "file:"+file), func(line string) { skipped = cmp.Or(skipped, skipWords.FindString(line)) })
+	if err != nil {
+		return c, err
+	}
+	defer p.Close()
+	var last packet
+	// Some formats give a packet no stamp, and some decoders lose its place. So a picture is known by either.
+	stamps, places := map[time.Duration]bool{}, map[int64]bool{}
+	for lines := bufio.NewScanner(p.Out); lines.Scan(); {
+		line := probed(lines.Text())
+		picture := line.field("stream_index") == said.pictureTrack
+		if strings.HasPrefix(lines.Text(), "packet|") {
+			last = packet{
+				stamp: line.time("pts_time", line.time("dts_time", last.stamp)), at: line.number("pos", last.at+last.size), size: line.number("size", 0),
+				picture: picture, key: strings.Contains(line.field("flags"), "K"), decoded: strings.Contains(line.field("flags"), "D"),
+			}
+			c.packets = append(c.packets, last)
+			progress(max(0, last.stamp-said.start))
+		} else if picture {
+			stamps[line.time("pts_time", -1)], places[line.number("pkt_pos", -1)] = true, true
+		}
+	}
+	slices.SortStableFunc(c.packets, func(a, b packet) int { return cmp.Compare(a.at, b.at) })
+	var end int64
+	for i := range c.packets {
+		p := &c.packets[i]
+		p.decoded = p.decoded || stamps[p.stamp] || places[p.at]
+		p.hole, end = p.at-end, max(end, p.at+p.size)
+	}
+	if err := p.Wait(); err != nil && (len(c.packets) > 0 || !ffmpeg.Failed(err)) { // unlike ffmpeg, it gives up at a track that it cannot open
+		return c, err
+	}
+	c.complaint = cmp.Or(p.Complaints(), skipped)
+	return c, nil
+}
+
+// probed is a line of ffprobe's compact format.
+type probed string
+
+func (p probed) field(name string) string {
+	_, rest, _ := strings.Cut(string(p), "|"+name+"=")
+	value, _, _ := strings.Cut(rest, "|")
+	return value
+}
+
+func (p probed) time(name string, otherwise time.Duration) time.Duration {
+	if t, err := time.ParseDuration(p.field(name) + "s"); err == nil {
+		return t
+	}
+	return otherwise
+}
+
+func (p probed) number(name string, otherwise int64) int64 {
+	if n, err := strconv.ParseInt(p.field(name), 10, 64); err == nil {
+		return n
+	}
+	return otherwise
 }

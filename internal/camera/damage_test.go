@@ -1,14 +1,17 @@
 package camera
 
 import (
+	"bytes"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -85,9 +88,6 @@ func erase(bytes []byte) {
 }
 
 func TestBugAClipWhoseStartIsErasedIsRefused(t *testing.T) {
-	if knownbug.Fails(t, "N-publish-2") {
-		return
-	}
 	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25")
 	bytes, err := os.ReadFile(file)
 	rig.Must(t, err)
@@ -99,9 +99,6 @@ func TestBugAClipWhoseStartIsErasedIsRefused(t *testing.T) {
 }
 
 func TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused(t *testing.T) {
-	if knownbug.Fails(t, "N-publish-2") {
-		return
-	}
 	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25 -movflags frag_keyframe+empty_moov")
 	bytes, err := os.ReadFile(file)
 	rig.Must(t, err)
@@ -109,5 +106,101 @@ func TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused(t *testing.T) {
 	rig.Must(t, os.WriteFile(file, bytes, 0o600))
 	if _, err = (Clip{File: file, Name: "erased", Progress: unheeded}).Publish(t.Context(), r.Client(node.OperatorFolder), r.Venue); err == nil {
 		t.Error("it is published")
+	}
+}
+
+// verdict is what checkWhole says of some bytes, under a file's name.
+func verdict(t *testing.T, file string, clip []byte) error {
+	t.Helper()
+	rig.Must(t, os.WriteFile(file, clip, 0o600))
+	said, err := probe(t.Context(), file)
+	rig.Must(t, err)
+	return checkWhole(t.Context(), file, said, func(time.Duration) {})
+}
+
+const (
+	moving    = " -f lavfi -i testsrc2=192x108:r=25:d=8 "
+	tone      = " -f lavfi -i sine=d=8:r=48000 "
+	fragments = " -movflags frag_keyframe+empty_moov"
+)
+
+func TestBugALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		suffix, args string
+		// firstPacket comes just before the pictures. Where it is empty, only a loss in the middle is sure to show.
+		firstPacket string
+	}{
+		{"mp4", x264 + "-movflags faststart", "mdat"}, {"mov", "-c:v mpeg2video -c:a pcm_s16le -movflags faststart", "mdat"},
+		{"mp4", x264 + fragments, "mdat"}, {"mp4", x264 + fragments + "+skip_trailer", "mdat"},
+		{"mkv", x264 + "-c:a aac", "\x1f\x43\xb6\x75"}, {"ts", x264, ""}, {"mxf", "", ""},
+	} {
+		file := fileOf(t, c.suffix, moving+tone+c.args)
+		whole, err := os.ReadFile(file)
+		rig.Must(t, err)
+		size := len(whole)
+		losses := [][2]int{{size / 4, size * 3 / 4}}
+		if c.firstPacket != "" {
+			losses = append(losses, [2]int{bytes.Index(whole, []byte(c.firstPacket)) + len(c.firstPacket), size / 2})
+		}
+		if c.firstPacket == "mdat" {
+			losses = append(losses, [2]int{size / 2, size})
+		}
+		for name, fill := range map[string]func([]byte){
+			"zeros": func(b []byte) { clear(b) }, "ones": erase, "noise": func(b []byte) { _, _ = rand.NewChaCha8([32]byte{}).Read(b) },
+		} {
+			for _, loss := range losses {
+				clip := slices.Clone(whole)
+				if fill(clip[loss[0]:loss[1]]); verdict(t, file, clip) == nil {
+					t.Errorf("%s %s is taken with %s for the bytes %v of %d", c.suffix, c.args, name, loss, size)
+				}
+			}
+			clip := slices.Concat(whole, whole)
+			fill(clip[size:])
+			if err := verdict(t, file, clip); err != nil {
+				t.Errorf("%s %s with a trailer of %s: %v", c.suffix, c.args, name, err)
+			}
+		}
+		erase(whole[size/3:][:100])
+		if err := verdict(t, file, whole); err != nil {
+			t.Errorf("%s %s with one bad picture: %v", c.suffix, c.args, err)
+		}
+	}
+}
+
+func TestBugALossOfWholeFragmentsIsFound(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "mp4", moving+x264+fragments)
+	clip, err := os.ReadFile(file)
+	rig.Must(t, err)
+	boxAfter := func(at int) int { return at + bytes.Index(clip[at:], []byte("moof")) - 4 }
+	if verdict(t, file, clip[:boxAfter(len(clip)/2)-1]) == nil {
+		t.Error("it is taken when it is cut off")
+	}
+	if erase(clip[boxAfter(len(clip)/4):boxAfter(len(clip)/2)]); verdict(t, file, clip) == nil {
+		t.Error("it is taken")
+	}
+}
+
+func TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole(t *testing.T) {
+	t.Parallel()
+	const frozen, still = " -f lavfi -i testsrc2=192x108:r=1/4:d=8,fps=25 ", " -vf select='not(between(t,2,6))' -fps_mode passthrough "
+	sparse, refreshed := fileOf(t, "mp4", moving+tone+x264+"-g 100 -sc_threshold 0"), fileOf(t, "ts", moving+x264+"-g 75 -intra-refresh 1")
+	for name, args := range map[string]string{
+		"no change.mov": frozen + "-c:v qtrle -g 999",
+		"still.mkv":     moving + tone + x264 + still,
+		"still.mp4":     moving + x264 + still + fragments,
+		"padded.ts":     moving + x264 + still + "-muxrate 3M",
+		"edit list.mp4": "-ss 3 -i " + sparse + " -c copy",
+		"no key.mkv":    "-i " + sparse + " -ss 1 -c copy -copyinkf -output_ts_offset 30",
+		"no key.mp4":    "-i " + sparse + " -ss 1 -c copy -copyinkf" + fragments,
+		"refresh.mp4":   "-i " + refreshed + " -ss 1 -c copy",
+	} {
+		file := fileOf(t, filepath.Ext(name)[1:], args)
+		clip, err := os.ReadFile(file)
+		rig.Must(t, err)
+		if err := verdict(t, file, clip); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

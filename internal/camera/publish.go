@@ -110,6 +110,9 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 	if indexed && length > longest {
 		return tooLong
 	}
+	if err := checkWhole(ctx, c.File, said, func(done time.Duration) { c.Progress("checking", done, length) }); err != nil {
+		return err
+	}
 	var damage string
 	rate, in := fps(v.FrameRate), input{indexed: indexed, span: &said.span, decode: func(ctx context.Context, d *decode.Decoder) error {
 		defer func() { damage = d.Damage }()
@@ -134,8 +137,6 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 		return cmp.Or(err, errors.New("it has no picture"))
 	case err == nil && s.length() < length-time.Second && (damage != "" || said.statesLength && said.missing > time.Second):
 		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, cmp.Or(damage, "the rest is missing"))
-	case err == nil && said.timesPictures:
-		return checkStills(ctx, c.File, said.stills, damage)
 	}
 	return err
 }
@@ -145,7 +146,7 @@ var (
 	durationWords = regexp.MustCompile(`Duration: (\d+):(\d+):([\d.]+)`)
 	startWords    = regexp.MustCompile(`Duration: .*, start: (-?[\d.]+)`)
 	soundWords    = regexp.MustCompile(`Stream #.*: Audio: (?:.* (\d+) channels,)?`)
-	pictureWords  = regexp.MustCompile(`Stream #.*: Video: `)
+	pictureWords  = regexp.MustCompile(`Stream #0:(\d+).*: Video: `)
 	rateWords     = regexp.MustCompile(`Stream #.*: Video: .* ([\d.]+) fps`)
 	timedWords    = regexp.MustCompile(`Input #0, (mov|matroska|gif),`)
 	// These formats have their length in a header. ffmpeg guesses that of others.
@@ -157,14 +158,16 @@ var (
 // container is what a file says of itself.
 type container struct {
 	span
-	statesLength bool
-	indexed      bool // as package timeline means that
+	statesLength    bool
+	indexed         bool // as package timeline means that
+	transportStream bool
+	pictureTrack    string // its index; empty if there is none
 	// unordered has, for each track of sound, its number of channels if nothing tells which is which, and else 0.
 	unordered []int
 }
 
 func probe(ctx context.Context, file string) (container, error) {
-	said, hasPicture, opened := container{indexed: true}, false, false
+	said, opened := container{indexed: true}, false
 	p, err := ffmpeg.Start(ctx, []string{"-i", "file:" + file}, func(line string) {
 		if m := durationWords.FindStringSubmatch(line); m != nil {
 			said.length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
@@ -176,16 +179,19 @@ func probe(ctx context.Context, file string) (container, error) {
 			channels, _ := strconv.Atoi(m[1])
 			said.unordered = append(said.unordered, channels)
 		}
-		if m := rateWords.FindStringSubmatch(line); m != nil && !hasPicture && !said.timesPictures {
+		if m := rateWords.FindStringSubmatch(line); m != nil && said.pictureTrack == "" && !said.timesPictures {
 			if rate, _ := strconv.ParseFloat(m[1], 64); rate > 0 && rate < slideRate {
 				said.slide = time.Duration(float64(time.Second) / rate)
 			}
 		}
 		opened = opened || strings.Contains(line, "Input #0")
+		said.transportStream = said.transportStream || strings.Contains(line, "Input #0, mpegts,")
 		said.timesPictures = said.timesPictures || timedWords.MatchString(line)
 		said.statesLength = said.statesLength || statedWords.MatchString(line)
 		said.indexed = said.indexed && !streamWords.MatchString(line)
-		hasPicture = hasPicture || pictureWords.MatchString(line) && !strings.Contains(line, "(attached pic)")
+		if m := pictureWords.FindStringSubmatch(line); m != nil && !strings.Contains(line, "(attached pic)") {
+			said.pictureTrack = cmp.Or(said.pictureTrack, m[1])
+		}
 	})
 	if err != nil {
 		return said, err
@@ -194,7 +200,7 @@ func probe(ctx context.Context, file string) (container, error) {
 	switch err := p.Wait(); { // which it always fails, since it has no output
 	case !opened:
 		return said, err
-	case !hasPicture && said.indexed:
+	case said.pictureTrack == "" && said.indexed:
 		return said, errors.New("it has no picture")
 	}
 	if each, all := aviPictures(file); each > 0 { // ffmpeg's length is that of the longest track, which may be one that is not taken

@@ -18,8 +18,8 @@ const (
 	asfData   = "\x36\x26\xb2\x75\x8e\x66\xcf\x11\xa6\xd9\x00\xaa\x00\x62\xce\x6c"
 )
 
-// checkSize refuses a file that has fewer bytes than it states.
-func checkSize(name string) error {
+// readRegular gives read a file and its size, unless it is a pipe or a device.
+func readRegular(name string, read func(io.ReaderAt, int64) error) error {
 	info, err := os.Stat(name)
 	if err != nil || !info.Mode().IsRegular() {
 		return err
@@ -29,31 +29,57 @@ func checkSize(name string) error {
 		return err
 	}
 	defer file.Close()
-	if stated := statedSize(file); stated > info.Size() {
-		return fmt.Errorf("it is damaged, and ends after %d of %d bytes: the rest is missing", info.Size(), stated)
-	}
-	return checkFragments(file, info.Size())
+	return read(file, info.Size())
 }
 
-// checkFragments refuses a fragmented MP4 that goes on after zeros where a box should begin. ffmpeg takes those for its end.
-func checkFragments(file io.ReaderAt, size int64) error {
-	fragmented := false
+// checkSize refuses a file that has fewer bytes than it states.
+func checkSize(name string) error {
+	return readRegular(name, func(file io.ReaderAt, size int64) error {
+		if stated := statedSize(file); stated > size {
+			return cutOff(size, stated)
+		}
+		return nil
+	})
+}
+
+func cutOff(size, stated int64) error {
+	return fmt.Errorf("it is damaged, and ends after %d of %d bytes: the rest is missing", size, stated)
+}
+
+// checkFragments refuses a fragmented MP4 whose chain of boxes breaks before the closing one. It states no length, so ffmpeg takes any break
+// for its end. Many have no closing box, and what follows their last fragment is a trailer, unless that is damaged or more fragments follow.
+func checkFragments(file io.ReaderAt, size int64, damaged bool) error {
+	const fragmentStart = "moof\x00\x00\x00\x10mfhd"
+	end, open := lastFragment(file)
+	if !open {
+		return nil
+	} else if end > size {
+		return cutOff(size, end)
+	}
+	block := make([]byte, 1<<20)
+	for at := end; at < size; at += int64(len(block) - len(fragmentStart)) {
+		if n, _ := file.ReadAt(block, at); damaged || bytes.Contains(block[:n], []byte(fragmentStart)) {
+			return fmt.Errorf("it is damaged, and its fragments break off at byte %d of %d", end, size)
+		}
+	}
+	return nil
+}
+
+// lastFragment finds where the last fragment of an MP4's chain of boxes ends. It is open if there is one, and no closing box follows.
+func lastFragment(file io.ReaderAt) (end int64, open bool) {
 	for at := int64(0); ; {
-		var head [8]byte
-		if _, err := file.ReadAt(head[:], at); err != nil {
-			return nil
+		var head [16]byte
+		_, _ = file.ReadAt(head[:], at) // past the end it is all zeros
+		kind, length := string(head[4:8]), int64(binary.BigEndian.Uint32(head[:]))
+		if length == 1 {
+			length = int64(binary.BigEndian.Uint64(head[8:]))
 		}
-		if fragmented && head == [8]byte{} {
-			tail := make([]byte, min(size-at, 4<<10))
-			if n, _ := file.ReadAt(tail, size-int64(len(tail))); len(bytes.Trim(tail[:n], "\x00")) > 0 {
-				return fmt.Errorf("it is damaged, and has zeros for its fragment at byte %d of %d", at, size)
-			}
+		if at += length; length < 8 || at < 0 {
+			return end, open
 		}
-		length := int64(binary.BigEndian.Uint32(head[:]))
-		if length < int64(len(head)) {
-			return nil
+		if open = kind == "moof" || open && kind != "mfra"; kind == "moof" || kind == "mdat" {
+			end = at
 		}
-		fragmented, at = fragmented || string(head[4:]) == "moof", at+length
 	}
 }
 
@@ -80,17 +106,12 @@ func statedSize(file io.ReaderAt) (end int64) {
 // aviPictures is how long an AVI says that each of its pictures lasts, and all of them. Both are 0 for any other file, and all is 0 for one
 // that was written to a pipe.
 func aviPictures(name string) (each, all time.Duration) {
-	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
-		return 0, 0
-	}
-	file, err := os.Open(name)
-	if err != nil {
-		return 0, 0
-	}
-	defer file.Close()
 	head := make([]byte, 64<<10)
-	n, _ := io.ReadFull(file, head) // the file may be shorter
-	_, stream, _ := bytes.Cut(head[:n], []byte("strh\x38\x00\x00\x00vids"))
+	_ = readRegular(name, func(file io.ReaderAt, _ int64) error { // the file may be shorter
+		_, err := file.ReadAt(head, 0)
+		return err
+	})
+	_, stream, _ := bytes.Cut(head, []byte("strh\x38\x00\x00\x00vids"))
 	if string(head[:4]) != "RIFF" || len(stream) < 32 {
 		return 0, 0
 	}

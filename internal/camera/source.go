@@ -46,9 +46,6 @@ type span struct {
 	timesPictures bool
 	// slide is the time for one picture that it states, if that is so long that it would pass for a jump of the stamps.
 	slide time.Duration
-	// lastPicture is the stamp of the last that was decoded.
-	lastPicture time.Duration
-	stills      []still
 	// missing is how much of the length the pictures turn out not to reach.
 	missing time.Duration
 }

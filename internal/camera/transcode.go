@@ -201,7 +201,6 @@ func (f *feeder) holdLast(ctx context.Context) (err error) {
 	if f.span.timesPictures && f.decoder.Damage == "" {
 		until = end
 	}
-	f.span.reach(end)
 	f.span.missing = end - until
 	for err == nil && f.out.frames < f.frames && f.timeline.Hold(until) {
 		err = f.show(ctx)
@@ -231,9 +230,6 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	first := f.out.frames == 0
 	if first && f.span != nil {
 		f.timeline.Lead, f.timeline.Stated = f.span.lead(picture.Stamp, f.timeline.Indexed), f.span.slide
-		f.span.begin(picture.Stamp)
-	} else if f.span != nil {
-		f.span.reach(picture.Stamp)
 	}
 	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)

@@ -13,11 +13,9 @@ An AVI that was written to a pipe has a made-up count of pictures. It is now tak
 The next tester found two more that passed: a clip whose first half is zeros, and a fragmented MP4 with zeros in its middle. The time before the first picture is now checked too, but only for zeros, since a clip that was
 cut between key frames also begins with complaints. The fragments' boxes are walked. `TestBugAClipThatBeginsWithZerosIsRefused`, `TestBugAFragmentedClipWithZerosInItsMiddleIsRefused`
 
-An MXF with zeros in its middle still passes, and the manual does not promise otherwise.
-
 ## N-publish-2
 
-**Open.** Found by the last check of v0.5.0. Both mends of T17-1 know only zeros. With 0xFF or random bytes in their place, `kestrel publish` confirmed each of these clips of 12 s, in two runs of two:
+Found by the last check of v0.5.0. Both mends of T17-1 knew only zeros. With 0xFF or random bytes in their place, `kestrel publish` confirmed each of these clips of 12 s, in two runs of two:
 
 | Clip | Pictures left of 300 | Confirmed as |
 |---|---|---|
@@ -25,6 +23,25 @@ An MXF with zeros in its middle still passes, and the manual does not promise ot
 | Fragmented MP4, with the middle half lost | 76 that can be reached | 3.2 s |
 | Fragmented MP4, with zeros for its second half | 151 | 6.2 s |
 
-`checkStills` passes over the decoder's complaints before the first picture, and `checkFragments` looks only for zeros with something after them.
-No mend has been tried. A stored key frame that gave no picture would tell damage from a cut between key frames, and a box whose type is no text would show a lost fragment.
-`TestBugAClipWhoseStartIsErasedIsRefused`, `TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused`
+Each mend had asked what damage looks like. The rule now asks only whether **the file has bytes for a time of over 1 s that gave no picture**. ffprobe lists every packet and every decoded picture, before any encoding.
+Such bytes are packets that did not decode, from the first key frame on, or a hole between packets where the stamps skip. The transcoder no longer tracks stills, and nothing looks for zeros.
+
+Of 370 generated clips in 19 formats and codecs and many variants, with zeros, 0xFF or noise at the start, the middle or the end:
+
+| | Whole ones refused, of 171 | Damaged MP4, MOV, MKV and WebM taken, of 119 | Other damaged ones taken, of 80 |
+|---|---|---|---|
+| Before | 0 | 36 | 40 |
+| The rule, with ffprobe's errors | 0 | 0 | 23 |
+| With two of its warnings, and MPEG-TS read past a long hole | 0 | 0 | 16 |
+
+Those 16 are MPEG-TS, MPEG-PS, NUT and Ogg that lost their end. They state no length, so each is also a shorter clip with a trailer.
+
+The code did not get shorter, and one special case stays. ffmpeg stops at any break in a fragmented MP4, so nothing shows as a hole, and its boxes are still walked.
+One whose tail is lost from the very end of a fragment, or from within PCM sound just before it, passes for a clip with a trailer.
+
+| Option | |
+|---|---|
+| Match the transcoder's own pictures to the packets | Saves a decoding, which took 1.6 of 13.7 s for 10 s of 1080p on three cores. But it knows them only by stamps, which AVI lacks, and the refusal would come after the encoding. Not built. |
+| Refuse any long run of bytes that is in no packet | Trailers and a constant rate's padding are such runs. Not built. |
+
+`TestBugAClipWhoseStartIsErasedIsRefused`, `TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused`, `TestBugALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone`, `TestBugALossOfWholeFragmentsIsFound`, `TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole`

@@ -51,8 +51,17 @@ type Process struct {
 
 // Start runs ffmpeg until it exits or ctx ends. Unless nil, log is called with each line that it logs.
 func Start(ctx context.Context, args []string, log func(line string)) (*Process, error) {
+	return start(ctx, "ffmpeg", append([]string{"-nostdin", "-nostats"}, args...), log)
+}
+
+// Probe is Start for ffprobe.
+func Probe(ctx context.Context, args []string, log func(line string)) (*Process, error) {
+	return start(ctx, "ffprobe", args, log)
+}
+
+func start(ctx context.Context, program string, args []string, log func(line string)) (*Process, error) {
 	ctx, kill := context.WithCancel(ctx)
-	cmd := exec.CommandContext(ctx, "ffmpeg", append(strings.Fields("-nostdin -hide_banner -nostats -loglevel repeat+level+info"), args...)...)
+	cmd := exec.CommandContext(ctx, program, append(strings.Fields("-hide_banner -loglevel repeat+level+info"), args...)...)
 	cmd.Env = append(os.Environ(), "AV_LOG_FORCE_NOCOLOR=1")
 	var reads, writes [4]*os.File
 	for i := range reads {
@@ -80,7 +89,7 @@ func Start(ctx context.Context, args []string, log func(line string)) (*Process,
 		}
 		p.complaints = strings.Join(readLog(reads[2], log), "; ")
 		if err := cmd.Wait(); err != nil {
-			p.err = cmp.Or(context.Cause(ctx), fmt.Errorf("ffmpeg: %w: %s", err, p.complaints))
+			p.err = cmp.Or(context.Cause(ctx), fmt.Errorf("%s: %w: %s", program, err, p.complaints))
 		}
 	}()
 	if err := <-started; err != nil {
