@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -25,6 +27,29 @@ type pause struct {
 
 // outcome tells how much footage is misdated by over 0.1 s, and how many segments were cut short.
 func (p pause) outcome(t *testing.T) (misdated time.Duration, holes int) {
+	s, truth, holes := p.film(t)
+	misdated, _, _ = judgeDates(s.feed, truth)
+	return misdated, holes
+}
+
+// judgeDates tells how much footage is misdated by over 0.1 s, how much of that is not doubted, and how much is doubted.
+func judgeDates(feed ingest.Feed, truth map[media.Position]time.Time) (misdated, silently, doubted time.Duration) {
+	for at, filmed := range truth {
+		wrong := feed.Dates.FilmedAt(media.Position(0).Until(at)).Sub(media.InstantOf(filmed)).Abs() > 100*time.Millisecond
+		if wrong {
+			misdated += media.PartTime
+		}
+		if slices.ContainsFunc(feed.Doubts.Stretches, func(s media.Stretch) bool { return s.From <= at && at < s.To }) {
+			doubted += media.PartTime
+		} else if wrong {
+			silently += media.PartTime
+		}
+	}
+	return misdated, silently, doubted
+}
+
+// film also tells when each part was filmed.
+func (p pause) film(t *testing.T) (_ *sender, _ map[media.Position]time.Time, holes int) {
 	const begins, length, rate = 12_600 * time.Millisecond, 26 * time.Second, fps(frameRate)
 	pictureAt := func(at time.Duration) (stamp time.Duration, filmed, arrived time.Time) {
 		if at < begins {
@@ -51,12 +76,7 @@ func (p pause) outcome(t *testing.T) (misdated time.Duration, holes int) {
 		return s.send(f, arrived.Add(media.PartTime))
 	})
 	rig.Must(t, tr.run(t.Context(), in, func(stream io.Reader) error { return cut(stream, rate, use) }))
-	for at, filmed := range truth {
-		if s.feed.Dates.FilmedAt(media.Position(0).Until(at)).Sub(media.InstantOf(filmed)).Abs() > 100*time.Millisecond {
-			misdated += media.PartTime
-		}
-	}
-	return misdated, holes
+	return s, truth, holes
 }
 
 func TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot(t *testing.T) {

@@ -20,6 +20,7 @@ type sender struct {
 	feed  ingest.Feed
 	parts []ingest.Part // of the segment that is being filmed
 	dater dater
+	audit audit
 	queue chan parcel
 	done  chan struct{}
 	began time.Time     // the earliest at which the first picture of those parts can have been filmed
@@ -98,6 +99,9 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(by) - transitTime)
 		}
 		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
+		if s.audit.see(s.next, by); len(s.parts) == 0 {
+			s.feed.Doubts = s.audit.review(s.dater.dates)
+		}
 		if !s.dater.punctual {
 			s.feed.FinalAt = s.dater.finalAt
 		}
@@ -115,6 +119,7 @@ func (s *sender) sendLive(f *footage, filmed time.Time) error {
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
 	s.dater.drop()
+	s.audit.source++
 	s.endSegment()
 }
 
@@ -123,12 +128,13 @@ func (s *sender) pause(later time.Duration, late bool) {
 	if s.dater.shift(later); late {
 		s.dater.doubt()
 	}
+	s.audit.skipped += later
 	s.endSegment()
 }
 
 func (s *sender) endSegment() {
 	moved := !slices.Equal(s.feed.Dates, s.dater.dates)
-	s.feed.Dates = s.dater.dates
+	s.feed.Dates, s.feed.Doubts = s.dater.dates, s.audit.review(s.dater.dates)
 	if len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
 	} else if moved { // no part is left to take the date to the origins

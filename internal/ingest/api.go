@@ -35,6 +35,8 @@ type Feed struct {
 	// FinalAt is for an encoder whose newest date is a first guess. It may move that earlier up to the first part of this seq, and for
 	// less than DatingTime. Cuts wait for that.
 	FinalAt int `json:"final_at,omitempty"`
+	// Doubts names footage whose dates may be wrong. A cut of it says so.
+	Doubts media.Doubts `json:"doubts,omitzero"`
 }
 
 // DatingTime is the longest that a date may be provisional.
@@ -92,6 +94,7 @@ type Camera struct {
 	End     media.Position `json:"end"`
 	Dates   media.Dates    `json:"dates,omitempty"`
 	FinalAt int            `json:"final_at,omitempty"`
+	Doubts  media.Doubts   `json:"doubts,omitzero"`
 	// Partial has the number of parts with video in each seq that ended short, or is unfinished.
 	Partial map[int]int `json:"partial,omitempty"`
 	// OtherTakes has the footage from before the encoder restarted, and that of any second encoder.

@@ -114,7 +114,7 @@ func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	if seq != noSeq && seq < r.first {
 		return r.id, Refuse(http.StatusGone, "%s has been withdrawn, and goes on at seq %d", f.Name, r.first)
 	}
-	if f.Dates, f.FinalAt = nil, 0; !reflect.DeepEqual(r.feed, f) {
+	if f.Dates, f.FinalAt, f.Doubts = nil, 0, (media.Doubts{}); !reflect.DeepEqual(r.feed, f) {
 		r.feed, r.id = f, media.ID{Feed: f.Name, Take: NewTake()}
 	}
 	r.next = max(r.next, seq+1)

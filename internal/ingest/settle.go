@@ -103,7 +103,7 @@ func originsOf(views [][]Camera) []cut.Origin {
 			for _, t := range append([]Camera{camera}, camera.OtherTakes...) {
 				origins[i] = append(origins[i], cut.Take{
 					Camera: camera.Name, FullName: t.FullName, Seqs: t.Seqs, Partial: t.Partial, End: t.End,
-					Silence: time.Duration(t.SilentMs) * time.Millisecond, Dates: t.Dates, FinalAt: t.FinalAt,
+					Silence: time.Duration(t.SilentMs) * time.Millisecond, Dates: t.Dates, FinalAt: t.FinalAt, Doubts: t.Doubts,
 				})
 			}
 		}

@@ -26,5 +26,5 @@ func (o *origin) cameras() []ingest.Camera {
 }
 
 func cameraOf(now time.Time, s catalog.Status) ingest.Camera {
-	return ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Partial: s.Partial, Dates: s.Dates, FinalAt: s.FinalAt}
+	return ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Partial: s.Partial, Dates: s.Dates, FinalAt: s.FinalAt, Doubts: s.Doubts}
 }

@@ -23,7 +23,7 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	if f.Length != 0 {
 		d.Kind, d.Shot.Picture, d.Broken = media.Replay, f.Picture, f.WhenWhole
 	} else {
-		d.Stamps.High, d.FinalAt = f.Stamp, f.FinalAt
+		d.Stamps.High, d.FinalAt, d.Doubts = f.Stamp, f.FinalAt, f.Doubts
 	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
@@ -40,6 +40,8 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 		return d, ingest.Refuse(http.StatusBadRequest, "each date needs a seq, and when that was filmed in milliseconds of Unix time")
 	case f.FinalAt < 0 || f.FinalAt > media.MaxSeq:
 		return d, ingest.Refuse(http.StatusBadRequest, "final_at must be a seq, not %d", f.FinalAt)
+	case !f.Doubts.Valid():
+		return d, ingest.Refuse(http.StatusBadRequest, "doubts needs a revision, and at most %d stretches of positions, in order", media.MaxDoubts)
 	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
 		return d, ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}

@@ -69,3 +69,24 @@ func TestFootageWithOtherHeadersBecomesAFurtherAngle(t *testing.T) {
 func atEveryRung(r *rig.Rig, bytes []byte) [][]byte {
 	return slices.Repeat([][]byte{bytes}, len(r.Venue.Ladder))
 }
+
+// The encoder has gone, and the only origin that is left has its doubts from the other.
+func TestBugACutSaysWhichOfItsFootageIsDoubted(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	c := r.Client(node.EncoderFolder)
+	feed := ingest.Feed{Name: "main", Dates: media.Dates{{Seq: 0, Filmed: kickOff}}}
+	for seq, stretches := range [][]media.Stretch{nil, {{From: 0, To: 11}}, {{From: 7, To: 13}, {From: 24, To: 30}}} {
+		feed.Doubts = media.Doubts{Revision: seq, Stretches: stretches}
+		rig.Must(t, c.Put(t.Context(), feed, seq, r.Rungs(seq, 0)))
+	}
+	c.Close()
+	r.Start("o1", origin.Run)
+	waitForSeqs(t, r, "o1", "main", 0, 1, 2)
+	r.Stop("o0")
+	replay, err := r.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", From: kickOff, To: kickOff + 4400})
+	if want := []ingest.Lack{{Camera: "main", From: kickOff + 1400, To: kickOff + 2600, Why: corecut.Doubted}}; err != nil || !slices.Equal(replay.Lacks, want) {
+		t.Errorf("cut %+v: %v", replay, err)
+	}
+}

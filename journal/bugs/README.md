@@ -338,7 +338,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T14-8](T14-8-older-list-preferred.md) | The page preferred an older list of feeds | Mended |
 | [T15-5](T15-5-viewings-of-an-unnamed-feed.md) | Fans who came before a camera counted under "(other)", and were never saved | Mended |
 | [Newer peers](n-proto-absent-last-field.md) | A status could not gain a field | Mended |
-| [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros are published | **Open** |
+| [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros were published | Mended |
+| [N-cut-1](n-cut-1-slow-refusal.md) | A cut of footage that had gone took 5 s to be refused | Mended |
 | [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |
 | [T20-1, T20-2](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |

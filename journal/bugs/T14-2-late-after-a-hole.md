@@ -11,3 +11,5 @@ The date now goes by the stamps if the parts have gained over 32 ms in each of t
 | Evenly late, and another hole within 8 s | The stamps are true, and its route is congested. | They hid some of the first. What lies between is dated early. |
 
 To wait longer would hold up cuts, and only move the bound. To leave both undated would take such a camera out of every cut. `TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps`.
+
+Nothing else that a source sends [tells them apart](T8-5-gap-longer-than-its-stamps.md#other-evidence-does-not-help) for sure. A cut of such footage now [says that it may be out of step](T8-5-gap-longer-than-its-stamps.md#the-cut-says-so).

@@ -37,3 +37,35 @@ Their stamps and arrivals are the same, and the second was filmed 2 s apart. So 
 It is dated as the first kind. Only that backlog is wrong: 1 s in the test. `TestBugOnlyTheBacklogAfterAHiddenGapCanBeMisdated` holds that, and `TestBugABacklogAfterAHiddenGapIsDatedByTheClock` shows the rest.
 
 Likewise the few pictures that a decoder holds over a hidden gap are dated after it, and a gap of under 0.2 s passes for jitter.
+
+## Other evidence does not help
+
+That argument speaks only of stamps and arrivals, so we went through what else a source sends. This is by reasoning, and no real camera was tried.
+
+A gap is hidden only if the pictures were lost before they were stamped, since a later loss leaves a step in the stamps. All that follows the stamping sees an unbroken run.
+
+| Evidence | Why it is the same for both cameras |
+|---|---|
+| H.264's `frame_num`, MPEG-TS's continuity counters, RTP's and SRT's sequence numbers | They count what was encoded or sent. |
+| SRT's source time | It is when the sender handed the bytes over, which for a backlog in the camera is just before they arrive. A backlog on the route is dropped at SRT's latency, and shows in the stamps. |
+| RTCP's sender reports | Where they follow the camera's wall clock, they would give a gap's length, and so settle T14-2 for RTSP alone. They come seconds apart, so they do not give its place. A sender that works them out from its stamps tells nothing, and cannot be told from one that does not. |
+| The sound | If it was lost with the pictures and is stamped by count, it has the same two readings. If it ran on, it gives the gap's length, which the clock gives too, and not its place. |
+
+So the two cameras can send the same bytes at the same instants. Only a time of day in each picture would tell them apart, and a camera that has one has no need to stamp by count.
+
+## The cut says so
+
+What cannot be known can still be bounded. A part was filmed no later than any later arrival allows, less the stamps between them, and no earlier than the stamps since an earlier prompt part say.
+The encoder holds each date against both bounds once a segment (`camera/audit.go`), and declares the stretches that are over 0.1 s off as `doubts`. Origins copy those with the take, and a cut lists them in `lacks`, as it does a provisional date.
+
+| Option | |
+|---|---|
+| Move the date, or leave the footage undated | A replay may have been cut by it, and undated footage is in no other camera's cut. Not built. |
+| Have the cut infer it from steps in the dates | A misdated backlog looks like any footage before a hole. Not built. |
+| Only the later bound | Our first try. Of 300 random cameras, dozens were still misdated silently: a delay that is followed by a hidden gap is never seen to be caught up. Nor is a cut warned while the delay lasts. |
+| Both bounds, for ever | One lost moment would put a warning on all the night's cuts. Not built. |
+| **Both, the earlier one for a minute** | Of 300 cameras with under a minute of trouble each, 59 minutes were misdated, none silently, and 92 doubted. |
+
+Two cases stay silent. A camera that is evenly late for over a minute is taken for one on a slow route, as it would be had it connected so. And a doubt takes up to 3 s to reach the origins: 1 s to outlast a hiccup, and the wait for the next segment.
+
+`TestBugFootageThatAHiddenGapMisdatesIsDoubted`, `TestBugNoRunOfHolesAndDelaysMisdatesFootageSilently`, `TestBugACutSaysWhichOfItsFootageIsDoubted`

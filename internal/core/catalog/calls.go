@@ -22,7 +22,7 @@ const (
 	maxStamp = 1 << 52
 )
 
-// Declare makes a take known. Declaring it again changes nothing, but that a live take may bring a higher stamp, and more dates.
+// Declare makes a take known. Declaring it again changes nothing, but that a live take may bring a higher stamp, more dates and newer doubts.
 //
 // Origins do not save live takes, so the order of a camera's rival encoders would be lost when all origins restart. Each
 // encoder therefore keeps the stamp that it was given, and brings it whenever it declares its take. One that brings none
@@ -76,7 +76,7 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		d.Stamps.High = 0
 	}
 	if t := c.find(d.ID()); t != nil {
-		c.raise(t, media.Description{Stamps: d.Stamps, Dates: d.Dates, FinalAt: d.FinalAt})
+		c.raise(t, media.Description{Stamps: d.Stamps, Dates: d.Dates, FinalAt: d.FinalAt, Doubts: d.Doubts})
 		return
 	}
 	if d.Kind == media.Replay {

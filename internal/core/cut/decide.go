@@ -200,6 +200,9 @@ func (l look) complete(c choice) choice {
 		if !c.play.empty() {
 			c.lacks = append(c.lacks, lacksOf(takes, c.angles[camera], c.play, leftOut)...)
 		}
+		for _, t := range takes {
+			c.lacks = append(c.lacks, doubtsOf(t, c.angles[camera], c.play)...)
+		}
 		for _, t := range filter(takes, c.dependsOnGuess) {
 			doubt := t.doubtful().within(c.play)
 			if guessed := (interval{t.Dates[len(t.Dates)-1].Filmed, media.MaxInstant}).within(doubt); !guessed.empty() {

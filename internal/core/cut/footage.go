@@ -21,6 +21,7 @@ type Take struct {
 	Silence time.Duration
 	Dates   media.Dates
 	FinalAt int
+	Doubts  media.Doubts
 }
 
 // Origin is all that one origin holds. Of a camera's takes, the one that fans see comes first.
@@ -191,5 +192,8 @@ func (t Take) with(other Take) Take {
 	}
 	t.Seqs, t.Partial = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Seqs, other.Seqs)))), parts
 	t.Dates, t.FinalAt = t.Dates.Merge(other.Dates), max(t.FinalAt, other.FinalAt)
+	if other.Doubts.Revision > t.Doubts.Revision {
+		t.Doubts = other.Doubts
+	}
 	return t
 }

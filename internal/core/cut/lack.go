@@ -29,14 +29,18 @@ const (
 	Undated     Reason = "its footage has no capture time"
 	LeadUndated Reason = "the first camera's footage has no capture time"
 	Provisional Reason = "its capture time is a first guess, which is usually late"
+	Doubted     Reason = "it came late, so its capture time is not certain"
 	Apart       Reason = "only an origin that could not save it has that video"
 	TooMany     Reason = "a replay has no room for more angles"
 	NotSaved    Reason = "no origin that answered has saved it"
 )
 
+// OfDates tells whether the footage is there, and only its dates are in doubt.
+func (r Reason) OfDates() bool { return r == Provisional || r == Doubted }
+
 func (l Lack) String() string {
 	verb, what := "lacks", "some of the play"
-	if l.Why == Provisional {
+	if l.Why.OfDates() {
 		verb = "may be out of step for"
 	}
 	if l.To != 0 {
@@ -115,4 +119,20 @@ func (t Take) doubtful() interval {
 		return interval{}
 	}
 	return interval{guess.Add(-DatingTime), t.footage().extent().to} // a date moves by less than the video that it is judged by
+}
+
+// doubtsOf lists what an angle shows of a play by dates that a take's encoder doubts.
+func doubtsOf(t Take, angle footage, play interval) (lacks []Lack) {
+	for _, s := range t.Doubts.Stretches {
+		var shown interval
+		for _, c := range filter(angle, func(c clip) bool { return c.take == t.FullName && c.dated() }) {
+			start := media.PositionOf(c.seq, 0)
+			doubted := interval{c.from.Add(start.Until(s.From)), c.from.Add(start.Until(s.To))}
+			shown = shown.hull(doubted.within(c.time()).within(play))
+		}
+		if !shown.empty() {
+			lacks = append(lacks, Lack{t.Camera, shown.from, shown.to, Doubted})
+		}
+	}
+	return lacks
 }

@@ -13,7 +13,7 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, Retitled, Event, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
+// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, the Doubts' revision, Retitled, Event, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -42,8 +42,9 @@ type Description struct {
 	Renditions []Rendition
 	Dates      Dates `json:",omitempty"`
 	// FinalAt is a seq of a live take. Until that has begun, the newest date is provisional: it may yet be moved earlier. No other ever moves.
-	FinalAt int  `json:",omitempty"`
-	Shot    Shot `json:",omitzero"`
+	FinalAt int    `json:",omitempty"`
+	Doubts  Doubts `json:",omitzero"`
+	Shot    Shot   `json:",omitzero"`
 }
 
 // Shot is what is known of a replay that was cut from a camera. It is zero for any other take, and for a replay that was
@@ -182,7 +183,7 @@ func (d *Description) Merge(other Description) (changed bool) {
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
-		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Shot = "", nil, nil, 0, Shot{}
+		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot = "", nil, nil, 0, Doubts{}, Shot{}
 		return changed
 	}
 	if d.Shot.End == 0 && other.Shot.End != 0 {
@@ -199,6 +200,9 @@ func (d *Description) Merge(other Description) (changed bool) {
 	}
 	if other.FinalAt > d.FinalAt {
 		d.FinalAt, changed = other.FinalAt, true
+	}
+	if other.Doubts.Revision > d.Doubts.Revision {
+		d.Doubts, changed = other.Doubts, true
 	}
 	if dates := d.Dates.Merge(other.Dates); !slices.Equal(dates, d.Dates) {
 		d.Dates, changed = dates, true

@@ -126,12 +126,20 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)
 	take(c, &d.Shot.Lead.Take)
 	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
-	if c.reading && len(c.b) == 0 || !c.reading && d.Shot.End == 0 { // the rest is left out of a take that has no end
+	if c.reading && len(c.b) == 0 || !c.reading && d.Shot.End == 0 && d.Doubts.Revision == 0 { // the rest is left out of a take that has none of it
 		return
 	}
 	upTo(c, &d.Shot.Shortfall, media.PartTime)
 	text(c, &d.Shot.Key, media.MaxKeyBytes)
 	text(c, &d.Shot.Cut, media.MaxCutBytes)
+	if c.reading && len(c.b) == 0 || d.Kind != media.Live {
+		return
+	}
+	upTo(c, &d.Doubts.Revision, media.MaxSeq)
+	list(c, &d.Doubts.Stretches, media.MaxDoubts, func(c *coder, s *media.Stretch) {
+		upTo(c, &s.From, media.PositionOf(media.MaxSeq, 0))
+		upTo(c, &s.To, media.PositionOf(media.MaxSeq, 0))
+	})
 }
 
 // Announced carries an announcement, which was made At a reading of the origin's clock.
