@@ -26,6 +26,9 @@ func (c *replaysCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		for _, name := range client.Unheard() {
+			fmt.Fprintf(os.Stderr, "warning: %s has not answered: this list lacks any change that only it has saved\n", name)
+		}
 		table := "NAME\tTITLE\tMADE\tLENGTH\tEVENT\tSAVED ON\n"
 		for _, r := range replays {
 			event := "this"

@@ -55,10 +55,11 @@ type Client struct {
 	end     context.CancelFunc
 	calls   sync.WaitGroup
 
-	mu     sync.Mutex
-	runs   map[string]run      // by short name
-	stamps map[media.ID]uint64 // of live takes
-	newest map[string]turns    // of the last PutParts for each live feed
+	mu      sync.Mutex
+	runs    map[string]run      // by short name
+	stamps  map[media.ID]uint64 // of live takes
+	newest  map[string]turns    // of the last PutParts for each live feed
+	unheard []string            // see Unheard
 }
 
 // New makes a client for the venue's origins.

@@ -3,9 +3,11 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -62,13 +64,44 @@ type said[T any] struct {
 // askJSON makes one call to every origin, and returns the good answers by the origins' names.
 func askJSON[T any](ctx context.Context, c *Client, linger time.Duration, method, path string, body any) ([]said[T], error) {
 	p := patience[said[T]]{limit: callTime, linger: linger, saves: method != http.MethodGet}
+	var heard sync.Map
 	answers, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (said[T], error) {
 		answer := said[T]{origin: o.Name}
 		err := c.callJSON(ctx, o, method, path, body, &answer.value)
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusNotFound {
+			heard.Store(o.Name, true)
+		}
 		return answer, err
 	})
 	slices.SortFunc(answers, func(a, b said[T]) int { return cmp.Compare(a.origin, b.origin) })
-	return answers, gravestFirst(err)
+	var names []string
+	for _, answer := range answers {
+		names = append(names, answer.origin)
+	}
+	unheard := slices.DeleteFunc(c.Absent(names), func(name string) bool { _, ok := heard.Load(name); return ok })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unheard, err = unheard, gravestFirst(err)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusNotFound && len(unheard) > 0 {
+		err = Refuse(refusal.Status, "%v, but %s has not answered, and may have it", err, strings.Join(unheard, " or "))
+	}
+	return answers, err
+}
+
+// Unheard names the origins that had no part in the last list, lookup or edit of replays or of the event. They may know of newer ones.
+func (c *Client) Unheard() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unheard
+}
+
+// askVenue reads what the whole venue holds, which an origin with a new disk does not know.
+func askVenue[T any](ctx context.Context, c *Client, path string) ([]said[T], error) {
+	answers, err := askJSON[T](ctx, c, grace/2, http.MethodGet, path+"?venue", nil)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusConflict {
+		err = Refuse(http.StatusServiceUnavailable, "%s", refusal.Reason)
+	}
+	return answers, err
 }
 
 func (l *Listed) add(s Status, origin string, saved bool) {
@@ -86,7 +119,7 @@ func (l *Listed) add(s Status, origin string, saved bool) {
 
 // Replays lists them without their other angles, the newest first.
 func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
-	answers, err := askJSON[[]Status](ctx, c, grace/2, http.MethodGet, "/v1/feeds", nil)
+	answers, err := askVenue[[]Status](ctx, c, "/v1/feeds")
 	all, places := []Listed{}, map[string]int{}
 	for _, answer := range answers {
 		for _, s := range slices.DeleteFunc(answer.value, func(s Status) bool { return s.Length == 0 || s.AngleOf != "" }) {
@@ -143,7 +176,7 @@ func (c *Client) edit(ctx context.Context, name string, e Edit) (edited Listed, 
 
 // Event is the newest that any origin knows of.
 func (c *Client) Event(ctx context.Context) (Event, error) {
-	answers, err := askJSON[Event](ctx, c, grace/2, http.MethodGet, "/v1/event", nil)
+	answers, err := askVenue[Event](ctx, c, "/v1/event")
 	return newest(answers).Event, err
 }
 

@@ -16,6 +16,17 @@ func plausible(at media.Instant) bool {
 	return 0 <= at && at <= media.InstantOf(time.Now().Add(mostAhead))
 }
 
+// forVenue refuses a call that asks what the whole venue holds, unless this origin has at some time known that.
+func (o *origin) forVenue(c call) call {
+	return func(r *http.Request) (int, any, error) {
+		var unfilled bool
+		if o.look(func(time.Time) { unfilled = o.catalog.Unfilled() }); unfilled && r.URL.Query().Has("venue") {
+			return 0, nil, ingest.Refuse(http.StatusConflict, "the disk of %s is new, and has yet to be filled from the other origins", o.node.Name)
+		}
+		return c(r)
+	}
+}
+
 func (o *origin) serveEdit(r *http.Request) (_ int, _ any, err error) {
 	var e ingest.Edit
 	if err := decode(r, &e); err != nil {

@@ -1,5 +1,5 @@
 // The replays that the origins hold, and the event: retitle, withdraw, offer again, and start anew.
-import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call } from "./api";
+import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call, send } from "./api";
 import { seconds } from "./cuts";
 import { count, find, make, report, say } from "./dom";
 
@@ -106,13 +106,14 @@ function draw() {
 async function refresh() {
   const asked = (askedAt = performance.now());
   try {
-    const [listed, event] = await Promise.all([
-      call<ListedReplay[]>("GET", "replays"),
-      call<VenueEvent>("GET", "event"),
-    ]);
+    const [answer, event] = await Promise.all([send("GET", "replays"), call<VenueEvent>("GET", "event")]);
+    const listed = (await answer.json()) as ListedReplay[];
+    const unheard = answer.headers.get("Kestrel-Unheard");
     if (asked !== askedAt) return;
     const name = `Event ${event.number}${event.title && `, “${event.title}”,`}`;
-    say(find("#event"), event.started ? `${name} started on ${dateOf(event.started)}.` : "", "");
+    const started = event.started ? `${name} started on ${dateOf(event.started)}.` : "";
+    if (unheard) say(find("#event"), `${started} This list may be old: no answer from ${unheard}.`.trim(), "warn");
+    else say(find("#event"), started, "");
     replays = listed;
     draw();
   } catch (error) {

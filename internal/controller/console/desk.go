@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -19,6 +20,9 @@ func (c *console) atOrigins(do func(http.ResponseWriter, *http.Request, *ingest.
 		origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
 		defer origins.Close()
 		answer, err := do(w, r, origins)
+		if unheard := origins.Unheard(); len(unheard) > 0 {
+			w.Header().Set("Kestrel-Unheard", strings.Join(unheard, ", "))
+		}
 		if refusal, ok := errors.AsType[*ingest.Refusal](err); ok {
 			return nil, refuse(refusal.Status, "%s", refusal.Reason)
 		}

@@ -176,6 +176,11 @@ func (c *Catalog) Open() bool { return c.open }
 // could offer what they have withdrawn, or give away a name that they have taken.
 func (c *Catalog) Informed() bool { return c.informed }
 
+// Unfilled tells whether the disk is new, and some peer has yet to say what it holds. A list of what is here then says nothing of the venue.
+func (c *Catalog) Unfilled() bool {
+	return !c.complete && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.heard })
+}
+
 func (c *Catalog) inform(now time.Time) {
 	awaited := func(p *peer) bool { return !p.heard && (!p.tried || p.listing || now.Sub(c.started) < aloneAfter) }
 	c.awaitsDisk = !c.loaded && now.Sub(c.started) < hungAfter
