@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +47,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}
-	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, Angles: c.Angles}
+	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, ToNow: true, Angles: c.Angles}
 	if from == 0 {
 		cut.Seconds = cmp.Or(c.Seconds, 16)
 	}
@@ -65,11 +64,6 @@ func (c *replayCmd) Run(ctx context.Context) error {
 		fmt.Printf("%s: %s of %s, saved on %s\n", replay.Name, what, strings.Join(cameras, ", "), strings.Join(replay.SavedOn, " and "))
 		for _, lack := range replay.Lacks {
 			fmt.Fprintln(os.Stderr, "warning:", lack)
-		}
-		for _, camera := range c.Angles {
-			if !slices.Contains(cameras, camera) && !slices.Contains(replay.Short, camera) {
-				fmt.Fprintf(os.Stderr, "warning: no camera %s has dated footage of it\n", camera)
-			}
 		}
 		warnAbsent(client, replay.SavedOn, "it has no copy until it has caught up")
 		if replay.Name != c.Name {

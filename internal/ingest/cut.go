@@ -32,7 +32,7 @@ type Cut struct {
 	Title string `json:"title,omitempty"`
 	Feed  string `json:"feed"`
 	// From and To mark the play. Without From it starts Seconds before To, and without To it runs up to now.
-	// With neither it is the newest whole segments, as long as the feed is on the air.
+	// With neither it is the newest whole segments, as long as the feed is on the air, unless it is ToNow.
 	From    media.Instant `json:"from,omitempty"`
 	To      media.Instant `json:"to,omitempty"`
 	Seconds int           `json:"seconds,omitempty"`
@@ -53,6 +53,8 @@ type Cut struct {
 
 	// InVenue is for whoever settles it: see cut.Request.
 	InVenue bool `json:"-"`
+	// ToNow is as in cut.Request. An operator's cut has it.
+	ToNow bool `json:"-"`
 }
 
 // ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.

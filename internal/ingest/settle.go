@@ -69,7 +69,8 @@ func CamerasOf(lacks []Lack) (names []string) {
 
 func (c Cut) cutter(delay time.Duration) *cut.Cutter {
 	return &cut.Cutter{Request: cut.Request{
-		Feed: c.Feed, InVenue: c.InVenue, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, Delay: delay, Asked: media.InstantOf(time.Now()),
+		Feed: c.Feed, InVenue: c.InVenue, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, ToNow: c.ToNow,
+		Delay: delay, Asked: media.InstantOf(time.Now()),
 	}}
 }
 

@@ -211,3 +211,22 @@ func TestBugACutOfFootageThatHasLeftTheWindowIsRefusedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAnOperatorsLastSecondsEndWithTheNewestPicture(t *testing.T) {
+	main := arriving("main", time.Now(), 0, 0)
+	cut, err := Cut{Feed: "main", Seconds: 4, ToNow: true}.Settle([]Camera{main})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if from, to := main.instants(cut.Lead()); from != testNow-5000 || to != testNow || cut.Lacks != nil {
+		t.Errorf("it is from %d to %d, and lacks %v", from-testNow, to-testNow, cut.Lacks)
+	}
+}
+
+func TestBugACutNamesAnAngleThatNoOriginKnows(t *testing.T) {
+	cameras := []Camera{arriving("main", time.Now(), 0, 0), arriving("side", time.Now(), 0, 0)}
+	cut, err := Cut{Feed: "main", Seconds: 4, Angles: []string{"net", cameras[1].FullName}}.Settle(cameras)
+	if err != nil || !slices.Equal(CamerasOf(cut.Lacks), []string{"net"}) {
+		t.Errorf("it lacks %v: %v", cut.Lacks, err)
+	}
+}

@@ -10,3 +10,6 @@ The command now says so when it fails. An interruption while it encodes, which i
 | Settle only a whole upload, and free the name of one that never was | The right mend. It changes the one thing that origins agree on, and how a damaged file is traced to its take. It needs the origins' simulation to be extended first. |
 
 `TestBugAnInterruptedUploadLeavesItsNameFree`.
+
+A second look found a smaller design, which was not built either. The uploader alone knows that it never sent the last seq, so it could withdraw the take as released, and origins would not count that as a rival.
+But edges and phones apply the rule on names too, so it needs a new protocol. And an origin with an old disk would give the name to the stump until it heard of the release, which breaks the promise that a short name never stands for two replays.

@@ -31,7 +31,7 @@ func (c *console) atOrigins(do func(http.ResponseWriter, *http.Request, *ingest.
 }
 
 func cut(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
-	var cut ingest.Cut
+	cut := ingest.Cut{ToNow: true}
 	if err := decode(w, r, &cut); err != nil {
 		return nil, err
 	}

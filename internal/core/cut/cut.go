@@ -66,6 +66,8 @@ type Request struct {
 	// Without From the play starts Seconds before its end, and without To it ends now.
 	From, To media.Instant
 	Seconds  int
+	// ToNow keeps a play of only Seconds from ending early, with the lead's newest whole segment.
+	ToNow bool
 	// Delay is how long the pictures of the venue's slowest camera take to reach their encoder.
 	Delay time.Duration
 	// Asked is when the request was made, by the clock of whoever settles it, or zero.

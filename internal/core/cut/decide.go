@@ -189,6 +189,11 @@ func (l look) complete(c choice) choice {
 	if l.absent {
 		c.lacks = append(c.lacks, Lack{l.Feed, c.play.from, c.play.to, OffAir})
 	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(l.Angles))) {
+		if name != l.Feed && !slices.Contains(l.cameras, cmp.Or(l.all.take(name).Camera, name)) {
+			c.lacks = append(c.lacks, Lack{name, c.play.from, c.play.to, Unknown})
+		}
+	}
 	others := 0
 	for _, camera := range l.cameras {
 		takes, leftOut := l.all.of(camera), Apart

@@ -31,6 +31,7 @@ const (
 	Provisional Reason = "its capture time is a first guess, which is usually late"
 	Doubted     Reason = "it came late, so its capture time is not certain"
 	Apart       Reason = "only an origin that could not save it has that video"
+	Unknown     Reason = "no origin has dated video of such a camera"
 	TooMany     Reason = "a replay has no room for more angles"
 	NotSaved    Reason = "no origin that answered has saved it"
 )

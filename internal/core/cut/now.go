@@ -56,7 +56,7 @@ func (l look) findNow() end {
 		e.instant, e.ahead = now, max(0, now.Sub(others))
 	case e.last.dated() && sendsParts && t.Silence >= stalledAfter:
 		e.instant = newest.Add(t.Silence)
-	case l.Seconds > 0:
+	case l.Seconds > 0 && (!l.ToNow || !e.last.dated()):
 		whole := filter(t.footage(), func(c clip) bool { return c.finished }).last()
 		if newest.Sub(whole.time().to) < plan.SegmentTime { // or else the camera has only just returned
 			e.last = whole

@@ -151,6 +151,9 @@ func (t *Timeline) placeUntil(until time.Duration) {
 	for s := &t.sound; len(s.queue) > 0 && len(t.runs) > 0; {
 		c := s.queue[0]
 		r, verdict := t.match(c)
+		if !t.Live && (verdict == undecided || r.number != s.run) { // the decoder held the last chunk back until this jump, so that was no trail
+			s.trail = 0
+		}
 		if verdict == undecided {
 			return
 		}
@@ -159,9 +162,6 @@ func (t *Timeline) placeUntil(until time.Duration) {
 			return
 		}
 		if s.pop(); verdict == matched {
-			if !t.Live && r.number != s.run { // the decoder held the last chunk back until this run began, so that was no trail
-				s.trail = 0
-			}
 			s.place(c, r)
 		}
 	}
