@@ -340,7 +340,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Newer peers](n-proto-absent-last-field.md) | A status could not gain a field | Mended |
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros were published | Mended |
 | [T21-3](T21-3-one-origin-answered-for-the-venue.md) | An origin with an old or empty disk answered for the venue | Mended |
-| [T19-1 to T19-6](T19-sound-and-the-last-seconds.md) | Sound out of step, cuts that ended early, and stale colours by RTSP | T19-5 is **open** |
+| [T19-2, T19-3](T19-2-the-last-seconds.md) | Cuts ended early, or lacked an angle, with no word | Mended |
 | [N-cut-1](n-cut-1-slow-refusal.md) | A cut of footage that had gone took 5 s to be refused | Mended |
 | [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |

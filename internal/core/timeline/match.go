@@ -53,8 +53,7 @@ func (t *Timeline) matchUnbroken(c chunk) run {
 // Then only their stamps have moved. The mean cannot show a small move, nor any in a source's first burst.
 func (t *Timeline) leadsAsBefore(r run) bool {
 	move, change := t.sound.offset-r.offset, t.sound.lead-r.soundLead
-	caughtUp := 0 < move && move < r.behind+maxJitter/2
-	return t.Live && !caughtUp && r.from > 2*burstTime && move.Abs() > 2*maxJitter && change.Abs() < move.Abs()/2
+	return t.Live && r.from > 2*burstTime && move.Abs() > 2*maxJitter && change.Abs() < move.Abs()/2
 }
 
 // matchAfterStep is for sound that has had a gap or a jump.
@@ -99,7 +98,7 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 // of it since is then earlier or later by that step than the promptest before it.
 func (t *Timeline) onlyStampsMoved(step time.Duration) bool {
 	s := &t.sound
-	if !t.Live || step.Abs() <= maxJitter || s.end() < 2*burstTime || 0 < step && step < 2*t.soundBehind() {
+	if !t.Live || step.Abs() <= maxJitter || s.end() < 2*burstTime {
 		return false
 	}
 	zero := s.queue[0].zero(s.offset)
@@ -109,15 +108,6 @@ func (t *Timeline) onlyStampsMoved(step time.Duration) bool {
 		}
 	}
 	return (s.prompts[0].zero.Sub(zero) - step).Abs() < step.Abs()/2
-}
-
-// soundBehind is by how much sound has lately come after its pictures, each at its promptest. A track that is behind the other may drop that
-// much to catch up, which arrives just as a jump of its stamps would. Stamps that can be true are believed.
-func (t *Timeline) soundBehind() time.Duration {
-	if len(t.sound.prompts) == 0 {
-		return 0
-	}
-	return t.sound.prompts[0].zero.Sub(t.prompts[0].zero)
 }
 
 // nearest finds, from a number on, the run that puts a chunk nearest to some time, and not long after the run's own end.

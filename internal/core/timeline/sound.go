@@ -74,18 +74,6 @@ type sound struct {
 // end is the feed's time at which the last chunk ended, by its stamp.
 func (s *sound) end() time.Duration { return s.last.stamp + s.offset + s.last.length() }
 
-// reach is where the sound ends that waits, and goes on unbroken from the last chunk.
-func (s *sound) reach() time.Duration {
-	end := s.end()
-	for _, c := range s.queue {
-		if (c.stamp + s.offset - end).Abs() > maxJitter {
-			break
-		}
-		end = c.stamp + s.offset + c.length()
-	}
-	return end
-}
-
 // tolerance is how far a stamp may be off and still mean that the sound goes on unbroken.
 func (s *sound) tolerance() time.Duration { return min(cutAt+memory/2*s.jitter, maxJitter) }
 
@@ -151,9 +139,6 @@ func (t *Timeline) placeUntil(until time.Duration) {
 	for s := &t.sound; len(s.queue) > 0 && len(t.runs) > 0; {
 		c := s.queue[0]
 		r, verdict := t.match(c)
-		if !t.Live && (verdict == undecided || r.number != s.run) { // the decoder held the last chunk back until this jump, so that was no trail
-			s.trail = 0
-		}
 		if verdict == undecided {
 			return
 		}

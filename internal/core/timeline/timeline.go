@@ -62,14 +62,13 @@ type Timeline struct {
 	step    time.Duration // from the stamp before it
 	arrived time.Time
 
-	usual      time.Duration // the source's time for one picture
-	stuck      time.Duration // how much of the picture has come since the stamps last moved
-	resumed    int           // how many more pictures may have been held back over a pause
-	began      time.Time     // when the first picture arrived
-	firstStamp time.Duration // and its stamp
-	prompts    prompts
-	paused     bool          // as in Placing
-	lateAt     time.Duration // the feed's time of the last picture that was Late
+	usual   time.Duration // the source's time for one picture
+	stuck   time.Duration // how much of the picture has come since the stamps last moved
+	resumed int           // how many more pictures may have been held back over a pause
+	began   time.Time     // when the first picture arrived
+	prompts prompts
+	paused  bool          // as in Placing
+	lateAt  time.Duration // the feed's time of the last picture that was Late
 
 	sound sound
 }
@@ -80,7 +79,6 @@ type run struct {
 	from      time.Duration // the feed's time of its first picture
 	offset    time.Duration // from a stamp to the feed's time
 	soundLead time.Duration // as it was just before
-	behind    time.Duration // by how much the pictures trailed their sound just before
 	alone     bool          // the offset is the sound's own, since the clock has shown that only its stamps moved
 }
 
@@ -105,7 +103,6 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	var zero time.Time // the last picture's, as in a prompt
 	if len(t.runs) == 0 {
 		t.runs, t.began, t.usual = []run{{offset: t.Lead - stamp}}, arrived, max(t.Stated, t.timeOf(1))
-		t.firstStamp = stamp
 	} else {
 		zero = t.arrived.Add(-t.newest())
 		p.Jump = t.follow(stamp, arrived)
@@ -180,14 +177,10 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 	default:
 		if t.stuck = 0; t.resumed > 0 { // the stamps jumped in the pause, so only the clock tells its length
 			passed = max(passed, (arrived.Sub(t.prompts[0].zero) - t.newest()).Round(t.timeOf(1)))
-		} else if !t.Live && stamp == t.firstStamp && t.sound.reach() > t.newest()+passed+maxJitter { // a loop's round lasts until its sound ends
-			passed = (t.sound.reach() - t.newest()).Round(t.timeOf(1))
 		}
 	}
 	from := t.newest() + passed
-	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{
-		number: t.lastRun().number + 1, from: from, offset: from - stamp, soundLead: t.sound.lead, behind: -t.soundBehind(),
-	})
+	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp, t.sound.lead, false})
 	return step - passed
 }
 

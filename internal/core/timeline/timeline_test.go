@@ -30,7 +30,6 @@ type track struct {
 	lost  span
 	stuck span          // in which its stamps stand still, as a muxer makes of a step back
 	delay time.Duration // in the mux
-	sheds bool          // what it loses comes off that delay
 }
 
 func (k track) stamp(made time.Duration) time.Duration {
@@ -75,9 +74,6 @@ type event struct {
 
 func (c source) events() (events []event) {
 	add := func(k track, made, sent, jitter time.Duration, samples []byte) {
-		if k.sheds && made >= k.lost.to {
-			k.delay -= k.lost.to - k.lost.from
-		}
 		if !k.lost.has(made) {
 			events = append(events, event{made, k.stamp(made) + jitter, sent + k.delay, samples})
 		}
@@ -355,47 +351,4 @@ func FuzzAnyStampsKeepTheFeedNearTheClock(f *testing.F) {
 			t.Errorf("%d samples for %d frames", samples, line.frames)
 		}
 	})
-}
-
-func TestBugATrackThatIsBehindTheOtherMayDropSomeToCatchUp(t *testing.T) {
-	for _, by := range []time.Duration{300 * ms, 500 * ms, 900 * ms} {
-		shedding := track{delay: by, lost: span{20 * s, 20*s + by}, sheds: true}
-		for _, c := range []source{{picture: shedding}, {sound: shedding}} {
-			f := c.play(t)
-			for i := 22 * 30; i < 38*30; i++ {
-				if late := f.pictures[i] - f.madeAt(f.heard(i*SampleRate/30)); late.Abs() > inStep {
-					t.Errorf("%+v: the sound of %v is %v late", c, f.pictures[i], late)
-					break
-				}
-			}
-		}
-	}
-}
-
-// A decoder gives a round's sound early, but for its last chunk.
-func TestBugALoopKeepsItsSoundAndItsPaceWhicheverTrackIsLonger(t *testing.T) {
-	const pictures, chunk = 6 * s, 20 * ms
-	for _, sound := range []time.Duration{2 * s, pictures, 7 * s, 10 * s} {
-		line, round := Timeline{FrameRate: 30}, max(sound, pictures)
-		var samples []byte
-		hear := func(stamp time.Duration) {
-			line.Sound(stamp, slices.Repeat([]byte{byte(1 + stamp/s)}, int(samplesIn(chunk))*SampleBytes), time.Time{})
-		}
-		for range 3 {
-			for stamp := time.Duration(0); stamp < sound-chunk; stamp += chunk {
-				hear(stamp)
-			}
-			for frame := range int(30 * pictures / s) {
-				line.Picture(line.timeOf(frame), time.Time{})
-				samples = append(samples, line.Play(line.frames)...)
-				if behind := line.timeOf(line.frames) - lengthOf(int64(len(samples)/SampleBytes)); behind > s {
-					t.Fatalf("with %v of sound, pictures wait %v for it", sound, behind)
-				}
-			}
-			hear(sound - chunk)
-		}
-		if heard := samples[samplesIn(2*round+s/2)*SampleBytes]; heard != 1 || line.timeOf(line.frames) != 2*round+pictures {
-			t.Errorf("with %v of sound, the third round begins with second %d of it, and ends at %v", sound, heard, line.timeOf(line.frames))
-		}
-	}
 }
