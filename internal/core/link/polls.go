@@ -76,7 +76,7 @@ func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
 	arrived := max(0, p.meter.Pending()-reading.Pending())
 	if p.meter.Polled(now, reading); l.radio != nil {
 		l.radio.Polled(now, &p.flow, p.airtime(arrived), p.airtime(reading.Pending()), p.meter.RoundTrip())
-		l.radio.learner.Arrived(&p.solo, p.airtime(arrived), p.flow.Prompt(now))
+		p.learnSolo(now, reading, arrived)
 		if reading.Choked {
 			l.radio.Drop(&p.flow)
 		}

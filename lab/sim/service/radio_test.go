@@ -70,13 +70,24 @@ func TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
 // Three fans of ten walk to where they get an eighth of their rate, and the Wi-Fi does not say so.
 func TestBugFansWhoFadeUnreportedLeaveTheOthersFair(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T18-2") {
-		return
-	}
 	h := oneRadio(56, 0, slices.Repeat([]plan.Kbps{100_000}, 10)...)
 	h.Locator = scenario.Locator{AfterS: 1000, RateEveryS: 3600}
 	for viewer := range 3 {
 		h.Events = append(h.Events, scenario.Event{AtS: 12, Do: scenario.Move, Viewer: viewer, Paths: scenario.Paths{"L0": 12_000}, Silent: true})
 	}
 	h.holds(t, 1)
+}
+
+// They walk back 20 s later, which the Wi-Fi does not say either.
+func TestFansWhoseSignalReturnsUnreportedAreSoonFair(t *testing.T) {
+	t.Parallel()
+	h := oneRadio(70, 0, slices.Repeat([]plan.Kbps{100_000}, 10)...)
+	h.Locator = scenario.Locator{AfterS: 1000, RateEveryS: 3600}
+	for viewer := range 3 {
+		h.add(scenario.Event{AtS: 20, Do: scenario.Move, Viewer: viewer, Paths: scenario.Paths{"L0": 12_000}, Silent: true})
+		h.add(scenario.Event{AtS: 40, Do: scenario.Move, Viewer: viewer, Paths: scenario.Paths{"L0": 100_000}, Silent: true})
+	}
+	for network := range uint64(3) {
+		h.holds(t, network+1)
+	}
 }

@@ -39,7 +39,7 @@ func (e *estimate) follow(now, queue time.Duration) {
 	if e.Full() {
 		e.known = min(e.known+passed, params.usual)
 	}
-	e.usual = min(max(towards(e.usual, e.known), e.steady/params.usualApart), e.steady*params.usualApart)
+	e.usual = towards(e.usual, e.known)
 	e.queue += time.Duration(float64(queue-e.queue) * float64(passed) / float64(params.quick+passed))
 	e.arrived, e.tickedAt = 0, now
 }

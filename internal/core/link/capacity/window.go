@@ -38,10 +38,9 @@ var params = struct {
 	memory time.Duration
 	// The plan is told the mean of the last steady, over which a buffer evens out other traffic. That of the last quick shows a change.
 	quick, steady time.Duration
-	// What is fair goes by the mean of the last usual, unless that is over usualApart from the other.
-	usual      time.Duration
-	usualApart float64
-	// apart is the ratio between those two means that is taken for a change, and not for noise.
+	// What is fair goes by the mean of the last usual. A run of other traffic looks like a change, so no change hastens it.
+	usual time.Duration
+	// apart is the ratio between the quick and the steady mean that is taken for a change, and not for noise.
 	apart float64
 	// probe is how much more than its estimate a link that is not full is taken to carry.
 	probe float64
@@ -49,7 +48,7 @@ var params = struct {
 	least float64
 }{
 	queue: 24 * time.Millisecond, late: 2, overdue: 4, mostWait: 400 * time.Millisecond, yielded: 2.0 / 3, memory: 200 * time.Millisecond,
-	quick: time.Second, steady: 4 * time.Second, usual: 20 * time.Second, usualApart: 1.5, apart: 1.3, probe: 1.15, least: 1.0 / 16,
+	quick: time.Second, steady: 4 * time.Second, usual: 20 * time.Second, apart: 1.3, probe: 1.15, least: 1.0 / 16,
 }
 
 // Window is one link's. It is not safe for concurrent use.
@@ -71,6 +70,9 @@ type Flow struct {
 
 // Prompt tells whether the path has lately been as quick as the link's others.
 func (f *Flow) Prompt(now time.Duration) bool { return now >= f.promptFrom }
+
+// Late tells whether a write was late at the last poll.
+func (f *Flow) Late() bool { return f.late > 0 }
 
 // Held is the airtime that the path has on its way.
 func (f *Flow) Held() time.Duration { return f.held + f.late }
@@ -122,10 +124,10 @@ func (w *Window) Polled(now time.Duration, f *Flow, arrived, pending, roundTrip 
 	first, usual := len(f.writes), max(w.wait, params.queue)
 	for ; first > 0 && pending-held-late > pending/8; first-- { // less is only rounding
 		airtime := min(f.writes[first-1].airtime, pending-held-late)
-		if waited(first-1) < params.late*usual {
-			held += airtime
-		} else {
+		if w.Late(waited(first - 1)) {
 			late += airtime
+		} else {
+			held += airtime
 		}
 	}
 	held = pending - late
@@ -150,6 +152,11 @@ func (w *Window) Awaits(now time.Duration, f *Flow, roundTrip time.Duration) boo
 
 // Wait is how long the usual write now takes, beyond its round trip.
 func (w *Window) Wait() time.Duration { return max(0, w.wait) }
+
+// Late tells whether so long a wait is far longer.
+func (w *Window) Late(waited time.Duration) bool {
+	return waited >= params.late*max(w.wait, params.queue)
+}
 
 // Drop forgets a path.
 func (w *Window) Drop(f *Flow) {

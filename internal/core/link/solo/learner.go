@@ -75,6 +75,7 @@ func (l *Learner) Tick(now time.Duration, air plan.Air, full bool) {
 		if excess, doubt := l.bound.excess(now); excess > 0 {
 			l.correct(&l.bound, excess, doubt)
 		}
+		l.bound.compareTurns()
 		l.bound.restart(now)
 	}
 	over := now >= l.exact.from+params.period

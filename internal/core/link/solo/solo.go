@@ -4,7 +4,7 @@
 // Access points give that rate late, roughly or never. But while a radio is never idle, the airtimes of all that it delivers in some
 // period add up to that period. Each short period has a different few phones in it, so each is one more equation in their rates (learner.go).
 // An estimate is a logarithm with a variance, as in a Kalman filter, so those equations and the access point's word each count by how
-// well they have agreed so far.
+// well they have agreed so far. jump.go has what shows a sudden change.
 package solo
 
 import (
@@ -52,6 +52,9 @@ type Rate struct {
 	told, wobble float64
 	words        float64 // how many that is a mean of
 	toldAt       time.Duration
+	// queuedAt, unless it is 0, is since when the radio has had packets waiting for the phone.
+	queuedAt time.Duration
+	fellFrom float64 // the highest rate that it has jumped down from
 }
 
 // Kbps is the estimate.

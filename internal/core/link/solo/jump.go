@@ -1,0 +1,57 @@
+package solo
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Equations follow a rate that drifts. A fan who walks behind a pillar has an eighth of it a second later, and equations then put the missing
+// time down to other traffic. Two bounds show such a jump, and other traffic can cause neither:
+//
+//   - A radio serves in turn all who have packets waiting. So a phone whose queue there never emptied has had at least as much time as any other.
+//   - Bytes take no more airtime than passes between their write and their acknowledgement, less the shortest round trip.
+//
+// An estimate that breaks one goes to the bound, and is as doubtful as it was wrong. So the next equations lay their errors on it.
+
+// Queued takes in whether a poll has found that the phone's packets stand in a queue of their own.
+func (r *Rate) Queued(now time.Duration, stand bool) {
+	if !stand {
+		r.queuedAt = 0
+	} else if r.queuedAt == 0 {
+		r.queuedAt = now
+	}
+}
+
+// compareTurns is the first bound.
+func (p *period) compareTurns() {
+	var most float64
+	for _, t := range p.terms {
+		if t.queuedAt == 0 {
+			most = max(most, t.took)
+		}
+	}
+	for _, t := range p.terms {
+		if bound := max(t.kbps*t.took/most, t.least()); t.queuedAt != 0 && t.queuedAt <= p.from && bound < t.kbps {
+			t.fellFrom = max(t.fellFrom, t.kbps)
+			t.jump(bound)
+		}
+	}
+}
+
+// Carried is the second bound.
+func (r *Rate) Carried(kbps plan.Kbps) {
+	if kbps > r.Kbps() {
+		r.jump(float64(kbps))
+	}
+}
+
+// Spurted takes in the rate between two polls, since on a full radio every write waits, and the second bound says little. Jitter can
+// bunch acknowledgements too, so this only ever undoes a fall.
+func (r *Rate) Spurted(kbps plan.Kbps) { r.Carried(min(kbps, plan.Kbps(r.fellFrom))) }
+
+func (r *Rate) jump(kbps float64) {
+	surprise := math.Log(kbps / r.kbps)
+	r.kbps, r.variance = kbps, max(r.variance, surprise*surprise)
+}
