@@ -342,6 +342,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T21-3](T21-3-one-origin-answered-for-the-venue.md) | An origin with an old or empty disk answered for the venue | Mended |
 | [T19-2, T19-3](T19-2-the-last-seconds.md) | Cuts ended early, or lacked an angle, with no word | Mended |
 | [N-cut-1](n-cut-1-slow-refusal.md) | A cut of footage that had gone took 5 s to be refused | Mended |
+| [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros are published | **Open** |
+| [N-link-4](../jumps-in-rates.md#what-is-left) | Many phones fade together, unreported | **Open** |
 | [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |
 | [T20-1, T20-2](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |

@@ -91,3 +91,19 @@ func TestFansWhoseSignalReturnsUnreportedAreSoonFair(t *testing.T) {
 		h.holds(t, network+1)
 	}
 }
+
+// Eight fans of 24 fall to a quarter of their rate.
+func TestBugManyFansWhoFadeTogetherLeaveTheOthersFair(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-4") {
+		return
+	}
+	h := oneRadio(66, 15, slices.Repeat([]plan.Kbps{100_000}, 24)...)
+	h.Locator = scenario.Locator{AfterS: 1000, RateEveryS: 3600}
+	for viewer := range 8 {
+		h.add(scenario.Event{AtS: 22, Do: scenario.Move, Viewer: viewer, Paths: scenario.Paths{"L0": 25_000}, Silent: true})
+	}
+	for network := uint64(1); network <= 20 && !t.Failed(); network++ {
+		h.holds(t, network)
+	}
+}
