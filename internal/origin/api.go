@@ -37,6 +37,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", trust.Only(o.answer(open, o.fromEncoder(o.servePut)), trust.Encoder))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}", trust.Only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder, trust.Operator))
 	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", trust.Only(http.HandlerFunc(o.serveCopy), trust.Origin))
+	mux.Handle("GET /v1/unfinished", trust.Only(o.answer(open, o.serveUnfinished), trust.Origin))
 	mux.Handle("GET /v1/feeds", trust.Only(o.answer(informed, o.forVenue(o.serveList)), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveStatus), anyone...))
 	mux.Handle("GET /v1/ready", trust.Only(o.answer(informed, o.serveReady), operators...))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
@@ -51,6 +52,9 @@ func (o *origin) copyFrom(ctx context.Context, index int, other venue.Origin) {
 	config := o.node.Keys.ClientTLS(trust.Origin)
 	copier := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: plan.MaxRungs}, Timeout: copyTime}
 	defer copier.CloseIdleConnections()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { o.copyUnfinished(ctx, index, copier, other) })
 	var a media.Announcement
 	for o.await(ctx, func(now time.Time) (ok bool, _ error) { a, ok = o.catalog.NextCopy(now, index); return ok, nil }) == nil {
 		o.copy(ctx, index, copier, other, a)
@@ -107,20 +111,7 @@ func (f *follower) CaughtUp(whole bool) {
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.
 func (o *origin) copy(ctx context.Context, index int, client *http.Client, from venue.Origin, a media.Announcement) {
-	d, err := o.describe(a.ID)
-	if err != nil {
-		return
-	}
-	rungs, err := eachRung(len(a.Sizes), func(rung plan.Rung) (*media.Segment, error) {
-		address := fmt.Sprintf("https://%s/v1/feeds/%v", from.Address, a.Ref(a.Seq, rung))
-		answer, err := httpcall.Do(ctx, client, http.MethodGet, address, nil, media.MaxBytes)
-		if err != nil {
-			return nil, err
-		} else if answer.Err() != nil || sha256.Sum256(answer.Bytes) != a.Digests[rung] {
-			return nil, catalog.ErrUnknown
-		}
-		return o.signSaved(d, a, rung, answer.Bytes)
-	})
+	rungs, err := o.fetchCopy(ctx, client, from, a)
 	if err == nil {
 		o.update(func(now time.Time) {
 			_ = o.catalog.Copied(now, rungs)
@@ -131,11 +122,32 @@ func (o *origin) copy(ctx context.Context, index int, client *http.Client, from 
 	}
 }
 
-// serveCopy gives a peer a segment as it is saved.
+// fetchCopy gets a seq from a peer, as far as it is announced, and signs it.
+func (o *origin) fetchCopy(ctx context.Context, client *http.Client, from venue.Origin, a media.Announcement) ([]*media.Segment, error) {
+	d, err := o.describe(a.ID)
+	if err != nil {
+		return nil, err
+	}
+	return eachRung(len(a.Sizes), func(rung plan.Rung) (*media.Segment, error) {
+		address := fmt.Sprintf("https://%s/v1/feeds/%v", from.Address, a.Ref(a.Seq, rung))
+		answer, err := httpcall.Do(ctx, client, http.MethodGet, address, nil, media.MaxBytes)
+		if err != nil {
+			return nil, err
+		} else if answer.Err() != nil || sha256.Sum256(answer.Bytes) != a.Digests[rung] {
+			return nil, catalog.ErrUnknown
+		}
+		return o.signSaved(d, a, rung, answer.Bytes)
+	})
+}
+
+// serveCopy gives a peer a segment as it is saved, or as far as it has come.
 func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
 	ref, err := refOf(r, plan.MaxRungs-1) // it may be of an earlier ladder
 	var segment *media.Segment
 	if err == nil {
+		o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) })
+	}
+	if err == nil && segment == nil {
 		segment, err = o.get(r.Context(), ref)
 	}
 	if err != nil {

@@ -1,8 +1,10 @@
 package origin_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
@@ -87,6 +89,33 @@ func TestBugACutSaysWhichOfItsFootageIsDoubted(t *testing.T) {
 	r.Stop("o0")
 	replay, err := r.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", From: kickOff, To: kickOff + 4400})
 	if want := []ingest.Lack{{Camera: "main", From: kickOff + 1400, To: kickOff + 2600, Why: corecut.Doubted}}; err != nil || !slices.Equal(replay.Lacks, want) {
+		t.Errorf("cut %+v: %v", replay, err)
+	}
+}
+
+func TestBugAnEncodersLastPartsOutlastRestartsOfBothOriginsInTurn(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.StartOrigins()
+	feed := ingest.Feed{Name: "main", Dates: media.Dates{{Seq: 0, Filmed: kickOff}}}
+	rig.Must(t, r.Client(node.EncoderFolder, "o1").PutParts(t.Context(), feed, 0, r.Parts(0, 0)[:8], 0))
+	stopped := time.Now()
+	for _, name := range []string{"o0", "o1"} {
+		r.Stop(name)
+		r.Start(name, origin.Run)
+		rig.Eventually(t, func() error {
+			silence := time.Since(stopped)
+			cameras, err := r.Client(node.OperatorFolder, name).Cameras(t.Context())
+			if len(cameras) != 1 || cameras[0].End != 8 {
+				return fmt.Errorf("%s has %+v: %w", name, cameras, err)
+			} else if cameras[0].SilentMs < silence.Milliseconds()/2 {
+				t.Errorf("after %v, %s has the camera silent for %d ms", silence, name, cameras[0].SilentMs)
+			}
+			return nil
+		})
+	}
+	replay, err := r.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", From: kickOff, To: kickOff + 1600})
+	if err != nil || replay.Lacks != nil {
 		t.Errorf("cut %+v: %v", replay, err)
 	}
 }

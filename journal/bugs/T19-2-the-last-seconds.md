@@ -1,6 +1,6 @@
-# T19-2, T19-3: cuts that lacked footage with no word
+# T19-2, T19-3, T19-9: cuts that lacked footage with no word
 
-Both were found by a tester.
+All were found by a tester.
 
 ## T19-2: "the last 16 s" ended up to 2 s before the press
 
@@ -10,3 +10,9 @@ A cut that is sent straight to an origin keeps to whole segments, since programs
 ## T19-3: the answer said nothing of an angle that was asked for and unknown
 
 Only the command warned. It is now a lack. A camera of the venue file that has no take and is not asked for is still passed over, or a spare one would put a warning on every cut. `TestBugACutNamesAnAngleThatNoOriginKnows`
+
+## T19-9: an encoder's last parts were never copied
+
+Peers copied only whole seqs, and the last one of an encoder that stops never is. So up to 1.8 s were lost once both origins had restarted, in turn.
+Each origin now asks its peers every second for seqs that have stalled. Announcing them would save the asking, but an origin of v0.5.0 would take one for whole.
+Readiness does not wait for that copy, which begins as soon as the peer is in touch. `TestBugAnEncodersLastPartsOutlastRestartsOfBothOriginsInTurn`

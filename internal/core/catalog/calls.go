@@ -80,6 +80,9 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		return
 	}
 	if d.Kind == media.Replay {
+		if !slices.ContainsFunc(c.kept, isReplay) { // every disk may have been lost, and a backup may yet bring older replays
+			c.clock = max(c.clock, uint64(max(0, d.Created.UnixMilli())))
+		}
 		d.Stamps, d.Event = media.Stamps{Low: c.clock + 1, High: c.clock + 1}, c.event.Start()
 	} else if d.Stamps.High == 0 {
 		d.Stamps.High = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1)

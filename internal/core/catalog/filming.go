@@ -9,7 +9,7 @@ import (
 )
 
 // A live seq is published part by part. Until its last part it is only begun: links hear of it, but it is not in the
-// window, no replay is cut from it, and peers do not copy it.
+// window, and peers copy it only once it has stalled.
 //
 // Only the encoder can end a seq short. If an origin did so after a silence, one that is merely cut off from the camera
 // would sign "no bytes" for a part that the other has published. So a seq whose encoder has died stays unfinished.
@@ -107,4 +107,34 @@ func (c *Catalog) stir(now time.Time, t *take, a media.Announcement) {
 		c.describe(t) // subscribers may have forgotten it
 	}
 	t.active, t.front, t.filmed = now, max(t.front, a.Seq), max(t.filmed, c.time.at(a.Born))
+}
+
+// stalledParts is for how many parts' time an unfinished seq gains none before its encoder may be gone.
+const stalledParts = 5
+
+// Unfinished lists the begun seqs that their encoders may never end, for peers to copy as far as they go.
+func (c *Catalog) Unfinished(now time.Time) (all []media.Announcement) {
+	for _, t := range c.kept {
+		for seq, begun := range t.begun {
+			if seq >= t.floor && now.Sub(begun.Born) >= stalledParts*media.PartTime {
+				all = append(all, begun.Announcement)
+			}
+		}
+	}
+	return all
+}
+
+// Lacks tells whether a peer's unfinished seq has parts that are not here.
+func (c *Catalog) Lacks(a media.Announcement) bool {
+	t := c.find(a.ID)
+	return t != nil && isKept(t) && isLive(t) && len(a.Sizes) == len(c.config.Limits.Ladder) &&
+		a.Seq >= t.floor && t.sets[a.Seq] == nil && t.begun[a.Seq].parts() < a.Parts()
+}
+
+// CopiedUnfinished takes in those parts. They keep their age, or the camera would seem to be on the air again.
+func (c *Catalog) CopiedUnfinished(now, born time.Time, rungs []*media.Segment) {
+	a := media.Announce(rungs)
+	if a.Born = born; c.Lacks(a) && !slices.ContainsFunc(rungs, func(s *media.Segment) bool { return !c.find(a.ID).agrees(s) }) {
+		c.extend(now, c.find(a.ID), a, rungs)
+	}
 }

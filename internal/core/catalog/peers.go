@@ -137,6 +137,9 @@ func (c *Catalog) Announced(now time.Time, from int, a media.Announcement) error
 	return nil
 }
 
+// InTouch tells whether a peer has told all that it holds, and tells each change.
+func (c *Catalog) InTouch(peer int) bool { return c.peers[peer].inTouch }
+
 func (c *Catalog) inTouch() bool {
 	return !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch })
 }

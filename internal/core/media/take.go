@@ -73,19 +73,28 @@ type Candidate interface {
 //
 //   - A replay has the name once it is Settled. While it is Pending it has the name only if no other take is known,
 //     not even a removed one. So the name passes from a replay to nothing, but never to another replay.
+//   - Two are Settled only if every origin lost its disk, and a backup has brought the first back. The later keeps the name.
 //   - Of a camera's takes, the latest to start, by its stamp, has the name as soon as it has a segment, and until it goes off air.
 func Current[T Candidate](takes []T) (current T, ok bool) {
 	var latest time.Time
+	var best *Description
 	for _, t := range takes {
 		switch d, newest := t.Candidacy(); {
+		case d.Kind == Replay && d.Claim == Settled:
+			if best == nil || d.Compare(*best) > 0 {
+				current, best = t, d
+			}
 		case d.Removal != Kept:
-		case d.Kind == Replay && (d.Claim == Settled || d.Claim == Pending && len(takes) == 1):
+		case d.Kind == Replay && d.Claim == Pending && len(takes) == 1:
 			return t, true
 		case d.Kind == Live && newest.After(latest):
 			latest = newest
 		}
 	}
-	var best *Description
+	if best != nil && best.Removal == Kept {
+		return current, true
+	}
+	current, best = *new(T), nil
 	for _, t := range takes {
 		d, newest := t.Candidacy()
 		if d.Kind == Live && d.Removal == Kept && latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0) {

@@ -1,0 +1,60 @@
+package origin_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// A full venue loses both disks. One origin goes on alone, and is then given the backup by the manual's own command.
+func TestBugARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, func(v *venue.Venue) { v.MaxReplays = 4 })
+	o0, o1 := r.StartOrigins()
+	manual, err := os.ReadFile("../../docs/operating.md")
+	rig.Must(t, err)
+	dir := t.TempDir()
+	shell := func(script string) {
+		if said, err := exec.CommandContext(t.Context(), "sh", "-ec", "cd "+dir+"; "+script).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", script, err, said)
+		}
+	}
+	upload := func(when string, names ...string) {
+		c := r.Client(node.EncoderFolder, "o0")
+		for _, name := range names {
+			rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: name, Title: when + " " + name, Length: 1}, 0, r.Rungs(0, 0)))
+		}
+	}
+	upload("old", "a", "b", "c", "goal")
+	r.Stop("o0")
+	r.Stop("o1")
+	shell(fmt.Sprintf("(cd %[1]s; tar -c *.kestrel) >replays.tar; rm -r %[1]s %[2]s", o0.DataDir, o1.DataDir))
+	r.Launch("o0", origin.Run)
+	upload("new", "goal", "save")
+	r.Stop("o0")
+	shell(strings.ReplaceAll(regexp.MustCompile("tar -xf replays.tar[^`]*").FindString(string(manual)), "/var/lib/kestrel/origin/data", o0.DataDir))
+	r.StartOrigins()
+	rig.Eventually(t, func() error {
+		replays, err := r.Client(node.OperatorFolder).Replays(t.Context())
+		var titles []string
+		for _, replay := range replays {
+			if len(replay.SavedOn) == 2 {
+				titles = append(titles, replay.Title)
+			}
+		}
+		if slices.Sort(titles); !slices.Equal(titles, []string{"new goal", "new save", "old c", "old goal"}) {
+			return fmt.Errorf("the origins keep %q: %w", titles, err)
+		}
+		return nil
+	})
+}
