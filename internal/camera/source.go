@@ -35,6 +35,7 @@ type input struct {
 	live    bool // it sends at its own pace
 	decode  func(context.Context, *decode.Decoder) error
 	indexed bool // see timeline.Timeline
+	looped  bool // likewise
 	// span, unless it is nil, is that of a clip of which nothing may be left out at either end.
 	span *span
 }
@@ -163,7 +164,7 @@ func receive(ctx context.Context, args []string, log func(string), read func(*ff
 
 // fileInput plays a file, once or on a loop.
 func fileInput(name string, loop bool) input {
-	return input{decode: func(ctx context.Context, d *decode.Decoder) error {
+	return input{looped: loop, decode: func(ctx context.Context, d *decode.Decoder) error {
 		if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
 			file, err := os.Open(name)
 			if err != nil {

@@ -88,6 +88,7 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 type feeder struct {
 	transcoder
 	decoder   *decode.Decoder
+	sounds    <-chan decode.Frame // the decoder's, or nil while what it holds belongs to a loop's next round
 	timeline  timeline.Timeline
 	converter decode.Converter
 	out       matroska
@@ -110,19 +111,19 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 	f := &feeder{
 		transcoder: t, watchdog: watchdog, span: in.span, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
 		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
-		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Unpaced: t.frames > 0},
+		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Looped: in.looped, Unpaced: t.frames > 0},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
 	}
-	f.decoder.Choice = t.sound
+	f.decoder.Choice, f.sounds = t.sound, f.decoder.Sound
 	return f
 }
 
 // feed runs until the decoder has ended, and then returns what that did.
 func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 	defer func() { err = cmp.Or(err, f.out.sound(f.editor.edit(f.timeline.Finish()))) }()
-	for err = f.out.begin(f.converter.Size); err == nil && (f.frames == 0 || f.out.frames < f.frames); {
+	for err = f.out.begin(f.converter.Size); err == nil && f.wantsMore(); {
 		select {
-		case sound := <-f.decoder.Sound:
+		case sound := <-f.sounds:
 			err = f.hear(sound)
 		case picture, more := <-f.decoder.Pictures:
 			if f.hearTheRest(); !more {
@@ -151,12 +152,17 @@ func (f *feeder) hear(sound decode.Frame) error {
 
 // hearTheRest takes in all the sound that has come, so that no silence stands in for it.
 func (f *feeder) hearTheRest() {
-	for range len(f.decoder.Sound) {
-		f.takeSound(<-f.decoder.Sound)
+	for left := len(f.sounds); left > 0 && f.sounds != nil; left-- {
+		f.takeSound(<-f.sounds)
 	}
 }
 
 func (f *feeder) takeSound(sound decode.Frame) {
+	if sound.EndsRound {
+		f.timeline.EndSound()
+		f.sounds = nil
+		return
+	}
 	if !f.heard && slices.ContainsFunc(f.sound.Channels, func(c int) bool { return c > sound.Channels }) {
 		f.log.Warn("the camera's sound lacks a channel of sound_channels, so silence stands in", "sound_channels", f.sound.Channels, "has", sound.Channels)
 	}
@@ -208,6 +214,18 @@ func (f *feeder) holdLast(ctx context.Context) (err error) {
 	return err
 }
 
+// rewind ends a round of a looped file, whose last picture stays for as long as its sound lasts.
+func (f *feeder) rewind(ctx context.Context) (err error) {
+	for err == nil && f.wantsMore() && f.timeline.Hold(f.shown.Stamp) {
+		err = f.show(ctx)
+	}
+	f.timeline.Rewind()
+	f.sounds = f.decoder.Sound
+	return err
+}
+
+func (f *feeder) wantsMore() bool { return f.frames == 0 || f.out.frames < f.frames }
+
 // fillPart completes a recording's last part, whose pictures would otherwise be lost.
 func (f *feeder) fillPart() error {
 	if f.timeline.Live {
@@ -225,6 +243,9 @@ func (f *feeder) fill(frames int) (err error) {
 }
 
 func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
+	if picture.EndsRound {
+		return f.rewind(ctx)
+	}
 	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing
 	first := f.out.frames == 0

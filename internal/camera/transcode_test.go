@@ -188,6 +188,23 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 	}
 }
 
+// The file has 2 s of pictures with one flash, and 4 s of sound with one beep.
+func TestBugALoopPlaysAllItsSoundBeforeItStartsAgain(t *testing.T) {
+	for _, suffix := range []string{"mp4", "mkv", "ts", "flv"} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			file := fileOf(t, suffix, "-t 2"+flashes+"-t 2"+beeps+x264+"-c:a aac -af apad=whole_dur=4")
+			seen, heard := movieOf(t, file, 10).flashesAndBeeps(t)
+			near := func(within float64) func(a, b float64) bool {
+				return func(a, b float64) bool { return math.Abs(a-b) <= within }
+			}
+			if !slices.EqualFunc(seen, []float64{1, 5, 9}, near(0.2)) || !slices.EqualFunc(seen, heard, near(0.045)) {
+				t.Errorf("flashes at %.3f, and beeps at %.3f", seen, heard)
+			}
+		})
+	}
+}
+
 func TestBugSoundIsKeptIfTheStampsOfFLVBeginHigh(t *testing.T) {
 	name := fileOf(t, "flv", flashes+beeps+x264+"-c:a aac -t 8")
 	flv, err := os.ReadFile(name)

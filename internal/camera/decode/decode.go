@@ -43,6 +43,8 @@ type Frame struct {
 	Format   Format // of a picture
 	Channels int    // that sound had in the source
 	Bytes    []byte
+	// EndsRound marks, in place of a frame, the end of a looped file. Each channel gets one, and that of the sound first.
+	EndsRound bool
 }
 
 // Choice says which sound to take, as a venue.Feed does. The zero value is the first track, mixed down to stereo.
@@ -105,7 +107,15 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
 func (d *Decoder) Loop(ctx context.Context, file io.ReadSeeker) error {
-	return tracks.Loop(ctx, file, d.Choice.Track, d.opener(ctx))
+	return tracks.Loop(ctx, file, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endRound(ctx, kind) })
+}
+
+func (d *Decoder) endRound(ctx context.Context, kind tracks.Kind) {
+	to := d.Pictures
+	if kind == tracks.Sound {
+		to = d.Sound
+	}
+	send(ctx, to, Frame{EndsRound: true})
 }
 
 // LoopInput is Input over and over, until ctx ends. ffmpeg's own loop is quicker, but starts a round when the sound has ended.
@@ -114,6 +124,8 @@ func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 		if err := d.Input(ctx, input); err != nil {
 			return err
 		}
+		d.endRound(ctx, tracks.Sound)
+		d.endRound(ctx, tracks.Picture)
 		if !d.heard.Load() {
 			return d.Input(ctx, append([]string{"-stream_loop", "-1"}, input...))
 		}
@@ -206,7 +218,7 @@ func pass(ctx context.Context, entries <-chan entry, raw io.Reader, to chan<- Fr
 	for e := range entries {
 		bytes := bytesFor(e)
 		if _, err := io.ReadFull(raw, bytes); err == nil {
-			send(ctx, to, Frame{e.stamp, time.Now(), e.format, e.channels, bytes})
+			send(ctx, to, Frame{Stamp: e.stamp, Arrived: time.Now(), Format: e.format, Channels: e.channels, Bytes: bytes})
 		}
 	}
 }

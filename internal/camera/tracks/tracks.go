@@ -51,8 +51,9 @@ func Split(stream io.Reader, sound int, open Open) error {
 	return out.finish(split(stream, out))
 }
 
-// Loop is Split for a file that is read over and over until ctx ends. Its tracks stay open from one round to the next.
-func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open) (err error) {
+// Loop is Split for a file that is read over and over until ctx ends. In each round it calls ended for the sound and then for the
+// pictures, as soon as that kind's last track is closed.
+func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open, ended func(Kind)) (err error) {
 	out := &outputs{open: open, sound: sound}
 	for err == nil && ctx.Err() == nil {
 		if _, err = file.Seek(0, io.SeekStart); err == nil {
@@ -63,6 +64,11 @@ func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open) (err er
 		}
 		if err == nil && out.tracks[Picture] == nil {
 			err = errors.New("the file has no picture in a known codec")
+		}
+		for _, kind := range []Kind{Sound, Picture} {
+			if err = cmp.Or(err, out.end(kind)); err == nil {
+				ended(kind)
+			}
 		}
 	}
 	return out.finish(err)

@@ -29,8 +29,8 @@ const (
 	maxJitter = 100 * time.Millisecond
 	// memory is over how many frames steps and jitter are averaged, as in RTP, and how many times slower than time a trail is forgotten.
 	memory = 16
-	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute. An unpaced recording may have an hour, since a
-	// decoder gives up a lone picture only at the file's end.
+	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute. An unpaced or looped recording may have an hour,
+	// since a decoder gives up a lone picture only at the file's end.
 	maxQueued        = 60 * SampleRate * SampleBytes
 	maxQueuedUnpaced = 60 * maxQueued
 )
@@ -56,6 +56,7 @@ type sound struct {
 	given  int64   // samples given out
 	ready  []byte  // placed, and next to be given out
 	heard  bool    // some has come
+	ended  bool    // no more will come in this round of a loop
 
 	// Of the last chunk that was placed:
 	last   chunk         // has no samples if there was none
@@ -63,10 +64,11 @@ type sound struct {
 	run    int           // the number of the run that it has reached
 	alone  bool          // see run
 
-	jitter time.Duration // the mean overlap of chunks. Loss leaves gaps, and only unsteady stamps leave overlaps too
-	trail  time.Duration // how far it has lately come behind its pictures
-	lead   time.Duration // by how much it comes before them, in the mean
-	lost   time.Duration // how much has been dropped since any was kept
+	jitter     time.Duration // the mean overlap of chunks. Loss leaves gaps, and only unsteady stamps leave overlaps too
+	trail      time.Duration // how far it has lately come behind its pictures
+	firstTrail time.Duration // how far the first chunk did
+	lead       time.Duration // by how much it comes before them, in the mean
+	lost       time.Duration // how much has been dropped since any was kept
 
 	prompts prompts
 }
@@ -101,7 +103,7 @@ func (t *Timeline) Sound(stamp time.Duration, samples []byte, arrived time.Time)
 		return
 	}
 	s.queue, s.queued, s.heard = append(s.queue, chunk{stamp, samples, arrived, t.timeOf(t.frames)}), s.queued+len(samples), true
-	for s.queued > maxQueued && !t.Unpaced || s.queued > maxQueuedUnpaced {
+	for s.queued > maxQueued && !t.Unpaced && !t.Looped || s.queued > maxQueuedUnpaced {
 		s.pop()
 	}
 }
@@ -124,6 +126,8 @@ func (t *Timeline) Finish() []byte {
 // wait is for how long pictures wait for their sound, before silence stands in.
 func (t *Timeline) wait() time.Duration {
 	switch {
+	case t.sound.ended && len(t.sound.queue) == 0:
+		return 0
 	case t.Unpaced:
 		return MaxWait
 	case t.sound.heard:
@@ -182,6 +186,9 @@ func (s *sound) place(c chunk, r run) {
 	}
 	s.lead += (at - c.beside - s.lead) / memory
 	s.trail = min(max(0, c.beside-at, s.trail-c.length()/memory), MaxSkew)
+	if s.last.samples == nil {
+		s.firstTrail = s.trail
+	}
 	s.prompts.remember(prompt{at, c.zero(r.offset)})
 	s.alone = r.alone || s.alone && r.number == s.run
 	s.last, s.offset, s.run = c, r.offset, r.number
