@@ -53,6 +53,9 @@ func (t *Timeline) matchUnbroken(c chunk) run {
 // Then only their stamps have moved. The mean cannot show a small move, nor any in a source's first burst.
 func (t *Timeline) leadsAsBefore(r run) bool {
 	move, change := t.sound.offset-r.offset, t.sound.lead-r.soundLead
+	if t.evensOut(move) {
+		return false
+	}
 	return t.Live && r.from > 2*burstTime && move.Abs() > 2*maxJitter && change.Abs() < move.Abs()/2
 }
 
@@ -94,11 +97,16 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 	return r, matched
 }
 
-// onlyStampsMoved tells whether a live source's sound has kept its pace over a step, so that none was lost or repeated. By its stamps, all
-// of it since is then earlier or later by that step than the promptest before it.
+// onlyStampsMoved tells whether no sound was lost or repeated at a step.
 func (t *Timeline) onlyStampsMoved(step time.Duration) bool {
+	return t.keptPace(step) && !t.soundCatchesUp(step) && !t.evensOut(-step)
+}
+
+// keptPace tells whether a live source's sound has come with no pause over a step. By its stamps, all of it since is then
+// earlier or later by that step than the promptest before it.
+func (t *Timeline) keptPace(step time.Duration) bool {
 	s := &t.sound
-	if !t.Live || step.Abs() <= maxJitter || s.end() < 2*burstTime {
+	if !t.Live || len(s.prompts) == 0 || step.Abs() <= maxJitter || s.end() < 2*burstTime {
 		return false
 	}
 	zero := s.queue[0].zero(s.offset)

@@ -150,6 +150,9 @@ func (t *Timeline) placeUntil(until time.Duration) {
 			s.pad(samplesIn(min(until, at-s.tolerance())) - s.placed())
 			return
 		}
+		if step := c.stamp + s.offset - s.end(); verdict == matched && r.offset == s.offset && t.keptPace(step) && t.soundCatchesUp(step) {
+			t.gained = -step
+		}
 		if s.pop(); verdict == matched {
 			s.place(c, r)
 		}

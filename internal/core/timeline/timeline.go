@@ -71,6 +71,7 @@ type Timeline struct {
 	prompts prompts
 	paused  bool          // as in Placing
 	lateAt  time.Duration // the feed's time of the last picture that was Late
+	gained  time.Duration // by the last track that caught up: positive if that was the pictures
 
 	sound sound
 }
@@ -170,6 +171,9 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 			passed = t.stuck
 		}
 	case t.passed(step, regular, arrived):
+		if gap := step - t.usual; gap > maxJitter && t.clocked(arrived) && t.early(step, arrived) {
+			t.gained = gap
+		}
 		if t.stuck = 0; (step - t.usual).Abs() <= rounding {
 			t.usual += (step - t.usual) / memory
 		} else if regular {
@@ -193,13 +197,22 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 		return false
 	case step <= t.usual+t.timeOf(1), t.Indexed:
 		return true
-	case t.Live && arrived.Sub(t.began) >= burstTime:
-		// A picture can be late, but never early.
-		return t.newest()+step <= arrived.Sub(t.prompts[0].zero)+t.timeOf(1)
+	case t.clocked(arrived):
+		return !t.early(step, arrived) || t.picturesCatchUp(step-t.usual)
 	case step <= hiccup, t.sound.fills(t.stamp, t.stamp+step):
 		return true
 	}
 	return !t.Live && regular && step <= maxStill
+}
+
+// clocked tells whether a picture's arrival says anything of when it was made.
+func (t *Timeline) clocked(arrived time.Time) bool {
+	return t.Live && arrived.Sub(t.began) >= burstTime
+}
+
+// early tells whether a picture has come sooner after its stamp than any of the last clockMemory.
+func (t *Timeline) early(step time.Duration, arrived time.Time) bool {
+	return t.newest()+step > arrived.Sub(t.prompts[0].zero)+t.timeOf(1)
 }
 
 // pause is for how long a track stood still between two arrivals, or 0 if the clock cannot tell that it did.

@@ -30,6 +30,8 @@ type track struct {
 	lost  span
 	stuck span          // in which its stamps stand still, as a muxer makes of a step back
 	delay time.Duration // in the mux
+	// promptFrom, unless 0, is when that delay ends. What it still holds back then comes at once.
+	promptFrom time.Duration
 }
 
 func (k track) stamp(made time.Duration) time.Duration {
@@ -74,8 +76,12 @@ type event struct {
 
 func (c source) events() (events []event) {
 	add := func(k track, made, sent, jitter time.Duration, samples []byte) {
+		arrives := sent + k.delay
+		if k.promptFrom != 0 {
+			arrives = min(arrives, max(sent, k.promptFrom))
+		}
 		if !k.lost.has(made) {
-			events = append(events, event{made, k.stamp(made) + jitter, sent + k.delay, samples})
+			events = append(events, event{made, k.stamp(made) + jitter, arrives, samples})
 		}
 	}
 	rate := cmp.Or(c.rate, 30)
