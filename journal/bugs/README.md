@@ -35,6 +35,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [D22](d22-links-forget.md) | A loss went unreported if the links restarted too, and adding controllers raised a false alert | Mended |
 | [D23](d23-mended-replay-hidden.md) | A link that reconnected to a cut-off origin hid a replay that the other had mended | Mended |
 | [W2, W7, W8](W2-stamps-sound-and-colours.md) | A jump in a camera's stamps destroyed the window, and sound, colours and shape were silently wrong | Mended |
+| [T19-1](T19-1-a-track-that-catches-up.md) | A track that dropped frames to catch up left sound out of step for good | Mended, but a jump that looks the same is now misread |
 | [T5-7 to 9, 13, 15](T5-7-cuts-of-the-wrong-time.md) | Cuts took a late picture for now, old footage for the play, or footage that had gone | Mended |
 | [X6](X6-signatures.md) | Links that each asked for their allowed signatures could together take the cameras off the air | Mended |
 | [O1](O1-video-that-never-comes.md) | Two fans on a replay that would never be finished held all live fans at the lowest rung | Mended |
