@@ -258,17 +258,21 @@ func TestBugColoursComeOutAsTheyWereFilmed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := movieOf(t, fileOf(t, c.suffix, c.pieces...), len(c.pieces))
-			rgb := ff(t, m, "-i - -vf scale=80:16:in_color_matrix=bt709:flags=area+accurate_rnd+full_chroma_int -pix_fmt rgb24 -f rawvideo -")
-			for frame := partFrames; frame < len(c.pieces)*frameRate; frame++ { // the encoder's first are coarse
-				for bar, want := range barColours {
-					got := rgb[3*((frame*16+8)*80+16*bar+8):][:3]
-					if !slices.EqualFunc(got, want[:], func(g byte, w int) bool { return max(int(g)-w, w-int(g)) <= c.within }) {
-						t.Fatalf("in frame %d, %v comes out as %v", frame, want, got)
-					}
-				}
-			}
+			movieOf(t, fileOf(t, c.suffix, c.pieces...), len(c.pieces)).wantBars(t, len(c.pieces), c.within)
 		})
+	}
+}
+
+func (m movie) wantBars(t *testing.T, seconds, within int) {
+	t.Helper()
+	rgb := ff(t, m, "-i - -vf scale=80:16:in_color_matrix=bt709:flags=area+accurate_rnd+full_chroma_int -pix_fmt rgb24 -f rawvideo -")
+	for frame := partFrames; frame < seconds*frameRate; frame++ { // the encoder's first are coarse
+		for bar, want := range barColours {
+			got := rgb[3*((frame*16+8)*80+16*bar+8):][:3]
+			if !slices.EqualFunc(got, want[:], func(g byte, w int) bool { return max(int(g)-w, w-int(g)) <= within }) {
+				t.Fatalf("in frame %d, %v comes out as %v", frame, want, got)
+			}
+		}
 	}
 }
 

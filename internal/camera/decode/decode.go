@@ -137,7 +137,11 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
 	maps := fmt.Sprintf("-map 0:a:%d? -map 1 -c:v copy", max(0, d.Choice.Track-1))
 	input = slices.Concat(input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
-	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), d.soundArgs(maps)))
+	output := slices.Concat(d.pictureArgs(), d.soundArgs(maps))
+	if !slices.Contains(input, "lavfi") { // whose pictures are not coded
+		output = append(output, d.copyArgs()...)
+	}
+	p, err := d.start(ctx, input, output)
 	if err != nil {
 		return err
 	}
@@ -192,9 +196,13 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		ffmpeg.Fit(p.In, ffmpeg.MaxPipeBytes)
 	}
 	ffmpeg.Fit(p.Out, d.size.Bytes())
-	p.passing.Go(func() { pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes) })
+	tags := newRetagger(p.Copy)
+	p.passing.Go(tags.watch)
 	p.passing.Go(func() {
-		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) })
+		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, tags.formatOf)
+	})
+	p.passing.Go(func() {
+		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, nil)
 	})
 	p.passing.Go(func() {
 		_ = p.Wait() // finish reports it
@@ -214,10 +222,13 @@ func (d *Decoder) pictureBytes(entry) []byte {
 }
 
 // pass joins each entry of the log with its bytes.
-func pass(ctx context.Context, entries <-chan entry, raw io.Reader, to chan<- Frame, bytesFor func(entry) []byte) {
+func pass(ctx context.Context, entries <-chan entry, raw io.Reader, to chan<- Frame, bytesFor func(entry) []byte, formatOf func(entry) Format) {
 	for e := range entries {
 		bytes := bytesFor(e)
 		if _, err := io.ReadFull(raw, bytes); err == nil {
+			if formatOf != nil {
+				e.format = formatOf(e)
+			}
 			send(ctx, to, Frame{Stamp: e.stamp, Arrived: time.Now(), Format: e.format, Channels: e.channels, Bytes: bytes})
 		}
 	}

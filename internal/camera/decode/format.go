@@ -18,6 +18,8 @@ const (
 	whiteNits, peakNits = 203, 1000
 	// knee is the share of white up to which tone mapping changes nothing. Grass and faces are below it.
 	knee = 0.6
+	// hlg is ffmpeg's name for that transfer.
+	hlg = "arib-std-b67"
 )
 
 // Field says which half of a frame a picture is.
@@ -46,7 +48,7 @@ var (
 	// Screens show all of these curves alike, and broadcasters pass between these primaries with no conversion.
 	sdrTransfers  = []string{"", "bt709", "smpte170m", "smpte240m", "bt470m", "bt470bg", "bt1361e", "iec61966-2-1", "iec61966-2-4", "bt2020-10", "bt2020-12"}
 	sdrPrimaries  = []string{"", "bt709", "bt470m", "bt470bg", "smpte170m", "smpte240m", "ebu3213", "jedec-p22"}
-	hdrTransfers  = []string{"smpte2084", "arib-std-b67"}
+	hdrTransfers  = []string{"smpte2084", hlg}
 	widePrimaries = []string{"bt2020", "smpte431", "smpte432", "film"}
 )
 

@@ -13,7 +13,7 @@ import (
 // What ffmpeg's filters showinfo and ashowinfo log for each frame. Each pattern is what one call of its logger writes,
 // since another thread's words may come directly before and after it.
 var (
-	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) `)
+	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
 	hevcWords    = regexp.MustCompile(` -> #0:0 \(hevc `)
 )
@@ -36,11 +36,15 @@ type frameLog struct {
 	hevc                   bool
 	lastPicture, lastSound entry
 	colourless             bool // the last picture waits for its line of colours
+	follows Format // of the picture before it, unless it is a key frame
 }
 
 func (l *frameLog) read(line string) {
 	if m := pictureWords.FindStringSubmatch(line); m != nil {
 		const unstampedStep = time.Second / 25 // what ffmpeg itself takes a stream with no rate for
+		if l.follows = (Format{}); m[8] != "" {
+			l.follows = l.lastPicture.format
+		}
 		l.lastPicture, l.colourless = entry{stamp: stampOr(m[1], l.lastPicture.stamp+unstampedStep), format: Format{
 			Size: Size{number(m[5]), number(m[6])}, Pixel: Size{number(m[3]), number(m[4])}, Layout: m[2],
 		}}, true
@@ -74,6 +78,10 @@ func (l *frameLog) readColours(line string) {
 	read("color_space:", &f.Matrix)
 	read("color_primaries:", &f.Primaries)
 	if read("color_trc:", &f.Transfer) {
+		// A message on a key frame may say that the transfer is HLG. Of a decoder's threads, only the one that read it reports that.
+		if was := l.follows; was.Transfer == hlg && !f.hdr() && was.Primaries == f.Primaries && was.Matrix == f.Matrix {
+			f.Transfer = hlg
+		}
 		l.colourless = false
 		l.picture(l.lastPicture)
 	}

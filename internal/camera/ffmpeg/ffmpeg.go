@@ -25,6 +25,7 @@ const (
 	In    = "pipe:0"
 	Out   = "pipe:1"
 	Extra = "pipe:3"
+	Copy  = "pipe:4"
 )
 
 const (
@@ -40,7 +41,7 @@ var complaint = regexp.MustCompile(`\[(?:error|fatal|panic)\] (.+)|(File ended p
 
 // Process is a running ffmpeg. Close it when its outputs have been read.
 type Process struct {
-	In, Out, Extra *os.File
+	In, Out, Extra, Copy *os.File
 
 	kill context.CancelFunc
 	done chan struct{}
@@ -63,7 +64,7 @@ func start(ctx context.Context, program string, args []string, log func(line str
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, program, append(strings.Fields("-hide_banner -loglevel repeat+level+info"), args...)...)
 	cmd.Env = append(os.Environ(), "AV_LOG_FORCE_NOCOLOR=1")
-	var reads, writes [4]*os.File
+	var reads, writes [5]*os.File
 	for i := range reads {
 		var err error
 		if reads[i], writes[i], err = os.Pipe(); err != nil {
@@ -73,7 +74,7 @@ func start(ctx context.Context, program string, args []string, log func(line str
 		}
 	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = reads[0], writes[1], writes[2], writes[3:]
-	p := &Process{In: writes[0], Out: reads[1], Extra: reads[3], kill: kill, done: make(chan struct{})}
+	p := &Process{In: writes[0], Out: reads[1], Extra: reads[3], Copy: reads[4], kill: kill, done: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		defer close(p.done)
@@ -83,7 +84,7 @@ func start(ctx context.Context, program string, args []string, log func(line str
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
-		closeAll(reads[0], writes[1], writes[2], writes[3])
+		closeAll(reads[0], writes[1], writes[2], writes[3], writes[4])
 		if started <- err; err != nil {
 			return
 		}
@@ -130,7 +131,7 @@ func (p *Process) Complaints() string { return p.complaints }
 // Close ends ffmpeg if it still runs, and closes the pipes.
 func (p *Process) Close() {
 	p.kill()
-	closeAll(p.In, p.Out, p.Extra)
+	closeAll(p.In, p.Out, p.Extra, p.Copy)
 	<-p.done
 }
 

@@ -3,7 +3,7 @@ package tracks
 import (
 	"bytes"
 	"cmp"
-	"fmt"
+	"slices"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -13,6 +13,12 @@ import (
 // maxHeldBytes is more than the parameter sets and messages that come before a picture's first slice.
 const maxHeldBytes = 64 * packetBytes
 
+// Colours are a picture's tags, by the numbers of ITU-T H.273. Those that it lacks are 0.
+type Colours struct {
+	FullRange                   bool
+	Primaries, Transfer, Matrix uint8
+}
+
 // colourWatch finds the pictures with which a track's colour tags change. ffmpeg's decoders keep the last tags when new parameters have
 // none, so the track must start again there.
 //
@@ -20,7 +26,14 @@ const maxHeldBytes = 64 * packetBytes
 type colourWatch struct {
 	holding          bool
 	packets, payload []byte
-	tags             string // empty until parameters have come
+	sps              *Colours // nil until one has come
+	transfer         uint8    // as in a preamble
+}
+
+func (w *colourWatch) colours() Colours {
+	c := *w.sps
+	c.Transfer = cmp.Or(w.transfer, c.Transfer)
+	return c
 }
 
 // take returns the packets that are to be passed on now, and whether they begin with other tags than those before.
@@ -33,39 +46,103 @@ func (w *colourWatch) take(codec astits.StreamType, p packet) (packets []byte, c
 		w.holding, w.packets, w.payload = true, w.packets[:0], w.payload[:0]
 	}
 	w.packets, w.payload = append(w.packets, p...), append(w.payload, p.payload()...)
-	tags, sliceDue := w.tags, false
+	var said preamble
+	sliceDue := false
 	for _, unit := range bytes.Split(w.payload, []byte{0, 0, 1})[1:] {
 		if len(unit) == 0 || unit[0]&0x80 != 0 { // as in the header of the PES
 			continue
 		}
-		if sliceDue = !read(unit, &tags); !sliceDue {
+		read(unit, &said)
+		if sliceDue = !said.sliced; !sliceDue {
 			break
 		}
 	}
 	if sliceDue && len(w.packets) < maxHeldBytes {
 		return nil, false
 	}
-	changed = w.tags != "" && tags != w.tags
-	w.holding, w.tags = false, tags
-	return w.packets, changed
+	before := *w
+	if w.holding = false; said.sps != nil && (said.key || w.sps == nil || *said.sps != *w.sps) {
+		w.sps, w.transfer = said.sps, said.transfer
+	}
+	return w.packets, before.sps != nil && w.colours() != before.colours()
 }
 
-// unitReaders each tell whether a NAL unit is a slice. If it is an SPS, they set its tags.
-var unitReaders = map[astits.StreamType]func(unit []byte, tags *string) (slice bool){
-	astits.StreamTypeH264Video: func(unit []byte, tags *string) bool {
+// preamble is what the NAL units of a picture say, up to its first slice.
+type preamble struct {
+	sps         *Colours // nil if it has none
+	transfer    uint8    // of an alternative transfer message, by which HLG is sent so that older screens show it too; or 0
+	sliced, key bool
+}
+
+// unitReaders each take in a NAL unit.
+var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
+	astits.StreamTypeH264Video: func(unit []byte, p *preamble) {
 		kind := h264.NALUType(unit[0] & 0x1f)
 		if sps := new(h264.SPS); kind == h264.NALUTypeSPS && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h264.SPS_VUI{})
-			*tags = fmt.Sprint(v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients)
+			p.sps = &Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+		} else if kind == h264.NALUTypeSEI {
+			p.readMessages(unit[1:])
 		}
-		return h264.NALUTypeNonIDR <= kind && kind <= h264.NALUTypeIDR
+		p.sliced, p.key = h264.NALUTypeNonIDR <= kind && kind <= h264.NALUTypeIDR, kind == h264.NALUTypeIDR
 	},
-	astits.StreamTypeH265Video: func(unit []byte, tags *string) bool {
+	astits.StreamTypeH265Video: func(unit []byte, p *preamble) {
 		kind := h265.NALUType(unit[0] >> 1)
 		if sps := new(h265.SPS); kind == h265.NALUType_SPS_NUT && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h265.SPS_VUI{})
-			*tags = fmt.Sprint(v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients)
+			p.sps = &Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+		} else if kind == h265.NALUType_PREFIX_SEI_NUT && len(unit) > 2 {
+			p.readMessages(unit[2:])
 		}
-		return kind < h265.NALUType_VPS_NUT
+		p.sliced, p.key = kind < h265.NALUType_VPS_NUT, kind == h265.NALUType_IDR_W_RADL || kind == h265.NALUType_IDR_N_LP
 	},
+}
+
+// readMessages reads the body of an SEI unit. Each message has a type and a size, which are sums of bytes up to one under 255.
+func (p *preamble) readMessages(body []byte) {
+	const alternativeTransfer = 147
+	body = h264.EmulationPreventionRemove(body)
+	number := func() (sum int) {
+		for more := true; more && len(body) > 0; body = body[1:] {
+			sum, more = sum+int(body[0]), body[0] == 0xff
+		}
+		return sum
+	}
+	for len(body) > 0 {
+		kind, size := number(), number()
+		if size = min(size, len(body)); kind == alternativeTransfer && size > 0 {
+			p.transfer = body[0]
+		}
+		body = body[size:]
+	}
+}
+
+// ColourChanges finds where the colours change in MPEG-TS of one picture track, which is written to it from its first byte on.
+type ColourChanges struct {
+	// Found gets the PTS and DTS of the first picture with other colours, in ticks of 90 kHz.
+	Found func(pts, dts int64, to Colours)
+
+	rest    []byte // less than a packet
+	tables  tables
+	playing [kinds]stream
+	watch   colourWatch
+}
+
+func (c *ColourChanges) Write(b []byte) (int, error) {
+	all := append(c.rest, b...)
+	whole := len(all) - len(all)%packetBytes
+	for p := range slices.Chunk(packet(all[:whole]), packetBytes) {
+		if s := c.playing[Picture]; s.codec == "" {
+			if c.tables.read(p) {
+				c.playing, _ = c.tables.choose(c.playing, 0) // an unknown codec has no tags to find
+			}
+		} else if s.ElementaryPID == p.pid() {
+			if packets, changed := c.watch.take(s.StreamType, p); changed {
+				pts, dts := packet(packets[:packetBytes]).stamps()
+				c.Found(pts, dts, c.watch.colours())
+			}
+		}
+	}
+	c.rest = append(all[:0], all[whole:]...)
+	return len(b), nil
 }

@@ -32,10 +32,28 @@ func (p packet) payload() []byte {
 	return p[4:]
 }
 
+// Where a PES has its stamps, and the flags that say which of them it has.
+const flagsAt, ptsAt, dtsAt, stampBytes = 7, 9, 14, 5
+
+// stamps reads those of a packet that starts a PES.
+func (p packet) stamps() (pts, dts int64) {
+	pes := p.payload()
+	if len(pes) < dtsAt+stampBytes {
+		return 0, 0
+	}
+	read := func(b []byte) int64 {
+		return int64(b[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(b[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(b[3:])>>1)
+	}
+	if pts = read(pes[ptsAt:]); pes[flagsAt]&0x40 == 0 {
+		return pts, pts
+	}
+	return pts, read(pes[dtsAt:])
+}
+
 // hideWrap clears the top bit of the 33 in a packet's stamps. ffmpeg counts on past a wrap of all 33, so two decoders
 // would disagree if only one had seen it. A wrap of 32 it reports as the jump that it is.
 func (p packet) hideWrap() {
-	const flagsAt, ptsAt, dtsAt, topBit = 7, 9, 14, 0x08
+	const topBit = 0x08
 	pes := p.payload()
 	if !p.startsUnit() || len(pes) <= dtsAt {
 		return
