@@ -70,7 +70,7 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 			oldest++
 		}
 	}
-	byClock := s.end() + t.pause(s.last.arrived, c.arrived)
+	byClock := s.end() + c.pause
 	r, ok := t.nearest(c, oldest, byClock)
 	if !picturesJumped && (c.stamp+s.offset-byClock).Abs() < (c.stamp+r.offset-byClock).Abs() {
 		r.offset = s.offset // which differs only if one track has jumped alone
@@ -133,7 +133,7 @@ func (t *Timeline) nearest(c chunk, oldest int, to time.Duration) (best run, ok 
 }
 
 // credible holds the place that a run gives a chunk against the clock. It must be within some skew of the pictures that
-// arrived with the chunk, or else follow on the sound before it.
+// arrived with the chunk, or follow on the sound before it, or have come as promptly as that did.
 func (t *Timeline) credible(c chunk, r run, skew time.Duration) bool {
 	s := &t.sound
 	at, ahead := c.stamp+r.offset, skew
@@ -141,5 +141,6 @@ func (t *Timeline) credible(c chunk, r run, skew time.Duration) bool {
 		ahead = MaxSkew // a recording's sound is read early
 	}
 	within := func(from, to time.Duration) bool { return from <= at && at <= to }
-	return within(c.beside-skew, c.beside+ahead) || within(s.end()-usualSkew, s.end()+t.pause(s.last.arrived, c.arrived)+usualSkew)
+	return within(c.beside-skew, c.beside+ahead) || within(s.end()-usualSkew, s.end()+c.pause+usualSkew) ||
+		t.Live && c.zero(r.offset).Sub(s.prompts[0].zero).Abs() <= hiccup
 }

@@ -29,6 +29,8 @@ const (
 	maxJitter = 100 * time.Millisecond
 	// memory is over how many frames steps and jitter are averaged, as in RTP, and how many times slower than time a trail is forgotten.
 	memory = 16
+	// maxHeldChunks is how many may be held back until later ones come: by the demuxer, and by the parser.
+	maxHeldChunks = 2
 	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute. An unpaced or looped recording may have an hour,
 	// since a decoder gives up a lone picture only at the file's end.
 	maxQueued        = 60 * SampleRate * SampleBytes
@@ -41,6 +43,7 @@ type chunk struct {
 	samples []byte
 	arrived time.Time
 	beside  time.Duration // the feed's time that the pictures had reached by then
+	pause time.Duration // in the sound's arrival, just before it or the chunks that a decoder may have held back
 }
 
 func (c chunk) length() time.Duration { return lengthOf(int64(len(c.samples) / SampleBytes)) }
@@ -56,6 +59,7 @@ type sound struct {
 	given  int64   // samples given out
 	ready  []byte  // placed, and next to be given out
 	heard  bool    // some has come
+	arrivals []time.Time // of the last few chunks, the oldest first
 	ended  bool    // no more will come in this round of a loop
 
 	// Of the last chunk that was placed:
@@ -102,7 +106,12 @@ func (t *Timeline) Sound(stamp time.Duration, samples []byte, arrived time.Time)
 	if len(samples) == 0 {
 		return
 	}
-	s.queue, s.queued, s.heard = append(s.queue, chunk{stamp, samples, arrived, t.timeOf(t.frames)}), s.queued+len(samples), true
+	c := chunk{stamp: stamp, samples: samples, arrived: arrived, beside: t.timeOf(t.frames)}
+	s.arrivals = append(s.arrivals[max(0, len(s.arrivals)-1-maxHeldChunks):], arrived)
+	for i, next := range s.arrivals[1:] {
+		c.pause += t.pause(s.arrivals[i], next)
+	}
+	s.queue, s.queued, s.heard = append(s.queue, c), s.queued+len(samples), true
 	for s.queued > maxQueued && !t.Unpaced && !t.Looped || s.queued > maxQueuedUnpaced {
 		s.pop()
 	}

@@ -54,6 +54,7 @@ type source struct {
 	skipped        span          // its sender was behind by that long, and catches up there
 	recording      bool
 	held           int // how many pictures the decoder holds back until later ones come
+	soundHeld int // likewise, of chunks of sound
 }
 
 func both(jumps ...jump) source {
@@ -93,6 +94,7 @@ func (c source) events() (events []event) {
 		events[i].arrives = events[min(i+c.held, len(events)-1)].arrives
 	}
 	const chunk = 1024
+	pictures := len(events)
 	random := rand.New(rand.NewPCG(1, 1))
 	for first := int64(0); c.madeAt(first) < length; first += chunk {
 		samples := make([]byte, chunk*SampleBytes)
@@ -100,6 +102,9 @@ func (c source) events() (events []event) {
 			binary.BigEndian.PutUint32(samples[i*SampleBytes:], uint32(first+i+1))
 		}
 		add(c.sound, c.madeAt(first), c.madeAt(first+chunk), time.Duration((2*random.Float64()-1)*float64(c.jitter)), samples)
+	}
+	for i := pictures; i < len(events); i++ {
+		events[i].arrives = events[min(i+c.soundHeld, len(events)-1)].arrives
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.arrives, b.arrives) })
 	return events
@@ -248,6 +253,31 @@ func TestBugAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack(t *testing.T) {
 				t.Parallel()
 				c.held = held
 				c.play(t).want(t, ms, 250*ms)
+			})
+		}
+	}
+}
+
+func TestBugAGapKeepsItsLengthThoughTheTracksAreSentFarApart(t *testing.T) {
+	gap, long := span{14300 * ms, 16 * s}, span{14300 * ms, 17300 * ms}
+	gapped := func(c *source) { c.picture.lost, c.sound.lost = gap, gap }
+	for name, c := range map[string]source{
+		"in both":          both().with(gapped),
+		"in the sound":     {sound: track{lost: long}},
+		"a long one in it": {sound: track{lost: span{10 * s, 25 * s}}},
+		"a short one":      {sound: track{lost: span{14 * s, 14300 * ms}}},
+		"with a jump":      both(jump{15 * s, time.Minute}).with(gapped),
+		"with a step back": both(jump{15 * s, -10 * s}).with(gapped),
+		"with a step on":   both(jump{15 * s, s}).with(gapped),
+	} {
+		for _, skew := range []time.Duration{-3 * s, -1500 * ms, -1200 * ms, 0, 1200 * ms, 1500 * ms, 3 * s} {
+			t.Run(fmt.Sprint(name, " ", skew), func(t *testing.T) {
+				t.Parallel()
+				c := c
+				c.picture.delay, c.sound.delay, c.held = max(0, -skew), max(0, skew), 2
+				for c.soundHeld = range 3 {
+					c.play(t).want(t, ms, 250*ms+max(0, skew)) // sound that trails is not waited for at first
+				}
 			})
 		}
 	}
