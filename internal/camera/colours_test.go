@@ -52,3 +52,15 @@ func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestBugTagsThatOnlyTheContainerHasAreFollowed(t *testing.T) {
+	pq := fileOf(t, "mp4", bars(640, 360, "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:t=smpte2084:p=bt2020:m=2020_ncl:r=tv,format=yuv420p10le,"+
+		"setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown")+x265)
+	for _, suffix := range []string{"mp4", "mkv"} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			tagged := fileOf(t, suffix, "-i "+pq+" -c copy -color_range tv -colorspace bt2020nc -color_primaries bt2020 -color_trc smpte2084")
+			movieOf(t, tagged, 1).wantBars(t, 1, 14)
+		})
+	}
+}

@@ -88,7 +88,7 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 type feeder struct {
 	transcoder
 	decoder   *decode.Decoder
-	sounds    <-chan decode.Frame // the decoder's, or nil while what it holds belongs to a loop's next round
+	sounds    <-chan decode.Frame // the decoder's, or nil while what it holds belongs to a recording's next piece
 	timeline  timeline.Timeline
 	converter decode.Converter
 	out       matroska
@@ -158,7 +158,7 @@ func (f *feeder) hearTheRest() {
 }
 
 func (f *feeder) takeSound(sound decode.Frame) {
-	if sound.EndsRound {
+	if sound.EndsPiece {
 		f.timeline.EndSound()
 		f.sounds = nil
 		return
@@ -214,12 +214,12 @@ func (f *feeder) holdLast(ctx context.Context) (err error) {
 	return err
 }
 
-// rewind ends a round of a looped file, whose last picture stays for as long as its sound lasts.
-func (f *feeder) rewind(ctx context.Context) (err error) {
+// nextPiece ends a round of a looped file or a piece of a joined one, whose last picture stays for as long as its sound lasts.
+func (f *feeder) nextPiece(ctx context.Context) (err error) {
 	for err == nil && f.wantsMore() && f.timeline.Hold(f.shown.Stamp) {
 		err = f.show(ctx)
 	}
-	f.timeline.Rewind()
+	f.timeline.NextPiece()
 	f.sounds = f.decoder.Sound
 	return err
 }
@@ -243,8 +243,8 @@ func (f *feeder) fill(frames int) (err error) {
 }
 
 func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
-	if picture.EndsRound {
-		return f.rewind(ctx)
+	if picture.EndsPiece {
+		return f.nextPiece(ctx)
 	}
 	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing

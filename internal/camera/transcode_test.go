@@ -177,6 +177,9 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 		"SMPTE 302M":           {suffix: "ts", pieces: []string{then + "0 -ac 2 -c:a s302m -strict -2"}},
 		"a late track":         {suffix: "ts", pieces: []string{first + " -an", then + "102"}, silent: 1},
 		"one after a wrap":     {suffix: "ts", pieces: []string{both + "-t 2 -an -output_ts_offset 95441", then + "95443"}, silent: 1},
+		"a mute piece first":   {suffix: "ts", pieces: []string{first + " -an", then + "100"}, silent: 1},
+		"two mute pieces":      {suffix: "ts", pieces: []string{first + " -an", first + " -an", then + "100"}, silent: 2},
+		"one, and a jump":      {suffix: "ts", pieces: []string{first + " -an", then + "162"}, silent: 1},
 		"two programmes": {suffix: "ts", pieces: []string{flashes + beeps + "-f lavfi -i sine" + x264 +
 			"-t 8 -map 2 -map 0 -map 1 -program st=0 -program st=1:st=2"}},
 		"another's sound": {suffix: "ts", pieces: []string{both + "-t 8 -program st=0 -program st=1"}, silent: 3},
@@ -188,12 +191,13 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 	}
 }
 
-// The file has 2 s of pictures with one flash, and 4 s of sound with one beep.
-func TestBugALoopPlaysAllItsSoundBeforeItStartsAgain(t *testing.T) {
-	for _, suffix := range []string{"mp4", "mkv", "ts", "flv"} {
+// Each piece has 2 s of pictures with one flash, and 4 s of sound with one beep.
+func TestBugALoopedOrJoinedFilePlaysAllItsSoundBeforeItGoesOn(t *testing.T) {
+	const piece = "-t 2" + flashes + "-t 2" + beeps + x264 + "-c:a aac -af apad=whole_dur=4"
+	for suffix, pieces := range map[string]int{"mp4": 1, "mkv": 1, "ts": 1, "flv": 1, "joined.ts": 3} {
 		t.Run(suffix, func(t *testing.T) {
 			t.Parallel()
-			file := fileOf(t, suffix, "-t 2"+flashes+"-t 2"+beeps+x264+"-c:a aac -af apad=whole_dur=4")
+			file := fileOf(t, suffix, slices.Repeat([]string{piece}, pieces)...)
 			seen, heard := movieOf(t, file, 10).flashesAndBeeps(t)
 			near := func(within float64) func(a, b float64) bool {
 				return func(a, b float64) bool { return math.Abs(a-b) <= within }

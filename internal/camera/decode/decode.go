@@ -43,8 +43,9 @@ type Frame struct {
 	Format   Format // of a picture
 	Channels int    // that sound had in the source
 	Bytes    []byte
-	// EndsRound marks, in place of a frame, the end of a looped file. Each channel gets one, and that of the sound first.
-	EndsRound bool
+	// EndsPiece marks, in place of a frame, the end of a looped file or of one that another is joined to.
+	// Each channel gets one, and that of the sound first.
+	EndsPiece bool
 }
 
 // Choice says which sound to take, as a venue.Feed does. The zero value is the first track, mixed down to stereo.
@@ -61,11 +62,12 @@ type Decoder struct {
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
-	heard  atomic.Bool
-	size   Size
-	live   bool
-	log    *slog.Logger
-	unused chan []byte
+	heard     atomic.Bool
+	container Format // only its colours
+	size      Size
+	live      bool
+	log       *slog.Logger
+	unused    chan []byte
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
@@ -99,7 +101,12 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	if !tracks.Splits(start) {
 		return d.whole(ctx, []string{"-i", ffmpeg.In}, in)
 	}
-	if err = tracks.Split(in, d.Choice.Track, d.opener(ctx)); errors.Is(err, io.ErrUnexpectedEOF) {
+	if d.live {
+		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
+	} else {
+		err = tracks.SplitRecording(in, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
 		d.Damage, err = "it stops in the middle of a packet", nil
 	}
 	return err
@@ -107,15 +114,15 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
 func (d *Decoder) Loop(ctx context.Context, file io.ReadSeeker) error {
-	return tracks.Loop(ctx, file, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endRound(ctx, kind) })
+	return tracks.Loop(ctx, file, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
 }
 
-func (d *Decoder) endRound(ctx context.Context, kind tracks.Kind) {
+func (d *Decoder) endPiece(ctx context.Context, kind tracks.Kind) {
 	to := d.Pictures
 	if kind == tracks.Sound {
 		to = d.Sound
 	}
-	send(ctx, to, Frame{EndsRound: true})
+	send(ctx, to, Frame{EndsPiece: true})
 }
 
 // LoopInput is Input over and over, until ctx ends. ffmpeg's own loop is quicker, but starts a round when the sound has ended.
@@ -124,8 +131,8 @@ func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 		if err := d.Input(ctx, input); err != nil {
 			return err
 		}
-		d.endRound(ctx, tracks.Sound)
-		d.endRound(ctx, tracks.Picture)
+		d.endPiece(ctx, tracks.Sound)
+		d.endPiece(ctx, tracks.Picture)
 		if !d.heard.Load() {
 			return d.Input(ctx, append([]string{"-stream_loop", "-1"}, input...))
 		}
@@ -199,7 +206,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 	tags := newRetagger(p.Copy)
 	p.passing.Go(tags.watch)
 	p.passing.Go(func() {
-		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, tags.formatOf)
+		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, func(e entry) Format { return tags.formatOf(e, d.container) })
 	})
 	p.passing.Go(func() {
 		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, nil)

@@ -35,8 +35,8 @@ type frameLog struct {
 
 	hevc                   bool
 	lastPicture, lastSound entry
-	colourless             bool // the last picture waits for its line of colours
-	follows Format // of the picture before it, unless it is a key frame
+	colourless             bool   // the last picture waits for its line of colours
+	follows                Format // of the picture before it, unless it is a key frame
 }
 
 func (l *frameLog) read(line string) {

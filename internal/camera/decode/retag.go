@@ -100,7 +100,7 @@ func (r *retagger) drain(fd uintptr) (ended bool) {
 }
 
 // formatOf gives the true format of the next picture. Its copy was written before it, and so is read first.
-func (r *retagger) formatOf(e entry) Format {
+func (r *retagger) formatOf(e entry, container Format) Format {
 	_ = r.pipe.Control(func(fd uintptr) { r.drain(fd) }) // once it is closed, no picture is wanted
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -111,7 +111,7 @@ func (r *retagger) formatOf(e entry) Format {
 			break
 		}
 	}
-	f := e.format
+	f := e.format.orTagsOf(container)
 	if c := r.colours; c != nil {
 		f.FullRange, f.Primaries, f.Transfer, f.Matrix = c.FullRange, primariesNames[c.Primaries], transferNames[c.Transfer], matrixNames[c.Matrix]
 	}

@@ -95,11 +95,12 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 	var tables tables
 	var playing [kinds]stream
 	var colours colourWatch
+	joins := joinWatch{counts: map[uint16]byte{}}
 	for p := make(packet, packetBytes); ; {
 		if err := readPacket(in, p); err != nil {
 			return err
 		}
-		if tables.read(p) {
+		if joins.count(p); tables.read(p) {
 			chosen, err := tables.choose(playing, out.sound)
 			if err != nil {
 				return err
@@ -120,6 +121,12 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 			}
 			p.hideWrap()
 			p.setPID(trackPID)
+			if out.ended != nil && Kind(kind) == Picture && joins.begins(p, playing) {
+				colours = colourWatch{}
+				if err := out.nextPiece(playing); err != nil {
+					return err
+				}
+			}
 			if err := out.pass(Kind(kind), s, &colours, p); err != nil {
 				return err
 			}
@@ -135,7 +142,18 @@ func (o *outputs) pass(kind Kind, s stream, colours *colourWatch, p packet) erro
 			return err
 		}
 	}
+	o.unused[kind] = false
 	_, err := o.buffers[kind].Write(packets)
+	return err
+}
+
+func (o *outputs) nextPiece(playing [kinds]stream) error {
+	err := o.endPiece()
+	for kind, s := range playing {
+		if err == nil && o.tracks[kind] == nil {
+			err = o.follow(Kind(kind), stream{}, s)
+		}
+	}
 	return err
 }
 
@@ -163,5 +181,6 @@ func (o *outputs) follow(kind Kind, from, to stream) error {
 	for header.Len() < probedBytes {
 		header.Write(filler)
 	}
+	o.unused[kind] = true
 	return o.start(Track{kind, "mpegts", to.codec, header.Bytes()}, header.Bytes())
 }

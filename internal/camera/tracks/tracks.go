@@ -47,14 +47,19 @@ func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
 // Split reads a stream to its end, and closes every track that it has opened. It takes the programme's sound that has a number,
 // counted from 1, or with 0 the first. If the stream ends within a packet, the error is io.ErrUnexpectedEOF.
 func Split(stream io.Reader, sound int, open Open) error {
-	out := &outputs{open: open, sound: sound}
+	return SplitRecording(stream, sound, open, nil)
+}
+
+// SplitRecording is Split for a stream that may have been joined from pieces. Between any two it calls ended for the sound and then
+// for the pictures, as soon as that kind's last track is closed.
+func SplitRecording(stream io.Reader, sound int, open Open, ended func(Kind)) error {
+	out := &outputs{open: open, sound: sound, ended: ended}
 	return out.finish(split(stream, out))
 }
 
-// Loop is Split for a file that is read over and over until ctx ends. In each round it calls ended for the sound and then for the
-// pictures, as soon as that kind's last track is closed.
+// Loop is SplitRecording for a file that is read over and over until ctx ends. Each round ends a piece.
 func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open, ended func(Kind)) (err error) {
-	out := &outputs{open: open, sound: sound}
+	out := &outputs{open: open, sound: sound, ended: ended}
 	for err == nil && ctx.Err() == nil {
 		if _, err = file.Seek(0, io.SeekStart); err == nil {
 			err = split(file, out)
@@ -65,10 +70,8 @@ func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open, ended f
 		if err == nil && out.tracks[Picture] == nil {
 			err = errors.New("the file has no picture in a known codec")
 		}
-		for _, kind := range []Kind{Sound, Picture} {
-			if err = cmp.Or(err, out.end(kind)); err == nil {
-				ended(kind)
-			}
+		if err == nil {
+			err = out.endPiece()
 		}
 	}
 	return out.finish(err)
@@ -89,8 +92,10 @@ func split(stream io.Reader, out *outputs) error {
 // outputs is the open track of each kind.
 type outputs struct {
 	open    Open
-	sound   int // the number of the one that is wanted
+	sound   int        // the number of the one that is wanted
+	ended   func(Kind) // nil if pieces are not told apart
 	tracks  [kinds]io.WriteCloser
+	unused  [kinds]bool // the track has had no packet yet
 	buffers [kinds]bufio.Writer
 }
 
@@ -106,6 +111,19 @@ func (o *outputs) start(t Track, header []byte) error {
 	o.buffers[t.Kind].Reset(track)
 	_, err = o.buffers[t.Kind].Write(header)
 	return err
+}
+
+// endPiece leaves open the tracks that the next piece's tables have just started.
+func (o *outputs) endPiece() error {
+	for _, kind := range []Kind{Sound, Picture} {
+		if !o.unused[kind] {
+			if err := o.end(kind); err != nil {
+				return err
+			}
+		}
+		o.ended(kind)
+	}
+	return nil
 }
 
 func (o *outputs) end(k Kind) error {

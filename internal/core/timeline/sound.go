@@ -43,7 +43,7 @@ type chunk struct {
 	samples []byte
 	arrived time.Time
 	beside  time.Duration // the feed's time that the pictures had reached by then
-	pause time.Duration // in the sound's arrival, just before it or the chunks that a decoder may have held back
+	pause   time.Duration // in the sound's arrival, just before it or the chunks that a decoder may have held back
 }
 
 func (c chunk) length() time.Duration { return lengthOf(int64(len(c.samples) / SampleBytes)) }
@@ -54,13 +54,13 @@ func (c chunk) zero(offset time.Duration) time.Time {
 }
 
 type sound struct {
-	queue  []chunk // waits for the pictures to reach it
-	queued int     // its bytes
-	given  int64   // samples given out
-	ready  []byte  // placed, and next to be given out
-	heard  bool    // some has come
+	queue    []chunk     // waits for the pictures to reach it
+	queued   int         // its bytes
+	given    int64       // samples given out
+	ready    []byte      // placed, and next to be given out
+	heard    bool        // some has come
 	arrivals []time.Time // of the last few chunks, the oldest first
-	ended  bool    // no more will come in this round of a loop
+	ended    bool        // no more will come in this piece
 
 	// Of the last chunk that was placed:
 	last   chunk         // has no samples if there was none

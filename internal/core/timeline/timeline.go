@@ -47,7 +47,7 @@ type Timeline struct {
 	Live bool
 	// Indexed says that it is a file such as MP4, whose stamps a player follows whatever they are. So every step ahead is a still.
 	Indexed bool
-	// Looped says that it is a file that plays over and over, with an EndSound and a Rewind in each round.
+	// Looped says that it is a file that plays over and over, with an EndSound and a NextPiece in each round.
 	Looped bool
 	// Unpaced says that a recording is read as fast as can be. Waiting for sound then costs nobody any time.
 	Unpaced bool

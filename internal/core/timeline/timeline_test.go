@@ -54,7 +54,7 @@ type source struct {
 	skipped        span          // its sender was behind by that long, and catches up there
 	recording      bool
 	held           int // how many pictures the decoder holds back until later ones come
-	soundHeld int // likewise, of chunks of sound
+	soundHeld      int // likewise, of chunks of sound
 }
 
 func both(jumps ...jump) source {

@@ -80,7 +80,7 @@ func loop(t *testing.T, round []event, times int, wait time.Duration) (f feed) {
 		for line.Hold(0) {
 			show(f.pictures[len(f.pictures)-1])
 		}
-		line.Rewind()
+		line.NextPiece()
 	}
 	f.samples = append(f.samples, line.Finish()...)
 	return f

@@ -1,12 +1,13 @@
 package timeline
 
-// The end of a looped file is told, and so is not guessed from its stamps. No sound crosses from one round into another.
+// A recording may have pieces: the rounds of a loop, or files that were joined. Where one ends is told, and so is not guessed from
+// the stamps. No sound crosses from one piece into another.
 
-// EndSound says that all the sound of this round has come, so that no picture waits for more.
+// EndSound says that all the sound of this piece has come, so that no picture waits for more.
 func (t *Timeline) EndSound() { t.sound.ended = true }
 
-// Rewind starts the next round after the last picture. Sound that lasts longer is left out, so Hold that picture first.
-func (t *Timeline) Rewind() {
+// NextPiece starts the next piece after the last picture. Sound that lasts longer is left out, so Hold that picture first.
+func (t *Timeline) NextPiece() {
 	s := &t.sound
 	if len(t.runs) > 0 {
 		frame := t.timeOf(1)
