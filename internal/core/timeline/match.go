@@ -70,7 +70,7 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 			oldest++
 		}
 	}
-	byClock := s.end() + c.pause
+	byClock := s.end() + t.pause(s.last.arrived, c.arrived)
 	r, ok := t.nearest(c, oldest, byClock)
 	if !picturesJumped && (c.stamp+s.offset-byClock).Abs() < (c.stamp+r.offset-byClock).Abs() {
 		r.offset = s.offset // which differs only if one track has jumped alone
@@ -141,6 +141,6 @@ func (t *Timeline) credible(c chunk, r run, skew time.Duration) bool {
 		ahead = MaxSkew // a recording's sound is read early
 	}
 	within := func(from, to time.Duration) bool { return from <= at && at <= to }
-	return within(c.beside-skew, c.beside+ahead) || within(s.end()-usualSkew, s.end()+c.pause+usualSkew) ||
+	return within(c.beside-skew, c.beside+ahead) || within(s.end()-usualSkew, s.end()+t.pause(s.last.arrived, c.arrived)+usualSkew) ||
 		t.Live && c.zero(r.offset).Sub(s.prompts[0].zero).Abs() <= hiccup
 }

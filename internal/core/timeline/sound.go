@@ -29,8 +29,6 @@ const (
 	maxJitter = 100 * time.Millisecond
 	// memory is over how many frames steps and jitter are averaged, as in RTP, and how many times slower than time a trail is forgotten.
 	memory = 16
-	// maxHeldChunks is how many may be held back until later ones come: by the demuxer, and by the parser.
-	maxHeldChunks = 2
 	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute. An unpaced or looped recording may have an hour,
 	// since a decoder gives up a lone picture only at the file's end.
 	maxQueued        = 60 * SampleRate * SampleBytes
@@ -43,7 +41,6 @@ type chunk struct {
 	samples []byte
 	arrived time.Time
 	beside  time.Duration // the feed's time that the pictures had reached by then
-	pause   time.Duration // in the sound's arrival, just before it or the chunks that a decoder may have held back
 }
 
 func (c chunk) length() time.Duration { return lengthOf(int64(len(c.samples) / SampleBytes)) }
@@ -54,13 +51,12 @@ func (c chunk) zero(offset time.Duration) time.Time {
 }
 
 type sound struct {
-	queue    []chunk     // waits for the pictures to reach it
-	queued   int         // its bytes
-	given    int64       // samples given out
-	ready    []byte      // placed, and next to be given out
-	heard    bool        // some has come
-	arrivals []time.Time // of the last few chunks, the oldest first
-	ended    bool        // no more will come in this piece
+	queue  []chunk // waits for the pictures to reach it
+	queued int     // its bytes
+	given  int64   // samples given out
+	ready  []byte  // placed, and next to be given out
+	heard  bool    // some has come
+	ended  bool    // no more will come in this piece
 
 	// Of the last chunk that was placed:
 	last   chunk         // has no samples if there was none
@@ -106,12 +102,7 @@ func (t *Timeline) Sound(stamp time.Duration, samples []byte, arrived time.Time)
 	if len(samples) == 0 {
 		return
 	}
-	c := chunk{stamp: stamp, samples: samples, arrived: arrived, beside: t.timeOf(t.frames)}
-	s.arrivals = append(s.arrivals[max(0, len(s.arrivals)-1-maxHeldChunks):], arrived)
-	for i, next := range s.arrivals[1:] {
-		c.pause += t.pause(s.arrivals[i], next)
-	}
-	s.queue, s.queued, s.heard = append(s.queue, c), s.queued+len(samples), true
+	s.queue, s.queued, s.heard = append(s.queue, chunk{stamp, samples, arrived, t.timeOf(t.frames)}), s.queued+len(samples), true
 	for s.queued > maxQueued && !t.Unpaced && !t.Looped || s.queued > maxQueuedUnpaced {
 		s.pop()
 	}
