@@ -46,6 +46,8 @@ Dropping all reports but the first would be simpler, but the tracks' clocks drif
 A tester stepped only the sound's stamps by 0.2 to 0.5 s, and it stayed out by that much. Lost sound leaves a pause in its arrival, and a step of the stamps does not.
 So a step of over 0.1 s is now held against the promptest sound of the last 10 s, as the pictures' are.
 
+A lagging track that drops frames [looks the same, and is believed](bugs/T19-1-a-track-that-catches-up.md).
+
 ## What a source cannot show
 
 Moved here from the manual, as it stood before v0.5.0. Where it says that a link acts, that is the edge which sends on it.

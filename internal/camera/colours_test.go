@@ -9,6 +9,7 @@ import (
 func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
 	const (
 		from     = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:"
+		mpeg2    = "-c:v mpeg2video -q:v 2"
 		sdr      = from + "t=bt709:p=bt709:"
 		wide     = ":p=bt2020:m=2020_ncl:r=tv,format=yuv420p"
 		untagged = ",format=yuv420p,setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown"
@@ -23,6 +24,7 @@ func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
 		"full range, then untagged":   {[]string{"mkv"}, []string{bars(1280, 720, sdr+"m=bt709:r=pc,format=yuv420p") + x264, hd}},
 		"BT.601, then untagged":       {[]string{"mp4"}, []string{bars(640, 360, sdr+"m=470bg:r=tv,format=yuv420p") + x264, hd}},
 		"HLG by message, then BT.709": {[]string{"rtsp"}, []string{byMessage, bars(640, 360, sdr+"m=bt709:r=tv,format=yuv420p") + x264}},
+		"MPEG-2":                      {[]string{"ts", "mkv"}, []string{bars(640, 360, sdr+"m=470bg:r=tv,format=yuv420p") + mpeg2, bars(1280, 720, sdr+"m=bt709:r=tv"+untagged) + mpeg2}},
 		"only the message goes":       {[]string{"ts", "mkv"}, []string{byMessage, bars(640, 360, from+"t=2020_10"+wide) + x264}},
 	} {
 		for _, way := range c.ways {

@@ -13,6 +13,9 @@ import (
 // maxHeldBytes is more than the parameter sets and messages that come before a picture's first slice.
 const maxHeldBytes = 64 * packetBytes
 
+// firstStreamID is where the start codes of a PES's own header begin.
+const firstStreamID = 0xbc
+
 // Colours are a picture's tags, by the numbers of ITU-T H.273. Those that it lacks are 0.
 type Colours struct {
 	FullRange                   bool
@@ -49,7 +52,7 @@ func (w *colourWatch) take(codec astits.StreamType, p packet) (packets []byte, c
 	var said preamble
 	sliceDue := false
 	for _, unit := range bytes.Split(w.payload, []byte{0, 0, 1})[1:] {
-		if len(unit) == 0 || unit[0]&0x80 != 0 { // as in the header of the PES
+		if len(unit) == 0 || unit[0] >= firstStreamID {
 			continue
 		}
 		read(unit, &said)
@@ -74,8 +77,17 @@ type preamble struct {
 	sliced, key bool
 }
 
-// unitReaders each take in a NAL unit.
+// unitReaders each take in a NAL unit, or what follows a start code of MPEG-2, whose sequence header stands for the SPS.
 var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
+	astits.StreamTypeMPEG2Video: func(unit []byte, p *preamble) {
+		const picture, sequence, extension, displayWithColours = 0x00, 0xb3, 0xb5, 0x21
+		if unit[0] == sequence {
+			p.sps = new(Colours)
+		} else if unit[0] == extension && len(unit) > 4 && unit[1]&0xf1 == displayWithColours {
+			p.sps = &Colours{false, unit[2], unit[3], unit[4]}
+		}
+		p.sliced = unit[0] == picture
+	},
 	astits.StreamTypeH264Video: func(unit []byte, p *preamble) {
 		kind := h264.NALUType(unit[0] & 0x1f)
 		if sps := new(h264.SPS); kind == h264.NALUTypeSPS && sps.Unmarshal(unit) == nil {

@@ -63,6 +63,9 @@ func (t *Timeline) leadsAsBefore(r run) bool {
 func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 	s := &t.sound
 	back, picturesJumped := step < -maxJitter, t.lastRun().number > s.run
+	if r := t.lastRun(); picturesJumped && (c.stamp+r.offset-s.end()).Abs() <= s.tolerance() { // both have jumped alike, whatever paused
+		return r, matched
+	}
 	oldest, skew := s.run, usualSkew
 	if picturesJumped {
 		skew = MaxSkew // it may be another mux from here on

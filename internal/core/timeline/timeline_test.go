@@ -26,10 +26,11 @@ type jump struct{ at, by time.Duration }
 
 // track is what happens to a source's pictures, or to its sound, by the true time at which they were made.
 type track struct {
-	jumps []jump
-	lost  span
-	stuck span          // in which its stamps stand still, as a muxer makes of a step back
-	delay time.Duration // in the mux
+	jumps   []jump
+	lost    span
+	stuck   span          // in which its stamps stand still, as a muxer makes of a step back
+	delay   time.Duration // in the mux
+	gathers time.Duration // the mux sends it only so often
 	// promptFrom, unless 0, is when that delay ends. What it still holds back then comes at once.
 	promptFrom time.Duration
 }
@@ -77,7 +78,7 @@ type event struct {
 
 func (c source) events() (events []event) {
 	add := func(k track, made, sent, jitter time.Duration, samples []byte) {
-		arrives := sent + k.delay
+		arrives := max(sent, made.Truncate(k.gathers)+k.gathers) + k.delay
 		if k.promptFrom != 0 {
 			arrives = min(arrives, max(sent, k.promptFrom))
 		}
@@ -200,39 +201,40 @@ func TestBugSoundStaysWithItsPicture(t *testing.T) {
 		source
 		missing time.Duration
 	}{
-		"a small jump ahead":        {source: both(jump{10 * s, 100 * ms})},
-		"a small jump back":         {source: both(jump{10 * s, -100 * ms})},
-		"there and back":            {source: both(jump{10 * s, time.Hour}, jump{10*s + 200*ms, -time.Hour})},
-		"one wild stamp":            {source: source{picture: track{jumps: []jump{{10 * s, time.Hour}, {10*s + 20*ms, -time.Hour}}}}},
-		"only pictures jump ahead":  {source: source{picture: track{jumps: []jump{{10 * s, 2 * s}}}}},
-		"only pictures jump back":   {source: source{picture: track{jumps: []jump{{10 * s, -time.Minute}}}}},
-		"only sound jumps ahead":    {source{sound: track{jumps: []jump{{10 * s, 2 * s}}}}, 100 * ms},
-		"only sound jumps back":     {source{sound: track{jumps: []jump{{10 * s, -time.Minute}}}}, 100 * ms},
-		"a gap after it jumped":     {source{sound: track{jumps: []jump{{5 * s, time.Minute}}, lost: span{10 * s, 10*s + 85*ms}}}, 100 * ms},
-		"a gap after they jumped":   {source: source{picture: track{jumps: []jump{{5 * s, time.Minute}}}, sound: track{lost: span{10 * s, 10*s + 85*ms}}}},
-		"a gap after a short one":   {source: source{picture: track{jumps: []jump{{2 * s, 2 * s}}}, sound: track{lost: span{20 * s, 20*s + 85*ms}}}},
-		"one frame of sound lost":   {source: source{sound: track{lost: span{10 * s, 10*s + 21*ms}}}},
-		"a long gap in the sound":   {source: source{sound: track{lost: span{5 * s, 30 * s}}}},
-		"the same in a recording":   {source: source{recording: true, sound: track{lost: span{5 * s, 30 * s}}}},
-		"sound that begins late":    {source: source{sound: track{lost: span{0, 6 * s}}}},
-		"pictures that begin late":  {source: source{picture: track{lost: span{0, 9 * s}}}},
-		"a gap in the pictures":     {source: source{picture: track{lost: gap}}},
-		"a still in a recording":    {source: source{recording: true, picture: track{lost: gap}}},
-		"slides":                    {source: source{recording: true, rate: 0.5}},
-		"a gap in both":             {source: source{picture: track{lost: gap}, sound: track{lost: gap}}},
-		"a jump in a gap":           {source: both(jump{11 * s, -time.Minute}).with(func(c *source) { c.picture.lost, c.sound.lost = gap, gap })},
-		"a jump while sound is off": {source: both(jump{15 * s, -3 * s}).with(func(c *source) { c.sound.lost = span{7 * s, 17 * s} })},
-		"stamps stand still":        {source: source{picture: track{stuck: span{10 * s, 20 * s}}, sound: track{stuck: span{10 * s, 20 * s}}}},
-		"only the pictures' do":     {source: source{recording: true, picture: track{stuck: span{10 * s, length}}}},
-		"a stall":                   {source: source{stall: gap}},
-		"a jump in a stall":         {source: both(jump{11 * s, time.Minute}).with(func(c *source) { c.stall = gap })},
-		"sound trails":              {source: source{sound: track{delay: 1200 * ms}}},
-		"sound trails far":          {source{sound: track{delay: 4 * s}}, 4 * s},
-		"sound leads":               {source: source{picture: track{delay: 3 * s}}},
-		"it trails over a jump":     {source: both(jump{10 * s, -700 * ms}).with(func(c *source) { c.sound.delay = 1200 * ms })},
-		"it leads over a jump":      {source: both(jump{10 * s, -700 * ms}).with(func(c *source) { c.picture.delay = 1200 * ms })},
-		"a slow microphone":         {source: source{drift: 0.001}},
-		"a very fast microphone":    {source: source{drift: -0.01}},
+		"a small jump ahead":         {source: both(jump{10 * s, 100 * ms})},
+		"a small jump back":          {source: both(jump{10 * s, -100 * ms})},
+		"there and back":             {source: both(jump{10 * s, time.Hour}, jump{10*s + 200*ms, -time.Hour})},
+		"one wild stamp":             {source: source{picture: track{jumps: []jump{{10 * s, time.Hour}, {10*s + 20*ms, -time.Hour}}}}},
+		"only pictures jump ahead":   {source: source{picture: track{jumps: []jump{{10 * s, 2 * s}}}}},
+		"only pictures jump back":    {source: source{picture: track{jumps: []jump{{10 * s, -time.Minute}}}}},
+		"only sound jumps ahead":     {source{sound: track{jumps: []jump{{10 * s, 2 * s}}}}, 100 * ms},
+		"only sound jumps back":      {source{sound: track{jumps: []jump{{10 * s, -time.Minute}}}}, 100 * ms},
+		"a gap after it jumped":      {source{sound: track{jumps: []jump{{5 * s, time.Minute}}, lost: span{10 * s, 10*s + 85*ms}}}, 100 * ms},
+		"a gap after they jumped":    {source: source{picture: track{jumps: []jump{{5 * s, time.Minute}}}, sound: track{lost: span{10 * s, 10*s + 85*ms}}}},
+		"a gap after a short one":    {source: source{picture: track{jumps: []jump{{2 * s, 2 * s}}}, sound: track{lost: span{20 * s, 20*s + 85*ms}}}},
+		"one frame of sound lost":    {source: source{sound: track{lost: span{10 * s, 10*s + 21*ms}}}},
+		"a long gap in the sound":    {source: source{sound: track{lost: span{5 * s, 30 * s}}}},
+		"the same in a recording":    {source: source{recording: true, sound: track{lost: span{5 * s, 30 * s}}}},
+		"sound that begins late":     {source: source{sound: track{lost: span{0, 6 * s}}}},
+		"pictures that begin late":   {source: source{picture: track{lost: span{0, 9 * s}}}},
+		"a gap in the pictures":      {source: source{picture: track{lost: gap}}},
+		"a still in a recording":     {source: source{recording: true, picture: track{lost: gap}}},
+		"slides":                     {source: source{recording: true, rate: 0.5}},
+		"a gap in both":              {source: source{picture: track{lost: gap}, sound: track{lost: gap}}},
+		"a jump in a gap":            {source: both(jump{11 * s, -time.Minute}).with(func(c *source) { c.picture.lost, c.sound.lost = gap, gap })},
+		"a jump while sound is off":  {source: both(jump{15 * s, -3 * s}).with(func(c *source) { c.sound.lost = span{7 * s, 17 * s} })},
+		"stamps stand still":         {source: source{picture: track{stuck: span{10 * s, 20 * s}}, sound: track{stuck: span{10 * s, 20 * s}}}},
+		"only the pictures' do":      {source: source{recording: true, picture: track{stuck: span{10 * s, length}}}},
+		"a stall":                    {source: source{stall: gap}},
+		"a jump in a stall":          {source: both(jump{11 * s, time.Minute}).with(func(c *source) { c.stall = gap })},
+		"a jump as long as its wait": {source: both(jump{10 * s, 600 * ms}).with(func(c *source) { c.sound.gathers = 625 * ms })},
+		"sound trails":               {source: source{sound: track{delay: 1200 * ms}}},
+		"sound trails far":           {source{sound: track{delay: 4 * s}}, 4 * s},
+		"sound leads":                {source: source{picture: track{delay: 3 * s}}},
+		"it trails over a jump":      {source: both(jump{10 * s, -700 * ms}).with(func(c *source) { c.sound.delay = 1200 * ms })},
+		"it leads over a jump":       {source: both(jump{10 * s, -700 * ms}).with(func(c *source) { c.picture.delay = 1200 * ms })},
+		"a slow microphone":          {source: source{drift: 0.001}},
+		"a very fast microphone":     {source: source{drift: -0.01}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
