@@ -40,24 +40,7 @@ function bundle(folder) {
 const uncommented = (path) => readFileSync(path, "utf8").replace(/^\s*(\/\/|\/\*\*|\*) .*$/gm, "");
 
 // Other files mention these too, but never as a property of the browser's, of JSON or of a library.
-const ALSO_THE_PHONES = [
-  "placement",
-  "standby",
-  "inHand",
-  "hangups",
-  "partTime",
-  "weight",
-  "granted",
-  "atFlag",
-  "signalKbps",
-  "overslept",
-  "fittestFirst",
-  "refusedByAll",
-  "unknownEdge",
-  "setEdges",
-  "currentUntil",
-  "greeting",
-];
+const ALSO_THE_PHONES = ["placement", "standby", "inHand", "hangups", "partTime", "weight", "granted", "atFlag"];
 
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 // Members of enums keep their names, so that they are inlined.

@@ -34,7 +34,7 @@ No plan is lost, and no other controller has that epoch. But the old wait would 
 | **The first claim after any resumption leaps 1,000 epochs** | Built. Raft's term already leaps then, so the store needs only the term of the last such claim. That is a key of its own, which v0.4.0 ignores. |
 
 The same key has the plan that the claim found. A returning replica that had applied a later one now reports the loss, which was silent. At first we read that key from the log too, and five tests reported
-false losses: the log also has the claims that were refused.
+false losses: the log also has the claims that were refused. The long run of `TestRandomFaults` then showed a backup from before an earlier loss reporting that again.
 `TestBugARestoredControllerClaimsNoEpochTwice`, and with real processes `TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss`.
 
 ## Why the rest cannot be mended

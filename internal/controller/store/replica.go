@@ -203,13 +203,13 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	}
 	m, err := r.start(copied, d.Term, r.proof.nextLineage(self.Proven))
 	if err == nil && d.Loss == "" {
-		r.noteLeftBehind(self.Log, m)
+		r.noteLeftBehind(self, m)
 	}
 	return m, err
 }
 
 // noteLeftBehind holds the log that the disk had against the one on which its member has started.
-func (r *replica) noteLeftBehind(had rejoin.Log, m *member) {
+func (r *replica) noteLeftBehind(had rejoin.Replica, m *member) {
 	taken, err := m.summary()
 	if err != nil {
 		slog.Warn("cannot check that the store still has this controller's plans", "error", err)

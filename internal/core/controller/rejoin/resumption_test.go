@@ -13,6 +13,7 @@ func TestAReturningReplicaShowsOnlyPlansThatWereCommittedAndLeftBehind(t *testin
 		own, taken Log
 		lost       bool
 	}{
+		"a copy from before an old loss": {Log{Committed: id(2, 11)}, Log{Held: map[string]Position{"a": {Term: 9}}}, false},
 		"an empty disk":                  {Log{}, resumed, false},
 		"one that was behind":            {Log{Committed: id(2, 7)}, resumed, false},
 		"one that had the same plans":    {Log{Committed: id(2, 10)}, resumed, false},
@@ -22,7 +23,7 @@ func TestAReturningReplicaShowsOnlyPlansThatWereCommittedAndLeftBehind(t *testin
 		"and in a later epoch":           {Log{Committed: id(5, 11)}, resumed, true},
 		"before anyone has led again":    {Log{Committed: id(2, 11)}, Log{Plan: id(2, 10)}, true},
 	} {
-		if why := LeftBehind(c.own, c.taken); (why != "") != c.lost {
+		if why := LeftBehind(Replica{Name: "a", Log: c.own}, c.taken); (why != "") != c.lost {
 			t.Errorf("%s: %q", name, why)
 		}
 	}
