@@ -73,6 +73,7 @@ func TestBugAFileIsReadAsItWasMeant(t *testing.T) {
 func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 	for _, c := range [][3]string{
 		{"300000", "300.000", `links[0].kbps: cannot be "300.000": want a whole number with no separator, such as 300000 (line 12)`},
+		{"300000", "1000.000", "such as 1000000"},
 		{"300000", "300,000", "such as 300000"},
 		{"300000", "300 000", "such as 300000"},
 		{"300000", "300M", `links[0].kbps: cannot be "300M": want a whole number`},
@@ -112,6 +113,10 @@ func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 		{"srt://0.0.0.0:1935", "rtmp://0.0.0.0", "feeds[1].source: waits on TCP port 1935"},
 		{"rtmp:", "srt:", "feeds[1].source: waits on UDP port 1935"},
 		{"srt://0.0.0.0:1935", "srt://0.0.0.0:90000", "feeds[1].source: has the port 90000"},
+		{"srt://0.0.0.0:1935", "0.0.0.0:9000", "feeds[1].source: is not a well-formed URL"},
+		{"srt://0.0.0.0:1935", "srt//0.0.0.0:9000", "feeds[1].source: is not a well-formed URL"},
+		{"srt://0.0.0.0:1935", "udp:/239.0.0.1:9000", "feeds[1].source: is not a well-formed URL"},
+		{"srt://0.0.0.0:1935", "srt://:9000", "feeds[1].source: has no host"},
 		{"srt://0.0.0.0:1935", "ndi://STUDIO (Camera 1)", "feeds[1].source: starts with ndi://, which ffmpeg cannot read"},
 		{"rtmp://0.0.0.0:1935", "/media/goal #final.mp4", `feeds[0].source: would end before "#final.mp4"`},
 		{"name: Hall", "name: &Beyond Arena", `name: would lose "&Beyond"`},

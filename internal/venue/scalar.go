@@ -14,7 +14,7 @@ import (
 
 var (
 	// A comma or a point before three digits groups thousands in one country, and starts a fraction in the next.
-	grouped = regexp.MustCompile(`^\d{1,3}([.,'’\pZ]\d{3})+$`)
+	grouped = regexp.MustCompile(`^\d+([.,'’\pZ]\d{3})+$`)
 	decimal = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 	// YAML reads these as octal, and people as decimal. Up to 09 both agree.
 	padded   = regexp.MustCompile(`^\+?0+([1-7][0-7]+)$`)
