@@ -97,12 +97,24 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 	case in.viewers == nil:
 		in.viewers, in.edges, in.settledAt = map[plan.ViewerID]*entry{}, map[plan.EdgeID]Edge{}, now+longSettling
 	case silence > longSilence:
-		in.settledAt = now + longSettling
+		in.settledAt, in.enough = now+longSettling, 0
 	case silence > shortSilence:
+		if in.enough = 0; in.lastBatch < in.settledAt && in.settledAt <= now {
+			in.enough = in.aliveAt(in.lastBatch)
+		}
 		in.settledAt = max(in.settledAt, now+shortSettling)
 	}
 	in.lastBatch, edge.late = now, now-edge.Sent >= lateAfter
 	in.edges[id], in.counted = edge, false
+}
+
+func (in *Intake) aliveAt(at time.Duration) (edges int) {
+	for _, e := range in.edges {
+		if e.Alive(at) {
+			edges++
+		}
+	}
+	return edges
 }
 
 // Drop notes that an edge's connection has closed.
@@ -137,7 +149,8 @@ func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
 			}
 		}
 	}
-	s.Settled = alive && now >= in.settledAt && now-in.lastBatch <= shortSilence
+	waited := now >= in.settledAt || in.enough > 0 && s.Heard >= in.enough
+	s.Settled = alive && waited && now-in.lastBatch <= shortSilence
 	return s
 }
 

@@ -70,8 +70,11 @@ type Intake struct {
 	shards            []shard // TakeReports's
 
 	lastBatch, settledAt time.Duration
-	commonUntil          time.Duration // most links have lately been unsupplied
-	counted              bool          // they have been for this batch
+	// enough is how many edges must be heard to end the settling sooner, or 0. That is for a controller that was stopped again before
+	// its last one ended, and might never outlast one.
+	enough      int
+	commonUntil time.Duration // most links have lately been unsupplied
+	counted     bool          // they have been for this batch
 }
 
 // takeLink takes in one link's part of the batch that its edge was last heard with.

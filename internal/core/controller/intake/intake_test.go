@@ -110,6 +110,19 @@ func TestSettling(t *testing.T) {
 	}
 }
 
+// The controller runs for 50 ms of each second, and then reads one edge's batch before the other's.
+func TestBugAControllerThatRunsInBurstsSettlesOnceItHasHeardAll(t *testing.T) {
+	var in Intake
+	for now := time.Second; now < 10*time.Second; now += time.Second {
+		in.take(now, in.from(0, now), nil)
+		early := in.Summary(now, 2).Settled
+		in.take(now+10*ms, in.from(1, now), nil)
+		if late := in.Summary(now+50*ms, 2).Settled; early || late != (now >= 3*time.Second) {
+			t.Errorf("at %v settled is %v with one edge heard, and %v with both", now, early, late)
+		}
+	}
+}
+
 // take and list are for a link that is an edge of its own.
 func (in *Intake) take(now time.Duration, link Link, reports []plan.Report) {
 	link.Edge = plan.EdgeID(link.Link)
