@@ -26,6 +26,7 @@ function bundle(folder) {
     loader: { ".html": "copy", ".svg": "copy" },
     bundle: true,
     minify: true,
+    charset: "utf8",
     format: "esm",
     target: ["es2022", "safari16"],
     write: false,

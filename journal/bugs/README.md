@@ -352,4 +352,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-link-4](../jumps-in-rates.md#what-is-left) | Many phones fade together, unreported | **Open** |
 | [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |
-| [T20-1, T20-2](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |
+| [T21-7](T21-7-controllers-in-bursts.md) | Controllers that ran in short bursts made no plans | Mended |
+| [T20-1, T20-2, T20-6](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |

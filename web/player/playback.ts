@@ -241,8 +241,8 @@ export class Playback {
   /** Makes the phone do what the fan now wants, if it has just finished a segment. */
   private settle(): void {
     const { last, player, speed, paused } = this;
-    if (!last || !this.atEdge() || player.ended) return;
-    if (last.seq + 1 === last.length) return; // the phone is about to end the replay
+    if (!last || !this.atEdge()) return;
+    if (paused && (player.ended || last.seq + 1 === last.length)) return; // the phone ends the replay
     const aheadS = player.aheadS();
     if (paused && aheadS >= RESERVE_S) return this.rest();
     if (this.fetching !== undefined && (paused || (this.timed && !player.overslept()))) return;

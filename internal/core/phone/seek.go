@@ -31,6 +31,10 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	v, feed := &p.viewing, media.ParseID(name).Feed
 	at := now + max(cue.In, 0)
 	p.tallier.playsOn(now, at)
+	if v.ended && cue.In > 0 && cue.Take == v.Feed.Take && cue.At >= media.Position(0).Until(v.Next) { // only the time of the end changes
+		v.Due = at
+		return
+	}
 	if p.tallier.end(at); name != "" {
 		p.tallier.begin(at, feed, cue.Take != 0)
 	}

@@ -50,10 +50,11 @@ func (t *tallier) end(at time.Duration) {
 
 // playsOn says that the player has video until some time. That is later than the parts were due if the fan has slowed them down.
 func (t *tallier) playsOn(now, until time.Duration) {
-	if len(t.viewings) == 0 {
+	if len(t.viewings) == 0 || t.viewings[len(t.viewings)-1].until <= now {
 		return
 	}
 	v := t.viewings[len(t.viewings)-1]
+	v.until = max(v.until, until)
 	from := max(now, v.from)
 	for _, s := range v.ahead {
 		from = max(from, s.until)

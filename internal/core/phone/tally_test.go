@@ -127,3 +127,21 @@ func TestBugTheEndOfAReplayOnTheLowestRungIsTallied(t *testing.T) {
 		t.Errorf("it told of %+v, and of its end %d times, and the fan saw %+v", told[0], ends[0], h.seen())
 	}
 }
+
+func TestBugSlowMotionAtAReplaysEndIsTallied(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 4))
+	told, _ := h.tallied()
+	h.tap("main")
+	h.run(7 * time.Second)
+	h.phone.Seek(h.now, "main", phone.Cue{Take: 1, At: 8 * time.Second, Speed: plan.QuarterSpeed, In: 4 * time.Second})
+	h.work()
+	h.run(10 * time.Second)
+	lasted := told[0].WaitedMs
+	for _, played := range told[0].PlayedMs {
+		lasted += played
+	}
+	if len(told) != 1 || !told[0].Ended || told[0].WaitedMs != told[0].StartMs || lasted != 11_000 {
+		t.Errorf("it told of %+v, and the fan watched for 11 s", told)
+	}
+}

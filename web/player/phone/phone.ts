@@ -5,7 +5,16 @@ import { Grade, type Kind, PART_TIME, PHONE_VERSION, type Subscription } from ".
 import { type Header, type Keys, continues } from "../header";
 import type { Piece } from "../joiner";
 import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
-import { type Duration, type EdgeID, type Grant, type Kbps, type PathReport, type PlanID, div } from "../plan";
+import {
+  type Duration,
+  type EdgeID,
+  type Grant,
+  type Kbps,
+  type PathReport,
+  type PlanID,
+  div,
+  MILLISECOND,
+} from "../plan";
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
 import { Clock } from "./clock";
@@ -117,14 +126,18 @@ export class Phone {
   }
 
   seek(now: Duration, name: string, cue: Cue): void {
-    const at = now + Math.max(cue.in, 0);
+    const [v, at] = [this.viewing, now + Math.max(cue.in, 0)];
     this.tallier.playsOn(now, at);
+    if (v.ended && cue.in > 0 && cue.take === v.feed.take && cue.atMs * MILLISECOND >= v.next * PART_TIME) {
+      v.due = at;
+      return;
+    }
     this.tallier.end(at);
     if (name !== "") this.tallier.begin(at, parseID(name).feed, cue.take !== 0);
-    this.paths.tap(now, this.viewing.name !== "");
+    this.paths.tap(now, v.name !== "");
     this.chooser.disturb(now);
-    this.reporter.waited += this.viewing.stalled(now);
-    this.viewing = new Viewing(now, this.viewing.number + 1, name, cue, this.paths);
+    this.reporter.waited += v.stalled(now);
+    this.viewing = new Viewing(now, v.number + 1, name, cue, this.paths);
   }
 
   accepted(route: Route): void {

@@ -62,7 +62,9 @@ export class Tallier {
 
   playsOn(now: Duration, until: Duration): void {
     const v = this.viewings.at(-1);
-    if (v) this.play(now, { rung: this.rung, from: Math.max(now, v.from, ...v.ahead.map((s) => s.until)), until }, 0);
+    if (!v || v.until <= now) return;
+    v.until = Math.max(v.until, until);
+    this.play(now, { rung: this.rung, from: Math.max(now, v.from, ...v.ahead.map((s) => s.until)), until }, 0);
   }
 
   begin(at: Duration, feed: string, cued: boolean): void {
