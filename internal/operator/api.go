@@ -8,7 +8,7 @@ import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 // console shows its public certificate and wants the password, so that no browser is asked for a certificate.
 const ServerName = "mutual.kestrel.invalid"
 
-// NotKnown is the state of a controller that has yet to be asked.
+// NotKnown is the state of a controller that has yet to be asked, and of a camera that may be on the air out of reach.
 const NotKnown = "not known yet"
 
 // Status is how the night is going.
@@ -98,6 +98,9 @@ type Origin struct {
 
 // Answers tells whether the origin runs and can be reached, ready or not.
 func (o Origin) Answers() bool { return o.Healthy || o.Unready != "" }
+
+// IsSilent is the opposite.
+func (o Origin) IsSilent() bool { return !o.Answers() }
 
 // Witness is a node that keeps drains, and vouches for controllers after a power cut.
 type Witness struct {

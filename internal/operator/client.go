@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -86,7 +87,7 @@ func (c *Client) Report(ctx context.Context, back int) (best audience.Report, er
 		if err := c.callWithin(ctx, patientTime, console, http.MethodGet, fmt.Sprint("/api/v1/report?back=", back), nil, &r); err != nil {
 			return err
 		}
-		if r.Doubts == nil || r.All.Minutes >= best.All.Minutes {
+		if r.Doubts == nil || knowsMore(r, best) {
 			best = r
 		}
 		if r.Doubts != nil {
@@ -98,6 +99,11 @@ func (c *Client) Report(ctx context.Context, back int) (best audience.Report, er
 		return best, nil
 	}
 	return best, err
+}
+
+// knowsMore compares two answers to one question. A controller that has missed an event counts back to an older one than was meant.
+func knowsMore(a, b audience.Report) bool {
+	return cmp.Or(a.Event.Started.Compare(b.Event.Started), cmp.Compare(a.All.Minutes, b.All.Minutes)) >= 0
 }
 
 // Drain moves the viewers off a link or an edge, or lets them back. Every try names the version that it follows, so one that was given up

@@ -41,7 +41,7 @@ func (s Status) Judge() Verdict {
 		v.judgeEdges(s.Edges)
 		v.judgeLinks(s.Links)
 	}
-	v.judgeCameras(s.Cameras)
+	v.judgeCameras(s.Cameras, s.Origins)
 	v.judgeOrigins(s.Origins)
 	for _, c := range s.Controllers {
 		if !c.Healthy && c.State != NotKnown {
@@ -125,17 +125,24 @@ func (v *Verdict) judgeLinks(links []Link) {
 	}
 }
 
-func (v *Verdict) judgeCameras(cameras []Camera) {
-	var off []string
+func (v *Verdict) judgeCameras(cameras []Camera, origins []Origin) {
+	var off, unknown []string
 	for _, c := range cameras {
-		if !c.OnAir {
+		if c.State == NotKnown {
+			unknown = append(unknown, c.Name)
+		} else if !c.OnAir {
 			off = append(off, c.Name)
 		}
 	}
+	where := ""
+	if slices.ContainsFunc(origins, Origin.IsSilent) {
+		where = " at the origins that answer"
+	}
+	v.addAll(Unknown, "not known to be on the air", "cameras", unknown)
 	if cameras != nil && len(off) == len(cameras) {
-		v.add(Bad, "no camera is on the air")
+		v.add(Bad, "no camera is on the air%s", where)
 	} else {
-		v.addAll(Warn, "off the air", "cameras", off)
+		v.addAll(Warn, "off the air"+where, "cameras", off)
 	}
 }
 

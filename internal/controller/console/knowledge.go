@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
 
 // A controller that has just started, was paused or is cut off hears nothing, and that looks just like a venue in which
@@ -26,40 +28,31 @@ func (s snapshot) leaderUnknown() bool {
 	case s.leader() != "":
 		return false
 	case !s.Deaf:
-		return s.Planned // the links know
+		return s.Planned || s.beyondReach() != "" // the links know, but only those that it hears
 	}
 	return s.hallUnknown() != ""
 }
 
 // hallUnknown says why this controller's figures on viewers and links cannot be trusted, and is empty if they can.
 func (s snapshot) hallUnknown() string {
-	var answer, hear int
-	for _, r := range s.Replicas {
-		if r.Answers {
-			answer++
-		}
-		if r.Answers && !r.Deaf {
-			hear++
-		}
-	}
 	switch {
 	case !s.Deaf:
-		return s.partUnknown(answer > len(s.Replicas)/2)
+		return s.partUnknown()
 	case s.Returning:
 		return "this controller has only just started or woken"
-	case hear > 0:
+	case slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool { return r.Answers && !r.Deaf }):
 		return "this controller does not hear the links, though another does"
 	case slices.ContainsFunc(s.Links, func(l controller.Link) bool { return l.Alive }):
 		return "the links have only just been heard"
-	case answer <= len(s.Replicas)/2:
+	case !s.reachesMajority():
 		return "this controller hears no link and no majority, so it may be the one that is cut off"
 	}
 	return "" // a majority agrees that every link is down
 }
 
 // partUnknown is hallUnknown for a controller that hears some edges. It defers only to one that hears all those and more, so that
-// some controller always answers.
-func (s snapshot) partUnknown(reachesMajority bool) string {
+// some controller of a majority always answers.
+func (s snapshot) partUnknown() string {
 	var heard, unheard []string
 	for _, e := range s.Edges {
 		if e.Alive {
@@ -74,8 +67,46 @@ func (s snapshot) partUnknown(reachesMajority bool) string {
 			return fmt.Sprintf("this controller does not hear %s, though %s does", unheard[missed], r.Name)
 		}
 	}
-	if len(unheard) > 0 && !reachesMajority && s.Planned {
-		return fmt.Sprintf("this controller hears neither %s nor the leader, so it may be the one that is cut off", unheard[0])
+	switch edge := s.beyondReach(); {
+	case edge == "":
+		return ""
+	case s.Planned:
+		return fmt.Sprintf("this controller hears neither %s nor the leader, so it may be the one that is cut off", edge)
+	default:
+		return fmt.Sprintf("this controller hears neither %s nor a majority, so it may be the one that is cut off; the edges that it hears get no plans", edge)
+	}
+}
+
+func (s snapshot) reachesMajority() bool {
+	answer := 0
+	for _, r := range s.Replicas {
+		if r.Answers {
+			answer++
+		}
+	}
+	return answer > len(s.Replicas)/2
+}
+
+// beyondReach names an edge that a majority of the controllers may be planning for, all unheard by this one.
+func (s snapshot) beyondReach() string {
+	if i := slices.IndexFunc(s.Edges, func(e controller.Edge) bool { return !e.Alive }); i >= 0 && !s.reachesMajority() {
+		return s.Edges[i].Name
 	}
 	return ""
+}
+
+// cameras is nil if no origin answers. If this controller may be cut off, so may the origins that it reaches, and a camera that
+// is silent there may be on the air at another.
+func (s snapshot) cameras(origins []operator.Origin, lists [][]ingest.Status) []operator.Camera {
+	if !slices.ContainsFunc(origins, operator.Origin.Answers) {
+		return nil
+	}
+	cameras := camerasOf(s.venue, lists)
+	doubted := slices.ContainsFunc(origins, operator.Origin.IsSilent) && s.hallUnknown() != ""
+	for i, camera := range cameras {
+		if doubted && !camera.OnAir {
+			cameras[i].State = operator.NotKnown
+		}
+	}
+	return cameras
 }

@@ -39,7 +39,7 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 		asking.Go(func() { health[i], lists[i] = c.askOrigin(ctx, origin) })
 	}
 	asking.Wait()
-	allAnswer := !slices.ContainsFunc(health, func(o operator.Origin) bool { return !o.Answers() })
+	allAnswer := !slices.ContainsFunc(health, operator.Origin.IsSilent)
 	for i, sole := range soleCopies(lists) {
 		health[i].SoleCopies = sole
 		if sole > 0 && allAnswer && len(origins) > 1 {

@@ -46,9 +46,7 @@ func (c *console) survey(ctx context.Context) survey {
 func (c *console) surveyOf(at time.Time, s snapshot, origins []operator.Origin, lists [][]ingest.Status) survey {
 	status, targets := s.status(), map[string]store.Target{}
 	status.Via, status.Origins, status.Feeds = c.node.Name, origins, feedsOf(lists)
-	if slices.ContainsFunc(origins, operator.Origin.Answers) {
-		status.Cameras = camerasOf(s.venue, lists)
-	}
+	status.Cameras = s.cameras(origins, lists)
 	if lapses := errors.Join(c.node.Keys.Valid(time.Now()), c.node.Keys.Refused()); lapses != nil {
 		status.Certificates = strings.Split(lapses.Error(), "\n")
 	}

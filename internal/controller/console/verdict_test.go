@@ -42,6 +42,12 @@ func (s *snapshot) missesL1() {
 	s.Replicas[0].Hears, s.Replicas[0].Missed = []string{"L0", "L1"}, []string{"L1"}
 }
 
+func (s *snapshot) isCutOffWithL0() {
+	s.missesL1()
+	s.hearsNoController()
+	s.Planned = false
+}
+
 func (s *snapshot) drainAll() {
 	for i := range s.Links {
 		s.Links[i].Status.Draining, s.Plan.Grants[i] = true, plan.Grant{Viewer: plan.ViewerID(i), Waiting: true}
@@ -85,6 +91,11 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 			func(s *snapshot) { s.missesL1(); s.hearsNoController() },
 			"unknown; The leader is not known yet; " + unknown + "hears neither L1 nor the leader, so it may be the one that is cut off; c0 unwell; c2 unwell",
 		},
+		{
+			(*snapshot).isCutOffWithL0,
+			"unknown; The leader is not known yet; " + unknown + "hears neither L1 nor a majority, so it may be the one that is cut off; " +
+				"the edges that it hears get no plans; c0 unwell; c2 unwell",
+		},
 		{(*snapshot).hearsNoController, "unknown; The leader is not known yet; c0 unwell; c2 unwell"},
 		{
 			func(s *snapshot) { s.hearsNoController(); s.Planned = false },
@@ -124,6 +135,28 @@ func TestBugTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
 	want := []operator.Camera{{Name: "main", OnAir: true, State: "on the air"}, {Name: "absent", State: "off the air"}, {Name: "bench", State: "off the air for 1m30s"}}
 	if troubles := status.Judge().Troubles; !slices.Equal(status.Cameras, want) || !slices.Equal(troubles, []string{"off the air: absent, bench"}) {
 		t.Errorf("got %+v, and the verdict %q", status.Cameras, troubles)
+	}
+}
+
+func TestBugACutOffServerDoesNotSayThatTheCamerasAreDead(t *testing.T) {
+	for _, c := range []struct {
+		cutOff, o1Answers bool
+		want              string
+	}{
+		{true, false, "not known to be on the air: main"},
+		{true, true, "no camera is on the air"},
+		{false, false, "no camera is on the air at the origins that answer"},
+	} {
+		s := wellHall()
+		if c.cutOff {
+			s.isCutOffWithL0()
+		}
+		status := s.status()
+		status.Origins = []operator.Origin{{Name: "o0", Healthy: true}, {Name: "o1", Healthy: c.o1Answers}}
+		status.Cameras = s.cameras(status.Origins, [][]ingest.Status{{{Name: "main", SilentMs: 9000}}, nil})
+		if v := status.Judge(); !slices.Contains(v.Troubles, c.want) || (v.Level == operator.Bad) != strings.HasPrefix(c.want, "no camera") {
+			t.Errorf("%+v: got %+v", c, v)
+		}
 	}
 }
 

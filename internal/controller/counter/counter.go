@@ -221,6 +221,18 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 	if !c.awaitDisk() {
 		unheard = append(unheard, "its own disk")
 	}
+	r, err := c.render(back, brief, unheard)
+	if err != nil {
+		return r, err
+	}
+	if r.Venue = c.node.Venue().Name; c.isMinority(unheard) {
+		r.Doubts = append(r.Doubts, fmt.Sprintf("%s may have missed some of the event, or a later one, and cannot compare with %s", c.node.Name, strings.Join(unheard, " or ")))
+	}
+	return r, nil
+}
+
+// render denies that a report exists only if none is unheard, since a single controller may have counted a whole event.
+func (c *Counter) render(back int, brief bool, unheard []string) (audience.Report, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	kept := c.counts
@@ -228,7 +240,9 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 		kept = kept[1:]
 	}
 	earlier := len(kept) - 1 - back
-	if back < 0 || earlier < 0 {
+	if earlier < 0 && len(unheard) > 0 {
+		return audience.Report{}, fmt.Errorf("this controller has %d reports before the current one, and cannot ask %s for more", len(kept)-1, strings.Join(unheard, " or "))
+	} else if back < 0 || earlier < 0 {
 		return audience.Report{}, fmt.Errorf("%w: %d are kept before the current one", ErrNoEvent, len(kept)-1)
 	}
 	render := kept[earlier].Report
@@ -236,9 +250,6 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 		render = kept[earlier].Summary
 	}
 	r := render(time.Now())
-	r.Venue, r.Earlier = c.node.Venue().Name, earlier
-	if c.isMinority(unheard) {
-		r.Doubts = append(r.Doubts, fmt.Sprintf("%s may have missed some of the event, and cannot compare with %s", c.node.Name, strings.Join(unheard, " or ")))
-	}
+	r.Earlier = earlier
 	return r, nil
 }

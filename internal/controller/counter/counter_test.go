@@ -1,6 +1,7 @@
 package counter
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -157,6 +158,14 @@ func wantAll(t *testing.T, fans int64, minutes float64, counters ...*Counter) {
 	for i, c := range counters {
 		if all := c.Summary().All; all.Fans != fans || all.Minutes != minutes {
 			t.Errorf("controller %d has %d fans and %v minutes, want %d and %v", i, all.Fans, all.Minutes, fans, minutes)
+		}
+	}
+}
+
+func TestBugAReportThatAnotherControllerMayHaveIsNotDenied(t *testing.T) {
+	for _, unheard := range [][]string{nil, {"c1"}, {"c1", "c2"}} {
+		if _, err := counting(match).render(5, false, unheard); err == nil || errors.Is(err, ErrNoEvent) != (unheard == nil) {
+			t.Errorf("without %v: %v", unheard, err)
 		}
 	}
 }
