@@ -72,6 +72,7 @@ func New(n *node.Node) (*Controller, error) {
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
 	peer.HandleLarge(c.peers, contactsPath, c.contacts)
 	peer.HandleLarge(c.peers, missedWitnessesPath, c.missedWitnesses)
+	peer.HandleLarge(c.peers, outagesPath, c.outages)
 	var err error
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err
@@ -111,6 +112,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { return c.serveEdges(ctx) })
 	parts.Go(func() error { c.store.Compact(ctx, c.isLeading); return nil })
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
+	parts.Go(func() error { c.fillGaps(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
 	parts.Go(func() error { c.followRevocations(ctx); return nil })
 	parts.Go(func() error { c.counter.Run(ctx); return nil })
@@ -171,6 +173,9 @@ func (c *Controller) askOthers(ctx context.Context) []Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if asked.After(c.askedAt) && ctx.Err() == nil {
+		if c.showsGap(others) {
+			c.intake.NoteGap(c.now())
+		}
 		c.others, c.askedAt = others, asked
 	}
 	return others

@@ -67,8 +67,9 @@ type Replica struct {
 	Deaf bool
 	// Hears names the edges that it hears. Missed are those of them that the asker did not hear when it asked.
 	Hears, Missed []string
-	// CutOff is its own count of the viewers that are.
+	// CutOff is its own count of the viewers that are. HasGap says that it has been away, and has yet to put that count right.
 	CutOff int
+	HasGap bool
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
@@ -113,18 +114,14 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 		s.Reports = c.intake.Reports(now)
 	}
 	s.Edges = c.edges(now, phonesSince, state.DrainedEdges)
-	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
-	s.CutOffFrom = c.intake.CutOffFrom()
-	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
-	heardOf := 0
+	s.CutOffFrom, s.Planned = c.intake.CutOffFrom(), mostArePlanned(now, c.intake.Links())
+	s.Deaf, s.Returning = self.Deaf, c.returning()
 	for _, l := range c.intake.Links() {
 		if _, named := links[l.Link]; !named { // it has left the venue file
 			continue
 		}
-		heardOf++
 		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Edge: l.Edge, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
 	}
-	missedLinks := len(links) > heardOf
 	answers := []Replica{self}
 	if !s.Returning {
 		answers = append(answers, c.others...)
@@ -135,10 +132,8 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 		if r.Leading && r.Slot.Plan.Epoch > s.Epoch { // this replica is behind
 			s.Epoch, s.Leader = r.Slot.Plan.Epoch, r.Name
 		}
-		if missedLinks && r.Deaf == s.Deaf { // only the others know the viewers of a link that died before this one started
-			s.CutOff = max(s.CutOff, r.CutOff)
-		}
 	}
+	s.CutOff = bestOnOutages(answers).CutOff
 	s.Links = slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.Status.Link, b.Status.Link) })
 	for _, name := range c.peers.Names() {
 		r := Replica{Name: name}
@@ -200,7 +195,7 @@ func (c *Controller) replica() Replica {
 	defer c.mu.Unlock()
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot, Deserted: c.deserted}
 	r.Deaf, r.CutOff = !c.intake.Summary(c.now(), 0).Settled, c.intake.CutOff()
-	r.Hears = c.hears()
+	r.Hears, r.HasGap = c.hears(), c.intake.HasGap() || c.returning()
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if c.stopping.Load() {

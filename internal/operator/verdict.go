@@ -110,17 +110,20 @@ func (v *Verdict) judgeEdges(edges []Edge) {
 }
 
 func (v *Verdict) judgeLinks(links []Link) {
-	const unsupplied, lowestOnly = "short of video", "lowest rung only"
+	const unsupplied, lowestOnly, lostFans = "short of video", "lowest rung only", "up, but out of some fans' reach"
 	names := map[string][]string{}
 	for _, l := range links {
 		names[l.Condition()] = append(names[l.Condition()], l.Name)
+		if l.CutOff > 0 && l.State == Up {
+			names[lostFans] = append(names[lostFans], l.Name)
+		}
 		if l.Unsupplied {
 			names[unsupplied] = append(names[unsupplied], l.Name)
 		} else if l.LowestOnly {
 			names[lowestOnly] = append(names[lowestOnly], l.Name)
 		}
 	}
-	for _, condition := range []string{string(Down), string(Unreachable), string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(Draining), drained} {
+	for _, condition := range []string{string(Down), string(Unreachable), lostFans, string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(Draining), drained} {
 		v.addAll(Warn, condition, "links", names[condition])
 	}
 }

@@ -354,3 +354,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |
 | [T21-7](T21-7-controllers-in-bursts.md) | Controllers that ran in short bursts made no plans | Mended |
 | [T20-1, T20-2, T20-6](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |
+| [T20-1, T20-2](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |
+| [T21-1, T21-2](T21-1-a-cut-off-server-answers.md) | A server that was cut off called the venue dead, and denied a report | Mended |
+| [T21-4](T21-4-fans-with-no-picture-vanish.md) | Fans with no picture vanished from the status of a venue with edges | Mended |

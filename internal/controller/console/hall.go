@@ -5,13 +5,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
-
-// leastWitnesses is how many phones must fail to reach a link before that is taken for its fault and not theirs.
-const leastWitnesses = 3
 
 // dependents counts, for each link that is draining, the viewers that it would take video from if it stopped: those that reach
 // it, and to which the plan has not given all that they need on links in service. One that is cut off may be about to return.
@@ -36,9 +34,10 @@ func (s snapshot) dependents() map[plan.LinkID]int {
 	return counts
 }
 
-// unreachable finds the links that several phones try, and none reaches.
+// unreachable finds the links that several phones try, and none reaches. A phone that has no other link cannot say so, and is cut off.
 func (s snapshot) unreachable() map[plan.LinkID]bool {
 	failed, found := map[plan.LinkID]int{}, map[plan.LinkID]bool{}
+	maps.Copy(failed, s.CutOffFrom)
 	var reached [1 << 16]bool // by link; a map would cost more than all the rest of a stadium's status
 	for _, r := range s.Reports {
 		for _, p := range r.Paths {
@@ -50,7 +49,7 @@ func (s snapshot) unreachable() map[plan.LinkID]bool {
 		}
 	}
 	for link, phones := range failed {
-		found[link] = phones >= leastWitnesses && !reached[link]
+		found[link] = phones >= intake.LeastCrowd && !reached[link]
 	}
 	return found
 }
@@ -70,6 +69,7 @@ func (s snapshot) links() []operator.Link {
 	links := make([]operator.Link, len(s.Links))
 	for i, l := range s.Links {
 		id, link := l.Status.Link, operator.Link{Service: operator.Service{Name: l.Name, State: operator.Up}}
+		link.CutOff = s.CutOffFrom[id]
 		sender, placed := s.Plan.Senders.Of(id)
 		if entry := listed[id]; entry != nil {
 			if link.WireKbps = entry.Kbps; entry.Shared() && placed {

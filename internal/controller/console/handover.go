@@ -64,7 +64,7 @@ func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) 
 		}
 		h.Doubts = append(h.Doubts, unheard(name, peers, contacts)...)
 	case link >= 0:
-		h.Doubts = append(h.Doubts, s.doubtsWithoutLink(s.Links[link])...)
+		h.Doubts = slices.Concat(h.Doubts, s.doubtsOfStranding(s.Links[link]), s.doubtsWithoutLink(s.Links[link]))
 	case edge >= 0:
 		h.Doubts = append(h.Doubts, s.doubtsWithoutEdge(s.Edges[edge])...)
 	default:
@@ -164,6 +164,21 @@ func (s snapshot) doubtsWithoutEdge(stopping controller.Edge) (doubts []operator
 		}
 	}
 	return doubts
+}
+
+// doubtsOfStranding counts the fans that know of no link but a shared one. Such a link is their network, where one with its own
+// address is only one of the servers that they can dial.
+func (s snapshot) doubtsOfStranding(stopping controller.Link) []operator.Doubt {
+	stranded := 0
+	for _, r := range s.Reports {
+		if len(r.Paths) == 1 && r.Paths[0].Link == stopping.Status.Link {
+			stranded++
+		}
+	}
+	if listed, _ := s.venue.Link(stopping.Name); !listed.Shared() || stranded == 0 {
+		return nil
+	}
+	return []operator.Doubt{{Nodes: []string{stopping.Name}, Why: fmt.Sprintf("%d of the fans of %s have shown no other link", stranded, stopping.Name)}}
 }
 
 // doubtsWithoutLink shares each fan evenly among its other links that work. It passes over those who reach no other at all, and those

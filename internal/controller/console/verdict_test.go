@@ -71,6 +71,8 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 			"warn; c0 leads epoch 3; down: L1; draining: L0",
 		},
 		{func(s *snapshot) { s.Links[1].Status.Draining, s.Reports[1].Paths[0].State = true, plan.Elsewhere }, "warn; c0 leads epoch 3; draining: L1"},
+		{func(s *snapshot) { s.Reports, s.CutOff, s.CutOffFrom = s.Reports[1:], 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off; unreachable: L0"},
+		{func(s *snapshot) { s.CutOff, s.CutOffFrom = 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off; up, but out of some fans' reach: L0"},
 		{(*snapshot).drainAll, "warn; c0 leads epoch 3; 2 playing without a grant; draining: L0, L1"},
 		{
 			func(s *snapshot) { s.drainAll(); s.Reports[0].BufferMs = 0 },
@@ -157,6 +159,14 @@ func TestBugACutOffServerDoesNotSayThatTheCamerasAreDead(t *testing.T) {
 		if v := status.Judge(); !slices.Contains(v.Troubles, c.want) || (v.Level == operator.Bad) != strings.HasPrefix(c.want, "no camera") {
 			t.Errorf("%+v: got %+v", c, v)
 		}
+	}
+}
+
+func TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared(t *testing.T) {
+	s := wellHall()
+	s.venue.Links = []venue.Link{{Name: "L0", Subnets: []string{"10.20.0.0/24"}}, {Name: "L1", ID: 1, Subnets: []string{"10.20.1.0/24"}}}
+	if spare, only := s.doubtsOfStranding(s.Links[0]), s.doubtsOfStranding(s.Links[1]); len(spare) != 0 || len(only) != 1 {
+		t.Errorf("the doubts are %v about L0, and %v about L1", spare, only)
 	}
 }
 

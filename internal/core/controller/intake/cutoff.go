@@ -2,7 +2,6 @@ package intake
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,35 +15,62 @@ import (
 //   - Otherwise its links have died, or hold a connection on which nothing comes. It is cut off.
 //
 // It stays cut off until it reports again. Nobody sees it leave meanwhile, so it is taken to have left if it does not return
-// to a link that works again. This is only counted for operators, and no plan depends on it.
+// once something has shown that it could. An edge's word that a link is up does not show that:
+//
+//   - A crowd that falls silent at once has met a fault, perhaps of only a part of its link. Only its own return shows that this is over.
+//   - Fans also walk out of range by ones and twos. For those it is enough that other phones reach the link, or that the edge
+//     whose death they went with sends on it again.
+//
+// This is only counted for operators, and no plan depends on it.
 const (
 	// returnsWithin is how long a phone can take to find a link that works again: about two of its longest handshakes.
 	returnsWithin = 15 * time.Second
 	// givesUpAfter is how long a fan is taken to go on trying.
 	givesUpAfter = 15 * time.Minute
+	// LeastCrowd is how many phones must lose a link before that is taken for its fault and not theirs.
+	LeastCrowd = 3
+	// A crowd is also one in crowdShare of the link's phones. At that pace a stand would empty in half a minute, which none does on foot.
+	crowdShare = 10
 )
 
-// absence is a viewer that is cut off.
-type absence struct {
-	via   route // brought its last report
-	since time.Duration
-	links []plan.LinkID // that it was using
-	// unreachableAt is when that link last seemed out of phones' reach.
-	unreachableAt time.Duration
-	// died says that the link has been dead since. If not, the fault lies between it and the phone, and only other phones'
-	// reports show that it can be reached.
-	died bool
+// Outage is the viewers that fell silent together, on one link and at one edge.
+type Outage struct {
+	Link plan.LinkID
+	Edge plan.EdgeID
+	// Since is when the first was last heard, and UnreachableAt when the link last seemed out of their reach.
+	Since, UnreachableAt time.Duration
+	// Died says that the edge fell silent with them.
+	Died bool
+	// Lost counts all that it took, and Spared the phones that still reported that way.
+	Lost, Spared int
+	// Away are those that have not returned.
+	Away []Absence
 }
 
+// Absence is a viewer that is cut off.
+type Absence struct {
+	Viewer plan.ViewerID
+	Links  []plan.LinkID // that it was using
+}
+
+func (o *Outage) route() route { return route{o.Link, o.Edge} }
+
 // CutOff counts the viewers that were watching when they lost their last link, as of the last Sweep.
-func (in *Intake) CutOff() int { return len(in.cutOff) }
+func (in *Intake) CutOff() (count int) {
+	for _, o := range in.outages {
+		count += len(o.Away)
+	}
+	return count
+}
 
 // CutOffFrom counts them by each link that they were using.
 func (in *Intake) CutOffFrom() map[plan.LinkID]int {
 	counts := map[plan.LinkID]int{}
-	for _, a := range in.cutOff {
-		for _, link := range a.links {
-			counts[link]++
+	for _, o := range in.outages {
+		for _, a := range o.Away {
+			for _, link := range a.Links {
+				counts[link]++
+			}
 		}
 	}
 	return counts
@@ -72,33 +98,47 @@ func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
 		slices.ContainsFunc(e.report.Paths, func(p plan.Path) bool { return p.State == plan.Up && sawHangUp(p.Link) })
 }
 
-// noteAbsences forgets those that are over, and adds those among the viewers whose reports have just expired. A link
+// noteAbsences forgets those that are over, and adds those among the viewers whose reports have just expired, which are sorted. A link
 // accounts for no more than its quota, since a stolen one may make viewers up.
 func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
-	if in.cutOff == nil {
-		in.cutOff = map[plan.ViewerID]*absence{}
+	hasReported := func(a Absence) bool {
+		_, justNow := slices.BinarySearchFunc(expired, a.Viewer, func(e *entry, viewer plan.ViewerID) int { return cmp.Compare(e.viewer, viewer) })
+		return justNow || in.viewers[a.Viewer] != nil
 	}
-	byLink := map[plan.LinkID]int{}
-	maps.DeleteFunc(in.cutOff, func(viewer plan.ViewerID, a *absence) bool {
-		a.follow(now, cmp.Or(in.link(a.via.link), in.word(a.via)))
-		over := in.viewers[viewer] != nil || now-a.unreachableAt > returnsWithin || now-a.since > givesUpAfter
+	byLink, newest := map[plan.LinkID]int{}, map[route]*Outage{}
+	in.outages = slices.DeleteFunc(in.outages, func(o *Outage) bool {
+		if o.Away = slices.DeleteFunc(o.Away, hasReported); !in.couldReturn(now, o) {
+			o.UnreachableAt = now
+		}
+		over := len(o.Away) == 0 || now-o.UnreachableAt > returnsWithin || now-o.Since > givesUpAfter
 		if !over {
-			byLink[a.via.link]++
+			byLink[o.Link], newest[o.route()] = byLink[o.Link]+len(o.Away), o
 		}
 		return over
 	})
 	for _, e := range expired {
-		if via := in.word(e.via); byLink[e.via.link] < Quota(via.Serves) && !in.hasLeft(now, e) {
-			byLink[e.via.link]++
-			in.cutOff[e.viewer] = &absence{via: e.via, since: now, links: e.linksInUse(), unreachableAt: now, died: !via.Alive(now)}
+		via, o := in.word(e.via), newest[e.via]
+		if byLink[via.Link] >= Quota(via.Serves) || in.hasLeft(now, e) {
+			continue
 		}
+		if o == nil || e.sent-o.Since > reportLife {
+			o = &Outage{Link: via.Link, Edge: via.Edge, Since: e.sent}
+			in.outages, newest[e.via] = append(in.outages, o), o
+		}
+		byLink[via.Link]++
+		o.Away, o.Lost = append(o.Away, Absence{e.viewer, e.linksInUse()}), o.Lost+1
+		o.UnreachableAt, o.Died, o.Spared = now, !via.Alive(now), int(via.reporting)
 	}
 }
 
-func (a *absence) follow(now time.Duration, via *Link) {
-	if !via.Alive(now) {
-		a.died, a.unreachableAt = true, now
-	} else if !a.died && via.reporting == 0 {
-		a.unreachableAt = now
+// couldReturn tells whether anything shows that those who are still away have a way back.
+func (in *Intake) couldReturn(now time.Duration, o *Outage) bool {
+	switch l := cmp.Or(in.link(o.Link), in.word(o.route())); {
+	case l == nil || !l.Alive(now):
+		return false
+	case o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared:
+		return 2*len(o.Away) < o.Lost
+	default:
+		return l.reporting > 0 || o.Died && l.Edge == o.Edge
 	}
 }

@@ -103,3 +103,45 @@ func TestAFanIsArrivingForAWhileAfterItNamesALink(t *testing.T) {
 		t.Error("it is not after a roam")
 	}
 }
+
+// watch lets time go by, in which an edge sends on link 0, and the first so many viewers report through it.
+func (e *evening) watch(d time.Duration, edge plan.EdgeID, viewers plan.ViewerID) {
+	for end := e.now + d; e.now < end; {
+		e.now += plan.Slot
+		e.hear(e.now, edge, Edge{Contact: Contact{Sent: e.now}})
+		e.takeLink(e.now, Link{Edge: edge})
+		var reports []plan.Report
+		for viewer := range viewers {
+			e.roster(edge, 0)[viewer] = plan.Rates{}
+			reports = append(reports, plan.Report{Viewer: viewer, Phase: plan.Playing, Paths: []plan.Path{{}}, Seal: plan.Seal{DateMs: e.now.Milliseconds()}})
+		}
+		e.TakeReports(edge, []LinkReports{{Reports: reports}})
+		e.Sweep(e.now)
+	}
+}
+
+func TestBugFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
+	const e0, e1, long = 100, 101, time.Minute
+	restart := func(e *evening) { e.pass(5 * time.Second); e.ForgetRosters(e0); e.watch(long, e0, 0) }
+	for name, c := range map[string]struct {
+		fans plan.ViewerID
+		then func(*evening)
+		want int
+	}{
+		"the link goes to an edge that none reaches": {10, func(e *evening) { e.watch(long, e1, 0) }, 10},
+		"and it had only one fan":                    {1, func(e *evening) { e.pass(5 * time.Second); e.watch(long, e1, 0) }, 1},
+		"the edge of a dead radio restarts":          {10, func(e *evening) { e.watch(long, e0, 0); restart(e) }, 10},
+		"and that had only one fan":                  {1, func(e *evening) { e.watch(long, e0, 0); restart(e) }, 1},
+		"one of the link's subnets dies":             {10, func(e *evening) { e.watch(long, e0, 5) }, 5},
+		"it is mended, and one has gone home":        {10, func(e *evening) { e.watch(long, e0, 5); e.watch(long, e0, 9) }, 0},
+		"a few of many find a way":                   {10, func(e *evening) { e.watch(long, e0, 0); e.watch(long, e0, 2) }, 8},
+		"it is never mended":                         {10, func(e *evening) { e.watch(givesUpAfter+long, e0, 5) }, 0},
+		"a family walks out of a full stand":         {300, func(e *evening) { e.watch(long, e0, 295) }, 0},
+	} {
+		e := new(evening)
+		e.watch(long, e0, c.fans)
+		if c.then(e); e.CutOff() != c.want {
+			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
+		}
+	}
+}

@@ -66,7 +66,8 @@ type Intake struct {
 	viewers           map[plan.ViewerID]*entry
 	sorted, newcomers []*entry
 	taken             int
-	cutOff            map[plan.ViewerID]*absence
+	outages           []*Outage
+	gap               gap
 	shards            []shard // TakeReports's
 
 	lastBatch, settledAt time.Duration

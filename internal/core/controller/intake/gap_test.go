@@ -1,0 +1,40 @@
+package intake
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn(t *testing.T) {
+	last := new(evening)
+	last.watch(time.Hour, 100, 10)
+	last.watch(time.Minute, 100, 5)
+	for range 3 {
+		next := new(evening)
+		next.watch(time.Minute, 100, 5)
+		next.FillGap(next.now, last.Outages(last.now))
+		if next.watch(time.Minute, 100, 5); next.HasGap() || next.CutOffFrom()[0] != 5 {
+			t.Fatalf("they are cut off from %v", next.CutOffFrom())
+		}
+		last = next
+	}
+	if last.watch(givesUpAfter-3*time.Minute, 100, 5); last.CutOff() != 0 {
+		t.Error("copying has made them younger")
+	}
+}
+
+func TestAControllerThatWasAwayKeepsOnlyTheOutagesThatItSaw(t *testing.T) {
+	e := new(evening)
+	e.watch(time.Minute, 100, 30)
+	e.pass(time.Minute) // it hears nothing, and 20 leave
+	e.NoteGap(e.now)
+	e.watch(time.Second, 100, 10)
+	if e.FillGap(e.now, nil); !e.HasGap() {
+		t.Error("it took the word of another, which had yet to note all")
+	}
+	e.watch(gapShowsWithin, 100, 6)
+	theirs := []Outage{{Edge: 100, Lost: 1, Away: []Absence{{Viewer: 9}}}} // the other has noted only one of these four so far
+	if e.FillGap(e.now, theirs); e.HasGap() || e.CutOff() != 4 {
+		t.Errorf("%d are cut off, want 4", e.CutOff())
+	}
+}

@@ -1,0 +1,24 @@
+# T21-4: fans with no picture vanished from the status of a venue with edges
+
+Found by a tester, with 30 phones on three links. [W11](W11-figures-in-a-fault.md) was mended when a link was a process. Its return then meant that the fault
+was over, and its silence told a new controller that it had missed something. A shared link is alive whenever any edge is, and so says neither.
+
+| Fault | It said | Now |
+|---|---|---|
+| A link goes to an edge that its 10 phones cannot reach, or the edge of a dead access point restarts | 0 cut off after 15 s | They stay cut off. Only phones show that a link works. |
+| Half of a link's phones lose it | "All is well" after 30 s | Those who fall silent together are one outage. A crowd's lasts until most of that crowd is back. |
+| An access point is dead, and a controller restarts | "All is well" for good | A controller that was stopped, paused or cut off copies the outages of one that was not, and gives that one's count until then. |
+| Any of these | The link is `up` | It is `unreachable`, or is named as out of some fans' reach. |
+| `can-stop` of a link whose fans have no other | Yes | No, for a shared link. |
+
+**Options, reasoned and not built.**
+
+- Counting every silent fan for 15 minutes needs no idea of a crowd. But each fan who walks out of range with the video on would make the verdict bad, all night.
+- Taking the largest of the controllers' counts is one line. But one that was cut off counts those who left meanwhile, and would spread that. And a rolling restart would still lose the count.
+- Storing outages with the plan would outlast a restart of all controllers at once, but would put a stand's viewers into a commit at the worst moment.
+
+**What stays unknown.** The size of a crowd (three, and a tenth of the link, within 3 s) is reasoned, and not measured in a hall. Fewer who lose a link that others
+still reach are taken to have walked away. A crowd of which half go home during the fault counts for the whole 15 minutes. If all controllers restart at once, the count is lost.
+
+**Tests.** `TestBugFansStayCutOffUntilSomethingShowsAWayBack`, `TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn`, `TestBugAControllerThatRestartsLearnsWhoIsCutOff`,
+`TestBugTheVerdictIsTrueInAFault`, `TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared`.
