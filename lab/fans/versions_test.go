@@ -1,6 +1,7 @@
 package fans
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -81,6 +83,15 @@ func playVersions(t *testing.T, release string, sameTickets bool) {
 	for round, program := range []string{older, newer, older, newer} {
 		rig.Must(t, os.Remove(h.bin))
 		rig.Must(t, os.Symlink(program, h.bin))
+		if round == 1 && !sameTickets { // the later checks show that the data is kept
+			for role, name := range map[string]string{"controller": "c0", "origin": "o0", "link": "L0"} {
+				ctx, cancel := context.WithTimeout(h.ctx, 10*time.Second)
+				said, err := exec.CommandContext(ctx, h.bin, role, "--dir", h.path(name)).CombinedOutput()
+				if cancel(); err == nil || !strings.Contains(string(said), "run init") {
+					h.breach("P102", "%s does not refuse its old folder and name init: %s", name, said)
+				}
+			}
+		}
 		if round != 1 || !sameTickets { // at first this version runs on the files and keys of v0.4.0; those of v0.3.0 need init
 			if said, err := exec.Command(h.bin, "init", h.path("venue.yaml"), "--out", h.path()).CombinedOutput(); err != nil {
 				t.Fatalf("init, in round %d: %v: %s", round, err, said)

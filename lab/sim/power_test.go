@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
@@ -192,6 +193,27 @@ func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
 	}
 	if p.promises.broken != nil {
 		t.Error(p.promises.broken)
+	}
+}
+
+// The two return just as their stop becomes a long one, so that only one of them resumes on the proofs.
+func TestBugPlansResumeSoonAfterAStopOfAnyLength(t *testing.T) {
+	if knownbug.Fails(t, "T20-7") {
+		return
+	}
+	for stop := 11 * time.Second; stop < 13*time.Second; stop += 20 * ms {
+		p := newPowerCuts(1, nil)
+		p.play(3*time.Second, 4*time.Second)
+		p.controllers[2].pause()
+		p.away(p.controllers[:2], false)
+		p.RunUntil(p.Now + stop)
+		p.back(p.controllers[:1])
+		p.RunUntil(p.Now + 30*ms)
+		p.back(p.controllers[1:2])
+		plans := p.promises.tally.plans
+		if p.RunUntil(p.Now + 18*time.Second); p.promises.tally.plans == plans {
+			t.Errorf("no plan for 18 s after a stop of %v", stop)
+		}
 	}
 }
 
