@@ -250,10 +250,10 @@ func TestAnEmptyDiskCarriesLiveVideoButIsNotReadyWhileItsPeerIsAway(t *testing.T
 
 func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
 	for name, damage := range map[string]struct{ file, after string }{
-		"a digest":        {"goal@1.kestrel", `"Digests":[[`},
-		"a part's length": {"goal@1.kestrel", `"Cuts":[[`},
-		"a description":   {"goal.kestrel", `"Length":`},
-		"the video":       {"goal@1.kestrel", `]]}}`},
+		"a digest":        {"goal@1", `"Digests":[[`},
+		"a part's length": {"goal@1", `"Cuts":[[`},
+		"a description":   {"goal", `"Length":`},
+		"the video":       {"goal@1", `]]}}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -264,7 +264,7 @@ func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
 			waitForSaved(t, r, "o0", "goal")
 			waitForSaved(t, r, "o1", "goal")
 			r.Stop("o0")
-			path := filepath.Join(r.Dir("o0"), node.DataFolder, damage.file)
+			path := r.ReplayFile("o0", damage.file)
 			bad, err := os.ReadFile(path)
 			rig.Must(t, err)
 			bad[bytes.Index(bad, []byte(damage.after))+len(damage.after)] ^= 1
@@ -297,7 +297,7 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 	for _, c := range []struct {
 		file    string
 		atStart bool
-	}{{"goal@1.kestrel", false}, {"goal@1.kestrel", true}, {"goal.kestrel", true}} {
+	}{{"goal@1", false}, {"goal@1", true}, {"goal", true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			r, disk := rig.New(t, 1, oneOrigin), flakyDisk{suffix: new(atomic.Value)}
@@ -305,6 +305,7 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 			film(t, r, "main", 0, 0)
 			cut(t, r, "goal", "main")
 			r.Stop("o0")
+			c.file = r.ReplayFile("o0", c.file)
 			disk.suffix.Store(map[bool]string{true: c.file}[c.atStart])
 			o0, l := r.Launch("o0", origin.On(disk)), r.StartLink(0, nil)
 			if c.atStart {
@@ -333,7 +334,7 @@ func TestAnEmptyDiskIsNotReadyWhileItsPeerCannotReadAFile(t *testing.T) {
 	name := cut(t, r, "goal", "main", "o0").Name
 	r.Stop("o0")
 	r.Wipe("o1")
-	disk.suffix.Store("goal.kestrel")
+	disk.suffix.Store(r.ReplayFile("o0", "goal"))
 	r.Launch("o0", origin.On(disk))
 	o1 := r.Launch("o1", origin.Run)
 	waitFor(t, "o1 says why it is not ready", func() bool { return strings.Contains(fmt.Sprint(o1.Ready()), "o0 cannot read") })
@@ -362,7 +363,7 @@ func TestWithdrawingAReplayDeletesItsDamagedFilesToo(t *testing.T) {
 	film(t, r, "main", 0, 0)
 	cut(t, r, "goal", "main")
 	r.Stop("o0")
-	path := filepath.Join(r.Dir("o0"), node.DataFolder, "goal@1.kestrel")
+	path := r.ReplayFile("o0", "goal@1")
 	rig.Must(t, os.Truncate(path, 20))
 	o0 := r.Launch("o0", origin.Run)
 	waitFor(t, "it names the file", func() bool { return strings.Contains(fmt.Sprint(o0.Ready()), path) })
@@ -384,7 +385,7 @@ func TestAReplayWithNoGoodCopyIsBrokenUntilOneReturns(t *testing.T) {
 			r.StartOrigins()
 			film(t, r, "main", 0, 0)
 			goal := cut(t, r, "goal", "main").Name
-			file := func(o string) string { return filepath.Join(r.Dir(o), node.DataFolder, "goal@1.kestrel") }
+			file := func(o string) string { return r.ReplayFile(o, "goal@1") }
 			waitForSaved(t, r, "o0", "goal")
 			waitForSaved(t, r, "o1", "goal")
 			good, err := os.ReadFile(file("o1"))

@@ -113,7 +113,7 @@ func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 	waitForSaved(t, r, "o0", "goal")
 	waitForSaved(t, r, "o1", "goal")
 	r.Stop("o0")
-	file, err := os.Open(filepath.Join(r.Dir("o0"), node.DataFolder, "goal@1.kestrel")) // while it is open, no new file gets its inode
+	file, err := os.Open(r.ReplayFile("o0", "goal@1")) // while it is open, no new file gets its inode
 	rig.Must(t, err)
 	defer file.Close()
 	bad, err := file.Stat()

@@ -233,7 +233,7 @@ func TestAnOriginCatchesUpWhateverItsDiskHolds(t *testing.T) {
 			withdraw(t, operator, "regretted")
 			encoder.Close() // so that only the other origin can tell o1 what it missed
 			operator.Close()
-			switch file := filepath.Join(r.Dir("o1"), node.DataFolder, "before@0.kestrel"); disk {
+			switch file := r.ReplayFile("o1", "before@0"); disk {
 			case "empty":
 				r.Wipe("o1")
 			case "damaged":
@@ -264,7 +264,7 @@ func TestBytesThatRotOnDiskAreCopiedAgain(t *testing.T) {
 		rig.Must(t, r.Client(node.EncoderFolder, o).Put(t.Context(), ingest.Feed{Name: "goal~000000000001", Length: 1}, 0, r.Rungs(0, 0)))
 	}
 	r.Stop("o1")
-	file := filepath.Join(r.Dir("o1"), node.DataFolder, "goal@0.kestrel")
+	file := r.ReplayFile("o1", "goal@0")
 	saved, err := os.ReadFile(file)
 	rig.Must(t, err)
 	saved[len(saved)-1]++
@@ -306,11 +306,11 @@ func TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
 	r.Start("o0", origin.Run)
 	rig.Must(t, upload("goal"))
 	r.Stop("o0")
+	file := r.ReplayFile("o0", "goal@0")
 
 	r.Venue.Ladder = r.Venue.Ladder[:2]
 	r.Launch("o0", origin.Run)
 	rig.Must(t, errors.Join(upload("second"), upload("third")))
-	file := filepath.Join(r.Dir("o0"), node.DataFolder, "goal@0.kestrel")
 	if err := originsWithin(5*time.Second, func() error {
 		if _, err := os.Stat(file); err == nil {
 			return errors.New("max_replays is 1, two newer replays were saved, and the old one is still on the disk")

@@ -86,7 +86,7 @@ func TestBugAWithdrawalOutlastsTheFileThatHoldsIt(t *testing.T) {
 			r.Stop("o1")
 			withdraw(t, r.Client(node.OperatorFolder, "o0"), "injury")
 			r.Stop("o0")
-			rig.Must(t, spoil(filepath.Join(r.Dir("o0"), node.DataFolder, "injury.kestrel")))
+			rig.Must(t, spoil(r.ReplayFile("o0", "injury")))
 
 			r.StartOrigins()
 			waitForSeqs(t, r, "o1", "injury")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -101,15 +103,23 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 	const cameras = 10
 	a := originsOnly(t, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
 	// A pipe that nobody reads takes the place of the first file of video.
+	live := func(camera int) media.Description {
+		return media.Description{Feed: fmt.Sprint("camera", camera), Take: 1}
+	}
+	var lead media.ID
 	for camera := range cameras {
-		name := strings.TrimSuffix(fmt.Sprint("goal0.camera", camera), ".camera0")
-		rig.Must(t, syscall.Mkfifo(a.Path("nodes", "o0", node.DataFolder, name+"@0.kestrel.partial"), 0o600))
+		footage := catalog.Footage{From: live(camera), End: media.PositionOf(8, 0)}
+		id := media.ID{Feed: strings.TrimSuffix(fmt.Sprint("goal0.camera", camera), ".camera0"), Take: footage.Take(lead)}
+		if camera == 0 {
+			lead = id
+		}
+		rig.Must(t, syscall.Mkfifo(a.Path("nodes", "o0", node.DataFolder, id.String()+"@0.kestrel.partial"), 0o600))
 	}
 	c, rungs, seq := a.ClientOf(a.Venue, node.EncoderFolder), a.Rungs(0, 0), 0
 	film := func(seqs int) {
 		for end := seq + seqs; seq < end; seq++ {
 			for camera := range cameras {
-				rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: fmt.Sprint("camera", camera), Dates: media.Dates{{Seq: 0, Filmed: 1e12}}}, seq, rungs))
+				rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: live(camera).ID().String(), Dates: media.Dates{{Seq: 0, Filmed: 1e12}}}, seq, rungs))
 			}
 		}
 	}
@@ -129,6 +139,9 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 		sleep.For(ctx, time.Second)
 	}
 	film(15)
+	if saved, _ := filepath.Glob(a.Path("nodes", "o0", node.DataFolder, "*@*.kestrel")); len(saved) > 0 {
+		t.Errorf("the disk did not hang: it took %d files of video", len(saved))
+	}
 	if peak, most := a.PeakMB("o0"), a.Venue.WindowMB+1024; peak > most {
 		t.Errorf("the origin took %d MB, and may take %d", peak, most)
 	}

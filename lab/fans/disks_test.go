@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -69,7 +68,7 @@ func TestNightBadDisks(t *testing.T) {
 	}
 
 	n.kill("o0")
-	file := filepath.Join(disks[0].folder, "goal@2.kestrel")
+	file := rig.ReplayFile(t, disks[0].folder, "goal@2")
 	disks[0].spoil(file)
 	n.start("o0")
 	n.within(15, "P115", "the file on the bad sector is replaced, and both origins are ready", func() bool {

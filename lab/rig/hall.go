@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -65,6 +66,22 @@ func (h *Hall) SaveVenue(folder string, v *venue.Venue) {
 // Wipe empties the disk of a node that is stopped.
 func (h *Hall) Wipe(name string) {
 	Must(h.t, os.RemoveAll(filepath.Join(h.Dir(name), node.DataFolder)))
+}
+
+// ReplayFile finds the one file on an origin's disk with a replay's description, as "goal", or with one of its seqs, as "goal@1".
+func (h *Hall) ReplayFile(origin, name string) string {
+	return ReplayFile(h.t, filepath.Join(h.Dir(origin), node.DataFolder), name)
+}
+
+// ReplayFile is the same for any data folder.
+func ReplayFile(t testing.TB, folder, name string) string {
+	t.Helper()
+	feed, _, _ := strings.Cut(name, "@")
+	files, err := filepath.Glob(filepath.Join(folder, feed+"~????????????"+name[len(feed):]+".kestrel"))
+	if len(files) != 1 {
+		t.Fatalf("the files of %s are %v: %v", name, files, err)
+	}
+	return files[0]
 }
 
 // Proofs is what the machines of some controllers know of their disks, by the files that hold it.

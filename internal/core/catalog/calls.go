@@ -80,14 +80,21 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		return
 	}
 	if d.Kind == media.Replay {
-		if !slices.ContainsFunc(c.kept, isReplay) { // every disk may have been lost, and a backup may yet bring older replays
-			c.clock = max(c.clock, uint64(max(0, d.Created.UnixMilli())))
-		}
+		c.anchorClock(now, d.Created)
 		d.Stamps, d.Event = media.Stamps{Low: c.clock + 1, High: c.clock + 1}, c.event.Start()
 	} else if d.Stamps.High == 0 {
 		d.Stamps.High = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1)
 	}
 	c.own = append(c.ownPending(), c.add(now, d))
+}
+
+// anchorClock comes before a replay is stamped. Every origin may have started on an empty or an old disk, and a backup or a volume may
+// yet bring replays with stamps that none of them knows. Stamps rise more slowly than milliseconds, so those are all under the origins'
+// time, and each life's stamps start from there. They then only count, so that origins whose clocks differ give a replay the same stamp.
+func (c *Catalog) anchorClock(now, wall time.Time) {
+	if !c.anchored {
+		c.clock, c.anchored = max(c.clock, uint64(max(c.time.at(now), media.InstantOf(wall)))), true
+	}
 }
 
 // Description describes a take, by its short or its full name.
@@ -215,6 +222,9 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
+	if owners := c.settledAs(name.Feed); name.Take == 0 && len(owners) > 1 {
+		return nil, refuse(ErrConflict, "nothing was withdrawn: several replays were confirmed as %v: use a full name, one of %v", name, owners)
+	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
 		takes = slices.DeleteFunc(takes, func(other *take) bool { return other != t && !t.SameCut(other.Description) })
@@ -235,6 +245,11 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	c.tellAll()
 	return removed, nil
+}
+
+// settledAs lists the kept replays that were settled under a name. After a restore there may be two, and an operator may mean either.
+func (c *Catalog) settledAs(feed string) []media.ID {
+	return ids(slices.DeleteFunc(slices.Clone(c.feeds[feed]), func(t *take) bool { return t.Claim != media.Settled }))
 }
 
 // ownsName tells whether a take's short name is known to be its own, whatever an origin that is away holds.

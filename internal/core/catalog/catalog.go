@@ -8,7 +8,8 @@
 //   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
 //   - Replays expire in the order of a logical clock, and never by bounds that may be old (expiry.go).
 //
-// Times are readings of a monotonic clock, and their wall clock is only a floor for statements (statement.go). A Catalog is not safe for concurrent use.
+// Times are readings of a monotonic clock, and their wall clock is only a floor for stamps and statements (statement.go).
+// A Catalog is not safe for concurrent use.
 package catalog
 
 import (
@@ -59,6 +60,8 @@ type Catalog struct {
 	started time.Time
 	clock   uint64 // the highest stamp of any replay known
 	time    timeline
+	// anchored says that clock has been raised to that time, which has not leapt since.
+	anchored bool
 
 	feeds map[string][]*take // every take, removed or not
 	kept  []*take            // those that are not removed

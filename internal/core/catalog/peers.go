@@ -97,7 +97,7 @@ func (c *Catalog) ownPending() []*take {
 //
 // An origin refuses a replay whose name it knows, and tells its peers of a feed's other takes before it says that it has
 // saved one. So any rival that a peer made is known here by then, and after that it makes none.
-// Two replays therefore cannot both be settled.
+// Two replays therefore cannot both be settled, unless every disk has forgotten the first (media.Current).
 func (c *Catalog) settle(t *take) {
 	if t.Kind != media.Replay || t.Claim != media.Pending || !t.named || !c.knowsDisk() || c.sync.err != nil {
 		return

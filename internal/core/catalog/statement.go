@@ -53,6 +53,7 @@ func (c *Catalog) putForward(now time.Time, to media.Instant) {
 	if to < was.Add(retellAfter) {
 		return
 	}
+	c.anchored = false
 	for _, t := range c.kept {
 		for _, s := range c.subscriptions {
 			if s.link && isReplay(t) {

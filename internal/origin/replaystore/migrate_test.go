@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
+var releases = []string{"a857d0a", "7725995", "9105861", "f23da6c"}
+
 // folderOf is a copy of what an origin of a release wrote. "goal" and "wrong" were cut, and "wrong" was withdrawn.
 func folderOf(t *testing.T, release string) string {
 	files, err := zip.OpenReader("../../camera/testdata/" + release + ".zip")
@@ -60,7 +62,7 @@ func (d fillingDisk) Rename(from, to string) error {
 }
 
 func TestEachReleasesFolderOpensWholeWhereverItsMigrationStops(t *testing.T) {
-	for _, release := range []string{"a857d0a", "7725995", "9105861", "f23da6c"} {
+	for _, release := range releases {
 		for room := range 5 {
 			dir := folderOf(t, release)
 			s := New(fillingDisk{room: &room}, dir)

@@ -10,6 +10,8 @@ import (
 
 // What a file holds is said by its label. Its name is only a hint for when that cannot be read, and a short name does not say which
 // of a feed's takes it is of. A read error may pass, so such a file is given up only if it can hold nothing that its copy lacks.
+//
+// New files have full names, so that a backup which is unpacked here writes over no other take. Earlier releases gave short ones.
 
 // summary is what the naming of files needs of a take's description.
 type summary struct {
@@ -44,20 +46,19 @@ func hintOf(name string) key {
 	return key{media.ParseID(id), seq}
 }
 
-// nameFor names a file after its feed, or after the take's full name if a rival has that, or may have it. A seq takes the place of
-// its own file that cannot be read.
+// nameFor names a file after its take's full name. It takes the place of one that is damaged, and a seq also of its own that cannot be read.
 func (s *Store) nameFor(k key) string {
 	if name := s.fileOf(k); name != "" {
 		return name
 	}
-	short, full := k.names()
-	switch {
-	case k.seq != described && s.unread[full]:
-		return full
-	case !s.taken[short] || k.seq != described && s.unread[short] && s.owns(k, short):
+	switch short, full := k.names(); {
+	case k.seq == described && s.taken[full]:
+		return k.id.String() + "@copy" + extension
+	case !s.unread[full] && s.unread[short] && (!s.taken[short] || k.seq != described && s.owns(k, short)):
 		return short
+	default:
+		return full
 	}
-	return full
 }
 
 // owns tells whether a file that cannot be read can only be that of one seq. A seq is saved after its description, so the

@@ -4,6 +4,7 @@
 package replaystore
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -45,13 +46,14 @@ type Store struct {
 	buried map[media.ID]bool // the takes that have a tombstone
 	dated  []datedFile       // those that are still to be migrated
 
-	mu    sync.Mutex // guards files, and is never held across a call to the disk
-	files map[key]string
+	mu sync.Mutex // guards files, and is never held across a call to the disk
+	// files has each key's, and first the one that is written to. A backup may bring a second, under another name.
+	files map[key][]string
 }
 
 // New uses a folder that exists.
 func New(disk Disk, dir string) *Store {
-	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, takes: map[string]map[media.ID]summary{}, buried: map[media.ID]bool{}, files: map[key]string{}}
+	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, takes: map[string]map[media.ID]summary{}, buried: map[media.ID]bool{}, files: map[key][]string{}}
 }
 
 // Load returns what is saved. A file that cannot be read, or is damaged, is returned as unread. Each later call tries
@@ -160,24 +162,37 @@ func (s *Store) loadLabel(name string) (label, error) {
 func (s *Store) file(k key, name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.files[k] = name
+	if !slices.Contains(s.files[k], name) {
+		s.files[k] = append([]string{name}, s.files[k]...)
+	}
 }
 
-func (s *Store) fileOf(k key) string {
+func (s *Store) fileOf(k key) string { return cmp.Or(s.filesOf(k)...) }
+
+func (s *Store) filesOf(k key) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.files[k]
 }
 
 // Read returns a saved segment, checked against its digest, and what was saved with it.
-func (s *Store) Read(ref media.Ref) ([]byte, *media.Announcement, error) {
-	k := key{ref.ID(), ref.Seq}
-	f, err := s.disk.Open(s.path(s.fileOf(k)))
+func (s *Store) Read(ref media.Ref) (video []byte, saved *media.Announcement, err error) {
+	err = fs.ErrNotExist
+	for _, name := range s.filesOf(key{ref.ID(), ref.Seq}) {
+		if video, saved, err = s.readFrom(name, ref); err == nil {
+			break
+		}
+	}
+	return video, saved, err
+}
+
+func (s *Store) readFrom(name string, ref media.Ref) ([]byte, *media.Announcement, error) {
+	f, err := s.disk.Open(s.path(name))
 	if err != nil {
 		return nil, nil, err
 	}
 	defer f.Close()
-	return readRung(f, k, int(ref.Rung))
+	return readRung(f, key{ref.ID(), ref.Seq}, int(ref.Rung))
 }
 
 // SaveTake saves or replaces a take's description. If the take is removed, its seqs go first, since the disk may be full.
@@ -227,7 +242,11 @@ func (s *Store) save(l label, runs [][]byte) error {
 	s.file(l.key(), name) // even a write that fails may leave the file there
 	s.taken[name] = true
 	delete(s.unread, name)
-	return s.write(name, append([][]byte{head}, runs...))
+	if err := s.write(name, append([][]byte{head}, runs...)); err != nil {
+		return err
+	}
+	_ = s.removeFiles(l.key(), 1) // any other only takes room
+	return nil
 }
 
 // Mark leaves an empty file.
@@ -276,16 +295,28 @@ func (s *Store) removeSets(id media.ID) error {
 			delete(s.taken, name)
 		}
 	}
-	for k, name := range s.files { // only this goroutine changes it
+	for k := range s.files { // only this goroutine changes it
 		if k.id != id || k.seq == described {
 			continue
 		}
+		if err := s.removeFiles(k, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeFiles deletes a key's files, but for so many.
+func (s *Store) removeFiles(k key, keep int) error {
+	for i, name := range slices.Backward(s.filesOf(k)[keep:]) {
 		if err := s.disk.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		delete(s.taken, name)
 		s.mu.Lock()
-		delete(s.files, k)
+		if s.files[k] = s.files[k][:keep+i]; keep+i == 0 {
+			delete(s.files, k)
+		}
 		s.mu.Unlock()
 	}
 	return nil

@@ -31,7 +31,7 @@ func TestNoFlippedBitPassesForWhatWasSaved(t *testing.T) {
 	set := media.Announcement{ID: media.ID{Feed: "goal", Take: 7}, Sizes: []int{len(video)}, Digests: []media.Digest{sha256.Sum256(video)}}
 	set.Cuts = [][]int{{len(video), 0, 0, 0, 0, 0, 0, 0, 0, 0}}
 	must(t, New(OS{}, dir).SaveSet(set, [][]byte{video}))
-	path := filepath.Join(dir, "goal@0.kestrel")
+	path := filepath.Join(dir, "goal~000000000007@0.kestrel")
 	saved, err := os.ReadFile(path)
 	must(t, err)
 	for bit := range 8 * len(saved) {
@@ -39,7 +39,7 @@ func TestNoFlippedBitPassesForWhatWasSaved(t *testing.T) {
 		must(t, os.WriteFile(path, saved, 0o600))
 		saved[bit/8] ^= 1 << (bit % 8)
 		s := New(OS{}, dir)
-		s.unread = map[string]bool{"goal@0.kestrel": false} // which spares the syncs of a first Load
+		s.unread = map[string]bool{filepath.Base(path): false} // which spares the syncs of a first Load
 		_, sets, _, _ := s.Load()
 		if _, _, err := s.Read(set.Ref(0, 0)); err == nil || len(sets) > 0 && !reflect.DeepEqual(sets[0], set) {
 			t.Fatalf("with bit %d flipped it lists %v, and reading gives the error %v", bit, sets, err)
@@ -90,7 +90,12 @@ func (d badSectors) Rename(from, to string) error {
 
 func TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
-	const description, seq = "goal.kestrel", "goal@0.kestrel"
+	for _, name := range []string{"goal", "goal~000000000001"} { // an earlier release's, and today's
+		t.Run(name, func(t *testing.T) { givesWayOnlyToItsOwnCopy(t, name+extension, name+"@0"+extension) })
+	}
+}
+
+func givesWayOnlyToItsOwnCopy(t *testing.T, description, seq string) {
 	save := func(s *Store, take media.Take, claim media.Claim) {
 		d := media.Description{Feed: "goal", Take: take, Kind: media.Replay, Length: 1, Claim: claim}
 		must(t, s.SaveTake(d))
@@ -110,7 +115,9 @@ func TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy(t *testing.T) {
 		{[]string{description, seq}, 2, media.Pending, 2},
 	} {
 		dir, disk := t.TempDir(), badSectors{bad: map[string]bool{}}
-		save(New(disk, dir), 1, c.claim)
+		if save(New(disk, dir), 1, c.claim); hintOf(seq).id.Take == 0 {
+			shortenNames(t, dir)
+		}
 		for _, name := range c.bad {
 			disk.bad[name] = true
 		}
@@ -145,7 +152,7 @@ func TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo(t *testing.T)
 		if err != nil || len(takes) != 1 || takes[0].ID() != d.ID() || takes[0].Removal != media.Withdrawn {
 			t.Fatalf("with %v bad it has %+v: %v", disk.bad, takes, err)
 		}
-		disk.bad["injury.kestrel"] = true
+		disk.bad[d.ID().String()+extension] = true
 	}
 }
 
@@ -171,10 +178,15 @@ func TestBugLoadWaitsForNoWrite(t *testing.T) {
 // Three takes of one name are saved, copied again and withdrawn, over restarts at which any files may be unreadable.
 func TestRivalsKeepTheirFilesWhicheverCannotBeRead(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
-	for seed := range uint64(20) {
+	for run := range uint64(40) {
+		seed, short := run/2, run%2 == 1
 		random, dir, disk := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), badSectors{bad: map[string]bool{}}
 		saved, withdrawn := map[media.Ref]bool{}, map[media.Take]bool{}
 		for range 5 {
+			if short {
+				shortenNames(t, dir)
+			}
+			clear(disk.bad)
 			names, err := disk.List(dir)
 			must(t, err)
 			for _, name := range names {

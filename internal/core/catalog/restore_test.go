@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// These are the cases of old data that comes back after every origin has gone on without it.
+
+// life is one of a venue's only origin, whose clock stands still.
+type life struct {
+	*Catalog
+	t  *testing.T
+	at time.Time
+}
+
+func startOn(t *testing.T, at time.Time, disks ...[]Status) life {
+	c := New(at, alone().config)
+	for _, disk := range disks {
+		for _, s := range disk {
+			c.Restore(at, s.Description)
+			c.RestoreSet(at, media.Announce(onlySeq(s.ID())))
+		}
+	}
+	c.Loaded(at, true, nil)
+	return life{c, t, at}
+}
+
+// save makes a replay for each letter, and returns what is then on the disk.
+func (l life) save(names string) []Status {
+	for _, name := range names {
+		d := media.Description{Feed: string(name), Take: media.Take(l.at.Unix()), Kind: media.Replay, Length: 1, Created: l.at}
+		if err := errors.Join(l.Declare(l.at, d), l.Publish(l.at, onlySeq(d.ID()))); err != nil {
+			l.t.Fatal(err)
+		}
+		flush(l.Catalog)
+		l.expire()
+	}
+	return l.Statuses()
+}
+
+func TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem(t *testing.T) {
+	snapshot := startOn(t, now, nil).save("a")
+	backup := startOn(t, now.Add(time.Hour), snapshot).save("bcdefg")
+	tonight, wrong := now.Add(2*time.Hour), now.AddDate(-1, 0, 0)
+	for name, start := range map[string]func(*testing.T) life{
+		"on an empty disk": func(t *testing.T) life { return startOn(t, tonight) },
+		"on an old disk":   func(t *testing.T) life { return startOn(t, tonight, snapshot) },
+		"with a wrong clock, and an edge that knows the time": func(t *testing.T) life {
+			l := startOn(t, wrong)
+			l.Shown(wrong, &media.Statement{AsOf: media.InstantOf(tonight)})
+			return l
+		},
+		"with a clock that is set after the first replay": func(t *testing.T) life {
+			l := startOn(t, wrong)
+			l.save("w")
+			l.putForward(wrong, media.InstantOf(tonight))
+			return l
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startOn(t, tonight.Add(time.Minute), start(t).save("xy"), backup)
+			wantKept(t, l.Catalog, "gxy")
+			l.save("z")
+			wantKept(t, l.Catalog, "xyz")
+		})
+	}
+}
+
+func TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
+	old, newer, name := startOn(t, now).save("g"), startOn(t, now.Add(time.Hour)).save("g"), media.ID{Feed: "g"}
+	for _, disks := range [][][]Status{{old, newer}, {newer, old}} {
+		l := startOn(t, now.Add(2*time.Hour), disks...)
+		if d, err := l.Description(name); d.ID() != newer[0].ID() {
+			t.Errorf("the name stands for %v: %v", d.ID(), err)
+		}
+		for range 2 { // nor does it pass to the old one, once the newer has gone
+			if removed, err := l.Withdraw(l.at, name); !errors.Is(err, ErrConflict) {
+				t.Errorf("the short name withdraws %v: %v", removed, err)
+			}
+			if removed, err := l.Withdraw(l.at, newer[0].ID()); len(removed) != 1 {
+				t.Errorf("a full name withdraws %v: %v", removed, err)
+			}
+			wantKept(t, l.Catalog, "g")
+		}
+	}
+}
