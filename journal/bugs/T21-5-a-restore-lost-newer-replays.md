@@ -1,13 +1,27 @@
 # T21-5, T21-6: a restore lost the replays that were made since
 
-Found by a tester. Both origins lost their disks, the match went on, and the backup was then restored as the manual said.
+A tester found these. Both origins started empty, the match went on, and old data then came back: from the backup, as the manual said, or with a volume that had not been mounted.
 
 | Fault | Mend |
 |---|---|
-| Empty origins counted stamps from 1 again, so the new replays seemed the oldest, and expired. | An origin that knows no replay starts from the wall clock. After that the clock is logical, as before. So the wall clock need only be later than it was at the backup's very first replay. |
-| Files go by short names, so tar wrote over a newer `goal-1`. | The manual's command now renames what it unpacks, and writes over nothing. A file is known by its label, so any name loads. |
-| Two replays were settled under one name, and each node took the one that it heard of first. A withdrawal then removed one on each origin. | The later has the name, and the earlier does not inherit it. |
+| Empty origins counted stamps from 1 again, so the new replays seemed the oldest, and expired. | Each life's stamps start from the origins' time, and again if that leaps. Edges keep that time on their disks, so it holds though an origin's clock is behind. |
+| Files went by short names, so tar wrote over a newer `goal-1`. | New files go by the take's full name, which v0.4.0 already gave to rivals. If a backup brings a second file of a seq, either is read and both are deleted. |
+| tar wrote over `newest.event` too. | Each event also has a file named after its start, and the newest counts. |
+| Two replays were settled under one name, and each node took the one that it heard of first. A withdrawal then removed both. | The later has the name, and the earlier does not inherit it. The short name withdraws neither: an operator who repeats a withdrawal after a restore means the earlier. |
 
-Naming every file by its take would make the old command safe too. It was not built, since the tracing of damaged files to their takes would have to be tested anew.
+## What lost
 
-`TestBugARestoreKeepsTheReplaysThatWereMadeSince`, `TestBugOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder`
+| Option | Why |
+|---|---|
+| Start from the wall clock only if no replay is known. This was the first mend. | Origins that went on with old disks, or with a clock that was behind, still lost the new replays. It passed 1 of the test's 4 cases. |
+| Have tar rename what it unpacks. This was the first mend too. | The command that operators already have stayed fatal, and the event was not merged. |
+| Stamp every replay by the clock. Not built. | Origins would give each replay different stamps, and replays whose stamps overlap do not push each other out. |
+
+## What remains
+
+- Two histories that never met can be ordered only by time. If the edges lose their disks too, and the clocks are then behind a time that the origins once had, the new replays still go first.
+- Replays that an earlier release made after a loss keep their low stamps and their short file names.
+- Until the origins have met, each goes by its own replay of a shared name. A withdrawal by the short name that reaches both then removes both.
+
+`TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem`, `TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither`, `TestBugOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder`,
+`TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestBugABackupDoesNotUndoANewerEvent`, `TestBugARestoreKeepsTheReplaysThatWereMadeSince`
