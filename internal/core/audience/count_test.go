@@ -272,3 +272,15 @@ func TestBugAViewingGetsItsFeedsNameHoweverLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAFanWhoseSecondScreenHasGoneStillWatches(t *testing.T) {
+	c := New(media.Event{})
+	for second := range 3 {
+		c.Take(at(second), plan.Tally{Viewer: 7, Viewings: []plan.Viewing{
+			{Feed: camera, PlayedMs: []int{1000 * (1 + second)}}, {Feed: goal, Ended: true, PlayedMs: []int{1000}},
+		}}, hall)
+	}
+	if got := c.Report(at(3)).All; got.Peak != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

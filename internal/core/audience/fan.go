@@ -110,11 +110,12 @@ func (f *fan) watches(now time.Time) (plan.FeedKey, bool) {
 	if len(f.Feeds) == 0 || now.Sub(time.UnixMilli(f.HeardMs)).Abs() > goneAfter {
 		return 0, false
 	}
-	all := f.Sessions[len(f.Sessions)-1].Viewings
-	if len(all) == 0 {
-		return 0, false
+	for _, v := range slices.Backward(f.Sessions[len(f.Sessions)-1].Viewings) {
+		if !v.Ended { // a stock player's second screen may have come and gone since
+			return v.Feed, true
+		}
 	}
-	return all[len(all)-1].Feed, !all[len(all)-1].Ended
+	return 0, false
 }
 
 // session finds one or begins it, and makes it the last.

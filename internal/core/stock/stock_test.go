@@ -448,3 +448,22 @@ func TestAPlayersTallyHasWhatItWasSentOfEachFeed(t *testing.T) {
 		t.Errorf("it told %+v", told)
 	}
 }
+
+func TestBugTwoScreensOnOneTicketAreTwoViewings(t *testing.T) {
+	b := newStockBench(t)
+	var last plan.Tally
+	for round := range 20 {
+		for _, feed := range []string{"main", "side"} {
+			if feed == "main" || round < 10 {
+				b.download(Download{Ref: media.Ref{Feed: feed, Take: 1}, Count: media.Parts})
+			}
+		}
+		b.now += plan.SegmentTime
+		for _, told := range b.Batch(b.now).Tallies {
+			last = told
+		}
+	}
+	if v := last.Viewings; last.First != 0 || len(v) != 2 || v[0].Ended || !v[1].Ended || v[1].PlayedMs[0] != 20_000 {
+		t.Errorf("it told %+v", last)
+	}
+}

@@ -13,8 +13,16 @@ import (
 // tally counts what a ticket's players watch, from their coming until they have gone. They do not tell what they show, so it counts what they are sent.
 type tally struct {
 	plan.Tally
-	askedAt, toldAt time.Duration
+	asked  []requests // by viewing
+	toldAt time.Duration
 }
+
+// requests has the times of a viewing's first and last.
+type requests struct{ first, last time.Duration }
+
+// A ticket may have a screen on each of two feeds, so a request for one says nothing of the other. A viewing ends once its feed has not been
+// asked for in endsAfter.
+const endsAfter = 2 * reportFor
 
 // ask takes in a request that is to be served here.
 func (t *tally) ask(now time.Duration, l *link.Link, d Download) {
@@ -22,30 +30,37 @@ func (t *tally) ask(now time.Duration, l *link.Link, d Download) {
 	if len(t.Viewings) == 0 {
 		const spread = 0x9e3779b1 // so that two homes at one reading of their clocks differ
 		t.Session, t.Links = uint32(now)+spread*uint32(HomeOf(l.Edge, l.ID)), []plan.LinkID{l.ID}
-	} else if t.last().Feed == feed {
+	}
+	if i := t.newest(feed); i >= 0 && (d.GoesOn || now < t.asked[i].last+reportFor) {
+		t.asked[i].last = now
 		return
-	} else {
-		t.last().Ended = true
 	}
 	if len(t.Viewings) == plan.MaxTallied {
-		t.First, t.Viewings = t.First+1, t.Viewings[1:]
+		t.First, t.Viewings, t.asked = t.First+1, t.Viewings[1:], t.asked[1:]
 	}
-	t.askedAt, t.Viewings = now, append(t.Viewings, plan.Viewing{Feed: feed, Sought: d.GoesOn, PlayedMs: make([]int, len(l.Ladder))})
+	t.asked = append(t.asked, requests{now, now})
+	t.Viewings = append(t.Viewings, plan.Viewing{Feed: feed, Sought: d.GoesOn, PlayedMs: make([]int, len(l.Ladder))})
 }
 
-func (t *tally) last() *plan.Viewing { return &t.Viewings[len(t.Viewings)-1] }
+// newest is the index of a feed's last viewing, or -1.
+func (t *tally) newest(feed plan.FeedKey) int {
+	for i, v := range slices.Backward(t.Viewings) {
+		if v.Feed == feed {
+			return i
+		}
+	}
+	return -1
+}
 
 // add counts one part of a segment.
 func (t *tally) add(now time.Duration, ref media.Ref) {
-	for i := range slices.Backward(t.Viewings) {
-		if v := &t.Viewings[i]; v.Feed == plan.KeyOf(ref.Feed) {
-			if slices.Max(v.PlayedMs) == 0 && !v.Sought {
-				v.StartMs = int(max(now-t.askedAt, 0).Milliseconds())
-				v.WaitedMs += v.StartMs
-			}
-			v.PlayedMs[ref.Rung] += int(media.PartTime.Milliseconds())
-			return
+	if i := t.newest(plan.KeyOf(ref.Feed)); i >= 0 {
+		v := &t.Viewings[i]
+		if slices.Max(v.PlayedMs) == 0 && !v.Sought {
+			v.StartMs = int(max(now-t.asked[i].first, 0).Milliseconds())
+			v.WaitedMs += v.StartMs
 		}
+		v.PlayedMs[ref.Rung] += int(media.PartTime.Milliseconds())
 	}
 }
 
@@ -54,14 +69,14 @@ func (t *tally) tell(now time.Duration, l *link.Link, id plan.ViewerID, waitedMs
 	if len(t.Viewings) == 0 {
 		return
 	}
-	if t.last().WaitedMs += waitedMs; !gone && now < t.toldAt+proto.TallyEvery {
+	if t.Viewings[len(t.Viewings)-1].WaitedMs += waitedMs; !gone && now < t.toldAt+proto.TallyEvery {
 		return
 	}
-	t.Viewer, t.last().Ended, t.toldAt = id, gone, now
+	t.Viewer, t.toldAt = id, now
 	told := t.Tally
 	told.Viewings = slices.Clone(told.Viewings)
 	for i, v := range told.Viewings {
-		told.Viewings[i].PlayedMs = slices.Clone(v.PlayedMs)
+		told.Viewings[i].PlayedMs, told.Viewings[i].Ended = slices.Clone(v.PlayedMs), gone || now >= t.asked[i].last+endsAfter
 	}
 	if l.Tally(told); gone {
 		*t = tally{}
