@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const maxDocumentBytes = 4 << 20
@@ -42,6 +44,38 @@ func (c Client) Programme(ctx context.Context) (Programme, error) {
 	return freshest(ctx, c, "/v1/feeds?all", func(p Programme) bool { return p.Stale })
 }
 
+// ErrUnsure means that a feed is not known to an edge which does not hear every origin.
+var ErrUnsure = errors.New("that feed is not known yet, since an origin is not heard")
+
+// Find looks in the programme of the first of the URLs for a feed that goes by all of some names. A programme does not tell
+// whether it is whole, so before it says that there is none, it asks for the feed itself.
+func (c Client) Find(ctx context.Context, names ...string) (has, stale bool, err error) {
+	c.URLs = c.URLs[:1]
+	if has, stale, err = c.lists(ctx, names); has || err != nil {
+		return has, stale, err
+	}
+	answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, c.URLs[0]+renditionPath(names[0], 0), nil, maxDocumentBytes)
+	switch {
+	case err != nil || answer.StatusCode == http.StatusNotFound:
+		return false, stale, err
+	case answer.StatusCode == http.StatusServiceUnavailable:
+		return false, stale, ErrUnsure
+	}
+	sleep.For(ctx, 2*glance) // it may have come since the programme was made
+	return c.lists(ctx, names)
+}
+
+func (c Client) lists(ctx context.Context, names []string) (has, stale bool, _ error) {
+	p, err := c.Programme(ctx)
+	return slices.ContainsFunc(slices.Concat(p.Feeds, p.Earlier), func(f Feed) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !f.Has(name) })
+	}), p.Stale, err
+}
+
+func renditionPath(feed string, rung plan.Rung) string {
+	return fmt.Sprintf("/v1/feeds/%s/%d", url.PathEscape(feed), rung)
+}
+
 // freshest is first, but takes a stale document only if no link has a current one, or knows that there is none.
 func freshest[T any](ctx context.Context, c Client, path string, isStale func(T) bool) (T, error) {
 	var stale atomic.Pointer[T]
@@ -60,7 +94,7 @@ func freshest[T any](ctx context.Context, c Client, path string, isStale func(T)
 
 // Init asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
 func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) ([]byte, error) {
-	r, err := first(ctx, c, fmt.Sprintf("/v1/feeds/%s/%d", url.PathEscape(feed), rung), func(r Rendition) error {
+	r, err := first(ctx, c, renditionPath(feed, rung), func(r Rendition) error {
 		if !media.Vouched(keys, r.Signed, media.InitRef(media.ParseID(feed), rung), r.Init) {
 			return errors.New("the init segment is not the one that the origin signed")
 		}

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -230,9 +229,6 @@ var errNoFeed = errors.New("no such feed")
 func (g *Gateway) find(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	is := func(f discovery.Feed) bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return !f.Has(name) })
-	}
 	type answer struct {
 		has, stale bool
 		err        error
@@ -241,8 +237,8 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 	answers := make(chan answer, len(urls))
 	for _, url := range urls {
 		go func() {
-			p, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
-			answers <- answer{slices.ContainsFunc(slices.Concat(p.Feeds, p.Earlier), is), p.Stale, err}
+			has, stale, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Find(ctx, names...)
+			answers <- answer{has, stale, err}
 		}()
 	}
 	var failures []error
@@ -319,6 +315,10 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return
 	}
+	if programme.Stale && len(programme.Feeds) == 0 {
+		tryLater(w, "no edge hears an origin")
+		return
+	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	for _, feed := range programme.Feeds {
 		fmt.Fprintf(w, "http://%s/%s/index.m3u8\t%s\n", r.Host, feed.Name, feed.Title)
@@ -331,6 +331,9 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	v, err := g.watch(ctx, r.PathValue("feed"))
 	if errors.Is(err, errNoFeed) {
 		http.Error(w, errNoFeed.Error(), http.StatusNotFound)
+		return
+	} else if errors.Is(err, discovery.ErrUnsure) {
+		tryLater(w, discovery.ErrUnsure.Error())
 		return
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
@@ -355,6 +358,11 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", hls.ContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	fmt.Fprint(w, playlist)
+}
+
+func tryLater(w http.ResponseWriter, why string) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, why, http.StatusServiceUnavailable)
 }
 
 // Problem says why the viewer gets no video, if it knows.

@@ -260,3 +260,29 @@ func TestAReplaysShortSegmentEndsWhenTheNextBegins(t *testing.T) {
 		t.Errorf("the segments are %+v and %+v", first, v.at(1))
 	}
 }
+
+// A player gives up at a 404.
+func TestBugTheGatewayDeniesOnlyAFeedThatAnEdgeIsSureOf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := func(stale bool, forTheFeed int) http.HandlerFunc {
+			return func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/v1/feeds" {
+					w.WriteHeader(forTheFeed)
+				}
+				_ = json.NewEncoder(w).Encode(discovery.Programme{Stale: stale})
+			}
+		}
+		links := handlers{
+			"deaf": edge(true, http.StatusServiceUnavailable), "half": edge(false, http.StatusServiceUnavailable), "sure": edge(false, http.StatusNotFound),
+		}
+		for urls, want := range map[string]string{"http://deaf": "503 503", "http://half": "503 200", "http://deaf http://sure": "404 200"} {
+			g := &Gateway{links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: strings.Fields(urls)}}
+			playlist, index, r := httptest.NewRecorder(), httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+			r.SetPathValue("feed", "goal")
+			g.servePlaylist(playlist, r)
+			if g.serveIndex(index, r); fmt.Sprint(playlist.Code, index.Code) != want {
+				t.Errorf("from %s the playlist has the status %d and the list %d, want %s", urls, playlist.Code, index.Code, want)
+			}
+		}
+	})
+}
