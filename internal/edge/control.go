@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 )
 
 // Obey implements uplink.Workers.
@@ -31,14 +32,18 @@ func (e *edge) Obey(orders *proto.Orders) {
 	}
 }
 
-// noteHandovers finds the planned moves that a plan completes.
+// noteHandovers finds the planned moves that a plan announces, makes or calls off.
 func (e *edge) noteHandovers(before, after plan.Senders) {
-	for _, was := range before {
-		if was.Stage == plan.Steady {
-			continue
-		}
-		if is, named := after.Of(was.Link); named && is.Edge != was.Edge && e.node.Topology().MayServe(e.id, was.Link) {
-			e.link(was.Link).handedOverAt.Store(new(time.Now()))
+	for _, is := range after {
+		switch was, _ := before.Of(is.Link); {
+		case was.Stage == plan.Steady && is.Stage == plan.Steady:
+		case was.Stage == plan.Steady:
+			e.link(is.Link).change.Store(&hlsserver.SenderChange{Announced: time.Now()})
+		case is.Edge != was.Edge:
+			l := e.link(is.Link)
+			l.change.Store(&hlsserver.SenderChange{Announced: l.SenderChange().Announced, Made: time.Now()})
+		case is.Stage == plan.Steady:
+			e.link(is.Link).change.Store(nil)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -77,8 +78,10 @@ func (l *link) HandOver(id plan.ViewerID, h stock.Handover) stock.Player {
 	return ask(l, func(now time.Duration) stock.Player { return l.players.HandOver(now, id, h) })
 }
 
-// HandedOverAt implements hlsserver.Link.
-func (l *link) HandedOverAt() time.Time { return *cmp.Or(l.handedOverAt.Load(), &time.Time{}) }
+// SenderChange implements hlsserver.Link.
+func (l *link) SenderChange() hlsserver.SenderChange {
+	return *cmp.Or(l.change.Load(), &hlsserver.SenderChange{})
+}
 
 // Serve implements hlsserver.Link.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d stock.Download) error {

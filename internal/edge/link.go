@@ -11,6 +11,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
+	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 )
 
 // link is the way in to one of an edge's links. It lasts from that link's first use until the edge stops. What it lets strangers
@@ -22,8 +23,8 @@ type link struct {
 	pages     *pageAllowance
 	door      door
 	// worker changes only while both the old and the new one are locked. It is nil for the addresses that are on no link.
-	worker       atomic.Pointer[worker]
-	handedOverAt atomic.Pointer[time.Time] // nil until it has been
+	worker atomic.Pointer[worker]
+	change atomic.Pointer[hlsserver.SenderChange] // may be nil
 
 	mounted sync.Once
 	handler http.Handler

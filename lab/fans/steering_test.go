@@ -10,20 +10,28 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugHlsJSPlaysThroughEveryHandover(t *testing.T) { handOverHlsJS(t, 0) }
+func TestBugHlsJSPlaysThroughEveryHandover(t *testing.T) { handOverHlsJS(t, 0, 0) }
 
 // A part is nearly always on its way, and would arrive before the new sender's first playlist.
 func TestBugHlsJSDropsNoPartAsItChangesPathway(t *testing.T) {
-	if said := handOverHlsJS(t, media.PartTime*3/4); strings.Contains(said, "Dropping fragment") || strings.Count(said, "pathway link-") < 4 {
+	if said := handOverHlsJS(t, 0, media.PartTime*3/4); strings.Contains(said, "Dropping fragment") || strings.Count(said, "pathway link-") < 4 {
 		t.Errorf("it dropped a part, or was not steered. It said:\n%s", said)
 	}
 }
 
+func TestBugHlsJSPlaysThroughAHandoverWithLittleInHand(t *testing.T) {
+	if knownbug.MayFail(t, "H19") {
+		return
+	}
+	handOverHlsJS(t, 1, 0)
+}
+
 // handOverHlsJS stops the sender three times, and returns what the player said.
-func handOverHlsJS(t *testing.T, slow time.Duration) string {
-	h := fansOpen(t, fansSetup{edges: 4, links: 4, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
+func handOverHlsJS(t *testing.T, liveDelay float64, slow time.Duration) string {
+	h := fansOpen(t, fansSetup{liveDelay: liveDelay, edges: 4, links: 4, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
 	h.filmPattern()
 	h.until(10)
 	var order []string

@@ -55,7 +55,9 @@ type Download struct {
 	Movable bool
 	// GoesOn says that the player has been watching for a while, here or elsewhere.
 	GoesOn bool
-	Waited time.Duration
+	// HandedOver says that the link has just got another sender. Until the plan has heard of the player there, it has it wait for want of a path.
+	HandedOver bool
+	Waited     time.Duration
 }
 
 // Hints are what a player says of itself with a request.
@@ -212,7 +214,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		d.Ref.Rung = 0
 	}
 	switch {
-	case standing.Grant.Waiting && (!finishes || !standing.Draining):
+	case standing.Grant.Waiting && (!finishes || !standing.Draining) && !d.HandedOver:
 		return 0, ErrWaiting
 	case d.Ref.Rung > 0 && !standing.Planned && !finishes:
 		return 0, ErrNoPlan

@@ -467,3 +467,11 @@ func TestBugTwoScreensOnOneTicketAreTwoViewings(t *testing.T) {
 		t.Errorf("it told %+v", last)
 	}
 }
+
+func TestBugAPlayerThatFollowsAHandoverIsNotRefusedBeforeThePlanHearsOfIt(t *testing.T) {
+	d := wholeSegment(0, 0, Hints{})
+	d.HandedOver = true
+	if _, err := newStockBench(t, plan.Grant{Waiting: true}).path.Download(0, d); err != nil {
+		t.Error(err)
+	}
+}

@@ -107,8 +107,7 @@ type Link interface {
 	Vouch(jwt string, at plan.EdgeID) (string, error)
 	Standing(plan.ViewerID) stock.Standing
 	HandOver(plan.ViewerID, stock.Handover) stock.Player
-	// HandedOverAt is when the link last got another sender as planned, and not by a failure. It is zero if it never has.
-	HandedOverAt() time.Time
+	SenderChange() SenderChange
 	LiveDelay() time.Duration
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
 	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d stock.Download) error
@@ -290,6 +289,7 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
 			w.Header().Set("Content-Type", hls.ContentType)
 			fmt.Fprint(w, playlist)
+			s.hold(c)
 			return
 		case held.Err() != nil:
 			tryLater(w, "the feed has no new pictures")
@@ -339,7 +339,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	spare := s.spare(c, s.link.Standing(c.viewer), !isPart)
 	download := stock.Download{
 		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil, GoesOn: goesOn(c.player),
-		First: int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)),
+		First: int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: time.Since(s.link.SenderChange().Made) < plan.GrantLife,
 	}
 	if isPart {
 		download.Count = 1
@@ -350,7 +350,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	switch err := s.serve(w, c, download); {
 	case err == nil:
-		s.holdVideo(c)
+		s.hold(c)
 	case errors.Is(err, stock.ErrElsewhere) && isPart:
 		s.sendOn(w, c, spare, s.handOver(c, spare, false))
 	case errors.Is(err, stock.ErrElsewhere):

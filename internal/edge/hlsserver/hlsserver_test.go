@@ -42,9 +42,9 @@ type model struct {
 	dates              media.Dates
 	gone, unsure, deaf bool
 
-	shared       bool // it is edge 1 of three, of which edge 2 sends on the link
-	handovers    []stock.Handover
-	handedOverAt time.Time
+	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
+	handovers []stock.Handover
+	change    SenderChange
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -80,7 +80,12 @@ func (m *model) HandOver(_ plan.ViewerID, h stock.Handover) stock.Player {
 	return h.To>>32<<32 | 0xb
 }
 
-func (m *model) HandedOverAt() time.Time { return m.handedOverAt }
+func (m *model) SenderChange() SenderChange {
+	if time.Now().Before(m.change.Made) {
+		return SenderChange{Announced: m.change.Announced}
+	}
+	return m.change
+}
 
 func (*model) LiveDelay() time.Duration { return time.Second }
 

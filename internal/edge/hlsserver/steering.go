@@ -26,9 +26,10 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	var routes []route
 	if s.shared {
 		base.id = pathway(player.Home())
-		if routes = s.toEdges(c, base, player); c.player != 0 && routes[0].name != c.player {
+		if c.player != 0 { // with its first manifest, a player has yet to ask for video
 			s.holdSteering(c)
 		}
+		routes = s.toEdges(c, base, player)
 		steering.ReloadURI = "steering.json?" + url.Values{"folder": {folder}, renamed: {fmt.Sprintf("%08x", routes[0].name)}}.Encode()
 	} else {
 		routes = s.toNeighbours(c, base, player)

@@ -72,30 +72,36 @@ func TestBugNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered(t *testing.T) {
 	const ms, steering = time.Millisecond, "steering.json?folder=0_10000000a&as="
 	for _, c := range []struct {
 		path        string
-		asked, ends time.Duration // since edge 1 handed the link to edge 2
+		asked, ends time.Duration // since it was announced that edge 1 hands the link to edge 2
 	}{
-		{steering + "10000000a", 0, 1200 * ms},
-		{steering + "10000000a", 1100 * ms, 1200 * ms},
+		{steering + "10000000a", 0, 1100 * ms},
+		{steering + "10000000a", 1050 * ms, 1100 * ms},
 		{steering + "10000000a", 1300 * ms, 1300 * ms},
-		{steering + "300020000000b", 500 * ms, 500 * ms},
 		{"steering.json?folder=0_10000000a", 500 * ms, 500 * ms}, // it has yet to ask for video
-		{"0_10000000a/5.3.m4s", 1000 * ms, 1000 * ms},
-		{"0_10000000a/5.3.m4s", 1100 * ms, 1600 * ms},
-		{"0_10000000a/5.m4s?steered=1", 1500 * ms, 1600 * ms},
-		{"0_10000000a/5.0.m4s?as=300020000000c&sent-on=1", 1200 * ms, 1600 * ms},
+		{"0_10000000a/5.3.m4s", 900 * ms, 900 * ms},
+		{"0_10000000a/5.3.m4s", 1000 * ms, 1500 * ms},
+		{"0_10000000a/index.m3u8", 1000 * ms, 1500 * ms},
+		{"0_10000000a/5.m4s?steered=1", 1400 * ms, 1500 * ms},
+		{"0_10000000a/5.0.m4s?as=300020000000c&sent-on=1", 1200 * ms, 1500 * ms},
 		{"0_10000000a/5.3.m4s", 1700 * ms, 1700 * ms},
+		{"0_300020000000b/index.m3u8?steered=1", 1100 * ms, 1100 * ms},
 		{"0_300020000000b/5.0.m4s?steered=1", 1300 * ms, 1300 * ms},
+		{"0_300020000000b/index.m3u8?steered=1&_HLS_msn=5", 1200 * ms, 1600 * ms},
+		{"0_10000000a/index.m3u8?steered=1", 1200 * ms, 1500 * ms},
 		{"0/5.m4s", 1300 * ms, 1300 * ms},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			m := &model{shared: true, handedOverAt: time.Now()}
-			get := m.open()
-			m.publish(1, 5)
-			time.Sleep(c.asked)
-			if code := get(keyedTicket + "/camera/" + c.path).Code; code != http.StatusOK || time.Since(m.handedOverAt) != c.ends {
-				t.Errorf("%+v is answered with %d, at %v", c, code, time.Since(m.handedOverAt))
-			}
-		})
+		for _, notice := range []time.Duration{plan.Slot, 2 * plan.Slot} {
+			synctest.Test(t, func(t *testing.T) {
+				m := &model{shared: true, change: SenderChange{time.Now(), time.Now().Add(notice)}}
+				get := m.open()
+				m.publish(1, 5)
+				began := time.Now()
+				time.Sleep(c.asked)
+				if code := get(keyedTicket + "/camera/" + c.path).Code; code != http.StatusOK || time.Since(began) != c.ends {
+					t.Errorf("%+v is answered with %d, at %v", c, code, time.Since(began))
+				}
+			})
+		}
 	}
 }
 
@@ -120,4 +126,19 @@ func TestBugAnEdgeThatMayBeBehindLeavesPlaylistsToTheSender(t *testing.T) {
 			t.Errorf("%s is answered with %d %v", c.path, w.Code, w.Header())
 		}
 	}
+}
+
+func TestBugTheNewPathwayOpensWithNoSegmentThatBeganAfterTheHandover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{shared: true, change: SenderChange{time.Now(), time.Now()}}
+		get := m.open()
+		m.list(1, media.Entry{Seq: 5, Parts: media.Parts}, media.Entry{Seq: 6, Parts: 2, Open: true})
+		time.Sleep(plan.Slot)
+		for _, want := range []bool{false, true} {
+			if playlist := get(keyedTicket + "/camera/0_10000000c/index.m3u8?steered=1").Body.String(); strings.Contains(playlist, "/6.1.m4s") != want {
+				t.Errorf("it is given\n%s", playlist)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }

@@ -115,6 +115,8 @@ func (s *Server) media(c call) hls.Media {
 		m.HoldBack = s.link.LiveDelay()
 		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
+		} else if change := s.link.SenderChange(); c.URL.Query().Has(steered) && change.settling() {
+			m.Begun = change.mayList(m.Begun)
 		} else if c.URL.Query().Has(steered) {
 			m.PartsFrom = s.joins.partsFrom(c, take, m.First+m.Count)
 		}
