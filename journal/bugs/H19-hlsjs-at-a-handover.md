@@ -14,7 +14,7 @@ hls.js follows steering in the middle of a segment. In half of the handovers it 
 The redirect could not work: an edge can show another only a guest's ticket, and so not the viewer who began the segment. It was not committed.
 In the third and fourth rows hls.js asked for nothing for up to 4 s, until parts that it had fetched only from the last sender had left the playlist.
 
-## Still open
+## Lost parts
 
 We logged the requests and the buffer of three players through 54 more handovers, on two busy cores. 4 of the 162 ended in a still. In each, a part of the old pathway was on its way when hls.js changed pathway.
 It arrived with status 200, and never showed in the buffer. Most parts that were on their way then did.
@@ -24,9 +24,32 @@ It arrived with status 200, and never showed in the buffer. Most parts that were
 | In the middle of a segment | 2, of 2 s | The parts after it added nothing. hls.js began the segment again, and Chromium kept only its key frame. |
 | A segment's first, redirected | 2, of 8 to 9 s | hls.js reported `fragParsingError`, left the segment out, and stood at the hole. |
 
-So the loss is inside hls.js 1.7.5, and was not traced further. Two ways round it have not been tried. The old sender's parts pause for about 0.6 s at a handover, so one is on its way more often than need be.
-And a segment's sound begins just after its key frame, which we guess is why Chromium drops the pictures after that.
+hls.js's own log gave the cause. It drops any video that arrives between its change of pathway and the new playlist. If that playlist comes just afterwards, it also marks the segment as a gap.
+Otherwise it appends the parts after the hole, and then the segment again. We infer that the sound's step back then makes Chromium wait for another key frame.
 
-`TestBugHlsJSPlaysThroughEveryHandover` shows it by chance. `TestStockPlayersPlayThroughAStoppedAndAKilledEdge` keeps its limits, and so can fail in about one run of 20.
+So the edges now keep the two apart in time (`hlsserver/switchover.go`). Four or six players ran through each row, with each new pathway's first playlist up to 0.15 s late, or 0.1 s on the wider ladder. A handover counts once for each player.
 
-**Tests.** `TestBugAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame`, `TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts`.
+| | Ladder, kbit/s | Handovers | Parts dropped | Stills over 0.4 s |
+|---|---|---|---|---|
+| As it was | 100, 180 | 60 | 19 | 1 |
+| All are steered 1.2 s after the handover, in a pause of the video | 100, 180 | 72 | 0 | 0 |
+| As it was | 100, 600 | 40 | 6 | 5 |
+| The same 1.2 s | 100, 600 | 40 | 0 | 11 |
+| Steering is held from the announcement, and goes at the handover | 100, 600 | 48 | 1 | 3 |
+| And the new sender refuses nobody, and those who ask late go 0.5 s later | 100, 600 | 48 | 0 | 0 |
+| The same, with two halls on the four cores | 100, 600 | 96 | 5 | 18 |
+| Instead, all go once all have asked | 100, 600 | 80 | 0 | 7 |
+| **And the new playlist opens with no newer segment.** This run also had the guest's change below | 100, 600 | 64 | 0 | 0 |
+
+- The first design (f13b0857) looked perfect on the narrow ladder, and was worse than none on the wide one. It kept players with an edge that had no grants.
+- The plan has a stock player wait until the new sender lists it, so its first request there got 503, and hls.js paused for 1 s.
+- If an old part ends while the new playlist has a later segment, hls.js takes that one first, goes back, and loses it. That was three of the seven stills.
+
+## Still open
+
+- At least three of the others were whole segments that the old sender had begun. As a guest it sends at about the lowest rung's pace, and one took 4.7 s. In the last row a guest lent stock players its idle budget. That is one line in the link's `pick`.
+- With `live_delay_s: 1` there were 16 stills in 72 handovers before, and 18 with the first design. hls.js fetches again the segment that it is playing. The last design was not measured there.
+- Joining a segment's sound to its key frame was not tried.
+
+**Tests.** `TestBugHlsJSDropsNoPartAsItChangesPathway`, which failed twice in two without the mend, `TestBugHlsJSPlaysThroughEveryHandover`, `TestBugNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered`,
+`TestBugAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame`, `TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts`.

@@ -351,6 +351,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros are published | **Open** |
 | [N-link-4](../jumps-in-rates.md#what-is-left) | Many phones fade together, unreported | **Open** |
 | [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |
+| [NearLive, P164, P195, T20-3 to T20-5](T20-players-and-places.md) | A live player served at the last moment, new places behind old ones, a gateway's 404, and stock players' viewings | Mended |
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |
 | [T21-7](T21-7-controllers-in-bursts.md) | Controllers that ran in short bursts made no plans | Mended |
 | [T20-1, T20-2, T20-6](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |

@@ -337,9 +337,11 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		return
 	}
 	spare := s.spare(c, s.link.Standing(c.viewer), !isPart)
+	sinceHandover := time.Since(s.link.SenderChange().Made)
 	download := stock.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil, GoesOn: goesOn(c.player),
-		First: int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: time.Since(s.link.SenderChange().Made) < plan.GrantLife,
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
+		GoesOn: goesOn(c.player) || c.player == 0 && sinceHandover < longestHold, // only a name tells a player's age
+		First:  int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
 	}
 	if isPart {
 		download.Count = 1

@@ -142,3 +142,12 @@ func TestBugTheNewPathwayOpensWithNoSegmentThatBeganAfterTheHandover(t *testing.
 		}
 	})
 }
+
+func TestBugAPlayerOfOneRungIsNoNewViewAtAHandover(t *testing.T) {
+	for since, goesOn := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		m := &model{shared: true, change: SenderChange{Made: time.Now().Add(-since)}}
+		if m.open()("good/camera/1/5.m4s"); m.last.GoesOn != goesOn {
+			t.Errorf("%v after it, the link is asked for %+v", since, m.last)
+		}
+	}
+}
