@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -29,16 +30,19 @@ func (c *newEventCmd) Run(ctx context.Context) error {
 			}
 		}
 		event, err := client.StartEvent(ctx, c.Title)
-		if err != nil {
+		if err == nil {
+			fmt.Printf("Event %d started at %s, saved on %s\n", event.Number, event.Started.Local().Format(time.DateTime), strings.Join(event.SavedOn, " and "))
+			warnAbsent(client, event.SavedOn, hearsLater)
+		} else if !ingest.NotSaved(err) {
 			return err
 		}
-		fmt.Printf("Event %d started at %s, saved on %s\n", event.Number, event.Started.Local().Format(time.DateTime), strings.Join(event.SavedOn, " and "))
-		warnAbsent(client, event.SavedOn, hearsLater)
 		for _, name := range c.Keep {
-			if _, err := client.Relist(ctx, name); err != nil {
-				return fmt.Errorf("cannot keep %s in the list: %w", name, err)
+			if _, failure := client.Relist(ctx, name); ingest.NotSaved(failure) {
+				err = errors.Join(err, fmt.Errorf("%s stays in the list for now: %w", name, failure))
+			} else if failure != nil {
+				err = errors.Join(err, fmt.Errorf("cannot keep %s in the list: %w", name, failure))
 			}
 		}
-		return nil
+		return err
 	})
 }

@@ -193,7 +193,16 @@ func (c *Client) StartEvent(ctx context.Context, title string) (StartedEvent, er
 		}
 	}
 	answers, err := askJSON[Event](ctx, c, grace, http.MethodPut, "/v1/event", next)
+	if NotSaved(err) {
+		err = Refuse(http.StatusInsufficientStorage, "event %d has started, but is lost if the origins restart before a disk takes it: %v", next.Number, err)
+	}
 	return newest(answers), err
+}
+
+// NotSaved tells whether a change has taken effect, but is on no disk.
+func NotSaved(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Status == http.StatusInsufficientStorage
 }
 
 func newest(answers []said[Event]) (e StartedEvent) {

@@ -143,3 +143,15 @@ func TestBugTheGatewayPlaysAReplayOfAnEarlierEventButDoesNotOfferIt(t *testing.T
 		}
 	}
 }
+
+func TestBugANewEventThatNoDiskTakesSaysThatItHasStartedAndKeepsItsReplays(t *testing.T) {
+	h := fansOpenDesk(t)
+	h.publish("goal")
+	h.publish("sponsor")
+	h.mustRun("retitle", "sponsor", "Thanks")
+	h.shell("mkdir o0/data/newest.event.partial o1/data/newest.event.partial")
+	if said, err := h.command(node.OperatorFolder, "new-event", "--keep", "sponsor"); err == nil || !strings.Contains(said, "has started") {
+		t.Errorf("it ends with %v, and says: %s", err, said)
+	}
+	h.wantOffered("L0", "Thanks")
+}
