@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -57,4 +58,22 @@ func TestBugARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Each origin has settled a "goal" of its own, and has yet to hear of the other's. The operator reaches both.
+func TestBugAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing.T) {
+	if knownbug.Fails(t, "T21-6") {
+		return
+	}
+	r := rig.New(t, 0, nil)
+	both := r.Venue.Origins
+	for i, o := range both {
+		r.Venue.Origins = both[i : i+1]
+		r.Start(o.Name, origin.Run)
+		rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, byte(i))))
+	}
+	r.Venue.Origins = both
+	if w, _ := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal"); len(w.FullNames) > 1 {
+		t.Errorf("it withdrew %v", w.FullNames)
+	}
 }

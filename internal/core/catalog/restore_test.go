@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // These are the cases of old data that comes back after every origin has gone on without it.
@@ -87,4 +88,12 @@ func TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
 			wantKept(t, l.Catalog, "g")
 		}
 	}
+}
+
+func TestBugReplaysThatComeBackExpireFirstThoughNoNodeKnowsTheTime(t *testing.T) {
+	if knownbug.Fails(t, "T21-5") {
+		return
+	}
+	backup, wrong := startOn(t, now).save("efg"), now.AddDate(-1, 0, 0)
+	wantKept(t, startOn(t, wrong, startOn(t, wrong).save("xy"), backup).Catalog, "gxy")
 }
