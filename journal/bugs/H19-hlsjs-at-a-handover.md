@@ -39,7 +39,7 @@ So the edges now keep the two apart in time (`hlsserver/switchover.go`). Four or
 | And the new sender refuses nobody, and those who ask late go 0.5 s later | 100, 600 | 48 | 0 | 0 |
 | The same, with two halls on the four cores | 100, 600 | 96 | 5 | 18 |
 | Instead, all go once all have asked | 100, 600 | 80 | 0 | 7 |
-| **And the new playlist opens with no newer segment.** This run also had the guest's change below | 100, 600 | 64 | 0 | 0 |
+| **And the new playlist opens with no newer segment.** | 100, 600 | 64 | 0 | 0 |
 
 - The first design (f13b0857) looked perfect on the narrow ladder, and was worse than none on the wide one. It kept players with an edge that had no grants.
 - The plan has a stock player wait until the new sender lists it, so its first request there got 503, and hls.js paused for 1 s.
@@ -47,7 +47,8 @@ So the edges now keep the two apart in time (`hlsserver/switchover.go`). Four or
 
 ## Still open
 
-- At least three of the others were whole segments that the old sender had begun. As a guest it sends at about the lowest rung's pace, and one took 4.7 s. In the last row a guest lent stock players its idle budget. That is one line in the link's `pick`.
+- At least three of the others were whole segments that the old sender had begun. As a guest it has a few hundredths of the link, and one took 4.7 s. The last row met none by chance.
+  **A wrong guess:** that a guest need only lend its idle capacity. The marked test fails with that too, and passes without it on a link of 1 Gbit/s, so the limit is the guest's budget.
 - With `live_delay_s: 1` there were 16 stills in 72 handovers before, and 18 with the first design. hls.js fetches again the segment that it is playing. The last design was not measured there.
 - Joining a segment's sound to its key frame was not tried.
 

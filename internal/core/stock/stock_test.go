@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // stockBench is a link with one stock player, which is viewer 0.
@@ -473,5 +474,51 @@ func TestBugAPlayerThatFollowsAHandoverIsNotRefusedBeforeThePlanHearsOfIt(t *tes
 	d.HandedOver = true
 	if _, err := newStockBench(t, plan.Grant{Waiting: true}).path.Download(0, d); err != nil {
 		t.Error(err)
+	}
+}
+
+type heavyCamera struct{ linktest.OneCamera }
+
+func (c heavyCamera) Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool) {
+	parts, _ := c.OneCamera.Parts(now, ref)
+	video := make([]byte, 100_000)
+	for _, part := range parts {
+		part.Bytes, part.Video = len(video), video
+	}
+	return parts, true
+}
+
+func TestBugTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays(t *testing.T) {
+	if knownbug.Fails(t, "H19") {
+		return
+	}
+	b := newStockBench(t)
+	b.Store = heavyCamera{}
+	b.Link = link.New(0, b.Config, link.Settings{Kbps: 25_000, BookPercent: 98, Shared: true, Edges: 3})
+	hear := func(sender plan.EdgeID, grants ...plan.Grant) {
+		b.now += plan.Slot
+		b.Follow(b.now, &proto.Orders{
+			ID: plan.ID{Epoch: 1, Slot: uint64(b.now / plan.Slot)}, Born: b.now,
+			Senders: plan.Senders{{Edge: sender, Backup: 2}}, Tables: []proto.Table{{Grants: grants}},
+		})
+	}
+	hear(0, plan.Grant{Rung: 3, Split: []plan.Share{{Kbps: 4000}}})
+	if _, err := b.connect().Download(b.now, wholeSegment(0, 3, Hints{})); err != nil {
+		t.Fatal(err)
+	}
+	hear(1)
+	video := 0
+	for end := b.now + plan.SegmentTime; b.now < end; b.now += link.TickEvery {
+		for _, p := range b.Polls(b.now) {
+			b.Polled(b.now, p, meter.Reading{})
+		}
+		for _, send := range b.tick(b.now).Sends {
+			for _, m := range send.Messages {
+				video += len(m.(*proto.Piece).Video)
+			}
+		}
+	}
+	if video != 1_000_000 {
+		t.Errorf("in a segment's time it sent %d bytes of a million", video)
 	}
 }
