@@ -29,3 +29,8 @@ The copy's cost was not measured. The tester's four RTSP cameras now end within 
 ## Tests
 
 `TestBugColoursAreFollowedWhenTheirTagsAreDropped` checks every frame, by RTSP, MP4, MKV and MPEG-TS. `TestBugTagsThatOnlyTheContainerHasAreFollowed`.
+
+## With ffmpeg 9.0.2
+
+All of the above is with ffmpeg 5.1. Running these tests with 9.0.2 showed that it would not listen for RTSP at all without a `listen_timeout`, which it now gets.
+One case fails there, before its tags change: full range gives (209, 164, 135) for (224, 172, 140). That was not traced.

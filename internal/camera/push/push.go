@@ -39,7 +39,7 @@ var protocols = map[string]struct {
 	args  []string
 }{
 	"rtmp": {"1935", greetRTMP, nil},
-	"rtsp": {"554", greetRTSP, []string{"-rtsp_flags", "listen"}},
+	"rtsp": {"554", greetRTSP, []string{"-rtsp_flags", "listen", "-listen_timeout", "60"}}, // ffmpeg 9.0 refuses its own default, which is no limit
 }
 
 // Port is where one feed's camera calls. It has one camera on air at a time.
