@@ -85,6 +85,8 @@ type Status struct {
 	Earlier  bool          `json:"earlier,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
+	// CutKey is the same for replays that origins made of one request while they were apart.
+	CutKey string `json:"cut_key,omitempty"`
 }
 
 // Camera is what an origin holds of a live feed's current take: GET /v1/cameras lists them all.

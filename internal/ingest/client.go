@@ -274,7 +274,27 @@ func (c *Client) WithdrawReplay(ctx context.Context, name string) (Withdrawal, e
 	return c.withdraw(ctx, name, "/v1/replays/"+url.PathEscape(name))
 }
 
+// checkOneReplay refuses a short name that stands for different replays on origins that are apart. A withdrawal is urgent, so it does not
+// wait long for any of them.
+func (c *Client) checkOneReplay(ctx context.Context, name string) error {
+	if media.ParseID(name).Take != 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	answers, _ := askJSON[Status](ctx, c, retry, http.MethodGet, feedURL(name), nil) // the withdrawal meets any fault itself
+	for _, answer := range answers {
+		if a, b := answers[0].value, answer.value; a.Length+b.Length > 0 && cmp.Or(a.CutKey, a.FullName) != cmp.Or(b.CutKey, b.FullName) {
+			return Refuse(http.StatusConflict, "nothing was withdrawn: %s stands for both %s and %s, so give one of those", name, a.FullName, b.FullName)
+		}
+	}
+	return nil
+}
+
 func (c *Client) withdraw(ctx context.Context, name, path string) (all Withdrawal, err error) {
+	if err := c.checkOneReplay(ctx, name); err != nil {
+		return all, err
+	}
 	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: true}, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
 		err = c.callJSON(ctx, o, http.MethodDelete, path, nil, &w)
 		return w, err

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -62,9 +61,6 @@ func TestBugARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
 
 // Each origin has settled a "goal" of its own, and has yet to hear of the other's. The operator reaches both.
 func TestBugAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing.T) {
-	if knownbug.Fails(t, "T21-6") {
-		return
-	}
 	r := rig.New(t, 0, nil)
 	both := r.Venue.Origins
 	for i, o := range both {

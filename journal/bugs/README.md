@@ -345,7 +345,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros were published | Mended |
 | [T21-3](T21-3-one-origin-answered-for-the-venue.md) | An origin with an old or empty disk answered for the venue | Mended |
 | [T19-2, T19-3](T19-2-the-last-seconds.md) | Cuts ended early, or lacked an angle, with no word | Mended |
-| [T21-5, T21-6](T21-5-a-restore-lost-newer-replays.md) | A restore lost the replays that were made since | **Open** in part |
+| [T21-5, T21-6](T21-5-a-restore-lost-newer-replays.md) | A restore lost the replays that were made since | Mended |
 | [T19-9](T19-2-the-last-seconds.md) | An encoder's last parts were never copied | Mended |
 | [N-cut-1](n-cut-1-slow-refusal.md) | A cut of footage that had gone took 5 s to be refused | Mended |
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros are published | **Open** |

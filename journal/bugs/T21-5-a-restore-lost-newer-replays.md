@@ -25,3 +25,5 @@ A tester found these. Both origins started empty, the match went on, and old dat
 
 `TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem`, `TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither`, `TestBugOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder`,
 `TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestBugABackupDoesNotUndoANewerEvent`, `TestBugARestoreKeepsTheReplaysThatWereMadeSince`
+
+A withdrawal now looks a short name up first, and is refused if it finds two replays. An origin that answers over 0.2 s after the other is not compared, and still gets the withdrawal.
