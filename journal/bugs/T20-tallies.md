@@ -10,3 +10,5 @@ One more report at the viewing's end was built too, and not committed: it loses 
 
 **T20-6.** The page told the phone of no change of speed once it had a replay's last part, so slow motion there was missing from the minutes. A seek to the end of a viewing that has ended now only moves the time of that end.
 `TestBugSlowMotionAtAReplaysEndIsTallied`
+
+The next tester found two faults in that mend (T23-1, T23-2). Such a seek took no number, so later parts carried one less than `Watch` had returned. And the page missed every replay whose last segment is short.

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { now } from "./clock";
 import type { Chunk, Player } from "./feeder";
-import { Kind, PARTS, PART_TIME } from "./generated";
+import { Kind, PARTS, PART_TIME, Speed } from "./generated";
 import type { Header } from "./header";
 import { NO_FEED } from "./phone/feed";
 import type { Cue } from "./phone/seek";
@@ -13,6 +13,7 @@ Object.assign(globalThis, {
   MediaSource: class extends Blob {
     readyState = "open";
     addEventListener() {}
+    endOfStream() {}
     addSourceBuffer = () => ({ addEventListener() {}, appendBuffer() {} });
   },
 });
@@ -115,4 +116,26 @@ test("a step is one frame at the venue's rate", (t) => {
     playback.step(3);
     assert.equal(playback.showing()!.atMs, 90_000 + 3500 / rate);
   }
+});
+
+test("TestBugThePhoneHearsOfSlowMotionInAShortLastSegment", () => {
+  const [init, taps] = [new Uint8Array(), [] as Cue[]];
+  let player!: Player;
+  const playback = new Playback(new Video() as unknown as HTMLVideoElement, {
+    start: (started) => (player = started),
+    goOn: (cue) => taps.push(cue),
+    rest() {},
+  });
+  playback.start({});
+  for (let index = 0; index < 5; index++) {
+    const header = { feed: "goal", take: 1, rung: 0, seq: 0, index, length: 1 } as Header;
+    player.add({ header, init, bytes: init, plays: now() + index * PART_TIME, partTime: PART_TIME, skip: 0 } as Chunk);
+    playback.handed(header);
+  }
+  player.end();
+  playback.setSpeed(Speed.QuarterSpeed);
+  assert.deepEqual(
+    taps.map((cue) => Math.round(cue.in / SECOND)),
+    [4],
+  );
 });

@@ -212,6 +212,7 @@ export class Playback {
   heard(word: Feed, liveDelay: Duration): void {
     if (word.kind === Kind.Live) this.word = word;
     if (liveDelay > 0) this.delayMs = delayMsOf(liveDelay);
+    if (this.player.ended) this.settle(); // a replay may end in the middle of a segment
   }
 
   private see(point: Point | undefined): void {
@@ -241,7 +242,7 @@ export class Playback {
   /** Makes the phone do what the fan now wants, if it has just finished a segment. */
   private settle(): void {
     const { last, player, speed, paused } = this;
-    if (!last || !this.atEdge()) return;
+    if (!last || !(this.atEdge() || player.ended)) return;
     if (paused && (player.ended || last.seq + 1 === last.length)) return; // the phone ends the replay
     const aheadS = player.aheadS();
     if (paused && aheadS >= RESERVE_S) return this.rest();

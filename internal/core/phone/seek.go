@@ -31,6 +31,7 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	v, feed := &p.viewing, media.ParseID(name).Feed
 	at := now + max(cue.In, 0)
 	p.tallier.playsOn(now, at)
+	p.taps++
 	if v.ended && cue.In > 0 && cue.Take == v.Feed.Take && cue.At >= media.Position(0).Until(v.Next) { // only the time of the end changes
 		v.Due = at
 		return
@@ -41,7 +42,7 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	p.paths.Tap(now, v.name != "")
 	v.takes.Tap(name)
 	p.chooser.disturb(now)
-	p.taps, p.reporter.waited = p.taps+1, p.reporter.waited+v.stalled(now)
+	p.reporter.waited += v.stalled(now)
 	head := playout.New(now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed))
 	*v = viewing{Buffer: fetch.New(head, v.Number+1, feed, p.paths, &p.wasted), name: name, takes: v.takes, left: map[media.Take]media.Position{}}
 	v.Rewound, v.Cued = !cue.Live || v.Speed != plan.FullSpeed, cue.Take != 0

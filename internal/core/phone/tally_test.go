@@ -144,4 +144,8 @@ func TestBugSlowMotionAtAReplaysEndIsTallied(t *testing.T) {
 	if len(told) != 1 || !told[0].Ended || told[0].WaitedMs != told[0].StartMs || lasted != 11_000 {
 		t.Errorf("it told of %+v, and the fan watched for 11 s", told)
 	}
+	h.tap("main")
+	if h.run(time.Second); h.played[0].Viewing != 3 {
+		t.Errorf("the third call's parts carry %d", h.played[0].Viewing)
+	}
 }
