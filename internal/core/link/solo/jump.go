@@ -24,7 +24,7 @@ func (r *Rate) Queued(now time.Duration, stand bool) {
 	}
 }
 
-// compareTurns is the first bound.
+// compareTurns is the first bound. It holds against the access point's word too, which may be from before the fade.
 func (p *period) compareTurns() {
 	var most float64
 	for _, t := range p.terms {
@@ -33,7 +33,7 @@ func (p *period) compareTurns() {
 		}
 	}
 	for _, t := range p.terms {
-		if bound := max(t.kbps*t.took/most, t.least()); t.queuedAt != 0 && t.queuedAt <= p.from && bound < t.kbps {
+		if bound := max(t.kbps*t.took/most, float64(params.least)); t.queuedAt != 0 && t.queuedAt <= p.from && bound < t.kbps {
 			t.fellFrom = max(t.fellFrom, t.kbps)
 			t.jump(bound)
 		}

@@ -37,7 +37,7 @@ var params = struct {
 	// least is about the slowest that Wi-Fi sends at.
 	least plan.Kbps
 }{
-	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, underTold: 2, leastDoubt: 0.03, drift: 0.02,
+	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, underTold: 0.5, leastDoubt: 0.03, drift: 0.02,
 	wordLife: 15 * time.Second, period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
 	noiseMemory: 64, leastNoise: 1.0 / 8, caution: 3, least: 5000,
 }

@@ -91,3 +91,34 @@ func TestBugAnOldWordDoesNotHoldARateUp(t *testing.T) {
 		t.Errorf("it is taken to get %d", r.Kbps())
 	}
 }
+
+// An access point's first word has shown no wobble yet, and a run of other traffic took a third off it.
+func TestBugOtherTrafficDoesNotOutvoteAFirstWord(t *testing.T) {
+	r, l := &Rate{}, &Learner{}
+	r.Tell(0, 100_000)
+	for now := tick; now < 10*time.Second; now += tick {
+		l.Arrived(r, r.Kbps().Time(plan.Kbps(100_000).Bytes(tick/2)), true)
+		l.Tick(now, plan.AllAir, true)
+	}
+	if off(r, 100_000) > 0.2 {
+		t.Errorf("it is taken to get %d", r.Kbps())
+	}
+}
+
+// Two phones have equal turns, and so have some bursts of other traffic. One has just faded, and its queue stands.
+func TestAFadeShowsWithinASecondEvenAfterAFreshWord(t *testing.T) {
+	for _, sharers := range []time.Duration{2, 8} {
+		faded, sound, l := &Rate{}, &Rate{}, &Learner{}
+		faded.Tell(0, 100_000)
+		sound.Tell(0, 100_000)
+		for now := tick; now < time.Second; now += tick {
+			faded.Queued(now, true)
+			l.Arrived(faded, faded.Kbps().Time(plan.Kbps(12_000).Bytes(tick/sharers)), false)
+			l.Arrived(sound, sound.Kbps().Time(plan.Kbps(100_000).Bytes(tick/sharers)), true)
+			l.Tick(now, plan.AllAir, false)
+		}
+		if off(faded, 12_000) > 0.1 || off(sound, 100_000) > 0.1 {
+			t.Errorf("among %d they are taken to get %d and %d", sharers, faded.Kbps(), sound.Kbps())
+		}
+	}
+}
