@@ -58,6 +58,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [HLS across takes](hls-takes.md): a playlist is renumbered only when a new take's seqs go back.
 - [Airtime](airtime.md): planning and sending on radios, with one window for all of a radio's phones.
 - [Promise 5 on radios](floors-on-radios.md): floors by the usual time, and the other causes of broken evenings.
+- [Promise 5 on radios, a third tracing](runs-on-sparse-radios.md): the causes that are left, and seven rules that lost.
 - [Rates that jump](jumps-in-rates.md): how an edge sees a fade that nobody reports, and its end.
 - [Equal turns, and runs of other traffic](turns-on-radios.md): the breaches on radios by cause, and what halved them.
 - [The window on wires](window-on-wires.md): why wires keep their trials.

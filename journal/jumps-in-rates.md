@@ -36,6 +36,10 @@ Long stalls in the fades went from 20 to 1. The tester's drill, with real socket
 
 Two variants of a few lines lost, and were not committed. Jumping only by a factor of 1.5 or more gained nothing. Faster drift for a rate that has fallen, in place of the last row, left 1.1 to 1.2 after a return.
 
+At first a word from the access point held the rate up for 15 s. But it may be from before the fade, so the bound by turns now overrules it.
+With news 8 s late, on 72 evenings, that took the wait from 0.79 to 0.41 s, and long stalls from 28 to 11. Before any jump they were 0.66 s and 22.
+The first two were measured with two more changes, which [then lost](runs-on-sparse-radios.md#what-was-tried).
+
 ## What is left
 
 **N-link-4.** A queue is known by round trips far longer than the radio's median. When 8 of 24 fade together, their rates are found too slowly, probably because they are the median. Beside other traffic, 5 to 11 segments are then too low, as before.
