@@ -17,8 +17,12 @@ was over, and its silence told a new controller that it had missed something. A 
 - Taking the largest of the controllers' counts is one line. But one that was cut off counts those who left meanwhile, and would spread that. And a rolling restart would still lose the count.
 - Storing outages with the plan would outlast a restart of all controllers at once, but would put a stand's viewers into a commit at the worst moment.
 
+**A wrong first version (T23-3, found by another tester).** It called a crowd cut off that had hung up just before its link moved, or while all controllers were
+paused. That misjudgment was old, but had healed in 15 s, and now lasted. A hang-up is now noted when the edge tells of it. Those whom a deaf controller loses are
+no crowd. And a crowd that went with its edge is let go once phones reach that edge again.
+
 **What stays unknown.** The size of a crowd (three, and a tenth of the link, within 3 s) is reasoned, and not measured in a hall. Fewer who lose a link that others
-still reach are taken to have walked away. A crowd of which half go home during the fault counts for the whole 15 minutes. If all controllers restart at once, the count is lost.
+still reach are taken to have walked away. A crowd of which half go home during the fault counts for the whole 15 minutes, and so can one that hangs up as its edge is killed. If all controllers restart at once, the count is lost.
 
 **Tests.** `TestBugFansStayCutOffUntilSomethingShowsAWayBack`, `TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn`, `TestBugAControllerThatRestartsLearnsWhoIsCutOff`,
-`TestBugTheVerdictIsTrueInAFault`, `TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared`.
+`TestBugACrowdThatHangsUpIsNotCutOff`, `TestBugTheVerdictIsTrueInAFault`, `TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared`.

@@ -11,15 +11,16 @@ import (
 // A fan who has lost every link cannot report its stall, so the worst fault would look like an empty hall. When a viewer's
 // report expires, it has either left or been cut off:
 //
-//   - It has left if it said so, or if a link that is alive saw it hang up.
+//   - It has left if it said so, or if an edge saw it hang up.
 //   - Otherwise its links have died, or hold a connection on which nothing comes. It is cut off.
 //
 // It stays cut off until it reports again. Nobody sees it leave meanwhile, so it is taken to have left if it does not return
 // once something has shown that it could. An edge's word that a link is up does not show that:
 //
-//   - A crowd that falls silent at once has met a fault, perhaps of only a part of its link. Only its own return shows that this is over.
-//   - Fans also walk out of range by ones and twos. For those it is enough that other phones reach the link, or that the edge
+//   - Fans walk out of range by ones and twos. For those it is enough that other phones reach the link, or that the edge
 //     whose death they went with sends on it again.
+//   - A crowd that is seen to fall silent at once has met a fault, perhaps of only a part of its link. It takes both of those signs,
+//     or the crowd's own return, to show that this is over.
 //
 // This is only counted for operators, and no plan depends on it.
 const (
@@ -39,8 +40,8 @@ type Outage struct {
 	Edge plan.EdgeID
 	// Since is when the first was last heard, and UnreachableAt when the link last seemed out of their reach.
 	Since, UnreachableAt time.Duration
-	// Died says that the edge fell silent with them.
-	Died bool
+	// Died says that the edge fell silent with them. Deaf says that all edges did, so the silence may have been the controller's own.
+	Died, Deaf bool
 	// Lost counts all that it took, and Spared the phones that still reported that way.
 	Lost, Spared int
 	// Away are those that have not returned.
@@ -85,6 +86,13 @@ func (e *entry) linksInUse() (links []plan.LinkID) {
 	return links
 }
 
+// noteHangUp keeps an edge's word until the viewer's report expires. By then that edge may have stopped, or lost the link.
+func (in *Intake) noteHangUp(viewer plan.ViewerID, at route) {
+	if e := in.viewers[viewer]; e != nil && e.via == at {
+		e.leftAt = in.lastBatch
+	}
+}
+
 // hasLeft judges a viewer whose report has expired.
 func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
 	sawHangUp := func(id plan.LinkID) bool {
@@ -94,7 +102,8 @@ func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
 		}
 		return !sealed(e.report) || !in.connected(id, e.viewer) // a stock player that has stopped may keep its connection
 	}
-	return e.report.Phase == plan.Idle || sawHangUp(e.via.link) ||
+	hungUp := e.leftAt > max(0, e.sent-plan.Slot) // its last report may be taken in just after that news
+	return e.report.Phase == plan.Idle || hungUp || sawHangUp(e.via.link) ||
 		slices.ContainsFunc(e.report.Paths, func(p plan.Path) bool { return p.State == plan.Up && sawHangUp(p.Link) })
 }
 
@@ -116,6 +125,7 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 		}
 		return over
 	})
+	deaf := !in.Summary(now, 0).Settled
 	for _, e := range expired {
 		via, o := in.word(e.via), newest[e.via]
 		if byLink[via.Link] >= Quota(via.Serves) || in.hasLeft(now, e) {
@@ -127,18 +137,20 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 		}
 		byLink[via.Link]++
 		o.Away, o.Lost = append(o.Away, Absence{e.viewer, e.linksInUse()}), o.Lost+1
-		o.UnreachableAt, o.Died, o.Spared = now, !via.Alive(now), int(via.reporting)
+		o.Deaf = o.Deaf || deaf
+		o.UnreachableAt, o.Died, o.Spared = now, o.Deaf || !via.Alive(now), int(via.reporting)
 	}
 }
 
 // couldReturn tells whether anything shows that those who are still away have a way back.
 func (in *Intake) couldReturn(now time.Duration, o *Outage) bool {
-	switch l := cmp.Or(in.link(o.Link), in.word(o.route())); {
-	case l == nil || !l.Alive(now):
+	l := cmp.Or(in.link(o.Link), in.word(o.route()))
+	if l == nil || !l.Alive(now) {
 		return false
-	case o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared:
-		return 2*len(o.Away) < o.Lost
-	default:
-		return l.reporting > 0 || o.Died && l.Edge == o.Edge
 	}
+	reached, edgeIsBack := l.reporting > 0, o.Died && l.Edge == o.Edge
+	if isCrowd := o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared; isCrowd && !o.Deaf {
+		return 2*len(o.Away) < o.Lost || reached && edgeIsBack
+	}
+	return reached || edgeIsBack
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // evening has viewer 7 watching over links 0 and 1. Link 2 is elsewhere.
@@ -142,6 +143,25 @@ func TestBugFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
 		e.watch(long, e0, c.fans)
 		if c.then(e); e.CutOff() != c.want {
 			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
+		}
+	}
+}
+
+func TestBugACrowdThatHangsUpIsNotCutOff(t *testing.T) {
+	const e0, e1, soon = 100, 101, 5 * time.Second
+	hangUp := func(e *evening) {
+		e.takeRoster(e0, proto.Roster{Left: []plan.ViewerID{0, 1, 2, 3, 4, 5}}, leastQuota)
+	}
+	for name, then := range map[string]func(*evening){
+		"just before its link moves":     func(e *evening) { hangUp(e); e.watch(soon, e1, 0) },
+		"just before its edge stops":     func(e *evening) { hangUp(e); e.pass(soon, 2) },
+		"while the controller is paused": func(e *evening) { e.pass(soon); e.watch(returnsWithin+soon, e0, 0) },
+		"while its edge restarts":        func(e *evening) { e.pass(soon, 2); e.watch(returnsWithin+soon, e0, 1) },
+	} {
+		e := new(evening)
+		e.watch(time.Minute, e0, 6)
+		if then(e); e.CutOff() != 0 {
+			t.Errorf("%s: %d are cut off", name, e.CutOff())
 		}
 	}
 }

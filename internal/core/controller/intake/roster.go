@@ -30,6 +30,7 @@ func (in *Intake) takeRoster(edge plan.EdgeID, changes proto.Roster, quota int) 
 	}
 	for _, viewer := range changes.Left[:min(len(changes.Left), quota)] {
 		delete(roster, viewer)
+		in.noteHangUp(viewer, route{changes.Link, edge})
 		remeasure(changes.Link, viewer, plan.Rates{})
 	}
 	for _, viewer := range changes.Joined[:min(len(changes.Joined), quota)] {

@@ -45,6 +45,7 @@ type entry struct {
 	via     route
 	sent    time.Duration
 	downAt  time.Duration            // when the paths that are still taken to be up were first reported down; 0 if there are none
+	leftAt  time.Duration            // when the edge that brought the report saw it hang up; 0 if it has not
 	namedAt time.Duration            // when it was new, or last named a link that its report before did not
 	paths   [plan.MaxPaths]plan.Path // the memory of the report's
 }
