@@ -22,7 +22,7 @@ paused. That misjudgment was old, but had healed in 15 s, and now lasted. A hang
 no crowd. And a crowd that went with its edge is let go once phones reach that edge again.
 
 **What stays unknown.** The size of a crowd (three, and a tenth of the link, within 3 s) is reasoned, and not measured in a hall. Fewer who lose a link that others
-still reach are taken to have walked away. A crowd of which half go home during the fault counts for the whole 15 minutes, and so can one that hangs up as its edge is killed. If all controllers restart at once, the count is lost.
+still reach are taken to have walked away. A crowd of which half go home during the fault counts for the whole 15 minutes, and so can one that hangs up as its edge is killed. Fans who hang up while no controller hears their edge count for 15 s after it is heard again. If all controllers restart at once, the count is lost.
 
 **Tests.** `TestBugFansStayCutOffUntilSomethingShowsAWayBack`, `TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn`, `TestBugAControllerThatRestartsLearnsWhoIsCutOff`,
 `TestBugACrowdThatHangsUpIsNotCutOff`, `TestBugTheVerdictIsTrueInAFault`, `TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared`.

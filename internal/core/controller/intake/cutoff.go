@@ -138,7 +138,7 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 		byLink[via.Link]++
 		o.Away, o.Lost = append(o.Away, Absence{e.viewer, e.linksInUse()}), o.Lost+1
 		o.Deaf = o.Deaf || deaf
-		o.UnreachableAt, o.Died, o.Spared = now, o.Deaf || !via.Alive(now), int(via.reporting)
+		o.UnreachableAt, o.Died, o.Spared = now, !via.Alive(now), int(via.reporting)
 	}
 }
 
@@ -148,7 +148,7 @@ func (in *Intake) couldReturn(now time.Duration, o *Outage) bool {
 	if l == nil || !l.Alive(now) {
 		return false
 	}
-	reached, edgeIsBack := l.reporting > 0, o.Died && l.Edge == o.Edge
+	reached, edgeIsBack := l.reporting > 0, o.Died && l.Edge == o.Edge || o.Deaf && in.edges[o.Edge].Alive(now)
 	if isCrowd := o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared; isCrowd && !o.Deaf {
 		return 2*len(o.Away) < o.Lost || reached && edgeIsBack
 	}

@@ -156,7 +156,14 @@ func TestBugACrowdThatHangsUpIsNotCutOff(t *testing.T) {
 		"just before its link moves":     func(e *evening) { hangUp(e); e.watch(soon, e1, 0) },
 		"just before its edge stops":     func(e *evening) { hangUp(e); e.pass(soon, 2) },
 		"while the controller is paused": func(e *evening) { e.pass(soon); e.watch(returnsWithin+soon, e0, 0) },
-		"while its edge restarts":        func(e *evening) { e.pass(soon, 2); e.watch(returnsWithin+soon, e0, 1) },
+		"and that moves its link": func(e *evening) {
+			e.pass(soon)
+			for range 3 * returnsWithin / time.Second {
+				e.watch(plan.Slot, e1, 0)
+				e.pass(plan.Slot, e0)
+			}
+		},
+		"while its edge restarts": func(e *evening) { e.pass(soon, 2); e.watch(returnsWithin+soon, e0, 1) },
 	} {
 		e := new(evening)
 		e.watch(time.Minute, e0, 6)
