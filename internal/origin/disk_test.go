@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -248,7 +249,30 @@ func TestAnEmptyDiskCarriesLiveVideoButIsNotReadyWhileItsPeerIsAway(t *testing.T
 	rig.Eventually(t, o0.Ready)
 }
 
-func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
+// fileFinder is like Rig.ReplayFile, for an origin that is stopped.
+type fileFinder func(t *testing.T, r *rig.Rig, origin, name string) string
+
+// underEitherName runs a test on files with today's names, and on files with the short ones that earlier releases gave.
+func underEitherName(t *testing.T, test func(*testing.T, fileFinder)) {
+	t.Run("full", func(t *testing.T) {
+		test(t, func(_ *testing.T, r *rig.Rig, origin, name string) string { return r.ReplayFile(origin, name) })
+	})
+	t.Run("short", func(t *testing.T) { test(t, shortenedFile) })
+}
+
+func shortenedFile(t *testing.T, r *rig.Rig, origin, name string) string {
+	dir, take := filepath.Dir(r.ReplayFile(origin, name)), regexp.MustCompile("~[0-9a-f]{12}")
+	paths, err := filepath.Glob(filepath.Join(dir, "*.kestrel"))
+	rig.Must(t, err)
+	for _, path := range paths {
+		rig.Must(t, os.Rename(path, filepath.Join(dir, take.ReplaceAllString(filepath.Base(path), ""))))
+	}
+	return filepath.Join(dir, name+".kestrel")
+}
+
+func TestDamageIsRepairedWithNobodyWatching(t *testing.T) { underEitherName(t, damageIsRepaired) }
+
+func damageIsRepaired(t *testing.T, find fileFinder) {
 	for name, damage := range map[string]struct{ file, after string }{
 		"a digest":        {"goal@1", `"Digests":[[`},
 		"a part's length": {"goal@1", `"Cuts":[[`},
@@ -264,7 +288,7 @@ func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
 			waitForSaved(t, r, "o0", "goal")
 			waitForSaved(t, r, "o1", "goal")
 			r.Stop("o0")
-			path := r.ReplayFile("o0", damage.file)
+			path := find(t, r, "o0", damage.file)
 			bad, err := os.ReadFile(path)
 			rig.Must(t, err)
 			bad[bytes.Index(bad, []byte(damage.after))+len(damage.after)] ^= 1
@@ -293,7 +317,9 @@ func (d flakyDisk) Open(path string) (replaystore.File, error) {
 	return d.OS.Open(path)
 }
 
-func TestAPassingReadErrorLosesNothing(t *testing.T) {
+func TestAPassingReadErrorLosesNothing(t *testing.T) { underEitherName(t, readErrorLosesNothing) }
+
+func readErrorLosesNothing(t *testing.T, find fileFinder) {
 	for _, c := range []struct {
 		file    string
 		atStart bool
@@ -305,7 +331,7 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 			film(t, r, "main", 0, 0)
 			cut(t, r, "goal", "main")
 			r.Stop("o0")
-			c.file = r.ReplayFile("o0", c.file)
+			c.file = find(t, r, "o0", c.file)
 			disk.suffix.Store(map[bool]string{true: c.file}[c.atStart])
 			o0, l := r.Launch("o0", origin.On(disk)), r.StartLink(0, nil)
 			if c.atStart {
@@ -358,12 +384,17 @@ func TestADiskThatHangsFromTheStartHoldsUpNoLiveVideo(t *testing.T) {
 
 func TestWithdrawingAReplayDeletesItsDamagedFilesToo(t *testing.T) {
 	t.Parallel()
+	underEitherName(t, withdrawalDeletesDamagedFiles)
+}
+
+func withdrawalDeletesDamagedFiles(t *testing.T, find fileFinder) {
+	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
 	film(t, r, "main", 0, 0)
 	cut(t, r, "goal", "main")
 	r.Stop("o0")
-	path := r.ReplayFile("o0", "goal@1")
+	path := find(t, r, "o0", "goal@1")
 	rig.Must(t, os.Truncate(path, 20))
 	o0 := r.Launch("o0", origin.Run)
 	waitFor(t, "it names the file", func() bool { return strings.Contains(fmt.Sprint(o0.Ready()), path) })

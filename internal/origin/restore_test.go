@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
@@ -69,7 +70,9 @@ func TestBugAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing
 		rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, byte(i))))
 	}
 	r.Venue.Origins = both
-	if w, _ := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal"); len(w.FullNames) > 1 {
+	w, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal")
+	if len(w.FullNames) > 0 {
 		t.Errorf("it withdrew %v", w.FullNames)
 	}
+	wantRefusal(t, err, http.StatusConflict, "stands for both")
 }

@@ -110,18 +110,23 @@ func TestBugAFullLinkFeedsALivePlayerAsFastAsItPlays(t *testing.T) {
 }
 
 func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
-	b := newStockBench(t)
-	b.Store = oneReplay{}
-	b.Set(link.Settings{Kbps: settings.Kbps, LiveDelay: 2 * time.Second})
-	var dues []time.Duration
-	for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * time.Millisecond, HasBuffer: true}} {
-		dues = append(dues, b.download(wholeSegment(0, 0, said)))
-	}
-	for index := range 2 {
-		dues = append(dues, b.download(Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: 1}, First: index, Count: 1}))
-	}
-	if got := fmt.Sprint(dues); got != "[0s 900ms 2.8s 4.7s 4.9s 0s 1.2s 900ms]" {
-		t.Errorf("the deadlines were %s", got)
+	for want, store := range map[string]link.Store{
+		"[0s 900ms 2.8s 4.7s 4.9s 0s 1.2s 900ms]": oneReplay{},
+		"[0s 900ms 1.8s 1.8s 1.8s 0s 1.2s 900ms]": linktest.OneCamera{},
+	} {
+		b := newStockBench(t)
+		b.Store = store
+		b.Set(link.Settings{Kbps: settings.Kbps, LiveDelay: 2 * time.Second})
+		var dues []time.Duration
+		for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * time.Millisecond, HasBuffer: true}} {
+			dues = append(dues, b.download(wholeSegment(0, 0, said)))
+		}
+		for index := range 2 {
+			dues = append(dues, b.download(Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: 1}, First: index, Count: 1}))
+		}
+		if got := fmt.Sprint(dues); got != want {
+			t.Errorf("the deadlines of %T were %s, want %s", store, got, want)
+		}
 	}
 }
 

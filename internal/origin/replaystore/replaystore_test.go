@@ -142,17 +142,21 @@ func givesWayOnlyToItsOwnCopy(t *testing.T, description, seq string) {
 
 func TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
-	dir, disk := t.TempDir(), badSectors{bad: map[string]bool{}}
-	d := media.Description{Feed: "injury", Take: 1, Kind: media.Replay, Length: 1, Removal: media.Withdrawn}
-	must(t, New(disk, dir).save(label{Feed: &d}, nil))
-	for range 2 {
-		s := New(disk, dir)
-		takes, _, _, err := s.Load()
-		must(t, s.Sync())
-		if err != nil || len(takes) != 1 || takes[0].ID() != d.ID() || takes[0].Removal != media.Withdrawn {
-			t.Fatalf("with %v bad it has %+v: %v", disk.bad, takes, err)
+	for _, name := range []string{"injury", "injury~000000000001"} {
+		dir, disk := t.TempDir(), badSectors{bad: map[string]bool{}}
+		d := media.Description{Feed: "injury", Take: 1, Kind: media.Replay, Length: 1, Removal: media.Withdrawn}
+		if must(t, New(disk, dir).save(label{Feed: &d}, nil)); name == d.Feed {
+			shortenNames(t, dir)
 		}
-		disk.bad[d.ID().String()+extension] = true
+		for range 2 {
+			s := New(disk, dir)
+			takes, _, _, err := s.Load()
+			must(t, s.Sync())
+			if err != nil || len(takes) != 1 || takes[0].ID() != d.ID() || takes[0].Removal != media.Withdrawn {
+				t.Fatalf("with %v bad it has %+v: %v", disk.bad, takes, err)
+			}
+			disk.bad[name+extension] = true
+		}
 	}
 }
 
