@@ -345,17 +345,15 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros were published | Mended |
 | [T21-3](T21-3-one-origin-answered-for-the-venue.md) | An origin with an old or empty disk answered for the venue | Mended |
 | [T19-2, T19-3](T19-2-the-last-seconds.md) | Cuts ended early, or lacked an angle, with no word | Mended |
-| [T21-5, T21-6](T21-5-a-restore-lost-newer-replays.md) | A restore lost the replays that were made since | Mended |
+| [T21-5, T21-6](T21-5-a-restore-lost-newer-replays.md) | A restore lost the replays that were made since | **Open** in part |
 | [T19-9](T19-2-the-last-seconds.md) | An encoder's last parts were never copied | Mended |
 | [N-cut-1](n-cut-1-slow-refusal.md) | A cut of footage that had gone took 5 s to be refused | Mended |
-| [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros are published | **Open** |
 | [N-link-4](../jumps-in-rates.md#what-is-left) | Many phones fade together, unreported | **Open** |
 | [T18-1, T18-2, T16-3](T18-slow-motion-and-fades.md) | Slow motion counted as a stall, unreported fades, and an overfull radio | **Open** in part |
 | [NearLive, P164, P195, T20-3 to T20-5](T20-players-and-places.md) | A live player served at the last moment, new places behind old ones, a gateway's 404, and stock players' viewings | Mended |
 | [A stop](n-edge-stop-drops-new-connections.md) | An edge that stopped hung up on connections that it had just accepted | Mended |
 | [T21-7](T21-7-controllers-in-bursts.md) | Controllers that ran in short bursts made no plans | Mended |
 | [T20-1, T20-2, T20-6](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |
-| [T20-1, T20-2](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |
 | [T21-1, T21-2](T21-1-a-cut-off-server-answers.md) | A server that was cut off called the venue dead, and denied a report | Mended |
 | [T21-4](T21-4-fans-with-no-picture-vanish.md) | Fans with no picture vanished from the status of a venue with edges | Mended |
 | [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | **Open** |
