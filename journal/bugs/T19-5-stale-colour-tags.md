@@ -33,4 +33,5 @@ The copy's cost was not measured. The tester's four RTSP cameras now end within 
 ## With ffmpeg 9.0.2
 
 All of the above is with ffmpeg 5.1. Running these tests with 9.0.2 showed that it would not listen for RTSP at all without a `listen_timeout`, which it now gets.
-One case fails there, before its tags change: full range gives (209, 164, 135) for (224, 172, 140). That was not traced.
+And full range gave (209, 164, 135) for (224, 172, 140): its scaler narrowed the range though told not to, and the converter did so again. The scaler is now told that both ranges are full.
+"A jump in FLV" and "a jump in Matroska", in `TestBugAFileKeepsItsPaceAndItsSound`, fail there as they did before these mends. That was not traced.

@@ -158,13 +158,14 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 	return err
 }
 
-// pictureArgs leaves the values of a picture as they are, whatever their range.
+// pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
+// the layouts of JPEG for full whatever it is told.
 //
 // HEVC codes each field as a picture of its own, at half the height. Those are told by their shape and not deinterlaced.
 // So they alone are still marked as interlaced in the log.
 func (d *Decoder) pictureArgs() []string {
 	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=deint=interlaced:enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)',settb=AVTB,showinfo=checksum=0,"+
-		"scale=%d:%d:in_range=tv:out_range=tv:flags=bicubic+accurate_rnd,format=yuv420p %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
+		"scale=%d:%d:in_range=pc:out_range=pc:flags=bicubic+accurate_rnd,format=yuv420p %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
 		widestFrame, sdHeight/2, sdHeight, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
 }
 

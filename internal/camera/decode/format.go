@@ -69,7 +69,7 @@ func (f Format) fit(within Size) Size {
 func (f Format) assumed() Format {
 	switch {
 	case rgbLayout.MatchString(f.Layout): // as the decoder's scaler has made it
-		f.Matrix, f.FullRange = "smpte170m", false
+		f.Matrix, f.FullRange = "smpte170m", true
 	case f.Matrix != "":
 	case f.hdr() || f.Primaries == "bt2020":
 		f.Matrix = "bt2020nc"
