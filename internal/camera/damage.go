@@ -85,11 +85,13 @@ func (c contents) checkHoles(indexed bool) error {
 		return nil
 	}
 	var bytes, hole int64
-	for _, p := range pictures {
+	var length time.Duration // without any jump of the stamps
+	for i, p := range pictures {
 		bytes += p.size
+		length += min(max(p.stamp-pictures[max(0, i-1)].stamp, -leastLoss), leastLoss)
 	}
-	first, reached := c.packets[0], pictures[0].stamp
-	perSecond := float64(bytes) / max(leastLoss, pictures[len(pictures)-1].stamp-reached).Seconds()
+	first, last, reached := c.packets[0], c.packets[len(c.packets)-1], pictures[0].stamp
+	perSecond := float64(last.at+last.size-first.at) / max(leastLoss, length).Seconds() // with any padding
 	if header := int64(indexBytes * len(c.packets)); first.stamp > leastLoss && float64(first.hole-header) > perSecond {
 		return c.lost(0)
 	}

@@ -204,3 +204,20 @@ func TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestBugACaptureThatBeginsMidwayIsWholeThoughItIsPaddedOrItsStampsJump(t *testing.T) {
+	read := func(args string) []byte {
+		clip, err := os.ReadFile(fileOf(t, "ts", args))
+		rig.Must(t, err)
+		return clip
+	}
+	const busy = "-f lavfi -i testsrc2=1280x720:d=2 -c:v libx264 -preset ultrafast -b:v 8M -g 25"
+	for name, clip := range map[string][]byte{
+		"padded":  read("-f lavfi -i smptehdbars=1280x720:d=5 -c:v libx264 -preset veryfast -g 25 -muxrate 15M")[188*4050:],
+		"jumping": append(read(busy), read(busy+" -output_ts_offset 36000")...)[188*10:],
+	} {
+		if err := verdict(t, filepath.Join(t.TempDir(), "capture.ts"), clip); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

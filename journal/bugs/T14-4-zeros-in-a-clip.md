@@ -45,3 +45,6 @@ One whose tail is lost from the very end of a fragment, or from within PCM sound
 | Refuse any long run of bytes that is in no packet | Trailers and a constant rate's padding are such runs. Not built. |
 
 `TestBugAClipWhoseStartIsErasedIsRefused`, `TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused`, `TestBugALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone`, `TestBugALossOfWholeFragmentsIsFound`, `TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole`
+
+The next tester found short captures of MPEG-TS refused by that rule (T22-4). The bytes before the first packet were held against a rate that left out padding, and took a jump of the stamps for length.
+`TestBugACaptureThatBeginsMidwayIsWholeThoughItIsPaddedOrItsStampsJump`

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/bluenviron/gortmplib"
@@ -44,6 +45,10 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 
 // dialInstead leaves the listener's address to ffmpeg, which takes longer to start than this does to let go.
 func dialInstead(ctx context.Context, meeting net.Listener) (net.Conn, error) {
+	// Any child that is just starting holds the listener too, and would take the dial if it were only closed.
+	if raw, err := meeting.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) }) // it fails only if closed already
+	}
 	_ = meeting.Close() // if it stays open, ffmpeg says that it cannot listen
 	for sleep.For(ctx, 10*time.Millisecond) {
 		if ffmpeg, err := net.Dial("tcp", meeting.Addr().String()); err == nil {
