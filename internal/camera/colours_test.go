@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
@@ -65,4 +67,30 @@ func TestBugTagsThatOnlyTheContainerHasAreFollowed(t *testing.T) {
 			movieOf(t, tagged, 1).wantBars(t, 1, 14)
 		})
 	}
+}
+
+// A second of BT.601 is followed by HD whose parameters come only with the first of its key frames.
+func TestBugNewColoursThatAreToldOnceHold(t *testing.T) {
+	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p") + x264
+	bare := hd + "-bsf:v filter_units=remove_types=7|8 -output_ts_offset "
+	file := fileOf(t, "ts", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264, hd+"-output_ts_offset 1", bare+"2", bare+"3")
+	filmed, book := film(t, "rtsp://0.0.0.0:PORT",
+		"-re -i "+file+" -c copy -bsf:v filter_units=remove_types=9 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 3)
+	select {
+	case m := <-filmed:
+		m.wantBars(t, 3, 8)
+	case <-time.After(time.Minute):
+		book.wantSaid(t, errEnough.Error())
+	}
+}
+
+const sdrWith = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:t=bt709:p=bt709:r=tv:m="
+
+func TestBugAReturnToNoTagsAtTheSameSizeIsFollowed(t *testing.T) {
+	if knownbug.Fails(t, "T19-5") {
+		return
+	}
+	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p,setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown") + x264
+	ts := fileOf(t, "ts", hd, bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264+"-output_ts_offset 1", hd+"-output_ts_offset 2")
+	movieOf(t, fileOf(t, "mkv", "-i "+ts+" -c copy"), 3).wantBars(t, 3, 8)
 }

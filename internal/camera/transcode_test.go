@@ -156,30 +156,31 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 		pieces []string
 		silent int
 	}{
-		"a jump ahead":         {suffix: "ts", pieces: []string{first, then + "162"}},
-		"a short jump ahead":   {suffix: "ts", pieces: []string{first, then + "105"}},
-		"a jump back":          {suffix: "ts", pieces: []string{first, then + "40"}},
-		"a short jump back":    {suffix: "ts", pieces: []string{first, then + "101"}},
-		"a wrap":               {suffix: "ts", pieces: []string{then + "95440"}},
-		"a jump in FLV":        {suffix: "flv", pieces: []string{both + "-t 8" + jump}},
-		"a jump in Matroska":   {suffix: "mkv", pieces: []string{both + "-t 8" + jump}},
-		"a loop of MPEG-TS":    {suffix: "ts", pieces: []string{first}},
-		"a loop of FLV":        {suffix: "flv", pieces: []string{first}},
-		"a loop of MP4":        {suffix: "mp4", pieces: []string{both + "-t 2"}},
-		"a loop of less sound": {suffix: "mp4", pieces: []string{both + "-t 2 -af atrim=end=1.5"}},
-		"a short gap":          {suffix: "flv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,80,83)'"}},
-		"a long gap":           {suffix: "mkv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,20,200)'"}, silent: 2},
-		"more channels":        {suffix: "ts", pieces: []string{first, then + "102.021 -ac 6"}},
-		"another sample rate":  {suffix: "ts", pieces: []string{first, then + "102.021 -ar 32000"}},
-		"other codecs":         {suffix: "ts", pieces: []string{first, then + "102 -c:a ac3 -c:v mpeg2video"}},
-		"other PIDs":           {suffix: "ts", pieces: []string{first, then + "102 -mpegts_start_pid 600 -mpegts_service_id 7"}},
-		"Opus":                 {suffix: "ts", pieces: []string{then + "0 -c:a libopus"}},
-		"SMPTE 302M":           {suffix: "ts", pieces: []string{then + "0 -ac 2 -c:a s302m -strict -2"}},
-		"a late track":         {suffix: "ts", pieces: []string{first + " -an", then + "102"}, silent: 1},
-		"one after a wrap":     {suffix: "ts", pieces: []string{both + "-t 2 -an -output_ts_offset 95441", then + "95443"}, silent: 1},
-		"a mute piece first":   {suffix: "ts", pieces: []string{first + " -an", then + "100"}, silent: 1},
-		"two mute pieces":      {suffix: "ts", pieces: []string{first + " -an", first + " -an", then + "100"}, silent: 2},
-		"one, and a jump":      {suffix: "ts", pieces: []string{first + " -an", then + "162"}, silent: 1},
+		"a jump ahead":             {suffix: "ts", pieces: []string{first, then + "162"}},
+		"a short jump ahead":       {suffix: "ts", pieces: []string{first, then + "105"}},
+		"a jump back":              {suffix: "ts", pieces: []string{first, then + "40"}},
+		"a short jump back":        {suffix: "ts", pieces: []string{first, then + "101"}},
+		"a wrap":                   {suffix: "ts", pieces: []string{then + "95440"}},
+		"a jump in FLV":            {suffix: "flv", pieces: []string{both + "-t 8" + jump}},
+		"a jump in Matroska":       {suffix: "mkv", pieces: []string{both + "-t 8" + jump}},
+		"a loop of MPEG-TS":        {suffix: "ts", pieces: []string{first}},
+		"a loop of FLV":            {suffix: "flv", pieces: []string{first}},
+		"a loop of MP4":            {suffix: "mp4", pieces: []string{both + "-t 2"}},
+		"a loop of less sound":     {suffix: "mp4", pieces: []string{both + "-t 2 -af atrim=end=1.5"}},
+		"a short gap":              {suffix: "flv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,80,83)'"}},
+		"a long gap":               {suffix: "mkv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,20,200)'"}, silent: 2},
+		"more channels":            {suffix: "ts", pieces: []string{first, then + "102.021 -ac 6"}},
+		"another sample rate":      {suffix: "ts", pieces: []string{first, then + "102.021 -ar 32000"}},
+		"other codecs":             {suffix: "ts", pieces: []string{first, then + "102 -c:a ac3 -c:v mpeg2video"}},
+		"other PIDs":               {suffix: "ts", pieces: []string{first, then + "102 -mpegts_start_pid 600 -mpegts_service_id 7"}},
+		"Opus":                     {suffix: "ts", pieces: []string{then + "0 -c:a libopus"}},
+		"SMPTE 302M":               {suffix: "ts", pieces: []string{then + "0 -ac 2 -c:a s302m -strict -2"}},
+		"a late track":             {suffix: "ts", pieces: []string{first + " -an", then + "102"}, silent: 1},
+		"one after a wrap":         {suffix: "ts", pieces: []string{both + "-t 2 -an -output_ts_offset 95441", then + "95443"}, silent: 1},
+		"a mute piece first":       {suffix: "ts", pieces: []string{first + " -an", then + "100"}, silent: 1},
+		"two mute pieces":          {suffix: "ts", pieces: []string{first + " -an", first + " -an", then + "100"}, silent: 2},
+		"pieces whose sound leads": {suffix: "ts", pieces: slices.Repeat([]string{both + "-t 4 -audio_preload 1500000"}, 2)},
+		"one, and a jump":          {suffix: "ts", pieces: []string{first + " -an", then + "162"}, silent: 1},
 		"two programmes": {suffix: "ts", pieces: []string{flashes + beeps + "-f lavfi -i sine" + x264 +
 			"-t 8 -map 2 -map 0 -map 1 -program st=0 -program st=1:st=2"}},
 		"another's sound": {suffix: "ts", pieces: []string{both + "-t 8 -program st=0 -program st=1"}, silent: 3},
@@ -326,4 +327,16 @@ func TestBugWhatCannotBeShownRightlyIsRefusedByName(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+}
+
+func TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays(t *testing.T) {
+	file := fileOf(t, "m2ts", "-itsoffset 8"+flashes+beeps+x264+"-vsync passthrough -t 12")
+	if seen, _ := movieOf(t, file, 2).flashesAndBeeps(t); len(seen) != 1 {
+		t.Errorf("flashes at %.3f", seen)
+	}
+}
+
+func TestBugSoundThatLeadsAfterAMutePieceStaysInStep(t *testing.T) {
+	const piece = flashes + beeps + x264 + "-c:a aac "
+	movieOf(t, fileOf(t, "ts", piece+"-t 2 -an", piece+"-t 6 -audio_preload 1500000"), 6).wantInStep(t, 6, 1)
 }

@@ -35,3 +35,12 @@ The copy's cost was not measured. The tester's four RTSP cameras now end within 
 All of the above is with ffmpeg 5.1. Running these tests with 9.0.2 showed that it would not listen for RTSP at all without a `listen_timeout`, which it now gets.
 And full range gave (209, 164, 135) for (224, 172, 140): its scaler narrowed the range though told not to, and the converter did so again. The scaler is now told that both ranges are full.
 "A jump in FLV" and "a jump in Matroska", in `TestBugAFileKeepsItsPaceAndItsSound`, fail there as they did before these mends. That was not traced.
+
+## What the copy broke
+
+A tester found both. We had thought of both, and wrongly guessed that they were too rare to matter.
+
+- **T22-1.** The copy went through `tee`, which needs the picture's size, so a source whose first key frame was beyond the probe did not play. `tee` is now used only if a file's container states the size.
+  So a damaged picture in an MP4 by URL may end its take, which was not tried. `TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays`
+- **T22-2.** The copy's muxer repeats the opening SPS at key frames, which overruled a new one that was sent once. A return to the opening tags now counts only if the source is seen to have sent them, or the size changes.
+  If that is in doubt the decoder's tags stand, as they did before. `TestBugNewColoursThatAreToldOnceHold`. That leaves `TestBugAReturnToNoTagsAtTheSameSizeIsFollowed` open.

@@ -63,7 +63,7 @@ type Decoder struct {
 	Damage string
 
 	heard     atomic.Bool
-	container Format // only its colours
+	container Format // only its colours and its width
 	size      Size
 	live      bool
 	log       *slog.Logger

@@ -44,10 +44,10 @@ var (
 )
 
 // copyArgs writes MPEG-TS, which takes any codec. It fails at a damaged picture of an MP4, so there tee lets the decoding go on without
-// it. tee needs the picture's size at once, which a live source may not have told yet.
+// it. tee needs the picture's size at once, so it is used only if the container states that.
 func (d *Decoder) copyArgs() []string {
 	to := "-flush_packets 1 -mpegts_copyts 1 -f mpegts " + ffmpeg.Copy
-	if !d.live {
+	if d.container.Width > 0 {
 		to = "-f tee [f=mpegts:flush_packets=1:mpegts_copyts=1:onfail=ignore]" + ffmpeg.Copy + "|[f=null]-"
 	}
 	return strings.Fields(fmt.Sprintf("-map 0:V:0 -c copy -time_base 1/%d -bsf:v setts=dts=N:pts=N+abs(PTS-floor(PTS*TB/%[2]v)*%[2]v/TB) %s",
@@ -64,20 +64,22 @@ type retagger struct {
 	ahead   []change        // those that the decoded pictures have not reached
 	colours *tracks.Colours // of the last that they have, or nil
 	decoded int             // how many pictures have been
+	size    Size            // of the last
 }
 
 type change struct {
 	stamp time.Duration // modulo stampCycle
 	to    tracks.Colours
+	sure  bool
 	due   int // the count of decoded pictures at which it holds in any case
 }
 
 func newRetagger(pipe *os.File) *retagger {
 	r := &retagger{buffer: make([]byte, 64<<10)}
 	r.pipe, _ = pipe.SyscallConn() // which fails only for a nil file
-	r.finder.Found = func(pts, dts int64, to tracks.Colours) {
+	r.finder.Found = func(pts, dts int64, to tracks.Colours, sure bool) {
 		const stampMask = 1<<33 - 1
-		r.ahead = append(r.ahead, change{time.Duration((pts-dts)&stampMask) * time.Second / tickRate, to, r.decoded + maxDecoding})
+		r.ahead = append(r.ahead, change{time.Duration((pts-dts)&stampMask) * time.Second / tickRate, to, sure, r.decoded + maxDecoding})
 	}
 	return r
 }
@@ -108,9 +110,13 @@ func (r *retagger) formatOf(e entry, container Format) Format {
 	for i, c := range r.ahead {
 		if past := ((e.stamp+sameStamp-c.stamp)%stampCycle + stampCycle) % stampCycle; past <= 2*sameStamp || r.decoded >= c.due {
 			r.colours, r.ahead = &c.to, r.ahead[i+1:]
+			if !c.sure && e.format.Size == r.size { // so the decoder knows best
+				r.colours = nil
+			}
 			break
 		}
 	}
+	r.size = e.format.Size
 	f := e.format.orTagsOf(container)
 	if c := r.colours; c != nil {
 		f.FullRange, f.Primaries, f.Transfer, f.Matrix = c.FullRange, primariesNames[c.Primaries], transferNames[c.Transfer], matrixNames[c.Matrix]

@@ -31,6 +31,7 @@ type colourWatch struct {
 	packets, payload []byte
 	sps              *Colours // nil until one has come
 	transfer         uint8    // as in a preamble
+	opening          *Colours // the first SPS
 }
 
 func (w *colourWatch) colours() Colours {
@@ -63,6 +64,7 @@ func (w *colourWatch) take(codec astits.StreamType, p packet) (packets []byte, c
 	if sliceDue && len(w.packets) < maxHeldBytes {
 		return nil, false
 	}
+	w.opening = cmp.Or(w.opening, said.sps)
 	before := *w
 	if w.holding = false; said.sps != nil && (said.key || w.sps == nil || *said.sps != *w.sps) {
 		w.sps, w.transfer = said.sps, said.transfer
@@ -131,8 +133,9 @@ func (p *preamble) readMessages(body []byte) {
 
 // ColourChanges finds where the colours change in MPEG-TS of one picture track, which is written to it from its first byte on.
 type ColourChanges struct {
-	// Found gets the PTS and DTS of the first picture with other colours, in ticks of 90 kHz.
-	Found func(pts, dts int64, to Colours)
+	// Found gets the PTS and DTS of the first picture with other colours, in ticks of 90 kHz. A return to the opening
+	// SPS is not sure, since ffmpeg's muxer puts that one before any key frame that has none.
+	Found func(pts, dts int64, to Colours, sure bool)
 
 	rest    []byte // less than a packet
 	tables  tables
@@ -149,9 +152,10 @@ func (c *ColourChanges) Write(b []byte) (int, error) {
 				c.playing, _ = c.tables.choose(c.playing, 0) // an unknown codec has no tags to find
 			}
 		} else if s.ElementaryPID == p.pid() {
+			was := c.watch.sps
 			if packets, changed := c.watch.take(s.StreamType, p); changed {
 				pts, dts := packet(packets[:packetBytes]).stamps()
-				c.Found(pts, dts, c.watch.colours())
+				c.Found(pts, dts, c.watch.colours(), *c.watch.sps != *c.watch.opening || *c.watch.sps == *was)
 			}
 		}
 	}

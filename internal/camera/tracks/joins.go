@@ -1,6 +1,10 @@
 package tracks
 
-import "github.com/asticode/go-astits"
+import (
+	"cmp"
+
+	"github.com/asticode/go-astits"
+)
 
 // joinWatch finds where a recording of MPEG-TS was joined from pieces. Its two decoders run at their own paces, and the pieces may
 // have the same stamps. So only here, where the packets are still in order, is it known which sound goes with which pictures.
@@ -11,6 +15,7 @@ type joinWatch struct {
 	seen      bool
 	counts    map[uint16]byte // of each PID's last packet
 	recounted bool            // one of them has been broken since the last picture. One alone runs on by chance at every 16th join.
+	held      []byte          // the sound that has come since such a break. The next picture tells whose it is.
 	// Of the last picture:
 	dts     int64
 	playing [kinds]stream
@@ -40,6 +45,38 @@ func (w *joinWatch) begins(p packet, playing [kinds]stream) bool {
 	others := !playing[Picture].is(last.playing[Picture]) || !playing[Sound].is(last.playing[Sound])
 	// Lost packets break the count too, but never make the stamps go back.
 	return last.seen && p.isKey() && (step < 0 && (last.recounted || others) || step > second && others)
+}
+
+// holds takes in each packet of the sound, and tells whether it has kept it, since a piece's sound may come before its first picture.
+func (w *joinWatch) holds(p packet, playing [kinds]stream) bool {
+	const most = 4 << 20 // which is over 5 s of any sound
+	if w.held == nil && w.seen && (w.recounted || !playing[Sound].is(w.playing[Sound])) || w.held != nil && len(w.held) < most {
+		w.held = append(w.held, p...)
+		return true
+	}
+	return false
+}
+
+func (w *joinWatch) release(o *outputs) (err error) {
+	if w.held != nil && o.tracks[Sound] != nil {
+		o.unused[Sound] = false
+		_, err = o.buffers[Sound].Write(w.held)
+	}
+	w.held = nil
+	return err
+}
+
+// part ends a piece before a packet if need be, and tells whether it has kept that packet.
+func (w *joinWatch) part(o *outputs, kind Kind, p packet, playing [kinds]stream) (kept bool, err error) {
+	switch {
+	case kind == Sound && w.holds(p, playing):
+		return true, nil
+	case kind == Picture && !p.startsUnit():
+		return false, nil
+	case kind == Picture && w.begins(p, playing):
+		err = o.nextPiece(playing)
+	}
+	return false, cmp.Or(err, w.release(o))
 }
 
 // isKey reads the random access indicator.

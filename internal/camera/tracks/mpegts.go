@@ -3,6 +3,7 @@ package tracks
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -98,7 +99,7 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 	joins := joinWatch{counts: map[uint16]byte{}}
 	for p := make(packet, packetBytes); ; {
 		if err := readPacket(in, p); err != nil {
-			return err
+			return cmp.Or(joins.release(out), err)
 		}
 		if joins.count(p); tables.read(p) {
 			chosen, err := tables.choose(playing, out.sound)
@@ -121,10 +122,11 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 			}
 			p.hideWrap()
 			p.setPID(trackPID)
-			if out.ended != nil && Kind(kind) == Picture && joins.begins(p, playing) {
-				colours = colourWatch{}
-				if err := out.nextPiece(playing); err != nil {
+			if out.ended != nil {
+				if kept, err := joins.part(out, Kind(kind), p, playing); err != nil {
 					return err
+				} else if kept {
+					break
 				}
 			}
 			if err := out.pass(Kind(kind), s, &colours, p); err != nil {
@@ -137,12 +139,12 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 
 func (o *outputs) pass(kind Kind, s stream, colours *colourWatch, p packet) error {
 	packets, changed := colours.take(s.StreamType, p)
-	if changed {
+	if changed && !o.unused[kind] {
 		if err := o.follow(kind, stream{}, s); err != nil {
 			return err
 		}
 	}
-	o.unused[kind] = false
+	o.unused[kind] = o.unused[kind] && len(packets) == 0
 	_, err := o.buffers[kind].Write(packets)
 	return err
 }
