@@ -59,6 +59,7 @@ type Controller struct {
 	deserted []plan.EdgeID // as of slot
 	others   []Replica     // what the other controllers last said of themselves
 	askedAt  time.Time     // when they were asked for that
+	gapSize  int           // see Replica
 }
 
 // New makes a controller that does nothing until Run.
@@ -173,7 +174,8 @@ func (c *Controller) askOthers(ctx context.Context) []Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if asked.After(c.askedAt) && ctx.Err() == nil {
-		if c.showsGap(others) {
+		if size := c.gapShown(others, len(heard)); size > 0 {
+			c.gapSize += size
 			c.intake.NoteGap(c.now())
 		}
 		c.others, c.askedAt = others, asked

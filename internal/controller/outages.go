@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,17 +15,26 @@ import (
 
 const outagesPath = "/kestrel/outages"
 
-// bestOnOutages picks the first that has no gap, and failing that the one that knows of the most fans.
+// bestOnOutages picks the first that has no gap. Failing that it picks the smallest gap, and then the one that knows of the most fans.
 func bestOnOutages(replicas []Replica) Replica {
 	if i := slices.IndexFunc(replicas, func(r Replica) bool { return !r.HasGap }); i >= 0 {
 		return replicas[i]
 	}
-	return slices.MaxFunc(replicas, func(a, b Replica) int { return a.CutOff - b.CutOff })
+	return slices.MinFunc(replicas, func(a, b Replica) int { return cmp.Or(a.GapSize-b.GapSize, b.CutOff-a.CutOff) })
 }
 
-// showsGap tells whether a round of asking shows that others may have heard what this controller has not. The caller holds mu.
-func (c *Controller) showsGap(others []Replica) bool {
-	return c.returning() || 1+len(others) <= len(c.peers.Names())/2 || slices.ContainsFunc(others, func(r Replica) bool { return len(r.Missed) > 0 })
+// gapShown is what a round of asking adds to Replica.GapSize, if others may have heard what this controller has not. The caller holds mu.
+func (c *Controller) gapShown(others []Replica, heard int) (size int) {
+	switch listed := len(c.node.Topology().Edges()); {
+	case c.returning():
+		return max(1, listed) * int(min(time.Since(c.askedAt), time.Hour).Seconds())
+	case 1+len(others) <= len(c.peers.Names())/2:
+		return max(1, listed-heard)
+	}
+	for _, other := range others {
+		size = max(size, len(other.Missed))
+	}
+	return size
 }
 
 // returning is as in Snapshot. The caller holds mu.
@@ -48,7 +58,9 @@ func (c *Controller) fillGaps(ctx context.Context) {
 		}
 		if outages, err := c.outagesOf(ctx, best.Name); err == nil {
 			c.mu.Lock()
-			c.intake.FillGap(c.now(), outages)
+			if c.intake.FillGap(c.now(), outages); !c.intake.HasGap() {
+				c.gapSize = 0
+			}
 			c.mu.Unlock()
 		}
 	}

@@ -70,6 +70,8 @@ type Replica struct {
 	// CutOff is its own count of the viewers that are. HasGap says that it has been away, and has yet to put that count right.
 	CutOff int
 	HasGap bool
+	// GapSize is for how many seconds it has missed an edge in that time, summed over the edges.
+	GapSize int
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
@@ -196,6 +198,9 @@ func (c *Controller) replica() Replica {
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot, Deserted: c.deserted}
 	r.Deaf, r.CutOff = !c.intake.Summary(c.now(), 0).Settled, c.intake.CutOff()
 	r.Hears, r.HasGap = c.hears(), c.intake.HasGap() || c.returning()
+	if r.GapSize = c.gapSize; c.returning() {
+		r.GapSize += c.gapShown(nil, 0)
+	}
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if c.stopping.Load() {

@@ -116,6 +116,8 @@ func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 		{"srt://0.0.0.0:1935", "0.0.0.0:9000", "feeds[1].source: is not a well-formed URL"},
 		{"srt://0.0.0.0:1935", "srt//0.0.0.0:9000", "feeds[1].source: is not a well-formed URL"},
 		{"srt://0.0.0.0:1935", "udp:/239.0.0.1:9000", "feeds[1].source: is not a well-formed URL"},
+		{"srt://0.0.0.0:1935", "localhost:9000", "feeds[1].source: is not a well-formed URL"},
+		{"srt://0.0.0.0:1935", "0.0.0.0:1935/live", "feeds[1].source: is not a well-formed URL"},
 		{"srt://0.0.0.0:1935", "srt://:9000", "feeds[1].source: has no host"},
 		{"srt://0.0.0.0:1935", "ndi://STUDIO (Camera 1)", "feeds[1].source: starts with ndi://, which ffmpeg cannot read"},
 		{"rtmp://0.0.0.0:1935", "/media/goal #final.mp4", `feeds[0].source: would end before "#final.mp4"`},

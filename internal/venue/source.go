@@ -18,7 +18,7 @@ var pushed = map[string]struct{ transport, port string }{"srt": {"UDP", ""}, "rt
 var fetched = strings.Fields(`amqp async bluray cache concat concatf crypto file ftp gopher gophers hls http httpproxy https ipfs ipns mmsh mmst
 	rist rtmp rtmps rtmpt rtmpts rtp rtsp rtsps sap satip sctp sftp srt srtp tcp tls udp udplite unix zmq`)
 
-var endsInPort = regexp.MustCompile(`\.[\w-]+:\d+$`)
+var addressLike = regexp.MustCompile(`\.[\w-]+:\d+$|^[\w.:\[\]-]*:\d+([/?]|$)`)
 
 // checkSource never quotes the URL, which may hold a password.
 func (m *mistakes) checkSource(key string, f Feed, waiting taken) {
@@ -27,14 +27,14 @@ func (m *mistakes) checkSource(key string, f Feed, waiting taken) {
 	source, err := url.Parse(f.Source)
 	_, canWait := pushed[scheme]
 	switch isURL := strings.Contains(f.Source, "://"); {
-	case !isURL && !canWait && endsInPort.MatchString(f.Source):
+	case !isURL && !canWait && addressLike.MatchString(f.Source):
 		m.add(key, "is not a well-formed URL, such as srt://host:9000")
 	case !isURL && !canWait: // a file, which is on another machine
 	case !slices.Contains(fetched, outer):
 		m.add(key, "starts with %s://, which ffmpeg cannot read: have the camera or a converter send srt, rtmp or rtsp", scheme)
 	case !isURL || err != nil:
 		m.add(key, "is not a well-formed URL, such as %s://host:9000", scheme)
-	case canWait && source.Hostname() == "" && source.RawQuery == "":
+	case canWait && source.Hostname() == "" && !source.Query().Has("mode") && !source.Query().Has("listen"):
 		m.add(key, "has no host: write 0.0.0.0 to wait for the camera")
 	case net.ParseIP(source.Hostname()).IsUnspecified():
 		m.checkWaiting(key, f.Host, source, waiting)

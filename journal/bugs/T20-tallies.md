@@ -12,3 +12,5 @@ One more report at the viewing's end was built too, and not committed: it loses 
 `TestBugSlowMotionAtAReplaysEndIsTallied`
 
 The next tester found two faults in that mend (T23-1, T23-2). Such a seek took no number, so later parts carried one less than `Watch` had returned. And the page missed every replay whose last segment is short.
+
+**T23-8.** A ticket's second stock screen revived a viewing whose end had been told, and so was no longer counted as watching. It now begins another, which is no new view. `TestBugAScreenThatReturnsRevivesNoViewingThatHasEnded`

@@ -26,3 +26,6 @@ still reach are taken to have walked away. A crowd of which half go home during 
 
 **Tests.** `TestBugFansStayCutOffUntilSomethingShowsAWayBack`, `TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn`, `TestBugAControllerThatRestartsLearnsWhoIsCutOff`,
 `TestBugACrowdThatHangsUpIsNotCutOff`, `TestBugTheVerdictIsTrueInAFault`, `TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared`.
+
+**T23-5.** The next tester cut a server off for 10 s. When it returned, the others missed its edge for a moment, so all three had a gap, and all copied the count of the one that knew of the most fans. That was the one
+that had missed every hang-up. The smallest gap now wins. `TestBugAControllerThatWasCutOffDoesNotOverruleThoseThatMissedAMoment`

@@ -474,6 +474,25 @@ func TestBugTwoScreensOnOneTicketAreTwoViewings(t *testing.T) {
 	}
 }
 
+func TestBugAScreenThatReturnsRevivesNoViewingThatHasEnded(t *testing.T) {
+	b := newStockBench(t)
+	var last plan.Tally
+	for round := range 20 {
+		for _, feed := range []string{"main", "side"} {
+			if feed == "main" || round < 5 || round > 15 {
+				b.download(Download{Ref: media.Ref{Feed: feed, Take: 1}, Count: media.Parts, GoesOn: round > 0})
+			}
+		}
+		b.now += plan.SegmentTime
+		for _, told := range b.Batch(b.now).Tallies {
+			last = told
+		}
+	}
+	if v := last.Viewings; len(v) != 3 || !v[1].Ended || v[2].Ended || !v[2].Sought {
+		t.Errorf("it told %+v", last)
+	}
+}
+
 func TestBugAPlayerThatFollowsAHandoverIsNotRefusedBeforeThePlanHearsOfIt(t *testing.T) {
 	d := wholeSegment(0, 0, Hints{})
 	d.HandedOver = true
