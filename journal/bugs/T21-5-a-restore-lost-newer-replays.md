@@ -27,3 +27,10 @@ A tester found these. Both origins started empty, the match went on, and old dat
 `TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestBugABackupDoesNotUndoANewerEvent`, `TestBugARestoreKeepsTheReplaysThatWereMadeSince`
 
 A withdrawal now looks a short name up first, and is refused if it finds two replays. An origin that answers over 0.2 s after the other is not compared, and still gets the withdrawal.
+
+## T23-6
+
+**Open.** Found by the next tester. A reinstalled venue is in no event, so a backup's event counts as a new one, and the night's report is split at the restore. Nothing is lost.
+Renaming the count was not tried, since controllers match their counts and files by the event's start. `TestBugARestoredEventLeavesTonightsReportWhole`
+
+The same tester saw an angle's short name, such as `g2.bench`, play the older `g2`'s angle when tonight's had none. That has no test.

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var (
@@ -86,6 +87,20 @@ func TestAnEventThatNoOriginKnowsHoldsUpNoTally(t *testing.T) {
 	c := &Counter{counts: []*audience.Count{audience.New(match)}}
 	if c.take(sent(0, 121), match, true, hall); len(c.counts) != 1 || c.Summary().All.Minutes != 2 {
 		t.Errorf("%d events, and the last has %+v", len(c.counts), c.Summary().All)
+	}
+}
+
+// The venue has been installed anew, and so is in no event, when a backup brings last week's.
+func TestBugARestoredEventLeavesTonightsReportWhole(t *testing.T) {
+	if knownbug.Fails(t, "T23-6") {
+		return
+	}
+	c := counting(media.Event{})
+	c.take(sent(0, 61), media.Event{}, true, hall)
+	before := c.Summary().All.Minutes
+	c.begin(media.Event{Title: "last week", Started: kickOff.AddDate(0, 0, -7)}, hall.Ladder)
+	if after := c.Summary().All.Minutes; after != before {
+		t.Errorf("the report had %v minutes, and has %v", before, after)
 	}
 }
 
