@@ -103,7 +103,7 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	if source == Pattern {
 		top := topSize(ladder)
 		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.Width, top.Height, rate, soundRate)
-		return ffmpegInput(false, "-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
+		return ffmpegInput("-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
 	}
 	if !strings.Contains(source, "://") {
 		_, err := os.Stat(source)
@@ -127,16 +127,19 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
 		return streamInput(false, "-i", source), nil
 	}
-	return ffmpegInput(false, "-i", source), nil
+	return ffmpegInput("-i", source), nil
 }
 
 // ffmpegInput is for a source whose tracks are fixed at its start, and which ffmpeg opens with some options.
-func ffmpegInput(live bool, args ...string) input {
-	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error { return d.Input(ctx, args) }}
+func ffmpegInput(args ...string) input {
+	return input{decode: func(ctx context.Context, d *decode.Decoder) error { return d.Input(ctx, args) }}
 }
 
 func rtspInput(args ...string) input {
-	return ffmpegInput(true, slices.Concat(queueArgs, []string{"-analyzeduration", "2500000"}, args)...)
+	return input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
+		d.WatchTags = true
+		return d.Input(ctx, slices.Concat(queueArgs, []string{"-analyzeduration", "2500000"}, args))
+	}}
 }
 
 // streamInput is for a protocol that carries a stream of bytes.

@@ -10,6 +10,8 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -339,4 +341,23 @@ func TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays(t *testing.T) {
 func TestBugSoundThatLeadsAfterAMutePieceStaysInStep(t *testing.T) {
 	const piece = flashes + beeps + x264 + "-c:a aac "
 	movieOf(t, fileOf(t, "ts", piece+"-t 2 -an", piece+"-t 6 -audio_preload 1500000"), 6).wantInStep(t, 6, 1)
+}
+
+func TestBugASourceByURLPlaysOnAfterADamagedPicture(t *testing.T) {
+	file := fileOf(t, "mp4", moving+x264+"-movflags faststart")
+	clip, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	erase(clip[len(clip)/3:][:len(clip)/50])
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(clip) }))
+	defer server.Close()
+	in, err := inputOf(server.URL+"/clip.mp4", oneRung, frameRate)
+	if err != nil {
+		t.Fatal(err)
+	}
+	coder := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: 7 * frameRate}
+	if err := coder.run(t.Context(), in, new(movie).record(6)); !errors.Is(err, errEnough) {
+		t.Errorf("the source ended early: %v", err)
+	}
 }

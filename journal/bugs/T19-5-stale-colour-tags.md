@@ -44,3 +44,6 @@ A tester found both. We had thought of both, and wrongly guessed that they were 
   So a damaged picture in an MP4 by URL may end its take, which was not tried. `TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays`
 - **T22-2.** The copy's muxer repeats the opening SPS at key frames, which overruled a new one that was sent once. A return to the opening tags now counts only if the source is seen to have sent them, or the size changes.
   If that is in doubt the decoder's tags stand, as they did before. `TestBugNewColoursThatAreToldOnceHold`. That leaves `TestBugAReturnToNoTagsAtTheSameSizeIsFollowed` open.
+
+**T24-1.** A third tester found that the copy ended an MP4 or Matroska from a URL at its first damaged picture. To probe a URL first would use up one that can be fetched only once. So only files and RTSP now get the copy, and
+other URLs can keep dropped tags, as before. `TestBugASourceByURLPlaysOnAfterADamagedPicture`

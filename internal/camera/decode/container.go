@@ -18,6 +18,7 @@ func (d *Decoder) ReadContainer(ctx context.Context, url string) {
 		return
 	}
 	defer p.Close()
+	d.WatchTags = true
 	f := &d.container
 	fields := map[string]*string{"color_space": &f.Matrix, "color_primaries": &f.Primaries, "color_transfer": &f.Transfer}
 	for lines := bufio.NewScanner(p.Out); lines.Scan(); { // if it cannot read the file, decoding tells why

@@ -59,6 +59,9 @@ type Decoder struct {
 	Pictures, Sound chan Frame
 	// Choice may be set before the first use.
 	Choice Choice
+	// WatchTags has ffmpeg copy out the coded pictures, to show when their colour tags are dropped. A damaged picture of an MP4 or
+	// Matroska would end that ffmpeg, unless ReadContainer has run. So it is only for RTSP and files (journal/bugs/T19-5-stale-colour-tags.md).
+	WatchTags bool
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
@@ -145,7 +148,7 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 	maps := fmt.Sprintf("-map 0:a:%d? -map 1 -c:v copy", max(0, d.Choice.Track-1))
 	input = slices.Concat(input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	output := slices.Concat(d.pictureArgs(), d.soundArgs(maps))
-	if !slices.Contains(input, "lavfi") { // whose pictures are not coded
+	if d.WatchTags {
 		output = append(output, d.copyArgs()...)
 	}
 	p, err := d.start(ctx, input, output)
