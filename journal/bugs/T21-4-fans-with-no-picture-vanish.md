@@ -29,3 +29,6 @@ still reach are taken to have walked away. A crowd of which half go home during 
 
 **T23-5.** The next tester cut a server off for 10 s. When it returned, the others missed its edge for a moment, so all three had a gap, and all copied the count of the one that knew of the most fans. That was the one
 that had missed every hang-up. The smallest gap now wins. `TestBugAControllerThatWasCutOffDoesNotOverruleThoseThatMissedAMoment`
+
+**T24-2.** That was not enough if the others were paused too, since a gap's size does not say when it was. An outage that began in a controller's own gap is now doubted wherever it is copied, and ends 15 s after its
+link is reached, or its silent edge is back. We first doubted only those of a silent edge, and 3 runs of 4 still had 10 false ones. `TestBugFansOfAnEdgeThatWasUnheardInAGapAreLetGoWhenItIsHeardAgain`

@@ -18,7 +18,7 @@ import (
 // once something has shown that it could. An edge's word that a link is up does not show that:
 //
 //   - Fans walk out of range by ones and twos. For those it is enough that other phones reach the link, or that the edge
-//     whose death they went with sends on it again.
+//     whose death they went with is back.
 //   - A crowd that is seen to fall silent at once has met a fault, perhaps of only a part of its link. It takes both of those signs,
 //     or the crowd's own return, to show that this is over.
 //
@@ -42,6 +42,8 @@ type Outage struct {
 	Since, UnreachableAt time.Duration
 	// Died says that the edge fell silent with them. Deaf says that all edges did, so the silence may have been the controller's own.
 	Died, Deaf bool
+	// InGap says that the controller was then missing some of the venue (gap.go).
+	InGap bool
 	// Lost counts all that it took, and Spared the phones that still reported that way.
 	Lost, Spared int
 	// Away are those that have not returned.
@@ -140,6 +142,7 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 		o.Deaf = o.Deaf || deaf
 		o.UnreachableAt, o.Died, o.Spared = now, !via.Alive(now), int(via.reporting)
 	}
+	in.markGap() // a leader that cannot plan notes its outages late
 }
 
 // couldReturn tells whether anything shows that those who are still away have a way back.
@@ -148,8 +151,8 @@ func (in *Intake) couldReturn(now time.Duration, o *Outage) bool {
 	if l == nil || !l.Alive(now) {
 		return false
 	}
-	reached, edgeIsBack := l.reporting > 0, o.Died && l.Edge == o.Edge || o.Deaf && in.edges[o.Edge].Alive(now)
-	if isCrowd := o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared; isCrowd && !o.Deaf {
+	reached, edgeIsBack := l.reporting > 0, (o.Died || o.Deaf) && in.edges[o.Edge].Alive(now)
+	if isCrowd := o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared; isCrowd && !o.Deaf && !o.InGap {
 		return 2*len(o.Away) < o.Lost || reached && edgeIsBack
 	}
 	return reached || edgeIsBack

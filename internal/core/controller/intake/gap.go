@@ -14,12 +14,24 @@ import (
 const gapShowsWithin = reportLife + 3*plan.Slot
 
 type gap struct {
-	until  time.Duration // when the controller last missed anything
-	filled bool          // it has copied the outages since; a new one has not
+	from, until time.Duration // when the controller last missed anything
+	filled      bool          // it has copied the outages since; a new one has not
 }
 
-// NoteGap is told that the controller may just have missed what another has heard.
-func (in *Intake) NoteGap(now time.Duration) { in.gap = gap{until: now} }
+// NoteGap is told that the controller may just have missed what another has heard. Fans who have just fallen silent may then have hung up unseen.
+func (in *Intake) NoteGap(now time.Duration) {
+	if now-in.gap.until > gapShowsWithin {
+		in.gap.from = now - gapShowsWithin
+	}
+	in.gap.until, in.gap.filled = now, false
+	in.markGap()
+}
+
+func (in *Intake) markGap() {
+	for _, o := range in.outages {
+		o.InGap = o.InGap || in.gap.from < o.Since && o.Since <= in.gap.until
+	}
+}
 
 // HasGap tells whether its outages may be wrong for that.
 func (in *Intake) HasGap() bool { return !in.gap.filled }

@@ -38,3 +38,33 @@ func TestAControllerThatWasAwayKeepsOnlyTheOutagesThatItSaw(t *testing.T) {
 		t.Errorf("%d are cut off, want 4", e.CutOff())
 	}
 }
+
+// The controller is cut off with one edge, and all the fans of another hang up meanwhile.
+func TestBugFansOfAnEdgeThatWasUnheardInAGapAreLetGoWhenItIsHeardAgain(t *testing.T) {
+	e := new(evening)
+	e.watch(time.Minute, 100, 10)
+	for range 6 {
+		e.pass(2*time.Second, 2)
+		e.NoteGap(e.now)
+	}
+	e.ForgetRosters(100)
+	if e.watch(returnsWithin+time.Second, 100, 0); e.CutOff() != 0 {
+		t.Errorf("%d are cut off", e.CutOff())
+	}
+}
+
+// The fans of its own edge go to one that it does not hear, and most hang up there.
+func TestBugACrowdThatFellSilentInAGapIsLetGoOnceOthersReachItsLink(t *testing.T) {
+	e := new(evening)
+	e.watch(time.Minute, 100, 13)
+	for range 6 {
+		e.watch(2*time.Second, 100, 0)
+		e.NoteGap(e.now)
+	}
+	if e.watch(time.Minute, 100, 0); e.CutOff() != 13 {
+		t.Errorf("%d are cut off, and nobody reaches the link", e.CutOff())
+	}
+	if e.watch(returnsWithin+time.Second, 100, 3); e.CutOff() != 0 {
+		t.Errorf("%d are still cut off", e.CutOff())
+	}
+}
