@@ -35,6 +35,28 @@ The same model, with the same plan, gave 21 s when links paced viewers at their 
 and 0.11 s when they sent the earliest deadline first and late pieces were moved. So the plan decides the quality and
 the link decides the wait. A tap must never wait for a plan, and effort on speed goes to the link and the phone first.
 
+## The runs for v0.5.1
+
+The first six took turns on one fresh machine of 32 cores, on new seeds. The machine kept up, no run had a long stall, and every promise held.
+
+| Commit, evening | Seeds | Wait p99, s | p99.9 | Struck | Quality | Cores for each Gbit/s |
+|---|---|---|---|---|---|---|
+| `f23da6c`, `match-night` | 71 to 73 | 0.086, 0.079, 0.093 | 0.13, 0.12, 0.18 | 0.09, 0.10, 0.15 | 0.929, 0.934, 0.940 | 0.68 to 0.69 |
+| `5a014363`, `edge-night` | 71 to 73 | 0.106, 0.126, 0.102 | 0.21, 0.25, 0.23 | 0.15, 0.17, 0.13 | 0.923, 0.928, 0.932 | 0.48 to 0.49 |
+
+So three edges wait a little longer than 60 processes, at a little less quality. They lose a third of the hall at the goal, and not a sixtieth.
+
+These are of v0.5.0, once each with seed 61, on an idle machine of 32 faster cores (Zen 5):
+
+| Evening | Wait p99, s | Struck | Quality | Long stalls | Promises |
+|---|---|---|---|---|---|
+| `edge-faults` | 0.179 | 0.20 | 0.913 | 0 | Held |
+| `busy-wifi` | 0.509 | 2.48 | 0.877 | 4 | Held |
+| `wifi-hall` | 0.158 | 0.21 | 0.910 | 1 | **5 broke** |
+
+That breach had two parts. One weak phone waited 1.57 s on a radio with 69 fans at the lowest rung beside other traffic, which fits [N-link-2](bugs/n-link-2-runs-of-other-traffic.md).
+And two segments were too low while nine neighbouring radios slowed together. The drill gives such a block of radios to one thread, so we blame that, but did not show it.
+
 ## The runs for v0.5.0
 
 Seeds 51 to 53 had never been played. The scenarios and the judge were independent of the lab's. Each block took turns on one fresh machine of 32 cores (Zen 3), and no run was repeated.
