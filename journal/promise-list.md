@@ -19,10 +19,10 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P1 | "Grants carry an epoch. Links honor only the newest epoch, so no link is granted more than its declared capacity in any slot, even across failover." | brief; README 1 | After a link lowers what it declares, the plan may exceed that for 3 slots, and shares shrink alike (promises "Their exact sense"). **W** The judge stopped counting expired grants. | Tape statuses: no epoch goes back on a link, also across its restart, and one plan's shares add up to no more than it declared. | held: drills, nights and edge runs. **Since:** it also covers a change of edge, and counts airtime on a radio (P145, P146, P157) |
-| P2 | "Every played segment is byte-identical to the origin. Pieces are never duplicated or mixed across bitrates." | brief; README 2 | A moved piece may cross two wires, and is kept once. The gateway repacks, so only its pictures are the same. Stock players check nothing. Encoders are trusted. | Compare every part that a client hands on with what the encoder sent: once, in order, one rung to a segment. | held: drills, nights and edge runs |
+| P2 | "Every played segment is byte-identical to the origin. Pieces are never duplicated or mixed across bitrates." | brief; README 2 | A moved piece may cross two wires, and is kept once. The gateway repacks, so only its pictures are the same. Stock players check nothing. Encoders are trusted. | Compare every part that a client hands on with what the encoder sent: once, in order, one rung to a segment. | **broken**: by its check in the night `WorseStorms` on [v0.5.1](check-of-v0.5.1.md), probably a fault of the test. Held in the drills and the other nights that ran |
 | P3 | "A plan acknowledged by the controller survives the loss of any minority of replicas." | brief; README 3 | A lost disk counts as lost until it has copied a log. **W** With one controller absent and another on an old disk, "a few losses cannot be detected" (controllers). | Kill, wipe or rewind a minority: each new leader found the newest plan that was acknowledged or that any phone saw. | **broken**: N-controllers-8, which the edge run `idlecopy` showed again. Held with kills, pauses, cuts and lost disks. **Since:** witnesses have narrowed that bug, which is still open |
 | P4 | "If the controller is unreachable, clients keep their last grant for at most 4 slots, then fall to the lowest bitrate. They are never left with no plan." | brief; README 4 | A segment that has begun is finished, and the buffer plays: a higher rung can show for about 6 s, or 12 s at quarter speed. | Stop all controllers: no segment above rung 0 is begun over 2 s after the last plan, and every client plays on. | held: drills, nights and edge runs |
-| P5 | "In steady state, if one path is alive and has capacity for the lowest bitrate, no viewer stalls longer than 1 second, and none sits more than one bitrate below an offline fair optimum." | brief; README 5 | **W** Steady means 10 s with no tap, seek, move or fault on the viewer's links, and spare processor time. **W** README "Limits" admits breaches: one wild night in six, one random night in 100, slow relays, slow origins, the stadium. None for stock players. | Play each viewing again from when its parts came; compare its rungs with the optimum (`kestrel-lab check`). | **broken**: in the drill `restless` and the edge run `storm`, and by [the known issues](../docs/known-issues.md#promise-5) |
+| P5 | "In steady state, if one path is alive and has capacity for the lowest bitrate, no viewer stalls longer than 1 second, and none sits more than one bitrate below an offline fair optimum." | brief; README 5 | **W** Steady means 10 s with no tap, seek, move or fault on the viewer's links, and spare processor time. **W** README "Limits" admits breaches: one wild night in six, one random night in 100, slow relays, slow origins, the stadium. None for stock players. | Play each viewing again from when its parts came; compare its rungs with the optimum (`kestrel-lab check`). | **broken**: in the drill `restless` and the edge run `storm`, and by [the known issues](../docs/known-issues.md#promise-5). `restless` broke it on [v0.5.1](check-of-v0.5.1.md) too, as the machine fell behind |
 
 ## The customer's other requirements
 
@@ -38,8 +38,8 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P10 | Another controller leads, before grants expire, when the leader is killed, paused, stopped, cut from its peers or its links, or short of processor time. | controllers | "No test of the time" (promises). With an external etcd's stock time-outs it can be later. | With a majority well, no gap between plans is over 2 s. | held: nights, and drills, where the longest gap was 1.52 s |
-| P11 | No two controllers ever lead the same epoch. | controllers | One controller may lead its own epoch twice after an undetected loss. | One leader for each epoch in the takeover records. | held: drills, nights and edge runs. A restored controller's repeated epoch has since become [a known issue](../docs/known-issues.md) |
-| P12 | A replica with an empty, old or damaged disk catches up before it votes, and a majority of good disks resumes by itself after any order of restarts. | controllers "Coming back" | They wait for an absent one unless a majority can prove its disks (README): not after a restart of a machine, a step of a wall clock since that replica last committed, or a stop of all of them for over 10 s. | Restart in random orders with such disks: plans resume, and P3 holds. | **broken**: N-controllers-8. Held in the drill `disks`. **Since:** with witnesses they resume in about 15 s after a reboot, a step of a clock or a long stop (P193) |
+| P11 | No two controllers ever lead the same epoch. | controllers | One controller may lead its own epoch twice after an undetected loss. | One leader for each epoch in the takeover records. | held: drills, nights and edge runs. **Since:** a restored controller's repeated epoch is mended |
+| P12 | A replica with an empty, old or damaged disk catches up before it votes, and a majority of good disks resumes by itself after any order of restarts. | controllers "Coming back" | They wait for an absent one unless a majority can prove its disks (README): not after a restart of a machine, a step of a wall clock since that replica last committed, or a stop of all of them for over 10 s. | Restart in random orders with such disks: plans resume, and P3 holds. | **broken**: N-controllers-8. Held in the drill `disks`. **Since:** with witnesses they resume in about 15 s after a reboot, a step of a clock or a long stop (P193), or 25 s in T20-7 |
 | P13 | Controllers that wait say for what, and `kestrel resume` lets a majority go on. | controllers | The absent ones must really be off. | `/readyz`, `kestrel status`. | held: the night `Resume` |
 | P14 | With every controller running, planning resumes above every link's epoch whatever the disks hold, and a loss is reported. | controllers | Three undetectable cases are listed there. | Wipe all disks: the epoch rises, and `KestrelPlansMayBeLost` fires. | held: the night `LostStore` |
 | P15 | A full or slow disk costs one replica, and no more. | promises |  | Fill one disk: plans go on. | held (tests) |
@@ -92,7 +92,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 |---|---|---|---|---|---|
 | P48 | A stock player's segments, parts and init segments are the origin's bytes, at one rung to a segment. No address ever has two takes' contents. | players "Stock HLS" | The variant `granted` has each segment at the rung granted just then. The player cannot catch a link that lies. | Compare every 200 answer with the encoder's bytes. A cut body never looks whole. | held: nights |
 | P49 | Under `index.m3u8` the link picks each segment's rung by the grant, the first one or two at the lowest. | players | Only for switchable takes. | The rung of each answer. | held (tests) |
-| P50 | With no controller a stock player gets the lowest rung and plays on. The segment that it is in is finished, and other rungs get 403. | players | A player held to one rung stops. | Stop all controllers under each kind of player. | **broken**: by its check in the night `NearLive`. Held in the night `WithoutControllers` |
+| P50 | With no controller a stock player gets the lowest rung and plays on. The segment that it is in is finished, and other rungs get 403. | players | A player held to one rung stops. | Stop all controllers under each kind of player. | held: the nights `NearLive` and `WithoutControllers`, on [v0.5.1](check-of-v0.5.1.md) |
 | P51 | Under a short name a playlist carries on when the encoder restarts: its numbers never go back, and hls.js and ffmpeg play on. | players | Links that have restarted may number differently if the seqs went back. ffmpeg needs a switchable take. | Restart the encoder under ffmpeg, and under a client that checks each playlist. | held: the night `Encoder`; with ffmpeg (tests) |
 | P52 | Live playlists are low-latency HLS: a request for a later playlist, or for the part being filmed, is held until that exists. | players | HTTP/1.1 only. | A client that blocks on each part. | held: the night `Handovers` |
 | P53 | Content Steering offers the two neighbours, and puts them first while the link is draining or has no room. | players |  | Read `steering.json` during a drain. | held: nights |
@@ -115,7 +115,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P60 | A confirmed replay, with every angle, survives crashes and power cuts, and a damaged copy is replaced from the other origin. | video-in "What is kept" | Live windows are lost if both origins go down. | Cut, kill, restart, and play it back. | held: the nights `Storms` and `AnyOrder`, with kills for power cuts |
 | P61 | Nothing withdrawn comes back, and no name ever has two contents, whatever the order of crashes, cuts, clock jumps and bad disks. | video-in; promises | "What cannot be known": not while all that know are down. A short name may be lent while an origin is away. | Random faults on origins, then compare names and bytes. | held: the night `WorseStorms` |
 | P62 | A cut covers its marks from every camera that filmed it: from up to 2 s early to up to 0.2 s late. | video-in; api | No further back than the window. At most 15 other angles. **W** A camera that drops within 8 s of coming counts as off for those seconds (video-in). | Compare its frames with the cameras'. | held: the nights `LateCamera` and `FinalDates`. **Since:** strengthened by P179 and P180 |
-| P63 | Replays expire oldest first by a logical clock, with their angles, and an origin keeps within `window_mb`, `max_replays` and `replays_mb`. | video-in; venue file | Origins that were apart may exceed the limits for a while. | List and measure the disk. | held: the night `Expiries`; `window_mb` (tests). **Since:** an origin whose peer is down deletes nothing (P184) |
+| P63 | Replays expire oldest first by a logical clock, with their angles, and an origin keeps within `window_mb`, `max_replays` and `replays_mb`. | video-in; venue file | Origins that were apart may exceed the limits for a while. | List and measure the disk. | **broken**: T21-5. Otherwise held: the night `Expiries`; `window_mb` (tests). **Since:** an origin whose peer is down deletes nothing (P184) |
 | P64 | An origin that starts carries live video within a second, and is ready only once it has saved all that it knows its peer to have. | video-in | With its peer down it cannot know what it lacks. | `/readyz`, and fans' stalls. | held: the night `ReturningOrigins` |
 | P65 | A full or hung disk confirms nothing and stops nothing. A replay with no good copy is not listed. | video-in | Past 512 MB the oldest unsaved replays are given up. | Fill the disk, cut, and play. | held: the nights `BadDisks` and `HalfCopied` |
 | P66 | A bad segment is refused with its reason and the feed goes on. Any PUT under a full name may be repeated. Unfinished uploads push out nothing. | api "The origins' API" |  | The ingest API. | held (tests) |
@@ -174,7 +174,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P96 | A path ends within a slot of its ticket's expiry, or of the removal of the key that signed it. | threat-model; changelog | | The night `OwnTickets`. | held: the night `OwnTickets` |
-| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193). A container needs the host's `/dev/shm` |
+| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193), or 25 s in T20-7. A container needs the host's `/dev/shm` |
 | P98 | A late call never overwrites a later wish to drain: it gets 409, and one with no version gets 307 and stores nothing. A status tells of drains only if a majority has just confirmed them. | api | | The night `ProvenDisks`. | held: that night. Its test of a drain after a cut [timed out in `make test`](check-of-v0.5.0.md#failures). **Since:** the witnesses must confirm them too |
 | P99 | A link that is short of supply is set aside by the leader, and comes back by itself. The loss of all origins sets none aside, and replays that are in the caches play on. | sending "Overload" | It keeps the fans who have no supplied link. | The nights `SetAside` and `SlowRelay`. | held: those nights. **Since:** an edge that gets video too slowly loses its links to other edges (P148) |
 | P100 | A cut waits for the end of the play from every camera that is on the air, for 5 s at most, and names any camera of which it lacks some. | video-in "Replays" | Not for a camera that has sent nothing for 3 s. `delay_ms` adds to the 5 s. | The night `LateCamera`. | held: that night |
@@ -206,7 +206,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | P121 | Only one link sends a stock player single parts under its name, and any other lists and sends whole segments. So a player that leaves a link in mid-segment and returns is never given two contents of it. | players "Stock HLS"; changelog | Not if a balancer or a playlist of the venue's own spreads one player over two links. | The night `Handovers`. | held: that night |
 | P122 | A redirect hands the right to send parts over, and the player plays on. So does one that follows Content Steering. | players "Stock HLS" | A steered player needs over 2 s of buffer while it is away. | The night `Handovers`; `make players`. | **broken**: H19, for hls.js. Held in that night |
 | P123 | A cut waits until the dates of its footage are final, for 10 s at most. Only a date of the first 8 s after a camera has come ever moves. | video-in "Capture times", "Replays"; changelog | Not if the start of the play is leaving the window. The desk and a change of angle go by the best date so far. | The night `FinalDates`. | held: that night |
-| P124 | Footage that a camera's newest 16 dates would misdate by over 50 ms leaves the window. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | **broken**: by its check in that night, which met slow refusals and no wrong date |
+| P124 | Footage that a camera's newest 16 dates would misdate by over 50 ms leaves the window. | video-in "Capture times"; changelog |  | The night `ManyDrops`. | held: that night, on [v0.5.1](check-of-v0.5.1.md) |
 | P125 | No link or phone can keep an origin busy with challenges: it signs 20 a second for each connection, and a link takes two a second on each path. A phone checks at most four attestations a second of one link. | protocol "Challenges"; threat-model | Each after a burst. | The night `ChallengeFloods`; `go test ./internal/core/link ./internal/edge/cache`. | held: that night, for origins and links |
 | P126 | An overloaded link recovers on a machine that always wakes it a little late. With ticks of 100 ms it tells of a lost leader within 1.6 s, before its grants expire. | sending "Overload"; changelog | It may wait up to 64 s before it tries again. | The night `StarvedLink`. | held: that night |
 | P127 | A link's cache grows with its rate, so it drops no segment that it is still sending. It needs 512 MB, and 300 MB for each Gbit/s beyond its first. | changelog; operating | Not if the venue file gives `cache_mb`. | The night `ManyFeeds`. | held: that night. **Since:** the guide to installing asks for `cache_mb` and 1 GB |
@@ -255,13 +255,13 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P157 | A radio is planned in airtime, and none is granted more of it than it declares. Fans get equal time, the lowest rung for all comes first, and the weakest wait if even that does not fit. | wifi "How a radio is shared"; promises | No real radio has been tried. | Drill `wifi-night`, and check it. | held: the edge runs `roams` and `storm-wifi`, for the grants. `TestEverybodyOnARadioHasTheRungOfEqualTimeAndNoTimeIsLeft`, `TestARadiosSharesShrinkToItsTime`, `TestWhoWaitsOnARadio` |
-| P158 | Other traffic and interference need no report: the edge measures what is left, and promise 5 holds on a radio. | wifi "How a radio is shared"; README | Not if the lowest rung needs over about two thirds of what is left. Promise 5 broke on 26 of 200 simulated evenings. | Drill `busy-wifi`. | **broken**: N-link-2, N-link-3 |
+| P158 | Other traffic and interference need no report: the edge measures what is left, and promise 5 holds on a radio. | wifi "How a radio is shared"; README | Not if the lowest rung needs over about two thirds of what is left. Promise 5 broke on 26 of 200 simulated evenings. | Drill `busy-wifi`. | **broken**: N-link-2, N-link-3, N-link-4 |
 | P159 | A few phones that hold back acknowledgements cost the rest of a radio under a tenth of their bitrate. | wifi "How a radio is shared" |  | Compare the others' rungs with and without them. | held (unit tests). `TestPhonesThatHoldBackAcknowledgementsCannotShrinkARadio` |
 | P160 | Each phone's rate is learned within seconds once its radio is busy. An access point's figure is used as far as it agrees. | wifi "How a radio is shared" | Without that figure, other traffic is partly mistaken for slower phones. | Give wrong rates, or none, and read the grants. | held (unit tests). `TestAFullRadioShowsEachPhonesRate`, `TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves` |
 | P161 | A phone keeps its connection as it roams, and plays on. | wifi "The network"; changelog | With a new address it must connect again. With 802.11r, hostapd sends no accounting for a roam. | Roam phones under load, and count dials and stalls; `make hwsim`. | held: the edge run `roams`. `make hwsim` was not run. `TestARoamNeedsNoDial`, `TestAPhonePlaysThroughRoamsBetweenRealAccessPoints` |
 | P162 | A phone whose radio is not known still plays, on the link `unlocated`. If all locators are lost, fans play on and edges keep the places that they know. | wifi "The locator" | An edge forgets what it has not heard for 12 hours. | Kill the locators, and restart the edges in turn. | held: the edge run `roams`. `TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt`, `TestWiresRadiosAndUnlocatedViewersShareAPlan` |
 | P163 | The locator places phones from RADIUS accounting, DHCP leases and hostapd together, and several may run at once. | wifi "The locator" | SLAAC addresses come only from accounting. | Feed each source, and read `kestrel status --viewer`. | held: the edge runs `roams` and `sources`. `TestAccountingPlacesAPhoneThroughRestarts`, `TestLeaseFiles`, `TestHostapdPlacesAPhoneByEventsAndByLists`, `TestBugARoamCountsWhicheverLocatorHearsOfIt` |
-| P164 | A place that is posted to one edge reaches the others within a second, and the latest wins in any order. Only the locator's certificate may post. | wifi "A source of your own" | Rates must be sent to every edge, and everything again to one that has restarted. | Post out of order to different edges, with one paused. | **broken**: in the edge run `pages`, a place took 1.4 to 1.6 s to reach a restarted edge. **Since:** a whole stadium's places may take about 3 s. `TestTablesThatHeardDifferentNewsComeToAgree`, `TestAPausedEdgeHoldsUpNobodyAndThenLearnsAStadium`, `TestOnlyTheLocatorTellsAndOnlyEdgesRead` |
+| P164 | A place that is posted to one edge reaches the others within a second, and the latest wins in any order. Only the locator's certificate may post. | wifi "A source of your own" | Rates must be sent to every edge, and everything again to one that has restarted. | Post out of order to different edges, with one paused. | **broken**: in the edge run `pages`, a place took 1.4 to 1.6 s to reach a restarted edge. **Since:** that is mended, though a whole stadium's places may take about 3 s. `TestTablesThatHeardDifferentNewsComeToAgree`, `TestAPausedEdgeHoldsUpNobodyAndThenLearnsAStadium`, `TestOnlyTheLocatorTellsAndOnlyEdgesRead` |
 
 ### Doors and tickets
 
@@ -302,9 +302,9 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | held (tests). `TestBugAFileKeepsItsPaceAndItsSound`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
-| P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | held (tests). `TestBugColoursComeOutAsTheyWereFilmed`, `TestBugASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
-| P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | held (tests), but see P214. `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugAnOutageIsAHoleAndNotAFrozenPicture`, `TestBugStockPlayersPlayOnAfterEachDropOfTheCamera` |
+| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | **broken**: T19-1. Otherwise held (tests). `TestBugAFileKeepsItsPaceAndItsSound`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
+| P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | **broken**: T19-5. Otherwise held (tests). `TestBugColoursComeOutAsTheyWereFilmed`, `TestBugASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
+| P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | **broken**: T19-1. Otherwise held (tests), but see P214. `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugAnOutageIsAHoleAndNotAFrozenPicture`, `TestBugStockPlayersPlayOnAfterEachDropOfTheCamera` |
 
 ### Clients
 
@@ -322,10 +322,10 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 |---|---|---|---|---|---|
 | P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits` |
 | P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestBugARestoredServerLosesNoDrainAndNoUndo`, `TestBugASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
-| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers` |
+| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
 | P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestBugCanStopWantsTheOthersToHearWhatTheNodeHears` |
 | P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestBugCanStopWantsPhonesToReachTheOtherEdge`, `TestBugADrainedRadioServesThoseWhoHaveNoOtherLink` |
-| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret` |
+| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret`. **Since:** T23-6 is open, in which a restore splits the night's report |
 | P199 | An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | held: the night `Versions`. `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
 | P200 | Links' machines can be replaced by edges, and a link that keeps its `id` keeps its drain. | changelog "Upgrading" | It needs `stop_all`. | Follow the steps with a link drained. | not checked: it needs `make test-install`. `TestUpgradeFromTheLastRelease` |
 | P201 | A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked: **no test**. `TestNightVersions` rolls back a venue that has no edges. **Since:** the edges' units must be disabled first |
@@ -352,7 +352,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P212 | In a burst of other traffic, the phones that use the most airtime give way first, and their parts are sent early. | wifi "How a radio is shared"; sending |  | Drill `busy-wifi`. | held (unit tests), though they stall (P158). `TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio` |
 | P213 | The locator repeats each lease every hour, so no edge forgets one that stands. | wifi |  | Keep a lease for over 12 hours. | held (unit tests). `TestBugALeaseIsKnownForAsLongAsItStands` |
 | P214 | A camera that has been prompt for 10 s, pauses for over 0.2 s and does not catch up has a hole, whatever its time stamps say. An encoder that falls behind logs it. | video-in "Capture times"; changelog | **W** The changelog says "usually". | Drop pictures and hide that in the stamps; starve an encoder. | **broken**: T8-5, T14-2 |
-| P215 | `kestrel publish` refuses an MP4, MOV or MKV that has lost over a second of its pictures. | video-in "Publishing a file"; changelog | **W** MPEG-TS that was cut off passes, and so can an MXF with a hole. An interrupted upload uses up its name (N-publish-1). | Overwrite parts of a clip, and publish it. | **broken**: N-publish-2, which this check found |
+| P215 | `kestrel publish` refuses an MP4, MOV or MKV that has lost over a second of its pictures. | video-in "Publishing a file"; changelog | **W** MPEG-TS that was cut off passes, and so can an MXF with a hole. An interrupted upload uses up its name (N-publish-1). | Overwrite parts of a clip, and publish it. | **broken**: N-publish-2, which the check of v0.5.0 found. **Since:** it is mended |
 | P216 | Controllers that were split add up their reports once they meet, even four events later. | report; changelog | `peak` is the higher side's. A ticket keeps its last 32 players and 512 viewings. | Split them under fans, or keep one away while the others restart. | held: the report's rounds; for splits (unit tests). `TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` |
 | P217 | With open doors, `init --drop-old-roots` is refused for 12 hours after `--new-roots`, since it would end fans' tickets. | keys; changelog | Unless `--end-tickets` is given. | Run both. | held (tests). `TestBugDroppingRootsEndsNoTicketsOfOpenDoorsUnasked` |
 | P218 | The status and `KestrelWitnessDown` name a witness that cannot write. | changelog |  | Make its disk read-only. | held (unit tests). `TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded` |
