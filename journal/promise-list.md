@@ -7,7 +7,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 - **Source** is the brief, the README, a page of `docs/`, or the venue file in `deploy/`. Pages and sections have today's names, though the shorter manual leaves out some of the old details.
 - **Exception** is where the documents then narrowed a promise or took it back. The promise stands all the same. **W** marks wording that was
   weakened, or a limit that was added, after a run had failed.
-- **Result** is of [the newest check](check-of-v0.5.0.md), of v0.5.0, which says what its drills, nights and edge runs were.
+- **Result** is of [the newest check](check-of-v0.5.1.md), of v0.5.0, which says what its drills, nights and edge runs were.
   - **Broken** means that a run broke it, or that an open bug with a marked test does. [The journal](bugs/README.md) has each bug by its id.
   - **Held** means only that no breach was seen in that check's runs: real processes, in small halls on one machine, with one seed. It says where only a part was tried.
     "Tests" marks one for which the project's own tests of real nodes stood in, a few commits earlier. "Unit tests" marks one that only tests of parts, or simulations, have tried.
