@@ -100,6 +100,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Old data](old-data.md): what is migrated, and why old footage is left as it is.
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
+- [What a short name may touch](short-names.md): only full names are withdrawn, and an angle's name follows its replay's.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
 - [Angles](angles.md): encoders date their pictures, each angle is a replay of its own, and the origin makes the small picture.
 - [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.

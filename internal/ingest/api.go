@@ -87,6 +87,10 @@ type Status struct {
 	AngleOf string `json:"angle_of,omitempty"`
 	// CutKey is the same for replays that origins made of one request while they were apart.
 	CutKey string `json:"cut_key,omitempty"`
+	// Settled says that every origin saved the replay before any knew of another of its name.
+	Settled bool `json:"settled,omitempty"`
+	// Removed replays have been withdrawn, or have expired. Only GET /v1/feeds?name=NAME lists any.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Camera is what an origin holds of a live feed's current take: GET /v1/cameras lists them all.

@@ -264,59 +264,6 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 	return lists[0], nil
 }
 
-// Withdraw takes a feed off the origins, and so off the links.
-func (c *Client) Withdraw(ctx context.Context, name string) (Withdrawal, error) {
-	return c.withdraw(ctx, name, feedURL(name))
-}
-
-// WithdrawReplay is Withdraw, but refuses a camera's name.
-func (c *Client) WithdrawReplay(ctx context.Context, name string) (Withdrawal, error) {
-	return c.withdraw(ctx, name, "/v1/replays/"+url.PathEscape(name))
-}
-
-// checkOneReplay refuses a short name that stands for different replays on origins that are apart. A withdrawal is urgent, so it does not
-// wait long for any of them.
-func (c *Client) checkOneReplay(ctx context.Context, name string) error {
-	if media.ParseID(name).Take != 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, grace)
-	defer cancel()
-	answers, _ := askJSON[Status](ctx, c, retry, http.MethodGet, feedURL(name), nil) // the withdrawal meets any fault itself
-	for _, answer := range answers {
-		if a, b := answers[0].value, answer.value; a.Length+b.Length > 0 && cmp.Or(a.CutKey, a.FullName) != cmp.Or(b.CutKey, b.FullName) {
-			return Refuse(http.StatusConflict, "nothing was withdrawn: %s stands for both %s and %s, so give one of those", name, a.FullName, b.FullName)
-		}
-	}
-	return nil
-}
-
-func (c *Client) withdraw(ctx context.Context, name, path string) (all Withdrawal, err error) {
-	if err := c.checkOneReplay(ctx, name); err != nil {
-		return all, err
-	}
-	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: true}, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
-		err = c.callJSON(ctx, o, http.MethodDelete, path, nil, &w)
-		return w, err
-	})
-	for _, w := range answers {
-		all.FullNames, all.SavedOn = append(all.FullNames, w.FullNames...), append(all.SavedOn, w.SavedOn...)
-		if len(answers) < len(c.origins) {
-			all.Doubt = cmp.Or(all.Doubt, w.Doubt)
-		}
-	}
-	all.FullNames = slices.Compact(slices.Sorted(slices.Values(all.FullNames)))
-	return all, err
-}
-
-// Unknown follows a withdrawal by a full name, and fails if every origin has said that it never had such a take.
-func (c *Client) Unknown(name string, w Withdrawal) error {
-	if len(w.FullNames) == 0 && len(c.Absent(w.SavedOn)) == 0 {
-		return Refuse(http.StatusNotFound, "nothing was withdrawn: no origin has %s", name)
-	}
-	return nil
-}
-
 // Absent names the origins that are not among those that have saved something.
 func (c *Client) Absent(savedOn []string) (absent []string) {
 	for _, o := range c.origins {

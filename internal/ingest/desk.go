@@ -129,6 +129,15 @@ func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
 			all[places[s.FullName]].add(s, answer.origin, s.Saved)
 		}
 	}
+	claims := map[string]int{}
+	for _, l := range all {
+		claims[l.Name]++
+	}
+	for i, l := range all {
+		if claims[l.Name] > 1 { // the origins are apart, and each has given the name to its own
+			all[i].Name = l.FullName
+		}
+	}
 	slices.SortStableFunc(all, func(a, b Listed) int { return cmp.Compare(a.Created, b.Created) })
 	slices.Reverse(all)
 	return all, err
@@ -163,7 +172,11 @@ func (c *Client) Relist(ctx context.Context, name string) (Listed, error) {
 	if err != nil {
 		return Listed{}, err
 	}
-	return c.edit(ctx, name, Edit{Event: event.Start()})
+	found, err := c.Find(ctx, name)
+	if err != nil {
+		return Listed{}, err
+	}
+	return c.edit(ctx, found.FullName, Edit{Event: event.Start()})
 }
 
 func (c *Client) edit(ctx context.Context, name string, e Edit) (edited Listed, _ error) {

@@ -228,7 +228,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	status := ingest.Status{Name: s.ID().String(), FullName: s.ID().String(), Title: s.Title, Length: s.Length, Seqs: append([]int{}, s.Seqs...), Saved: s.Saved}
 	if s.Kind == media.Replay {
 		status.Created, status.LengthMs, status.Retitled, status.Earlier = media.InstantOf(s.Created), s.Duration().Milliseconds(), s.Retitled, s.Earlier
-		status.CutKey = s.Shot.Key
+		status.CutKey, status.Settled, status.Removed = s.Shot.Key, s.Claim == media.Settled, s.Removal != media.Kept
 	}
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()
@@ -243,10 +243,13 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	return status
 }
 
-func (o *origin) serveList(*http.Request) (int, any, error) {
-	all := []ingest.Status{}
+func (o *origin) serveList(r *http.Request) (int, any, error) {
+	all, list := []ingest.Status{}, o.catalog.Statuses
+	if query := r.URL.Query(); query.Has("name") {
+		list = func() []catalog.Status { return o.catalog.Claimants(query.Get("name")) }
+	}
 	o.look(func(now time.Time) {
-		for _, s := range o.catalog.Statuses() {
+		for _, s := range list() {
 			all = append(all, statusOf(now, s))
 		}
 	})
@@ -303,12 +306,15 @@ func (o *origin) serveCut(r *http.Request) (int, any, error) {
 
 func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 	var takes []media.ID
-	name := media.ParseID(r.PathValue("feed"))
+	name, withdraw := media.ParseID(r.PathValue("feed")), o.catalog.Withdraw
+	if r.URL.Query().Has("live") {
+		withdraw = o.catalog.WithdrawLive
+	}
 	if _, camera := o.node.Venue().Feed(name.Feed); camera || !plan.ValidName(name.Feed) { // so never an absent peer's replay
 		_, err = o.describe(name)
 	}
 	if !errors.Is(err, catalog.ErrUnknown) || name.Take == 0 {
-		o.update(func(now time.Time) { takes, err = o.catalog.Withdraw(now, name) })
+		o.update(func(now time.Time) { takes, err = withdraw(now, name) })
 	}
 	if err != nil {
 		return 0, nil, err

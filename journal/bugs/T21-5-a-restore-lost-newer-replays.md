@@ -21,16 +21,14 @@ A tester found these. Both origins started empty, the match went on, and old dat
 
 - Two histories that never met can be ordered only by time. If the edges lose their disks too, and the clocks are then behind a time that the origins once had, the new replays still go first.
 - Replays that an earlier release made after a loss keep their low stamps and their short file names.
-- Until the origins have met, each goes by its own replay of a shared name. A withdrawal by the short name that reaches both then removes both.
+- Until the origins have met, each goes by its own replay of a shared name.
 
 `TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem`, `TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither`, `TestBugOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder`,
 `TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestBugABackupDoesNotUndoANewerEvent`, `TestBugARestoreKeepsTheReplaysThatWereMadeSince`
 
-A withdrawal now looks a short name up first, and is refused if it finds two replays. An origin that answers over 0.2 s after the other is not compared, and still gets the withdrawal.
+What a shared name withdraws, and what its angles' names play, has [its own entry](../short-names.md).
 
 ## T23-6
 
 **Open.** Found by the next tester. A reinstalled venue is in no event, so a backup's event counts as a new one, and the night's report is split at the restore. Nothing is lost.
 Renaming the count was not tried, since controllers match their counts and files by the event's start. `TestBugARestoredEventLeavesTonightsReportWhole`
-
-The same tester saw an angle's short name, such as `g2.bench`, play the older `g2`'s angle when tonight's had none. That has no test.

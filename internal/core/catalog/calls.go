@@ -247,6 +247,14 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	return removed, nil
 }
 
+// WithdrawLive is Withdraw, but refuses a name that stands for a replay.
+func (c *Catalog) WithdrawLive(now time.Time, name media.ID) ([]media.ID, error) {
+	if t := c.meant(name); t != nil && isReplay(t) {
+		return nil, refuse(ErrConflict, "nothing was withdrawn: %v is a replay, and not a camera", t.ID())
+	}
+	return c.Withdraw(now, name)
+}
+
 // settledAs lists the kept replays that were settled under a name. After a restore there may be two, and an operator may mean either.
 func (c *Catalog) settledAs(feed string) []media.ID {
 	return ids(slices.DeleteFunc(slices.Clone(c.feeds[feed]), func(t *take) bool { return t.Claim != media.Settled }))
@@ -265,11 +273,16 @@ func byFullName(name media.ID) string {
 func (c *Catalog) Doubt(name media.ID) string {
 	switch {
 	case name.Take == 0 && !slices.ContainsFunc(c.feeds[name.Feed], ownsName):
-		return fmt.Sprintf("the name %s was never settled, so it may have been used twice. %s", name, byFullName(name))
+		return DoubtOfUnsettled(name.Feed)
 	case name.Take != 0 && isReplay(c.find(name)) && c.find(name).Length == 0:
 		return fmt.Sprintf("%v was not known here, so the name is unchecked: see that the replay has left the links' list", name)
 	}
 	return ""
+}
+
+// DoubtOfUnsettled is the Doubt of a short name that is not known to be one replay's alone.
+func DoubtOfUnsettled(feed string) string {
+	return fmt.Sprintf("the name %s is not known to be settled, so it may have been used twice. %s", feed, byFullName(media.ID{Feed: feed}))
 }
 
 // Recorded is Saved for a withdrawal or an edit.
@@ -330,6 +343,18 @@ func (c *Catalog) status(t *take) Status {
 		s.Filmed = media.PositionOf(slices.Max(s.Seqs)+1, 0)
 	}
 	return s
+}
+
+// Claimants lists what an operator may mean by a short name: a camera's current take, and every replay. Those that have been removed
+// count only while the name stands for nothing.
+func (c *Catalog) Claimants(feed string) (all []Status) {
+	meant := c.meant(media.ID{Feed: feed})
+	for _, t := range c.feeds[feed] {
+		if t == meant || isReplay(t) && (isKept(t) || meant == nil) {
+			all = append(all, c.status(t))
+		}
+	}
+	return all
 }
 
 // Statuses lists every replay, the oldest first, and each camera's current take.

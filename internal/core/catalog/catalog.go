@@ -176,7 +176,7 @@ func New(now time.Time, config Config) *Catalog {
 }
 
 func (c *Catalog) find(id media.ID) *take {
-	t, _ := media.Resolve(c.feeds[id.Feed], id)
+	t, _ := media.Resolve(c.feeds, id)
 	return t
 }
 
@@ -188,6 +188,8 @@ func (c *Catalog) lookUp(name media.ID) (*take, error) {
 		return t, nil
 	case t != nil:
 		return nil, refuse(ErrRemoved, "%v has been withdrawn", name)
+	case name.Take == 0 && len(takes) == 1 && takes[0].IsAngle():
+		return nil, refuse(ErrConflict, "the name %v is taken, by an angle of %v: use its full name, %v", name, takes[0].Shot.Lead, takes[0].ID())
 	case name.Take == 0 && slices.ContainsFunc(takes, isKept):
 		return nil, refuse(ErrConflict, "rival replays are called %v: use a full name, one of %v", name, ids(takes))
 	}

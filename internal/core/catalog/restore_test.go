@@ -90,6 +90,19 @@ func TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
 	}
 }
 
+func TestBugAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay(t *testing.T) {
+	old := startOn(t, now).save("ag")
+	angle := &old[0]
+	angle.Feed, angle.Shot.Lead = "g.bench", old[1].ID()
+	l, name := startOn(t, now.Add(2*time.Hour), old, startOn(t, now.Add(time.Hour)).save("g")), media.ID{Feed: angle.Feed}
+	if s, err := l.Status(angle.ID()); err != nil || s.Current {
+		t.Errorf("it is listed by its short name: %v", err)
+	}
+	if removed, err := l.Withdraw(l.at, name); !errors.Is(err, ErrConflict) {
+		t.Errorf("the short name withdraws %v: %v", removed, err)
+	}
+}
+
 func TestBugReplaysThatComeBackExpireFirstThoughNoNodeKnowsTheTime(t *testing.T) {
 	if knownbug.Fails(t, "T21-5") {
 		return

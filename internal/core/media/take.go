@@ -76,14 +76,14 @@ type Candidate interface {
 //   - Two are Settled only if every origin lost its disk, and a backup has brought the first back. The later keeps the name.
 //   - Of a camera's takes, the latest to start, by its stamp, has the name as soon as it has a segment, and until it goes off air.
 func Current[T Candidate](takes []T) (current T, ok bool) {
+	if owner, ok := settledOwner(takes); ok {
+		if d, _ := owner.Candidacy(); d.Removal == Kept {
+			return owner, true
+		}
+	}
 	var latest time.Time
-	var best *Description
 	for _, t := range takes {
 		switch d, newest := t.Candidacy(); {
-		case d.Kind == Replay && d.Claim == Settled:
-			if best == nil || d.Compare(*best) > 0 {
-				current, best = t, d
-			}
 		case d.Removal != Kept:
 		case d.Kind == Replay && d.Claim == Pending && len(takes) == 1:
 			return t, true
@@ -91,10 +91,7 @@ func Current[T Candidate](takes []T) (current T, ok bool) {
 			latest = newest
 		}
 	}
-	if best != nil && best.Removal == Kept {
-		return current, true
-	}
-	current, best = *new(T), nil
+	var best *Description
 	for _, t := range takes {
 		d, newest := t.Candidacy()
 		if d.Kind == Live && d.Removal == Kept && latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0) {
@@ -104,10 +101,28 @@ func Current[T Candidate](takes []T) (current T, ok bool) {
 	return current, best != nil
 }
 
-// Resolve finds the take that a short or a full name stands for, among all the takes of its feed.
-func Resolve[T Candidate](takes []T, name ID) (found T, ok bool) {
+// settledOwner is the latest of a feed's Settled replays, removed or not.
+func settledOwner[T Candidate](takes []T) (owner T, ok bool) {
+	var best *Description
+	for _, t := range takes {
+		if d, _ := t.Candidacy(); d.Kind == Replay && d.Claim == Settled && (best == nil || d.Compare(*best) > 0) {
+			owner, best = t, d
+		}
+	}
+	return owner, best != nil
+}
+
+// Resolve finds the take that a short or a full name stands for, among all the takes of each feed.
+//
+// An angle's short name, such as goal.net, means that camera's angle of the replay called goal. So an angle does not have it if
+// another take than its lead has that name, or has been removed with it.
+func Resolve[T Candidate](feeds map[string][]T, name ID) (found T, ok bool) {
+	takes := feeds[name.Feed]
 	if name.Take == 0 {
-		return Current(takes)
+		if t, ok := Current(takes); ok && followsLead(feeds, t) {
+			return t, true
+		}
+		return found, false
 	}
 	for _, t := range takes {
 		if d, _ := t.Candidacy(); d.Take == name.Take {
@@ -115,6 +130,22 @@ func Resolve[T Candidate](takes []T, name ID) (found T, ok bool) {
 		}
 	}
 	return found, false
+}
+
+func followsLead[T Candidate](feeds map[string][]T, t T) bool {
+	d, _ := t.Candidacy()
+	if !d.IsAngle() {
+		return true
+	}
+	named, ok := settledOwner(feeds[d.Shot.Lead.Feed])
+	if !ok {
+		named, ok = Current(feeds[d.Shot.Lead.Feed])
+	}
+	if !ok {
+		return true
+	}
+	lead, _ := named.Candidacy()
+	return lead.ID() == d.Shot.Lead
 }
 
 // NewTake makes a take's number from six or more random bytes, or from a digest of what the take is made of.

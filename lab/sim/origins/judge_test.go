@@ -359,7 +359,7 @@ func (j *judge) atRest(filled bool) {
 			}
 			for _, k := range j.links {
 				// A link may have heard a replay settled by an origin that crashed before it saved that. The link then leaves it the name.
-				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == media.Settled) {
+				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != ((s.Current || t.Claim == media.Settled) && !ofAnotherReplay(o, k, s)) {
 					j.breach("stuck: %s and %s differ on %v", k.name, o.name, s.ID())
 				} else if s.Saved && t.Broken {
 					j.breach("hidden: %s takes %v for broken", k.name, s.ID())
@@ -392,4 +392,17 @@ func (j *judge) atRest(filled bool) {
 			}
 		}
 	}
+}
+
+// ofAnotherReplay tells whether a take is an angle whose lead's short name plays another replay, or did until that was removed.
+func ofAnotherReplay(o *origin, k *link, s catalog.Status) bool {
+	if !s.IsAngle() {
+		return false
+	}
+	if named := k.directory.Find(s.Shot.Lead.Feed); named != nil {
+		return named.ID() != s.Shot.Lead
+	}
+	return slices.ContainsFunc(o.catalog.Claimants(s.Shot.Lead.Feed), func(other catalog.Status) bool {
+		return other.Claim == media.Settled && other.ID() != s.Shot.Lead
+	})
 }

@@ -26,3 +26,25 @@ func TestBugTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem(t *testing.T) {
 		}
 	}
 }
+
+// A backup has brought back an older "goal", which has an angle that tonight's lacks.
+func TestBugAnAnglesShortNameFollowsItsReplays(t *testing.T) {
+	settled := func(feed string, take media.Take, lead media.ID) media.Description {
+		stamps := media.Stamps{Low: uint64(take), High: uint64(take)}
+		return media.Description{Feed: feed, Take: take, Kind: media.Replay, Length: 1, Claim: media.Settled, Stamps: stamps, Shot: media.Shot{Lead: lead}}
+	}
+	old, tonight := settled("goal", 1, media.ID{}), settled("goal", 9, media.ID{})
+	bench, net := settled("goal.bench", 2, old.ID()), settled("goal.net", 8, tonight.ID())
+	for _, news := range [][]media.Description{{bench, old, net, tonight}, {net, tonight, bench, old}, {net, tonight, bench}} {
+		d := New(1)
+		for _, desc := range news {
+			d.Describe(time.Unix(1e9, 0), "o0", desc)
+		}
+		if d.Find(bench.Feed) != nil || d.Find(bench.ID().String()) == nil || d.Find(net.Feed) == nil {
+			t.Errorf("the old angle is called %s, and tonight's %s", d.Name(d.Take(bench.ID())), d.Name(d.Take(net.ID())))
+		}
+		if d.Describe(time.Unix(1e9, 0), "o0", unproven(tonight.ID())); d.Find(bench.Feed) != nil {
+			t.Error("the old angle has the name once tonight's replay has gone")
+		}
+	}
+}

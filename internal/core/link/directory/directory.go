@@ -100,7 +100,7 @@ func (d *Directory) ForgetLatest() { d.latest, d.latestAsOf = nil, 0 }
 
 // Statement is the signed one of the take that a short or a full name stands for, or nil. Only a full name finds a removed take.
 func (d *Directory) Statement(name media.ID) []byte {
-	if t, ok := media.Resolve(d.feeds[name.Feed], name); ok && t.Stated != nil && t.Stated.Removal == t.Removal {
+	if t, ok := media.Resolve(d.feeds, name); ok && t.Stated != nil && t.Stated.Removal == t.Removal {
 		return t.signed
 	}
 	return nil
@@ -171,7 +171,7 @@ func (d *Directory) Take(id media.ID) *Take { return d.kept[id] }
 // Find is Take for a short or a full name.
 func (d *Directory) Find(name string) *Take {
 	id := media.ParseID(name)
-	if t, ok := media.Resolve(d.feeds[id.Feed], id); ok && t.Removal == media.Kept {
+	if t, ok := media.Resolve(d.feeds, id); ok && t.Removal == media.Kept {
 		return t
 	}
 	return nil
@@ -269,7 +269,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	if desc.IsAngle() && d.withdrawn(desc.Shot.Lead) {
 		desc = unproven(desc.ID())
 	}
-	t, known := media.Resolve(d.feeds[desc.Feed], desc.ID())
+	t, known := media.Resolve(d.feeds, desc.ID())
 	if known && t.Removal == media.Expired && desc.Removal == media.Kept {
 		// An origin that crashes may forget that a replay expired, and keep it. It does no harm if the replay is shown again.
 		d.drop(desc.ID())
@@ -309,7 +309,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 }
 
 func (d *Directory) withdrawn(id media.ID) bool {
-	t, known := media.Resolve(d.feeds[id.Feed], id)
+	t, known := media.Resolve(d.feeds, id)
 	return known && t.Removal == media.Withdrawn
 }
 

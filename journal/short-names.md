@@ -1,0 +1,37 @@
+# What a short name may touch
+
+Two replays can share a short name: origins that were apart each made one, or a backup brought one back. Testers found both faults below.
+
+## Withdrawals
+
+The client sent the short name to every origin, and each resolved it by itself. A check beforehand compared the answers that came within 0.2 s.
+A later origin was not compared, but still got the name, and deleted its own replay. A repeat did the same with no delay at all, since the first origin's 410 named no take.
+
+| Option | |
+|---|---|
+| Wait longer | It only moves the limit, and each withdrawal beside a dead origin pays for it. Not built. |
+| Need every origin's answer | A withdrawal must work with one away. Not built. |
+| Send the name only to those that answered | A late origin with the same replay would keep it, and a name can change between two calls. Not built. |
+| Look up with `GET /v1/feeds/NAME` | That gives the later of two confirmed replays, which an operator who repeats a withdrawal after a restore does not mean. Not built. |
+| **List the name's takes, pick one replay, and send only full names** | The wait now decides only between refusing and withdrawing one. |
+
+- The list is `GET /v1/feeds?name=`. Earlier releases ignore the query and list all, which serves too. They list no removed take, so a repeat there can still reach a second replay. Those before v0.5.1 give no cut's key, so two takes of one cut need a full name.
+- Each origin is asked again after it has withdrawn. A late one thus removes its own take of the same cut, and the answer names any other replay that it keeps.
+- A camera must go by its short name, since that covers takes which no origin knows yet. It is sent with `?live`, which refuses a replay.
+- It costs two more round trips, and 0.5 s in place of 0.2 beside an origin that is down.
+
+**What cannot be known.** With one origin away, a name means the replay of the other. If the operator meant the absent one's, or repeats the command once the origins have changed places, another replay goes.
+That cannot be told from an ordinary withdrawal beside a dead origin.
+
+`TestBugALateOriginKeepsItsOwnReplayOfAWithdrawnName`, `TestBugARepeatedWithdrawalDoesNotMoveOnToAnotherReplay`, `TestBugACamerasWithdrawalLeavesALateOriginsReplayOfThatName`, `TestBugANameOfTwoReplaysIsNeitherListedNorEdited`
+
+## Angles
+
+Each angle settled its name by itself. So after a restore `g2` was tonight's replay, and `g2.bench`, which tonight's lacked, was the backup's.
+`media.Resolve`, by which origins and edges read every name, now denies an angle its short name if another replay has its lead's. The gateway already went by the lead, and the fans' list gives angles by full names.
+The name stays taken, so `kestrel publish` refuses it.
+
+Our first rule was wider: no short name unless the lead has its own. That also took settled names from the angles of rivals, where no replay has the name and nothing is mixed up. It failed 12 of the origins' 75 simulated runs with angles.
+The narrower one failed 1 of 1,500, seed 578, in which an origin with an empty disk used a name again. There the judge demanded the fault itself: that every settled angle has its short name. It now demands that such an angle does not.
+
+`TestBugAnAnglesShortNameFollowsItsReplays`, `TestBugAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay`
