@@ -161,12 +161,17 @@ func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration,
 	return err
 }
 
+// declare gives up a take's doubts if an origin refuses them. They only add a warning to cuts, and video that is refused is lost for good.
 func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) error {
 	c.mu.Lock()
 	f.Stamp, f.Ladder = c.stamps[id], c.ladder
 	c.mu.Unlock()
 	var declared Declared
 	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, &declared)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusBadRequest && f.Doubts.Revision != 0 {
+		f.Doubts = media.Doubts{}
+		return c.declare(ctx, o, id, f)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if declared.Stamp > c.stamps[id] {

@@ -19,7 +19,7 @@ A tester found these. Both origins started empty, the match went on, and old dat
 
 ## What remains
 
-- Two histories that never met can be ordered only by time. If the edges lose their disks too, and the clocks are then behind a time that the origins once had, the new replays still go first.
+- Two histories that never met can be ordered only by time. If the edges lose their disks too, and the clocks are then behind a time that the origins once had, the new replays go first once the clocks pass it. [See below](#why-no-rule-can-order-them).
 - Replays that an earlier release made after a loss keep their low stamps and their short file names.
 - Until the origins have met, each goes by its own replay of a shared name.
 
@@ -27,6 +27,27 @@ A tester found these. Both origins started empty, the match went on, and old dat
 `TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestBugABackupDoesNotUndoANewerEvent`, `TestBugARestoreKeepsTheReplaysThatWereMadeSince`
 
 What a shared name withdraws, and what its angles' names play, has [its own entry](../short-names.md).
+
+## Why no rule can order them
+
+Take two sets of replays, each made on empty disks with no edge's statement: A while the clocks read 10:00, and B while they read 11:00. Both end up on one disk.
+
+1. The clocks were right. A is the backup, and B is tonight's.
+2. B is the backup. The clocks then went back, and A is tonight's.
+
+Neither set was made by a node that knew anything of the other, so each file is the same in both stories, whatever a future format may put in it. The clock can read the same too.
+A rule that sees only those gives one answer, and if it keeps to `max_replays` it deletes tonight's replays first in one of them. It needs a fact from outside, or must keep both.
+
+| Option | |
+|---|---|
+| Note on the disk which files it had before the restore, and take those for newer. Not built. | That tells which set was copied in, and not which came first. It errs, with good clocks, when tonight's files are moved onto a volume that was mounted late, or an older backup is restored before a newer. |
+| Give each history a random name, and never let one push out another. Not built. | It is safe, but every restore could then take twice `replays_mb`, also with good clocks. |
+| Keep both while any replay is dated ahead of the origins' time | Our first try. New replays from a fast clock then pushed out nothing, and 27 of 75 simulated runs with angles were over their bounds. |
+| **The same, but only for replays that were settled before this life heard of them** | The restore deletes none of tonight's while the clocks are behind. The bounds can be exceeded twofold until enough new replays are made, or the disk is nearly full. |
+
+Once the clocks have passed the backup's time, that sign is gone. The marked test now restores then. With the clocks still behind, it used to demand that the backup's go first, which is wrong in the first story.
+
+`TestBugReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem`, `TestBugReplaysThatComeBackExpireFirstThoughNoNodeKnowsTheTime`
 
 ## T23-6
 

@@ -69,3 +69,16 @@ The encoder holds each date against both bounds once a segment (`camera/audit.go
 Two cases stay silent. A camera that is evenly late for over a minute is taken for one on a slow route, as it would be had it connected so. And a doubt takes up to 3 s to reach the origins: 1 s to outlast a hiccup, and the wait for the next segment.
 
 `TestBugFootageThatAHiddenGapMisdatesIsDoubted`, `TestBugNoRunOfHolesAndDelaysMisdatesFootageSilently`, `TestBugACutSaysWhichOfItsFootageIsDoubted`
+
+## An origin that refuses doubts
+
+A tester rolled the origins back to v0.5.0, and a camera that had once fallen behind went off the air. An encoder declares its take before each segment, and an origin answers 400 to any field that it does not know, so every segment was lost until the encoder restarted.
+The binary protocol's rule, to skip trailing fields, held. The origins' JSON has no such rule, but the manual promises an upgrade or a rollback within one protocol version that fans do not notice.
+
+| Option | |
+|---|---|
+| Origins skip unknown fields | It does not help v0.5.0, and a mistyped `length` would make a camera of a replay. Not built. |
+| Send doubts in a header, or in a call of their own | Origins of v0.5.1 would silently miss them. Not built. |
+| **After a 400, declare again without doubts** | A warning never costs video, whatever the reason for the refusal. Such an origin logs one refusal a segment, and its cuts lack the warning, as they always did. |
+
+A new field in a declaration needs the same care. `TestBugAnOriginThatRefusesACamerasDoubtsStillGetsItsVideo`

@@ -115,7 +115,9 @@ type take struct {
 	// otherLadder says that it is a replay with a seq of another number of rungs. It is kept, checked and copied like any other, but links
 	// hear of none of its seqs, and it takes no more from an encoder.
 	otherLadder bool
-	stated      stated
+	// predates says that it is a replay whose claim was decided before this life heard of it.
+	predates bool
+	stated   stated
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -213,7 +215,7 @@ func ids(takes []*take) (all []media.ID) {
 
 // add takes in a take that was not known.
 func (c *Catalog) add(now time.Time, d media.Description) *take {
-	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
+	t := &take{Description: d, active: now, predates: d.Claim != media.Pending, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
 		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)

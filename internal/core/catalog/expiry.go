@@ -39,13 +39,32 @@ func (c *Catalog) expire() {
 	replays, angleBytes := c.plays()
 	certain, lackingBytes := c.inTouch() || c.newBounds, c.lackingBytes()
 	c.newBounds = false
-	for _, t := range surplus(replays, angleBytes, c.newestBounds()) {
-		if !certain && lackingBytes <= 0 {
-			return
+	over := surplus(replays, angleBytes, c.newestBounds())
+	unordered := c.unordered(over, replays, angleBytes)
+	for _, t := range over {
+		if (!certain || unordered[t]) && lackingBytes <= 0 {
+			continue
 		}
 		lackingBytes -= int64(t.bytes() + angleBytes[t])
 		c.raise(t, media.Description{Removal: media.Expired})
 	}
+}
+
+// unordered picks those of the surplus that only replays from ahead of the origins' time push out. Such replays show that the clocks have gone
+// back, and if the disks were lost too, lower stamps may have been given after them. No node can tell, so both stay unless the disk is nearly full.
+func (c *Catalog) unordered(over, replays []*take, angleBytes map[*take]int) map[*take]bool {
+	ahead := func(t *take) bool { return t.predates && media.InstantOf(t.Created) > c.time.at(c.time.now) }
+	if !slices.ContainsFunc(replays, ahead) {
+		return nil
+	}
+	unordered := map[*take]bool{}
+	for _, t := range over {
+		unordered[t] = !ahead(t)
+	}
+	for _, t := range surplus(slices.DeleteFunc(slices.Clone(replays), ahead), angleBytes, c.newestBounds()) {
+		delete(unordered, t)
+	}
+	return unordered
 }
 
 // lackingBytes is how far the disk is from having room for spareCuts. It is 0 until a probe has followed the last removal.
