@@ -15,7 +15,7 @@ A later origin was not compared, but still got the name, and deleted its own rep
 | Look up with `GET /v1/feeds/NAME` | That gives the later of two confirmed replays, which an operator who repeats a withdrawal after a restore does not mean. Not built. |
 | **List the name's takes, pick one replay, and send only full names** | The wait now decides only between refusing and withdrawing one. |
 
-- The list is `GET /v1/feeds?name=`. Earlier releases ignore the query and list all, which serves too. They list no removed take, so a repeat there can still reach a second replay. Those before v0.5.1 give no cut's key, so two takes of one cut need a full name.
+- The list is `GET /v1/feeds?name=`. Earlier releases ignore the query and list all, which served with one origin of v0.5.0 and with two. They list no removed take, so a repeat there can still reach a second replay. Those before v0.5.1 give no cut's key, so two takes of one cut need a full name.
 - Each origin is asked again after it has withdrawn. A late one thus removes its own take of the same cut, and the answer names any other replay that it keeps.
 - A camera must go by its short name, since that covers takes which no origin knows yet. It is sent with `?live`, which refuses a replay.
 - It costs two more round trips, and 0.5 s in place of 0.2 beside an origin that is down.

@@ -31,16 +31,21 @@ func (c *Client) WithdrawReplay(ctx context.Context, name string) (Withdrawal, e
 }
 
 func (c *Client) withdraw(ctx context.Context, name, path string) (Withdrawal, error) {
+	saves := true
 	if media.ParseID(name).Take == 0 {
-		replay, err := c.resolve(ctx, name)
+		claimants, err := c.lookUp(ctx, name)
+		if err != nil {
+			return Withdrawal{}, err
+		}
+		replay, err := claimants.replay(name)
 		if err != nil {
 			return Withdrawal{}, err
 		} else if len(replay) > 0 {
 			return c.withdrawTakes(ctx, name, replay)
 		}
-		path += "?live"
+		path, saves = path+"?live", !claimants.unknown() // if none knows the name, each has been waited for already
 	}
-	return c.withdrawEverywhere(ctx, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
+	return c.withdrawEverywhere(ctx, saves, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
 		err = c.callJSON(ctx, o, http.MethodDelete, path, nil, &w)
 		return w, err
 	})
@@ -78,41 +83,45 @@ func (c *Client) claimants(ctx context.Context, o venue.Origin, name string) (al
 	return all.where(func(s Status) bool { return media.ParseID(s.FullName).Feed == name }), err
 }
 
-// resolve finds the one replay for which a short name stands or stood, which has several takes if origins made it apart. There are none
-// if the name is a camera's, or nobody's. A withdrawal is urgent, so it does not wait long for other origins once one knows the name.
-func (c *Client) resolve(ctx context.Context, name string) (takes, error) {
-	unknown := func(ts takes) bool {
-		return !slices.ContainsFunc(ts, Status.isKept) && !slices.ContainsFunc(ts, Status.isSettled)
-	}
-	p := patience[takes]{limit: callTime, linger: grace / 2, saves: true, partial: unknown}
+// unknown tells whether a name's claimants leave open what it stands for.
+func (ts takes) unknown() bool {
+	return !slices.ContainsFunc(ts, Status.isKept) && !slices.ContainsFunc(ts, Status.isSettled)
+}
+
+// lookUp gives a short name's claimants on all origins. A withdrawal is urgent, so it does not wait long for the others once one knows the name.
+func (c *Client) lookUp(ctx context.Context, name string) (takes, error) {
+	p := patience[takes]{limit: callTime, linger: grace / 2, saves: true, partial: takes.unknown}
 	answers, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (takes, error) { return c.claimants(ctx, o, name) })
-	all := slices.Concat(answers...)
-	kept := all.where(Status.isKeptReplay)
+	return slices.Concat(answers...), cmp.Or(err, ctx.Err())
+}
+
+// replay picks from a name's claimants the one replay for which it stands or stood, which has several takes if origins made it apart.
+// There are none if the name is a camera's, or nobody's.
+func (ts takes) replay(name string) (takes, error) {
+	kept := ts.where(Status.isKeptReplay)
 	named := slices.ContainsFunc(kept, Status.hasShortName)
 	switch {
-	case err != nil || ctx.Err() != nil:
-		return nil, cmp.Or(err, ctx.Err())
-	case unknown(all), !named && slices.ContainsFunc(all, Status.isCamera):
+	case ts.unknown(), !named && slices.ContainsFunc(ts, Status.isCamera):
 		return nil, nil
 	case len(kept) == 0: // it is a repeat, which some origin may have missed
-		return all, nil
+		return ts, nil
 	}
-	first := all.where(func(s Status) bool { return s.FullName == kept[0].FullName })
-	switch names := all.fullNames(); {
-	case len(all.where(first.include).fullNames()) < len(names):
+	first := ts.where(func(s Status) bool { return s.FullName == kept[0].FullName })
+	switch names := ts.fullNames(); {
+	case len(ts.where(first.include).fullNames()) < len(names):
 		return nil, Refuse(http.StatusConflict, "nothing was withdrawn: %s stands for both %s, so use a full name. Still kept: %s",
-			name, strings.Join(names, " and "), strings.Join(all.where(Status.isKept).fullNames(), ", "))
+			name, strings.Join(names, " and "), strings.Join(ts.where(Status.isKept).fullNames(), ", "))
 	case !named && len(names) == 1:
 		return nil, Refuse(http.StatusConflict, "nothing was withdrawn: %s does not stand for %s, so use a full name", name, names[0])
 	}
-	return all, nil
+	return ts, nil
 }
 
 // withdrawTakes removes one replay. Each origin is then asked for the name again, since it may have been too late to tell of its own take
 // of the same cut, or of a rival.
 func (c *Client) withdrawTakes(ctx context.Context, name string, replay takes) (Withdrawal, error) {
 	var rival atomic.Pointer[Status]
-	all, err := c.withdrawEverywhere(ctx, func(ctx context.Context, o venue.Origin) (w Withdrawal, _ error) {
+	all, err := c.withdrawEverywhere(ctx, true, func(ctx context.Context, o venue.Origin) (w Withdrawal, _ error) {
 		if err := c.remove(ctx, o, replay, &w); err != nil {
 			return w, err
 		}
@@ -151,8 +160,9 @@ func (c *Client) remove(ctx context.Context, o venue.Origin, ts takes, w *Withdr
 	return nil
 }
 
-func (c *Client) withdrawEverywhere(ctx context.Context, call func(context.Context, venue.Origin) (Withdrawal, error)) (all Withdrawal, _ error) {
-	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: true}, call)
+// withdrawEverywhere adds up the origins' answers. saves is as in patience.
+func (c *Client) withdrawEverywhere(ctx context.Context, saves bool, call func(context.Context, venue.Origin) (Withdrawal, error)) (all Withdrawal, _ error) {
+	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: saves}, call)
 	for _, w := range answers {
 		all.FullNames, all.SavedOn = append(all.FullNames, w.FullNames...), append(all.SavedOn, w.SavedOn...)
 		if len(answers) < len(c.origins) {
