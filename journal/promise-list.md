@@ -325,7 +325,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
 | P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestBugCanStopWantsTheOthersToHearWhatTheNodeHears` |
 | P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestBugCanStopWantsPhonesToReachTheOtherEdge`, `TestBugADrainedRadioServesThoseWhoHaveNoOtherLink` |
-| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret`. **Since:** T23-6 is open, in which a restore splits the night's report |
+| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret`. |
 | P199 | An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | held: the night `Versions`. `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
 | P200 | Links' machines can be replaced by edges, and a link that keeps its `id` keeps its drain. | changelog "Upgrading" | It needs `stop_all`. | Follow the steps with a link drained. | not checked: it needs `make test-install`. `TestUpgradeFromTheLastRelease` |
 | P201 | A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked: **no test**. `TestNightVersions` rolls back a venue that has no edges. **Since:** the edges' units must be disabled first |

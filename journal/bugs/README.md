@@ -358,4 +358,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T21-4](T21-4-fans-with-no-picture-vanish.md) | Fans with no picture vanished from the status of a venue with edges | Mended |
 | [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | **Open** |
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |
-| [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event splits the night's report | **Open** |
+| [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |

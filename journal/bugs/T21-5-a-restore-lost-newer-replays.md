@@ -51,5 +51,11 @@ Once the clocks have passed the backup's time, that sign is gone. The marked tes
 
 ## T23-6
 
-**Open.** Found by the next tester. A reinstalled venue is in no event, so a backup's event counts as a new one, and the night's report is split at the restore. Nothing is lost.
-Renaming the count was not tried, since controllers match their counts and files by the event's start. `TestBugARestoredEventLeavesTonightsReportWhole`
+Found by the next tester. A reinstalled venue is in no event, so a backup's event counted as a new one, and the night's report was split at the restore.
+
+A count that was made in no event, and wholly after an event's start, now becomes that event's. So does such a count that comes later, from a disk or from a controller that was away. Reports that are already split stay so.
+Origins could have ignored the restored event instead, but fans would then be offered every earlier event's replays.
+
+It compares an origin's clock with a controller's. If the origin's is behind by more than fans have so far watched, a venue's very first event takes in that time too.
+
+`TestBugARestoredEventLeavesTonightsReportWhole`, `TestBugARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst`

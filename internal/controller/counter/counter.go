@@ -193,7 +193,10 @@ func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
 
 // begin does nothing unless the event is a new one. It needs mu.
 func (c *Counter) begin(event media.Event, ladder plan.Ladder) {
-	if event.Started.After(c.current().Event.Started) {
+	if liesWithin(c.current(), event) {
+		c.current().Event = event
+		c.counts = slices.Insert(c.counts, 0, audience.New(media.Event{})) // as every controller has
+	} else if event.Started.After(c.current().Event.Started) {
 		next := c.current().Next(time.Now(), event)
 		if strays := c.alone.after(event.Started); strays > 0 { // it was cut off together with an edge
 			c.current().Overrun(next, slices.MaxFunc([]time.Time{event.Started, c.alone.from}, time.Time.Compare), strays, ladder)

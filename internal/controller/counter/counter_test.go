@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var (
@@ -92,9 +91,6 @@ func TestAnEventThatNoOriginKnowsHoldsUpNoTally(t *testing.T) {
 
 // The venue has been installed anew, and so is in no event, when a backup brings last week's.
 func TestBugARestoredEventLeavesTonightsReportWhole(t *testing.T) {
-	if knownbug.Fails(t, "T23-6") {
-		return
-	}
 	c := counting(media.Event{})
 	c.take(sent(0, 61), media.Event{}, true, hall)
 	before := c.Summary().All.Minutes

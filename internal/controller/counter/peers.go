@@ -101,6 +101,7 @@ func (c *Counter) mayAbsorb(theirs mark) bool {
 func (c *Counter) adopt(count *audience.Count, ladder plan.Ladder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	count.Event = c.eventOf(count)
 	c.begin(count.Event, ladder)
 	i, found := c.find(count.Event.Started)
 	if !found {
