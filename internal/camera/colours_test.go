@@ -1,11 +1,19 @@
 package camera
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
@@ -87,10 +95,105 @@ func TestBugNewColoursThatAreToldOnceHold(t *testing.T) {
 const sdrWith = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:t=bt709:p=bt709:r=tv:m="
 
 func TestBugAReturnToNoTagsAtTheSameSizeIsFollowed(t *testing.T) {
-	if knownbug.Fails(t, "T19-5") {
-		return
-	}
 	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p,setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown") + x264
 	ts := fileOf(t, "ts", hd, bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264+"-output_ts_offset 1", hd+"-output_ts_offset 2")
 	movieOf(t, fileOf(t, "mkv", "-i "+ts+" -c copy"), 3).wantBars(t, 3, 8)
+}
+
+const noTags = ",setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown"
+
+// tagsThatComeAndGo is MPEG-TS of one size whose seconds are by turns untagged and BT.601.
+func tagsThatComeAndGo(t *testing.T, codec string, first, seconds int) string {
+	var pieces []string
+	for i := range seconds {
+		matrix := []string{"bt709,format=yuv420p" + noTags, "470bg,format=yuv420p"}[(first+i)%2]
+		pieces = append(pieces, fmt.Sprint(bars(1280, 720, sdrWith+matrix), codec, " -output_ts_offset ", 1+i))
+	}
+	return fileOf(t, "ts", pieces...)
+}
+
+// fetched plays a file from a URL.
+func fetched(t *testing.T, file string, seconds int) (m movie) {
+	t.Helper()
+	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(file))))
+	defer server.Close()
+	in, err := inputOf(server.URL+"/"+filepath.Base(file), oneRung, frameRate)
+	rig.Must(t, err)
+	coder := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: (seconds + 1) * frameRate}
+	if err := coder.run(t.Context(), in, m.record(seconds)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	return m
+}
+
+func TestBugTagsThatComeAndGoAreFollowedFromAnyURL(t *testing.T) {
+	const reordered, mpeg2 = x264 + "-bf 2 -g 10", "-c:v mpeg2video -q:v 2 -bf 2"
+	for _, c := range []struct{ suffix, codec string }{
+		{"mp4", reordered}, {"mkv", reordered}, {"m3u8", reordered}, {"m2ts", reordered}, {"avi", reordered}, {"nut", reordered},
+		{"hevc.mp4", x265}, {"vob", mpeg2}, {"mov", mpeg2},
+	} {
+		for first := range 2 {
+			t.Run(fmt.Sprint(c.suffix, " ", first), func(t *testing.T) {
+				t.Parallel()
+				fetched(t, fileOf(t, c.suffix, "-i "+tagsThatComeAndGo(t, c.codec, first, 4)+" -c copy"), 3).wantBars(t, 3, 8)
+			})
+		}
+	}
+}
+
+func wantFilmedBars(t *testing.T, source, camera string, seconds int) {
+	t.Helper()
+	filmed, book := film(t, source, camera, seconds)
+	select {
+	case m := <-filmed:
+		m.wantBars(t, seconds, 8)
+	case <-time.After(time.Minute):
+		book.wantSaid(t, errEnough.Error())
+	}
+}
+
+func TestBugDroppedTagsThatAreToldOnceStayDropped(t *testing.T) {
+	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p"+noTags) + x264
+	bare := hd + "-bsf:v filter_units=remove_types=7|8 -output_ts_offset "
+	file := fileOf(t, "ts", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264, hd+"-output_ts_offset 1", bare+"2", bare+"3")
+	for _, transport := range []string{"tcp", "udp"} {
+		t.Run(transport, func(t *testing.T) {
+			t.Parallel()
+			wantFilmedBars(t, "rtsp://0.0.0.0:PORT",
+				"-re -i "+file+" -c copy -bsf:v filter_units=remove_types=9 -f rtsp -rtsp_transport "+transport+" rtsp://127.0.0.1:PORT/KEY", 3)
+		})
+	}
+}
+
+// The first parameters are only in the file's header, so a loop that merely seeks would begin with the last ones.
+func TestBugEachRoundOfAMuteLoopBeginsWithItsOwnTags(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "mkv", "-i "+tagsThatComeAndGo(t, x264, 0, 2)+" -c copy")
+	clip, err := os.ReadFile(file)
+	rig.Must(t, err)
+	const cluster, sps, filler = "\x1f\x43\xb6\x75", "\x67\x42\xc0", 12
+	_, pictures, _ := bytes.Cut(clip, []byte(cluster))
+	pictures[bytes.Index(pictures, []byte(sps))] = filler
+	rig.Must(t, os.WriteFile(file, clip, 0o600))
+	movieOf(t, file, 6).wantBars(t, 6, 8)
+}
+
+func TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe(t *testing.T) {
+	late := func(t *testing.T, seconds int) string {
+		return fmt.Sprint("-itsoffset ", seconds, " -i ", tagsThatComeAndGo(t, x264, 1, 4), " -t ", seconds+4, beeps, "-c:v copy -c:a aac ")
+	}
+	t.Run("a stream of bytes", func(t *testing.T) {
+		t.Parallel()
+		fetched(t, fileOf(t, "ts", late(t, 30)+"-c:a ac3 -mpegts_m2ts_mode 1"), 3).wantBars(t, 3, 8)
+	})
+	const byRTSP = "-af arealtime -f rtsp -rtsp_transport tcp "
+	t.Run("RTSP pushed", func(t *testing.T) {
+		t.Parallel()
+		wantFilmedBars(t, "rtsp://0.0.0.0:PORT", late(t, 4)+byRTSP+"rtsp://127.0.0.1:PORT/KEY", 3)
+	})
+	t.Run("RTSP pulled", func(t *testing.T) {
+		t.Parallel()
+		pull, push := serveRTSP(t, "rtsp", func(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) })
+		wantFilmedBars(t, pull, late(t, 4)+byRTSP+push, 3)
+	})
 }

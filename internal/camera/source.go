@@ -86,7 +86,7 @@ func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, key 
 		return func(ctx context.Context, read func(input) error) error {
 			return port.Next(ctx, func(args []string) error {
 				if u.Scheme == "rtsp" {
-					return read(rtspInput(args...))
+					return read(ffmpegInput(true, (*decode.Decoder).InputOnce, args...))
 				}
 				return read(streamInput(true, args...))
 			})
@@ -103,7 +103,7 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	if source == Pattern {
 		top := topSize(ladder)
 		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.Width, top.Height, rate, soundRate)
-		return ffmpegInput("-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
+		return ffmpegInput(false, (*decode.Decoder).Input, "-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
 	}
 	if !strings.Contains(source, "://") {
 		_, err := os.Stat(source)
@@ -116,7 +116,7 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	case slices.Contains([]string{"rtsp", "rtsps"}, u.Scheme):
 		return input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
 			return rtsp.Pull(ctx, u, func(local string) error {
-				if err := rtspInput("-rtsp_transport", "tcp", "-i", local).decode(ctx, d); err != nil {
+				if err := ffmpegInput(true, (*decode.Decoder).Input, "-rtsp_transport", "tcp", "-i", local).decode(ctx, d); err != nil {
 					return errors.New(redact(err, local))
 				}
 				return nil
@@ -127,19 +127,15 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
 		return streamInput(false, "-i", source), nil
 	}
-	return ffmpegInput("-i", source), nil
+	return ffmpegInput(false, (*decode.Decoder).Input, "-i", source), nil
 }
 
 // ffmpegInput is for a source whose tracks are fixed at its start, and which ffmpeg opens with some options.
-func ffmpegInput(args ...string) input {
-	return input{decode: func(ctx context.Context, d *decode.Decoder) error { return d.Input(ctx, args) }}
-}
-
-func rtspInput(args ...string) input {
-	return input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
-		d.WatchTags = true
-		return d.Input(ctx, slices.Concat(queueArgs, []string{"-analyzeduration", "2500000"}, args))
-	}}
+func ffmpegInput(live bool, by func(*decode.Decoder, context.Context, []string) error, args ...string) input {
+	if live {
+		args = slices.Concat(queueArgs, args)
+	}
+	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error { return by(d, ctx, args) }}
 }
 
 // streamInput is for a protocol that carries a stream of bytes.

@@ -9,23 +9,19 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 )
 
-// ReadContainer notes the width that a file's container states, and its colour tags for pictures that have none. ffmpeg's HEVC decoder discards them.
+// ReadContainer notes the colour tags of a file's container, for pictures that have none. ffmpeg's HEVC decoder discards them.
 func (d *Decoder) ReadContainer(ctx context.Context, url string) {
 	p, err := ffmpeg.Probe(ctx, append(strings.Fields("-nofind_stream_info -select_streams V:0 -of default=nw=1"+
-		" -show_entries stream=width,color_range,color_space,color_primaries,color_transfer"), url), nil)
+		" -show_entries stream=color_range,color_space,color_primaries,color_transfer"), url), nil)
 	if err != nil {
 		d.log.Warn("cannot read the file's own colour tags, so only those of its pictures count", "why", err)
 		return
 	}
 	defer p.Close()
-	d.WatchTags = true
 	f := &d.container
 	fields := map[string]*string{"color_space": &f.Matrix, "color_primaries": &f.Primaries, "color_transfer": &f.Transfer}
 	for lines := bufio.NewScanner(p.Out); lines.Scan(); { // if it cannot read the file, decoding tells why
 		key, name, _ := strings.Cut(lines.Text(), "=")
-		if key == "width" {
-			f.Width = number(name)
-		}
 		if f.FullRange = f.FullRange || name == "pc"; fields[key] != nil && slices.Contains(tags, name) {
 			*fields[key] = name
 		}

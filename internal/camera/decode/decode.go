@@ -59,18 +59,16 @@ type Decoder struct {
 	Pictures, Sound chan Frame
 	// Choice may be set before the first use.
 	Choice Choice
-	// WatchTags has ffmpeg copy out the coded pictures, to show when their colour tags are dropped. A damaged picture of an MP4 or
-	// Matroska would end that ffmpeg, unless ReadContainer has run. So it is only for RTSP and files (journal/bugs/T19-5-stale-colour-tags.md).
-	WatchTags bool
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
-	heard     atomic.Bool
-	container Format // only its colours and its width
-	size      Size
-	live      bool
-	log       *slog.Logger
-	unused    chan []byte
+	seen, heard atomic.Bool
+	retagged    bool   // the colour tags have changed midway
+	container   Format // only its colours
+	size        Size
+	live        bool
+	log         *slog.Logger
+	unused      chan []byte
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
@@ -90,8 +88,14 @@ func (d *Decoder) Recycle(picture []byte) {
 }
 
 // Input decodes what ffmpeg opens with some options, to its end. Its tracks are those that it has at the start.
+// If its first picture is late, it is opened again.
 func (d *Decoder) Input(ctx context.Context, input []string) error {
-	return d.whole(ctx, input, strings.NewReader(""))
+	return d.probing(func(probe []string) error { return d.whole(ctx, slices.Concat(probe, input), strings.NewReader("")) })
+}
+
+// InputOnce is Input for a source that cannot be opened again.
+func (d *Decoder) InputOnce(ctx context.Context, input []string) error {
+	return nameSizeless(d.whole(ctx, slices.Concat(probeArgs(longProbe), input), strings.NewReader("")))
 }
 
 // Stream decodes a stream of bytes to its end, and follows its tracks if its format lets them change.
@@ -102,7 +106,8 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		return nil
 	}
 	if !tracks.Splits(start) {
-		return d.whole(ctx, []string{"-i", ffmpeg.In}, in)
+		again := rewinder{stream: in, done: d.seen.Load}
+		return d.probing(func(probe []string) error { return d.whole(ctx, append(probe, "-i", ffmpeg.In), again.fromStart()) })
 	}
 	if d.live {
 		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
@@ -128,7 +133,8 @@ func (d *Decoder) endPiece(ctx context.Context, kind tracks.Kind) {
 	send(ctx, to, Frame{EndsPiece: true})
 }
 
-// LoopInput is Input over and over, until ctx ends. ffmpeg's own loop is quicker, but starts a round when the sound has ended.
+// LoopInput is Input over and over, until ctx ends. ffmpeg's own loop is quicker, but starts a round when the sound has ended,
+// and with the last round's parameters.
 func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 	for ctx.Err() == nil {
 		if err := d.Input(ctx, input); err != nil {
@@ -136,7 +142,7 @@ func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 		}
 		d.endPiece(ctx, tracks.Sound)
 		d.endPiece(ctx, tracks.Picture)
-		if !d.heard.Load() {
+		if !d.heard.Load() && !d.retagged {
 			return d.Input(ctx, append([]string{"-stream_loop", "-1"}, input...))
 		}
 	}
@@ -147,11 +153,7 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
 	maps := fmt.Sprintf("-map 0:a:%d? -map 1 -c:v copy", max(0, d.Choice.Track-1))
 	input = slices.Concat(input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
-	output := slices.Concat(d.pictureArgs(), d.soundArgs(maps))
-	if d.WatchTags {
-		output = append(output, d.copyArgs()...)
-	}
-	p, err := d.start(ctx, input, output)
+	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), d.soundArgs(maps), copyArgs))
 	if err != nil {
 		return err
 	}
@@ -194,11 +196,23 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		args = append(args, "-thread_type", "slice")
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
-	log := frameLog{picture: func(e entry) { send(ctx, pictures, e) }, sound: func(e entry) {
+	log := frameLog{picture: func(e entry) {
+		d.seen.Store(true)
+		send(ctx, pictures, e)
+	}, sound: func(e entry) {
 		d.heard.Store(true)
 		send(ctx, sound, e)
 	}}
-	running, err := ffmpeg.Start(ctx, slices.Concat(args, input, output), log.read)
+	codec := make(chan string, 1)
+	tellCodec := sync.OnceFunc(func() { codec <- log.codec })
+	if !slices.Contains(output, ffmpeg.Copy) { // so there is none to watch
+		tellCodec()
+	}
+	running, err := ffmpeg.Start(ctx, slices.Concat(args, input, output), func(line string) {
+		if log.read(line); log.codec != "" || len(pictures) > 0 {
+			tellCodec()
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -207,16 +221,23 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		ffmpeg.Fit(p.In, ffmpeg.MaxPipeBytes)
 	}
 	ffmpeg.Fit(p.Out, d.size.Bytes())
-	tags := newRetagger(p.Copy)
-	p.passing.Go(tags.watch)
 	p.passing.Go(func() {
-		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, func(e entry) Format { return tags.formatOf(e, d.container) })
+		tags := newRetagger(p.Copy, <-codec)
+		p.passing.Go(tags.watch)
+		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, func(e entry) Format {
+			e.format = e.format.orTagsOf(d.container)
+			return tags.formatOf(e)
+		})
+		if tags.changed {
+			d.retagged = true
+		}
 	})
 	p.passing.Go(func() {
 		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, nil)
 	})
 	p.passing.Go(func() {
 		_ = p.Wait() // finish reports it
+		tellCodec()
 		close(pictures)
 		close(sound)
 	})

@@ -15,7 +15,7 @@ import (
 var (
 	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
-	hevcWords    = regexp.MustCompile(` -> #0:0 \(hevc `)
+	codecWords   = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
 )
 
 // tags are all of ffmpeg's names for colours. Nothing need follow one in the log to mark its end.
@@ -26,6 +26,7 @@ var tags = slices.Concat(matrices, sdrTransfers, sdrPrimaries, hdrTransfers, wid
 type entry struct {
 	stamp             time.Duration
 	format            Format // of a picture
+	key               bool   // likewise
 	samples, channels int    // of sound
 }
 
@@ -33,7 +34,7 @@ type entry struct {
 type frameLog struct {
 	picture, sound func(entry)
 
-	hevc                   bool
+	codec                  string // of the first output, which is told before any frame
 	lastPicture, lastSound entry
 	colourless             bool   // the last picture waits for its line of colours
 	follows                Format // of the picture before it, unless it is a key frame
@@ -45,10 +46,10 @@ func (l *frameLog) read(line string) {
 		if l.follows = (Format{}); m[8] != "" {
 			l.follows = l.lastPicture.format
 		}
-		l.lastPicture, l.colourless = entry{stamp: stampOr(m[1], l.lastPicture.stamp+unstampedStep), format: Format{
+		l.lastPicture, l.colourless = entry{stamp: stampOr(m[1], l.lastPicture.stamp+unstampedStep), key: m[8] == "", format: Format{
 			Size: Size{number(m[5]), number(m[6])}, Pixel: Size{number(m[3]), number(m[4])}, Layout: m[2],
 		}}, true
-		if l.hevc {
+		if l.codec == "hevc" {
 			l.lastPicture.format.Field = Field(strings.Index("PTB", m[7]))
 		}
 	}
@@ -60,7 +61,11 @@ func (l *frameLog) read(line string) {
 		l.lastSound = entry{stamp: stampOr(m[1], end), channels: number(m[2]), samples: number(m[3])}
 		l.sound(l.lastSound)
 	}
-	l.hevc = l.hevc || hevcWords.MatchString(line)
+	if l.codec == "" {
+		if m := codecWords.FindStringSubmatch(line); m != nil {
+			l.codec = m[1]
+		}
+	}
 }
 
 func (l *frameLog) readColours(line string) {

@@ -4,29 +4,41 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/nut"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
 // ffmpeg's decoders keep their last colour tags when new parameters have none. Package tracks starts a new decoder there, but an
-// ffmpeg that opens the source itself cannot be replaced. So it also writes a copy of the coded pictures, and from the first change
-// in that copy on, its tags overrule the decoder's. Until then the decoder's stand, since they may come from the container.
+// ffmpeg that opens the source itself cannot be replaced. So it also writes out exactly what its decoder is given, and each picture
+// gets the tags of the packet that has its stamp. While those are the ones that the source opened with, it gets what the decoder
+// said then, which may come from the container (journal/bugs/T19-5-stale-colour-tags.md).
 
 const (
-	// A muxer takes no stamps that go back. So the copy's DTS counts pictures, and its PTS is ahead of that by the stamp, modulo stampCycle.
-	stampCycle = time.Minute
-	tickRate   = 90_000
+	// A muxer takes no DTS that goes back, and no PTS before it. So the copy's DTS counts packets, and its PTS is ptsBase later than the
+	// source's. For a packet that had no PTS, it is dtsBase later than the DTS. The two are far enough apart for stamps in Unix time.
+	ptsBase, dtsBase = 1e8 * time.Second, 6e9 * time.Second
 	// sameStamp is more than a stamp is rounded by in the copy, and less than the time for a picture.
-	sameStamp = 2 * time.Millisecond
-	// maxDecoding is how many pictures a decoder may be behind the copy: 16 for its threads, 16 for their order, and its queues.
-	// A change that no picture's stamp has matched by then came with one that was damaged or had no stamp.
-	maxDecoding = 64
+	sameStamp = time.Millisecond / 2
+	// maxReordered is by how many packets a picture can be out of order: 16 frames of two fields.
+	maxReordered = 32
+	// copyLag is for how long a picture waits for its packet. Since ffmpeg 7, the two are written by different threads.
+	copyLag = 200 * time.Millisecond
 )
+
+// copyArgs names no true codec, since NUT lacks names for some. Without sync points it is of version 4, which keeps new parameters.
+var copyArgs = strings.Fields(fmt.Sprintf("-map 0:V:0 -c copy -copyinkf -tag:v copy -time_base 1/90000"+
+	` -bsf:v setts=dts=N:pts=max(N\,if(gt(PTS*TB\,-%[1]d)\,PTS+%[1]d/TB\,DTS+%d/TB))`+
+	" -strict experimental -syncpoints none -write_index 0 -map_metadata -1 -map_chapters -1 -flush_packets 1 -f nut %s",
+	ptsBase/time.Second, dtsBase/time.Second, ffmpeg.Copy))
 
 // ffmpeg's names for the numbers of ITU-T H.273.
 var (
@@ -43,83 +55,119 @@ var (
 	}
 )
 
-// copyArgs writes MPEG-TS, which takes any codec. It fails at a damaged picture of an MP4, so there tee lets the decoding go on without
-// it. tee needs the picture's size at once, so it is used only if the container states that.
-func (d *Decoder) copyArgs() []string {
-	to := "-flush_packets 1 -mpegts_copyts 1 -f mpegts " + ffmpeg.Copy
-	if d.container.Width > 0 {
-		to = "-f tee [f=mpegts:flush_packets=1:mpegts_copyts=1:onfail=ignore]" + ffmpeg.Copy + "|[f=null]-"
-	}
-	return strings.Fields(fmt.Sprintf("-map 0:V:0 -c copy -time_base 1/%d -bsf:v setts=dts=N:pts=N+abs(PTS-floor(PTS*TB/%[2]v)*%[2]v/TB) %s",
-		tickRate, stampCycle.Seconds(), to))
-}
-
 // retagger reads the copy.
 type retagger struct {
 	pipe syscall.RawConn
 
 	mu      sync.Mutex // guards the reading of the pipe, and all below
 	buffer  []byte
-	finder  tracks.ColourChanges
-	ahead   []change        // those that the decoded pictures have not reached
-	colours *tracks.Colours // of the last that they have, or nil
-	decoded int             // how many pictures have been
-	size    Size            // of the last
+	demuxer *nut.Demuxer // nil if the decoder's tags can be trusted
+	ahead   []coded      // the packets that have given no picture yet, in their own order
+	opening *tracks.Colours
+	opened  *Format         // of a picture with the opening tags, from before any change
+	colours *tracks.Colours // of the last picture
+	changed bool            // those have been other than the opening ones
+	astray  bool            // no packet had the last picture's stamp
 }
 
-type change struct {
-	stamp time.Duration // modulo stampCycle
-	to    tracks.Colours
-	sure  bool
-	due   int // the count of decoded pictures at which it holds in any case
+// coded is what matters of a packet.
+type coded struct {
+	stamp       time.Duration // its PTS, or else its DTS
+	hasPTS, key bool
+	colours     tracks.Colours
 }
 
-func newRetagger(pipe *os.File) *retagger {
+// newRetagger takes ffmpeg's name for the codec.
+func newRetagger(pipe *os.File, codec string) *retagger {
 	r := &retagger{buffer: make([]byte, 64<<10)}
 	r.pipe, _ = pipe.SyscallConn() // which fails only for a nil file
-	r.finder.Found = func(pts, dts int64, to tracks.Colours, sure bool) {
-		const stampMask = 1<<33 - 1
-		r.ahead = append(r.ahead, change{time.Duration((pts-dts)&stampMask) * time.Second / tickRate, to, sure, r.decoded + maxDecoding})
+	if watch := tracks.WatchPackets(codec); watch != nil {
+		r.demuxer = &nut.Demuxer{Parameters: watch.Parameters, Packet: func(p nut.Packet) {
+			if colours, known := watch.Picture(p.Bytes); known {
+				r.expect(p, colours)
+			}
+		}}
 	}
 	return r
 }
 
+func (r *retagger) expect(p nut.Packet, colours tracks.Colours) {
+	c := coded{p.Stamp - ptsBase, true, p.Key, colours}
+	if p.Stamp > dtsBase-ptsBase {
+		c.stamp, c.hasPTS = p.Stamp-dtsBase, false
+	}
+	if r.opening == nil {
+		r.opening = &colours
+	}
+	r.ahead = append(r.ahead[max(0, len(r.ahead)-queuedFrames):], c)
+}
+
 // watch reads until the pipe ends, so that ffmpeg never waits for it.
-func (r *retagger) watch() { _ = r.pipe.Read(r.drain) }
+func (r *retagger) watch() {
+	_ = r.pipe.Read(func(fd uintptr) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.drain(fd)
+	})
+}
 
 // drain reads what the pipe holds, and waits for no more.
 func (r *retagger) drain(fd uintptr) (ended bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	for {
 		n, err := syscall.Read(int(fd), r.buffer)
-		if n > 0 {
-			_, _ = r.finder.Write(r.buffer[:n]) // which never fails
-		} else if !errors.Is(err, syscall.EINTR) {
+		if n > 0 && r.demuxer != nil {
+			_, _ = r.demuxer.Write(r.buffer[:n]) // which never fails
+		} else if n <= 0 && !errors.Is(err, syscall.EINTR) {
 			return !errors.Is(err, syscall.EAGAIN)
 		}
 	}
 }
 
-// formatOf gives the true format of the next picture. Its copy was written before it, and so is read first.
-func (r *retagger) formatOf(e entry, container Format) Format {
-	_ = r.pipe.Control(func(fd uintptr) { r.drain(fd) }) // once it is closed, no picture is wanted
+// readUpTo reads the copy until it has reached a stamp.
+func (r *retagger) readUpTo(fd uintptr, stamp time.Duration) {
+	reached := func(c coded) bool { return c.stamp > stamp-sameStamp }
+	for began := time.Now(); !r.drain(fd) && !r.astray && !slices.ContainsFunc(r.ahead, reached) && time.Since(began) < copyLag; {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(copyLag.Milliseconds())) // drain tells what came of it
+	}
+}
+
+// formatOf gives the true format of the next picture.
+func (r *retagger) formatOf(e entry) Format {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.decoded++
-	for i, c := range r.ahead {
-		if past := ((e.stamp+sameStamp-c.stamp)%stampCycle + stampCycle) % stampCycle; past <= 2*sameStamp || r.decoded >= c.due {
-			r.colours, r.ahead = &c.to, r.ahead[i+1:]
-			if !c.sure && e.format.Size == r.size { // so the decoder knows best
-				r.colours = nil
-			}
-			break
-		}
+	f := e.format
+	if r.demuxer == nil {
+		return f
 	}
-	r.size = e.format.Size
-	f := e.format.orTagsOf(container)
-	if c := r.colours; c != nil {
+	_ = r.pipe.Control(func(fd uintptr) { r.readUpTo(fd, e.stamp) }) // once it is closed, no picture is wanted
+	r.follow(e)
+	switch c := r.colours; {
+	case c == nil:
+	case *c == *r.opening && !r.changed:
+		r.opened = &e.format
+	case *c == *r.opening && r.opened != nil:
+		f.FullRange, f.Primaries, f.Transfer, f.Matrix = r.opened.FullRange, r.opened.Primaries, r.opened.Transfer, r.opened.Matrix
+	default:
+		r.changed = true
 		f.FullRange, f.Primaries, f.Transfer, f.Matrix = c.FullRange, primariesNames[c.Primaries], transferNames[c.Transfer], matrixNames[c.Matrix]
 	}
 	return f
+}
+
+// follow takes the colours of a picture's packet, and forgets the packets that can give no picture after it.
+// If ffmpeg has made up the stamps, only a key frame's packet is known: it is the last one that was due to be decoded by then.
+func (r *retagger) follow(e entry) {
+	past := func(c coded) bool { return c.stamp < e.stamp+sameStamp }
+	at := slices.IndexFunc(r.ahead, func(c coded) bool { return c.hasPTS && (c.stamp-e.stamp).Abs() < sameStamp })
+	if r.astray = at < 0; r.astray && e.key {
+		for i, c := range r.ahead {
+			if c.key && past(c) {
+				at = i
+			}
+		}
+	}
+	if at >= 0 {
+		r.colours = new(r.ahead[at].colours)
+		r.ahead = append(slices.DeleteFunc(r.ahead[max(0, at-maxReordered):at], past), r.ahead[at+1:]...)
+	}
 }

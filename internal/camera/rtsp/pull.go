@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/url"
 	"sync"
@@ -13,34 +14,56 @@ import (
 
 const dialTime = 5 * time.Second
 
-// Pull dials the camera of an rtsp or rtsps URL, and calls read with a URL on loopback that leads to it. It hangs up when read returns.
+// Pull dials the camera of an rtsp or rtsps URL, and calls read with a URL on loopback that leads to it, for one caller after another.
+// It hangs up when read returns.
 func Pull(ctx context.Context, source *url.URL, read func(url string) error) error {
-	camera, err := dial(ctx, source)
+	meeting, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
 	var passing sync.WaitGroup
 	defer passing.Wait()
-	defer camera.Close()
-	meeting, err := net.Listen("tcp", "127.0.0.1:0")
+	defer meeting.Close()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	camera, err := dial(ctx, source)
 	if err != nil {
 		return err
 	}
-	defer meeting.Close()
+	defer camera.Close()
 	local := *source
 	local.Scheme, local.Host = "rtsp", meeting.Addr().String()
 	passing.Go(func() {
-		ffmpeg, err := meeting.Accept()
-		if err != nil {
-			return
+		for ffmpeg, err := meeting.Accept(); err == nil; ffmpeg, err = meeting.Accept() {
+			if camera == nil {
+				camera, err = dial(ctx, source)
+			}
+			if err == nil {
+				join(ctx, ffmpeg, camera, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host))
+			}
+			camera, _ = nil, ffmpeg.Close() // ffmpeg tells how it ended
 		}
-		defer ffmpeg.Close()
-		passing.Go(func() {
-			_ = copyMessages(camera, ffmpeg, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host))
-		})
-		_ = Pass(ffmpeg, camera) // ffmpeg tells how it ended
 	})
 	return read(local.String())
+}
+
+// join passes messages both ways until either end hangs up, and then closes both.
+func join(ctx context.Context, ffmpeg, camera net.Conn, editRequest func([]byte) []byte) {
+	ctx, hangUp := context.WithCancel(ctx)
+	var passing sync.WaitGroup
+	defer passing.Wait()
+	defer ffmpeg.Close()
+	defer camera.Close()
+	passing.Go(func() {
+		defer hangUp()
+		_ = copyMessages(camera, ffmpeg, editRequest)
+		_, _ = io.Copy(io.Discard, ffmpeg) // if the camera has gone, its last pictures are still to be passed
+	})
+	passing.Go(func() {
+		defer hangUp()
+		_ = Pass(ffmpeg, camera)
+	})
+	<-ctx.Done()
 }
 
 func dial(ctx context.Context, source *url.URL) (net.Conn, error) {

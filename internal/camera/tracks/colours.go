@@ -3,7 +3,7 @@ package tracks
 import (
 	"bytes"
 	"cmp"
-	"slices"
+	"iter"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -22,6 +22,24 @@ type Colours struct {
 	Primaries, Transfer, Matrix uint8
 }
 
+// told is what a track has said of its colours so far.
+type told struct {
+	sps      *Colours // nil until one has come
+	transfer uint8    // as in a preamble
+}
+
+func (t *told) hear(said preamble) {
+	if said.sps != nil && (said.key || t.sps == nil || *said.sps != *t.sps) {
+		t.sps, t.transfer = said.sps, said.transfer
+	}
+}
+
+func (t *told) colours() Colours {
+	c := *t.sps
+	c.Transfer = cmp.Or(t.transfer, c.Transfer)
+	return c
+}
+
 // colourWatch finds the pictures with which a track's colour tags change. ffmpeg's decoders keep the last tags when new parameters have
 // none, so the track must start again there.
 //
@@ -29,47 +47,47 @@ type Colours struct {
 type colourWatch struct {
 	holding          bool
 	packets, payload []byte
-	sps              *Colours // nil until one has come
-	transfer         uint8    // as in a preamble
-	opening          *Colours // the first SPS
-}
-
-func (w *colourWatch) colours() Colours {
-	c := *w.sps
-	c.Transfer = cmp.Or(w.transfer, c.Transfer)
-	return c
+	told
 }
 
 // take returns the packets that are to be passed on now, and whether they begin with other tags than those before.
 func (w *colourWatch) take(codec astits.StreamType, p packet) (packets []byte, changed bool) {
-	read := unitReaders[codec]
-	if read == nil || !w.holding && !p.startsUnit() {
+	if unitReaders[codec] == nil || !w.holding && !p.startsUnit() {
 		return p, false
 	}
 	if !w.holding {
 		w.holding, w.packets, w.payload = true, w.packets[:0], w.payload[:0]
 	}
 	w.packets, w.payload = append(w.packets, p...), append(w.payload, p.payload()...)
-	var said preamble
-	sliceDue := false
-	for _, unit := range bytes.Split(w.payload, []byte{0, 0, 1})[1:] {
+	said, sliceDue := readPreamble(codec, startCodeUnits(w.payload))
+	if sliceDue && len(w.packets) < maxHeldBytes {
+		return nil, false
+	}
+	before := w.told
+	w.holding = false
+	w.hear(said)
+	return w.packets, before.sps != nil && w.colours() != before.colours()
+}
+
+var startCode = []byte{0, 0, 1}
+
+func startCodeUnits(b []byte) iter.Seq[[]byte] {
+	_, units, _ := bytes.Cut(b, startCode)
+	return bytes.SplitSeq(units, startCode)
+}
+
+// readPreamble also tells whether a picture has begun whose first slice is yet to come.
+func readPreamble(codec astits.StreamType, units iter.Seq[[]byte]) (said preamble, sliceDue bool) {
+	for unit := range units {
 		if len(unit) == 0 || unit[0] >= firstStreamID {
 			continue
 		}
-		read(unit, &said)
+		unitReaders[codec](unit, &said)
 		if sliceDue = !said.sliced; !sliceDue {
 			break
 		}
 	}
-	if sliceDue && len(w.packets) < maxHeldBytes {
-		return nil, false
-	}
-	w.opening = cmp.Or(w.opening, said.sps)
-	before := *w
-	if w.holding = false; said.sps != nil && (said.key || w.sps == nil || *said.sps != *w.sps) {
-		w.sps, w.transfer = said.sps, said.transfer
-	}
-	return w.packets, before.sps != nil && w.colours() != before.colours()
+	return said, sliceDue
 }
 
 // preamble is what the NAL units of a picture say, up to its first slice.
@@ -129,36 +147,4 @@ func (p *preamble) readMessages(body []byte) {
 		}
 		body = body[size:]
 	}
-}
-
-// ColourChanges finds where the colours change in MPEG-TS of one picture track, which is written to it from its first byte on.
-type ColourChanges struct {
-	// Found gets the PTS and DTS of the first picture with other colours, in ticks of 90 kHz. A return to the opening
-	// SPS is not sure, since ffmpeg's muxer puts that one before any key frame that has none.
-	Found func(pts, dts int64, to Colours, sure bool)
-
-	rest    []byte // less than a packet
-	tables  tables
-	playing [kinds]stream
-	watch   colourWatch
-}
-
-func (c *ColourChanges) Write(b []byte) (int, error) {
-	all := append(c.rest, b...)
-	whole := len(all) - len(all)%packetBytes
-	for p := range slices.Chunk(packet(all[:whole]), packetBytes) {
-		if s := c.playing[Picture]; s.codec == "" {
-			if c.tables.read(p) {
-				c.playing, _ = c.tables.choose(c.playing, 0) // an unknown codec has no tags to find
-			}
-		} else if s.ElementaryPID == p.pid() {
-			was := c.watch.sps
-			if packets, changed := c.watch.take(s.StreamType, p); changed {
-				pts, dts := packet(packets[:packetBytes]).stamps()
-				c.Found(pts, dts, c.watch.colours(), *c.watch.sps != *c.watch.opening || *c.watch.sps == *was)
-			}
-		}
-	}
-	c.rest = append(all[:0], all[whole:]...)
-	return len(b), nil
 }

@@ -1,0 +1,73 @@
+package decode
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+)
+
+// ffmpeg probes a source before it begins, and can copy the pictures only if it has found their size by then. Some formats are probed for
+// all the time that is allowed, and a live source takes that long to start. So a short probe comes first, and longer ones only if it fails.
+
+const (
+	liveProbe = 2500 * time.Millisecond
+	// longProbe is two of the longest usual intervals between key frames.
+	longProbe = 20 * time.Second
+	// lastProbe is for a recording that begins with sound alone.
+	lastProbe = time.Hour
+	// probeBytes bounds what ffmpeg holds in memory meanwhile.
+	probeBytes = 256 << 20
+)
+
+// probeArgs does not wait for a track that is described but sends nothing.
+func probeArgs(most time.Duration) []string {
+	return strings.Fields(fmt.Sprintf("-max_ts_probe 0 -analyzeduration %d -probesize %d", most.Microseconds(), probeBytes))
+}
+
+// probing calls decode with the options for ever longer probes, until one has found a picture. Those before it give no frames.
+func (d *Decoder) probing(decode func(probe []string) error) (err error) {
+	var first []string
+	if d.live {
+		first = probeArgs(liveProbe)
+	}
+	for _, probe := range [][]string{first, probeArgs(longProbe), probeArgs(lastProbe)} {
+		if err = decode(probe); !sizeless(err) {
+			break
+		}
+	}
+	return nameSizeless(err)
+}
+
+func sizeless(err error) bool {
+	return ffmpeg.Failed(err) && strings.Contains(err.Error(), "dimensions not set")
+}
+
+func nameSizeless(err error) error {
+	if sizeless(err) {
+		return fmt.Errorf("no key frame came in its first %v: %w", longProbe, err)
+	}
+	return err
+}
+
+// rewinder lets a stream be read from its start again, until it is done with that.
+type rewinder struct {
+	stream io.Reader
+	done   func() bool
+	kept   []byte
+}
+
+func (r *rewinder) fromStart() io.Reader { return io.MultiReader(bytes.NewReader(r.kept), r) }
+
+func (r *rewinder) Read(b []byte) (int, error) {
+	n, err := r.stream.Read(b)
+	if r.done() {
+		r.kept = nil
+	} else {
+		r.kept = append(r.kept, b[:n]...)
+	}
+	return n, err
+}
