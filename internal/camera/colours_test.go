@@ -73,6 +73,8 @@ func TestBugTagsThatOnlyTheContainerHasAreFollowed(t *testing.T) {
 			t.Parallel()
 			tagged := fileOf(t, suffix, "-i "+pq+" -c copy -color_range tv -colorspace bt2020nc -color_primaries bt2020 -color_trc smpte2084")
 			movieOf(t, tagged, 1).wantBars(t, 1, 14)
+			fetched(t, tagged, 1).wantBars(t, 1, 14)
+			fetched(t, fileOf(t, "ts", "-i "+tagged+" -c copy -color_trc smpte2084 -f matroska"), 1).wantBars(t, 1, 14) // as a stream of bytes
 		})
 	}
 }
@@ -196,4 +198,18 @@ func TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe(t *testing.T) {
 		pull, push := serveRTSP(t, "rtsp", func(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) })
 		wantFilmedBars(t, pull, late(t, 4)+byRTSP+push, 3)
 	})
+}
+
+// ffmpeg hands on such parameters as it does those of an MP4 with several sample descriptions.
+func TestBugTagsAreFollowedInParametersThatComeBesideThePictures(t *testing.T) {
+	t.Parallel()
+	const flvHeaderBytes = 13
+	file := fileOf(t, "stream", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264+"-f flv")
+	flv, err := os.ReadFile(file)
+	rig.Must(t, err)
+	for _, offset := range []string{"1", "2"} {
+		flv = append(flv, ff(t, nil, bars(1280, 720, sdrWith+"bt709,format=yuv420p"+noTags)+x264+"-output_ts_offset "+offset+" -f flv -")[flvHeaderBytes:]...)
+	}
+	rig.Must(t, os.WriteFile(file, flv, 0o600))
+	fetched(t, file, 2).wantBars(t, 2, 8)
 }

@@ -177,7 +177,6 @@ func fileInput(name string, loop bool) input {
 				}
 				return d.Stream(ctx, file)
 			}
-			d.ReadContainer(ctx, "file:"+name)
 		}
 		if loop {
 			return d.LoopInput(ctx, []string{"-i", "file:" + name})

@@ -149,7 +149,7 @@ func (m movie) wantInStep(t *testing.T, seconds, silent int) {
 func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 	const (
 		both  = flashes + beeps + x264 + "-c:a aac "
-		jump  = " -bsf setts=ts='TS+60000*gte(TS,2000)'"
+		jump  = " -c copy -bsf setts=ts='TS+60000*gte(TS,2000)'" // only in a copy does every ffmpeg count these in milliseconds
 		first = both + "-t 2 -output_ts_offset 100"
 		then  = both + "-t 6 -output_ts_offset "
 	)
@@ -163,8 +163,8 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 		"a jump back":              {suffix: "ts", pieces: []string{first, then + "40"}},
 		"a short jump back":        {suffix: "ts", pieces: []string{first, then + "101"}},
 		"a wrap":                   {suffix: "ts", pieces: []string{then + "95440"}},
-		"a jump in FLV":            {suffix: "flv", pieces: []string{both + "-t 8" + jump}},
-		"a jump in Matroska":       {suffix: "mkv", pieces: []string{both + "-t 8" + jump}},
+		"a jump in FLV":            {suffix: "flv", pieces: []string{"-i " + fileOf(t, "flv", both+"-t 8") + jump}},
+		"a jump in Matroska":       {suffix: "mkv", pieces: []string{"-i " + fileOf(t, "mkv", both+"-t 8") + jump}},
 		"a loop of MPEG-TS":        {suffix: "ts", pieces: []string{first}},
 		"a loop of FLV":            {suffix: "flv", pieces: []string{first}},
 		"a loop of MP4":            {suffix: "mp4", pieces: []string{both + "-t 2"}},
@@ -332,7 +332,7 @@ func TestBugWhatCannotBeShownRightlyIsRefusedByName(t *testing.T) {
 }
 
 func TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays(t *testing.T) {
-	file := fileOf(t, "m2ts", "-itsoffset 8"+flashes+beeps+x264+"-vsync passthrough -t 12")
+	file := fileOf(t, "m2ts", "-itsoffset 8"+flashes+beeps+x264+"-fps_mode passthrough -t 12")
 	if seen, _ := movieOf(t, file, 2).flashesAndBeeps(t); len(seen) != 1 {
 		t.Errorf("flashes at %.3f", seen)
 	}

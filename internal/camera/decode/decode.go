@@ -62,13 +62,13 @@ type Decoder struct {
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
-	seen, heard atomic.Bool
-	retagged    bool   // the colour tags have changed midway
-	container   Format // only its colours
-	size        Size
-	live        bool
-	log         *slog.Logger
-	unused      chan []byte
+	heard    atomic.Bool
+	retagged bool     // the colour tags have changed midway
+	rewinder rewinder // of a stream that package tracks does not take
+	size     Size
+	live     bool
+	log      *slog.Logger
+	unused   chan []byte
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
@@ -106,8 +106,10 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		return nil
 	}
 	if !tracks.Splits(start) {
-		again := rewinder{stream: in, done: d.seen.Load}
-		return d.probing(func(probe []string) error { return d.whole(ctx, append(probe, "-i", ffmpeg.In), again.fromStart()) })
+		d.rewinder.stream = in
+		return d.probing(func(probe []string) error {
+			return d.whole(ctx, append(probe, "-i", ffmpeg.In), d.rewinder.fromStart())
+		})
 	}
 	if d.live {
 		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
@@ -164,13 +166,14 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 }
 
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
-// the layouts of JPEG for full whatever it is told.
+// the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
 //
 // HEVC codes each field as a picture of its own, at half the height. Those are told by their shape and not deinterlaced.
 // So they alone are still marked as interlaced in the log.
 func (d *Decoder) pictureArgs() []string {
 	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=deint=interlaced:enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)',settb=AVTB,showinfo=checksum=0,"+
-		"scale=%d:%d:in_range=pc:out_range=pc:flags=bicubic+accurate_rnd,format=yuv420p %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
+		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
+		" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
 		widestFrame, sdHeight/2, sdHeight, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
 }
 
@@ -196,21 +199,15 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		args = append(args, "-thread_type", "slice")
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
-	log := frameLog{picture: func(e entry) {
-		d.seen.Store(true)
-		send(ctx, pictures, e)
-	}, sound: func(e entry) {
+	log := frameLog{picture: func(e entry) { send(ctx, pictures, e) }, sound: func(e entry) {
 		d.heard.Store(true)
 		send(ctx, sound, e)
 	}}
-	codec := make(chan string, 1)
-	tellCodec := sync.OnceFunc(func() { codec <- log.codec })
-	if !slices.Contains(output, ffmpeg.Copy) { // so there is none to watch
-		tellCodec()
-	}
+	opened := make(chan frameLog, 1)
+	tellOpened := sync.OnceFunc(func() { opened <- log })
 	running, err := ffmpeg.Start(ctx, slices.Concat(args, input, output), func(line string) {
 		if log.read(line); log.codec != "" || len(pictures) > 0 {
-			tellCodec()
+			tellOpened()
 		}
 	})
 	if err != nil {
@@ -222,26 +219,39 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 	}
 	ffmpeg.Fit(p.Out, d.size.Bytes())
 	p.passing.Go(func() {
-		tags := newRetagger(p.Copy, <-codec)
-		p.passing.Go(tags.watch)
-		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, func(e entry) Format {
-			e.format = e.format.orTagsOf(d.container)
-			return tags.formatOf(e)
-		})
-		if tags.changed {
-			d.retagged = true
+		var formatOf func(entry) Format
+		if slices.Contains(output, ffmpeg.Copy) {
+			formatOf = d.trueFormats(ctx, p, input[slices.Index(input, "-i")+1], <-opened)
 		}
+		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, formatOf)
 	})
 	p.passing.Go(func() {
 		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, nil)
 	})
 	p.passing.Go(func() {
 		_ = p.Wait() // finish reports it
-		tellCodec()
+		tellOpened()
 		close(pictures)
 		close(sound)
 	})
 	return p, nil
+}
+
+// trueFormats corrects the colour tags in the log of an ffmpeg that writes a copy.
+func (d *Decoder) trueFormats(ctx context.Context, p *process, url string, opened frameLog) func(entry) Format {
+	tags := newRetagger(p.Copy, opened.codec)
+	p.passing.Go(tags.watch)
+	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && reopens(url)
+	container := sync.OnceValue(func() Format { return d.containerTags(ctx, url) })
+	return func(e entry) Format {
+		if discarded = discarded && e.format.untagged(); discarded { // they stand only for the opening pictures
+			e.format = e.format.orTagsOf(container())
+		}
+		d.rewinder.forget()
+		f := tags.formatOf(e)
+		d.retagged = d.retagged || tags.changed
+		return f
+	}
 }
 
 func (d *Decoder) pictureBytes(entry) []byte {

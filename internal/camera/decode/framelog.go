@@ -15,6 +15,7 @@ import (
 var (
 	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
+	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
 	codecWords   = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
 )
 
@@ -34,7 +35,7 @@ type entry struct {
 type frameLog struct {
 	picture, sound func(entry)
 
-	codec                  string // of the first output, which is told before any frame
+	container, codec       string // of the first input and output, which are told before any frame
 	lastPicture, lastSound entry
 	colourless             bool   // the last picture waits for its line of colours
 	follows                Format // of the picture before it, unless it is a key frame
@@ -64,6 +65,8 @@ func (l *frameLog) read(line string) {
 	if l.codec == "" {
 		if m := codecWords.FindStringSubmatch(line); m != nil {
 			l.codec = m[1]
+		} else if m := inputWords.FindStringSubmatch(line); m != nil {
+			l.container = m[1]
 		}
 	}
 }

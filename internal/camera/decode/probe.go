@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
@@ -53,20 +54,34 @@ func nameSizeless(err error) error {
 	return err
 }
 
-// rewinder lets a stream be read from its start again, until it is done with that.
+// rewinder lets a stream be read from its start again, until it is told to forget that.
 type rewinder struct {
 	stream io.Reader
-	done   func() bool
-	kept   []byte
+
+	mu        sync.Mutex // guards all below
+	kept      []byte
+	forgotten bool
 }
 
-func (r *rewinder) fromStart() io.Reader { return io.MultiReader(bytes.NewReader(r.kept), r) }
+func (r *rewinder) fromStart() io.Reader { return io.MultiReader(bytes.NewReader(r.start()), r) }
+
+func (r *rewinder) start() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.kept
+}
+
+func (r *rewinder) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.kept, r.forgotten = nil, true
+}
 
 func (r *rewinder) Read(b []byte) (int, error) {
 	n, err := r.stream.Read(b)
-	if r.done() {
-		r.kept = nil
-	} else {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.forgotten && len(r.kept) < 2*probeBytes {
 		r.kept = append(r.kept, b[:n]...)
 	}
 	return n, err

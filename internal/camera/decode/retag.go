@@ -141,9 +141,11 @@ func (r *retagger) formatOf(e entry) Format {
 	}
 	_ = r.pipe.Control(func(fd uintptr) { r.readUpTo(fd, e.stamp) }) // once it is closed, no picture is wanted
 	r.follow(e)
+	// ffmpeg 9 gives new tags also to the untagged pictures that it still holds when they come.
+	changing := r.opened != nil && slices.ContainsFunc(r.ahead, func(c coded) bool { return c.colours != *r.opening })
 	switch c := r.colours; {
 	case c == nil:
-	case *c == *r.opening && !r.changed:
+	case *c == *r.opening && !r.changed && !changing:
 		r.opened = &e.format
 	case *c == *r.opening && r.opened != nil:
 		f.FullRange, f.Primaries, f.Transfer, f.Matrix = r.opened.FullRange, r.opened.Primaries, r.opened.Transfer, r.opened.Matrix
@@ -158,7 +160,11 @@ func (r *retagger) formatOf(e entry) Format {
 // If ffmpeg has made up the stamps, only a key frame's packet is known: it is the last one that was due to be decoded by then.
 func (r *retagger) follow(e entry) {
 	past := func(c coded) bool { return c.stamp < e.stamp+sameStamp }
-	at := slices.IndexFunc(r.ahead, func(c coded) bool { return c.hasPTS && (c.stamp-e.stamp).Abs() < sameStamp })
+	same := func(c coded) bool { return c.hasPTS && (c.stamp-e.stamp).Abs() < sameStamp }
+	at := slices.IndexFunc(r.ahead, func(c coded) bool { return same(c) && c.key == e.key }) // a splice can give two packets one stamp
+	if at < 0 {
+		at = slices.IndexFunc(r.ahead, same)
+	}
 	if r.astray = at < 0; r.astray && e.key {
 		for i, c := range r.ahead {
 			if c.key && past(c) {

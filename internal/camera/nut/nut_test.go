@@ -22,7 +22,7 @@ func run(t *testing.T, stdin []byte, program, args string) []byte {
 }
 
 func TestItReadsWhatFfprobeDoesInPiecesOfAnySize(t *testing.T) {
-	const jumping = "-f lavfi -i testsrc2=320x180:d=4,setpts=PTS+100/TB*gte(T\\,2) -vsync passthrough -g 20 -flags global_header "
+	const jumping = "-f lavfi -i testsrc2=320x180:d=4,setpts=PTS+100/TB*gte(T\\,2) -fps_mode passthrough -g 20 -flags global_header "
 	for _, codec := range []string{"libx264 -bf 3", "libx264 -bf 0 -crf 51", "mpeg4 -bf 2", "mpeg2video -q:v 1"} {
 		stream := run(t, nil, "ffmpeg", jumping+"-c:v "+codec+" -strict experimental -syncpoints none -write_index 0 -f nut -")
 		want := strings.Fields(string(run(t, stream, "ffprobe", "-fflags noparse+nofillin -of csv=p=0 -show_data_hash crc32 -show_entries packet=pts_time,flags,data_hash -")))
