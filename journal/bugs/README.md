@@ -37,7 +37,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [W2, W7, W8](W2-stamps-sound-and-colours.md) | A jump in a camera's stamps destroyed the window, and sound, colours and shape were silently wrong | Mended |
 | [T19-1](T19-1-a-track-that-catches-up.md) | A track that dropped frames to catch up left sound out of step for good | Mended, but a jump that looks the same is now misread |
 | [T19-4, T19-6, T19-7](T19-4-seams-of-a-recording.md) | Sound crossed the seams of a looped or joined file, or held its feed up | Mended |
-| [T19-5, T19-8](T19-5-stale-colour-tags.md) | Colours were wrong after tags were dropped by RTSP or in a file, or if only the container had them | **Open** in part |
+| [T19-5, T19-8](T19-5-stale-colour-tags.md) | Colours were wrong after tags were dropped by RTSP or in a file, or if only the container had them | Mended |
 | [T19-10](T19-10-a-gap-between-tracks-far-apart.md) | One gap put sound out of step for good, if the tracks were sent over a second apart | Mended |
 | [T5-7 to 9, 13, 15](T5-7-cuts-of-the-wrong-time.md) | Cuts took a late picture for now, old footage for the play, or footage that had gone | Mended |
 | [X6](X6-signatures.md) | Links that each asked for their allowed signatures could together take the cameras off the air | Mended |

@@ -34,7 +34,8 @@ The copy's cost was not measured. The tester's four RTSP cameras now end within 
 
 All of the above is with ffmpeg 5.1. Running these tests with 9.0.2 showed that it would not listen for RTSP at all without a `listen_timeout`, which it now gets.
 And full range gave (209, 164, 135) for (224, 172, 140): its scaler narrowed the range though told not to, and the converter did so again. The scaler is now told that both ranges are full.
-"A jump in FLV" and "a jump in Matroska", in `TestBugAFileKeepsItsPaceAndItsSound`, fail there as they did before these mends. That was not traced.
+"A jump in FLV" and "a jump in Matroska", in `TestBugAFileKeepsItsPaceAndItsSound`, fail there as they did before these mends. The tests were wrong, and not the product: ffmpeg 9 gives `setts` the encoder's time base, so their files had no jump in the pictures, and sound moved by 1.25 s.
+They now put the same jump into a copy, which has milliseconds in both versions, and pass in both.
 
 ## What the copy broke
 
@@ -47,3 +48,34 @@ A tester found both. We had thought of both, and wrongly guessed that they were 
 
 **T24-1.** A third tester found that the copy ended an MP4 or Matroska from a URL at its first damaged picture. To probe a URL first would use up one that can be fetched only once. So only files and RTSP now get the copy, and
 other URLs can keep dropped tags, as before. `TestBugASourceByURLPlaysOnAfterADamagedPicture`
+
+## An untouched copy
+
+Every fault of the copy came from its muxer, which reads and rewrites the pictures. Commit 8a84158d has a copy in MPEG-TS.
+
+| Option | |
+|---|---|
+| Remux first, and rewrite each SPS or start a new decoder | It has the same muxer. It also loses steps back, rotation and edit lists. Not built. |
+| Have ffmpeg's `h264_metadata` or `trace_headers` do it | Each must be named before the codec is known, and 5.1 takes none on an input. Not built. |
+| `framecrc` for the stamps, and `data` for the bytes | Neither gives the parameters that a container keeps beside the pictures. Not built. |
+| Copy into NUT | Built. It takes any codec and any damage, and carries those parameters. |
+
+So Kestrel reads just what the decoder does, from every source that ffmpeg opens. `tee`, the switch for each source, and the guess at who sent an SPS are gone. It is more code all the same, since NUT needs a reader of 270 lines.
+
+NUT needs the picture's size at the start, unlike MPEG-TS. A source whose first key frame is beyond the probe is therefore opened again with a longer one. That costs time, up to 20 s for live MPEG-TS that
+package `tracks` does not get. A camera that pushes by RTSP cannot be opened again, so its probe may last 20 s from the start. That ends as soon as each track is known.
+
+| Publishing, median of 3 | Before | After |
+|---|---|---|
+| 15 s of 1080p H.264 at 30 Mbit/s, in processor time | 22.2 s | 21.7 s |
+| 8 s of 1080p ProRes, likewise | 17.4 s | 17.8 s |
+| One picture, by the clock | 0.80 s | 0.65 s |
+
+The last gain is because `ffprobe` now runs only for untagged pictures that may have lost their container's tags. It does so for URLs too. One that cannot be opened twice gets a warning, and is taken for SDR.
+122 files of many formats got the same lengths and verdicts as before.
+
+With ffmpeg 9.0.2 the new tests found two more wrong colours. Its scaler converted later pictures to the first one's matrix, and the converter then converted them again. And its decoders gave new tags to the one or two untagged pictures that they still held.
+That build lacks `zscale`, so 5.1 made the test files and the tables for HDR.
+
+`TestBugTagsThatComeAndGoAreFollowedFromAnyURL` (16 of its 18 cases failed before), `TestBugDroppedTagsThatAreToldOnceStayDropped`, `TestBugEachRoundOfAMuteLoopBeginsWithItsOwnTags`,
+`TestBugTagsAreFollowedInParametersThatComeBesideThePictures`, `TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe`.
