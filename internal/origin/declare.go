@@ -67,7 +67,9 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) error 
 		return err
 	}
 	o.update(func(now time.Time) {
-		if d.Kind == media.Replay {
+		if d.Kind == media.Replay && f.WhenWhole {
+			err = o.catalog.RoomForClip(d)
+		} else if d.Kind == media.Replay {
 			err = o.catalog.Room(id)
 		}
 		if err == nil {

@@ -76,3 +76,21 @@ func TestBugAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing
 	}
 	wantRefusal(t, err, http.StatusConflict, "stands for both")
 }
+
+func TestBugOriginsRefuseAClipThatWouldPushOutMostReplays(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, func(v *venue.Venue) { v.ReplaysMB = 4 })
+	_, o1 := r.StartOrigins()
+	all := r.Venue.ReplaysMB << 20 / r.Venue.Window().SeqBytes()
+	declare := func(name string, length int) error {
+		return r.Client(node.OperatorFolder, "o1").Declare(t.Context(), ingest.Feed{Name: name, Length: length, WhenWhole: true})
+	}
+	rig.Must(t, declare("first", all*3/4))
+	wantRefusal(t, declare("film", all/2+1), http.StatusInsufficientStorage, "has room for")
+	r.Stop("o0")
+	r.Stop("o1")
+	rig.Must(t, os.RemoveAll(o1.DataDir))
+	r.Launch("o1", origin.Run)
+	wantRefusal(t, declare("film", all/2+1), http.StatusInsufficientStorage, "while an origin is away")
+	rig.Must(t, declare("film", all/2))
+}

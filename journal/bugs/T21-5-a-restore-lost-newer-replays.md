@@ -20,6 +20,7 @@ A tester found these. Both origins started empty, the match went on, and old dat
 ## What remains
 
 - Two histories that never met can be ordered only by time. If the edges lose their disks too, and the clocks are then behind a time that the origins once had, the new replays go first once the clocks pass it. [See below](#why-no-rule-can-order-them).
+- A tester found that a backup's pending replays outlast tonight's (T27-2). A peer cannot tell them from ones that were just made apart, and widens their stamps. That deletes nothing sooner than it would have gone, and only a clock could tell them apart, so we left it.
 - Replays that an earlier release made after a loss keep their low stamps and their short file names.
 - Until the origins have met, each goes by its own replay of a shared name.
 

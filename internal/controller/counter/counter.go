@@ -191,9 +191,11 @@ func joinUnlocated(queue []arrival) {
 // current needs mu.
 func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
 
-// begin does nothing unless the event is a new one. It needs mu.
+// begin starts the count of a new event. A known one only takes its number, which origins that were apart may have raised. It needs mu.
 func (c *Counter) begin(event media.Event, ladder plan.Ladder) {
-	if liesWithin(c.current(), event) {
+	if i, known := c.find(event.Started); known {
+		c.counts[i].Event = c.counts[i].Event.Newer(event)
+	} else if liesWithin(c.current(), event) {
 		c.current().Event = event
 		c.counts = slices.Insert(c.counts, 0, audience.New(media.Event{})) // as every controller has
 	} else if event.Started.After(c.current().Event.Started) {

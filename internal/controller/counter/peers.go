@@ -107,7 +107,7 @@ func (c *Counter) adopt(count *audience.Count, ladder plan.Ladder) {
 	if !found {
 		c.counts = slices.Insert(c.counts, i, count)
 	} else {
-		if count.Progress().Beats(c.counts[i].Progress()) {
+		if count.Event = c.counts[i].Event; count.Progress().Beats(c.counts[i].Progress()) {
 			c.counts[i], count = count, c.counts[i]
 		}
 		c.counts[i].Absorb(count, ladder)

@@ -51,3 +51,13 @@ func TestReportsThatARestoreHasSplitStayAsTheyAre(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAReportFollowsItsEventsNumber(t *testing.T) {
+	c, better, raised := counting(match), counting(match), match
+	raised.Number = 4
+	better.take(sent(0, 61), match, true, hall)
+	c.take(nil, raised, true, hall)
+	if c.copyFrom(t, better); c.Summary().Event.Number != raised.Number {
+		t.Errorf("it is of %+v", c.Summary().Event)
+	}
+}

@@ -202,6 +202,26 @@ func (c *Catalog) Room(id media.ID) error {
 	return nil
 }
 
+// RoomForClip is Room for a whole file, which must also fit in what is free of the bounds, or else in half of them. So none can make most
+// replays expire. What is free is known only while every origin is in touch.
+func (c *Catalog) RoomForClip(d media.Description) error {
+	if c.find(d.ID()) != nil {
+		return nil
+	}
+	all := c.newestBounds().Bytes / c.config.Limits.SeqBytes()
+	free, when := all, ""
+	for _, t := range c.kept {
+		free -= t.Length
+	}
+	if !c.inTouch() {
+		free, when = 0, " while an origin is away"
+	}
+	if most := max(free, all/2); d.Length > most {
+		return refuse(ErrNotSaved, "it is longer than %v, which is all that the origins' replays_mb has room for%s", time.Duration(most)*plan.SegmentTime, when)
+	}
+	return c.Room(d.ID())
+}
+
 func (t *take) bytes() (sum int) {
 	for _, s := range t.sets {
 		sum += s.Bytes()
