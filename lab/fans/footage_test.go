@@ -100,13 +100,13 @@ func (h *fansHall) verify(id media.ID, at media.Position, parts int, video []byt
 			break
 		}
 	}
-	start := fansSource{camera: first.camera, run: first.run, at: first.at - at}
-	if other, known := h.takes[id]; known && other != start {
-		return first, fmt.Errorf("the take has two contents, %v and %v", other, start)
-	} else if !bytes.Equal(video, want) {
+	if !bytes.Equal(video, want) {
 		return first, fmt.Errorf("its %d bytes are not the camera's %d", len(video), len(want))
 	}
-	h.takes[id], h.sound[key] = start, first
+	if err := h.reels.place(id, at, first); err != nil {
+		return first, err
+	}
+	h.sound[key] = first
 	return first, nil
 }
 
@@ -114,6 +114,12 @@ func (h *fansHall) filmedAt(s fansSource) float64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.filmed[s.anyRung()]
+}
+
+func (h *fansHall) noteShot(s fansShot, confirmed int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.reels.confirmed[s] = max(h.reels.confirmed[s], confirmed)
 }
 
 // fansCamera is one run of an encoder. It numbers, dates, queues and sends its parts as `kestrel camera` does.
@@ -154,8 +160,12 @@ func (h *fansHall) film(name string, firstSeq ...int) *fansCamera {
 				default:
 				}
 			}
-			feed, seq, parts := feed, s.at.Seq(), parts
-			queue <- func() { _ = client.PutParts(ctx, feed, seq, parts, len(parts)-1) }
+			feed, shot, parts := feed, s.shot(), parts
+			queue <- func() {
+				if client.PutParts(ctx, feed, shot.seq, parts, len(parts)-1) == nil {
+					h.noteShot(shot, len(parts))
+				}
+			}
 		}
 		for began, dated := time.Now(), false; sleep.For(ctx, time.Until(began.Add(media.PartTime))) && ctx.Err() == nil; {
 			if !dated {
@@ -169,6 +179,7 @@ func (h *fansHall) film(name string, firstSeq ...int) *fansCamera {
 			h.mu.Lock()
 			h.filmed[s], h.short[s], h.lastSeq[name] = h.time(began), away > 0, s.at.Seq()
 			h.mu.Unlock()
+			h.noteShot(s.shot(), 0)
 			var part ingest.Part
 			for rung := range plan.Rung(len(h.ladder)) {
 				part = append(part, h.part(fansSource{name, s.run, s.at, rung}, s.at))

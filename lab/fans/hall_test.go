@@ -21,7 +21,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -78,7 +77,7 @@ type fansHall struct {
 	lastSeq  map[string]int
 	filmed   map[fansSource]float64 // when each part's first picture was, under rung 0
 	short    map[fansSource]bool    // the parts after which a segment ends early, under rung 0
-	takes    map[media.ID]fansSource
+	reels    fansReels
 	sound    map[fansChecked]fansSource
 	breaches map[string][]string
 	phones   []*fansPhone
@@ -104,7 +103,7 @@ func fansOpen(t testing.TB, s fansSetup) *fansHall {
 		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, hops: map[[2]string]*rig.Gate{}, zero: time.Now(),
 		detours: map[string]string{},
 		lastSeq: map[string]int{}, filmed: map[fansSource]float64{}, short: map[fansSource]bool{},
-		takes: map[media.ID]fansSource{}, sound: map[fansChecked]fansSource{}, breaches: map[string][]string{},
+		reels: newFansReels(), sound: map[fansChecked]fansSource{}, breaches: map[string][]string{},
 	}
 	h.Init()
 	h.keys = h.keysOf(h.servers()[0]).ManifestKeys()

@@ -127,9 +127,8 @@ func (n *night) fidget(p *fansPhone, rng *rand.Rand) {
 			from, to := groups[g][slices.IndexFunc(groups[g], is)], groups[g][rng.IntN(len(groups[g]))]
 			there := viewer.Across(cue, from.dates, to.dates, to.take)
 			n.mu.Lock()
-			source := n.takes[media.ID{Feed: media.ParseID(from.name).Feed, Take: from.take}]
+			source := n.reels.sourceAt(media.ID{Feed: media.ParseID(from.name).Feed, Take: from.take}, media.Position(cue.At/media.PartTime))
 			n.mu.Unlock()
-			source.at += media.Position(cue.At / media.PartTime)
 			if filmed := n.filmedAt(source); filmed > 0 && there.At >= 0 && (g == 0 || there.At < time.Duration(to.endMs-200)*time.Millisecond) {
 				p.seek(to.name, there, filmed+(cue.At%media.PartTime).Seconds())
 			}

@@ -140,7 +140,7 @@ func (h *fansHall) judgeOrder(p *fansPhone, v fansViewing) {
 		}
 		last := v.parts[i-1]
 		h.mu.Lock()
-		short := h.short[last.source.anyRung()]
+		short := h.short[last.source.anyRung()] || part.source.run > last.source.run && last.Index+1 >= h.reels.confirmed[last.source.shot()]
 		h.mu.Unlock()
 		same := part.Ref.Take == last.Ref.Take
 		follows := same && (part.Position() == last.Position()+1 && (part.Index == 0 || part.Ref.Rung == last.Ref.Rung) || short && part.Index == 0 && part.Ref.Seq == last.Ref.Seq+1)
@@ -247,6 +247,17 @@ func (h *fansHall) judgeSeek(p *fansPhone, v fansViewing) (seeks, angles int) {
 	return 1, 1
 }
 
+// lastSegments tells a passing dip from a fan who is stuck, and a low grant from a phone that does not use it.
+func lastSegments(v fansViewing) string {
+	var told []string
+	for _, part := range v.parts[max(0, len(v.parts)-10*media.Parts):] {
+		if part.Index == 0 {
+			told = append(told, fmt.Sprintf("rung %d of %d at %.1f s", part.Ref.Rung, part.granted, part.came))
+		}
+	}
+	return strings.Join(told, ", ")
+}
+
 // judgeEnd wants every fan who has stayed on a camera to be near it again, and within a rung of an even share of the links.
 func (h *fansHall) judgeEnd() {
 	share := plan.Kbps(h.links-h.linksLost) * h.linkKbps.Payload() / plan.Kbps(len(h.phones)+len(h.stocks))
@@ -264,7 +275,7 @@ func (h *fansHall) judgeEnd() {
 		} else if behind := last.plays - h.filmedAt(last.source); p.Viewer != nil && behind > 5.6 {
 			h.breach("P24", "%s ends %.2f s behind the camera", p.name, behind)
 		} else if last.Ref.Rung < fair-1 {
-			h.breach("P16", "%s ends at rung %d, and an even share is rung %d", p.name, last.Ref.Rung, fair)
+			h.breach("P16", "%s ends at rung %d, and an even share is rung %d. Its last segments: %s", p.name, last.Ref.Rung, fair, lastSegments(v))
 		}
 	}
 	h.note("those who stayed on a camera end at rungs %v, and an even share is rung %d", rungs, fair)

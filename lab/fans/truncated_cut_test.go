@@ -1,6 +1,7 @@
 package fans
 
 import (
+	"errors"
 	"os/exec"
 	"testing"
 	"time"
@@ -77,4 +78,30 @@ func TestBugACutOverAnEncodersRestartSaysWhatItLacks(t *testing.T) {
 		encode()
 		h.wait(4)
 	})
+}
+
+// The hall holds each part against the camera's bytes, and the splice against what the origins confirmed.
+func TestAPhonePlaysBothSidesOfAnEncodersRestart(t *testing.T) {
+	t.Parallel()
+	h := fansOpen(t, fansSetup{links: 1})
+	camera := h.film("main")
+	h.wait(4.9)
+	camera.stop()
+	h.wait(2.5)
+	h.film("main")
+	h.wait(3)
+	rig.Must(t, h.cutReplay("main", "goal", 9))
+	p := h.phone("L0")
+	p.tap("goal")
+	rig.Eventually(t, func() error {
+		if !p.Status().Ended {
+			return errors.New("the replay has not ended")
+		}
+		return nil
+	})
+	h.judge()
+	parts := p.history()[0].parts
+	if first, last := parts[0].source, parts[len(parts)-1].source; first.run != 1 || last.run != 2 {
+		t.Errorf("the replay went from %+v to %+v", first, last)
+	}
 }
