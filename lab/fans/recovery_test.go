@@ -1,9 +1,12 @@
 package fans
 
 import (
+	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // docs/protocol.md: a live viewing that has fallen behind moves on, or catches up within about 20 s. These links are full, so no phone gets
@@ -26,4 +29,26 @@ func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
 			t.Errorf("22 s after the pictures returned, %s is %.1f s behind the camera", p.name, last.plays-h.filmedAt(last.source))
 		}
 	}
+}
+
+// Such fans play each part as it comes, so they have next to nothing in hand, however well they are served.
+func TestBugFansWhoWaitedForTheCameraClimbAgainAfterAnOutageOfTheControllers(t *testing.T) {
+	t.Parallel()
+	h := fansOpen(t, fansSetup{links: 2})
+	phones := h.seat(4, "main")
+	h.film("main")
+	h.wait(4)
+	h.signal(syscall.SIGSTOP, h.names('c')...)
+	h.wait(4)
+	h.signal(syscall.SIGCONT, h.names('c')...)
+	resumed := h.now()
+	rig.Eventually(t, func() error {
+		for _, p := range phones {
+			parts := p.history()[0].parts
+			if last := parts[len(parts)-1]; last.requested < resumed || last.Ref.Rung < h.ladder.Top()-1 {
+				return fmt.Errorf("on empty links, %s plays %s", p.name, lastSegments(p.history()[0]))
+			}
+		}
+		return nil
+	})
 }
