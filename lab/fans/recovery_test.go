@@ -31,7 +31,7 @@ func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
 	}
 }
 
-// Such fans play each part as it comes, so they have next to nothing in hand, however well they are served.
+// Such fans start on the newest picture, so they have little in hand, however well they are served.
 func TestBugFansWhoWaitedForTheCameraClimbAgainAfterAnOutageOfTheControllers(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 2})

@@ -129,6 +129,7 @@ export const STRAYED = 8;
 
 export const MOST_STUCK = 5;
 export const MOST_UNEARNED = 2;
+export const MOST_GATHERED = 800000000;
 export const LEAST_PART_TIME = 182000000;
 export const MOST_RAISE = 1000000000;
 export const AIM_FADE = 60;

@@ -98,7 +98,7 @@ func (s snapshot) viewers() operator.Viewers {
 		}
 		grant, _ := s.Plan.Grant(r.Viewer)
 		grant.Waiting = controller.LacksRoom(r, grant)
-		waits := grant.Waiting && !r.Plays()
+		waits := grant.Waiting && !plays(r)
 		if starved := waits || controller.Stalled(r); starved && len(all.WithoutVideo) < listedViewers {
 			all.WithoutVideo = append(all.WithoutVideo, fmt.Sprint(r.Viewer))
 		}
@@ -121,6 +121,10 @@ func (s snapshot) viewers() operator.Viewers {
 	return all
 }
 
+// plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare, such as a drained
+// one, still sends it the lowest rung.
+func plays(r plan.Report) bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
+
 var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt", plan.Elsewhere: "elsewhere"}
 
 func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
@@ -141,7 +145,7 @@ func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
 	viewer := operator.Viewer{ID: id, Rung: grant.Rung, BufferMs: report.BufferMs, Why: string(why.Cause), Paths: []operator.Path{}}
 	if !grant.Waiting {
 		viewer.Kbps = ladder[min(grant.Rung, ladder.Top())]
-	} else if report.Plays() {
+	} else if plays(report) {
 		viewer.Kbps = ladder[0]
 	}
 	for _, p := range report.Paths {

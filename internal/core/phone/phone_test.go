@@ -253,6 +253,25 @@ func TestALiveViewingPlaysOnWhenItsCameraHasPaused(t *testing.T) {
 	}
 }
 
+// The plan lets nobody climb on a low buffer, and playing never adds to one.
+func TestBugAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb(t *testing.T) {
+	t.Parallel()
+	for gap := time.Second; gap < 5*time.Second; gap += 130 * ms {
+		h := newHall(t, 2, live(1, 0, opens+20*time.Second))
+		h.run(200 * ms)
+		h.tap("main")
+		h.run(h.takes[0].Until + gap - h.now)
+		h.takes[0].From, h.takes[0].Until = gap, 0
+		h.run(3 * time.Second)
+		h.reports = nil
+		h.run(10 * time.Second)
+		low := slices.ContainsFunc(h.reports, func(r plan.Report) bool { return r.BufferMs < plan.LowBufferMs })
+		if low || len(h.reports) == 0 || h.longestStall() > 0 && h.behind(h.last()) > time.Second {
+			t.Errorf("after a gap of %v it has %v in hand, with %s", gap, h.status().Buffer, h.story())
+		}
+	}
+}
+
 func TestASteadyPhoneWritesAtMostThreeTimesASecond(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, 0))

@@ -58,7 +58,7 @@ func (p *Phone) play(c *clock.Clock) {
 	for v := &p.viewing; !v.ended && !v.doubted; {
 		part := v.Playable(c)
 		switch {
-		case part == nil:
+		case part == nil || v.TooNear(c, &p.aim, v.InHand(c.Now)):
 			return
 		case v.Next.Index() > 0 && !part.Header.Follows(v.last): // origins have signed two contents, which must not be joined
 			v.Skip(v.Next.Seq() + 1)

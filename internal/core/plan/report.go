@@ -33,11 +33,7 @@ type Report struct {
 	Seal Seal
 }
 
-// Plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare, such as a drained
-// one, still sends it the lowest rung.
-func (r *Report) Plays() bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
-
-// LowBufferMs is the buffer under which a viewer keeps its rung but is slow to climb. It is two parts, which is all that a venue near the
+// LowBufferMs is the buffer under which a viewer keeps its rung but does not climb. It is two parts, which is all that a venue near the
 // camera has. A plan depends on nothing else of a buffer.
 const LowBufferMs = 400
 

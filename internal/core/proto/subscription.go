@@ -173,16 +173,19 @@ func (f Feed) FilmedAt(at media.Position) time.Duration {
 	return f.EndAt + f.End.Until(at)
 }
 
+// Nearest is how near the camera a viewer with some aim may be.
+func Nearest(aim time.Duration) time.Duration { return aim * 7 / 10 }
+
 // StartAt is the seq at which a viewing starts, for a viewer that aims to be so far behind the camera. That is a replay's
 // first segment, or a live feed's newest that is old enough. Key frames are 2 s apart, so a viewing starts up to that much
-// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than seven tenths of its aim,
+// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than Nearest,
 // unless the take has nothing older.
 func (f Feed) StartAt(now, aim time.Duration) int {
 	if f.Kind != media.Live {
 		return 0
 	}
 	filmed := media.Position(0).Until(f.End) + min(max(now-f.EndAt, 0), media.PartTime)
-	return max(f.Oldest, int(max(0, filmed-min(aim*7/10, MostBuffer-plan.SegmentTime))/plan.SegmentTime))
+	return max(f.Oldest, int(max(0, filmed-min(Nearest(aim), MostBuffer-plan.SegmentTime))/plan.SegmentTime))
 }
 
 func (*Status) kind() byte { return 26 }

@@ -16,9 +16,6 @@ const (
 	echoSlots = 4
 	// calmSlots is how long a reading must go without a fall before a small rise is believed.
 	calmSlots = 6
-	// lowSlots is how long a low buffer keeps a viewer from climbing, if its fan does not wait. One who joined a camera at its
-	// first picture never has more, since nothing more has been filmed. The climb must fit in the other half of promise 5's 10 s.
-	lowSlots = 10
 	// A reading that rises by no more than one part in wobble may be noise.
 	wobble = 12
 )
@@ -38,7 +35,6 @@ type memory struct {
 	newFor   uint8                // slots left as a newcomer
 	place    place
 	echoIn   uint8 // slots left in which a report of no grant is only behind the times
-	lowFor   uint8 // slots on end for which it has played with a low buffer, up to one more than lowSlots
 }
 
 // gauge follows the underside of a reading that wobbles, so that plans neither exceed it nor wobble with it.
@@ -81,12 +77,8 @@ func (m *memory) pace(v *viewer, r *plan.Report, last rung) {
 	if v.stage == playing && m.newFor == 0 {
 		v.stage = paced
 	}
-	low := r.BufferMs < plan.LowBufferMs
-	if m.lowFor = min(m.lowFor, lowSlots) + 1; !low || !r.Plays() {
-		m.lowFor = 0
-	}
 	switch {
-	case v.stage == paced && low && m.lowFor <= lowSlots:
+	case v.stage == paced && r.BufferMs < plan.LowBufferMs:
 		v.top = v.kept
 	case v.stage == paced:
 		v.top = min(v.top, last+1)

@@ -181,19 +181,6 @@ func TestLowBufferKeepsItsRungButDoesNotClimb(t *testing.T) {
 	}
 }
 
-// A fan who was waiting when the camera came on plays each part as it comes, and can never have more in hand.
-func TestBugAFanWhoPlaysOnWithALowBufferClimbs(t *testing.T) {
-	h := newHall(1, ladder, 7500)
-	h.seat(3, 0)
-	h.run(t, 10)
-	h.reports[0].BufferMs, h.reports[1].BufferMs, h.reports[2].BufferMs = 200, 200, 0
-	h.reports[1].WaitedMs, h.links[0].BookableKbps = 50, 100_000
-	h.run(t, 19)
-	if got := h.rungs(); !slices.Equal(got, []plan.Rung{5, 2, 2}) {
-		t.Errorf("rungs are %v", got)
-	}
-}
-
 func TestOverloadSparesThoseWatchingAndThoseElsewhere(t *testing.T) {
 	h := newHall(1, ladder, 8000, 40_000)
 	h.seat(10, 0)

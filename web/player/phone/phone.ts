@@ -235,7 +235,7 @@ export class Phone {
   private play(c: Clock): void {
     for (const v = this.viewing; !v.ended && !v.doubted;) {
       const part = v.playable(c);
-      if (!part) return;
+      if (!part || v.tooNear(c, this.aim, v.inHand(c.now))) return;
       if (indexOf(v.next) === 0 || continues(part.header!, v.last!)) {
         this.handOver(c.now, part);
       } else {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -12,7 +13,17 @@ const (
 	mostStuck = 5
 	// mostUnearned is how many parts of a segment it leaves out beyond its stalls. Two such cuts on end add up to a wait of under 1 s.
 	mostUnearned = 2
+	// mostGathered is the most that a viewing waits to have in hand. Between two parts, that leaves it a part over plan.LowBufferMs.
+	mostGathered = 4 * media.PartTime
 )
+
+// TooNear tells whether the next part must wait until more has been filmed. A fan who joins a camera at its first picture, or after a gap,
+// would otherwise play each part as it comes for good, and the plan lets nobody climb with so little in hand.
+func (h *Playhead) TooNear(c *clock.Clock, a *Aim, inHand time.Duration) bool {
+	least := min(proto.Nearest(a.Venue), mostGathered)
+	until := h.Feed.FilmedAt(h.Next) + least
+	return h.Feed.Kind == media.Live && inHand < least && h.Due < until && !c.Reached(until)
+}
 
 // Where catching up costs buffer or picture, it goes by the surest word: that of the link which dates the camera latest. So no one link can
 // cause it by dating the camera back.

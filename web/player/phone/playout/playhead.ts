@@ -5,6 +5,7 @@ import {
   LEAST_LIVE_DELAY,
   LEAST_PART_TIME,
   MOST_BUFFER,
+  MOST_GATHERED,
   MOST_RAISE,
   MOST_STUCK,
   MOST_UNEARNED,
@@ -14,7 +15,8 @@ import {
 } from "../../generated";
 import { type Position, indexOf, positionOf, seqOf } from "../../media";
 import { type Duration, div, stretch } from "../../plan";
-import { type Feed, NO_FEED, filmedAt } from "../feed";
+import type { Clock } from "../clock";
+import { type Feed, NO_FEED, filmedAt, nearest } from "../feed";
 
 export class Playhead {
   feed = NO_FEED;
@@ -74,6 +76,12 @@ export class Playhead {
   /** How many of a segment's parts are not cut. */
   kept(i: number): number {
     return PARTS - this.leftOut(this.start(i + 1)) + this.leftOut(this.start(i));
+  }
+
+  tooNear(c: Clock, a: Aim, inHand: Duration): boolean {
+    const least = Math.min(nearest(a.venue), MOST_GATHERED);
+    const until = filmedAt(this.feed, this.next) + least;
+    return this.feed.kind === Kind.Live && inHand < least && this.due < until && !c.reached(until);
   }
 
   catchUp(now: Duration, a: Aim, surest: Feed, inHand: Duration, hasRoom: boolean): void {
