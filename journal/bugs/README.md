@@ -360,3 +360,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |
 | [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |
 | [T27-1, T27-4](T27-1-one-clip-deleted-every-replay.md) | One clip deleted every replay, and a report kept a wrong number | Mended |
+| [WorseStorms](n-phone-stuck-at-the-camera.md) | A fan who joined a camera at its first picture could never climb | Mended |
