@@ -25,7 +25,7 @@ func TestAtTheVenuesFrameRateEveryPictureIsShownOnce(t *testing.T) {
 			tr := transcoder{fps: fps(c.venue), ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: 4 * c.venue}
 			var m movie
 			var at media.Position
-			rig.Must(t, tr.run(t.Context(), fileInput(file, false), func(stream io.Reader) error {
+			rig.Must(t, tr.run(t.Context(), onceInput(file), func(stream io.Reader) error {
 				return cut(stream, tr.fps, func(f *footage) error {
 					if at == 0 {
 						m = slices.Clone(f.inits[0])
@@ -92,7 +92,7 @@ func TestAFeedHasTheSoundTrackAndChannelsThatItNames(t *testing.T) {
 				var m movie
 				book := new(logbook)
 				tr := transcoder{fps: frameRate, ladder: oneRung, sound: c.Choice, preset: "ultrafast", log: slog.New(slog.NewTextHandler(book, nil)), frames: 7 * frameRate}
-				if err := tr.run(t.Context(), fileInput(file, false), m.record(6)); !errors.Is(err, errEnough) {
+				if err := tr.run(t.Context(), onceInput(file), m.record(6)); !errors.Is(err, errEnough) {
 					t.Fatal(err)
 				}
 				if book.wantSaid(t, c.warning); m.pitches(t) != c.want {

@@ -158,7 +158,7 @@ func TestBugDroppedTagsThatAreToldOnceStayDropped(t *testing.T) {
 	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p"+noTags) + x264
 	bare := hd + "-bsf:v filter_units=remove_types=7|8 -output_ts_offset "
 	file := fileOf(t, "ts", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264, hd+"-output_ts_offset 1", bare+"2", bare+"3")
-	for _, transport := range []string{"tcp", "udp"} {
+	for _, transport := range []string{"tcp", "udp+tcp"} {
 		t.Run(transport, func(t *testing.T) {
 			t.Parallel()
 			wantFilmedBars(t, "rtsp://0.0.0.0:PORT",

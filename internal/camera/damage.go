@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -48,14 +47,15 @@ type contents struct {
 }
 
 // checkWhole refuses a file that has lost pictures.
-func checkWhole(ctx context.Context, name string, said container, progress func(time.Duration)) error {
-	return readRegular(name, func(file io.ReaderAt, size int64) error {
-		c, err := contentsOf(ctx, name, said, progress)
-		if err == nil && said.indexed { // a stream may change its codec, which ffprobe does not follow
-			err = c.checkDecoded()
-		}
-		return cmp.Or(err, c.checkHoles(said.indexed), checkFragments(file, size, c.complaint != ""))
-	})
+func checkWhole(ctx context.Context, file piece, said container, progress func(time.Duration)) error {
+	if file.bytes.Size() == 0 { // a pipe can be read only once
+		return nil
+	}
+	c, err := contentsOf(ctx, file.url, said, progress)
+	if err == nil && said.indexed { // a stream may change its codec, which ffprobe does not follow
+		err = c.checkDecoded()
+	}
+	return cmp.Or(err, c.checkHoles(said.indexed), checkFragments(file.bytes, file.bytes.Size(), c.complaint != ""))
 }
 
 // checkDecoded looks for stored pictures that gave none. Those before the first key frame never could.
@@ -119,7 +119,7 @@ func (c contents) lost(from time.Duration) error {
 var skipWords = regexp.MustCompile(`Packet corrupt|edit unit sync lost`)
 
 // contentsOf decodes all of a file.
-func contentsOf(ctx context.Context, file string, said container, progress func(time.Duration)) (c contents, _ error) {
+func contentsOf(ctx context.Context, url string, said container, progress func(time.Duration)) (c contents, _ error) {
 	// showall also gives the pictures that a gradual refresh has not yet made whole.
 	args := "-threads 0 -skip_loop_filter all -flags2 showall -of compact" +
 		" -show_entries packet=stream_index,pts_time,dts_time,size,pos,flags:frame=stream_index,pts_time,pkt_pos"
@@ -130,7 +130,7 @@ func contentsOf(ctx context.Context, file string, said container, progress func(
 		args += " -resync_size 2000000000"
 	}
 	var skipped string
-	p, err := ffmpeg.Probe(ctx, append(strings.Fields(args), "file:"+file), func(line string) { skipped = cmp.Or(skipped, skipWords.FindString(line)) })
+	p, err := ffmpeg.Probe(ctx, append(strings.Fields(args), url), func(line string) { skipped = cmp.Or(skipped, skipWords.FindString(line)) })
 	if err != nil {
 		return c, err
 	}

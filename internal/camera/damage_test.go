@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -113,9 +114,10 @@ func TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused(t *testing.T) {
 func verdict(t *testing.T, file string, clip []byte) error {
 	t.Helper()
 	rig.Must(t, os.WriteFile(file, clip, 0o600))
-	said, err := probe(t.Context(), file)
+	whole := piece{"file:" + file, io.NewSectionReader(bytes.NewReader(clip), 0, int64(len(clip)))}
+	said, err := probe(t.Context(), whole)
 	rig.Must(t, err)
-	return checkWhole(t.Context(), file, said, func(time.Duration) {})
+	return checkWhole(t.Context(), whole, said, func(time.Duration) {})
 }
 
 const (

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -101,25 +103,65 @@ func roomFor(ctx context.Context, client *ingest.Client, v *venue.Venue) (time.D
 }
 
 func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration, s *spool) error {
-	said, err := probe(ctx, c.File)
-	if err := cmp.Or(err, checkSize(c.File)); err != nil {
-		return err
+	return readPieces(c.File, math.MaxInt64, func(pieces []piece) error {
+		said, err := c.check(ctx, pieces, longest)
+		if err != nil {
+			return err
+		}
+		err = c.transcode(ctx, v, pieces, said, longest, s)
+		switch {
+		case s.length() > longest:
+			return tooLong(longest)
+		case len(s.parts) == 0:
+			return cmp.Or(err, errors.New("it has no picture"))
+		}
+		return cmp.Or(err, eachPiece(pieces, func(i int) error { return said[i].checkPlayed() }))
+	})
+}
+
+func tooLong(longest time.Duration) error {
+	return fmt.Errorf("it is longer than %v, which is all that replays_mb has room for", longest)
+}
+
+// check finds what can be refused before any encoding.
+func (c Clip) check(ctx context.Context, pieces []piece, longest time.Duration) ([]container, error) {
+	said := make([]container, len(pieces))
+	err := eachPiece(pieces, func(i int) (err error) {
+		said[i], err = probe(ctx, pieces[i])
+		return cmp.Or(err, checkSize(pieces[i].bytes))
+	})
+	if err != nil {
+		return nil, err
 	}
-	length, indexed := said.length, said.indexed
-	tooLong := fmt.Errorf("it is longer than %v, which is all that replays_mb has room for", longest)
-	if indexed && length > longest {
-		return tooLong
+	length := lengthOf(said)
+	if allIndexed(said) && length > longest {
+		return nil, tooLong(longest)
 	}
-	if err := checkWhole(ctx, c.File, said, func(done time.Duration) { c.Progress("checking", done, length) }); err != nil {
-		return err
+	return said, eachPiece(pieces, func(i int) error {
+		before := lengthOf(said[:i])
+		return checkWhole(ctx, pieces[i], said[i], func(done time.Duration) { c.Progress("checking", before+done, length) })
+	})
+}
+
+func lengthOf(pieces []container) (length time.Duration) {
+	for _, said := range pieces {
+		length += said.length
 	}
-	var damage string
-	rate, in := fps(v.FrameRate), input{indexed: indexed, span: &said.span, decode: func(ctx context.Context, d *decode.Decoder) error {
-		defer func() { damage = d.Damage }()
-		return fileInput(c.File, false).decode(ctx, d)
-	}}
-	t := transcoder{fps: rate, ladder: v.Ladder, sound: said.choose(c.Sound), preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
-	err = t.run(ctx, in, func(stream io.Reader) error {
+	return length
+}
+
+func allIndexed(pieces []container) bool {
+	return !slices.ContainsFunc(pieces, func(said container) bool { return !said.indexed })
+}
+
+func (c Clip) transcode(ctx context.Context, v *venue.Venue, pieces []piece, said []container, longest time.Duration, s *spool) error {
+	rate, length := fps(v.FrameRate), lengthOf(said)
+	in := input{indexed: allIndexed(said), decode: func(ctx context.Context, d *decode.Decoder) error { return playPieces(ctx, d, pieces) }}
+	for i := range said {
+		in.spans = append(in.spans, &said[i].span)
+	}
+	t := transcoder{fps: rate, ladder: v.Ladder, sound: said[0].choose(c.Sound), preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
+	return t.run(ctx, in, func(stream io.Reader) error {
 		return cut(stream, rate, func(f *footage) error {
 			part, err := f.take(media.Position(len(s.parts)))
 			if err != nil {
@@ -130,15 +172,14 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 			return s.add(part)
 		})
 	})
-	switch {
-	case s.length() > longest:
-		return tooLong
-	case len(s.parts) == 0:
-		return cmp.Or(err, errors.New("it has no picture"))
-	case err == nil && s.length() < length-time.Second && (damage != "" || said.statesLength && said.missing > time.Second):
-		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", s.length(), length, cmp.Or(damage, "the rest is missing"))
+}
+
+// checkPlayed refuses a file that has turned out shorter than it says.
+func (c container) checkPlayed() error {
+	if c.played < c.length-time.Second && (c.damage != "" || c.statesLength && c.missing > time.Second) {
+		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", c.played, c.length, cmp.Or(c.damage, "the rest is missing"))
 	}
-	return err
+	return nil
 }
 
 // What ffmpeg logs of a file that it opens.
@@ -166,9 +207,9 @@ type container struct {
 	unordered []int
 }
 
-func probe(ctx context.Context, file string) (container, error) {
+func probe(ctx context.Context, file piece) (container, error) {
 	said, opened := container{indexed: true}, false
-	p, err := ffmpeg.Start(ctx, []string{"-i", "file:" + file}, func(line string) {
+	p, err := ffmpeg.Start(ctx, []string{"-i", file.url}, func(line string) {
 		if m := durationWords.FindStringSubmatch(line); m != nil {
 			said.length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
 		}
@@ -203,7 +244,7 @@ func probe(ctx context.Context, file string) (container, error) {
 	case said.pictureTrack == "" && said.indexed:
 		return said, errors.New("it has no picture")
 	}
-	if each, all := aviPictures(file); each > 0 { // ffmpeg's length is that of the longest track, which may be one that is not taken
+	if each, all := aviPictures(file.bytes); each > 0 { // ffmpeg's length is that of the longest track, which may be one that is not taken
 		if said.length = min(said.length, all); said.slide > 0 {
 			said.slide = each // which ffmpeg rounds
 		}

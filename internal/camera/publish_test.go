@@ -163,10 +163,10 @@ func TestBugOnlyAFileWithFewerBytesThanItStatesIsCutOff(t *testing.T) {
 			t.Errorf("%s from a pipe is taken to state %d bytes, and has %d", format, stated, len(piped))
 		}
 		file := fileOf(t, format, args)
-		rig.Must(t, checkSize(file))
+		rig.Must(t, checkSizeOf(file))
 		info, err := os.Stat(file)
 		rig.Must(t, errors.Join(err, os.Truncate(file, info.Size()*9/10)))
-		if checkSize(file) == nil {
+		if checkSizeOf(file) == nil {
 			t.Errorf("nine tenths of %s pass for all of it", format)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"math"
-	"os"
 	"time"
 )
 
@@ -18,28 +18,12 @@ const (
 	asfData   = "\x36\x26\xb2\x75\x8e\x66\xcf\x11\xa6\xd9\x00\xaa\x00\x62\xce\x6c"
 )
 
-// readRegular gives read a file and its size, unless it is a pipe or a device.
-func readRegular(name string, read func(io.ReaderAt, int64) error) error {
-	info, err := os.Stat(name)
-	if err != nil || !info.Mode().IsRegular() {
-		return err
-	}
-	file, err := os.Open(name)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return read(file, info.Size())
-}
-
 // checkSize refuses a file that has fewer bytes than it states.
-func checkSize(name string) error {
-	return readRegular(name, func(file io.ReaderAt, size int64) error {
-		if stated := statedSize(file); stated > size {
-			return cutOff(size, stated)
-		}
-		return nil
-	})
+func checkSize(file *io.SectionReader) error {
+	if stated := statedSize(file); stated > file.Size() {
+		return cutOff(file.Size(), stated)
+	}
+	return nil
 }
 
 func cutOff(size, stated int64) error {
@@ -67,33 +51,42 @@ func checkFragments(file io.ReaderAt, size int64, damaged bool) error {
 
 // lastFragment finds where the last fragment of an MP4's chain of boxes ends. It is open if there is one, and no closing box follows.
 func lastFragment(file io.ReaderAt) (end int64, open bool) {
-	for at := int64(0); ; {
-		var head [16]byte
-		_, _ = file.ReadAt(head[:], at) // past the end it is all zeros
-		kind, length := string(head[4:8]), int64(binary.BigEndian.Uint32(head[:]))
-		if length == 1 {
-			length = int64(binary.BigEndian.Uint64(head[8:]))
-		}
-		if at += length; length < 8 || at < 0 {
-			return end, open
-		}
+	for kind, at := range boxes(file) {
 		if open = kind == "moof" || open && kind != "mfra"; kind == "moof" || kind == "mdat" {
 			end = at
+		}
+	}
+	return end, open
+}
+
+// boxes gives the kind of each of an MP4's outer boxes, and where it ends.
+func boxes(file io.ReaderAt) iter.Seq2[string, int64] {
+	return func(yield func(string, int64) bool) {
+		for at := int64(0); ; {
+			var head [16]byte
+			_, _ = file.ReadAt(head[:], at) // past the end it is all zeros
+			length := int64(binary.BigEndian.Uint32(head[:]))
+			if length == 1 {
+				length = int64(binary.BigEndian.Uint64(head[8:]))
+			}
+			if at += length; length < 8 || at < 0 || !yield(string(head[4:8]), at) {
+				return
+			}
 		}
 	}
 }
 
 // statedSize is where the last of a file's outer chunks ends, or 0 for other formats. A file that was written to a pipe states too little, or nothing.
 func statedSize(file io.ReaderAt) (end int64) {
-	for {
+	for form := "AVI "; ; form = "AVIX" {
 		var head [24]byte
 		if _, err := file.ReadAt(head[:], end); err != nil {
 			return end
 		}
 		var size int64
-		if guid := string(head[:16]); guid == asfHeader || guid == asfData {
+		if guid := string(head[:16]); guid == asfHeader && end == 0 || guid == asfData {
 			size = int64(binary.LittleEndian.Uint64(head[16:]))
-		} else if riff := binary.LittleEndian.Uint32(head[4:]); string(head[:4]) == "RIFF" && string(head[8:11]) == "AVI" && riff != math.MaxUint32 {
+		} else if riff := binary.LittleEndian.Uint32(head[4:]); string(head[:4]) == "RIFF" && string(head[8:12]) == form && riff != math.MaxUint32 {
 			size = 8 + int64(riff) // an AVI of over 1 GB has several
 		}
 		if end+size <= end {
@@ -105,12 +98,9 @@ func statedSize(file io.ReaderAt) (end int64) {
 
 // aviPictures is how long an AVI says that each of its pictures lasts, and all of them. Both are 0 for any other file, and all is 0 for one
 // that was written to a pipe.
-func aviPictures(name string) (each, all time.Duration) {
+func aviPictures(file io.ReaderAt) (each, all time.Duration) {
 	head := make([]byte, 64<<10)
-	_ = readRegular(name, func(file io.ReaderAt, _ int64) error { // the file may be shorter
-		_, err := file.ReadAt(head, 0)
-		return err
-	})
+	_, _ = file.ReadAt(head, 0) // the file may be shorter
 	_, stream, _ := bytes.Cut(head, []byte("strh\x38\x00\x00\x00vids"))
 	if string(head[:4]) != "RIFF" || len(stream) < 32 {
 		return 0, 0

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/url"
 	"os"
@@ -18,7 +19,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/push"
 	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
-	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
@@ -36,8 +36,8 @@ type input struct {
 	decode  func(context.Context, *decode.Decoder) error
 	indexed bool // see timeline.Timeline
 	looped  bool // likewise
-	// span, unless it is nil, is that of a clip of which nothing may be left out at either end.
-	span *span
+	// spans has one for each piece of a clip, of which nothing may be left out at either end. It is empty for any other source.
+	spans []*span
 }
 
 // span is the stamp at which a file says that it starts, and its length, or zero.
@@ -47,8 +47,9 @@ type span struct {
 	timesPictures bool
 	// slide is the time for one picture that it states, if that is so long that it would pass for a jump of the stamps.
 	slide time.Duration
-	// missing is how much of the length the pictures turn out not to reach.
-	missing time.Duration
+	// Once it has been played: for how long, in whole parts; how much of the length the pictures did not reach; and the decoder's Damage.
+	played, missing time.Duration
+	damage          string
 }
 
 // lead is for how long the file has run at its first picture. A stream's start may be another programme's.
@@ -107,7 +108,7 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	}
 	if !strings.Contains(source, "://") {
 		_, err := os.Stat(source)
-		return fileInput(source, true), err
+		return loopInput(source), err
 	}
 	u, err := url.Parse(source)
 	switch {
@@ -127,7 +128,7 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
 		return streamInput(false, "-i", source), nil
 	}
-	return ffmpegInput(false, (*decode.Decoder).Input, "-i", source), nil
+	return ffmpegInput(false, (*decode.Decoder).Fetch, "-i", source), nil
 }
 
 // ffmpegInput is for a source whose tracks are fixed at its start, and which ffmpeg opens with some options.
@@ -138,10 +139,15 @@ func ffmpegInput(live bool, by func(*decode.Decoder, context.Context, []string) 
 	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error { return by(d, ctx, args) }}
 }
 
-// streamInput is for a protocol that carries a stream of bytes.
+// streamInput is for a protocol that carries a stream of bytes. Unless that protocol is only for live ones, the stream shows whether it is.
 func streamInput(live bool, args ...string) input {
 	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error {
-		return receive(ctx, args, nil, func(receiver *ffmpeg.Process) error { return d.Stream(ctx, receiver.Out) })
+		return receive(ctx, args, nil, func(receiver *ffmpeg.Process) error {
+			if live {
+				return d.Stream(ctx, receiver.Out)
+			}
+			return d.FetchStream(ctx, receiver.Out)
+		})
 	}}
 }
 
@@ -161,28 +167,35 @@ func receive(ctx context.Context, args []string, log func(string), read func(*ff
 	return receiver.Wait()
 }
 
-// fileInput plays a file, once or on a loop.
-func fileInput(name string, loop bool) input {
-	return input{looped: loop, decode: func(ctx context.Context, d *decode.Decoder) error {
-		if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
-			file, err := os.Open(name)
-			if err != nil {
-				return err
+// loopInput plays a file on a loop.
+func loopInput(name string) input {
+	const searchBytes = 256 << 20 // which keeps a large file from starting late
+	return input{looped: true, decode: func(ctx context.Context, d *decode.Decoder) error {
+		return readPieces(name, searchBytes, func(pieces []piece) (err error) {
+			if first := pieces[0]; len(pieces) == 1 && first.splits() {
+				return d.Loop(ctx, first.bytes)
+			} else if len(pieces) == 1 {
+				return d.LoopInput(ctx, []string{"-i", first.url})
 			}
-			defer file.Close()
-			start := make([]byte, tracks.SniffBytes)
-			if _, err := file.ReadAt(start, 0); err == nil && tracks.Splits(start) {
-				if loop {
-					return d.Loop(ctx, file)
-				}
-				return d.Stream(ctx, file)
+			for err == nil && ctx.Err() == nil {
+				err = playPieces(ctx, d, pieces)
+				d.EndFile(ctx)
 			}
-		}
-		if loop {
-			return d.LoopInput(ctx, []string{"-i", "file:" + name})
-		}
-		return d.Input(ctx, []string{"-i", "file:" + name})
+			return err
+		})
 	}}
+}
+
+func playPieces(ctx context.Context, d *decode.Decoder, pieces []piece) error {
+	return eachPiece(pieces, func(i int) error {
+		if i > 0 {
+			d.EndFile(ctx)
+		}
+		if file := pieces[i].bytes; pieces[i].splits() {
+			return d.Stream(ctx, io.NewSectionReader(file, 0, file.Size()))
+		}
+		return d.Input(ctx, []string{"-i", pieces[i].url})
+	})
 }
 
 // redact words why a source ended, without its URL, which may hold a password.

@@ -27,6 +27,8 @@ const (
 	stallTime = 5 * time.Second
 	// pictureTime is for how long sound alone keeps a source: two of the longest usual intervals between key frames.
 	pictureTime = 20 * time.Second
+	// maxStored is more than a relay keeps of a camera for a new reader, which is from its last key frame on.
+	maxStored = 12 * time.Second
 	// warnEvery keeps a lasting fault from filling the log.
 	warnEvery = 10 * time.Second
 )
@@ -93,24 +95,27 @@ type feeder struct {
 	converter decode.Converter
 	out       matroska
 	watchdog  *time.Timer
-	span      *span
+	spans     []*span // of the files that have not ended
 
 	shown           decode.Frame   // the picture of the last frame
 	field           decode.Field   // of the last picture
 	began           time.Time      // when the source was opened. One that is live after all has been filming since then.
 	skipped         int            // the timeline's frames, less those that were written
+	fileFrom        int            // how many frames were written before the file that is playing
 	ahead           []decode.Frame // the picture that has come, and any that were read after it
 	editor          soundEditor
 	pace            pace
 	heard           bool
+	mayBeLive       bool // its protocol does not tell, and it has not yet proved to be a recording
 	jumps, refusals rate.Sometimes
 }
 
 func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer) *feeder {
 	size := topSize(t.ladder)
 	f := &feeder{
-		transcoder: t, watchdog: watchdog, span: in.span, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
-		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
+		transcoder: t, watchdog: watchdog, spans: in.spans, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
+		mayBeLive: !in.live && t.frames == 0,
+		decoder:   decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
 		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Looped: in.looped, Unpaced: t.frames > 0},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
 	}
@@ -124,10 +129,12 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 	for err = f.out.begin(f.converter.Size); err == nil && f.wantsMore(); {
 		select {
 		case sound := <-f.sounds:
+			f.judgeLive()
 			err = f.hear(sound)
 		case picture, more := <-f.decoder.Pictures:
+			f.judgeLive()
 			if f.hearTheRest(); !more {
-				return cmp.Or(<-decoded, f.holdLast(ctx), f.fillPart())
+				return cmp.Or(<-decoded, f.holdLast(ctx, f.decoder.Damage), f.fillPart())
 			}
 			err = f.seeAll(ctx, picture)
 		}
@@ -136,6 +143,19 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 		}
 	}
 	return err
+}
+
+// judgeLive goes by the decoder, until the source is further ahead of the clock than a camera can be. From there on it is paced.
+func (f *feeder) judgeLive() {
+	if !f.mayBeLive {
+		return
+	}
+	const drift = 1000 // no camera's clock gains one part in so many
+	played, passed := f.timeOf(f.out.frames), time.Since(f.began)
+	if played > passed+passed/drift+maxStored {
+		f.mayBeLive, f.began = false, time.Now().Add(-played)
+	}
+	f.timeline.Live = f.mayBeLive && f.decoder.Live()
 }
 
 func (f *feeder) hear(sound decode.Frame) error {
@@ -199,23 +219,29 @@ func (f *feeder) framesToFill(unit time.Duration) int {
 }
 
 // holdLast shows a clip's last picture for as long as the sound lasts, or the file says that it does.
-func (f *feeder) holdLast(ctx context.Context) (err error) {
-	if f.span == nil {
+func (f *feeder) holdLast(ctx context.Context, damage string) (err error) {
+	if len(f.spans) == 0 {
 		return nil
 	}
-	until, end := f.shown.Stamp+f.timeline.Usual(), f.span.end(f.shown.Stamp)
-	if f.span.timesPictures && f.decoder.Damage == "" {
+	span := f.spans[0]
+	until, end := f.shown.Stamp+f.timeline.Usual(), span.end(f.shown.Stamp)
+	if span.timesPictures && damage == "" {
 		until = end
 	}
-	f.span.missing = end - until
 	for err == nil && f.out.frames < f.frames && f.timeline.Hold(until) {
 		err = f.show(ctx)
 	}
+	parts := (f.out.frames - f.fileFrom + f.partFrames() - 1) / f.partFrames()
+	span.played, span.missing, span.damage = time.Duration(parts)*media.PartTime, end-until, damage
+	f.spans, f.fileFrom = f.spans[1:], f.out.frames
 	return err
 }
 
 // nextPiece ends a round of a looped file or a piece of a joined one, whose last picture stays for as long as its sound lasts.
-func (f *feeder) nextPiece(ctx context.Context) (err error) {
+func (f *feeder) nextPiece(ctx context.Context, end decode.Frame) (err error) {
+	if end.EndsFile {
+		err = f.holdLast(ctx, end.Damage)
+	}
 	for err == nil && f.wantsMore() && f.timeline.Hold(f.shown.Stamp) {
 		err = f.show(ctx)
 	}
@@ -244,13 +270,14 @@ func (f *feeder) fill(frames int) (err error) {
 
 func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	if picture.EndsPiece {
-		return f.nextPiece(ctx)
+		return f.nextPiece(ctx, picture)
 	}
 	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing
 	first := f.out.frames == 0
-	if first && f.span != nil {
-		f.timeline.Lead, f.timeline.Stated = f.span.lead(picture.Stamp, f.timeline.Indexed), f.span.slide
+	if f.out.frames == f.fileFrom && len(f.spans) > 0 {
+		f.timeline.Lead += f.spans[0].lead(picture.Stamp, f.timeline.Indexed)
+		f.timeline.Stated = f.spans[0].slide
 	}
 	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)

@@ -98,7 +98,7 @@ func (m *movie) record(seconds int) func(io.Reader) error {
 
 func transcodeFile(ctx context.Context, name string, seconds int) (m movie, err error) {
 	t := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: (seconds + 1) * frameRate}
-	err = t.run(ctx, fileInput(name, true), m.record(seconds))
+	err = t.run(ctx, loopInput(name), m.record(seconds))
 	return m, err
 }
 

@@ -19,7 +19,7 @@ var taggedContainers = []string{"mov", "matroska", "mxf", "hls", "dash"}
 
 // containerTags opens the source a second time for its container's colour tags, which many of ffmpeg's decoders discard. That of H.264 does not.
 func (d *Decoder) containerTags(ctx context.Context, url string) (f Format) {
-	if !strings.HasPrefix(url, "file:") {
+	if strings.Contains(url, "://") {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, containerTime)
 		defer cancel()

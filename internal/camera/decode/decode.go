@@ -46,6 +46,9 @@ type Frame struct {
 	// EndsPiece marks, in place of a frame, the end of a looped file or of one that another is joined to.
 	// Each channel gets one, and that of the sound first.
 	EndsPiece bool
+	// EndsFile says that the piece, whose pictures this ends, was a file of its own, with that Damage.
+	EndsFile bool
+	Damage   string
 }
 
 // Choice says which sound to take, as a venue.Feed does. The zero value is the first track, mixed down to stereo.
@@ -66,17 +69,20 @@ type Decoder struct {
 	retagged bool     // the colour tags have changed midway
 	rewinder rewinder // of a stream that package tracks does not take
 	size     Size
-	live     bool
+	live     atomic.Bool
+	fetched  bool // see Fetch
 	log      *slog.Logger
 	unused   chan []byte
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
 func New(size Size, live bool, log *slog.Logger) *Decoder {
-	return &Decoder{
+	d := &Decoder{
 		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, queuedFrames),
-		size: size, live: live, log: log, unused: make(chan []byte, queuedPictures),
+		size: size, log: log, unused: make(chan []byte, queuedPictures),
 	}
+	d.live.Store(live)
+	return d
 }
 
 // Recycle takes back the bytes of a picture.
@@ -111,7 +117,7 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 			return d.whole(ctx, append(probe, "-i", ffmpeg.In), d.rewinder.fromStart())
 		})
 	}
-	if d.live {
+	if d.Live() {
 		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
 	} else {
 		err = tracks.SplitRecording(in, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
@@ -135,6 +141,13 @@ func (d *Decoder) endPiece(ctx context.Context, kind tracks.Kind) {
 	send(ctx, to, Frame{EndsPiece: true})
 }
 
+// EndFile parts one file from the next.
+func (d *Decoder) EndFile(ctx context.Context) {
+	d.endPiece(ctx, tracks.Sound)
+	send(ctx, d.Pictures, Frame{EndsPiece: true, EndsFile: true, Damage: d.Damage})
+	d.Damage = ""
+}
+
 // LoopInput is Input over and over, until ctx ends. ffmpeg's own loop is quicker, but starts a round when the sound has ended,
 // and with the last round's parameters.
 func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
@@ -142,8 +155,7 @@ func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 		if err := d.Input(ctx, input); err != nil {
 			return err
 		}
-		d.endPiece(ctx, tracks.Sound)
-		d.endPiece(ctx, tracks.Picture)
+		d.EndFile(ctx)
 		if !d.heard.Load() && !d.retagged {
 			return d.Input(ctx, append([]string{"-stream_loop", "-1"}, input...))
 		}
@@ -195,16 +207,27 @@ type process struct {
 
 func (d *Decoder) start(ctx context.Context, input, output []string) (*process, error) {
 	args := []string{"-copyts", "-max_error_rate", "1"}
-	if d.live { // the decoder's threads share a frame, since otherwise each would hold one back
+	if d.Live() { // the decoder's threads share a frame, since otherwise each would hold one back
 		args = append(args, "-thread_type", "slice")
+	} else if d.fetched {
+		args = append(args, "-threads", fetchThreads)
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
-	log := frameLog{picture: func(e entry) { send(ctx, pictures, e) }, sound: func(e entry) {
+	var clock *restamper
+	log := frameLog{picture: func(e entry) {
+		if clock != nil {
+			e.stamp = clock.next(e.stamp, time.Now())
+		}
+		send(ctx, pictures, e)
+	}, sound: func(e entry) {
 		d.heard.Store(true)
 		send(ctx, sound, e)
 	}}
 	opened := make(chan frameLog, 1)
-	tellOpened := sync.OnceFunc(func() { opened <- log })
+	tellOpened := sync.OnceFunc(func() {
+		clock = d.opened(log)
+		opened <- log
+	})
 	running, err := ffmpeg.Start(ctx, slices.Concat(args, input, output), func(line string) {
 		if log.read(line); log.codec != "" || len(pictures) > 0 {
 			tellOpened()
@@ -214,7 +237,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		return nil, err
 	}
 	p := &process{Process: running}
-	if ffmpeg.Fit(p.In, 0); d.live {
+	if ffmpeg.Fit(p.In, 0); d.Live() {
 		ffmpeg.Fit(p.In, ffmpeg.MaxPipeBytes)
 	}
 	ffmpeg.Fit(p.Out, d.size.Bytes())

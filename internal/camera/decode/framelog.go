@@ -16,6 +16,7 @@ var (
 	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
 	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
+	lengthWords  = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	codecWords   = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
 )
 
@@ -36,6 +37,7 @@ type frameLog struct {
 	picture, sound func(entry)
 
 	container, codec       string // of the first input and output, which are told before any frame
+	endless                bool   // the first input states no length
 	lastPicture, lastSound entry
 	colourless             bool   // the last picture waits for its line of colours
 	follows                Format // of the picture before it, unless it is a key frame
@@ -66,7 +68,9 @@ func (l *frameLog) read(line string) {
 		if m := codecWords.FindStringSubmatch(line); m != nil {
 			l.codec = m[1]
 		} else if m := inputWords.FindStringSubmatch(line); m != nil {
-			l.container = m[1]
+			l.container, l.endless = m[1], true
+		} else if lengthWords.MatchString(line) {
+			l.endless = false
 		}
 	}
 }

@@ -32,7 +32,7 @@ func probeArgs(most time.Duration) []string {
 // probing calls decode with the options for ever longer probes, until one has found a picture. Those before it give no frames.
 func (d *Decoder) probing(decode func(probe []string) error) (err error) {
 	var first []string
-	if d.live {
+	if d.Live() {
 		first = probeArgs(liveProbe)
 	}
 	for _, probe := range [][]string{first, probeArgs(longProbe), probeArgs(lastProbe)} {

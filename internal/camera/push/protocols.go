@@ -39,7 +39,7 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 		}
 		defer ffmpeg.Close()
 		go func() { _, _ = io.Copy(camera, ffmpeg) }()
-		return rtsp.Pass(ffmpeg, io.MultiReader(strings.NewReader(line), in))
+		return rtsp.PassPushed(ffmpeg, io.MultiReader(strings.NewReader(line), in), camera)
 	}, err
 }
 

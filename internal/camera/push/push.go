@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 )
 
@@ -144,7 +145,7 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) (err e
 	var relaying sync.WaitGroup
 	var relayed error
 	defer func() {
-		if relaying.Wait(); errors.Is(relayed, errCodec) { // any other end of the relay, read tells better
+		if relaying.Wait(); errors.Is(relayed, errCodec) || errors.Is(relayed, rtsp.ErrUDP) { // any other end of the relay, read tells better
 			err = relayed
 		}
 	}()

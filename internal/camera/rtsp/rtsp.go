@@ -30,8 +30,12 @@ var errTooLong = errors.New("an RTSP message is too long")
 
 // Pass copies what a camera sends, until either end fails.
 func Pass(ffmpeg io.Writer, camera io.Reader) error {
+	return copyMessages(ffmpeg, camera, passer())
+}
+
+func passer() func([]byte) []byte {
 	tracks := reports{tracks: map[byte]*track{}}
-	return copyMessages(ffmpeg, camera, func(m []byte) []byte { return tracks.pass(time.Now(), m) })
+	return func(m []byte) []byte { return tracks.pass(time.Now(), m) }
 }
 
 func copyMessages(to io.Writer, from io.Reader, edit func([]byte) []byte) error {

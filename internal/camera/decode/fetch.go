@@ -1,0 +1,85 @@
+package decode
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"time"
+)
+
+// HTTP and TCP carry cameras and recordings alike. A camera must be read as fast as it sends, and held against the clock. A recording
+// comes as fast as it is read, and must be paced (journal/bugs/T26-1-live-cameras-by-http.md).
+
+const (
+	// A stream is a recording if it ends, or gives more than a camera has in store, within trialTime of its first byte.
+	trialTime  = time.Second
+	trialBytes = 32 << 20
+	// fetchThreads is enough for an HD recording, and holds a camera's pictures back by only two.
+	fetchThreads = "3"
+	// countSlack is by how much pictures that are stamped by count may come late. It is the jitter of an ordinary network.
+	countSlack = 100 * time.Millisecond
+	// leastStep is less than any camera's time for a picture.
+	leastStep = 4 * time.Millisecond
+)
+
+// These are ffmpeg's names for formats.
+var (
+	// playlists come in whole segments even if they are live, so they must be paced.
+	playlists = []string{"hls", "dash"}
+	// unstamped formats have their pictures counted by ffmpeg, at 25 a second unless they state a rate.
+	unstamped = []string{multipartJPEG, "mjpeg", "jpeg_pipe", "h264", "hevc"}
+)
+
+const multipartJPEG = "mpjpeg"
+
+// Live tells whether the source sends at its own pace. Of one that is fetched, that is known by its first frame.
+func (d *Decoder) Live() bool { return d.live.Load() }
+
+// Fetch is Input for a source that may be live. It is taken to be, unless it states its length.
+func (d *Decoder) Fetch(ctx context.Context, input []string) error {
+	d.fetched = true
+	return d.Input(ctx, input)
+}
+
+// FetchStream is Stream for a source that may be live.
+func (d *Decoder) FetchStream(ctx context.Context, stream io.Reader) error {
+	var start bytes.Buffer
+	_, err := io.CopyN(&start, stream, 1)
+	for began, block := time.Now(), make([]byte, 64<<10); err == nil && start.Len() < trialBytes && !d.Live(); {
+		var n int
+		n, err = stream.Read(block)
+		start.Write(block[:n])
+		d.live.Store(err == nil && time.Since(began) > trialTime)
+	}
+	return d.Stream(ctx, io.MultiReader(&start, stream))
+}
+
+// opened takes in what ffmpeg has found a source to be, and gives a restamper if it needs one. What Fetch takes for live may be a file
+// that states no length, and only its stamps show that. So those are kept, unless it is in a format that only cameras use.
+func (d *Decoder) opened(log frameLog) *restamper {
+	if d.fetched {
+		d.live.Store(log.endless && !slices.Contains(playlists, log.container))
+	}
+	if d.Live() && slices.Contains(unstamped, log.container) && (!d.fetched || log.container == multipartJPEG) {
+		return new(restamper)
+	}
+	return nil
+}
+
+// restamper keeps the stamps of counted pictures to the clock. It follows the count as far as it can, which hides jitter.
+type restamper struct {
+	began          time.Time
+	counted, stamp time.Duration // of the last picture
+}
+
+func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration {
+	if r.began.IsZero() {
+		r.began = arrived
+	} else {
+		clock := arrived.Sub(r.began)
+		r.stamp = max(min(r.stamp+counted-r.counted, clock), clock-countSlack, r.stamp+leastStep)
+	}
+	r.counted = counted
+	return r.stamp
+}

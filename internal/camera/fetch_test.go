@@ -1,0 +1,96 @@
+package camera
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// served plays so many seconds of what an ffmpeg writes, from a server that states no length. It tells how long that took.
+func served(t *testing.T, path, args string, seconds int) (m movie, live bool, took time.Duration) {
+	t.Helper()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		cmd := exec.CommandContext(r.Context(), "ffmpeg", strings.Fields(args+" -flush_packets 1 -")...)
+		cmd.Stdout = flusher{w}
+		_ = cmd.Run() // it ends when the reader hangs up
+	}))
+	defer server.Close()
+	in, err := inputOf(server.URL+path, oneRung, frameRate)
+	rig.Must(t, err)
+	fetch, began := in.decode, time.Now()
+	in.decode = func(ctx context.Context, d *decode.Decoder) error {
+		defer func() { live = d.Live() }()
+		return fetch(ctx, d)
+	}
+	coder := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default()}
+	if err := coder.run(t.Context(), in, m.record(seconds)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	return m, live, time.Since(began)
+}
+
+type flusher struct{ io.Writer }
+
+func (f flusher) Write(b []byte) (int, error) {
+	defer f.Writer.(http.Flusher).Flush()
+	return f.Writer.Write(b)
+}
+
+// The camera sends nothing from 3.4 s to 4.6 s. If that were cut out, the next flash would come early.
+func TestBugALiveCameraByHTTPIsHeldAgainstTheClock(t *testing.T) {
+	const camera = flashes + beeps + "-vf realtime,select='not(between(t,3.4,4.6))' -af aselect='not(between(t,3.4,4.6))' -fps_mode passthrough" +
+		x264 + "-tune zerolatency -c:a aac -f "
+	for path, format := range map[string]string{"/live.ts": "mpegts", "/live.flv": "flv", "/live": "nut"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			m, _, _ := served(t, path, camera+format, 8)
+			m.wantInStep(t, 8, 0)
+		})
+	}
+}
+
+func TestBugAJPEGCameraPlaysAtItsOwnSpeed(t *testing.T) {
+	for _, rate := range []string{"10", "50"} {
+		t.Run(rate, func(t *testing.T) {
+			t.Parallel()
+			m, _, _ := served(t, "/video.mjpg", flashes+beeps+"-vf fps="+rate+",realtime -threads 1 -pix_fmt yuvj420p -f mpjpeg", 8)
+			if seen, _ := m.flashesAndBeeps(t); len(seen) < 3 || len(seen) > 5 {
+				t.Errorf("flashes at %.3f", seen)
+			}
+		})
+	}
+}
+
+func TestARecordingByHTTPIsPaced(t *testing.T) {
+	const recording = flashes + beeps + x264 + "-c:a aac -t 40 -f "
+	t.Run("if it states no length", func(t *testing.T) {
+		t.Parallel()
+		m, _, took := served(t, "/clip", recording+"nut", 20)
+		if m.wantInStep(t, 20, 0); took < 19*time.Second-maxStored {
+			t.Errorf("20 s took %v", took)
+		}
+	})
+	t.Run("if it comes at five times its speed", func(t *testing.T) {
+		t.Parallel()
+		m, _, took := served(t, "/clip.ts", recording+"mpegts -vf realtime=speed=5", 20)
+		if m.wantInStep(t, 20, 0); took < 19*time.Second-maxStored {
+			t.Errorf("20 s took %v", took)
+		}
+	})
+	t.Run("from its start if it states one", func(t *testing.T) {
+		t.Parallel()
+		if _, live, took := served(t, "/clip", recording+"matroska", 4); live || took < 3*time.Second {
+			t.Errorf("4 s took %v, and live is %v", took, live)
+		}
+	})
+}

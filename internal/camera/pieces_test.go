@@ -1,0 +1,96 @@
+package camera
+
+import (
+	"context"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// joined has the first file's name.
+func joined(t *testing.T, files ...string) string {
+	var all []byte
+	for _, file := range files {
+		bytes, err := os.ReadFile(file)
+		rig.Must(t, err)
+		all = append(all, bytes...)
+	}
+	name := filepath.Join(t.TempDir(), "a, b:"+filepath.Base(files[0]))
+	rig.Must(t, os.WriteFile(name, all, 0o600))
+	return name
+}
+
+// published is what Publish would send of a file.
+func published(t *testing.T, name string) (m movie, length time.Duration, err error) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
+	rig.Must(t, err)
+	defer file.Close()
+	s := &spool{file: file}
+	if err := (Clip{File: name, Progress: unheeded}).encode(t.Context(), &venue.Venue{FrameRate: frameRate, Ladder: oneRung}, time.Hour, s); err != nil {
+		return nil, 0, err
+	}
+	parts, err := os.ReadFile(file.Name())
+	return slices.Concat(s.inits[0], parts), s.length(), err
+}
+
+func TestBugFilesThatWereJoinedArePlayedWhole(t *testing.T) {
+	const first, second = flashes + beeps + "-t 4 ", flashes + beeps + "-t 2 -s 160x90 -ar 44100 -map 1 -map 0 "
+	for _, c := range []struct{ first, second, args string }{
+		{"ogv", "ogv", ""}, {"mp4", "mp4", x264}, {"mov", "mov", x264 + fragments}, {"mkv", "mkv", x264}, {"webm", "webm", "-c:v libvpx -deadline realtime -c:a libvorbis -live 1"},
+		{"flv", "flv", x264 + "-c:a aac"}, {"wmv", "wmv", "-c:a pcm_s16le"}, {"avi", "avi", "-c:a pcm_s16le"}, {"nut", "nut", x264},
+		{"mp4", "mkv", x264}, {"mkv", "ts", x264}, {"ts", "mp4", x264}, {"mp4", "ts", x264},
+	} {
+		t.Run(c.first+" and "+c.second, func(t *testing.T) {
+			t.Parallel()
+			file := joined(t, fileOf(t, c.first, first+c.args+" -af volume=0"), fileOf(t, c.second, second+c.args))
+			m, length, err := published(t, file)
+			if err != nil || math.Abs(length.Seconds()-6) > 0.21 {
+				t.Fatalf("%v are published: %v", length, err)
+			}
+			m.wantInStep(t, 6, 2)
+			movieOf(t, file, 6).wantInStep(t, 6, 2)
+		})
+	}
+}
+
+func TestAFileWithinAnotherIsNoPiece(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "mkv", moving+x264+"-attach "+fileOf(t, "mp4", moving+x264)+" -metadata:s:t mimetype=video/mp4")
+	if _, length, err := published(t, file); err != nil || length != 8*time.Second {
+		t.Errorf("%v are published: %v", length, err)
+	}
+}
+
+func TestAJoinedFileThatIsCutOffIsRefusedByItsNumber(t *testing.T) {
+	t.Parallel()
+	for suffix, args := range map[string]string{"mp4": "-movflags faststart", "mkv": ""} {
+		one := fileOf(t, suffix, moving+x264+args)
+		file := joined(t, one, one)
+		info, err := os.Stat(file)
+		rig.Must(t, err)
+		rig.Must(t, os.Truncate(file, info.Size()*3/4))
+		if _, _, err := published(t, file); err == nil || !strings.Contains(err.Error(), "number 2: it is damaged") {
+			t.Errorf("%s: got %v", suffix, err)
+		}
+	}
+}
+
+func onceInput(name string) input {
+	return input{decode: func(ctx context.Context, d *decode.Decoder) error {
+		return readPieces(name, math.MaxInt64, func(pieces []piece) error { return playPieces(ctx, d, pieces) })
+	}}
+}
+
+func checkSizeOf(name string) error {
+	return readPieces(name, math.MaxInt64, func(pieces []piece) error {
+		return eachPiece(pieces, func(i int) error { return checkSize(pieces[i].bytes) })
+	})
+}
