@@ -141,8 +141,6 @@ func TestBugTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
 	for words, c := range map[string]struct{ source, camera string }{
 		"passphrase is not the cameras' key": {srt, camera + "-f mpegts srt://127.0.0.1:PORT?passphrase=another-passphrase"},
 		"no SRT passphrase":                  {srt, camera + "-f mpegts srt://127.0.0.1:PORT"},
-		"Sorenson":                           {rtmp, camera + "-c:v flv -f flv" + toRTMP},
-		"Nellymoser":                         {rtmp, camera + "-c:a nellymoser -ar 44100 -f flv" + toRTMP},
 		"AV1":                                {rtmp, "-f data -i " + enhanced(t, fileOf(t, "flv", flashes+"-t 5"+x264), "av01") + " -map 0 -c copy -f data" + toRTMP},
 	} {
 		t.Run(words, func(t *testing.T) {
@@ -175,5 +173,23 @@ func TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Error("it is never taken")
+	}
+}
+
+func TestBugAnyAACAndTheOlderCodecsPlayByRTMP(t *testing.T) {
+	for _, codec := range []string{
+		"-af aformat=channel_layouts=5.1(side)", "-af aformat=channel_layouts=quad", "-profile:a aac_main", "-c:v flv", "-c:a nellymoser -ar 44100",
+	} {
+		t.Run(codec, func(t *testing.T) {
+			t.Parallel()
+			filmed, book := film(t, "rtmp://0.0.0.0:PORT",
+				flashes+beeps+"-t 80 -vf realtime"+x264+"-tune zerolatency -c:a aac "+codec+" -f flv rtmp://127.0.0.1:PORT/live/KEY", 4)
+			select {
+			case m := <-filmed:
+				m.wantInStep(t, 4, 0)
+			case <-time.After(time.Minute):
+				book.wantSaid(t, errEnough.Error())
+			}
+		})
 	}
 }

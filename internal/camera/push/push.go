@@ -33,14 +33,15 @@ type greeting func(camera io.ReadWriter) (*url.URL, relay, error)
 // A relay meets ffmpeg at the address of a listener, and runs until either end hangs up.
 type relay func(ctx context.Context, meeting net.Listener) error
 
-// protocols has, by scheme, the usual port and ffmpeg's options.
+// protocols has, by scheme, the usual port, and the scheme and options by which ffmpeg meets the relay.
 var protocols = map[string]struct {
 	port  string
 	greet greeting
+	inner string
 	args  []string
 }{
-	"rtmp": {"1935", greetRTMP, nil},
-	"rtsp": {"554", greetRTSP, []string{"-rtsp_flags", "listen", "-listen_timeout", "60"}}, // ffmpeg 9.0 refuses its own default, which is no limit
+	"rtmp": {"1935", greetRTMP, "tcp", nil},
+	"rtsp": {"554", greetRTSP, "rtsp", []string{"-rtsp_flags", "listen", "-listen_timeout", "60"}}, // ffmpeg 9.0 refuses its own default, which is no limit
 }
 
 // Port is where one feed's camera calls. It has one camera on air at a time.
@@ -117,13 +118,15 @@ func (s *stranger) Read(b []byte) (int, error) {
 	return s.LimitedReader.Read(b)
 }
 
+type readWriter struct {
+	io.Reader
+	io.Writer
+}
+
 // signIn's errors never quote the caller, whose words may hold the key.
 func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
 	heard := &stranger{io.LimitedReader{R: camera, N: signInBytes}}
-	to, relay, err := greet(struct {
-		io.Reader
-		io.Writer
-	}{heard, camera})
+	to, relay, err := greet(readWriter{heard, camera})
 	switch {
 	case err != nil:
 		return nil, errors.New("it did not offer video in this port's protocol")
@@ -145,7 +148,7 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) (err e
 	var relaying sync.WaitGroup
 	var relayed error
 	defer func() {
-		if relaying.Wait(); errors.Is(relayed, errCodec) || errors.Is(relayed, rtsp.ErrUDP) { // any other end of the relay, read tells better
+		if relaying.Wait(); errors.Is(relayed, rtsp.ErrUDP) { // any other end of the relay, read tells better
 			err = relayed
 		}
 	}()
@@ -165,5 +168,5 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) (err e
 	}
 	defer meeting.Close()
 	relaying.Go(func() { relayed = camera.relay(ctx, meeting) })
-	return read(append(protocols[p.scheme].args, "-i", p.scheme+"://"+meeting.Addr().String()+"/live/camera"))
+	return read(append(protocols[p.scheme].args, "-i", protocols[p.scheme].inner+"://"+meeting.Addr().String()+"/live/camera"))
 }

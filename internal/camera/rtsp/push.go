@@ -8,30 +8,54 @@ import (
 	"io"
 	"net/textproto"
 	"strings"
+	"sync"
 )
 
 // ErrUDP is why a camera that would not push over TCP has gone.
 var ErrUDP = errors.New("the camera offered RTSP only over UDP: set its transport to TCP")
 
-// PassPushed is Pass for a camera that pushes. It answers an offer of UDP itself, with a refusal after which cameras try TCP.
+// Pushed stands between a camera that pushes and an ffmpeg that listens. It refuses an offer of UDP, after which cameras try TCP.
 // Datagrams would go round both the sign-in and this package, and ffmpeg would ask for them on loopback.
-func PassPushed(ffmpeg io.Writer, camera io.Reader, answers io.Writer) error {
-	var refused bool
+//
+// ffmpeg takes no gap in the requests' numbers. So it is asked for its options in place of that offer, and its answer becomes the refusal.
+type Pushed struct {
+	refused sync.Map // the numbers of such requests
+}
+
+// Requests is Pass.
+func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
+	var udp bool
 	pass := passer()
 	err := copyMessages(ffmpeg, camera, func(m []byte) []byte {
-		if !bytes.HasPrefix(m, []byte("SETUP ")) {
+		rest, setsUp := bytes.CutPrefix(m, []byte("SETUP "))
+		if !setsUp {
 			return pass(m)
 		}
-		_, rest, _ := bytes.Cut(m, []byte("\n"))
-		headers, _ := textproto.NewReader(bufio.NewReader(bytes.NewReader(rest))).ReadMIMEHeader() // what cannot be read offers no TCP
-		if refused = !strings.HasPrefix(strings.ToUpper(headers.Get("Transport")), "RTP/AVP/TCP"); !refused {
+		if udp = !strings.HasPrefix(strings.ToUpper(header(m, "Transport")), "RTP/AVP/TCP"); !udp {
 			return m
 		}
-		_, _ = fmt.Fprintf(answers, "RTSP/1.0 461 Unsupported Transport\r\nCSeq: %s\r\n\r\n", headers.Get("CSeq")) // if it fails, so does the next read
-		return nil
+		p.refused.Store(header(m, "CSeq"), true)
+		return append([]byte("OPTIONS "), rest...)
 	})
-	if refused {
+	if udp {
 		return ErrUDP
 	}
 	return err
+}
+
+// Answers copies what ffmpeg sends, until either end fails.
+func (p *Pushed) Answers(camera io.Writer, ffmpeg io.Reader) error {
+	return copyMessages(camera, ffmpeg, func(m []byte) []byte {
+		number := header(m, "CSeq")
+		if _, refused := p.refused.LoadAndDelete(number); refused {
+			return fmt.Appendf(nil, "RTSP/1.0 461 Unsupported Transport\r\nCSeq: %s\r\n\r\n", number)
+		}
+		return m
+	})
+}
+
+func header(message []byte, name string) string {
+	_, rest, _ := bytes.Cut(message, []byte("\n"))
+	headers, _ := textproto.NewReader(bufio.NewReader(bytes.NewReader(rest))).ReadMIMEHeader() // what cannot be read has none
+	return headers.Get(name)
 }

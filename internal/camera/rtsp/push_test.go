@@ -15,8 +15,10 @@ func TestBugACameraThatOffersUDPIsAskedForTCP(t *testing.T) {
 	)
 	for then, want := range map[string]error{tcp: io.EOF, "": ErrUDP} {
 		var passed, answers strings.Builder
-		err := PassPushed(&passed, strings.NewReader(udp+then), &answers)
-		if passed.String() != then || answers.String() != refusal || !errors.Is(err, want) {
+		var p Pushed
+		err := p.Requests(&passed, strings.NewReader(udp+then))
+		_ = p.Answers(&answers, strings.NewReader("RTSP/1.0 200 OK\r\nCSeq: 3\r\n\r\n"))
+		if passed.String() != strings.Replace(udp, "SETUP", "OPTIONS", 1)+then || answers.String() != refusal || !errors.Is(err, want) {
 			t.Errorf("ffmpeg gets %q, and the camera %q: %v", &passed, &answers, err)
 		}
 	}

@@ -6,13 +6,16 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -129,12 +132,25 @@ func TestBugAWitnessMustBeReachedByTheControllersThatRemain(t *testing.T) {
 	rig.Must(t, client.CanStop(t.Context(), "o0", append(away, "c1")))
 }
 
+// keepFilming gives a cut of the last seconds something to cut, however slow the browser is.
+func (s served) keepFilming(t *testing.T) {
+	var filming sync.WaitGroup
+	encoder := s.Client(node.EncoderFolder)
+	t.Cleanup(filming.Wait)
+	filming.Go(func() {
+		for seq := 1; sleep.For(t.Context(), plan.SegmentTime); seq++ {
+			_ = encoder.Put(t.Context(), ingest.Feed{Name: "main", Title: "Main camera"}, seq, s.Rungs(seq, 0)) // the cut notices
+		}
+	})
+}
+
 func TestThePageInABrowser(t *testing.T) {
 	s := serveStadium(t, 12, 2500, 100_000)
 	s.stadium.snapshot.Edges[9].Lapsed = true
 	s.stadium.snapshot.Links[5].Status.Radio = plan.Radio{Declared: 880_000, Free: 580_000, Bookable: 570_000, Granted: 560_000, Used: 510_000, QueueMs: 12}
 	authority, err := trust.OpenAuthority(s.Dir(node.AuthorityFolder))
 	rig.Must(t, err)
+	s.keepFilming(t)
 	pictures := t.ArtifactDir()
 	out, err := exec.CommandContext(t.Context(), "node", "../../../web/console/browse.mjs", s.url, authority.Password(), pictures).CombinedOutput()
 	if t.Logf("%s", out); err != nil {
