@@ -361,3 +361,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |
 | [T27-1, T27-4](T27-1-one-clip-deleted-every-replay.md) | One clip deleted every replay, and a report kept a wrong number | Mended |
 | [WorseStorms](n-phone-stuck-at-the-camera.md) | A fan who joined a camera at its first picture could never climb | Mended |
+| [Joined files](n-publish-joined-files.md) | Of files that were joined end to end, only the first was published | Mended |
+| [T26-1, T26-2](T26-1-live-cameras-by-http.md) | A camera by HTTP or TCP got wrong dates, and one of JPEG the wrong speed | Mended |
+| [T26-4, T26-5](T26-4-cameras-that-push.md) | RTSP over UDP never came on the air, and RTMP lost some AAC | Mended |
+| [A test's camera](n-console-test-camera-stops.md) | The console's browser test failed if the browser was slow | The test was wrong |
