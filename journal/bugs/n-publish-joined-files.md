@@ -10,7 +10,7 @@ A tester saw a chained Ogg file of 8 s published as 4 s, with no word. Two files
 | Refuse a file in which another begins | It would refuse the Matroska that worked. Not built. |
 | Find each file by its signature, and check and play it by itself | Built. The timeline had pieces already, for MPEG-TS. |
 
-The search begins where a file says that it ends, so an attachment is no piece. 25 kinds of joined file now have all their 8 s, and 97 other files kept their lengths and verdicts.
+The search begins where a file says that it ends, so an attachment is no piece. 25 kinds of joined file now have all their 8 s, and 96 other files kept their lengths and verdicts.
 A camera's looped file is searched for only 256 MB beyond each stated end, so that it starts soon. So a loop still misses what follows a larger Ogg or FLV, which state none. A URL is not searched.
 
 `TestBugFilesThatWereJoinedArePlayedWhole`, `TestAFileWithinAnotherIsNoPiece`, `TestAJoinedFileThatIsCutOffIsRefusedByItsNumber`.
