@@ -21,7 +21,7 @@ func radioBench(t *testing.T, takes ...*relaytest.Take) *bench {
 	return b
 }
 
-// The plan grants nothing on a drained link, so it has every viewer there waiting.
+// A plan that grants nothing on a drained link has every viewer there waiting.
 func TestBugADrainedRadioServesThoseWhoHaveNoOtherLink(t *testing.T) {
 	t.Parallel()
 	for _, drained := range []bool{true, false} {

@@ -104,8 +104,8 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	}
 	v.waits = l.Governor.LowestOnly() && (g.Waiting || !granted && v.waits)
 	var share plan.Kbps
-	// A link that is drained turns viewers away too.
-	full := l.ledger.TurnsAway(now) && (l.radio != nil && !l.leaving(now) || l.bookedUp(now))
+	// A radio that is leaving may have viewers waiting just because it was granted nothing.
+	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now))
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 	}

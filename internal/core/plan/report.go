@@ -103,6 +103,7 @@ type Status struct {
 	// Accepted is the newest plan that it has accepted since it started.
 	Accepted ID
 	Phones   int
+	// Draining says that viewers should use other links. What it still offers is for the lowest rung of those who cannot.
 	Draining bool
 	// Unsupplied says that it hears no origin, or gets even the lowest rung too slowly.
 	Unsupplied bool

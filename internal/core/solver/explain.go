@@ -15,6 +15,7 @@ const (
 	NoPath     Cause = "no link that it reaches is usable"
 	TopRung    Cause = "it has the top rung"
 	Screen     Cause = "its screen wants no more"
+	Drained    Cause = "its link is drained, and no other can take it"
 	WeakSignal Cause = "its signal allows no more"
 	SlowPaths  Cause = "its paths were measured to carry no more"
 	FullLinks  Cause = "its links are full"
@@ -35,22 +36,29 @@ type Explanation struct {
 // Explain says what holds one viewer back in a plan. It needs no Solver, so any replica can answer.
 func Explain(ladder plan.Ladder, r plan.Report, links []plan.Status, p plan.Plan) Explanation {
 	bookable := make(map[plan.LinkID]plan.Kbps, len(links))
+	grant, granted := p.Grant(r.Viewer)
+	var drained []plan.LinkID
 	for _, status := range links {
-		bookable[status.Link] = status.BookableKbps
+		if !status.Draining {
+			bookable[status.Link] = status.BookableKbps
+		} else if grant.On(status.Link) > 0 {
+			drained = append(drained, status.Link)
+		}
 	}
 	usable, unusable := sortPaths(r.Paths, bookable)
-	grant, granted := p.Grant(r.Viewer)
 	next := grant.Rung + 1
 	if !granted || grant.Waiting {
 		next = 0
 	}
 	switch {
-	case len(usable) == 0:
+	case len(usable)+len(drained) == 0:
 		return Explanation{NoPath, unusable}
 	case next > ladder.Top():
 		return Explanation{Cause: TopRung}
 	case next > max(r.MaxRung, 0):
 		return Explanation{Cause: Screen}
+	case len(drained) > 0:
+		return Explanation{Drained, drained}
 	}
 	if e, ok := weakPaths(usable, r.Speed.Of(ladder[next])); ok {
 		return e

@@ -33,6 +33,7 @@ func (n *sector) fillLowest() {
 		newcomers := n.queues.climbers[:0]
 		for i := range n.viewers {
 			switch v := &n.viewers[i]; {
+			case n.lodgers[i]:
 			case watching && v.stage == away && v.top == none:
 				absent = append(absent, int32(i))
 			case (v.stage != starting) != watching || v.top == none:
@@ -51,6 +52,9 @@ func (n *sector) fillLowest() {
 		}
 		n.insist(0)
 		n.queues.climbers = newcomers
+	}
+	if slices.ContainsFunc(n.links, func(l link) bool { return l.drained }) || slices.Contains(n.lodgers, true) {
+		n.evacuate()
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		if capacity == 0 {
 			continue
 		}
-		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly, movable: status.Movable})
+		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly, movable: status.Movable, drained: status.Draining})
 		s.index[status.Link] = int32(len(s.links))
 	}
 	s.history.links = gauges
@@ -69,7 +69,7 @@ func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) (hope rung) {
 		ceiling = min(m.ceilings[v.paths].read(ceiling), kbps(s.links[l].capacityKbps))
 		if s.links[l].lowestOnly {
 			ceiling = min(ceiling, s.rate[v.speed][0])
-		} else {
+		} else if !s.links[l].drained {
 			higher += ceiling
 		}
 		v.link[v.paths], v.ceiling[v.paths] = uint16(l), ceiling

@@ -57,6 +57,7 @@ type radio struct {
 	room                  load
 	usual                 plan.Air
 	lowestOnly, unlocated bool
+	drained               bool
 	stations              []*station
 	// climbs is how much more may go to climbing viewers in this plan.
 	climbs plan.Air

@@ -21,7 +21,7 @@
 // All of that holds for a plan from cold, and for any plan of up to 25,000 viewers. The later
 // plans of a larger venue are made in sectors, side by side, and are as fair only up to their borders (sectors.go).
 //
-// Viewers on the Wi-Fi are planned apart, by airtime (wifi.go).
+// Viewers on the Wi-Fi are planned apart, by airtime (wifi.go). A drained link is only for those who would otherwise have no place, or take another's (drains.go).
 package solver
 
 import (
@@ -55,6 +55,7 @@ type Solver struct {
 	places  []int32        // by report: the index into viewers
 	viewers []viewer       // sector after sector
 	hopes   []rung         // likewise
+	lodgers []bool         // likewise
 	sectors []sector
 }
 
@@ -75,24 +76,34 @@ func New(ladder plan.Ladder) *Solver {
 // capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
 func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
 	if !slices.ContainsFunc(links, plan.Status.OnWiFi) {
-		return s.overWires(id, reports, links, last)
+		return s.overWires(id, reports, nil, links, last)
 	}
 	grants, others := s.overWiFi(reports, links, last.Grants)
 	rest := make([]plan.Report, len(others))
+	var lodgers []int
 	for i, place := range others {
-		rest[i] = reports[place]
+		if rest[i] = reports[place]; grants[place].Split != nil {
+			lodgers = append(lodgers, i)
+		}
 	}
-	for i, g := range s.overWires(id, rest, slices.DeleteFunc(slices.Clone(links), plan.Status.OnWiFi), last).Grants {
-		grants[others[i]] = g
+	for i, g := range s.overWires(id, rest, lodgers, slices.DeleteFunc(slices.Clone(links), plan.Status.OnWiFi), last).Grants {
+		if own := &grants[others[i]]; !g.Waiting || own.Split == nil {
+			*own = g
+		}
 	}
 	return plan.Plan{ID: id, Grants: grants}
 }
 
-func (s *Solver) overWires(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
+// overWires is told which of the reports are those of lodgers.
+func (s *Solver) overWires(id plan.ID, reports []plan.Report, lodgers []int, links []plan.Status, last plan.Plan) plan.Plan {
 	cold := len(last.Grants) == 0
 	s.readLinks(links)
 	s.seat(id.Slot, reports, cold)
 	s.readViewers(id.Slot, reports, last.Grants)
+	clear(s.lodgers)
+	for _, i := range lodgers {
+		s.lodgers[s.places[i]] = true
+	}
 	s.shareLinks()
 	parallel.Do(len(s.sectors), func(i int) {
 		s.sectors[i].fill(rung(s.ladder.Top()))

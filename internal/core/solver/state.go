@@ -25,7 +25,7 @@ const (
 // viewer fills one cache line, since a solve is mostly passes over all viewers.
 type viewer struct {
 	link    [plan.MaxPaths]uint16 // indices into sector.links, all different
-	ceiling split                 // positive, and at most the link's capacity
+	ceiling split                 // at most the link's capacity; positive, unless that is drained
 	share   split                 // at most ceiling; adds up to the rate of rung, except during a raise
 	wish    split                 // the last plan's split, mended to fit the ceilings; adds up to the rate of kept
 	paths   uint8                 // how many of the above are in use
@@ -58,6 +58,7 @@ type link struct {
 	id           plan.LinkID
 	lowestOnly   bool
 	movable      bool
+	drained      bool
 	mayReach     rung // see floor.go
 	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
 	closedAt [efforts]rung
@@ -65,7 +66,7 @@ type link struct {
 
 func emptyLink(whole link, capacityKbps int64) link {
 	return link{
-		id: whole.id, movable: whole.movable, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
+		id: whole.id, movable: whole.movable, drained: whole.drained, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
 		closedAt: [efforts]rung{never, never, never},
 	}
 }
@@ -78,6 +79,7 @@ type sector struct {
 	links   []link                   // all of the venue's, each with this sector's part of its capacity
 	hopes   []rung                   // by viewer: the highest rung that might be fair for it (floor.go)
 	hoped   [][plan.MaxRungs]float64 // by link
+	lodgers []bool                   // by viewer (drains.go)
 	graph   graph
 	queues  queues
 	changes []change // since the raise in hand began, or the trial

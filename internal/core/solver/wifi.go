@@ -2,6 +2,7 @@ package solver
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -22,7 +23,7 @@ type wifi struct {
 	stations []station // by report
 }
 
-// overWiFi returns a grant for each report, and the places of those that are yet to be planned.
+// overWiFi returns a grant for each report, and the places of those that are yet to be planned, or have only a drained radio so far.
 func (s *Solver) overWiFi(reports []plan.Report, links []plan.Status, last []plan.Grant) (grants []plan.Grant, others []int) {
 	w := &s.wifi
 	w.readRadios(links)
@@ -50,7 +51,7 @@ func (s *Solver) overWiFi(reports []plan.Report, links []plan.Status, last []pla
 		}
 	})
 	for i := range w.stations {
-		if w.stations[i].rung == none {
+		if v := &w.stations[i]; v.rung == none || w.radios[v.radio].drained {
 			others = append(others, i)
 		}
 	}
@@ -67,16 +68,19 @@ func (w *wifi) readRadios(statuses []plan.Status) {
 		g := w.gauges[status.Link]
 		air := plan.Air(g.read(kbps(min(max(status.Radio.Bookable, 0), plan.AllAir))))
 		gauges[status.Link], w.index[status.Link] = g, int32(len(w.radios))
-		w.radios = append(w.radios, radio{id: status.Link, room: load{air, status.BookableKbps}, usual: min(max(status.Radio.Usual, air), plan.AllAir), lowestOnly: status.LowestOnly, unlocated: status.Unlocated})
+		w.radios = append(w.radios, radio{
+			id: status.Link, room: load{air, status.BookableKbps}, usual: min(max(status.Radio.Usual, air), plan.AllAir),
+			lowestOnly: status.LowestOnly || status.Draining, unlocated: status.Unlocated, drained: status.Draining,
+		})
 	}
 }
 
-// readStation goes by the viewer's first usable path to the Wi-Fi.
+// readStation goes by the viewer's first usable path to the Wi-Fi, and by one to a drained radio only if it has no other.
 func (s *Solver) readStation(r *plan.Report, m *memory, held rung) station {
 	for i := range r.Paths {
 		path := &r.Paths[i]
 		place, found := s.wifi.index[path.Link]
-		if !found || path.Ceiling() == 0 {
+		if !found || path.Ceiling() == 0 || s.wifi.radios[place].drained && slices.ContainsFunc(r.Paths, s.wifi.inService) {
 			continue
 		}
 		st := station{radio: place, rate: &s.rate[min(r.Speed, plan.QuarterSpeed)], solo: cmp.Or(path.SoloKbps, plan.GuessSolo), rung: none, screen: s.onLadder(r.MaxRung)}
@@ -93,6 +97,11 @@ func (s *Solver) readStation(r *plan.Report, m *memory, held rung) station {
 		return st
 	}
 	return station{radio: -1, rung: none}
+}
+
+func (w *wifi) inService(path plan.Path) bool {
+	place, found := w.index[path.Link]
+	return found && path.Ceiling() > 0 && !w.radios[place].drained
 }
 
 // associate gives each radio its stations, and each unlocated link its time.
