@@ -13,14 +13,16 @@ import (
 // timeline lays a live feed's takes end to end, for the playlist under its short name. A player ignores a media
 // sequence number that it has passed, but a new take may number its seqs from anywhere.
 //
-// While each take begins beyond the last one's end, as the built-in camera's do, the number is the seq. Time stamps
-// follow the seq, so they are not broken either, and all links agree, even one that has just started. A take that goes
-// back is shifted to follow the last, behind a discontinuity. The links that have heard the same seqs agree on that.
+// While each take has come beyond the last one's whole segments, as the built-in camera's have, the number is the seq. Time stamps
+// follow the seq, so they are not broken either, and all links agree, even one that has just started. If two encoders ran side
+// by side, the seqs that both have filmed are listed only once. A take that goes back
+// is shifted to follow the last, behind a discontinuity. The links that have heard the same seqs agree on that.
 type timeline struct {
 	take   media.Take
 	shift  int // a segment's number less its seq
 	first  int // the lowest number that the take may use
 	next   int // one more than the highest number so far
+	whole  int // the same for a segment that has ended
 	breaks int // counts the discontinuities
 	broken int // the number after the last of them
 	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
@@ -38,13 +40,18 @@ func (t timeline) stands() bool { return time.Since(t.shownAt) < shownFor }
 
 // follow takes in a listing that has entries.
 func (t timeline) follow(l media.Listing) timeline {
+	newest := l.Entries[len(l.Entries)-1]
 	if l.Take != t.take {
 		t.take, t.first = l.Take, t.next
-		if seq := l.Entries[0].Seq; seq+t.shift < t.next {
-			t.shift, t.breaks, t.broken = t.next-seq, t.breaks+1, t.next
+		if newest.Seq+t.shift < t.whole {
+			t.shift, t.breaks, t.broken = t.next-l.Entries[0].Seq, t.breaks+1, t.next
 		}
 	}
-	t.next = max(t.next, l.Entries[len(l.Entries)-1].Seq+t.shift+1)
+	end := newest.Seq + t.shift + 1
+	if t.next = max(t.next, end); newest.Open {
+		end--
+	}
+	t.whole = max(t.whole, end)
 	return t
 }
 

@@ -1,0 +1,29 @@
+package hlsserver
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// Two encoders number by the clock. The standby may begin within the first one's segment, and the first one's listing reaches back into the standby's time.
+func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T) {
+	for _, standbyFrom := range []int{101, 102} {
+		old, restarted := &model{}, &model{}
+		get, getRestarted := old.open(), restarted.open()
+		old.list(1, media.Entry{Seq: 100, Parts: media.Parts}, media.Entry{Seq: 101, Parts: 1, Open: true})
+		old.publish(2, standbyFrom)
+		old.publish(2, 102, 103, 104)
+		get("good/camera/0/index.m3u8")
+		old.publish(1, 103, 104, 105, 106, 107)
+		if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:105\n") || strings.Contains(got, "104.m4s") {
+			t.Errorf("after the standby's seqs %d to 104 comes\n%s", standbyFrom, got)
+		}
+		old.publish(1, 108, 109)
+		restarted.publish(1, 108, 109)
+		if got, want := get("good/camera/0/index.m3u8").Body.String(), getRestarted("good/camera/0/index.m3u8").Body.String(); got != want {
+			t.Errorf("a restart takes a player from\n%s\nto\n%s", got, want)
+		}
+	}
+}
