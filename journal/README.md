@@ -29,6 +29,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before.
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
 - [Placement](placement.md): which edge sends on a link, judged by what its phones get; overload; roaming.
+- [A drained link as the last resort](drained-links.md): places are given out first, and fans are moved afterwards.
 - [Handovers](handovers.md): the fence between two edges, and how a planned move came to cost no rung.
 - [A standby connection](standby-connection.md): a standing one against a dial on failure, and why quicker detection beat both.
 - [The locator's sources](locator.md): dating facts by when they began.

@@ -23,3 +23,14 @@ We played the real playlists, over a stand-in for the cache, for 32 s with one c
 | The same, at another picture size | Plays on at the new size, with no error | Garbled |
 
 Steering during a change of take was not tried with a real player.
+
+## A standby encoder
+
+"The built-in camera needs no state" was wrong for two that run side by side, as a tester found. When the standby stopped, the first take's listing reached
+back into seqs that the standby had used. That counted as going back, so the numbers were shifted by 2. An edge that restarted later had no shift, and ffmpeg and hls.js stood for 4 s.
+
+Now a take is shifted only if its *newest* seq is one that the last take had finished. Seqs that both have are listed once. In the tester's run all three edges
+then agree through their restarts, at which no player stands, and hls.js is 5.7 s behind the camera and not 8.
+
+A standby numbers up to 2 ahead of the take that it follows, and that take gains 3 in the 6 s before it is shown again. It can still be shifted
+if it is shown sooner, or if several standbys in a row have added to the lead. Neither was tried.
