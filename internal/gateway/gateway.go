@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ const (
 	patience = 15 * time.Second
 	// initWithin is shorter, since later parts wait meanwhile, and the only link that has the take may never answer.
 	initWithin = plan.SegmentTime
+	// othersWithin is how long the gateway waits for the other edges' word on a feed, once one has answered.
+	othersWithin = 3 * plan.Slot
 )
 
 // Config says how to reach a venue.
@@ -222,10 +225,14 @@ func (g *Gateway) viewingOf(feed string) *viewing {
 	return nil
 }
 
-var errNoFeed = errors.New("no such feed")
+var (
+	errNoFeed    = errors.New("no such feed")
+	errOneDenies = errors.New("one edge has no such feed, but another has not answered")
+)
 
 // find looks for a feed that goes by all of some names. Any one link's word is enough, since another may be behind, or lie.
-// That of one that hears no origin counts only if no other answers.
+// That of one that hears no origin counts only if no other answers. An edge that hangs is not waited for, and it then takes
+// two to deny a feed, or a liar could hide one by being quick.
 func (g *Gateway) find(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -242,17 +249,30 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 		}()
 	}
 	var failures []error
-	var staleHas, freshLacks bool
-	for range urls {
-		a := <-answers
-		if a.has && !a.stale {
-			return nil
+	var overdue <-chan time.Time
+	staleHas, denials := false, 0
+	for late := false; !late && len(failures) < len(urls); {
+		select {
+		case <-overdue:
+			late = true
+		case a := <-answers:
+			if a.has && !a.stale {
+				return nil
+			}
+			if a.err == nil && !a.stale {
+				denials++
+			}
+			if overdue == nil && (a.err == nil || errors.Is(a.err, discovery.ErrUnsure)) {
+				overdue = time.After(othersWithin)
+			}
+			staleHas, failures = staleHas || a.has, append(failures, cmp.Or(a.err, errNoFeed))
 		}
-		staleHas, freshLacks = staleHas || a.has, freshLacks || a.err == nil && !a.stale
-		failures = append(failures, cmp.Or(a.err, errNoFeed))
 	}
-	if staleHas && !freshLacks {
+	if staleHas && denials == 0 {
 		return nil
+	}
+	if len(failures) < len(urls) && denials < 2 && slices.Contains(failures, errNoFeed) {
+		failures = append(failures, errOneDenies)
 	}
 	return errors.Join(failures...)
 }
@@ -329,7 +349,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	v, err := g.watch(ctx, r.PathValue("feed"))
-	if errors.Is(err, errNoFeed) {
+	if errors.Is(err, errOneDenies) {
+		tryLater(w, errOneDenies.Error())
+		return
+	} else if errors.Is(err, errNoFeed) {
 		http.Error(w, errNoFeed.Error(), http.StatusNotFound)
 		return
 	} else if errors.Is(err, discovery.ErrUnsure) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -282,6 +283,45 @@ func TestBugTheGatewayDeniesOnlyAFeedThatAnEdgeIsSureOf(t *testing.T) {
 			g.servePlaylist(playlist, r)
 			if g.serveIndex(index, r); fmt.Sprint(playlist.Code, index.Code) != want {
 				t.Errorf("from %s the playlist has the status %d and the list %d, want %s", urls, playlist.Code, index.Code, want)
+			}
+		}
+	})
+}
+
+func TestBugAnEdgeThatHangsDoesNotHoldUpAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := func(delay time.Duration, p discovery.Programme, forTheFeed int) http.HandlerFunc {
+			return func(w http.ResponseWriter, r *http.Request) {
+				if !sleep.For(r.Context(), delay) {
+					return
+				}
+				if r.URL.Path != "/v1/feeds" {
+					w.WriteHeader(forTheFeed)
+				}
+				_ = json.NewEncoder(w).Encode(p)
+			}
+		}
+		goal := []discovery.Feed{{Name: "goal"}}
+		links := handlers{
+			"hung": edge(time.Hour, discovery.Programme{}, http.StatusNotFound),
+			"sure": edge(0, discovery.Programme{}, http.StatusNotFound),
+			"slow": edge(time.Second, discovery.Programme{Feeds: goal}, http.StatusNotFound),
+			"deaf": edge(0, discovery.Programme{Feeds: goal, Stale: true}, http.StatusServiceUnavailable),
+		}
+		gateway := func(edges string) *Gateway {
+			urls := strings.Fields(strings.ReplaceAll(" "+edges, " ", " http://"))
+			return &Gateway{links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: urls}}
+		}
+		for edges, want := range map[string]int{"sure hung sure": 404, "sure hung": 503, "sure deaf hung": 503, "deaf hung": 503} {
+			w, r, asked := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil), time.Now()
+			r.SetPathValue("feed", "gaol")
+			if gateway(edges).servePlaylist(w, r); w.Code != want || time.Since(asked) > 2*time.Second {
+				t.Errorf("%s: after %v the answer is %d %s, want %d", edges, time.Since(asked), w.Code, w.Body, want)
+			}
+		}
+		for _, edges := range []string{"deaf hung", "sure sure slow hung"} {
+			if asked, err := time.Now(), gateway(edges).find(t.Context(), "goal"); err != nil || time.Since(asked) > 2*time.Second {
+				t.Errorf("%s: a feed that is listed takes %v: %v", edges, time.Since(asked), err)
 			}
 		}
 	})
