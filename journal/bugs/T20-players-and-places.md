@@ -30,4 +30,11 @@ it wants the part on screen to have been asked for within 3 s. The leader's reco
 |---|---|---|
 | T20-3 | The gateway answered 404 for any feed that a list lacked, even that of an edge which had heard no origin | It then asks for the feed itself, and passes on a 503. `TestBugTheGatewayDeniesOnlyAFeedThatAnEdgeIsSureOf` |
 | T20-4 | Two stock players of one ticket, on two feeds, ended each other's viewing with every request | A viewing ends when its own feed is no longer asked for. `TestBugTwoScreensOnOneTicketAreTwoViewings` |
-| T20-5 | A player of one rung has no name, and so no age. It was a new view at each edge | For 6 s after a planned handover it is taken to go on. After a failure it still counts again. `TestBugAPlayerOfOneRungIsNoNewViewAtAHandover` |
+| T20-5 | A player of one rung has no name, and so no age. It was a new view at each edge | For 6 s after a planned handover it is taken to go on. `TestBugAPlayerOfOneRungIsNoNewViewAtAHandover` |
+
+**T20-5 after a failure.** No edge can tell that a nameless player was watching at one that has died. The controller can: the ticket has a nameless player's viewing of the same feed and link, heard within a minute, whose end was never told.
+So a batch now ends with a list of its nameless tallies, which takes no bytes if there are none. ffmpeg on one rung, through two kills, counted 3 viewings and now counts 1. `TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled`
+Taking every nameless player to go on for some seconds after a failure was not built: it would hide new viewings, and the player may come before the plan does. As for named players, only a ticket's first viewing at the new edge is joined to the old one. A second screen's is no new view, but is a viewing.
+
+**T20-3 beside an edge that hangs.** The gateway waited for every edge before it denied a feed: 15.0 s. It now waits 1.5 s after the first answer. A quick liar could then hide a feed from a slow honest edge,
+so while one is unheard a 404 takes two edges' word, and one alone gets a 503. `TestBugAnEdgeThatHangsDoesNotHoldUpAnAnswer`

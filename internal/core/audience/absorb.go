@@ -60,7 +60,7 @@ func (c *Count) absorbSession(f, theirs *fan, from *session, v Venue) (gained bo
 	if i < 0 && len(f.Sessions) >= maxSessions { // it may have been counted and forgotten
 		return false
 	} else if i < 0 {
-		i, f.Sessions = len(f.Sessions), append(f.Sessions, session{ID: from.ID, Heard: from.Heard})
+		i, f.Sessions = len(f.Sessions), append(f.Sessions, session{ID: from.ID, Heard: from.Heard, Nameless: from.Nameless})
 	}
 	for number, ahead := range from.all() {
 		seen := f.Sessions[i].find(from.First, number)

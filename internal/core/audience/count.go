@@ -103,8 +103,12 @@ func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 		}
 	}
 	s, named, gained := f.session(t.Session), true, false
+	s.Nameless = t.Nameless
 	for i, told := range t.Viewings {
 		if seen := s.find(t.First, t.First+i); seen != nil {
+			if t.Nameless && f.goesOn(now, seen, told.Feed) { // as the edge would have told it, had it known
+				told.Sought, told.WaitedMs, told.StartMs = true, told.WaitedMs-told.StartMs, 0
+			}
 			f.handOver(seen, t.First+i, told)
 			gained = c.count(now, f, seen, told, v) || gained
 			named, seen.Opens = named && seen.Feed != Other, seen.Opens || !s.Heard

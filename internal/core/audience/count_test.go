@@ -284,3 +284,40 @@ func TestAFanWhoseSecondScreenHasGoneStillWatches(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
+	for name, c := range map[string]struct {
+		after  int
+		change func(first, second *plan.Tally)
+		want   int64
+	}{
+		"its edge is killed":                 {5, func(_, _ *plan.Tally) {}, 1},
+		"it is stopped and started":          {5, func(first, _ *plan.Tally) { first.Viewings[0].Ended = true }, 2},
+		"it is started again much later":     {300, func(_, _ *plan.Tally) {}, 2},
+		"the first screen is a phone":        {5, func(first, _ *plan.Tally) { first.Nameless = false }, 2},
+		"the second is":                      {5, func(_, second *plan.Tally) { second.Nameless = false }, 2},
+		"a second screen is on another link": {5, func(_, second *plan.Tally) { second.Links[0] = 2 }, 2},
+		"it returns with another feed":       {5, func(_, second *plan.Tally) { second.Viewings[0].Feed = goal }, 2},
+	} {
+		tally := func(session uint32) plan.Tally {
+			viewing := plan.Viewing{Feed: camera, WaitedMs: 50, StartMs: 50, PlayedMs: []int{6000}}
+			return plan.Tally{Viewer: 7, Session: session, Links: []plan.LinkID{1}, Nameless: true, Viewings: []plan.Viewing{viewing}}
+		}
+		heard, first, second := New(media.Event{}), tally(1), tally(2)
+		c.change(&first, &second)
+		heard.Take(at(6), first, hall)
+		apart, late := copyOf(t, heard), New(media.Event{})
+		late.Absorb(heard, hall.Ladder)
+		for i := range 2 {
+			second.Viewings[0].PlayedMs[0] = 3000 * (i + 1)
+			heard.Take(at(6+c.after+3*i), second, hall)
+			late.Take(at(6+c.after+3*i), second, hall)
+		}
+		apart.Absorb(heard, hall.Ladder)
+		for i, count := range []*Count{heard, apart, late} {
+			if got := count.All; got.Viewings != c.want || got.Views != c.want || got.PlayedMs != 12_000 || got.WaitedMs != 50*c.want {
+				t.Errorf("%s: controller %d has %d viewings, %d views, %d ms played and %d waited", name, i, got.Viewings, got.Views, got.PlayedMs, got.WaitedMs)
+			}
+		}
+	}
+}

@@ -18,6 +18,8 @@ const (
 	maxSessions, maxPast = 32, 512
 	// goneAfter is when a silent phone is no longer taken to be watching. It allows for one tally that is lost.
 	goneAfter = 2*proto.TallyEvery + 2*plan.Slot
+	// retriesFor is how long a stock player is taken to go on asking an edge that has died.
+	retriesFor = time.Minute
 )
 
 // fan is one ticket.
@@ -141,6 +143,23 @@ func (f *fan) boundPast() {
 		}
 		room -= len(s.Past)
 	}
+}
+
+// goesOn tells whether a viewing of the last session, whose player has no name, goes on from another edge. An edge that lives tells when
+// such a player has gone. So it does if the ticket has just had one on the same feed and link, whose end was never told.
+func (f *fan) goesOn(now time.Time, to *viewing, feed plan.FeedKey) bool {
+	if to.HeardMs != 0 || to.RunsOn {
+		return to.Sought
+	}
+	for _, s := range f.Sessions[:len(f.Sessions)-1] {
+		for _, from := range s.Viewings {
+			open := from.Counted && !from.Ended && now.Sub(time.UnixMilli(from.HeardMs)) < retriesFor
+			if open && s.Nameless && from.Feed == feed && slices.Equal(from.Links, f.Links) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // handOver is for a session whose first viewing goes on from another: that of a stock player which has come from another edge.

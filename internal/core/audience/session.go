@@ -19,6 +19,8 @@ type session struct {
 	Missed   []numbers
 	// Heard says that a tally has come in this event.
 	Heard bool
+	// Nameless is as in its tallies.
+	Nameless bool
 }
 
 // past is a viewing that its phone no longer tells, so that only a Count can tell it to another.
@@ -102,7 +104,7 @@ func (s session) next() session {
 	s.Viewings, s.Past, s.Missed, s.Heard = slices.Clone(s.Viewings), slices.Clone(s.Past), slices.Clone(s.Missed), false
 	for _, v := range s.all() {
 		before := v.totals()
-		*v = viewing{Before: &before, Ended: v.Ended, RunsOn: true, HandedOver: v.HandedOver}
+		*v = viewing{Before: &before, Ended: v.Ended, Sought: v.Sought, RunsOn: true, HandedOver: v.HandedOver}
 		v.set(before, before)
 	}
 	return s

@@ -15,6 +15,8 @@ type Tally struct {
 	// Links are those that it has paths to, up or down.
 	Links    []LinkID
 	Viewings []Viewing
+	// Nameless says that an edge began it for a stock player with no name, and so cannot tell whether that has come from another edge.
+	Nameless bool
 }
 
 // Viewing is what has followed one tap or seek.

@@ -27,6 +27,7 @@ func init() {
 	register[Join]()
 	register[Batch]()
 	register[Rosters]()
+	register[Goodbyes]()
 	register[Heard]()
 	register[Fence]()
 }
@@ -94,6 +95,40 @@ func (m *Batch) code(c *coder) {
 	flag(c, &m.Status.Slow)
 	flag(c, &m.Status.Lagging)
 	list(c, &m.Links, maxLinks, func(c *coder, l *LinkBatch) { l.code(c) })
+	m.codeNameless(c)
+}
+
+// codeNameless ends a batch with the places of its Nameless tallies among all of them. It takes no bytes if there are none.
+func (m *Batch) codeNameless(c *coder) {
+	var places []int
+	for place, t := range m.tallies {
+		if t.Nameless {
+			places = append(places, place)
+		}
+	}
+	if c.reading && len(c.b) == 0 || !c.reading && len(places) == 0 {
+		return
+	}
+	if list(c, &places, math.MaxInt32, count); !c.reading {
+		return
+	}
+	for place, t := range m.tallies {
+		if len(places) > 0 && places[0] == place {
+			t.Nameless, places = true, places[1:]
+		}
+	}
+}
+
+func (m *Batch) tallies(yield func(int, *plan.Tally) bool) {
+	place := 0
+	for _, l := range m.Links {
+		for i := range l.Tallies {
+			if !yield(place, &l.Tallies[i]) {
+				return
+			}
+			place++
+		}
+	}
 }
 
 func (m *LinkBatch) code(c *coder) {
@@ -128,6 +163,27 @@ func (m *LinkBatch) code(c *coder) {
 	list(c, &m.Tallies, MaxViewersPerLink, func(c *coder, t *plan.Tally) {
 		upTo(c, &t.Viewer, math.MaxUint64)
 		tally(c, t)
+	})
+}
+
+// MaxGoodbyes is the most that an edge keeps.
+const MaxGoodbyes = 1 << 14
+
+// Goodbyes names the phones that have themselves hung up at an edge. A roster does not tell those from the ones that the edge has given up.
+// A new connection is sent all that the edge has kept.
+type Goodbyes struct{ List []Goodbye }
+
+// Goodbye is one of them.
+type Goodbye struct {
+	Viewer plan.ViewerID
+	Ago    time.Duration
+}
+
+func (*Goodbyes) kind() byte { return 35 }
+func (m *Goodbyes) code(c *coder) {
+	list(c, &m.List, MaxGoodbyes, func(c *coder, g *Goodbye) {
+		upTo(c, &g.Viewer, math.MaxUint64)
+		millis(c, &g.Ago)
 	})
 }
 

@@ -1,6 +1,7 @@
 package stock
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -544,5 +545,23 @@ func TestBugTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays(t *testing.
 	}
 	if video != 1_000_000 {
 		t.Errorf("in a segment's time it sent %d bytes of a million", video)
+	}
+}
+
+func TestAControllerHearsWhetherATallysPlayerHasAName(t *testing.T) {
+	for _, player := range []Player{0, 77} {
+		b, d := newStockBench(t), wholeSegment(0, 0, Hints{})
+		d.Player = player
+		b.download(d)
+		b.now += proto.TallyEvery
+		sent := &proto.Batch{Links: []proto.LinkBatch{{Tallies: []plan.Tally{{}}}, b.Batch(b.now)}}
+		var heard *proto.Batch
+		err := proto.ReadControl(bytes.NewReader(proto.AppendFramed(nil, sent)), func(m proto.Message) error {
+			heard = m.(*proto.Batch)
+			return nil
+		})
+		if heard == nil || heard.Links[0].Tallies[0].Nameless || heard.Links[1].Tallies[0].Nameless != (player == 0) {
+			t.Errorf("of player %d it hears %+v: %v", player, heard, err)
+		}
 	}
 }

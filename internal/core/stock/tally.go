@@ -30,6 +30,7 @@ func (t *tally) ask(now time.Duration, l *link.Link, d Download) {
 	if len(t.Viewings) == 0 {
 		const spread = 0x9e3779b1 // so that two homes at one reading of their clocks differ
 		t.Session, t.Links = uint32(now)+spread*uint32(HomeOf(l.Edge, l.ID)), []plan.LinkID{l.ID}
+		t.Nameless = d.Player == 0
 	}
 	if i := t.newest(feed); i >= 0 && (d.GoesOn && now < t.asked[i].last+endsAfter || now < t.asked[i].last+reportFor) {
 		t.asked[i].last = now
