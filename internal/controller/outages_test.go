@@ -7,11 +7,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
 
-func TestBugAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
-	t.Parallel()
-	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+// countsOf returns what waits for a controller's counts.
+func countsOf(h *hall) func(name string, watching, cutOff int) {
 	api := newConsoleAPI(h)
-	awaitCounts := func(name string, watching, cutOff int) {
+	return func(name string, watching, cutOff int) {
 		h.await(name+" counts all fans", func() bool {
 			response, err := api.http.Get(api.url(name, "status"))
 			if err != nil {
@@ -23,6 +22,12 @@ func TestBugAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
 				s.Viewers.Total == watching && s.Viewers.CutOff == cutOff && s.Links[0].CutOff == cutOff
 		})
 	}
+}
+
+func TestBugAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	awaitCounts := countsOf(h)
 	for _, name := range h.names() {
 		awaitCounts(name, 30, 0)
 	}
@@ -31,5 +36,26 @@ func TestBugAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
 		h.kill(name)
 		h.start(name)
 		awaitCounts(name, 20, 10)
+	}
+}
+
+func TestBugFansWhoHungUpAtAnEdgeThatWasUnheardAreNotCutOff(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	awaitCounts, l := countsOf(h), h.links[0]
+	for _, name := range h.names() {
+		awaitCounts(name, 30, 0)
+	}
+	l.stop()
+	for _, name := range h.names() {
+		awaitCounts(name, 20, 10)
+	}
+	for _, seat := range l.crowd.seats[0][:4] {
+		l.goodbyes.Note(seat.Viewer)
+	}
+	l.crowd.seats[0] = nil
+	h.reconnect(l)
+	for _, name := range h.names() {
+		awaitCounts(name, 20, 6)
 	}
 }

@@ -30,7 +30,7 @@ const (
 	strangers = 1024
 	joinTime  = 5 * time.Second
 	// Each message takes the controller's lock, so an edge that sends more than this is read no faster. An honest one
-	// sends up to four a second, and two more when it falls into step with a new leader.
+	// sends up to six a second, and three more when it falls into step with a new leader.
 	messagesPerSecond, messageBurst = 10, 20
 )
 
@@ -137,6 +137,8 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 			}
 		case *proto.Rosters:
 			c.takeRosters(s, m)
+		case *proto.Goodbyes:
+			c.post(func(arrived time.Duration) { c.intake.TakeGoodbyes(arrived, s.peer.Edge, m) })
 		case *proto.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")

@@ -54,11 +54,12 @@ func randomSignal(below func(int) int) plan.Kbps { return plan.Kbps(4000 + below
 
 // syntheticLink is a real uplink and a real core, with made-up reports and no phones.
 type syntheticLink struct {
-	id      plan.LinkID
-	node    *node.Node
-	crowd   *crowd
-	started time.Time
-	stop    func()
+	id       plan.LinkID
+	node     *node.Node
+	crowd    *crowd
+	started  time.Time
+	stop     func()
+	goodbyes uplink.Goodbyes
 
 	mu      sync.Mutex
 	core    *link.Link
@@ -90,7 +91,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Store: informed{}, Governor: overload.New(0)}, link.Settings{Kbps: 2 * crowd.kbps})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { _ = uplink.Run(ctx, n, l.started, l) })
+	running.Go(func() { _ = uplink.Run(ctx, n, l.started, l, &l.goodbyes) })
 	l.stop = func() {
 		cancel()
 		running.Wait()

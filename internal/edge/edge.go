@@ -66,6 +66,7 @@ type edge struct {
 	links      links
 	locations  *locations.Server
 	slots      record.Slots
+	goodbyes   uplink.Goodbyes
 
 	mostFiles uint64
 	open      atomic.Int64 // connections that carry HTTP
@@ -110,7 +111,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return store.Run(running) })
-	group.Go(func() error { return uplink.Run(running, n, started, e) })
+	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes) })
 	go e.keySet.Run(running, e.keySet.Restore()) // these two may wait for a disk that hangs
 	go e.revocations.Run(running)
 	group.Go(func() error { return e.serve(running, siteOf) })

@@ -3,9 +3,11 @@ package edge
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -137,6 +139,11 @@ func (w *webSocket) read() error {
 		}
 		return w.core.Receive(w.link.now(), w.path, messages...)
 	})
+}
+
+// isGoodbye tells whether an error of read is the phone's own end of the connection.
+func isGoodbye(err error) bool {
+	return errors.Is(err, errClosedByPhone) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // recordBytes is the most that one TLS record holds.

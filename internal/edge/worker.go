@@ -171,6 +171,8 @@ func (w *worker) tick() (slots []endedSlot) {
 			phone.core.Closed(phone.path)
 			if errors.Is(err, core.ErrFlood) {
 				w.metrics.floods.Inc()
+			} else if isGoodbye(err) {
+				w.goodbyes.Note(phone.pass.Viewer)
 			}
 		}
 	}

@@ -53,7 +53,7 @@ type Slot struct {
 type Viewers struct {
 	Total  int   `json:"total"`
 	ByRung []int `json:"by_rung"`
-	// CutOff were watching when they lost their last link. They cannot report, so no other figure counts them.
+	// CutOff fell silent while watching, and have not returned. Some may have left since. No other figure counts them.
 	CutOff int `json:"cut_off"`
 	// The plan has no room for these, even at the lowest rung. NoCapacity are without video. Ungranted play that rung all the
 	// same, on what a link can spare, and are in ByRung.

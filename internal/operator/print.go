@@ -65,7 +65,7 @@ func (s Status) printViewers(w io.Writer) {
 	v := s.Viewers
 	fmt.Fprintf(w, "\n%d viewers. In the last slot %d waited, %d stalled and %d had no capacity.\n", v.Total, v.Waited, v.Stalled, v.NoCapacity)
 	if v.CutOff > 0 {
-		fmt.Fprintf(w, "%d more are cut off: they were watching when they lost their last link.\n", v.CutOff)
+		fmt.Fprintf(w, "%d more are cut off or gone: they fell silent while watching, and have not returned.\n", v.CutOff)
 	}
 	if v.Unlocated > 0 {
 		fmt.Fprintf(w, "%d are on the Wi-Fi, but on no known radio.\n", v.Unlocated)

@@ -87,7 +87,7 @@ func (v *Verdict) judgeViewers(viewers Viewers) {
 			v.add(level, "%d %s", n, what)
 		}
 	}
-	count(Bad, viewers.CutOff, "cut off")
+	count(Bad, viewers.CutOff, "cut off or gone")
 	count(Bad, viewers.Stalled, "stalled")
 	count(Bad, viewers.NoCapacity, "waiting for capacity")
 	count(Warn, viewers.Ungranted, "playing without a grant")
@@ -110,7 +110,7 @@ func (v *Verdict) judgeEdges(edges []Edge) {
 }
 
 func (v *Verdict) judgeLinks(links []Link) {
-	const unsupplied, lowestOnly, lostFans = "short of video", "lowest rung only", "up, but out of some fans' reach"
+	const unsupplied, lowestOnly, lostFans = "short of video", "lowest rung only", "up, but some fans have not returned"
 	names := map[string][]string{}
 	for _, l := range links {
 		names[l.Condition()] = append(names[l.Condition()], l.Name)

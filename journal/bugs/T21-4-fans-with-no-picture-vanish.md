@@ -33,3 +33,5 @@ that had missed every hang-up. The smallest gap now wins. `TestBugAControllerTha
 **T24-2.** That was not enough if the others were paused too, since a gap's size does not say when it was. An outage that began in a controller's own gap is now doubted wherever it is copied, and ends 15 s after its
 link is reached, or its silent edge is back. We first doubted only those of a silent edge, and 3 runs of 4 still had 10 false ones. `TestBugFansOfAnEdgeThatWasUnheardInAGapAreLetGoWhenItIsHeardAgain`
 About one run in four then still counted 20 fans, and rightly: the rig's cut had taken every fan off the network, since its bridge had no address of its own. With one, 12 runs of 12 count none.
+
+The rule has since been [simplified, and told of goodbyes](../fans-who-leave-in-a-fault.md).

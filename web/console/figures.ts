@@ -58,11 +58,11 @@ const FIGURES: Figure[] = [
     note: (s) => `${Math.round(s.viewers.wait_ms / (s.viewers.waited || 1))} ms each`,
   },
   {
-    title: "Stalled or cut off",
+    title: "Stalled or silent",
     value: (s) => s.viewers.stalled + s.viewers.cut_off,
     format: count,
     scale: 10,
-    note: (s) => `${count(s.viewers.cut_off)} cut off, ${count(s.viewers.no_capacity)} wait for capacity`,
+    note: (s) => `${count(s.viewers.cut_off)} cut off or gone, ${count(s.viewers.no_capacity)} wait for capacity`,
   },
   {
     title: "Slot time",

@@ -38,7 +38,7 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 		viewer, ok = s.explain(plan.ViewerID(id))
 	}
 	if !ok && s.CutOff > 0 {
-		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off", r.PathValue("subject"), s.CutOff)
+		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off or gone", r.PathValue("subject"), s.CutOff)
 	} else if !ok {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching", r.PathValue("subject"))
 	}

@@ -61,7 +61,7 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 		want  string
 	}{
 		{func(*snapshot) {}, "good; c0 leads epoch 3"},
-		{func(s *snapshot) { s.Links[1].Alive, s.Reports, s.CutOff = false, s.Reports[:1], 1 }, "bad; c0 leads epoch 3; 1 cut off; down: L1"},
+		{func(s *snapshot) { s.Links[1].Alive, s.Reports, s.CutOff = false, s.Reports[:1], 1 }, "bad; c0 leads epoch 3; 1 cut off or gone; down: L1"},
 		{func(s *snapshot) { s.Links[0].Status.Draining = true }, "warn; c0 leads epoch 3; draining: L0"},
 		{func(s *snapshot) { s.Links[0].Status.Draining, s.Plan.Grants[0].Split[0].Link = true, 1 }, "warn; c0 leads epoch 3; drained, safe to stop: L0"},
 		{
@@ -71,8 +71,8 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 			"warn; c0 leads epoch 3; down: L1; draining: L0",
 		},
 		{func(s *snapshot) { s.Links[1].Status.Draining, s.Reports[1].Paths[0].State = true, plan.Elsewhere }, "warn; c0 leads epoch 3; draining: L1"},
-		{func(s *snapshot) { s.Reports, s.CutOff, s.CutOffFrom = s.Reports[1:], 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off; unreachable: L0"},
-		{func(s *snapshot) { s.CutOff, s.CutOffFrom = 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off; up, but out of some fans' reach: L0"},
+		{func(s *snapshot) { s.Reports, s.CutOff, s.CutOffFrom = s.Reports[1:], 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off or gone; unreachable: L0"},
+		{func(s *snapshot) { s.CutOff, s.CutOffFrom = 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off or gone; up, but some fans have not returned: L0"},
 		{(*snapshot).drainAll, "warn; c0 leads epoch 3; 2 playing without a grant; draining: L0, L1"},
 		{
 			func(s *snapshot) { s.drainAll(); s.Reports[0].BufferMs = 0 },
@@ -105,7 +105,7 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 		},
 		{
 			func(s *snapshot) { s.hearsNoLink(); s.Leader, s.Replicas[0].Deaf, s.Replicas[2].Deaf = "", true, true },
-			"bad; No leader: viewers fall to the lowest rung; 2 cut off; down: L0, L1",
+			"bad; No leader: viewers fall to the lowest rung; 2 cut off or gone; down: L0, L1",
 		},
 	} {
 		s := wellHall()

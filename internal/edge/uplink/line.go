@@ -143,6 +143,7 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 		<-l.batches
 	}
 	var told edge.Rosters
+	goodbyesTold := 0
 	for frame := proto.AppendFramed(nil, l.uplink.join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
@@ -154,6 +155,9 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 			frame = b.frame
 			if changes := b.rosters.Since(told); changes != nil {
 				frame, told = append(proto.AppendFramed(nil, changes), frame...), b.rosters
+			}
+			if news, count := l.uplink.goodbyes.Since(goodbyesTold); news != nil {
+				frame, goodbyesTold = append(proto.AppendFramed(nil, news), frame...), count
 			}
 		}
 	}

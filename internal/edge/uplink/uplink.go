@@ -25,11 +25,12 @@ type Workers interface {
 }
 
 type uplink struct {
-	node    *node.Node
-	started time.Time
-	workers Workers
-	saved   *savedPlan
-	planned chan struct{} // wakes the batch loop, since a plan may move the next batch
+	node     *node.Node
+	started  time.Time
+	workers  Workers
+	goodbyes *Goodbyes
+	saved    *savedPlan
+	planned  chan struct{} // wakes the batch loop, since a plan may move the next batch
 
 	// mu guards session. It is held while the workers obey, so that no batch tells of a plan that some have yet to follow.
 	mu      sync.Mutex
@@ -37,9 +38,10 @@ type uplink struct {
 }
 
 // Run talks to the venue's controllers until ctx ends, for an edge whose clock counts from started.
-func Run(ctx context.Context, n *node.Node, started time.Time, workers Workers) error {
+func Run(ctx context.Context, n *node.Node, started time.Time, workers Workers, goodbyes *Goodbyes) error {
 	u := &uplink{
-		node: n, started: started, workers: workers, saved: openSavedPlan(n), planned: make(chan struct{}, 1), session: edge.NewSession(time.Since(started)),
+		node: n, started: started, workers: workers, goodbyes: goodbyes,
+		saved: openSavedPlan(n), planned: make(chan struct{}, 1), session: edge.NewSession(time.Since(started)),
 	}
 	saving := make(chan struct{})
 	go func() { defer close(saving); u.saved.keep(ctx) }()

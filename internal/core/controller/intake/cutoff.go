@@ -14,13 +14,12 @@ import (
 //   - It has left if it said so, or if an edge saw it hang up.
 //   - Otherwise its links have died, or hold a connection on which nothing comes. It is cut off.
 //
-// It stays cut off until it reports again. Nobody sees it leave meanwhile, so it is taken to have left if it does not return
-// once something has shown that it could. An edge's word that a link is up does not show that:
+// It stays cut off until it reports again, or reaches an edge in some other way (callers.go). Nobody sees it leave meanwhile, so it is
+// taken to have left if it does not return once something has shown that it could. An edge's word that a link is up does not show that.
+// There are two signs that do: other phones reach the link, and an edge that fell silent with it is heard again.
 //
-//   - Fans walk out of range by ones and twos. For those it is enough that other phones reach the link, or that the edge
-//     whose death they went with is back.
-//   - A crowd that is seen to fall silent at once has met a fault, perhaps of only a part of its link. It takes both of those signs,
-//     or the crowd's own return, to show that this is over.
+// Either is enough, unless the controller has seen a crowd fall silent at once. That shows a fault, perhaps of only a part of the link.
+// It then takes both signs, or the return of most of that crowd.
 //
 // This is only counted for operators, and no plan depends on it.
 const (
@@ -40,11 +39,11 @@ type Outage struct {
 	Edge plan.EdgeID
 	// Since is when the first was last heard, and UnreachableAt when the link last seemed out of their reach.
 	Since, UnreachableAt time.Duration
-	// Died says that the edge fell silent with them. Deaf says that all edges did, so the silence may have been the controller's own.
-	Died, Deaf bool
-	// InGap says that the controller was then missing some of the venue (gap.go).
+	// Died says that the edge fell silent with them, however briefly.
+	Died bool
+	// InGap says that the controller was then missing some of the venue (gap.go), so they may have hung up unseen.
 	InGap bool
-	// Lost counts all that it took, and Spared the phones that still reported that way.
+	// Lost counts all that it took, and Spared the phones that still reported over the link, at any edge.
 	Lost, Spared int
 	// Away are those that have not returned.
 	Away []Absence
@@ -105,7 +104,7 @@ func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
 		return !sealed(e.report) || !in.connected(id, e.viewer) // a stock player that has stopped may keep its connection
 	}
 	hungUp := e.leftAt > max(0, e.sent-plan.Slot) // its last report may be taken in just after that news
-	return e.report.Phase == plan.Idle || hungUp || sawHangUp(e.via.link) ||
+	return e.report.Phase == plan.Idle || hungUp || in.saidGoodbye(e.viewer, e.via.edge, e.sent) || sawHangUp(e.via.link) ||
 		slices.ContainsFunc(e.report.Paths, func(p plan.Path) bool { return p.State == plan.Up && sawHangUp(p.Link) })
 }
 
@@ -127,7 +126,6 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 		}
 		return over
 	})
-	deaf := !in.Summary(now, 0).Settled
 	for _, e := range expired {
 		via, o := in.word(e.via), newest[e.via]
 		if byLink[via.Link] >= Quota(via.Serves) || in.hasLeft(now, e) {
@@ -139,8 +137,8 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 		}
 		byLink[via.Link]++
 		o.Away, o.Lost = append(o.Away, Absence{e.viewer, e.linksInUse()}), o.Lost+1
-		o.Deaf = o.Deaf || deaf
-		o.UnreachableAt, o.Died, o.Spared = now, !via.Alive(now), int(via.reporting)
+		o.UnreachableAt, o.Spared = now, in.reportingOver(via.Link)
+		o.Died = !via.Alive(now) || in.edges[via.Edge].backAt > e.sent
 	}
 	in.markGap() // a leader that cannot plan notes its outages late
 }
@@ -151,9 +149,22 @@ func (in *Intake) couldReturn(now time.Duration, o *Outage) bool {
 	if l == nil || !l.Alive(now) {
 		return false
 	}
-	reached, edgeIsBack := l.reporting > 0, (o.Died || o.Deaf) && in.edges[o.Edge].Alive(now)
-	if isCrowd := o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared; isCrowd && !o.Deaf && !o.InGap {
-		return 2*len(o.Away) < o.Lost || reached && edgeIsBack
+	reached, edgeIsBack := l.reporting > 0, o.Died && in.edges[o.Edge].Alive(now)
+	if o.showsFault() {
+		return reached && edgeIsBack || 2*len(o.Away) < o.Lost
 	}
 	return reached || edgeIsBack
+}
+
+// showsFault tells whether a crowd was seen to fall silent.
+func (o *Outage) showsFault() bool {
+	return !o.InGap && o.Lost >= LeastCrowd && o.Lost*crowdShare >= o.Lost+o.Spared
+}
+
+// reportingOver counts the reports that are held and came over a link, through any edge.
+func (in *Intake) reportingOver(link plan.LinkID) (count int) {
+	for i, _ := in.find(route{link: link}); i < len(in.links) && in.links[i].Link == link; i++ {
+		count += int(in.links[i].reporting)
+	}
+	return count
 }

@@ -172,3 +172,71 @@ func TestBugACrowdThatHangsUpIsNotCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
+	const e0, e1, e2, soon, long = 100, 101, 102, reportLife + time.Second, time.Minute
+	four := []plan.ViewerID{0, 1, 2, 3}
+	join := func(e *evening, edge plan.EdgeID, link plan.LinkID) {
+		e.takeRoster(edge, proto.Roster{Link: link, Joined: four}, leastQuota)
+	}
+	goodbye := func(edge plan.EdgeID, ago time.Duration) func(*evening) {
+		return func(e *evening) {
+			for _, viewer := range four {
+				e.TakeGoodbyes(e.now, edge, &proto.Goodbyes{List: []proto.Goodbye{{Viewer: viewer, Ago: ago}}})
+			}
+		}
+	}
+	leave := func(e *evening) { e.takeRoster(e0, proto.Roster{Left: four}, leastQuota) }
+	for name, c := range map[string]struct {
+		after time.Duration
+		then  func(*evening)
+		want  int
+	}{
+		"its goodbye comes late":                           {long, goodbye(e0, 0), 6},
+		"or is passed on late":                             {long, goodbye(e0, long), 6},
+		"or comes before its report expires":               {time.Second, func(e *evening) { goodbye(e0, 0)(e); e.watch(soon, e0, 0) }, 6},
+		"its goodbye is from an earlier visit":             {soon, goodbye(e0, long), 10},
+		"or to an edge that it had left":                   {soon, goodbye(e2, 0), 10},
+		"it connects to another edge, and watches nothing": {long, func(e *evening) { join(e, e1, 0) }, 6},
+		"or to its own, in another stand":                  {long, func(e *evening) { leave(e); e.watch(time.Second, e0, 0); join(e, e0, 1) }, 6},
+		"or to one that has restarted": {long, func(e *evening) {
+			e.ForgetRosters(e0)
+			e.watch(time.Second, e0, 0)
+			join(e, e0, 0)
+		}, 6},
+		"the edge gives it up":                     {proto.GiveUpAfter, leave, 10},
+		"the edge lists its dead connection anew":  {soon, func(e *evening) { e.ForgetRosters(e0); join(e, e0, 0) }, 10},
+		"the locator moves its dead connection":    {soon, func(e *evening) { join(e, e0, 1); leave(e) }, 10},
+		"and tells of the old link first":          {soon, func(e *evening) { leave(e); join(e, e0, 1) }, 10},
+		"an edge that lost it earlier gives it up": {soon, func(e *evening) { e.takeRoster(e2, proto.Roster{Left: four}, leastQuota) }, 10},
+	} {
+		e := new(evening)
+		join(e, e0, 0)
+		join(e, e2, 0)
+		e.watch(long, e0, 10)
+		e.watch(c.after, e0, 0)
+		c.then(e)
+		if e.watch(time.Second, e0, 0); e.CutOff() != c.want {
+			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
+		}
+	}
+}
+
+func TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo(t *testing.T) {
+	const e0, e1, long = 100, 101, time.Minute
+	for name, c := range map[string]struct {
+		then func(*evening)
+		want int
+	}{
+		"the rest of the stand goes to another edge": {func(e *evening) { e.watch(long, e1, 145) }, 0},
+		"but a third cannot":                         {func(e *evening) { e.watch(long, e1, 100) }, 50},
+		"it is back before their reports expire":     {func(e *evening) { e.pass(overdueAfter, 2); e.watch(long, e0, 50) }, 0},
+		"it is back, but its access point is not":    {func(e *evening) { e.pass(long, 2); e.watch(long, e0, 0) }, 150},
+	} {
+		e := new(evening)
+		e.watch(long, e0, 150)
+		if c.then(e); e.CutOff() != c.want {
+			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type Edge struct {
 	Contact
 	// reported is when it sent the last batch whose reports have been taken in.
 	reported time.Duration
+	// backAt is when it was first heard, or last ended a silence.
+	backAt time.Duration
 }
 
 // Contact is how things stand between an edge and this controller.
@@ -85,7 +87,7 @@ func once[T any](words []T, linkOf func(T) plan.LinkID) []T {
 // TakeBatch takes in a batch that has been through Vet. It was sent at some time and arrived at now.
 func (in *Intake) TakeBatch(now, sent time.Duration, edge plan.EdgeID, b *proto.Batch, v Venue) {
 	contact := Contact{Sent: sent, Starved: b.Starved, Lapsed: b.Lapsed}
-	in.hear(now, edge, Edge{b.Status, contact, in.edges[edge].reported})
+	in.hear(now, edge, Edge{EdgeStatus: b.Status, Contact: contact, reported: in.edges[edge].reported})
 	for _, l := range b.Links {
 		l.Status.Movable = len(v.Topology.Link(l.Status.Link).Edges) > 1
 		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link), placeKbps: v.Ladder[0]})
@@ -98,6 +100,7 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 		in.viewers, in.edges, in.settledAt = map[plan.ViewerID]*entry{}, map[plan.EdgeID]Edge{}, now+longSettling
 	case silence > longSilence:
 		in.settledAt, in.enough = now+longSettling, 0
+		in.noteGap(in.lastBatch-reportLife, now)
 	case silence > shortSilence:
 		if in.enough = 0; in.lastBatch < in.settledAt && in.settledAt <= now {
 			in.enough = in.aliveAt(in.lastBatch)
@@ -105,7 +108,11 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 		in.settledAt = max(in.settledAt, now+shortSettling)
 	}
 	in.lastBatch, edge.late = now, now-edge.Sent >= lateAfter
-	in.edges[id], in.counted = edge, false
+	last, known := in.edges[id]
+	if edge.backAt = last.backAt; !known || !last.Alive(now) {
+		edge.backAt = now
+	}
+	in.edges[id], in.counted, in.callersOf(id).anew = edge, false, false
 }
 
 func (in *Intake) aliveAt(at time.Duration) (edges int) {

@@ -8,7 +8,8 @@ import (
 )
 
 // A controller that was stopped, paused or cut off has not seen who lost their links meanwhile, and takes those who left for cut
-// off. So once it hears the venue again, it copies the outages of one that has had no such gap.
+// off. So once it hears the venue again, it copies the outages of one that has had no such gap. A silence of all edges at once
+// is a gap too, since it may have been the controller's own.
 
 // gapShowsWithin is how long the others take to note the last viewer that fell silent in a gap: a report's life, and a standby's sweep.
 const gapShowsWithin = reportLife + 3*plan.Slot
@@ -19,11 +20,13 @@ type gap struct {
 }
 
 // NoteGap is told that the controller may just have missed what another has heard. Fans who have just fallen silent may then have hung up unseen.
-func (in *Intake) NoteGap(now time.Duration) {
-	if now-in.gap.until > gapShowsWithin {
-		in.gap.from = now - gapShowsWithin
+func (in *Intake) NoteGap(now time.Duration) { in.noteGap(now-gapShowsWithin, now) }
+
+func (in *Intake) noteGap(from, until time.Duration) {
+	if from <= in.gap.until {
+		from = min(from, in.gap.from)
 	}
-	in.gap.until, in.gap.filled = now, false
+	in.gap = gap{from: from, until: until}
 	in.markGap()
 }
 

@@ -3,6 +3,8 @@ package intake
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 func TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn(t *testing.T) {
@@ -66,5 +68,38 @@ func TestBugACrowdThatFellSilentInAGapIsLetGoOnceOthersReachItsLink(t *testing.T
 	}
 	if e.watch(returnsWithin+time.Second, 100, 3); e.CutOff() != 0 {
 		t.Errorf("%d are still cut off", e.CutOff())
+	}
+}
+
+// A leader sweeps only when it plans, which may be long after it last had a gap.
+func TestAnOutageThatIsNotedAfterItsGapIsDoubtedToo(t *testing.T) {
+	e := new(evening)
+	e.watch(time.Minute, 100, 13)
+	for range 10 {
+		e.now += plan.Slot
+		e.hear(e.now, 100, Edge{Contact: Contact{Sent: e.now}})
+		e.NoteGap(e.now)
+	}
+	if e.watch(time.Second, 100, 3); e.CutOff() != 10 {
+		t.Fatalf("%d are cut off at first", e.CutOff())
+	}
+	if e.watch(returnsWithin, 100, 3); e.CutOff() != 0 {
+		t.Errorf("%d are still cut off", e.CutOff())
+	}
+}
+
+// It sweeps nothing while it is paused, so their edge is heard again before it finds that they have gone.
+func TestBugAStandThatEmptiesWhileTheControllerIsPausedIsLetGo(t *testing.T) {
+	for _, slotsUntilItSweeps := range []int{0, 4} {
+		e := new(evening)
+		e.watch(time.Minute, 100, 10)
+		e.now += time.Minute
+		for range slotsUntilItSweeps {
+			e.now += plan.Slot
+			e.hear(e.now, 100, Edge{Contact: Contact{Sent: e.now}})
+		}
+		if e.watch(returnsWithin+time.Second, 100, 0); e.CutOff() != 0 {
+			t.Errorf("if it sweeps after %d slots, %d are cut off", slotsUntilItSweeps, e.CutOff())
+		}
 	}
 }

@@ -54,6 +54,7 @@ type Intake struct {
 	SealKey func() string
 	edges   map[plan.EdgeID]Edge
 	rosters map[plan.LinkID]map[plan.EdgeID]roster
+	callers map[plan.EdgeID]*callers
 	senders []sender // by link
 	// Until placedUntil the senders are those of this controller's own plan.
 	placedUntil time.Duration

@@ -203,6 +203,7 @@ func (in *Intake) Sweep(now time.Duration) {
 	}
 	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool { return e == nil })
 	in.noteAbsences(now, gone)
+	in.releaseCallers(now)
 }
 
 // sortNewcomers merges from the back, in place, so that a slot with few newcomers sorts few.
