@@ -110,6 +110,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 - [The report of the night](report-of-the-night.md): running totals, so that no loss or failover changes a count.
 - [What a yes of `can-stop` rests on](can-stop.md): only what was heard after the question.
+- [Fans who leave during a fault](fans-who-leave-in-a-fault.md): goodbyes, one rule for doubt, and what nobody can know.
 - [Installing](installing.md): the playbook asks each process what it runs, and the controllers whether a node can stop.
 
 ## How it is checked

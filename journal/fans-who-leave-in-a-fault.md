@@ -18,14 +18,15 @@ These runs are of real processes: three servers, and 30 fans who close their app
 |---|---|---|---|
 | their edge is paused for 2 s | 10, stays | 5 for 15 s | 0 |
 | the same, and nobody stays | 10, stays | 10, stays | 0 |
-| their access point is dead for 4.5 s | 10, stays | 10, stays | 0 |
+| their access point is dead for 4.5 s | 10, stays | 10, stays | 10 for 4 s |
 | all controllers are paused, and nobody stays | 30 for 14 s | 30 for 13 s | 0 |
 | their edge is about to be killed and restarted | 0 | 10 for 14 s | 0 |
 | their edge is killed for good (9 leave, 105 stay) | 3, stays | 3 for 14 s | 3 for 14 s |
 | Control: nobody leaves, and an access point stays dead through a restart and a pause | all 13 counted | all 13 | all 13 |
 
 **The guess** needed no new message, and was not committed. An edge gives up a silent phone after 8 s, so one that left its roster sooner must have hung up. But TCP's retries bring a goodbye later than that, and a paused
-edge loses its connections to the controllers, and with them the roster's changes. The middle column has the other three mends too. The simulation's edges send no goodbyes.
+edge loses its connections to the controllers, and with them the roster's changes. The middle column has the other three mends too. In the last column, the rows for paused controllers, the restart and the control ran on overloaded cores.
+The simulation's edges send no goodbyes.
 
 ## What cannot be known
 

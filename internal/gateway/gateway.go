@@ -263,7 +263,9 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 				denials++
 			}
 			if overdue == nil && (a.err == nil || errors.Is(a.err, discovery.ErrUnsure)) {
-				overdue = time.After(othersWithin)
+				if overdue = time.After(othersWithin); a.has {
+					overdue = time.After(3 * othersWithin) // a denial takes up to three requests
+				}
 			}
 			staleHas, failures = staleHas || a.has, append(failures, cmp.Or(a.err, errNoFeed))
 		}

@@ -319,8 +319,8 @@ func TestBugAnEdgeThatHangsDoesNotHoldUpAnAnswer(t *testing.T) {
 				t.Errorf("%s: after %v the answer is %d %s, want %d", edges, time.Since(asked), w.Code, w.Body, want)
 			}
 		}
-		for _, edges := range []string{"deaf hung", "sure sure slow hung"} {
-			if asked, err := time.Now(), gateway(edges).find(t.Context(), "goal"); err != nil || time.Since(asked) > 2*time.Second {
+		for edges, most := range map[string]time.Duration{"deaf hung": 5 * time.Second, "sure sure slow hung": time.Second} {
+			if asked, err := time.Now(), gateway(edges).find(t.Context(), "goal"); err != nil || time.Since(asked) > most {
 				t.Errorf("%s: a feed that is listed takes %v: %v", edges, time.Since(asked), err)
 			}
 		}

@@ -36,5 +36,5 @@ it wants the part on screen to have been asked for within 3 s. The leader's reco
 So a batch now ends with a list of its nameless tallies, which takes no bytes if there are none. ffmpeg on one rung, through two kills, counted 3 viewings and now counts 1. `TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled`
 Taking every nameless player to go on for some seconds after a failure was not built: it would hide new viewings, and the player may come before the plan does. As for named players, only a ticket's first viewing at the new edge is joined to the old one. A second screen's is no new view, but is a viewing.
 
-**T20-3 beside an edge that hangs.** The gateway waited for every edge before it denied a feed: 15.0 s. It now waits 1.5 s after the first answer. A quick liar could then hide a feed from a slow honest edge,
+**T20-3 beside an edge that hangs.** The gateway waited for every edge before it denied a feed: 15.0 s. It now waits 1.5 s after the first answer, or 4.5 s if that is a stale yes, since a denial takes up to three requests. A quick liar could then hide a feed from a slow honest edge,
 so while one is unheard a 404 takes two edges' word, and one alone gets a 503. `TestBugAnEdgeThatHangsDoesNotHoldUpAnAnswer`
