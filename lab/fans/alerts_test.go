@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -158,17 +159,26 @@ func TestNightAlerts(t *testing.T) {
 		during("NodeNotReady", func() { defer n.cut([]string{"L2"}, n.names('o'))(); n.wait(55) })
 		during("NodeDown", func() { n.fail("kill", "o1", 37) })
 	}, func() {
-		during("FansWithoutCapacity", func() {
-			n.phone("L3").tap("main")
-			rig.Must(t, n.console().Drain(n.ctx, "L3", true))
-			n.wait(42)
-		})
 		n.until(125) // a change of leader would restart the minute that KestrelLinkDegraded waits
 		during("SlotsSlow", func() {
 			mend := n.slowDisks(120*time.Millisecond, n.names('c')) // a commit waits for two or three syncs
 			defer mend()
 			n.wait(100)
 		})
+	})
+	during("FansWithoutCapacity", func() { // apart from the others, since it degrades a link too
+		setRate := func(kbps plan.Kbps) {
+			v := n.venueOf("L3")
+			v.Links[3].Kbps = kbps
+			rig.Must(t, v.Save(n.path("L3", node.VenueFile)))
+			n.signal(syscall.SIGHUP, "L3")
+		}
+		defer setRate(n.linkKbps)
+		for range 6 {
+			n.phone("L3").tap("main")
+		}
+		setRate(6 * n.ladder[0]) // headers take one of the places
+		n.wait(42)
 	})
 	during("LeaderFlapping", func() {
 		for range 8 {
