@@ -7,6 +7,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,7 +56,7 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 	defer stop()
 	recalled := make(chan *Cut, 1)
 	go func() {
-		first := c.recall(ctx, request)
+		first, _ := c.recall(ctx, request, glance)
 		if recalled <- first; first != nil {
 			stop()
 		}
@@ -72,6 +73,13 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 	if first := <-recalled; first != nil {
 		return *first, nil
 	}
+	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusNotFound) {
+		if first, unheard := c.recall(ctx, request, grace); first != nil {
+			return *first, nil
+		} else if len(unheard) > 0 {
+			err = Refuse(http.StatusServiceUnavailable, "%v. But %s has not answered, and may have the play, or have cut it already", err, strings.Join(unheard, " or "))
+		}
+	}
 	return settled, err
 }
 
@@ -81,17 +89,21 @@ func (c Cut) needsMoreThan(cameras []Camera) bool {
 	return err != nil || slices.ContainsFunc(settled.Lacks, func(l Lack) bool { return l.Why != cut.Late && !l.Why.OfDates() })
 }
 
-// recall is how a request was settled before, or nil if no origin that answers knows.
-func (c *Client) recall(ctx context.Context, request Cut) *Cut {
+// recall is how a request was settled before, or nil if no origin knows that answers within linger of the first.
+func (c *Client) recall(ctx context.Context, request Cut, linger time.Duration) (first *Cut, unheard []string) {
 	path := "/v1/replays?" + url.Values{"name": {request.Name}, "key": {request.Key}}.Encode()
-	answers, _ := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (found []Cut, err error) {
-		err = c.callJSON(ctx, o, http.MethodGet, path, nil, &found)
+	answers, _ := ask(ctx, c, linger, func(ctx context.Context, o venue.Origin) (said[[]Cut], error) {
+		found := said[[]Cut]{origin: o.Name}
+		err := c.callJSON(ctx, o, http.MethodGet, path, nil, &found.value)
 		return found, err
 	})
-	if found := slices.Concat(answers...); len(found) > 0 {
-		return &found[0]
+	var heard []string
+	for _, found := range answers {
+		if heard = append(heard, found.origin); first == nil && len(found.value) > 0 {
+			first = &found.value[0]
+		}
 	}
-	return nil
+	return first, c.Absent(heard)
 }
 
 // post gives a settled cut to every origin, and returns the confirmations.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
@@ -110,20 +110,21 @@ func TestARepeatedWithdrawalReachesTheOriginThatMissedIt(t *testing.T) {
 
 func TestALateOriginWithdrawsItsTakeOfTheSameCut(t *testing.T) {
 	t.Parallel()
-	r := startApart(t)
-	for first, o := range []string{"o0", "o1"} {
-		c := r.Client(node.EncoderFolder, o)
-		for seq := first; seq < 3; seq++ {
-			rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: live.Name, Dates: media.Dates{{Seq: 0, Filmed: kickOff}}}, seq, r.Rungs(seq, 0)))
-		}
-		_, err := c.Cut(t.Context(), goalByMarks)
-		rig.Must(t, err)
+	r := rig.New(t, 0, nil)
+	deaf := httptest.NewServer(http.NotFoundHandler()) // where each origin looks for the other
+	defer deaf.Close()
+	both := r.Venue.Origins
+	for i, o := range both {
+		r.Venue.Origins = slices.Clone(both)
+		r.Venue.Origins[1-i].Address = deaf.Listener.Addr().String()
+		r.Start(o.Name, origin.Run)
+		cutAlone(t, r, o.Name, i)
 	}
+	r.Venue.Origins = both
 	if w := withdrawBesideALateOrigin(t, r, "goal"); len(w.FullNames) != 2 || w.Doubt != "" {
 		t.Errorf("withdrawn as %+v", w)
 	}
 	wantReplays(t, r)
-	withdraw(t, r.Client(node.OperatorFolder), "goal")
 }
 
 func TestBugANameOfTwoReplaysIsNeitherListedNorEdited(t *testing.T) {

@@ -78,6 +78,10 @@ func (o *origin) repeat(ctx context.Context, request ingest.Cut) (ingest.Replay,
 	replay, err := o.confirmCut(ctx, settled, lead)
 	if errors.Is(err, catalog.ErrNotSaved) && !o.holds(lead) {
 		err = ingest.Refuse(http.StatusConflict, "%v was begun, but this origin has neither all of it nor its footage", lead)
+		var elsewhere bool
+		if o.look(func(time.Time) { elsewhere = o.catalog.PeersMayFinish(lead) }); elsewhere {
+			err = ingest.Refuse(http.StatusGatewayTimeout, "%v. Another may have the rest, so ask again", err)
+		}
 	}
 	return replay, err
 }

@@ -44,7 +44,8 @@ func (l Limits) SeqBytes() (bytes int) {
 
 // Tick does what falls due with time. It is called several times a second, with the limits as they now are.
 func (c *Catalog) Tick(now time.Time, limits Limits) {
-	c.newBounds = c.newBounds || limits.BoundsSetAt > c.config.Limits.BoundsSetAt
+	was := c.config.Limits
+	c.newBounds = c.newBounds || limits.BoundsSetAt > was.BoundsSetAt && (limits.Replays < was.Replays || limits.ReplayBytes < was.ReplayBytes)
 	c.config.Limits = limits
 	c.putForward(now, media.InstantOf(now))
 	c.inform(now)

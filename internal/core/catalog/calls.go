@@ -209,8 +209,6 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 		return id, true, err
 	case t.Claim == media.Settled && c.vouches(t) && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
 		return media.ID{Feed: id.Feed}, true, nil
-	case t.Claim != media.Settled && c.rivalled(t):
-		return id, true, refuse(ErrConflict, "the name %s was given to another feed at the same time; this replay is kept as %v", id.Feed, id)
 	}
 	return id, !c.inTouch() || t.Claim != media.Settled && len(c.feeds[id.Feed]) > 1, nil
 }

@@ -85,7 +85,7 @@ type Catalog struct {
 	sync       write     // of what an earlier process left
 	writing    time.Time // when the write that is under way began; zero if there is none
 	early      []*take   // pending replays that were stamped before all of the disk was known
-	newBounds  bool      // a reload has brought them since replays last expired
+	newBounds  bool      // a reload has lowered them since replays last expired
 	expireAt   time.Time
 	probe      probe
 
@@ -263,6 +263,7 @@ func (c *Catalog) changed(t *take) {
 		c.rewrite(t)
 	}
 	c.describe(t)
+	c.withdrawTwins(t)
 }
 
 // release lets go of a take's seqs.

@@ -12,7 +12,7 @@ import (
 // are known leave no room for it, and one of these holds too:
 //
 //   - Every origin is in touch, and so has told its bounds.
-//   - The operator has just given this origin newer bounds, by a reload.
+//   - The operator has just given this origin newer and lower bounds, by a reload.
 //   - The disk is nearly full. Then only the oldest go, as far as that makes room.
 
 // spareCuts is how many usual cuts an origin keeps room for: a cut of the whole default window, which is two, and then the one

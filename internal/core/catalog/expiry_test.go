@@ -97,3 +97,15 @@ func TestAFullDiskExpiresNothingThatNewerBoundsKeep(t *testing.T) {
 	c.Probed(0, errors.New("no space left"))
 	wantKept(t, c, "abcdef")
 }
+
+func TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway(t *testing.T) {
+	var replays []media.Description
+	for i, name := range "abcdef" {
+		replays = append(replays, stamped(string(name), uint64(i+1), media.Settled))
+	}
+	c := restored(replays...)
+	limits := c.config.Limits
+	limits.Replays, limits.BoundsSetAt = limits.Replays+1, limits.BoundsSetAt+1
+	c.Tick(now, limits)
+	wantKept(t, c, "abcdef")
+}

@@ -144,6 +144,12 @@ func (c *Catalog) inTouch() bool {
 	return !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch })
 }
 
+// PeersMayFinish tells whether a replay may yet become whole by copying: all its seqs are known of, or a peer is away.
+func (c *Catalog) PeersMayFinish(id media.ID) bool {
+	t := c.find(id)
+	return !c.inTouch() || t != nil && len(t.sets) == t.Length
+}
+
 // CaughtUp says that a peer has told all that it holds. If that is whole, it no longer has what it did not tell of.
 func (c *Catalog) CaughtUp(now time.Time, from int, whole bool) {
 	p := c.peers[from]

@@ -143,11 +143,21 @@ func (c *Catalog) CutAs(name, key string) (_ media.Description, found bool) {
 // longestOf picks, among the takes that origins made of one request while they were apart, the one that fans are shown. It may be nil.
 func (c *Catalog) longestOf(name, key string) (longest *take) {
 	for _, t := range c.feeds[name] {
-		if key != "" && t.Shot.Key == key && (longest == nil || t.Outlasts(longest.Description)) {
+		if key != "" && t.Shot.Key == key && isKept(t) && (longest == nil || t.Outlasts(longest.Description)) {
 			longest = t
 		}
 	}
 	return longest
+}
+
+// withdrawTwins follows a change of a take. A cut is withdrawn with all its takes, in whatever order those and the withdrawal are heard of.
+func (c *Catalog) withdrawTwins(t *take) {
+	for _, other := range c.feeds[t.Feed] {
+		if t.SameCut(other.Description) && (t.Removal == media.Withdrawn) != (other.Removal == media.Withdrawn) {
+			c.raise(t, media.Description{Removal: media.Withdrawn})
+			c.raise(other, media.Description{Removal: media.Withdrawn})
+		}
+	}
 }
 
 // rivalled tells whether a take's feed has one that was not made for the same request.

@@ -84,8 +84,9 @@ const MaxPictureBytes = 3000
 func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
 
 // SameCut tells whether two takes were made for one request. Origins that were apart may each have been asked, and had other footage.
+// Neither is then Settled. A request that is only worded like that of a settled replay may come after every disk has been lost.
 func (d Description) SameCut(other Description) bool {
-	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed
+	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed && d.Claim != Settled && other.Claim != Settled
 }
 
 // Outlasts tells whether fans are shown this take rather than another of the same cut.
@@ -183,7 +184,12 @@ func (d *Description) Merge(other Description) (changed bool) {
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
-		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot = "", nil, nil, 0, Doubts{}, Shot{}
+		var left Shot
+		if d.Removal == Withdrawn { // another take of the same cut may yet be heard of
+			left.Key = cmp.Or(d.Shot.Key, other.Shot.Key)
+			changed = changed || left.Key != d.Shot.Key
+		}
+		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot = "", nil, nil, 0, Doubts{}, left
 		return changed
 	}
 	if d.Shot.End == 0 && other.Shot.End != 0 {

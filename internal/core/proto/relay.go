@@ -126,7 +126,7 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)
 	take(c, &d.Shot.Lead.Take)
 	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
-	if c.reading && len(c.b) == 0 || !c.reading && d.Shot.End == 0 && d.Doubts.Revision == 0 { // the rest is left out of a take that has none of it
+	if c.reading && len(c.b) == 0 || !c.reading && d.Shot.End == 0 && d.Shot.Key == "" && d.Doubts.Revision == 0 { // the rest is left out of a take that has none of it
 		return
 	}
 	upTo(c, &d.Shot.Shortfall, media.PartTime)

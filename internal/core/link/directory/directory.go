@@ -223,11 +223,11 @@ func (d *Directory) list(wanted func(*Take) bool) []*Take {
 	return byPlay(takes)
 }
 
-// repeats tells whether a replay was made twice, and the other take is the one to show: the longer.
+// repeats tells whether a replay was made twice, and the other take has been withdrawn, or is the one to show: the longer.
 func (d *Directory) repeats(t *Take) bool {
 	return slices.ContainsFunc(d.feeds[t.Feed], func(other *Take) bool {
 		plays := !other.broken && !other.Broken
-		return plays && t.SameCut(other.Description) && other.Outlasts(t.Description)
+		return t.SameCut(other.Description) && (other.Removal == media.Withdrawn || plays && other.Outlasts(t.Description))
 	})
 }
 

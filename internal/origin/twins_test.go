@@ -1,0 +1,86 @@
+package origin_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// cutAlone has one origin cut goalByMarks, from footage that starts at a seq.
+func cutAlone(t *testing.T, r *rig.Rig, o string, first int) (name string) {
+	t.Helper()
+	c := r.Client(node.EncoderFolder, o)
+	for seq := first; seq < 3; seq++ {
+		rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: live.Name, Dates: media.Dates{{Seq: 0, Filmed: kickOff}}}, seq, r.Rungs(seq, 0)))
+	}
+	replay, err := c.Cut(t.Context(), goalByMarks)
+	rig.Must(t, err)
+	return replay.Name
+}
+
+func TestBugAWithdrawalReachesATakeOfTheSameCutThatIsHeardOfLater(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	unheard := cutAlone(t, r, "o0", 0)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	withdraw(t, r.Client(node.OperatorFolder, "o1"), cutAlone(t, r, "o1", 1))
+	r.Stop("o1")
+	r.StartOrigins()
+	waitForSeqs(t, r, "o0", "goal")
+	waitForSeqs(t, r, "o0", unheard)
+	wantReplays(t, r)
+}
+
+// Both were settled, as they are if a button sends the same request before and after every disk is lost.
+func TestBugSettledReplaysOfOneRequestAreNotOneCut(t *testing.T) {
+	t.Parallel()
+	r := startApart(t)
+	old, tonight := cutAlone(t, r, "o0", 0), cutAlone(t, r, "o1", 1)
+	for o, name := range map[string]*string{"o0": &old, "o1": &tonight} {
+		found, err := r.Client(node.OperatorFolder, o).Find(t.Context(), *name)
+		rig.Must(t, err)
+		*name = found.FullName
+		r.Stop(o)
+	}
+	r.StartOrigins()
+	waitForSaved(t, r, "o0", old) // by its full name, so it has heard of the other
+	waitForSaved(t, r, "o1", old)
+	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal")
+	wantRefusal(t, err, http.StatusConflict, "stands for both")
+	withdraw(t, r.Client(node.OperatorFolder), old)
+	wantReplays(t, r, tonight)
+}
+
+func TestBugACutIsNotRefusedForGoodWhileAnOriginThatMayHaveItIsAway(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	cutAlone(t, r, "o0", 0)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	_, err := r.Client(node.OperatorFolder).Cut(t.Context(), goalByMarks)
+	wantRefusal(t, err, http.StatusServiceUnavailable, "o0 has not answered")
+}
+
+func TestBugACutThatHasLostItsShortNameIsConfirmedByItsFullName(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	name := cutAlone(t, r, "o0", 0)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	rig.Must(t, r.Client(node.EncoderFolder, "o1").Put(t.Context(), ingest.Feed{Name: firstGoal, Length: 1}, 0, r.Rungs(0, 0)))
+	r.Start("o0", origin.Run)
+	waitForSaved(t, r, "o0", firstGoal)
+	waitForSaved(t, r, "o1", name)
+	if again, err := r.Client(node.OperatorFolder).Cut(t.Context(), goalByMarks); err != nil || again.Name != name {
+		t.Errorf("a repeat is answered with %q: %v", again.Name, err)
+	}
+}

@@ -1,0 +1,19 @@
+# T25-5 to T25-7, T27-5 to T27-7: cuts beside an origin that is away
+
+Two testers found these.
+
+| | Fault | Mend |
+|---|---|---|
+| T25-5 | A repeated cut had a second take on an absent origin, which fans were offered after the first was withdrawn. | A withdrawal keeps the cut's key, and an origin withdraws any twin as soon as it knows both. |
+| T27-5 | After a restore, replays of two nights with one name and key counted as twins, and were withdrawn together. | True twins are rivals, so neither is ever settled. A settled replay now has no twin. Without this, the mend above would have deleted tonight's by itself. |
+| T25-6, T25-7 | One origin's lack of the play was a final 409, though the absent one had the play, or the replay. | Such a refusal asks all origins again, and is 503 if one does not answer. A cut that was begun is 504 while a peer may have the rest. Wrong marks thus also get 503 while an origin is down. |
+| T27-6 | A cut that lost its short name was saved and listed, but answered with 409. | It is confirmed by its full name. |
+| T27-7 | Any newer bounds let a lone origin delete. | Only lower ones do. |
+
+## What remains
+
+- Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
+- Twins that are kept are both in the operators' list, and a new title reaches only those that are known.
+- Two nights' replays with one name and key are still twins if each was cut while an origin was away.
+
+The tests are in `internal/origin/twins_test.go`, and `TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.
