@@ -29,3 +29,15 @@ Plans with no drain are as they were, and no pinned simulation changed. An older
 at face value and leaves the fans there, whom its status counts as dependents. The playbook upgrades controllers first.
 
 The night of the alerts had used this bug to raise `KestrelFansWithoutCapacity`.
+
+## Stock players and a full neighbour
+
+Where each link is an edge of its own, a drained one sends its stock players to a neighbour. They have no path there beforehand, so the solver cannot hold them back.
+With the neighbour full, two players went 6 and 7 s without video, and the status said "safe to stop".
+
+| A neighbour is a spare if it has | Result |
+|---|---|
+| Room for one more | With room for one of two, both moved. One then waited for good, and the status said "safe to stop". |
+| **Room for all the places of the drained links beside it** | Both stay and play, and the link is "still needed". They move once there is room. |
+
+A link that is stopping still sends its players to any neighbour that is up. And a drained link that works now counts as better than one that is set aside for want of video.

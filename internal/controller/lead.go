@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -231,7 +232,28 @@ func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan
 		n.spares = slices.DeleteFunc(slices.Clone(n.neighbours), func(other plan.LinkID) bool { return !open[other] })
 		notes[id] = n
 	}
+	l.dropFullSpares(now, notes)
 	return notes
+}
+
+// dropFullSpares leaves a drained link only the spares that have places for all who may be sent there. The plan cannot see to that, since a stock
+// player has no path to a spare until it has moved.
+func (l *leader) dropFullSpares(now time.Duration, notes map[plan.LinkID]note) {
+	senders := maps.Clone(notes)
+	if maps.DeleteFunc(senders, func(_ plan.LinkID, n note) bool { return !n.drain || len(n.spares) == 0 }); len(senders) == 0 {
+		return
+	}
+	ladder := l.node.Venue().Ladder
+	taken, free := solver.Places(ladder, l.intake.Statuses(now), l.draft.plan)
+	for id, n := range senders {
+		for _, spare := range n.spares {
+			free[spare] -= max(taken[id], ladder[0])
+		}
+	}
+	for id, n := range senders {
+		n.spares = slices.DeleteFunc(n.spares, func(spare plan.LinkID) bool { return free[spare] < 0 })
+		notes[id] = n
+	}
 }
 
 func (l *leader) send(born, dated time.Duration) {

@@ -121,8 +121,7 @@ func (s snapshot) viewers() operator.Viewers {
 	return all
 }
 
-// plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare, such as a drained
-// one, still sends it the lowest rung.
+// plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare still sends it the lowest rung.
 func plays(r plan.Report) bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
 
 var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt", plan.Elsewhere: "elsewhere"}

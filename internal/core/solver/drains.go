@@ -1,5 +1,7 @@
 package solver
 
+import "github.com/kestrel-fabric/kestrel/internal/core/plan"
+
 // A link that an operator has drained still works, so it is the plan's last resort:
 //
 //   - Places are given out as if nothing were drained. So a drain costs nobody a place, on that link or on another.
@@ -82,4 +84,18 @@ func (n *sector) leave(viewer int32) {
 	}
 	v.ceiling, v.rung, v.top, v.kept, v.due = was.ceiling, 0, 0, min(was.kept, 0), false
 	n.reopen(v)
+}
+
+// Places tells what a plan's viewers would take of each link at the lowest rung, and how much a plan could then be sure to give to more.
+func Places(ladder plan.Ladder, links []plan.Status, p plan.Plan) (taken, free map[plan.LinkID]plan.Kbps) {
+	taken, free = map[plan.LinkID]plan.Kbps{}, map[plan.LinkID]plan.Kbps{}
+	for _, g := range p.Grants {
+		for _, share := range g.Split {
+			taken[share.Link] += share.Kbps * ladder[0] / ladder[g.Rung]
+		}
+	}
+	for _, l := range links {
+		free[l.Link] = l.BookableKbps - l.BookableKbps/wobble - taken[l.Link]
+	}
+	return taken, free
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
-// Only some players follow steering, and a draining link soon has no capacity for the rest. So it redirects a player to a neighbour that
+// Only some players follow steering, and a draining link must be rid of the rest too. So it redirects a player to a neighbour that
 // the controller says can take it: each segment that the player has not begun here, and then its playlist too. With none, it serves the player as it can.
 // An edge that is not a shared link's sender does the same, and its neighbour is the sender.
 

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
@@ -65,10 +66,19 @@ func (s *Server) toNeighbours(c call, base route, player stock.Player) (routes [
 			routes = append(routes, route{pathway(n.Home), &n, player, ""})
 		}
 	}
-	if standing.Draining || standing.Grant.Waiting {
-		return append(routes, base)
+	if !standing.Draining && !standing.Grant.Waiting {
+		return slices.Insert(routes, 0, base)
 	}
-	return slices.Insert(routes, 0, base)
+	// A player with a place on a drained link is better off there than at a neighbour that is no spare.
+	var better, worse []route
+	for _, r := range routes {
+		if standing.Granted && !standing.Grant.Waiting && !slices.Contains(standing.Spares, plan.LinkID(r.to.Edge())) {
+			worse = append(worse, r)
+		} else {
+			better = append(better, r)
+		}
+	}
+	return slices.Concat(better, []route{base}, worse)
 }
 
 // toEdges puts the link's sender first, under a name of that one's, and then the other edges as spares under the same name. So only

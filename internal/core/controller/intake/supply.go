@@ -62,7 +62,7 @@ func (in *Intake) avoidSetAside(now time.Duration, reports []plan.Report) {
 	for l := range in.sent {
 		if in.SetAside(now, l.Link) && l.Alive(now) {
 			aside[l.Link] = true
-		} else if l.Alive(now) && !l.Draining && !l.Unsupplied {
+		} else if l.Alive(now) && (!l.Draining || l.BookableKbps > 0) && !l.Unsupplied {
 			good[l.Link] = true
 		}
 	}

@@ -79,3 +79,19 @@ func TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp(t *testing
 		}
 	}
 }
+
+func TestBugADrainMovesNobodyToALinkThatIsSetAside(t *testing.T) {
+	for offer, want := range map[plan.Kbps]plan.PathState{1000: plan.Down, 0: plan.Up} {
+		in := Intake{SealKey: func() string { return "key" }}
+		for now := time.Second; now <= 5*time.Second; now += plan.Slot {
+			aside, drained := in.from(0, now, 0), in.from(1, now, 0)
+			aside.Unsupplied, drained.Draining, drained.BookableKbps = true, true, offer
+			in.take(now, drained, nil)
+			in.take(now, in.from(2, now), nil)
+			in.take(now, aside, []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1}}, Seal: plan.Seal{DateMs: 1}}})
+		}
+		if got := in.Reports(5 * time.Second)[0].Paths[0].State; got != want {
+			t.Errorf("beside a draining link that offers %d, the path to the one that is set aside is in state %d", offer, got)
+		}
+	}
+}
