@@ -20,12 +20,12 @@ These runs are of real processes: three servers, and 30 fans who close their app
 | the same, and nobody stays | 10, stays | 10, stays | 0 |
 | their access point is dead for 4.5 s | 10, stays | 10, stays | 10 for 4 s |
 | all controllers are paused, and nobody stays | 30 for 14 s | 30 for 13 s | 0 |
-| their edge is about to be killed and restarted | 0 | 10 for 14 s | 0 |
+| their edge is about to be killed and restarted | 0 | 10 for 14 s | 10 for 15 s |
 | their edge is killed for good (9 leave, 105 stay) | 3, stays | 3 for 14 s | 3 for 14 s |
 | Control: nobody leaves, and an access point stays dead through a restart and a pause | all 13 counted | all 13 | all 13 |
 
 **The guess** needed no new message, and was not committed. An edge gives up a silent phone after 8 s, so one that left its roster sooner must have hung up. But TCP's retries bring a goodbye later than that, and a paused
-edge loses its connections to the controllers, and with them the roster's changes. The middle column has the other three mends too. In the last column, the rows for paused controllers, the restart and the control ran on overloaded cores.
+edge loses its connections to the controllers, and with them the roster's changes. The middle column has the other three mends too. **The restart got worse, and was not traced.** Its edge is killed 0.3 s after the fans leave, before it may have told of them.
 The simulation's edges send no goodbyes.
 
 ## What cannot be known
@@ -49,7 +49,7 @@ There are two signs of a way back: the link is reached, and a silent edge is hea
 | `InGap` | T24-2 left 10 false fans for good in 2 runs of 3, on the mended rig, and with it in none of 3. Goodbyes cannot replace it, since they go with their edge. | Stays |
 | `GapSize` | **The rig showed no difference, in 6 runs each.** It decides only when all three controllers have a gap, and `InGap` limits a wrong choice to about 15 s. T23-5's test fails without it. | Stays, for those 15 s |
 
-The last two were measured before goodbyes were told. `Deaf` had depended on when the sweep came: a controller that first swept after it had settled kept a false crowd.
+If two controllers are paused while the third is cut off, a false count can still last about 20 s. The last two parts were measured before goodbyes were told. `Deaf` had depended on when the sweep came: a controller that first swept after it had settled kept a false crowd.
 
 **Tests.** `TestBugAPhoneThatIsHeardOfIsNoLongerCutOff`, `TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo`, `TestBugFansWhoHungUpAtAnEdgeThatWasUnheardAreNotCutOff`, `TestOnlyAPhoneThatItselfHangsUpSaysGoodbye`.
 `TestAnOutageThatIsNotedAfterItsGapIsDoubtedToo` fails without the late marking of gaps, and `TestBugAStandThatEmptiesWhileTheControllerIsPausedIsLetGo` unless a silence that has ended counts.

@@ -106,7 +106,7 @@ func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 	s.Nameless = t.Nameless
 	for i, told := range t.Viewings {
 		if seen := s.find(t.First, t.First+i); seen != nil {
-			if t.Nameless && f.goesOn(now, seen, told.Feed) { // as the edge would have told it, had it known
+			if t.Nameless && f.goesOn(now, seen, told.Feed, v.Feeds[told.Feed].Kind == "camera") { // as the edge would have told it, had it known
 				told.Sought, told.WaitedMs, told.StartMs = true, told.WaitedMs-told.StartMs, 0
 			}
 			f.handOver(seen, t.First+i, told)

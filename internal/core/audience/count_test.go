@@ -286,13 +286,18 @@ func TestAFanWhoseSecondScreenHasGoneStillWatches(t *testing.T) {
 }
 
 func TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
+	hall := hall
+	hall.Feeds = map[plan.FeedKey]Label{camera: {Name: "main", Kind: "camera"}, goal: {Name: "goal", Kind: "replay"}}
 	for name, c := range map[string]struct {
 		after  int
 		change func(first, second *plan.Tally)
 		want   int64
 	}{
-		"its edge is killed":                 {5, func(_, _ *plan.Tally) {}, 1},
-		"it is stopped and started":          {5, func(first, _ *plan.Tally) { first.Viewings[0].Ended = true }, 2},
+		"its edge is killed": {5, func(_, _ *plan.Tally) {}, 1},
+		"it asks for nothing for a while, and is taken to have gone": {10, func(first, _ *plan.Tally) { first.Viewings[0].Ended = true }, 1},
+		"it plays a replay again": {5, func(first, second *plan.Tally) {
+			first.Viewings[0].Ended, first.Viewings[0].Feed, second.Viewings[0].Feed = true, goal, goal
+		}, 2},
 		"it is started again much later":     {300, func(_, _ *plan.Tally) {}, 2},
 		"the first screen is a phone":        {5, func(first, _ *plan.Tally) { first.Nameless = false }, 2},
 		"the second is":                      {5, func(_, second *plan.Tally) { second.Nameless = false }, 2},

@@ -18,7 +18,7 @@ const (
 	maxSessions, maxPast = 32, 512
 	// goneAfter is when a silent phone is no longer taken to be watching. It allows for one tally that is lost.
 	goneAfter = 2*proto.TallyEvery + 2*plan.Slot
-	// retriesFor is how long a stock player is taken to go on asking an edge that has died.
+	// retriesFor is how long a stock player is taken to go on asking for video that does not come.
 	retriesFor = time.Minute
 )
 
@@ -145,18 +145,24 @@ func (f *fan) boundPast() {
 	}
 }
 
-// goesOn tells whether a viewing of the last session, whose player has no name, goes on from another edge. An edge that lives tells when
-// such a player has gone. So it does if the ticket has just had one on the same feed and link, whose end was never told.
-func (f *fan) goesOn(now time.Time, to *viewing, feed plan.FeedKey) bool {
+// goesOn tells whether a viewing of the last session, whose player has no name, goes on from an earlier session. It does if the ticket has
+// just had such a viewing of the same feed and link, and its edge died without telling its end. An edge also takes a player that stalls
+// to have gone. So a camera's viewing goes on even from one that has ended, unless another feed has come between.
+func (f *fan) goesOn(now time.Time, to *viewing, feed plan.FeedKey, isCamera bool) bool {
 	if to.HeardMs != 0 || to.RunsOn {
 		return to.Sought
 	}
-	for _, s := range f.Sessions[:len(f.Sessions)-1] {
-		for _, from := range s.Viewings {
-			open := from.Counted && !from.Ended && now.Sub(time.UnixMilli(from.HeardMs)) < retriesFor
-			if open && s.Nameless && from.Feed == feed && slices.Equal(from.Links, f.Links) {
+	mayHaveStalled := isCamera
+	for i, s := range slices.Backward(f.Sessions) {
+		for _, from := range slices.Backward(s.Viewings) {
+			if !s.Nameless || !from.Counted || !slices.Equal(from.Links, f.Links) {
+				continue
+			}
+			recent := i < len(f.Sessions)-1 && now.Sub(time.UnixMilli(from.HeardMs)) < retriesFor
+			if recent && from.Feed == feed && (!from.Ended || mayHaveStalled) {
 				return true
 			}
+			mayHaveStalled = false
 		}
 	}
 	return false
