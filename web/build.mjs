@@ -41,7 +41,13 @@ function bundle(folder) {
 const uncommented = (path) => readFileSync(path, "utf8").replace(/^\s*(\/\/|\/\*\*|\*) .*$/gm, "");
 
 // Other files mention these too, but never as a property of the browser's, of JSON or of a library.
-const ALSO_THE_PHONES = ["placement", "standby", "inHand", "hangups", "partTime", "weight", "granted", "atFlag"];
+const ALSO_THE_PHONES =
+  `placement standby inHand hangups partTime weight granted atFlag segments takes viewing signalKbps
+  grade connected removal grant slot plays probe front lead choice heard liveDelay asOf pieces stamp endAt epoch askedAt advance
+  waitedMs draining oldest paths header config programme admitted kbps edge rung viewer phone player venue speed sought held whole
+  have wanted failed turn lost until current atMs accepted another answered answers attested backup behindMs catchUp currentUntil
+  delayMs describe dials entropy feeder finder fittestFirst follow fromMs givesUp goLive greeting hangUp inits lacks ladder
+  playback receive refusal rests sends servers setEdges showing unanswered unknownEdge zeroMs`.split(/\s+/);
 
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 // Members of enums keep their names, so that they are inlined.

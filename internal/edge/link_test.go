@@ -49,6 +49,8 @@ func (*oneSegment) Latest() []byte { return nil }
 
 func (*oneSegment) Cameras() []proto.Camera { return nil }
 
+func (*oneSegment) MissesOrigins() (some, all bool) { return false, false }
+
 func (*oneSegment) Challenge(time.Duration, plan.LinkID, proto.Inquiry) {}
 
 func (*oneSegment) Attestations(plan.LinkID) []*proto.Attestation { return nil }

@@ -80,6 +80,7 @@ type call struct {
 	sent         []sent     // by number
 	toldAt       time.Duration
 	listed       media.Take // the camera's, as the phone was last told
+	cutOff       bool       // likewise
 	busyUntil    time.Duration
 }
 
@@ -170,12 +171,16 @@ func (l *link) attest(m proto.Challenge) {
 
 // sayCameras tells the phone of a change.
 func (l *link) sayCameras() {
-	if feed := l.feed(camera, 0); feed.Take != l.call.listed {
-		l.call.listed = feed.Take
-		l.say(&proto.Cameras{Takes: []proto.Camera{
+	if feed, cutOff := l.feed(camera, 0), l.fault == behind || l.fault == withholdsVideo || l.fault == altersTake && l.edge%2 == 0; feed.Take != l.call.listed || cutOff != l.call.cutOff {
+		l.call.listed, l.call.cutOff = feed.Take, cutOff
+		m := &proto.Cameras{Takes: []proto.Camera{
 			{ID: media.ID{Feed: replay, Take: feed.Take + 1}},
 			{ID: media.ID{Feed: camera, Take: feed.Take}, Front: feed.End.Seq() + l.IntN(5)},
-		}})
+		}}
+		if cutOff && l.senders != nil {
+			m.CutOff = &proto.CutOff{All: l.id%2 == 0, Feeds: []string{camera}[:l.id%2]}
+		}
+		l.say(m)
 	}
 }
 

@@ -110,6 +110,8 @@ export enum Grade {
   Benched = 1,
   Down = 2,
 }
+export const PROOF_WITHIN = 3000000000;
+export const SEARCH_PAUSE = 4000000000;
 
 export const MOST_ANSWERS = 2;
 export const OFF_AIR_SEQS = 3;
@@ -214,7 +216,10 @@ export type Latest = c.Value<typeof Latest>;
 export const Cameras = c.message(
   "cameras",
   27,
-  c.record({ takes: c.list(256, c.record({ feed: c.text(128), take: c.upTo(281474976710655), front: c.count })) }),
+  c.record({
+    takes: c.list(256, c.record({ feed: c.text(128), take: c.upTo(281474976710655), front: c.count })),
+    cutOff: c.trailing(c.record({ all: c.flag, feeds: c.list(256, c.text(128)) })),
+  }),
 );
 export type Cameras = c.Value<typeof Cameras>;
 

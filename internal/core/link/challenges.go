@@ -116,7 +116,10 @@ func (l *Link) reviewCameras(now time.Duration) {
 	}
 	told := l.cameras
 	l.cameras = &proto.Cameras{Takes: l.Store.Cameras()}
-	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool { return a.ID == b.ID })
+	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
+	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool {
+		return a.ID == b.ID && told.CutOff.Has(a.Feed) == l.cameras.CutOff.Has(b.Feed)
+	})
 	for _, p := range l.paths {
 		if changed || p.roamed {
 			p.tellCameras(now)

@@ -37,7 +37,7 @@ func (l *Link) reviewLoan(now time.Duration) {
 		return
 	}
 	g, capacity := &l.guest, l.wire.MostDeclarable()
-	g.others, g.lends = l.Claims.On(now, l.ID, capacity, l.Edge), 0
+	g.others, g.lends = l.withUnheard(now, l.Claims.On(now, l.ID, capacity, l.Edge)), 0
 	g.yields = l.asks(now) && !l.ledger.Fresh(now) && (g.others.AskedKbps > 0 || l.overdue(now) && g.others.KeptKbps > 0)
 	switch {
 	case l.borrows() && l.asks(now):

@@ -54,6 +54,16 @@ func (b Board) Post(now time.Duration, from plan.EdgeID, claims Claims) {
 	b[from] = posted{claims, b[from].claims, now}
 }
 
+// Heard counts the edges whose claims are not overdue.
+func (b Board) Heard(now time.Duration) (edges int) {
+	for _, p := range b {
+		if now <= p.at+OverdueAfter {
+			edges++
+		}
+	}
+	return edges
+}
+
 // Others is the sum of the claims on one link.
 type Others struct {
 	// KeptKbps is by all of them, and PlannedKbps by those that hear plans.

@@ -39,7 +39,7 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	if p.tallier.end(at); name != "" {
 		p.tallier.begin(at, feed, cue.Take != 0)
 	}
-	p.paths.Tap(now, v.name != "")
+	p.paths.Tap(now, media.ParseID(name), v.name != "")
 	v.takes.Tap(name)
 	p.chooser.disturb(now)
 	p.reporter.waited += v.stalled(now)

@@ -1,6 +1,7 @@
 package proto
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -23,9 +24,21 @@ func init() {
 	register[Attestation]()
 }
 
-// Cameras lists the take that each camera's name stands for at a link. It follows the Welcome, and each change of take, even while the
-// phone is not watching. Nobody signs it: all that it can do is make the phone send a Challenge.
-type Cameras struct{ Takes []Camera }
+// Cameras lists the take that each camera's name stands for at a link. It follows the Welcome, and each change, even while the
+// phone is not watching. Nobody signs it: all that it can do is make the phone send a Challenge, or ask other edges.
+type Cameras struct {
+	Takes  []Camera
+	CutOff *CutOff // or nil
+}
+
+// CutOff has the cameras that have stopped at an edge which misses an origin, so that another edge may still get them.
+type CutOff struct {
+	All   bool
+	Feeds []string // unless it is all
+}
+
+// Has tells whether a camera that is listed is cut off.
+func (c *CutOff) Has(feed string) bool { return c != nil && (c.All || slices.Contains(c.Feeds, feed)) }
 
 // Camera is a take, and its statement's Front when the list was sent.
 type Camera struct {
@@ -39,6 +52,10 @@ func (m *Cameras) code(c *coder) {
 		text(c, &camera.Feed, maxNameBytes)
 		take(c, &camera.Take)
 		count(c, &camera.Front)
+	})
+	trailing(c, &m.CutOff, func(c *coder, cut *CutOff) {
+		flag(c, &cut.All)
+		list(c, &cut.Feeds, maxCameras, func(c *coder, feed *string) { text(c, feed, maxNameBytes) })
 	})
 }
 

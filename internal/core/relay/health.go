@@ -43,6 +43,15 @@ func (r *Relay) Hears(now time.Duration, origin Source) bool {
 	return now <= r.sources.answers[origin].heardAt+deafAfter
 }
 
+// MissesOrigins tells whether some origin has long been silent, and whether the others have fallen silent too.
+func (r *Relay) MissesOrigins() (some, all bool) {
+	now := r.health.advancedAt
+	for place := range r.config.Origins {
+		some = some || now > r.health.wokeAt+deafAfter && !r.Hears(now, Source{Origin: true, Place: place})
+	}
+	return some, some && now > r.heardAt+deafAfter-plan.Slot // their pulses are not in step
+}
+
 // Trouble tells whether the link has ceased to hear any origin, and whether video does come but slower than it plays.
 func (r *Relay) Trouble() (deaf, slow bool) { return r.health.deaf, r.health.slow }
 

@@ -296,6 +296,12 @@ func (c *Cache) Cameras() []proto.Camera {
 	return c.core.Cameras()
 }
 
+// MissesOrigins implements link.Store.
+func (c *Cache) MissesOrigins() (some, all bool) {
+	defer c.lock()()
+	return c.core.MissesOrigins()
+}
+
 // Challenge implements link.Store.
 func (c *Cache) Challenge(now time.Duration, from plan.LinkID, root proto.Inquiry) {
 	c.update(func(time.Duration) { c.core.Challenge(now, from, root) })

@@ -134,7 +134,7 @@ export class Phone {
     }
     this.tallier.end(at);
     if (name !== "") this.tallier.begin(at, parseID(name).feed, cue.take !== 0);
-    this.paths.tap(now, v.name !== "");
+    this.paths.tap(now, name, v.name !== "");
     this.chooser.disturb(now);
     this.reporter.waited += v.stalled(now);
     this.viewing = new Viewing(now, v.number + 1, name, cue, this.paths);
@@ -145,10 +145,10 @@ export class Phone {
   }
 
   greeting(now: Duration, route: Route): FromPhone[] {
-    const a = this.paths.greet(now, route);
+    const [a, s] = [this.paths.greet(now, route), this.paths.to(route.link)?.standby];
     return [
       { type: "hello", version: PHONE_VERSION, ticket: shown(this.config.ticket, route.edge), stamp: now },
-      ...(a ? [this.subscription(now, a)] : []),
+      ...(a ? [this.subscription(now, a)] : s?.scouts && s.edge === route.edge ? [this.enquiry(now)] : []),
     ];
   }
 
@@ -173,6 +173,9 @@ export class Phone {
       if (a.statements.length > 0) this.hearFeed(c, a);
       if (a.latest) this.programme.latest.read(now, v.progress(now), a, this.config.keys);
     }
+    paths.scouted(c, (a, has, shown) =>
+      this.programme.latest.showsNewer(now, v.progress(now), a, this.config.keys, has, shown),
+    );
     paths.steer(c, v.name !== "", v.inHand(c.now));
     if (v.active) {
       this.follow(c);
@@ -292,6 +295,23 @@ export class Phone {
       partTime: v.partTime,
       wishes: v.wishes(now, a),
       rewound: v.rewound,
+    };
+  }
+
+  /** A scout's subscription. */
+  private enquiry(now: Duration): Subscription {
+    return {
+      type: "subscription",
+      stamp: now,
+      viewing: 0,
+      feed: this.viewing.name,
+      take: 0,
+      behind: 0,
+      signalKbps: 0,
+      seen: 0,
+      partTime: 0,
+      wishes: [],
+      rewound: false,
     };
   }
 

@@ -44,6 +44,7 @@ type leg struct {
 	edge plan.EdgeID
 	// Crosses is the link as plans name it, by the edge's last word. It changes when the phone roams.
 	Crosses plan.LinkID
+	scouts  bool // see scout.go
 	dialer
 	connection
 }
@@ -59,6 +60,8 @@ type steering struct {
 	turn     int
 	// canWait is what the viewing had to spare when the path went down, and 0 once the fan has tapped.
 	canWait time.Duration
+	// searchAt is when its next scout is due, and 0 while it has no need of one.
+	searchAt time.Duration
 	// These are as of the last step.
 	wasStranded, heardPlans bool
 
@@ -122,7 +125,9 @@ func (a *Path) hearStandby(now time.Duration, message proto.Message) {
 	case *proto.Latest:
 		s.Latest = slices.Clone(m.Statement)
 	case *proto.Status:
-		s.hearStatus(now, m)
+		if s.hearStatus(now, m); s.scouts {
+			s.keepStatements(m)
+		}
 		a.hearPlacement(s)
 	}
 }
@@ -152,11 +157,14 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if missed {
 		a.waryUntil = a.MissedAt + waryFor
 	}
+	if ps.scout(c, a, failing) {
+		return
+	}
 	ready := a.standby != nil && a.standby.stage == connected
 	if ready && a.missesPlans() { // a standby is told only once, which may have been before that
 		a.hearPlacement(a.standby)
 	}
-	if ready && (failing || a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime))) {
+	if ready && (failing || !ps.lagsBehind(a.standby, &a.leg) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime)))) {
 		ps.changeOver(c.Now, a)
 		ps.Regrade(c, watching)
 		failing = false
@@ -184,10 +192,10 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	wanted := a.wanted && len(others) > 0
 	seeks := a.missesPlans() && (a.placement == nil || c.Now >= a.placement.Born+plan.GrantLife)
 	if s := a.standby; s != nil && (!wanted || !failing && !seeks && s.edge != others[0]) {
-		ps.Hangups, a.standby = append(ps.Hangups, Route{a.Link, s.edge}), nil
+		ps.dropStandby(a)
 	}
 	if wanted && a.standby == nil && c.Reached(a.wantedAt+delay) {
-		a.standby = &leg{edge: others[0], dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
+		a.standby = a.newStandby(others[0])
 	}
 	s := a.standby
 	if s == nil {
@@ -214,6 +222,16 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	if s.dial(c, &a.leg) {
 		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
 		ps.Dials = append(ps.Dials, Route{a.Link, s.edge})
+	}
+}
+
+func (a *Path) newStandby(edge plan.EdgeID) *leg {
+	return &leg{edge: edge, dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
+}
+
+func (ps *Set) dropStandby(a *Path) {
+	if a.standby != nil {
+		ps.Hangups, a.standby = append(ps.Hangups, Route{a.Link, a.standby.edge}), nil
 	}
 }
 

@@ -34,7 +34,7 @@ type Grade int
 const (
 	Good    Grade = iota
 	Benched       // it was late, or its link is jammed, has no plan or asks to be left: it gets what others have no room for
-	Down          // it is silent, wrong, not connected, a twin or on trial, or its link lacks the take
+	Down          // it is silent, wrong, not connected, a twin or on trial, or its link lacks the take or is cut off from it
 )
 
 // Path is the way to one link.
@@ -88,6 +88,8 @@ type connection struct {
 	// Cameras is its last list, and challenge the last that it was sent, or nil.
 	Cameras   *proto.Cameras
 	Challenge *proto.Challenge
+	// edgesAsked counts the path's scouts since this edge was found to be cut off.
+	edgesAsked int
 }
 
 // hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
@@ -123,11 +125,8 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		}
 		if m.Viewing != viewing {
 			a.forgetViewing()
-		} else if len(m.Statements) > 0 {
-			a.Statements = make([][]byte, len(m.Statements))
-			for i, signed := range m.Statements {
-				a.Statements[i] = slices.Clone(signed)
-			}
+		} else {
+			a.keepStatements(m)
 		}
 		if m.Feed.Take != 0 || m.Resting {
 			a.blankSince = 0
@@ -154,6 +153,15 @@ func (l *connection) hearStatus(now time.Duration, m *proto.Status) {
 	if l.statusAt = now; m.Placement != nil {
 		l.Status.Placement = new(*m.Placement)
 		l.Status.Placement.Born = min(m.Placement.Born, now)
+	}
+}
+
+func (l *connection) keepStatements(m *proto.Status) {
+	if len(m.Statements) > 0 {
+		l.Statements = make([][]byte, len(m.Statements))
+	}
+	for i, signed := range m.Statements {
+		l.Statements[i] = slices.Clone(signed)
 	}
 }
 

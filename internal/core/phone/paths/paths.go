@@ -1,7 +1,8 @@
 // Package paths keeps a phone's connections, and knows which are fit to use.
 //
-// There is a path (path.go) for each link that the phone uses. It is dialled (dial.go) at the edge that sends on that link (edges.go). A phone
-// that reaches more links than it can use tries the others when it needs to (spares.go). The package knows nothing of what is being watched.
+// There is a path (path.go) for each link that the phone uses. It is dialled (dial.go) at the edge that sends on that link (edges.go), unless only
+// another has the camera (scout.go). A phone that reaches more links than it can use tries the others when it needs to (spares.go). Of what is being
+// watched, the package knows only the name.
 package paths
 
 import (
@@ -35,6 +36,7 @@ type Set struct {
 	All     []*Path // those that the plan is told of, and then any others (spares.go)
 	Best    Grade   // of any of them
 	spares  spares
+	watched media.ID // as it was tapped
 	// The caller carries these out, and empties them.
 	Hangups, Dials []Route
 }
@@ -50,9 +52,11 @@ func (ps *Set) Move(reach []Reach) {
 }
 
 // Tap forgets what the links have said of the last viewing, if there was one.
-func (ps *Set) Tap(now time.Duration, wasWatching bool) {
+func (ps *Set) Tap(now time.Duration, name media.ID, wasWatching bool) {
+	ps.watched = name
 	for _, a := range ps.All {
 		a.forgetViewing()
+		a.searchAt, a.edgesAsked = 0, 0
 		a.Outdated, a.CheckAt, a.hadAt, a.blankSince, a.greeted = true, 0, now, 0, false
 		if !wasWatching { // links say nothing to a phone that is not watching
 			a.Heard = now
@@ -129,9 +133,8 @@ func (ps *Set) Bench(c *clock.Clock, a *Path) {
 
 // leave ends a path.
 func (ps *Set) leave(a *Path) {
-	if ps.hangUp(a); a.standby != nil {
-		ps.Hangups = append(ps.Hangups, Route{a.Link, a.standby.edge})
-	}
+	ps.hangUp(a)
+	ps.dropStandby(a)
 }
 
 func (ps *Set) hangUp(a *Path) {
@@ -207,7 +210,7 @@ func (ps *Set) Regrade(c *clock.Clock, watching bool) {
 		if a.probe != nil && c.Reached(a.probeAt) {
 			a.probeAt, a.Outdated = clock.Never, true
 		}
-		failed := a.stage != connected || a.OnTrial() || a.probe != nil || a.Status.Lacks || ps.isTwin(a) || watching && c.Reached(a.silentAt())
+		failed := a.stage != connected || a.OnTrial() || a.probe != nil || a.Status.Lacks || ps.outrun(a) || ps.isTwin(a) || watching && c.Reached(a.silentAt())
 		a.Rests = !failed && a.Status.Resting
 		switch {
 		case failed || a.Rests:

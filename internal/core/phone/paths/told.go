@@ -56,10 +56,9 @@ func (ps *Set) AllLack(now time.Duration) bool {
 }
 
 // AllBlank is allLack for a tap that has no take. Links name none for a camera that has stopped either, but they still list that.
-func (ps *Set) AllBlank(now time.Duration, name media.ID) bool {
-	named := func(c proto.Camera) bool { return c.Feed == name.Feed && (name.Take == 0 || c.Take == name.Take) }
+func (ps *Set) AllBlank(now time.Duration) bool {
 	return len(ps.All) > 0 && !slices.ContainsFunc(ps.Used(), func(a *Path) bool {
-		return a.blankSince == 0 || now < a.blankSince+missingAfter || a.Cameras == nil || slices.ContainsFunc(a.Cameras.Takes, named)
+		return a.blankSince == 0 || now < a.blankSince+missingAfter || a.Cameras == nil || slices.ContainsFunc(a.Cameras.Takes, ps.watches)
 	})
 }
 

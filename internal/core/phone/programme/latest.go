@@ -74,3 +74,23 @@ func (p *Programme) Offer(now time.Duration, w Viewing, to *paths.Path) *proto.L
 	to.OfferAt = now + plan.SegmentTime
 	return &proto.Latest{Statement: p.latest.signed}
 }
+
+// ShowsNewer tells whether one of some statements has the camera on the air, and further on than a path's edge has it, and whether an origin signed that one.
+// A take that has stopped with the edge's own, or before it, shows nothing.
+func (p *Programme) ShowsNewer(now time.Duration, a *paths.Path, has proto.Camera, shown [][]byte) (newer, genuine bool) {
+	if a.Latest != nil { // there may be no first picture for it to wait for
+		p.ReadLatest(now, Viewing{}, a)
+	}
+	own := p.Stated[has.Take]
+	for _, signed := range shown {
+		s := media.ReadStatement(signed)
+		if s == nil || s.Feed != has.Feed || s.Kind != media.Live || s.AsOf.Add(media.OffAir) <= p.latest.reckon(now) {
+			continue
+		}
+		if s.Take == has.Take && s.Front > has.Front || s.Take != has.Take && p.Name.Take == 0 && (own == nil || s.AsOf > own.AsOf.Add(plan.SegmentTime)) {
+			_, err := p.checker.Open(signed)
+			return true, err == nil
+		}
+	}
+	return false, false
+}

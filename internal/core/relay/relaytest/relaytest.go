@@ -195,6 +195,8 @@ type Origin struct {
 	// Lag is how late its news and its parts are. While it is Stopped it sends neither.
 	Lag     time.Duration
 	Stopped bool
+	// While it is Apart, the relay hears only the second origin of NewOrigins, which no camera reaches.
+	Apart bool
 	// Attests, if set, has the takes that it attests. Any others among its Takes are a thief's recordings.
 	Attests []*Take
 	// Expired has the replays that it has let expire.
@@ -202,16 +204,20 @@ type Origin struct {
 	// Requests is all that the relay has asked for.
 	Requests []relay.Request
 
-	ladder plan.Ladder
-	told   map[media.ID]media.Position
-	open   []relay.Request
-	roots  []root // that it has yet to attest
+	origins int
+	ladder  plan.Ladder
+	told    map[media.ID]media.Position
+	open    []relay.Request
+	roots   []root // that it has yet to attest
 }
 
 // NewOrigin returns an origin with a new relay.
-func NewOrigin(ladder plan.Ladder, takes ...*Take) *Origin {
-	r := relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30})
-	return &Origin{Relay: r, Takes: takes, ladder: ladder, told: map[media.ID]media.Position{}}
+func NewOrigin(ladder plan.Ladder, takes ...*Take) *Origin { return NewOrigins(1, ladder, takes...) }
+
+// NewOrigins is NewOrigin for one that speaks for so many.
+func NewOrigins(origins int, ladder plan.Ladder, takes ...*Take) *Origin {
+	r := relay.New(relay.Config{Links: 1, Origins: origins, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30})
+	return &Origin{Relay: r, Takes: takes, origins: origins, ladder: ladder, told: map[media.ID]media.Position{}}
 }
 
 // Supply tells the relay all that has been published, and answers its requests. It returns the segments that have grown.
@@ -220,6 +226,12 @@ func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
 	asked := o.Relay.Work()
 	o.Requests, o.open = append(o.Requests, asked.Requests...), append(o.open, asked.Requests...)
 	if o.Stopped {
+		return nil
+	}
+	for place := 1; place < o.origins; place++ {
+		o.Relay.Pulsed(now, relay.Source{Origin: true, Place: place})
+	}
+	if o.Apart {
 		return nil
 	}
 	o.attest(now, asked.Challenges)

@@ -17,6 +17,7 @@ import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
 import { Leg } from "./leg";
 import type { Path } from "./path";
+import { scout } from "./scout";
 import type { Paths } from "./set";
 
 const shuns = (a: Path, now: Duration, edge: EdgeID) => edge === a.shunned && now < a.shunnedUntil;
@@ -48,6 +49,7 @@ export function hearStandby(a: Path, s: Leg, now: Duration, m: FromLink): void {
   if (m.type === "latest") s.latest = m.statement;
   if (m.type !== "status") return;
   s.hearStatus(now, m);
+  if (s.scouts && m.statements.length > 0) s.statements = m.statements;
   a.hearPlacement(s, missesPlans(a));
 }
 
@@ -70,7 +72,7 @@ export class Steerer {
   ) {}
 
   steer(a: Path, watching: boolean, inHand: Duration): void {
-    const [{ c, paths }, s] = [this, a.standby];
+    const { c, paths } = this;
     if (!a.wanted && a.grade === Grade.Down)
       a.canWait = Math.min(Math.max(inHand - SILENT_AFTER, 0), (UNHURRIED * 3) / 2);
     else if (!a.wanted || inHand === 0) a.canWait = 0;
@@ -79,9 +81,11 @@ export class Steerer {
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
     const missed = a.missedAt !== 0 && paths.best !== Grade.Good && c.reached(doubtsAt(a));
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
+    if (scout(c, paths, a, failing)) return;
+    const s = a.standby;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
     if (s?.connected && missesPlans(a)) a.hearPlacement(s, true);
-    if (s?.connected && (failing || prefers(a, c.now, s) || outlasts())) {
+    if (s?.connected && (failing || (!paths.lagsBehind(s, a) && (prefers(a, c.now, s) || outlasts())))) {
       this.changeOver(a, s);
       paths.grade(c, watching);
       failing = false;
@@ -121,10 +125,7 @@ export class Steerer {
     const [{ c, paths }, { link }, others] = [this, a, this.otherEdges(a)];
     const wanted = a.wanted && others.length > 0;
     const seeks = missesPlans(a) && (!a.placement || c.now >= a.placement.born + GRANT_LIFE);
-    if (a.standby && (!wanted || (!failing && !seeks && a.standby.edge !== others[0]))) {
-      paths.hangups.push({ link, edge: a.standby.edge });
-      a.standby = undefined;
-    }
+    if (a.standby && (!wanted || (!failing && !seeks && a.standby.edge !== others[0]))) paths.dropStandby(a);
     if (wanted && !a.standby && c.reached(a.wantedAt + delay)) a.standby = new Leg(others[0], 0, a.dialer.another());
     const s = a.standby;
     if (!s) return;
@@ -156,7 +157,7 @@ export class Steerer {
     );
   }
 
-  private changeOver(a: Path, standby: Leg): void {
+  changeOver(a: Path, standby: Leg): void {
     const { now } = this.c;
     if (a.missedAt !== 0) a.hastyAt = now + WARY_FOR;
     if (a.probe) this.paths.fetcher().disown(a);

@@ -62,9 +62,12 @@ class Connection {
   high: Kbps = 0;
   highAt: Duration = 0;
   outdated = false;
+  edgesAsked = 0;
 }
 
 export class Leg extends Connection {
+  scouts = false;
+
   constructor(
     public edge: EdgeID,
     public crosses: LinkID,

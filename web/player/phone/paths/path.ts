@@ -51,6 +51,7 @@ export class Path extends Leg {
   wantedAt: Duration = 0;
   wanted = false;
   turn = 0;
+  searchAt: Duration = 0;
   wasStranded = false;
   heardPlans = false;
   canWait: Duration = 0;

@@ -1,5 +1,6 @@
 // Keeps a phone's connections, as in paths.go.
-import { Grade, REDIAL_PAUSE, REJECTED_PAUSE, Stage, UNHURRIED } from "../../generated";
+import { type Cameras, Grade, REDIAL_PAUSE, REJECTED_PAUSE, Stage, UNHURRIED } from "../../generated";
+import { parseID } from "../../media";
 import type { Duration } from "../../plan";
 import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
@@ -14,9 +15,11 @@ export class Connections extends Paths {
     for (const left of this.replace(reach)) this.leave(left);
   }
 
-  tap(now: Duration, wasWatching: boolean): void {
+  tap(now: Duration, name: string, wasWatching: boolean): void {
+    this.watchedID = parseID(name);
     for (const a of this.all) {
       a.forgetViewing();
+      a.searchAt = a.edgesAsked = 0;
       [a.outdated, a.checkAt, a.greeted] = [true, 0, false];
       if (!wasWatching) a.heard = now;
     }
@@ -45,6 +48,18 @@ export class Connections extends Paths {
     }
   }
 
+  /** The judge says whether a statement that is newer is genuine, and nothing if none is newer. */
+  scouted(c: Clock, judge: (a: Path, has: Cameras["takes"][0], shown: Uint8Array[]) => boolean | undefined): void {
+    for (const a of this.all) {
+      const s = a.standby;
+      if (!s?.scouts || s.statements.length === 0 || !this.lagsBehind(a, s)) continue;
+      const genuine = judge(a, this.cutOffAt(a)!, s.statements);
+      s.statements = [];
+      if (genuine && s.connected) new Steerer(c, this).changeOver(a, s);
+      else if (genuine !== undefined) this.dropStandby(a);
+    }
+  }
+
   steer(c: Clock, watching: boolean, inHand: Duration): void {
     this.grade(c, watching);
     for (const a of this.all) if (a.shared) new Steerer(c, this).steer(a, watching, inHand);
@@ -66,6 +81,6 @@ export class Connections extends Paths {
 
   private leave(a: Path): void {
     this.hangUp(a);
-    if (a.standby) this.hangups.push({ link: a.link, edge: a.standby.edge });
+    this.dropStandby(a);
   }
 }

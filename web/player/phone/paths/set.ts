@@ -1,6 +1,6 @@
 // All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
 import { GRANT_LIFE, Grade, NO_CEILING, PathState, SILENT_AFTER, Stage } from "../../generated";
-import type { Position } from "../../media";
+import { type Position, parseID } from "../../media";
 import {
   type Duration,
   type EdgeID,
@@ -15,7 +15,7 @@ import {
 } from "../../plan";
 import type { Clock } from "../clock";
 import { Dialer } from "./dial";
-import { NO_GRANT, type Route } from "./leg";
+import { type Leg, NO_GRANT, type Route } from "./leg";
 import { ONE_RUNG, Path, type Reach } from "./path";
 
 export interface Dialling {
@@ -35,6 +35,7 @@ export class Paths {
   best = Grade.Good;
   hangups: Route[] = [];
   dials: Route[] = [];
+  watchedID = parseID("");
 
   constructor(
     readonly config: Dialling,
@@ -44,6 +45,25 @@ export class Paths {
   hangUp(a: Path): void {
     this.hangups.push(a.route);
     this.disconnected(a);
+  }
+
+  dropStandby(a: Path): void {
+    if (a.standby) this.hangups.push({ link: a.link, edge: a.standby.edge });
+    a.standby = undefined;
+  }
+
+  cutOffAt({ cameras }: Leg) {
+    const { feed, take } = this.watchedID;
+    if (!cameras?.cutOff?.all && !cameras?.cutOff?.feeds.includes(feed)) return;
+    return cameras.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
+  }
+
+  lagsBehind(leg: Leg, other: Leg) {
+    return this.cutOffAt(leg) && !this.cutOffAt(other);
+  }
+
+  outrun(a: Path): boolean {
+    return this.all.some((other) => other.grade !== Grade.Down && this.lagsBehind(a, other));
   }
 
   protected disconnected(a: Path): void {
@@ -93,7 +113,12 @@ export class Paths {
       if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
       const { lacks, resting, planned, draining } = a.status;
       const failed =
-        !a.connected || a.probe !== undefined || lacks || this.isTwin(a) || (watching && c.reached(a.silentAt));
+        !a.connected ||
+        a.probe !== undefined ||
+        lacks ||
+        this.outrun(a) ||
+        this.isTwin(a) ||
+        (watching && c.reached(a.silentAt));
       a.rests = !failed && resting;
       if (failed || a.rests) a.grade = Grade.Down;
       else

@@ -1,5 +1,5 @@
 // The latest statement that a phone has seen, by which it knows an old one, as in latest.go.
-import { Kind, OFF_AIR, SEGMENT_TIME, SLOT } from "../../generated";
+import { type Cameras, Kind, OFF_AIR, SEGMENT_TIME, SLOT } from "../../generated";
 import type { Keys } from "../../header";
 import { type Duration, div } from "../../plan";
 import type { FromPhone } from "../../proto";
@@ -38,6 +38,20 @@ export class Latest {
     if (s && v.active && !v.started && !isOffAir(v, s.asOf)) return;
     if (s && s.asOf > later(this.asOf, SEGMENT_TIME) && keys.open(signed)) this.hear(now, s, signed);
     from.latest = undefined;
+  }
+
+  /** Tells whether an origin signed the first statement that is newer than what a path's edge has, if one is. */
+  showsNewer(now: Duration, v: Progress, a: Path, keys: Keys, has: Cameras["takes"][0], shown: Uint8Array[]) {
+    if (a.latest) this.read(now, { ...v, active: false }, a, keys);
+    const own = v.takes.stated.get(has.take);
+    const newer = shown.find((signed) => {
+      const s = readStatement(signed);
+      if (s?.feed !== has.feed || s.kind !== Kind.Live || later(s.asOf, OFF_AIR) <= this.reckon(now)) return false;
+      return s.take === has.take
+        ? s.front > has.front
+        : v.takes.name.take === 0 && (!own || s.asOf > later(own.asOf, SEGMENT_TIME));
+    });
+    return newer && !!keys.open(newer);
   }
 
   doubts(now: Duration, v: Progress): boolean {
