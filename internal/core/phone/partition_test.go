@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // partsAt is when the partitions of these tests begin, or within a segment after.
@@ -106,6 +107,17 @@ func TestBugAPhoneFindsAnEncoderThatRestartsBeyondAPartition(t *testing.T) {
 			v.wantPlaysOn(10 * time.Second)
 		})
 	}
+}
+
+func TestBugAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T9-9") {
+		return
+	}
+	eachPartition(t, edges[:2], []*relaytest.Take{live(1, partsAt+6*time.Second, 0)}, func(v *venue) {
+		v.run(15 * time.Second)
+		v.wantPlaysOn(5 * time.Second)
+	})
 }
 
 // With an origin dead as well, no edge can tell that the camera has stopped everywhere.
