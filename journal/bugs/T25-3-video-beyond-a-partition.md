@@ -17,16 +17,16 @@ Each of those edges still heard the origin on its own side, so it was not deaf. 
 The phone's rules are in `phone/paths/scout.go`, and the edge's in `link/supply.go`. An edge that hears no origin at all is left by the older rules, and speaks only if it has plans and misses an edge.
 
 The edge beyond the partition cannot ask for a loan. But each phone that has gone there keeps a standby at the sender, which counts those and makes the claim on its behalf.
-With replays filling the rest of a link, both edges together sent 1.44 of it in 2 s without that, and 0.93 with it. Hostile phones need keep no standby, so N-link-1 stands.
+With replays filling the rest of a link, both edges together sent 1.44 of it in 2 s without that, and 0.93 and 0.96 with it. Hostile phones need keep no standby, so N-link-1 stands.
 
 ## Results
 
-On real processes, with 30 fans and a partition of 20 s, one run each:
+On real processes, with 30 fans and a partition of 20 s:
 
 | The longest stall | Before | After |
 |---|---|---|
-| Only the cut-off server has video | 17 s | 2.1 s |
-| No controller, and the cut-off server has none | 18 s | 0.9 s |
+| Only the cut-off server has video | 17 s | 2.1 and 2.5 s |
+| No controller, and the cut-off server has none | 18 s | 0.9 and 1.9 s |
 
 Three of the tester's own cases, with 60 fans and real cameras, had 7 to 15 waits of over 1 s as the partition began, the longest 2.1 s, and none later.
 They and a fourth were first run two at a time on two busy cores. Fans found the video then too, but waited up to 8.6 s for it, and up to 3.7 s later on. Those waits were not traced.
