@@ -40,4 +40,7 @@ With the neighbour full, two players went 6 and 7 s without video, and the statu
 | Room for one more | With room for one of two, both moved. One then waited for good, and the status said "safe to stop". |
 | **Room for all the places of the drained links beside it** | Both stay and play, and the link is "still needed". They move once there is room. |
 
-A link that is stopping still sends its players to any neighbour that is up. And a drained link that works now counts as better than one that is set aside for want of video.
+That was not enough, as a tester's 10 players showed. They moved to an empty neighbour, the drained link then held no places, and so a nearly full neighbour became a spare too
+and was sent them all: 11 requests timed out in 20 s. So a drained link keeps to the spares that it has. If it loses them, it serves its players for 8 s, so that they are counted again.
+
+A link that is stopping still sends its players to any neighbour that is up or, if it was drained first, to any with a free place. And a drained link that works now counts as better than one that is set aside for want of video.

@@ -236,8 +236,8 @@ func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan
 	return notes
 }
 
-// dropFullSpares leaves a drained link only the spares that have places for all who may be sent there. The plan cannot see to that, since a stock
-// player has no path to a spare until it has moved.
+// dropFullSpares leaves a drained link only the spares that have places for all who may be sent there, and for one more. The plan cannot see to that,
+// since a stock player has no path to a spare until it has moved.
 func (l *leader) dropFullSpares(now time.Duration, notes map[plan.LinkID]note) {
 	senders := maps.Clone(notes)
 	if maps.DeleteFunc(senders, func(_ plan.LinkID, n note) bool { return !n.drain || len(n.spares) == 0 }); len(senders) == 0 {
@@ -247,7 +247,7 @@ func (l *leader) dropFullSpares(now time.Duration, notes map[plan.LinkID]note) {
 	taken, free := solver.Places(ladder, l.intake.Statuses(now), l.draft.plan)
 	for id, n := range senders {
 		for _, spare := range n.spares {
-			free[spare] -= max(taken[id], ladder[0])
+			free[spare] -= taken[id] + ladder[0]
 		}
 	}
 	for id, n := range senders {

@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -36,5 +37,25 @@ func TestADrainedRadioThatIsFullKeepsItsTimeForThoseWithPlaces(t *testing.T) {
 	placed, waiting := b.open(0).ask(1, 0, 0), b.open(1).ask(1, 0, 0)
 	if b.wait(2 * plan.Slot); placed.video != bytesOf(0) || waiting.video > 0 {
 		t.Errorf("a phone with a place got %d bytes, and one that waits %d", placed.video, waiting.video)
+	}
+}
+
+func TestBugADrainedLinkKeepsToItsSpareAndHasItsPlayersCountedBeforeItTakesAnother(t *testing.T) {
+	t.Parallel()
+	b, id := newBench(t), plan.ID{Epoch: 1, Slot: 1}
+	b.wait(ms)
+	b.drain(nil)
+	for i, step := range []struct {
+		slots      int
+		told, want []plan.LinkID
+	}{{1, []plan.LinkID{2}, []plan.LinkID{2}}, {30, []plan.LinkID{1, 2}, []plan.LinkID{2}}, {12, []plan.LinkID{1}, nil}, {8, []plan.LinkID{1}, []plan.LinkID{1}}} {
+		for range step.slots {
+			id.Slot++
+			_ = b.Control(b.now, &proto.Orders{ID: id, Born: b.now, Tables: []proto.Table{{Drain: true, Spares: step.told}}})
+			b.wait(plan.Slot)
+		}
+		if got := b.Standing(b.now, 0).Spares; !slices.Equal(got, step.want) {
+			t.Errorf("step %d: told of %v, it sends players to %v", i, step.told, got)
+		}
 	}
 }

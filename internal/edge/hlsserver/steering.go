@@ -69,16 +69,18 @@ func (s *Server) toNeighbours(c call, base route, player stock.Player) (routes [
 	if !standing.Draining && !standing.Grant.Waiting {
 		return slices.Insert(routes, 0, base)
 	}
-	// A player with a place on a drained link is better off there than at a neighbour that is no spare.
-	var better, worse []route
+	var spares, others []route
 	for _, r := range routes {
-		if standing.Granted && !standing.Grant.Waiting && !slices.Contains(standing.Spares, plan.LinkID(r.to.Edge())) {
-			worse = append(worse, r)
+		if slices.Contains(standing.Spares, plan.LinkID(r.to.Edge())) {
+			spares = append(spares, r)
 		} else {
-			better = append(better, r)
+			others = append(others, r)
 		}
 	}
-	return slices.Concat(better, []route{base}, worse)
+	if standing.Granted && !standing.Grant.Waiting { // it has a place here, and might have none there
+		return slices.Concat(spares, []route{base}, others)
+	}
+	return slices.Concat(spares, others, []route{base})
 }
 
 // toEdges puts the link's sender first, under a name of that one's, and then the other edges as spares under the same name. So only
