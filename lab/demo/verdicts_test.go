@@ -185,7 +185,14 @@ func (s *screens) drains(t *testing.T) {
 	s.air.walk(s.public(1), s.public(2), s.public(3))
 	defer s.air.walk()
 	drainAll(true)
-	s.awaitVerdict(t, "1 playing without a grant")
+	rig.Eventually(t, func() error {
+		status, err := s.operator.Status(t.Context())
+		if err == nil && (status.Links[0].GrantedKbps != thin[0] || status.Viewers.Ungranted > 0) {
+			return fmt.Errorf("the fan has no place on L0: %+v, %+v", status.Links[0], status.Viewers)
+		}
+		return err
+	})
+	s.awaitVerdict(t, "draining: L0")
 	s.console.await(t, `map.innerText.includes("L0 draining, still needed by 1") && figures.innerText.includes("0 wait for capacity")`)
 	s.awaitPlay(t, 3)
 	if err := s.operator.CanStop(t.Context(), "L0", nil); err == nil || !strings.Contains(err.Error(), "not safe to stop") {
