@@ -8,7 +8,7 @@ The rule had also grown three flags for doubt, partly against a faulty rig.
 | Known | It was lost because | Now |
 |---|---|---|
 | A phone hung up | That counted only within 3 s of its last report, and only if the controller heard the edge at that moment. | Each edge keeps its last 16,384 goodbyes, and tells them to every controller, also on a new connection. |
-| A phone connected again | Only a report counted, and a fan who has stopped watching sends none. | A viewer that is new to an edge is not cut off. |
+| A phone connected again | Only a report counted, and a fan who has stopped watching sends none. | A viewer that is new to an edge, and stays for a minute, is not cut off. |
 | The rest of the stand moved to another edge | Only those at the dead edge counted as spared, so any three fans were a crowd. | The link's fans count at every edge. |
 | The edge was silent, but for under 3 s | The controller looked only when the reports expired. | It notes when each silence ends. |
 
@@ -27,6 +27,8 @@ These runs are of real processes: three servers, and 30 fans who close their app
 **The guess** needed no new message, and was not committed. An edge gives up a silent phone after 8 s, so one that left its roster sooner must have hung up. But TCP's retries bring a goodbye later than that, and a paused
 edge loses its connections to the controllers, and with them the roster's changes. The middle column has the other three mends too. **The restart got worse, and was not traced.** Its edge is killed 0.3 s after the fans leave, before it may have told of them.
 The simulation's edges send no goodbyes.
+
+**A wrong first version (T29-3, found by a tester)** let a phone go as soon as it connected. On a link that passed packets for 30 ms in every 3.5 s, only 4 of 20 waiting fans were still counted, against 14 before.
 
 ## What cannot be known
 

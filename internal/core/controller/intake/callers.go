@@ -12,14 +12,18 @@ import (
 // A fan who has stopped watching during a fault sends no more reports. But its phone is not cut off if it reaches an edge:
 //
 //   - To hang up. The edge says so apart from its rosters, which also lose the silent connections that it gives up.
-//   - To connect. The rosters show that, but only for the edge as a whole, since the locator moves even a dead connection to another link.
+//   - To connect, and stay. The rosters show that, but only for the edge as a whole, since the locator moves even a dead connection to another link.
 //     Nor do the first ones count after the edge has dialled the controller again, which list all its connections, dead or not.
+
+// provenAfter is longer than an edge keeps a dead connection. One that ends sooner may have come through a link that flaps.
+const provenAfter = time.Minute
 
 // callers are the viewers that are connected to one edge.
 type callers struct {
 	links   map[plan.ViewerID]int           // on how many each is listed
 	changed map[plan.ViewerID]bool          // those that were connected at the last Sweep or are now, but not both
 	hungUp  map[plan.ViewerID]time.Duration // when each did, for as long as its last report may be held
+	newAt   map[plan.ViewerID]time.Duration // when each connected during an outage, until provenAfter
 	anew    bool                            // the edge has dialled again, and has yet to send a batch
 }
 
@@ -28,7 +32,10 @@ func (in *Intake) callersOf(edge plan.EdgeID) *callers {
 		in.callers = map[plan.EdgeID]*callers{}
 	}
 	if in.callers[edge] == nil {
-		in.callers[edge] = &callers{links: map[plan.ViewerID]int{}, changed: map[plan.ViewerID]bool{}, hungUp: map[plan.ViewerID]time.Duration{}}
+		in.callers[edge] = &callers{
+			links: map[plan.ViewerID]int{}, changed: map[plan.ViewerID]bool{},
+			hungUp: map[plan.ViewerID]time.Duration{}, newAt: map[plan.ViewerID]time.Duration{},
+		}
 	}
 	return in.callers[edge]
 }
@@ -65,17 +72,27 @@ func (in *Intake) saidGoodbye(viewer plan.ViewerID, edge plan.EdgeID, reported t
 	return did && at > reported-2*plan.Slot
 }
 
-// releaseCallers takes out of the outages those who have connected or hung up since the last Sweep.
+// releaseCallers takes out of the outages those who have hung up, or have connected again for provenAfter.
 func (in *Intake) releaseCallers(now time.Duration) {
-	connected := map[plan.ViewerID]bool{}
-	for _, c := range in.callers {
+	connected := map[plan.ViewerID]time.Duration{}
+	for edge, c := range in.callers {
 		for viewer := range c.changed {
-			connected[viewer] = connected[viewer] || c.links[viewer] > 0
+			if delete(c.newAt, viewer); c.links[viewer] > 0 && len(in.outages) > 0 {
+				c.newAt[viewer] = now
+			}
+		}
+		heard := in.edges[edge].Sent
+		for viewer, at := range c.newAt {
+			if heard-at >= provenAfter {
+				connected[viewer] = max(connected[viewer], at)
+				delete(c.newAt, viewer)
+			}
 		}
 	}
 	for _, o := range in.outages {
 		o.Away = slices.DeleteFunc(o.Away, func(a Absence) bool {
-			return connected[a.Viewer] || in.saidGoodbye(a.Viewer, o.Edge, o.Since)
+			at, did := connected[a.Viewer]
+			return did && at > o.Since || in.saidGoodbye(a.Viewer, o.Edge, o.Since)
 		})
 	}
 	for _, c := range in.callers {

@@ -197,8 +197,16 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 		"or comes before its report expires":               {time.Second, func(e *evening) { goodbye(e0, 0)(e); e.watch(soon, e0, 0) }, 6},
 		"its goodbye is from an earlier visit":             {soon, goodbye(e0, long), 10},
 		"or to an edge that it had left":                   {soon, goodbye(e2, 0), 10},
-		"it connects to another edge, and watches nothing": {long, func(e *evening) { join(e, e1, 0) }, 6},
-		"or to its own, in another stand":                  {long, func(e *evening) { leave(e); e.watch(time.Second, e0, 0); join(e, e0, 1) }, 6},
+		"it connects to another edge, and watches nothing": {long, func(e *evening) { join(e, e1, 0); e.watch(long+time.Second, e1, 0) }, 6},
+		"it connects, and the link fails again": {long, func(e *evening) {
+			leave(e)
+			e.watch(soon, e0, 0)
+			join(e, e0, 0)
+			e.watch(proto.GiveUpAfter, e0, 0)
+			leave(e)
+		}, 10},
+		"it connects to an edge that then dies": {long, func(e *evening) { join(e, e1, 0) }, 10},
+		"or to its own, in another stand":       {long, func(e *evening) { leave(e); e.watch(time.Second, e0, 0); join(e, e0, 1) }, 6},
 		"or to one that has restarted": {long, func(e *evening) {
 			e.ForgetRosters(e0)
 			e.watch(time.Second, e0, 0)
@@ -216,7 +224,7 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 		e.watch(long, e0, 10)
 		e.watch(c.after, e0, 0)
 		c.then(e)
-		if e.watch(time.Second, e0, 0); e.CutOff() != c.want {
+		if e.watch(2*long, e0, 0); e.CutOff() != c.want {
 			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
 		}
 	}
