@@ -29,6 +29,7 @@ edge loses its connections to the controllers, and with them the roster's change
 The simulation's edges send no goodbyes.
 
 **A wrong first version (T29-3, found by a tester)** let a phone go as soon as it connected. On a link that passed packets for 30 ms in every 3.5 s, only 4 of 20 waiting fans were still counted, against 14 before.
+That cause is mended, but **such a link still loses fans from the count**: after eight flaps 4 and 16 were left, and 7 with v0.5.1. Probably a phone's hang-up to dial again gets through in a later flap. Telling that from leaving takes a new word from the phone.
 
 ## What cannot be known
 
