@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // evening has viewer 7 watching over links 0 and 1. Link 2 is elsewhere.
@@ -246,5 +247,24 @@ func TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo(t *testing.T) {
 		if c.then(e); e.CutOff() != c.want {
 			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
 		}
+	}
+}
+
+// The link works for a moment, in which four phones hang up and dial again.
+func TestBugPhonesThatDialAgainOverALinkThatFlapsStayCutOff(t *testing.T) {
+	if knownbug.Fails(t, "T29-3") {
+		return
+	}
+	e, four := new(evening), []plan.ViewerID{0, 1, 2, 3}
+	e.watch(time.Minute, 100, 10)
+	e.watch(2*reportLife, 100, 0)
+	for _, viewer := range four {
+		e.TakeGoodbyes(e.now, 100, &proto.Goodbyes{List: []proto.Goodbye{{Viewer: viewer}}})
+	}
+	e.takeRoster(100, proto.Roster{Joined: four}, leastQuota)
+	e.watch(proto.GiveUpAfter, 100, 0)
+	e.takeRoster(100, proto.Roster{Left: four}, leastQuota)
+	if e.watch(time.Second, 100, 0); e.CutOff() != 10 {
+		t.Errorf("%d are cut off", e.CutOff())
 	}
 }
