@@ -68,7 +68,7 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 		Feed: ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), WhenWhole: true, Inits: s.inits, Picture: c.poster(s)}, Seq: s.read,
 		Progress: func(saved int) { c.Progress("sending", min(time.Duration(saved)*plan.SegmentTime, length), length) },
 	})
-	if err != nil { // so that a part of it takes up no room
+	if err != nil && !refusedRoom(ctx, client, name, err) { // so that a part of it takes up no room
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
 		if _, failure := client.Withdraw(ctx, name); failure == nil { // fans are not offered it either way
@@ -76,6 +76,16 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 		}
 	}
 	return ingest.Listed{Name: c.Name, FullName: name, Title: c.Title, LengthMs: length.Milliseconds(), SavedOn: savedOn}, err
+}
+
+// refusedRoom tells whether an upload has failed before any origin took its name, which then stays free.
+func refusedRoom(ctx context.Context, client *ingest.Client, name string, failure error) bool {
+	if !ingest.NotSaved(failure) {
+		return false
+	}
+	_, err := client.Find(ctx, name)
+	refusal, ok := errors.AsType[*ingest.Refusal](err)
+	return ok && refusal.Status == http.StatusNotFound
 }
 
 // checkName finds, before any encoding, what the origins would refuse after it.

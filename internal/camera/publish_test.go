@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -182,4 +183,17 @@ func TestAnyFileGivesAValidName(t *testing.T) {
 			t.Errorf("%s gives %q and %q", file, name, title)
 		}
 	}
+}
+
+func TestBugAClipThatAnOriginHasNoRoomForLeavesItsNameFree(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, func(v *venue.Venue) { v.Ladder, v.ReplaysMB = oneRung, 1 })
+	r.StartOrigins()
+	r.Stop("o0")
+	client, seqs := r.Client(node.OperatorFolder, "o1"), r.Venue.ReplaysMB<<20/r.Venue.Window().SeqBytes()/2+1
+	clip := Clip{File: fileOf(t, "mp4", flashes+x264+"-t "+strconv.Itoa(2*seqs)), Name: "film", Progress: unheeded}
+	if _, err := clip.Publish(t.Context(), client, r.Venue); err == nil || !strings.Contains(err.Error(), "while an origin is away") {
+		t.Errorf("it gives %v", err)
+	}
+	rig.Must(t, clip.checkName(t.Context(), client, r.Venue))
 }

@@ -68,7 +68,11 @@ func (ts takes) fullNames() (names []string) {
 
 // include tells whether a take is one of these, or was made for the same cut as one of them.
 func (ts takes) include(s Status) bool {
-	return slices.ContainsFunc(ts, func(t Status) bool { return t.FullName == s.FullName || t.CutKey != "" && t.CutKey == s.CutKey })
+	return slices.ContainsFunc(ts, func(t Status) bool { return t.FullName == s.FullName || t.sameCut(s) })
+}
+
+func (s Status) sameCut(other Status) bool {
+	return s.CutKey != "" && s.CutKey == other.CutKey && s.Created.Sub(other.Created).Abs() < media.RepeatWithin
 }
 
 func (s Status) isKept() bool       { return !s.Removed }

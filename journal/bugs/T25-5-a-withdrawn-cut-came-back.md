@@ -10,10 +10,17 @@ Two testers found these.
 | T27-6 | A cut that lost its short name was saved and listed, but answered with 409. | It is confirmed by its full name. |
 | T27-7 | Any newer bounds let a lone origin delete. | Only lower ones do. |
 
+The next tester found faults in these mends, and in their neighbours:
+
+- T30-1: a backup's withdrawal deleted tonight's cut of the same name and key, if neither was settled. Twins must now be made within an hour of each other.
+- T30-2: a late twin brought back an old title and a withdrawn angle. Twins now share both.
+- T30-4: a clip that was refused for room used up its name, since the command then withdrew it.
+- T30-5: a controller that missed both a restored event and its end kept the night twice.
+
 ## What remains
 
-- Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
-- Twins that are kept are both in the operators' list, and a new title reaches only those that are known.
-- Two nights' replays with one name and key are still twins if each was cut while an origin was away.
+- **T30-3, open.** Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
+- Twins that are kept are both in the operators' list.
+- Two replays with one name and key are still twins if each was cut while an origin was away, within an hour, and every disk was lost between them.
 
 The tests are in `internal/origin/twins_test.go`, and `TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.

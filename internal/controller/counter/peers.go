@@ -101,6 +101,15 @@ func (c *Counter) mayAbsorb(theirs mark) bool {
 func (c *Counter) adopt(count *audience.Count, ladder plan.Ladder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.place(count, ladder)
+	if own := c.counts[0]; c.eventOf(own) != own.Event { // it had gone on to a later event, and never heard of this one
+		c.counts[0] = audience.New(media.Event{})
+		c.place(own, ladder)
+	}
+}
+
+// place is adopt, and needs mu.
+func (c *Counter) place(count *audience.Count, ladder plan.Ladder) {
 	count.Event = c.eventOf(count)
 	c.begin(count.Event, ladder)
 	i, found := c.find(count.Event.Started)

@@ -61,3 +61,14 @@ func TestBugAReportFollowsItsEventsNumber(t *testing.T) {
 		t.Errorf("it is of %+v", c.Summary().Event)
 	}
 }
+
+func TestBugAControllerThatMissesARestoredEventDoesNotCountItsNightTwice(t *testing.T) {
+	heard, away := inNoEvent(), inNoEvent()
+	heard.take(nil, lastWeek, true, hall)
+	heard.take(nil, concert, true, hall)
+	away.take(nil, concert, true, hall)
+	away.copyFrom(t, heard)
+	if r, err := away.render(1, true, nil); err != nil || r.Earlier != 0 || r.All.Minutes != 1 {
+		t.Errorf("the night has %v minutes, and %d reports before it: %v", r.All.Minutes, r.Earlier, err)
+	}
+}

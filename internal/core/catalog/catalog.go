@@ -263,7 +263,7 @@ func (c *Catalog) changed(t *take) {
 		c.rewrite(t)
 	}
 	c.describe(t)
-	c.withdrawTwins(t)
+	c.matchTwins(t)
 }
 
 // release lets go of a take's seqs.

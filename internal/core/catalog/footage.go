@@ -141,6 +141,8 @@ func (c *Catalog) plays() (leads []*take, angleBytes map[*take]int) {
 			leads = append(leads, t)
 		case !isKept(lead):
 			c.raise(t, media.Description{Removal: lead.Removal})
+		case c.withdrawnFromTwin(t, lead):
+			c.raise(t, media.Description{Removal: media.Withdrawn})
 		case t.whole():
 			angleBytes[lead] += t.bytes()
 		}

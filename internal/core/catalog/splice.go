@@ -150,14 +150,23 @@ func (c *Catalog) longestOf(name, key string) (longest *take) {
 	return longest
 }
 
-// withdrawTwins follows a change of a take. A cut is withdrawn with all its takes, in whatever order those and the withdrawal are heard of.
-func (c *Catalog) withdrawTwins(t *take) {
+// matchTwins follows a change of a take. A withdrawal or an edit holds for all takes of a cut, in whatever order they are heard of.
+func (c *Catalog) matchTwins(t *take) {
+	shared := func(of *take) media.Description { // an expired take has no key, and so no twin
+		return media.Description{Removal: of.Removal, Title: of.Title, Retitled: of.Retitled, Event: of.Event}
+	}
 	for _, other := range c.feeds[t.Feed] {
-		if t.SameCut(other.Description) && (t.Removal == media.Withdrawn) != (other.Removal == media.Withdrawn) {
-			c.raise(t, media.Description{Removal: media.Withdrawn})
-			c.raise(other, media.Description{Removal: media.Withdrawn})
+		if other != t && t.SameCut(other.Description) {
+			c.raise(t, shared(other))
+			c.raise(other, shared(t))
 		}
 	}
+}
+
+// withdrawnFromTwin tells whether the same camera's angle has been withdrawn from another take of an angle's cut.
+func (c *Catalog) withdrawnFromTwin(angle, lead *take) bool {
+	return len(c.feeds[lead.Feed]) > 1 && !c.rivalled(lead) &&
+		slices.ContainsFunc(c.feeds[angle.Feed], func(t *take) bool { return t.Removal == media.Withdrawn && t.Length > 0 })
 }
 
 // rivalled tells whether a take's feed has one that was not made for the same request.

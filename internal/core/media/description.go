@@ -86,8 +86,12 @@ func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
 // SameCut tells whether two takes were made for one request. Origins that were apart may each have been asked, and had other footage.
 // Neither is then Settled. A request that is only worded like that of a settled replay may come after every disk has been lost.
 func (d Description) SameCut(other Description) bool {
-	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed && d.Claim != Settled && other.Claim != Settled
+	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed && d.Claim != Settled && other.Claim != Settled &&
+		d.Created.Sub(other.Created).Abs() < RepeatWithin
 }
+
+// RepeatWithin is far longer than anyone repeats a cut for, and shorter than the time between two events.
+const RepeatWithin = time.Hour
 
 // Outlasts tells whether fans are shown this take rather than another of the same cut.
 func (d Description) Outlasts(other Description) bool {
