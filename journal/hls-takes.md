@@ -32,5 +32,10 @@ back into seqs that the standby had used. That counted as going back, so the num
 Now a take is shifted only if its *newest* seq is one that the last take had finished. Seqs that both have are listed once. In the tester's run all three edges
 then agree through their restarts, at which no player stands, and hls.js is 5.7 s behind the camera and not 8.
 
-A standby numbers up to 2 ahead of the take that it follows, and that take gains 3 in the 6 s before it is shown again. It can still be shifted
-if it is shown sooner, or if several standbys in a row have added to the lead. Neither was tried.
+Another tester then found two standbys that were still shifted, for good:
+
+- One that was slow to start. A take that films each seq within 6 s of when the last one did is now awaited.
+- One that was paused for 10 s. Waiting by the dates did nothing for it, since it never catches up: the shift stayed 9, and ffmpeg stood for about 20 s at a restart.
+  Now a take that returns goes on from where it was left, which halves the shift, and a shift ends with the first take that can do without it.
+
+An edge that restarts *during* a shifted take still differs from the others, and one that restarts afterwards counts fewer discontinuities. Only the origins could tell it either.

@@ -17,6 +17,7 @@ import (
 // follow the seq, so they are not broken either, and all links agree, even one that has just started. If two encoders ran side
 // by side, the seqs that both have filmed are listed only once. A take that goes back
 // is shifted to follow the last, behind a discontinuity. The links that have heard the same seqs agree on that.
+// The shift ends with the first take that can do without it.
 type timeline struct {
 	take   media.Take
 	shift  int // a segment's number less its seq
@@ -25,6 +26,11 @@ type timeline struct {
 	whole  int // the same for a segment that has ended
 	breaks int // counts the discontinuities
 	broken int // the number after the last of them
+	// last is the take before this one, which may return. Its seqs under lastEnd have had their turn.
+	last    media.Take
+	lastEnd int
+	// zero is when the take would have filmed seq 0, at the pace of its newest. It is 0 if that is undated.
+	zero media.Instant
 	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
 	shown     hls.Media
 	shownTake media.Take
@@ -38,13 +44,31 @@ const shownFor = 5 * plan.SegmentTime
 
 func (t timeline) stands() bool { return time.Since(t.shownAt) < shownFor }
 
-// follow takes in a listing that has entries.
-func (t timeline) follow(l media.Listing) timeline {
-	newest := l.Entries[len(l.Entries)-1]
+// mostLate is how much later than the last take a new one may film the same seq, and still be awaited. It covers an encoder that was slow to start, and the
+// lead that a standby takes. Such a take is only late, and a shift would make players stand for as long at an edge that has restarted.
+const mostLate = 3 * plan.SegmentTime
+
+// follow takes in a listing that has entries, and its take's dates.
+func (t timeline) follow(l media.Listing, dates media.Dates) timeline {
+	newest, before := l.Entries[len(l.Entries)-1], t.zero
+	mediaTime := time.Duration(newest.Seq) * plan.SegmentTime
+	if t.zero = dates.FilmedAt(mediaTime); t.zero != 0 {
+		t.zero = t.zero.Add(-mediaTime)
+	}
 	if l.Take != t.take {
-		t.take, t.first = l.Take, t.next
-		if newest.Seq+t.shift < t.whole {
-			t.shift, t.breaks, t.broken = t.next-l.Entries[0].Seq, t.breaks+1, t.next
+		from, shift := l.Entries[0].Seq, t.shift
+		if l.Take == t.last {
+			from = max(from, t.lastEnd)
+		}
+		switch late := before != 0 && t.zero != 0 && t.zero.Sub(before).Abs() <= mostLate; {
+		case newest.Seq >= t.whole:
+			shift = 0
+		case newest.Seq+shift < t.whole && !late:
+			shift = t.next - from
+		}
+		t.last, t.lastEnd, t.take, t.first = t.take, t.next-t.shift, l.Take, t.next
+		if shift != t.shift {
+			t.shift, t.breaks, t.broken = shift, t.breaks+1, t.next
 		}
 	}
 	end := newest.Seq + t.shift + 1
@@ -82,7 +106,8 @@ func (s *Server) nextChange(feed string) <-chan struct{} {
 func (s *Server) follow(name string) media.Listing {
 	l := s.catalogue.Listing(name)
 	if l.Kind == media.Live && len(l.Entries) > 0 && media.ParseID(name).Take == 0 {
-		s.timelines[name] = s.timelines[name].follow(l)
+		take, _ := s.catalogue.Describe(media.ID{Feed: name, Take: l.Take}.String())
+		s.timelines[name] = s.timelines[name].follow(l, take.Dates)
 	}
 	return l
 }

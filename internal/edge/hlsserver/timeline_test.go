@@ -3,8 +3,10 @@ package hlsserver
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Two encoders number by the clock. The standby may begin within the first one's segment, and the first one's listing reaches back into the standby's time.
@@ -25,5 +27,54 @@ func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T)
 		if got, want := get("good/camera/0/index.m3u8").Body.String(), getRestarted("good/camera/0/index.m3u8").Body.String(); got != want {
 			t.Errorf("a restart takes a player from\n%s\nto\n%s", got, want)
 		}
+	}
+}
+
+func TestBugATakeThatIsOnlyLateIsAwaitedAndNotShifted(t *testing.T) {
+	filmed := media.InstantOf(time.Now())
+	for later, want := range map[time.Duration]string{0: "105", 3 * time.Second: "105", time.Minute: "109"} {
+		m := &model{dates: media.Dates{{Seq: 100, Filmed: filmed}}}
+		get := m.open()
+		m.publish(1, 103, 104)
+		m.dates = media.Dates{{Seq: 100, Filmed: filmed.Add(later)}}
+		m.publish(2, 101)
+		m.publish(2, 105, 106)
+		if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:"+want+"\n") {
+			t.Errorf("a take that films each seq %v later has\n%s", later, got)
+		}
+	}
+}
+
+// pausedStandby has take 2 return five seqs behind take 1, which stood in for it. number is that of a playlist's first segment.
+func pausedStandby() (m *model, number func() string) {
+	m = &model{}
+	get := m.open()
+	m.publish(2, 95, 96, 97)
+	m.publish(1, 100, 101, 102)
+	m.publish(2, 96, 97, 98)
+	return m, func() string {
+		_, rest, _ := strings.Cut(get("good/camera/0/index.m3u8").Body.String(), "MEDIA-SEQUENCE:")
+		return strings.Fields(rest)[0]
+	}
+}
+
+func TestBugAShiftEndsWithTheTakeThatNeededIt(t *testing.T) {
+	m, number := pausedStandby()
+	if m.publish(1, 105, 106); number() != "105" {
+		t.Errorf("seq 105 has the number %s", number())
+	}
+}
+
+func TestBugARestartedEdgeNumbersATakeThatWentBackLikeTheOthers(t *testing.T) {
+	if knownbug.Fails(t, "T29-2") {
+		return
+	}
+	m, number := pausedStandby()
+	restarted := &model{}
+	get := restarted.open()
+	m.publish(2, 99)
+	restarted.publish(2, 99)
+	if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:"+number()+"\n") {
+		t.Errorf("a restart takes a player from number %s to\n%s", number(), got)
 	}
 }
