@@ -29,8 +29,6 @@ type timeline struct {
 	// last is the take before this one, which may return. Its seqs under lastEnd have had their turn.
 	last    media.Take
 	lastEnd int
-	// zero is when the take would have filmed seq 0, at the pace of its newest. It is 0 if that is undated.
-	zero media.Instant
 	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
 	shown     hls.Media
 	shownTake media.Take
@@ -44,26 +42,18 @@ const shownFor = 5 * plan.SegmentTime
 
 func (t timeline) stands() bool { return time.Since(t.shownAt) < shownFor }
 
-// mostLate is how much later than the last take a new one may film the same seq, and still be awaited. It covers an encoder that was slow to start, and the
-// lead that a standby takes. Such a take is only late, and a shift would make players stand for as long at an edge that has restarted.
-const mostLate = 3 * plan.SegmentTime
-
-// follow takes in a listing that has entries, and its take's dates.
-func (t timeline) follow(l media.Listing, dates media.Dates) timeline {
-	newest, before := l.Entries[len(l.Entries)-1], t.zero
-	mediaTime := time.Duration(newest.Seq) * plan.SegmentTime
-	if t.zero = dates.FilmedAt(mediaTime); t.zero != 0 {
-		t.zero = t.zero.Add(-mediaTime)
-	}
+// follow takes in a listing that has entries.
+func (t timeline) follow(l media.Listing) timeline {
+	newest := l.Entries[len(l.Entries)-1]
 	if l.Take != t.take {
 		from, shift := l.Entries[0].Seq, t.shift
 		if l.Take == t.last {
 			from = max(from, t.lastEnd)
 		}
-		switch late := before != 0 && t.zero != 0 && t.zero.Sub(before).Abs() <= mostLate; {
+		switch {
 		case newest.Seq >= t.whole:
 			shift = 0
-		case newest.Seq+shift < t.whole && !late:
+		case newest.Seq+shift < t.whole:
 			shift = t.next - from
 		}
 		t.last, t.lastEnd, t.take, t.first = t.take, t.next-t.shift, l.Take, t.next
@@ -106,8 +96,7 @@ func (s *Server) nextChange(feed string) <-chan struct{} {
 func (s *Server) follow(name string) media.Listing {
 	l := s.catalogue.Listing(name)
 	if l.Kind == media.Live && len(l.Entries) > 0 && media.ParseID(name).Take == 0 {
-		take, _ := s.catalogue.Describe(media.ID{Feed: name, Take: l.Take}.String())
-		s.timelines[name] = s.timelines[name].follow(l, take.Dates)
+		s.timelines[name] = s.timelines[name].follow(l)
 	}
 	return l
 }

@@ -3,7 +3,6 @@ package hlsserver
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
@@ -26,21 +25,6 @@ func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T)
 		restarted.publish(1, 108, 109)
 		if got, want := get("good/camera/0/index.m3u8").Body.String(), getRestarted("good/camera/0/index.m3u8").Body.String(); got != want {
 			t.Errorf("a restart takes a player from\n%s\nto\n%s", got, want)
-		}
-	}
-}
-
-func TestBugATakeThatIsOnlyLateIsAwaitedAndNotShifted(t *testing.T) {
-	filmed := media.InstantOf(time.Now())
-	for later, want := range map[time.Duration]string{0: "105", 3 * time.Second: "105", time.Minute: "109"} {
-		m := &model{dates: media.Dates{{Seq: 100, Filmed: filmed}}}
-		get := m.open()
-		m.publish(1, 103, 104)
-		m.dates = media.Dates{{Seq: 100, Filmed: filmed.Add(later)}}
-		m.publish(2, 101)
-		m.publish(2, 105, 106)
-		if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:"+want+"\n") {
-			t.Errorf("a take that films each seq %v later has\n%s", later, got)
 		}
 	}
 }
