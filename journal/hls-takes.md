@@ -32,10 +32,12 @@ back into seqs that the standby had used. That counted as going back, so the num
 Now a take is shifted only if its *newest* seq is one that the last take had finished. Seqs that both have are listed once. In the tester's run all three edges
 then agree through their restarts, at which no player stands, and hls.js is 5.7 s behind the camera and not 8.
 
-Another tester then found two standbys that were still shifted, for good:
+A standby that is paused for 10 s, or slow to start, really is behind, and is still shifted (T29-2, found by another tester). Two cures lost, in one or two runs each:
 
-- One that was slow to start. A take that films each seq within 6 s of when the last one did is now awaited.
-- One that was paused for 10 s. Waiting by the dates did nothing for it, since it never catches up: the shift stayed 9, and ffmpeg stood for about 20 s at a restart.
-  Now a take that returns goes on from where it was left, which halves the shift, and a shift ends with the first take that can do without it.
+| After a pause of 10 s | Shift | Result |
+|---|---|---|
+| **As it is** | 9, for good | At a restart ffmpeg stands for about 20 s. |
+| Await a take whose dates agree with the last one's (`f4b1f678`) | 9 or 0, from run to run | The take never catches up. With no shift, the playlist stood for 14 s, until the standby had gone. |
+| Resume a take where it was left, and end a shift with the first take that can do without (`b7307dfe`) | 5 for good, or back to 0 | Back at 0, a restarted edge still counts fewer discontinuities. hls.js stood for over 14 s at the last restart, and ffmpeg for 4 s in every 8. |
 
-An edge that restarts *during* a shifted take still differs from the others, and one that restarts afterwards counts fewer discontinuities. Only the origins could tell it either.
+So no rule on one edge is enough. The origins would have to state each take's shift and count.

@@ -17,7 +17,6 @@ import (
 // follow the seq, so they are not broken either, and all links agree, even one that has just started. If two encoders ran side
 // by side, the seqs that both have filmed are listed only once. A take that goes back
 // is shifted to follow the last, behind a discontinuity. The links that have heard the same seqs agree on that.
-// The shift ends with the first take that can do without it.
 type timeline struct {
 	take   media.Take
 	shift  int // a segment's number less its seq
@@ -26,9 +25,6 @@ type timeline struct {
 	whole  int // the same for a segment that has ended
 	breaks int // counts the discontinuities
 	broken int // the number after the last of them
-	// last is the take before this one, which may return. Its seqs under lastEnd have had their turn.
-	last    media.Take
-	lastEnd int
 	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
 	shown     hls.Media
 	shownTake media.Take
@@ -46,19 +42,9 @@ func (t timeline) stands() bool { return time.Since(t.shownAt) < shownFor }
 func (t timeline) follow(l media.Listing) timeline {
 	newest := l.Entries[len(l.Entries)-1]
 	if l.Take != t.take {
-		from, shift := l.Entries[0].Seq, t.shift
-		if l.Take == t.last {
-			from = max(from, t.lastEnd)
-		}
-		switch {
-		case newest.Seq >= t.whole:
-			shift = 0
-		case newest.Seq+shift < t.whole:
-			shift = t.next - from
-		}
-		t.last, t.lastEnd, t.take, t.first = t.take, t.next-t.shift, l.Take, t.next
-		if shift != t.shift {
-			t.shift, t.breaks, t.broken = shift, t.breaks+1, t.next
+		t.take, t.first = l.Take, t.next
+		if newest.Seq+t.shift < t.whole {
+			t.shift, t.breaks, t.broken = t.next-l.Entries[0].Seq, t.breaks+1, t.next
 		}
 	}
 	end := newest.Seq + t.shift + 1

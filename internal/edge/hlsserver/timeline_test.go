@@ -29,36 +29,19 @@ func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T)
 	}
 }
 
-// pausedStandby has take 2 return five seqs behind take 1, which stood in for it. number is that of a playlist's first segment.
-func pausedStandby() (m *model, number func() string) {
-	m = &model{}
-	get := m.open()
-	m.publish(2, 95, 96, 97)
-	m.publish(1, 100, 101, 102)
-	m.publish(2, 96, 97, 98)
-	return m, func() string {
-		_, rest, _ := strings.Cut(get("good/camera/0/index.m3u8").Body.String(), "MEDIA-SEQUENCE:")
-		return strings.Fields(rest)[0]
-	}
-}
-
-func TestBugAShiftEndsWithTheTakeThatNeededIt(t *testing.T) {
-	m, number := pausedStandby()
-	if m.publish(1, 105, 106); number() != "105" {
-		t.Errorf("seq 105 has the number %s", number())
-	}
-}
-
+// Take 2 is paused, and returns five seqs behind take 1, which stood in for it.
 func TestBugARestartedEdgeNumbersATakeThatWentBackLikeTheOthers(t *testing.T) {
 	if knownbug.Fails(t, "T29-2") {
 		return
 	}
-	m, number := pausedStandby()
-	restarted := &model{}
-	get := restarted.open()
-	m.publish(2, 99)
+	old, restarted := &model{}, &model{}
+	get, getRestarted := old.open(), restarted.open()
+	old.publish(2, 95, 96, 97)
+	old.publish(1, 100, 101, 102)
+	old.publish(2, 96, 97, 98)
+	old.publish(2, 99)
 	restarted.publish(2, 99)
-	if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:"+number()+"\n") {
-		t.Errorf("a restart takes a player from number %s to\n%s", number(), got)
+	if got, want := get("good/camera/0/index.m3u8").Body.String(), getRestarted("good/camera/0/index.m3u8").Body.String(); got != want {
+		t.Errorf("a restart takes a player from\n%s\nto\n%s", got, want)
 	}
 }
