@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +95,31 @@ func TestARecordingByHTTPIsPaced(t *testing.T) {
 			t.Errorf("4 s took %v, and live is %v", took, live)
 		}
 	})
+}
+
+func TestBugALightRecordingOnASlowWireStaysInStep(t *testing.T) {
+	clip := ff(t, nil, flashes+beeps+x264+"-s 64x36 -c:a mp2 -t 150 -f mpegts -")
+	for _, length := range []string{"", strconv.Itoa(len(clip))} {
+		t.Run("length "+length, func(t *testing.T) {
+			t.Parallel()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if length != "" {
+					w.Header().Set("Content-Length", length)
+				}
+				for some := range slices.Chunk(clip, len(clip)/12) {
+					_, _ = flusher{w}.Write(some)
+					time.Sleep(time.Second / 8)
+				}
+			}))
+			defer server.Close()
+			var m movie
+			coder, began := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default()}, time.Now()
+			if err := coder.run(t.Context(), httpInput(server.URL), m.record(14)); !errors.Is(err, errEnough) {
+				t.Fatalf("the source ended early: %v", err)
+			}
+			if m.wantInStep(t, 14, 0); length != "" && time.Since(began) < 13*time.Second {
+				t.Errorf("14 s took %v", time.Since(began))
+			}
+		})
+	}
 }

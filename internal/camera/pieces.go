@@ -53,6 +53,8 @@ const (
 	oggStart = "OggS\x00\x02"
 	// gifEnd is how the GIF before another ends. A GIF's own signature is too short.
 	gifEnd = "\x00;"
+	// jpegBox is in each picture of JPEG 2000 or JPEG XL, and looks like the start of an MP4.
+	jpegBox = "????ftypj"
 	// maxSignatureBytes is more than any has.
 	maxSignatureBytes = 32
 )
@@ -124,7 +126,7 @@ func startOf(file io.ReaderAt) []byte {
 
 func indexSignature(b []byte) int {
 	for i := 0; i+4 <= len(b); i++ {
-		if head := binary.BigEndian.Uint32(b[i:]); head == 0 || !signatureStarts[head>>16] {
+		if head := binary.BigEndian.Uint32(b[i:]); head == 0 || !signatureStarts[head>>16] || beginsLike(b[i:], jpegBox) {
 			continue
 		}
 		if rest := b[i:]; slices.ContainsFunc(signatures, func(s string) bool { return beginsLike(rest, s) }) {

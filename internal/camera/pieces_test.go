@@ -94,3 +94,10 @@ func checkSizeOf(name string) error {
 		return eachPiece(pieces, func(i int) error { return checkSize(pieces[i].bytes) })
 	})
 }
+
+func TestBugAPictureOfJPEG2000IsNoPiece(t *testing.T) {
+	t.Parallel()
+	if _, length, err := published(t, fileOf(t, "mxf", moving+"-t 2 -c:v jpeg2000")); err != nil || length != 2*time.Second {
+		t.Errorf("%v are published: %v", length, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -125,7 +126,9 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 		}}, nil
 	case slices.Contains([]string{"srt", "rtmp", "rtmps", "udp", "rist"}, u.Scheme):
 		return streamInput(true, "-i", source), nil
-	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
+	case slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
+		return httpInput(source), nil
+	case u.Scheme == "tcp":
 		return streamInput(false, "-i", source), nil
 	}
 	return ffmpegInput(false, (*decode.Decoder).Fetch, "-i", source), nil
@@ -148,6 +151,29 @@ func streamInput(live bool, args ...string) input {
 			}
 			return d.FetchStream(ctx, receiver.Out)
 		})
+	}}
+}
+
+// httpInput fetches a stream of bytes itself, since ffmpeg does not tell whether the server states a length, as it does of a recording.
+// If that fails, ffmpeg tries, which knows more protocols and ways to sign in.
+func httpInput(source string) input {
+	return input{decode: func(ctx context.Context, d *decode.Decoder) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, source, nil)
+		if err != nil {
+			return err
+		}
+		request.Close, request.Header = true, http.Header{"Accept-Encoding": {"identity"}}
+		answer, err := http.DefaultClient.Do(request)
+		if err == nil && answer.StatusCode == http.StatusOK {
+			defer answer.Body.Close()
+			if answer.ContentLength > 0 {
+				return d.Stream(ctx, answer.Body)
+			}
+			return d.FetchStream(ctx, answer.Body)
+		} else if err == nil {
+			_ = answer.Body.Close() // it is not wanted
+		}
+		return streamInput(false, "-i", source).decode(ctx, d)
 	}}
 }
 

@@ -19,10 +19,17 @@ Each is one run, on loopback.
 | Ask the server for the length first | That uses up a URL that can be fetched once, and TCP has none. |
 | Go by what the source does | Built. |
 
-A stream of bytes is read ahead for a second, and is a recording if it ends or gives 32 MB. Whatever ffmpeg opens itself is one if it states a length, or is a playlist. Any other is live until it is 12 s ahead of the clock.
+MPEG-TS or FLV is a recording if its server states a length. Any other stream of bytes is read ahead for a second, and is a recording if it ends or gives 32 MB. Whatever ffmpeg opens itself is one if it states a length, or is a playlist. Any other is live until it is 12 s ahead of the clock.
 The price is that second at the start, which is caught up, and that a recording which passes for live plays its first 12 s or more too fast.
 
-Counted pictures are stamped within 0.1 s of their arrival. What piles up while ffmpeg starts is squeezed: 0.5 s of JPEG at 10 a second. Bare H.264, HEVC or JPEG by HTTP keeps its count, since nothing else would show it to be a file.
+Counted pictures get the rate at which they really come. Bare H.264, HEVC or JPEG by HTTP keeps its count, since nothing else would show it to be a file.
 Live HLS and DASH are still paced, and so dated late by as much as their playlist is behind.
 
 `TestBugALiveCameraByHTTPIsHeldAgainstTheClock`, `TestBugAJPEGCameraPlaysAtItsOwnSpeed`, `TestCountedPicturesKeepToTheClock`, `TestARecordingByHTTPIsPaced`.
+
+## What the first mend broke
+
+A tester found both. The table's last two rows are of that mend.
+
+- **T28-2.** It did not ask for the length, so a recording on a slow wire passed for live. It then got a live source's large pipes, its sound ran over a minute ahead, and what overflowed left it up to 2.8 s early. `TestBugALightRecordingOnASlowWireStaysInStep`
+- **T28-3.** It stamped counted pictures within 0.1 s of their arrival, which dropped those that came in bunches or after a stall.

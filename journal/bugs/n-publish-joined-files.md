@@ -14,3 +14,5 @@ The search begins where a file says that it ends, so an attachment is no piece. 
 A camera's looped file is searched for only 256 MB beyond each stated end, so that it starts soon. So a loop still misses what follows a larger Ogg or FLV, which state none. A URL is not searched.
 
 `TestBugFilesThatWereJoinedArePlayedWhole`, `TestAFileWithinAnotherIsNoPiece`, `TestAJoinedFileThatIsCutOffIsRefusedByItsNumber`.
+
+**T28-1.** A tester found that each picture of JPEG 2000 in MXF was then taken for an MP4. `TestBugAPictureOfJPEG2000IsNoPiece`

@@ -65,21 +65,22 @@ type Decoder struct {
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
-	heard    atomic.Bool
-	retagged bool     // the colour tags have changed midway
-	rewinder rewinder // of a stream that package tracks does not take
-	size     Size
-	live     atomic.Bool
-	fetched  bool // see Fetch
-	log      *slog.Logger
-	unused   chan []byte
+	heard     atomic.Bool
+	retagged  bool     // the colour tags have changed midway
+	rewinder  rewinder // of a stream that package tracks does not take
+	size      Size
+	live      atomic.Bool
+	impatient bool // its protocol may drop what is not read at once
+	fetched   bool // see Fetch
+	log       *slog.Logger
+	unused    chan []byte
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
 func New(size Size, live bool, log *slog.Logger) *Decoder {
 	d := &Decoder{
 		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, queuedFrames),
-		size: size, log: log, unused: make(chan []byte, queuedPictures),
+		size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
 	}
 	d.live.Store(live)
 	return d
@@ -167,7 +168,11 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) er
 	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
 	maps := fmt.Sprintf("-map 0:a:%d? -map 1 -c:v copy", max(0, d.Choice.Track-1))
 	input = slices.Concat(input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
-	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), d.soundArgs(maps), copyArgs))
+	output := slices.Concat(d.pictureArgs(), d.soundArgs(maps))
+	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
+		output = append(output, copyArgs...)
+	}
+	p, err := d.start(ctx, input, output)
 	if err != nil {
 		return err
 	}
@@ -237,7 +242,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		return nil, err
 	}
 	p := &process{Process: running}
-	if ffmpeg.Fit(p.In, 0); d.Live() {
+	if ffmpeg.Fit(p.In, 0); d.impatient { // a large pipe lets the sound of a recording run minutes ahead
 		ffmpeg.Fit(p.In, ffmpeg.MaxPipeBytes)
 	}
 	ffmpeg.Fit(p.Out, d.size.Bytes())

@@ -17,10 +17,6 @@ const (
 	trialBytes = 32 << 20
 	// fetchThreads is enough for an HD recording, and holds a camera's pictures back by only two.
 	fetchThreads = "3"
-	// countSlack is by how much pictures that are stamped by count may come late. It is the jitter of an ordinary network.
-	countSlack = 100 * time.Millisecond
-	// leastStep is less than any camera's time for a picture.
-	leastStep = 4 * time.Millisecond
 )
 
 // These are ffmpeg's names for formats.
@@ -65,21 +61,4 @@ func (d *Decoder) opened(log frameLog) *restamper {
 		return new(restamper)
 	}
 	return nil
-}
-
-// restamper keeps the stamps of counted pictures to the clock. It follows the count as far as it can, which hides jitter.
-type restamper struct {
-	began          time.Time
-	counted, stamp time.Duration // of the last picture
-}
-
-func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration {
-	if r.began.IsZero() {
-		r.began = arrived
-	} else {
-		clock := arrived.Sub(r.began)
-		r.stamp = max(min(r.stamp+counted-r.counted, clock), clock-countSlack, r.stamp+leastStep)
-	}
-	r.counted = counted
-	return r.stamp
 }

@@ -1,0 +1,68 @@
+package decode
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A rate is measured between the promptest pictures of two seconds that are rateSeconds apart.
+	rateSeconds = 3
+	// keptRates is over three times as many as one loss of pictures spoils.
+	keptRates = 11
+	// oddRate is how far from the median a rate is taken to be spoilt.
+	oddRate = 0.12
+	// rateError is how far off jitter can make a rate. Within it the count is taken to be right.
+	rateError = 0.02
+	// countSlack is how far the count may fall behind the clock until a rate is known.
+	countSlack = 100 * time.Millisecond
+)
+
+// restamper gives counted pictures the rate at which they really come. It corrects only that rate, so pictures that were held up keep
+// their places, and a loss is a gap that the stamps hide, as with any camera.
+type restamper struct {
+	began     time.Time
+	last      arrival
+	second    time.Duration // of the clock, at which the last of promptest was begun
+	promptest []arrival     // of each of the last seconds
+	rates     []float64     // the clock's time for each of the count's
+	rate      float64       // their mean, or 1
+}
+
+// arrival is a picture's three times.
+type arrival struct{ counted, clock, stamp time.Duration }
+
+func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration {
+	if r.began.IsZero() {
+		r.began, r.rate, r.last, r.promptest = arrived, 1, arrival{counted: counted}, []arrival{{counted: counted}}
+	}
+	a := arrival{counted, arrived.Sub(r.began), r.last.stamp + time.Duration(r.rate*float64(counted-r.last.counted))}
+	if len(r.rates) == 0 {
+		a.stamp = max(a.stamp, a.clock-countSlack)
+	}
+	if best := &r.promptest[len(r.promptest)-1]; a.clock-r.second >= time.Second {
+		r.measure(r.promptest[0], *best)
+		r.second, r.promptest = a.clock, append(r.promptest[max(0, len(r.promptest)-rateSeconds):], a)
+	} else if a.clock-a.stamp < best.clock-best.stamp {
+		*best = a
+	}
+	r.last = a
+	return a.stamp
+}
+
+func (r *restamper) measure(from, to arrival) {
+	if to.clock-from.clock < time.Second || to.counted <= from.counted {
+		return
+	}
+	r.rates = append(r.rates[max(0, len(r.rates)+1-keptRates):], float64(to.clock-from.clock)/float64(to.counted-from.counted))
+	median, sum, count := slices.Sorted(slices.Values(r.rates))[len(r.rates)/2], 0.0, 0.0
+	for _, rate := range r.rates {
+		if math.Abs(rate/median-1) < oddRate {
+			sum, count = sum+rate, count+1
+		}
+	}
+	if r.rate = sum / count; math.Abs(r.rate-1) < rateError {
+		r.rate = 1
+	}
+}
