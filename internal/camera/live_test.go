@@ -193,3 +193,15 @@ func TestBugAnyAACAndTheOlderCodecsPlayByRTMP(t *testing.T) {
 		})
 	}
 }
+
+// The camera stops sending after 8 s, and stays connected. So a longer probe would never end.
+func TestBugAnRTSPCameraWithAMuteTrackIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	filmed, _ := film(t, "rtsp://0.0.0.0:PORT", flashes+beeps+"-t 80 -vf realtime"+x264+"-tune zerolatency -c:a mp2 -bsf:a noise=drop=1 -bsf:v noise=drop='gt(n,240)'"+
+		" -max_interleave_delta 1 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
+	select {
+	case <-filmed:
+	case <-time.After(time.Minute):
+		t.Error("it is never taken")
+	}
+}

@@ -88,7 +88,7 @@ func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, key 
 		return func(ctx context.Context, read func(input) error) error {
 			return port.Next(ctx, func(args []string) error {
 				if u.Scheme == "rtsp" {
-					return read(ffmpegInput(true, (*decode.Decoder).InputOnce, args...))
+					return read(ffmpegInput(true, (*decode.Decoder).Input, args...))
 				}
 				return read(streamInput(true, args...))
 			})

@@ -63,7 +63,8 @@ Every fault of the copy came from its muxer, which reads and rewrites the pictur
 So Kestrel reads just what the decoder does, from every source that ffmpeg opens. `tee`, the switch for each source, and the guess at who sent an SPS are gone. It is more code all the same, since NUT needs a reader of 270 lines.
 
 NUT needs the picture's size at the start, unlike MPEG-TS. A source whose first key frame is beyond the probe is therefore opened again with a longer one. That costs time, up to 20 s for live MPEG-TS that
-package `tracks` does not get. A camera that pushes by RTSP cannot be opened again, so its probe may last 20 s from the start. That ends as soon as each track is known.
+package `tracks` does not get. For a camera that pushes by RTSP, the relay repeats what it has sent.
+At first such a camera got the long probe at once. A tester found that one with a mute track of MPEG audio, or with 2 pictures a second, then took up to 21 s to start (T28-4, `TestBugAnRTSPCameraWithAMuteTrackIsNotWaitedFor`).
 
 | Publishing, median of 3 | Before | After |
 |---|---|---|

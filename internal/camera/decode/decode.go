@@ -100,11 +100,6 @@ func (d *Decoder) Input(ctx context.Context, input []string) error {
 	return d.probing(func(probe []string) error { return d.whole(ctx, slices.Concat(probe, input), strings.NewReader("")) })
 }
 
-// InputOnce is Input for a source that cannot be opened again.
-func (d *Decoder) InputOnce(ctx context.Context, input []string) error {
-	return nameSizeless(d.whole(ctx, slices.Concat(probeArgs(longProbe), input), strings.NewReader("")))
-}
-
 // Stream decodes a stream of bytes to its end, and follows its tracks if its format lets them change.
 func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	in := bufio.NewReader(stream)

@@ -37,21 +37,14 @@ func (d *Decoder) probing(decode func(probe []string) error) (err error) {
 	}
 	for _, probe := range [][]string{first, probeArgs(longProbe), probeArgs(lastProbe)} {
 		if err = decode(probe); !sizeless(err) {
-			break
+			return err
 		}
 	}
-	return nameSizeless(err)
+	return fmt.Errorf("it has no key frame: %w", err)
 }
 
 func sizeless(err error) bool {
 	return ffmpeg.Failed(err) && strings.Contains(err.Error(), "dimensions not set")
-}
-
-func nameSizeless(err error) error {
-	if sizeless(err) {
-		return fmt.Errorf("no key frame came in its first %v: %w", longProbe, err)
-	}
-	return err
 }
 
 // rewinder lets a stream be read from its start again, until it is told to forget that.

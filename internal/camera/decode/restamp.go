@@ -24,6 +24,7 @@ const (
 type restamper struct {
 	began     time.Time
 	last      arrival
+	bunchEnd  arrival       // the last that came together with the one before it
 	second    time.Duration // of the clock, at which the last of promptest was begun
 	promptest []arrival     // of each of the last seconds
 	rates     []float64     // the clock's time for each of the count's
@@ -40,6 +41,7 @@ func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration
 	a := arrival{counted, arrived.Sub(r.began), r.last.stamp + time.Duration(r.rate*float64(counted-r.last.counted))}
 	if len(r.rates) == 0 {
 		a.stamp = max(a.stamp, a.clock-countSlack)
+		r.guess(a)
 	}
 	if best := &r.promptest[len(r.promptest)-1]; a.clock-r.second >= time.Second {
 		r.measure(r.promptest[0], *best)
@@ -49,6 +51,16 @@ func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration
 	}
 	r.last = a
 	return a.stamp
+}
+
+// guess goes by the pictures that have come one by one, since a measured rate takes seconds.
+func (r *restamper) guess(a arrival) {
+	const sameBunch, leastRun = 4 * time.Millisecond, 200 * time.Millisecond
+	if a.clock-r.last.clock < sameBunch {
+		r.bunchEnd = a
+	} else if run := a.counted - r.bunchEnd.counted; run >= leastRun {
+		r.setRate(float64(a.clock-r.bunchEnd.clock) / float64(run))
+	}
 }
 
 func (r *restamper) measure(from, to arrival) {
@@ -62,7 +74,11 @@ func (r *restamper) measure(from, to arrival) {
 			sum, count = sum+rate, count+1
 		}
 	}
-	if r.rate = sum / count; math.Abs(r.rate-1) < rateError {
+	r.setRate(sum / count)
+}
+
+func (r *restamper) setRate(rate float64) {
+	if r.rate = rate; math.Abs(r.rate-1) < rateError {
 		r.rate = 1
 	}
 }

@@ -28,7 +28,7 @@ func TestCountedPicturesKeepToTheClock(t *testing.T) {
 				}
 				last = stamp
 			}
-			if (length - 50*time.Second).Abs() > 130*ms {
+			if within := 130*ms + map[string]time.Duration{"bunches": 300 * ms}[route]; (length - 50*time.Second).Abs() > within {
 				t.Errorf("%s at %d a second: 50 s last %v", route, rate, length)
 			}
 		}

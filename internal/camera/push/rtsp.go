@@ -28,15 +28,53 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 	}
 	to, err := url.Parse(words[1])
 	return to, func(ctx context.Context, meeting net.Listener) error {
-		ffmpeg, err := dialInstead(ctx, meeting)
-		if err != nil {
+		var pushed rtsp.Pushed
+		ffmpeg := &redialler{dial: func() (net.Conn, error) {
+			conn, err := dialInstead(ctx, meeting)
+			if err == nil {
+				go func() { _ = pushed.Answers(camera, conn) }()
+			}
+			return conn, err
+		}}
+		if err := ffmpeg.connect(); err != nil {
 			return err
 		}
-		defer ffmpeg.Close()
-		var pushed rtsp.Pushed
-		go func() { _ = pushed.Answers(camera, ffmpeg) }()
+		defer func() { _ = ffmpeg.conn.Close() }()
 		return pushed.Requests(ffmpeg, io.MultiReader(strings.NewReader(line), in))
 	}, err
+}
+
+// maxReplayBytes is more than a camera sends while ffmpeg first probes it.
+const maxReplayBytes = 32 << 20
+
+// redialler lets a camera that pushes be opened again, as the decoder does if the first picture is late. The next ffmpeg gets all from the start.
+type redialler struct {
+	dial    func() (net.Conn, error)
+	conn    net.Conn
+	written int
+	kept    []byte // all that was written, unless that is over maxReplayBytes
+}
+
+func (r *redialler) connect() error {
+	conn, err := r.dial()
+	if err == nil {
+		r.conn = conn
+		_, err = conn.Write(r.kept)
+	}
+	return err
+}
+
+func (r *redialler) Write(b []byte) (int, error) {
+	if r.written += len(b); r.written > maxReplayBytes {
+		r.kept = nil
+		return r.conn.Write(b)
+	}
+	r.kept = append(r.kept, b...)
+	if _, err := r.conn.Write(b); err != nil {
+		_ = r.conn.Close() // it has failed already
+		return len(b), r.connect()
+	}
+	return len(b), nil
 }
 
 // dialInstead leaves the listener's address to ffmpeg, which takes longer to start than this does to let go.

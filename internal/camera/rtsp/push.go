@@ -19,7 +19,8 @@ var ErrUDP = errors.New("the camera offered RTSP only over UDP: set its transpor
 //
 // ffmpeg takes no gap in the requests' numbers. So it is asked for its options in place of that offer, and its answer becomes the refusal.
 type Pushed struct {
-	refused sync.Map // the numbers of such requests
+	refused  sync.Map // the numbers of such requests
+	answered sync.Map // those of all that have had an answer, which a second ffmpeg would repeat
 }
 
 // Requests is Pass.
@@ -47,6 +48,9 @@ func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
 func (p *Pushed) Answers(camera io.Writer, ffmpeg io.Reader) error {
 	return copyMessages(camera, ffmpeg, func(m []byte) []byte {
 		number := header(m, "CSeq")
+		if _, repeated := p.answered.LoadOrStore(number, true); repeated && m[0] != '$' {
+			return nil
+		}
 		if _, refused := p.refused.LoadAndDelete(number); refused {
 			return fmt.Appendf(nil, "RTSP/1.0 461 Unsupported Transport\r\nCSeq: %s\r\n\r\n", number)
 		}
