@@ -11,17 +11,23 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // served plays so many seconds of what an ffmpeg writes, from a server that states no length. It tells how long that took.
 func served(t *testing.T, path, args string, seconds int) (m movie, live bool, took time.Duration) {
 	t.Helper()
+	var readers atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if readers.Add(1) > 1 {
+			t.Error("it is fetched a second time")
+		}
 		cmd := exec.CommandContext(r.Context(), "ffmpeg", strings.Fields(args+" -flush_packets 1 -")...)
 		cmd.Stdout = flusher{w}
 		_ = cmd.Run() // it ends when the reader hangs up
@@ -121,5 +127,20 @@ func TestBugALightRecordingOnASlowWireStaysInStep(t *testing.T) {
 				t.Errorf("14 s took %v", time.Since(began))
 			}
 		})
+	}
+}
+
+func TestBugAnUntaggedCameraIsFetchedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	m, _, _ := served(t, "/live.webm", flashes+beeps+"-vf realtime -c:v libvpx -deadline realtime -f webm -cluster_time_limit 100", 2)
+	m.wantInStep(t, 2, 0)
+}
+
+func TestBugACameraInFragmentedMP4IsTakenForLive(t *testing.T) {
+	if knownbug.Fails(t, "T28-6") {
+		return
+	}
+	if _, live, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+fragments+" -f mp4", 2); !live {
+		t.Error("it is taken for a recording")
 	}
 }

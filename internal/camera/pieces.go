@@ -162,20 +162,28 @@ func boxesSize(file io.ReaderAt) (size int64) {
 	return size
 }
 
-// matroskaSize is that of the header and the segment. One that was written to a pipe states all ones for the segment.
+// matroskaSize is that of the header and the segment. One that was written to a pipe states all ones for the segment, so there it is
+// that of the elements which follow, up to a cluster that states none either.
 func matroskaSize(file io.ReaderAt) (end int64) {
-	for _, id := range []string{idEBML, idSegment} {
-		rest, found := bytes.CutPrefix(startOf(io.NewSectionReader(file, end, maxSignatureBytes)), []byte(id))
-		if !found || rest[0] == 0 {
-			break
+	const void, idBytes = 0xec, 4
+	for {
+		rest := startOf(io.NewSectionReader(file, end, maxSignatureBytes))
+		id := string(rest[:idBytes])
+		if rest[0] == void {
+			id = id[:1]
+		}
+		if rest = rest[len(id):]; (id == idEBML) != (end == 0) || id[0]>>4 != 1 && id[0] != void || rest[0] == 0 {
+			return end
 		}
 		width := bits.LeadingZeros8(rest[0]) + 1
 		ones := uint64(1)<<(7*width) - 1
+		end += int64(len(id) + width)
 		if size := binary.BigEndian.Uint64(rest) >> (64 - 8*width) & ones; size != ones {
-			end += int64(len(id)+width) + int64(size)
+			if end += int64(size); id == idSegment {
+				return end
+			}
 		}
 	}
-	return end
 }
 
 // oggHeadsSize is that of the first page of each track, which all come together.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -63,9 +64,20 @@ func TestBugFilesThatWereJoinedArePlayedWhole(t *testing.T) {
 
 func TestAFileWithinAnotherIsNoPiece(t *testing.T) {
 	t.Parallel()
-	file := fileOf(t, "mkv", moving+x264+"-attach "+fileOf(t, "mp4", moving+x264)+" -metadata:s:t mimetype=video/mp4")
-	if _, length, err := published(t, file); err != nil || length != 8*time.Second {
-		t.Errorf("%v are published: %v", length, err)
+	for _, live := range []string{"0", "1"} {
+		file := fileOf(t, "mkv", moving+x264+"-attach "+fileOf(t, "mp4", moving+x264)+" -metadata:s:t mimetype=video/mp4 -live "+live)
+		if _, length, err := published(t, file); err != nil || length != 8*time.Second {
+			t.Errorf("%v are published: %v", length, err)
+		}
+	}
+}
+
+func TestBugAStreamThatIsJoinedToAnotherFormatIsPublished(t *testing.T) {
+	if knownbug.Fails(t, "T28-7") {
+		return
+	}
+	if _, length, err := published(t, joined(t, fileOf(t, "flv", moving+x264), fileOf(t, "ts", moving+x264))); err == nil && length < 16*time.Second {
+		t.Errorf("%v are published", length)
 	}
 }
 

@@ -72,7 +72,7 @@ At first such a camera got the long probe at once. A tester found that one with 
 | 8 s of 1080p ProRes, likewise | 17.4 s | 17.8 s |
 | One picture, by the clock | 0.80 s | 0.65 s |
 
-The last gain is because `ffprobe` now runs only for untagged pictures that may have lost their container's tags. It does so for URLs too. One that cannot be opened twice gets a warning, and is taken for SDR.
+The last gain is because `ffprobe` now runs only for untagged pictures that may have lost their container's tags. It does so for URLs too, but not for live ones: a tester found that a server may then drop its first reader (T28-5, `TestBugAnUntaggedCameraIsFetchedOnlyOnce`). One that cannot be opened twice gets a warning, and is taken for SDR.
 122 files of many formats got the same lengths and verdicts as before.
 
 With ffmpeg 9.0.2 the new tests found two more wrong colours. Its scaler converted later pictures to the first one's matrix, and the converter then converted them again. And its decoders gave new tags to the one or two untagged pictures that they still held.

@@ -16,3 +16,5 @@ A camera's looped file is searched for only 256 MB beyond each stated end, so th
 `TestBugFilesThatWereJoinedArePlayedWhole`, `TestAFileWithinAnotherIsNoPiece`, `TestAJoinedFileThatIsCutOffIsRefusedByItsNumber`.
 
 **T28-1.** A tester found that each picture of JPEG 2000 in MXF was then taken for an MP4. `TestBugAPictureOfJPEG2000IsNoPiece`
+
+**T28-7, open.** MPEG-TS and MPEG-PS have no signature, so they are found only at a stated end, and M2TS not even there. To search for them would also find those that another container wraps. `TestBugAStreamThatIsJoinedToAnotherFormatIsPublished`

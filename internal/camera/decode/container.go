@@ -48,8 +48,11 @@ func (d *Decoder) containerTags(ctx context.Context, url string) (f Format) {
 	return f
 }
 
-// reopens is false for a named pipe or a device, from which a second reader would take bytes away.
-func reopens(url string) bool {
+// reopens is false for a named pipe or a device, from which a second reader would take bytes away, and for a camera, which may drop the first.
+func (d *Decoder) reopens(url string) bool {
+	if d.Live() {
+		return url == ffmpeg.In
+	}
 	name, isFile := strings.CutPrefix(url, "file:")
 	info, err := os.Stat(name)
 	return !isFile || err == nil && info.Mode().IsRegular()

@@ -264,7 +264,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 func (d *Decoder) trueFormats(ctx context.Context, p *process, url string, opened frameLog) func(entry) Format {
 	tags := newRetagger(p.Copy, opened.codec)
 	p.passing.Go(tags.watch)
-	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && reopens(url)
+	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && d.reopens(url)
 	container := sync.OnceValue(func() Format { return d.containerTags(ctx, url) })
 	return func(e entry) Format {
 		if discarded = discarded && e.format.untagged(); discarded { // they stand only for the opening pictures

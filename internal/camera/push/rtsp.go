@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -31,10 +32,12 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 		var pushed rtsp.Pushed
 		ffmpeg := &redialler{dial: func() (net.Conn, error) {
 			conn, err := dialInstead(ctx, meeting)
-			if err == nil {
-				go func() { _ = pushed.Answers(camera, conn) }()
+			if err != nil {
+				return nil, err
 			}
-			return conn, err
+			conn = rtsp.OwnSession(conn)
+			go func() { _ = pushed.Answers(camera, conn) }()
+			return conn, nil
 		}}
 		if err := ffmpeg.connect(); err != nil {
 			return err
@@ -52,14 +55,16 @@ type redialler struct {
 	dial    func() (net.Conn, error)
 	conn    net.Conn
 	written int
-	kept    []byte // all that was written, unless that is over maxReplayBytes
+	kept    [][]byte // each message that was written, unless they are over maxReplayBytes
 }
 
 func (r *redialler) connect() error {
 	conn, err := r.dial()
 	if err == nil {
 		r.conn = conn
-		_, err = conn.Write(r.kept)
+	}
+	for i := 0; i < len(r.kept) && err == nil; i++ {
+		_, err = conn.Write(r.kept[i])
 	}
 	return err
 }
@@ -69,7 +74,7 @@ func (r *redialler) Write(b []byte) (int, error) {
 		r.kept = nil
 		return r.conn.Write(b)
 	}
-	r.kept = append(r.kept, b...)
+	r.kept = append(r.kept, slices.Clone(b))
 	if _, err := r.conn.Write(b); err != nil {
 		_ = r.conn.Close() // it has failed already
 		return len(b), r.connect()

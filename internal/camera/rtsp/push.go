@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/textproto"
+	"regexp"
 	"strings"
 	"sync"
+	"time"
 )
 
 // ErrUDP is why a camera that would not push over TCP has gone.
@@ -56,6 +59,53 @@ func (p *Pushed) Answers(camera io.Writer, ffmpeg io.Reader) error {
 		}
 		return m
 	})
+}
+
+// OwnSession wraps a connection to an ffmpeg that listens, to which each Write must be a whole message. Requests get the session that
+// this ffmpeg has named, since the camera may know an earlier one's.
+func OwnSession(ffmpeg net.Conn) net.Conn {
+	return &session{Conn: ffmpeg, answers: bufio.NewReader(ffmpeg), named: make(chan struct{})}
+}
+
+type session struct {
+	net.Conn
+	answers *bufio.Reader
+	unread  bytes.Buffer
+	id      string
+	naming  sync.Once
+	named   chan struct{} // closed once id is set, or never will be
+}
+
+var sessionHeader = regexp.MustCompile(`(?im)^Session:[^\r\n]*`)
+
+func (s *session) Read(b []byte) (int, error) {
+	if s.unread.Len() == 0 {
+		answer, err := read(s.answers)
+		if id := header(answer, "Session"); id != "" || err != nil {
+			s.naming.Do(func() {
+				s.id = id
+				close(s.named)
+			})
+		}
+		if err != nil {
+			return 0, err
+		}
+		s.unread.Write(answer)
+	}
+	return s.unread.Read(b)
+}
+
+func (s *session) Write(message []byte) (int, error) {
+	size := len(message)
+	if size > 0 && message[0] != '$' && sessionHeader.Match(message) {
+		select {
+		case <-s.named:
+			message = sessionHeader.ReplaceAllLiteral(message, []byte("Session: "+s.id))
+		case <-time.After(dialTime): // the camera has made one up before its first SETUP
+		}
+	}
+	_, err := s.Conn.Write(message)
+	return size, err
 }
 
 func header(message []byte, name string) string {
