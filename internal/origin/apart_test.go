@@ -125,6 +125,8 @@ func TestALateOriginWithdrawsItsTakeOfTheSameCut(t *testing.T) {
 		t.Errorf("withdrawn as %+v", w)
 	}
 	wantReplays(t, r)
+	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal") // twins never settle their name
+	wantRefusal(t, err, http.StatusNotFound, "nothing was withdrawn")
 }
 
 func TestBugANameOfTwoReplaysIsNeitherListedNorEdited(t *testing.T) {

@@ -359,8 +359,11 @@ func (j *judge) atRest(filled bool) {
 			}
 			for _, k := range j.links {
 				// A link may have heard a replay settled by an origin that crashed before it saved that. The link then leaves it the name.
-				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != ((s.Current || t.Claim == media.Settled) && !ofAnotherReplay(o, k, s)) {
+				foreign := ofAnotherReplay(o, k, s)
+				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == media.Settled && !foreign) {
 					j.breach("stuck: %s and %s differ on %v", k.name, o.name, s.ID())
+				} else if s.Current && foreign {
+					j.breach("two contents: %v goes by the name of another replay on %s and %s", s.ID(), k.name, o.name)
 				} else if s.Saved && t.Broken {
 					j.breach("hidden: %s takes %v for broken", k.name, s.ID())
 				}

@@ -25,6 +25,13 @@ func TestTheSameHoldsWithAnglesInAnyOrder(t *testing.T) {
 	simulate(t, mode{angles: true}, (*count+1)/2)
 }
 
+// In this run an origin with an empty disk uses the name of a replay that has angles. Few seeds do that.
+func TestAnAngleGivesUpANameThatIsUsedAgain(t *testing.T) {
+	if err := run(578, mode{angles: true}, nil).broken; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTheSameHoldsWithBadBackupsInAnyOrder(t *testing.T) {
 	simulate(t, mode{badBackups: true}, (*count+2)/3)
 }
