@@ -207,11 +207,12 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 			leave(e)
 		}, 10},
 		"it connects to an edge that then dies": {long, func(e *evening) { join(e, e1, 0) }, 10},
-		"or to its own, in another stand":       {long, func(e *evening) { leave(e); e.watch(time.Second, e0, 0); join(e, e0, 1) }, 6},
+		"or to its own, in another stand":       {long, func(e *evening) { leave(e); e.watch(time.Second, e0, 0); join(e, e0, 1); e.watch(long, e0, 0) }, 6},
 		"or to one that has restarted": {long, func(e *evening) {
 			e.ForgetRosters(e0)
 			e.watch(time.Second, e0, 0)
 			join(e, e0, 0)
+			e.watch(long, e0, 0)
 		}, 6},
 		"the edge gives it up":                     {proto.GiveUpAfter, leave, 10},
 		"the edge lists its dead connection anew":  {soon, func(e *evening) { e.ForgetRosters(e0); join(e, e0, 0) }, 10},
@@ -225,8 +226,10 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 		e.watch(long, e0, 10)
 		e.watch(c.after, e0, 0)
 		c.then(e)
-		if e.watch(2*long, e0, 0); e.CutOff() != c.want {
-			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
+		for _, wait := range []time.Duration{time.Second, 2 * long} {
+			if e.watch(wait, e0, 0); e.CutOff() != c.want {
+				t.Errorf("%s: %v later %d are cut off, want %d", name, wait, e.CutOff(), c.want)
+			}
 		}
 	}
 }
