@@ -33,5 +33,6 @@ A tester found both. The table's last two rows are of that mend.
 
 - **T28-2.** It did not ask for the length, so a recording on a slow wire passed for live. It then got a live source's large pipes, its sound ran over a minute ahead, and what overflowed left it up to 2.8 s early. `TestBugALightRecordingOnASlowWireStaysInStep`
 - **T28-3.** It stamped counted pictures within 0.1 s of their arrival, which dropped those that came in bunches or after a stall. In return, the first seconds of a camera that does not send 25 a second can now be dated up to about 0.6 s off.
+  A reviewer found the stamps further off in the unit test: at 60 a second by 0.41 s with jitter, 3.4 s in bunches and 4.3 s after a store. What that does to capture times was not measured. **Open:** `TestBugCountedPicturesKeepToTheClockFromTheFirst`
 
 **T28-6, open.** ffmpeg gives a live fragmented MP4 the length of its first fragment, which a short clip could have too. `TestBugACameraInFragmentedMP4IsTakenForLive`

@@ -4,33 +4,73 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-// After its first 10 s, no picture of a camera is squeezed or stretched, and 50 s last as long as they did.
-func TestCountedPicturesKeepToTheClock(t *testing.T) {
-	const counted, ms = time.Second / 25, time.Millisecond
+const (
+	routeJitter = 30 * time.Millisecond
+	bunchTime   = 300 * time.Millisecond
+	mostOff     = 130 * time.Millisecond
+)
+
+// restamped is a minute of one camera. drift is how much longer or shorter its last 50 s have become, and off is the furthest
+// that any stamp is from its picture's time.
+type restamped struct {
+	route      string
+	rate       int
+	drift, off time.Duration
+}
+
+// restampAll wants every camera's stamps to rise, and after its first 10 s no picture to be squeezed or stretched.
+func restampAll(t *testing.T) (all []restamped) {
+	const counted = time.Second / 25
 	random := rand.New(rand.NewPCG(1, 1))
 	for route, arrives := range map[string]func(time.Duration) time.Duration{
-		"jitter":  func(at time.Duration) time.Duration { return at + time.Duration(random.Int64N(int64(30*ms))) },
-		"bunches": func(at time.Duration) time.Duration { return at.Truncate(300*ms) + 300*ms },
+		"jitter":  func(at time.Duration) time.Duration { return at + time.Duration(random.Int64N(int64(routeJitter))) },
+		"bunches": func(at time.Duration) time.Duration { return at.Truncate(bunchTime) + bunchTime },
 		"a stall": func(at time.Duration) time.Duration { return max(at, min(at/(20*time.Second), 1)*23*time.Second) },
 		"a store": func(at time.Duration) time.Duration { return max(at, 3*time.Second) },
 	} {
 		for _, rate := range []time.Duration{1, 10, 25, 30, 60} {
 			var r restamper
-			var last, length time.Duration
+			var last, length, off time.Duration
 			for i := range 60 * rate {
-				stamp, each := r.next(i*counted, time.Unix(0, 0).Add(arrives(i*time.Second/rate))), time.Second/rate
-				if step := stamp - last; i >= 10*rate {
-					if length += step; (step - each).Abs() > each/10 {
-						t.Fatalf("%s at %d a second: picture %d lasts %v", route, rate, i, step)
-					}
+				filmed, each := i*time.Second/rate, time.Second/rate
+				stamp := r.next(i*counted, time.Unix(0, 0).Add(arrives(filmed)))
+				step, settled := stamp-last, i >= 10*rate
+				if i > 0 && step <= 0 || settled && (step-each).Abs() > each/10 {
+					t.Fatalf("%s at %d a second: picture %d lasts %v", route, rate, i, step)
 				}
-				last = stamp
+				if last, off = stamp, max(off, (stamp-filmed).Abs()); settled {
+					length += step
+				}
 			}
-			if within := 130*ms + map[string]time.Duration{"bunches": 300 * ms}[route]; (length - 50*time.Second).Abs() > within {
-				t.Errorf("%s at %d a second: 50 s last %v", route, rate, length)
-			}
+			all = append(all, restamped{route, int(rate), (length - 50*time.Second).Abs(), off})
+		}
+	}
+	return all
+}
+
+// The exceptions are those of the next test.
+func TestCountedPicturesKeepToTheClock(t *testing.T) {
+	for _, c := range restampAll(t) {
+		mayDrift := c.route == "bunches" && c.rate == 1
+		exact := c.rate == 25 || c.route == "a stall" || c.route == "jitter" && (c.rate == 10 || c.rate == 30)
+		if c.drift > mostOff && !mayDrift || c.drift > mostOff+bunchTime || c.off > mostOff && exact {
+			t.Errorf("%s at %d a second: it drifts by %v, and is up to %v off", c.route, c.rate, c.drift, c.off)
+		}
+	}
+}
+
+// What was stored before the first picture came has no time to go by.
+func TestBugCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
+	if knownbug.Fails(t, "T28-3") {
+		return
+	}
+	for _, c := range restampAll(t) {
+		if c.drift > mostOff || c.route == "jitter" && c.off > mostOff || c.route == "bunches" && c.off > mostOff+bunchTime {
+			t.Errorf("%s at %d a second: it drifts by %v, and is up to %v off", c.route, c.rate, c.drift, c.off)
 		}
 	}
 }
