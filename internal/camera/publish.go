@@ -83,7 +83,7 @@ func refusedRoom(ctx context.Context, client *ingest.Client, name string, failur
 	if !ingest.NotSaved(failure) {
 		return false
 	}
-	_, err := client.Find(ctx, name)
+	_, err := client.Find(context.WithoutCancel(ctx), name)
 	refusal, ok := errors.AsType[*ingest.Refusal](err)
 	return ok && refusal.Status == http.StatusNotFound
 }

@@ -12,7 +12,7 @@ Two testers found these.
 
 The next tester found faults in these mends, and in their neighbours:
 
-- T30-1: a backup's withdrawal deleted tonight's cut of the same name and key, if neither was settled. Twins must now be made within an hour of each other.
+- T30-1: a backup's withdrawal deleted tonight's cut of the same name and key, if neither was settled. Twins must now be made within an hour of each other. The tester's own run, whose cuts are seconds apart, still loses it.
 - T30-2: a late twin brought back an old title and a withdrawn angle. Twins now share both.
 - T30-4: a clip that was refused for room used up its name, since the command then withdrew it.
 - T30-5: a controller that missed both a restored event and its end kept the night twice.
