@@ -36,6 +36,7 @@ it wants the part on screen to have been asked for within 3 s. The leader's reco
 So a batch now ends with a list of its nameless tallies, which takes no bytes if there are none. ffmpeg on one rung, through two kills, counted 3 viewings and now counts 1. `TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled`
 A second run, on busy cores, counted 3 again. An edge ends the viewing of a player that asks for nothing for 3 s, so each stall made a new one: 2 to 5 in six starved runs. A camera's viewing now goes on from one that has ended too.
 The price is that a fan who stops such a player and starts the same camera within a minute counts once.
+A tester then found (T29-4) that a wait of just over 3 s still began a viewing within one tally. `TestBugANamelessPlayerThatIsALittleLateKeepsItsViewing`
 Taking every nameless player to go on for some seconds after a failure was not built: it would hide new viewings, and the player may come before the plan does. As for named players, only a ticket's first viewing at the new edge is joined to the old one. A second screen's is no new view, but is a viewing.
 
 **T20-3 beside an edge that hangs.** The gateway waited for every edge before it denied a feed: 15.0 s. It now waits 1.5 s after the first answer, or 4.5 s if that is a stale yes, since a denial takes up to three requests. A quick liar could then hide a feed from a slow honest edge,

@@ -565,3 +565,14 @@ func TestAControllerHearsWhetherATallysPlayerHasAName(t *testing.T) {
 		}
 	}
 }
+
+func TestBugANamelessPlayerThatIsALittleLateKeepsItsViewing(t *testing.T) {
+	b := newStockBench(t)
+	for seq := range 2 {
+		b.now += reportFor
+		b.download(wholeSegment(seq, 0, Hints{}))
+	}
+	if told := b.Batch(b.now).Tallies; len(told) != 1 || len(told[0].Viewings) != 1 {
+		t.Errorf("it is told as %+v", told)
+	}
+}

@@ -32,7 +32,8 @@ func (t *tally) ask(now time.Duration, l *link.Link, d Download) {
 		t.Session, t.Links = uint32(now)+spread*uint32(HomeOf(l.Edge, l.ID)), []plan.LinkID{l.ID}
 		t.Nameless = d.Player == 0
 	}
-	if i := t.newest(feed); i >= 0 && (d.GoesOn && now < t.asked[i].last+endsAfter || now < t.asked[i].last+reportFor) {
+	mayGoOn := d.GoesOn || d.Player == 0 // only a name shows that a player is new
+	if i := t.newest(feed); i >= 0 && (mayGoOn && now < t.asked[i].last+endsAfter || now < t.asked[i].last+reportFor) {
 		t.asked[i].last = now
 		return
 	}
