@@ -85,8 +85,10 @@ type Status struct {
 	Earlier  bool          `json:"earlier,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
-	// CutKey is the same for replays that origins made of one request while they were apart.
-	CutKey string `json:"cut_key,omitempty"`
+	// These are its media.Play, by which the takes are known that origins made of one cut while they were apart.
+	CutKey  string        `json:"cut_key,omitempty"`
+	CutFrom media.Instant `json:"cut_from,omitempty"`
+	CutTo   media.Instant `json:"cut_to,omitempty"`
 	// Settled says that every origin saved the replay before any knew of another of its name.
 	Settled bool `json:"settled,omitempty"`
 	// Removed replays have been withdrawn, or have expired. Only GET /v1/feeds?name=NAME lists any.

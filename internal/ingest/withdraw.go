@@ -72,8 +72,10 @@ func (ts takes) include(s Status) bool {
 }
 
 func (s Status) sameCut(other Status) bool {
-	return s.CutKey != "" && s.CutKey == other.CutKey && s.Created.Sub(other.Created).Abs() < media.RepeatWithin
+	return s.play().Same(other.play()) && media.ParseID(s.FullName).Feed == media.ParseID(other.FullName).Feed
 }
+
+func (s Status) play() media.Play { return media.Play{Key: s.CutKey, From: s.CutFrom, To: s.CutTo} }
 
 func (s Status) isKept() bool       { return !s.Removed }
 func (s Status) isKeptReplay() bool { return !s.Removed && s.Length > 0 }

@@ -228,9 +228,9 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	status := ingest.Status{Name: s.ID().String(), FullName: s.ID().String(), Title: s.Title, Length: s.Length, Seqs: append([]int{}, s.Seqs...), Saved: s.Saved}
 	if s.Kind == media.Replay {
 		status.Created, status.LengthMs, status.Retitled, status.Earlier = media.InstantOf(s.Created), s.Duration().Milliseconds(), s.Retitled, s.Earlier
-		if status.Settled, status.Removed = s.Claim == media.Settled, s.Removal != media.Kept; !status.Settled { // as in SameCut
-			status.CutKey = s.Shot.Key
-		}
+		status.Settled, status.Removed = s.Claim == media.Settled, s.Removal != media.Kept
+		play := s.Play()
+		status.CutKey, status.CutFrom, status.CutTo = play.Key, play.From, play.To
 	}
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()

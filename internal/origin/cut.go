@@ -166,7 +166,12 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 // anglesOf describes the replays of a settled cut, the lead first. It leaves out any other whose footage is not here,
 // since a camera that has failed must not cost the play. If a peer has that footage, this origin copies the angle from it.
 func (o *origin) anglesOf(settled ingest.Cut) (angles []angle, _ error) {
-	text, _ := json.Marshal(settled) // it cannot fail
+	record := struct {
+		ingest.Cut
+		media.Reach
+	}{Cut: settled}
+	o.look(func(time.Time) { record.Reach = o.catalog.Reach(media.ParseID(settled.Feed)) })
+	text, _ := json.Marshal(record) // it cannot fail
 	switch {
 	case len(settled.Also) > ingest.MaxAngles:
 		return nil, ingest.Refuse(http.StatusBadRequest, "a replay has at most %d other angles", ingest.MaxAngles)

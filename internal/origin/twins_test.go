@@ -3,6 +3,7 @@ package origin_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -36,6 +37,62 @@ func TestBugAWithdrawalReachesATakeOfTheSameCutThatIsHeardOfLater(t *testing.T) 
 	waitForSeqs(t, r, "o0", "goal")
 	waitForSeqs(t, r, "o0", unheard)
 	wantReplays(t, r)
+}
+
+// pressAlone has one origin cut a button's request from one seq.
+func pressAlone(t *testing.T, r *rig.Rig, o string, seq int) (name string) {
+	t.Helper()
+	c := r.Client(node.EncoderFolder, o)
+	rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: live.Name, Dates: media.Dates{{Seq: 0, Filmed: kickOff}}}, seq, r.Rungs(seq, 0)))
+	replay, err := c.Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", Seconds: 2, Key: "press-1"})
+	rig.Must(t, err)
+	return replay.Name
+}
+
+func TestBugAWithdrawalReachesAFirstTryWhoseFootageTheRepeatLacks(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	unheard := pressAlone(t, r, "o0", 0)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	time.Sleep(3 * time.Second) // so that it has been running since before seq 1 began
+	withdraw(t, r.Client(node.OperatorFolder, "o1"), pressAlone(t, r, "o1", 1))
+	r.Stop("o1")
+	r.StartOrigins()
+	waitForSeqs(t, r, "o0", unheard)
+	wantReplays(t, r)
+}
+
+func TestBugAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	old := pressAlone(t, r, "o0", 0)
+	withdraw(t, r.Client(node.OperatorFolder, "o0"), old)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	tonight := pressAlone(t, r, "o1", 10)
+	r.Start("o0", origin.Run)
+	waitForSaved(t, r, "o0", tonight)
+	wantReplays(t, r, tonight)
+}
+
+func TestBugUnsettledReplaysOfOneRequestAndTwoPlaysAreWithdrawnApart(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	old := pressAlone(t, r, "o0", 0)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	tonight := pressAlone(t, r, "o1", 10)
+	r.Start("o0", origin.Run)
+	waitForSaved(t, r, "o0", tonight)
+	waitForSaved(t, r, "o1", old)
+	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal")
+	wantRefusal(t, err, http.StatusConflict, "stands for both")
+	withdraw(t, r.Client(node.OperatorFolder), old)
+	wantReplays(t, r, tonight)
 }
 
 // Both were settled, as they are if a button sends the same request before and after every disk is lost.

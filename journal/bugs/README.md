@@ -367,6 +367,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T26-4, T26-5](T26-4-cameras-that-push.md) | RTSP over UDP never came on the air, and RTMP lost some AAC | Mended |
 | [A test's camera](n-console-test-camera-stops.md) | The console's browser test failed if the browser was slow | The test was wrong |
 | [T25-5 to T25-7, T27-5 to T27-7](T25-5-a-withdrawn-cut-came-back.md) | A withdrawn cut came back, and cuts that were made were refused | Mended |
+| [T30-1](T25-5-a-withdrawn-cut-came-back.md#what-makes-two-takes-twins) | A backup's withdrawal deleted tonight's cut of the same request | Mended |
+| [N-twins-1](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A late repeat of a cut counts as another replay | **Open** |
 | [T30-3](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A withdrawal that only edges know misses a cut's second take | **Open** |
 | [T25-3, T25-4](T25-3-video-beyond-a-partition.md) | One partition between servers stalled fans who could reach an edge with video | Mended |
 | [T28-3](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) | A camera with no time stamps starts at the wrong speed | **Open** in part |

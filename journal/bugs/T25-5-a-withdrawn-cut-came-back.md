@@ -12,15 +12,27 @@ Two testers found these.
 
 The next tester found faults in these mends, and in their neighbours:
 
-- T30-1: a backup's withdrawal deleted tonight's cut of the same name and key, if neither was settled. Twins must now be made within an hour of each other. The tester's own run, whose cuts are seconds apart, still loses it.
+- T30-1: a backup's withdrawal deleted tonight's cut of the same name and key, if neither was settled. See below.
 - T30-2: a late twin brought back an old title and a withdrawn angle. Twins now share both.
 - T30-4: a clip that was refused for room used up its name, since the command then withdrew it.
 - T30-5: a controller that missed both a restored event and its end kept the night twice.
 
+## What makes two takes twins
+
+| Rule, besides one name and key | Outcome |
+|---|---|
+| Neither is settled | Lost tonight's replay (T30-1). |
+| And they were made within an hour | Still lost it in the tester's run, whose cuts are seconds apart. |
+| And they are of one take of the camera | Not built: an encoder can outlive the loss of every origin's disk. |
+| And their footage overlaps in capture time | Loses nothing, but misses T25-5's own case: a cut of the last 6 s, repeated 9 s later. |
+| Or the later one's origin was already running when the earlier was filmed, within its live window | Chosen. A backup is older than every life that follows the loss, however short the time between. That span is read from a monotonic clock, and counted back from the footage's end. |
+
+A withdrawal keeps the lead's key, dates and end, and that reach. Every description had the first three already, and the reach is in the JSON of the settled cut, so neither files nor messages change their format. Takes without dates, and withdrawals by older releases, have no twin.
+
 ## What remains
 
+- **N-twins-1, open.** A repeat with other footage, after a whole window or at an origin that has restarted since, is kept as another replay. It looks like a cut after a restore.
 - **T30-3, open.** Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
 - Twins that are kept are both in the operators' list.
-- Two replays with one name and key are still twins if each was cut while an origin was away, within an hour, and every disk was lost between them.
 
 The tests are in `internal/origin/twins_test.go`, and `TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.

@@ -113,7 +113,7 @@ func TestBugAReplayOfAnotherLadderIsCopiedAndCountedButNotOffered(t *testing.T) 
 
 func TestBugTheTwoTakesOfOneCutAreNoRivals(t *testing.T) {
 	short := stamped("goal", 1, media.Pending)
-	short.Shot = media.Shot{End: 1, Key: "one request"}
+	short.Shot, short.Dates = media.Shot{End: 1, Key: "one request"}, media.Dates{{Filmed: media.InstantOf(now)}}
 	long := short
 	long.Take, long.Shot.End = 2, 9
 	c := restored(short)

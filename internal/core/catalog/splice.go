@@ -132,6 +132,16 @@ func (c *Catalog) redate(camera *take) {
 	})
 }
 
+// Reach is that of a cut which is now made from a camera's take.
+func (c *Catalog) Reach(camera media.ID) media.Reach {
+	t := c.find(camera)
+	if t == nil {
+		return media.Reach{}
+	}
+	watched := min(max(0, t.newest.Sub(c.started)), time.Duration(c.window())*plan.SegmentTime)
+	return media.Reach{Ms: media.Instant(watched.Milliseconds())}
+}
+
 // CutAs finds the replay that a request has made under a name, by its key.
 func (c *Catalog) CutAs(name, key string) (_ media.Description, found bool) {
 	if t := c.longestOf(name, key); t != nil {

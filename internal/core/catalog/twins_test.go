@@ -12,6 +12,7 @@ import (
 func twin(take media.Take, made time.Time) (lead, angle media.Description) {
 	lead, angle = stamped("g", 1, media.Pending), stamped("g.net", 1, media.Pending)
 	lead.Take, lead.Created, lead.Shot = take, made, media.Shot{End: 1, Key: "one request"}
+	lead.Dates = media.Dates{{Filmed: media.InstantOf(made)}}
 	angle.Take, angle.Shot = take, media.Shot{End: 1, Lead: lead.ID()}
 	return lead, angle
 }
@@ -25,6 +26,30 @@ func TestBugLastWeeksWithdrawalLeavesTonightsCutOfTheSameRequest(t *testing.T) {
 	wantKept(t, c, "g")
 }
 
+func TestBugAWithdrawalReachesOnlyTakesThatShareAMomentWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		filmed media.Instant
+		kept   string
+	}{
+		"overlapping": {media.InstantOf(now).Add(media.PartTime / 2), ""},
+		"just after":  {media.InstantOf(now).Add(media.PartTime), "g"},
+		"just before": {media.InstantOf(now).Add(-media.PartTime), "g"},
+		"undated":     {media.Undated, "g"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withdrawn, _ := twin(1, now)
+			withdrawn.Merge(media.Description{Removal: media.Withdrawn})
+			other, _ := twin(2, now)
+			other.Dates = media.Dates{{Filmed: c.filmed}}
+			for _, order := range [][2]media.Description{{withdrawn, other}, {other, withdrawn}} {
+				catalog := restored(order[0])
+				meet(t, catalog, order[1])
+				wantKept(t, catalog, c.kept)
+			}
+		})
+	}
+}
+
 func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.T) {
 	lead, angle := twin(1, now)
 	late, lateAngle := twin(2, now)
@@ -36,6 +61,18 @@ func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.
 	if d, err := c.Description(late.ID()); d.Title != "1-0" {
 		t.Errorf("its title is %q: %v", d.Title, err)
 	}
+}
+
+func TestBugAWithdrawalReachesAFirstTryFromBeforeARestart(t *testing.T) {
+	if knownbug.Fails(t, "N-twins-1") {
+		return
+	}
+	unheard, _ := twin(1, now.Add(-10*time.Second))
+	repeat, _ := twin(2, now)
+	c := restored(repeat)
+	_, _ = c.Withdraw(now, repeat.ID())
+	meet(t, c, unheard)
+	wantKept(t, c, "")
 }
 
 func TestBugAWithdrawalThatOnlyEdgesKnowReachesATwin(t *testing.T) {

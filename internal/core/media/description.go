@@ -63,7 +63,7 @@ type Shot struct {
 	Lead ID `json:",omitzero"`
 	// Picture is a small JPEG. Only a lead has one.
 	Picture []byte `json:",omitempty"`
-	// Key stands for the request that made a lead, and Cut is how that was settled, as JSON. By them any origin can answer a repeat.
+	// Key stands for the request that made a lead, and Cut is how that was settled, as JSON with a Reach. By them any origin can answer a repeat.
 	Key string `json:",omitempty"`
 	Cut string `json:",omitempty"`
 }
@@ -82,16 +82,6 @@ const MaxPictureBytes = 3000
 
 // IsAngle tells whether the take is one of a lead's other angles.
 func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
-
-// SameCut tells whether two takes were made for one request. Origins that were apart may each have been asked, and had other footage.
-// Neither is then Settled. A request that is only worded like that of a settled replay may come after every disk has been lost.
-func (d Description) SameCut(other Description) bool {
-	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed && d.Claim != Settled && other.Claim != Settled &&
-		d.Created.Sub(other.Created).Abs() < RepeatWithin
-}
-
-// RepeatWithin is far longer than anyone repeats a cut for, and shorter than the time between two events.
-const RepeatWithin = time.Hour
 
 // Outlasts tells whether fans are shown this take rather than another of the same cut.
 func (d Description) Outlasts(other Description) bool {
@@ -188,12 +178,12 @@ func (d *Description) Merge(other Description) (changed bool) {
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
-		var left Shot
-		if d.Removal == Withdrawn { // another take of the same cut may yet be heard of
-			left.Key = cmp.Or(d.Shot.Key, other.Shot.Key)
-			changed = changed || left.Key != d.Shot.Key
+		var left Description
+		if d.Removal == Withdrawn { // a twin may yet be heard of
+			left = d.onlyPlay(other)
+			changed = changed || left.Shot.Key != d.Shot.Key || left.Shot.Cut != d.Shot.Cut || left.Shot.End != d.Shot.End || !slices.Equal(left.Dates, d.Dates)
 		}
-		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot = "", nil, nil, 0, Doubts{}, left
+		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot = "", nil, left.Dates, 0, Doubts{}, left.Shot
 		return changed
 	}
 	if d.Shot.End == 0 && other.Shot.End != 0 {
