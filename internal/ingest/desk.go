@@ -37,6 +37,8 @@ type Listed struct {
 	Earlier  bool          `json:"earlier,omitempty"`
 	// SavedOn names the origins that have answered, and have all of it safely on disk. After an edit, it names those that have saved that.
 	SavedOn []string `json:"saved_on"`
+	// Twins has the full names of the other takes that origins made of the same cut while they were apart.
+	Twins []string `json:"twins,omitempty"`
 
 	retitled media.Instant
 }
@@ -121,12 +123,16 @@ func (l *Listed) add(s Status, origin string, saved bool) {
 func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
 	answers, err := askVenue[[]Status](ctx, c, "/v1/feeds")
 	all, places := []Listed{}, map[string]int{}
+	var unsettled takes
 	for _, answer := range answers {
 		for _, s := range slices.DeleteFunc(answer.value, func(s Status) bool { return s.Length == 0 || s.AngleOf != "" }) {
 			if _, known := places[s.FullName]; !known {
 				places[s.FullName], all = len(all), append(all, Listed{})
 			}
 			all[places[s.FullName]].add(s, answer.origin, s.Saved)
+			if s.CutKey != "" {
+				unsettled = append(unsettled, s)
+			}
 		}
 	}
 	claims := map[string]int{}
@@ -138,9 +144,30 @@ func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
 			all[i].Name = l.FullName
 		}
 	}
+	all = foldTwins(all, places, unsettled)
 	slices.SortStableFunc(all, func(a, b Listed) int { return cmp.Compare(a.Created, b.Created) })
 	slices.Reverse(all)
 	return all, err
+}
+
+// foldTwins leaves one take of each cut: the longest that is saved. places has each full name's index.
+func foldTwins(all []Listed, places map[string]int, cuts takes) []Listed {
+	listed := func(s Status) *Listed { return &all[places[s.FullName]] }
+	saved := func(s Status) int { return min(1, len(listed(s).SavedOn)) }
+	slices.SortFunc(cuts, func(a, b Status) int {
+		return cmp.Or(saved(b)-saved(a), cmp.Compare(b.LengthMs, a.LengthMs), cmp.Compare(b.FullName, a.FullName))
+	})
+	var shown takes
+	folded := map[string]bool{}
+	for _, s := range slices.CompactFunc(cuts, func(a, b Status) bool { return a.FullName == b.FullName }) {
+		if i := slices.IndexFunc(shown, s.sameCut); i >= 0 {
+			l := listed(shown[i])
+			l.Twins, folded[s.FullName] = append(l.Twins, s.FullName), true
+		} else {
+			shown = append(shown, s)
+		}
+	}
+	return slices.DeleteFunc(all, func(l Listed) bool { return folded[l.FullName] })
 }
 
 // Find looks a feed up on every origin, by its short or its full name.

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,23 @@ func TestBugAWithdrawalReachesATakeOfTheSameCutThatIsHeardOfLater(t *testing.T) 
 	waitForSeqs(t, r, "o0", "goal")
 	waitForSeqs(t, r, "o0", unheard)
 	wantReplays(t, r)
+}
+
+func TestBugOperatorsAreListedTheTakesOfOneCutAsOneReplay(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Start("o0", origin.Run)
+	longer := cutAlone(t, r, "o0", 0)
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	shorter := cutAlone(t, r, "o1", 1)
+	r.Start("o0", origin.Run)
+	waitForSaved(t, r, "o1", longer)
+	waitForSaved(t, r, "o0", longer)
+	replays, err := r.Client(node.OperatorFolder).Replays(t.Context())
+	if len(replays) != 1 || replays[0].FullName != longer || !slices.Equal(replays[0].Twins, []string{shorter}) {
+		t.Errorf("listed as %+v: %v", replays, err)
+	}
 }
 
 // pressAlone has one origin cut a button's request from one seq.

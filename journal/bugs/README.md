@@ -361,6 +361,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |
 | [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |
 | [T27-1, T27-4](T27-1-one-clip-deleted-every-replay.md) | One clip deleted every replay, and a report kept a wrong number | Mended |
+| [T27-2](T21-5-a-restore-lost-newer-replays.md) | A backup's pending replays outlive newer ones | **Open** |
+| [T27-3](T27-3-a-removed-camera-stays.md) | A camera that has left the venue file stays listed | **Open** |
 | [WorseStorms](n-phone-stuck-at-the-camera.md) | A fan who joined a camera at its first picture could never climb | Mended |
 | [Joined files](n-publish-joined-files.md) | Of files that were joined end to end, only the first was published | Mended |
 | [T26-1, T26-2](T26-1-live-cameras-by-http.md) | A camera by HTTP or TCP got wrong dates, and one of JPEG the wrong speed | Mended |

@@ -16,6 +16,7 @@ The next tester found faults in these mends, and in their neighbours:
 - T30-2: a late twin brought back an old title and a withdrawn angle. Twins now share both.
 - T30-4: a clip that was refused for room used up its name, since the command then withdrew it.
 - T30-5: a controller that missed both a restored event and its end kept the night twice.
+- T30-6: twins were listed as two replays, so an operator who withdrew the spare lost both. They are now listed as one.
 
 ## What makes two takes twins
 
@@ -33,6 +34,5 @@ A withdrawal keeps the lead's key, dates and end, and that reach. Every descript
 
 - **N-twins-1, open.** A repeat with other footage, after a whole window or at an origin that has restarted since, is kept as another replay. It looks like a cut after a restore.
 - **T30-3, open.** Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
-- Twins that are kept are both in the operators' list.
 
 The tests are in `internal/origin/twins_test.go`, and `TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.

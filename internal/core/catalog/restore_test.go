@@ -71,6 +71,31 @@ func TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem(t *testing.T) {
 	}
 }
 
+func TestBugABackupsPendingReplaysExpireBeforeTonights(t *testing.T) {
+	if knownbug.Fails(t, "T27-2") {
+		return
+	}
+	var tonight []media.Description
+	for i, name := range []string{"x", "y", "z"} {
+		d := stamped(name, uint64(now.UnixMilli())+uint64(i), media.Settled)
+		d.Created = now
+		tonight = append(tonight, d)
+	}
+	lastWeek := now.AddDate(0, 0, -7)
+	old := stamped("a", uint64(lastWeek.UnixMilli()), media.Pending)
+	old.Created = lastWeek
+	c := restored(tonight...)
+	for a, due := c.NextCheck(now); due; a, due = c.NextCheck(now) {
+		c.Checked(now, a.ID, a.Seq, nil)
+	}
+	meet(t, c, old)
+	if err := c.Publish(now, onlySeq(old.ID())); err != nil {
+		t.Fatal(err)
+	}
+	flush(c)
+	wantKept(t, c, "xyz")
+}
+
 func TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
 	old, newer, name := startOn(t, now).save("g"), startOn(t, now.Add(time.Hour)).save("g"), media.ID{Feed: "g"}
 	for _, disks := range [][][]Status{{old, newer}, {newer, old}} {

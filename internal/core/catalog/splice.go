@@ -153,11 +153,19 @@ func (c *Catalog) CutAs(name, key string) (_ media.Description, found bool) {
 // longestOf picks, among the takes that origins made of one request while they were apart, the one that fans are shown. It may be nil.
 func (c *Catalog) longestOf(name, key string) (longest *take) {
 	for _, t := range c.feeds[name] {
-		if key != "" && t.Shot.Key == key && isKept(t) && (longest == nil || t.Outlasts(longest.Description)) {
+		if key != "" && t.Shot.Key == key && isKept(t) && (longest == nil || t.answersBefore(longest)) {
 			longest = t
 		}
 	}
 	return longest
+}
+
+// answersBefore orders two takes of one request. If they are of two plays, as after a restore, a repeat means the later.
+func (t *take) answersBefore(other *take) bool {
+	if later := t.Dates.FilmedAt(0) - other.Dates.FilmedAt(0); later != 0 && !t.SameCut(other.Description) {
+		return later > 0
+	}
+	return t.Outlasts(other.Description)
 }
 
 // matchTwins follows a change of a take. A withdrawal or an edit holds for all takes of a cut, in whatever order they are heard of.

@@ -50,6 +50,16 @@ func TestBugAWithdrawalReachesOnlyTakesThatShareAMomentWithIt(t *testing.T) {
 	}
 }
 
+func TestBugARepeatAfterARestoreIsAnsweredWithTonightsPlay(t *testing.T) {
+	old, _ := twin(2, now.Add(-time.Minute))
+	tonight, _ := twin(1, now)
+	for _, c := range []*Catalog{restored(old, tonight), restored(tonight, old)} {
+		if d, _ := c.CutAs("g", tonight.Shot.Key); d.ID() != tonight.ID() {
+			t.Errorf("it is answered with %v", d.ID())
+		}
+	}
+}
+
 func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.T) {
 	lead, angle := twin(1, now)
 	late, lateAngle := twin(2, now)
