@@ -126,7 +126,7 @@ func contentsOf(ctx context.Context, url string, said container, progress func(t
 	if said.timesPictures { // so that the container says which are key frames. A parser would go by the damaged bytes.
 		args += " -fflags noparse+nofillin"
 	}
-	if said.transportStream { // or it would end at a hole of over 64 KiB
+	if said.format == "mpegts" { // or it would end at a hole of over 64 KiB
 		args += " -resync_size 2000000000"
 	}
 	var skipped string

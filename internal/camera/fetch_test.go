@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,14 +56,17 @@ func (f flusher) Write(b []byte) (int, error) {
 	return f.Writer.Write(b)
 }
 
-// The camera sends nothing from 3.4 s to 4.6 s. If that were cut out, the next flash would come early.
+// gappedCamera sends nothing from 3.4 s to 4.6 s. If that were cut out, the next flash would come early.
+const gappedCamera = flashes + beeps + "-vf realtime,select='not(between(t,3.4,4.6))' -af aselect='not(between(t,3.4,4.6))' -fps_mode passthrough" +
+	x264 + "-tune zerolatency -c:a aac -f "
+
 func TestBugALiveCameraByHTTPIsHeldAgainstTheClock(t *testing.T) {
-	const camera = flashes + beeps + "-vf realtime,select='not(between(t,3.4,4.6))' -af aselect='not(between(t,3.4,4.6))' -fps_mode passthrough" +
-		x264 + "-tune zerolatency -c:a aac -f "
-	for path, format := range map[string]string{"/live.ts": "mpegts", "/live.flv": "flv", "/live": "nut"} {
-		t.Run(format, func(t *testing.T) {
+	for path, format := range map[string]string{
+		"/live.ts": "mpegts", "/live.flv": "flv", "/live": "nut", "/live.mp4": "mp4 -movflags empty_moov+delay_moov -frag_duration 100000",
+	} {
+		t.Run(strings.Fields(format)[0], func(t *testing.T) {
 			t.Parallel()
-			m, _, _ := served(t, path, camera+format, 8)
+			m, _, _ := served(t, path, gappedCamera+format, 8)
 			m.wantInStep(t, 8, 0)
 		})
 	}
@@ -91,6 +96,13 @@ func TestARecordingByHTTPIsPaced(t *testing.T) {
 	t.Run("if it comes at five times its speed", func(t *testing.T) {
 		t.Parallel()
 		m, _, took := served(t, "/clip.ts", recording+"mpegts -vf realtime=speed=5", 20)
+		if m.wantInStep(t, 20, 0); took < 19*time.Second-maxStored {
+			t.Errorf("20 s took %v", took)
+		}
+	})
+	t.Run("if it is in fragments", func(t *testing.T) {
+		t.Parallel()
+		m, _, took := served(t, "/clip.mp4", recording+"mp4"+fragments+"+delay_moov", 20)
 		if m.wantInStep(t, 20, 0); took < 19*time.Second-maxStored {
 			t.Errorf("20 s took %v", took)
 		}
@@ -137,10 +149,67 @@ func TestBugAnUntaggedCameraIsFetchedOnlyOnce(t *testing.T) {
 }
 
 func TestBugACameraInFragmentedMP4IsTakenForLive(t *testing.T) {
+	t.Parallel()
+	if _, live, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+fragments+" -f mp4", 2); !live {
+		t.Error("it is taken for a recording")
+	}
+}
+
+func TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive(t *testing.T) {
+	for flags, sized := range map[string]bool{" -movflags faststart": false, fragments: true} {
+		t.Run(flags, func(t *testing.T) {
+			t.Parallel()
+			clip, err := os.ReadFile(fileOf(t, "mp4", flashes+beeps+x264+"-bf 3 -t 4"+flags))
+			rig.Must(t, err)
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if sized {
+					w.Header().Set("Content-Length", strconv.Itoa(len(clip)))
+				}
+				_, _ = flusher{w}.Write(clip)
+			}))
+			defer server.Close()
+			in, err := inputOf(server.URL, oneRung, frameRate)
+			rig.Must(t, err)
+			coder, began := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default()}, time.Now()
+			if err := coder.run(t.Context(), in, new(movie).record(4)); !errors.Is(err, errEnough) || time.Since(began) < 3900*time.Millisecond {
+				t.Errorf("4 s took %v: %v", time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestBugAGapInALivePlaylistTakesItsTime(t *testing.T) {
 	if knownbug.Fails(t, "T28-6") {
 		return
 	}
-	if _, live, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+fragments+" -f mp4", 2); !live {
-		t.Error("it is taken for a recording")
+	playlist := filepath.Join(t.TempDir(), "live.m3u8")
+	camera := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(gappedCamera+"hls -hls_time 2 -hls_list_size 0 "+playlist)...)
+	rig.Must(t, camera.Start())
+	t.Cleanup(func() { _ = camera.Wait() }) // it is killed
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _, err := os.Stat(playlist); err != nil && r.Context().Err() == nil; _, err = os.Stat(playlist) {
+			time.Sleep(time.Second / 10)
+		}
+		http.FileServer(http.Dir(filepath.Dir(playlist))).ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	in, err := inputOf(server.URL+"/live.m3u8", oneRung, frameRate)
+	rig.Must(t, err)
+	var m movie
+	coder := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default()}
+	if err := coder.run(t.Context(), in, m.record(8)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	m.wantInStep(t, 8, 0)
+}
+
+func TestBugALongFragmentAfterAGapKeepsItsSound(t *testing.T) {
+	if knownbug.MayFail(t, "T28-6") {
+		return
+	}
+	camera := strings.ReplaceAll(gappedCamera, "3.4,4.6", "8.01,10.9")
+	m, _, _ := served(t, "/live.mp4", camera+"mp4 -movflags empty_moov+delay_moov -frag_duration 2000000", 14)
+	if seen, heard := m.flashesAndBeeps(t); len(heard) < len(seen) {
+		t.Errorf("flashes at %.3f, and beeps at %.3f", seen, heard)
 	}
 }

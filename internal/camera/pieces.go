@@ -98,10 +98,9 @@ func readPieces(name string, within int64, read func([]piece) error) error {
 
 // firstPieceSize takes no notice of a file within the size that another states, such as an attachment.
 func firstPieceSize(file *io.SectionReader, within int64) (int64, error) {
-	stated := max(statedSize(file), boxesSize(file), matroskaSize(file), oggHeadsSize(file))
+	stated := headedSize(file)
 	rest := io.NewSectionReader(file, stated, file.Size())
-	const programStream = "\x00\x00\x01\xba"
-	if start := startOf(rest); stated > 0 && (start[0] == 'G' && tracks.Splits(start) || bytes.HasPrefix(start, []byte(programStream))) {
+	if start := startOf(rest); stated > 0 && (start[0] == 'G' && tracks.Splits(start) || bytes.HasPrefix(start, []byte(packStart))) {
 		return stated, nil
 	}
 	block := make([]byte, 1<<20)
@@ -115,6 +114,11 @@ func firstPieceSize(file *io.SectionReader, within int64) (int64, error) {
 		}
 	}
 	return file.Size(), nil
+}
+
+// headedSize is how much of a file its headers account for.
+func headedSize(file io.ReaderAt) int64 {
+	return max(statedSize(file), boxesSize(file), matroskaSize(file), oggHeadsSize(file))
 }
 
 // startOf has zeros for what the file lacks.

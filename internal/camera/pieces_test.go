@@ -2,6 +2,8 @@ package camera
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -12,7 +14,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -72,12 +73,33 @@ func TestAFileWithinAnotherIsNoPiece(t *testing.T) {
 	}
 }
 
-func TestBugAStreamThatIsJoinedToAnotherFormatIsPublished(t *testing.T) {
-	if knownbug.Fails(t, "T28-7") {
-		return
+func TestBugAStreamThatIsJoinedToAnotherFormatIsNotLeftOut(t *testing.T) {
+	for _, c := range []struct{ first, second, name string }{
+		{"flv", "ts", "MPEG-TS"}, {"mp4", "m2ts", "MPEG-TS"}, {"nut", "ts", "MPEG-TS"}, {"ogv", "mpg", "MPEG-PS"}, {"flv", "vob", "MPEG-PS"},
+		{"mpg", "ts", "MPEG-"}, {"ts", "mpg", "MPEG-"}, // ffmpeg may take these for either
+	} {
+		t.Run(c.first+" and "+c.second, func(t *testing.T) {
+			t.Parallel()
+			first, second := fileOf(t, c.first, moving+"-t 2"), fileOf(t, c.second, moving+"-t 2")
+			if _, length, err := published(t, joined(t, first, second)); err == nil || !strings.Contains(err.Error(), "different formats, and the "+c.name) {
+				t.Errorf("%v are published: %v", length, err)
+			}
+			if _, length, err := published(t, second); err != nil || length != 2*time.Second {
+				t.Errorf("of the second alone, %v are published: %v", length, err)
+			}
+		})
 	}
-	if _, length, err := published(t, joined(t, fileOf(t, "flv", moving+x264), fileOf(t, "ts", moving+x264))); err == nil && length < 16*time.Second {
-		t.Errorf("%v are published", length)
+}
+
+func TestWhatOnlyLooksLikeAJoinedStreamIsPublished(t *testing.T) {
+	t.Parallel()
+	for suffix, args := range map[string]string{
+		"mkv": moving + x264 + "-attach " + fileOf(t, "ts", moving+"-t 2") + " -metadata:s:t mimetype=video/mp2t -live 1",
+		"nut": "-f lavfi -i color=0x474000:64x36:r=30,format=rgb24 -c:v rawvideo", // each pixel is a tableStart
+	} {
+		if _, length, err := published(t, fileOf(t, suffix, args+" -t 2")); err != nil || length != 2*time.Second {
+			t.Errorf("%s: %v are published: %v", suffix, length, err)
+		}
 	}
 }
 
@@ -111,5 +133,20 @@ func TestBugAPictureOfJPEG2000IsNoPiece(t *testing.T) {
 	t.Parallel()
 	if _, length, err := published(t, fileOf(t, "mxf", moving+"-t 2 -c:v jpeg2000")); err != nil || length != 2*time.Second {
 		t.Errorf("%v are published: %v", length, err)
+	}
+}
+
+func TestBugAClipOutlastsAStallBetweenItsPieces(t *testing.T) {
+	t.Parallel()
+	piece := onceInput(fileOf(t, "mp4", flashes+beeps+x264+"-t 2"))
+	in := input{decode: func(ctx context.Context, d *decode.Decoder) error {
+		err := piece.decode(ctx, d)
+		d.EndFile(ctx)
+		time.Sleep(2 * stallTime)
+		return errors.Join(err, piece.decode(ctx, d))
+	}}
+	coder := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: 5 * frameRate}
+	if err := coder.run(t.Context(), in, new(movie).record(4)); !errors.Is(err, errEnough) {
+		t.Errorf("it ended early: %v", err)
 	}
 }

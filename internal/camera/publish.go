@@ -137,8 +137,10 @@ func tooLong(longest time.Duration) error {
 func (c Clip) check(ctx context.Context, pieces []piece, longest time.Duration) ([]container, error) {
 	said := make([]container, len(pieces))
 	err := eachPiece(pieces, func(i int) (err error) {
-		said[i], err = probe(ctx, pieces[i])
-		return cmp.Or(err, checkSize(pieces[i].bytes))
+		if said[i], err = probe(ctx, pieces[i]); err != nil {
+			return err
+		}
+		return cmp.Or(checkSize(pieces[i].bytes), checkStrays(ctx, pieces[i].bytes, said[i].format))
 	})
 	if err != nil {
 		return nil, err
@@ -194,6 +196,7 @@ func (c container) checkPlayed() error {
 
 // What ffmpeg logs of a file that it opens.
 var (
+	formatWords   = regexp.MustCompile(`Input #0, (\w+)`)
 	durationWords = regexp.MustCompile(`Duration: (\d+):(\d+):([\d.]+)`)
 	startWords    = regexp.MustCompile(`Duration: .*, start: (-?[\d.]+)`)
 	soundWords    = regexp.MustCompile(`Stream #.*: Audio: (?:.* (\d+) channels,)?`)
@@ -209,16 +212,16 @@ var (
 // container is what a file says of itself.
 type container struct {
 	span
-	statesLength    bool
-	indexed         bool // as package timeline means that
-	transportStream bool
-	pictureTrack    string // its index; empty if there is none
+	statesLength bool
+	indexed      bool   // as package timeline means that
+	format       string // ffmpeg's name for it
+	pictureTrack string // its index; empty if there is none
 	// unordered has, for each track of sound, its number of channels if nothing tells which is which, and else 0.
 	unordered []int
 }
 
 func probe(ctx context.Context, file piece) (container, error) {
-	said, opened := container{indexed: true}, false
+	said := container{indexed: true}
 	p, err := ffmpeg.Start(ctx, []string{"-i", file.url}, func(line string) {
 		if m := durationWords.FindStringSubmatch(line); m != nil {
 			said.length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
@@ -235,8 +238,9 @@ func probe(ctx context.Context, file piece) (container, error) {
 				said.slide = time.Duration(float64(time.Second) / rate)
 			}
 		}
-		opened = opened || strings.Contains(line, "Input #0")
-		said.transportStream = said.transportStream || strings.Contains(line, "Input #0, mpegts,")
+		if m := formatWords.FindStringSubmatch(line); m != nil {
+			said.format = cmp.Or(said.format, m[1])
+		}
 		said.timesPictures = said.timesPictures || timedWords.MatchString(line)
 		said.statesLength = said.statesLength || statedWords.MatchString(line)
 		said.indexed = said.indexed && !streamWords.MatchString(line)
@@ -249,7 +253,7 @@ func probe(ctx context.Context, file piece) (container, error) {
 	}
 	defer p.Close()
 	switch err := p.Wait(); { // which it always fails, since it has no output
-	case !opened:
+	case said.format == "":
 		return said, err
 	case said.pictureTrack == "" && said.indexed:
 		return said, errors.New("it has no picture")

@@ -46,6 +46,14 @@ type transcoder struct {
 	outages *outages
 }
 
+// stallLimit is longer for a clip, for which no fan waits. A busy machine takes seconds to open the next of files that were joined.
+func (t transcoder) stallLimit() time.Duration {
+	if t.frames > 0 {
+		return startTime
+	}
+	return stallTime
+}
+
 // run gives read the encoded stream, until the input ends or anything fails.
 func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) error) error {
 	var stages sync.WaitGroup
@@ -139,7 +147,7 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 			err = f.seeAll(ctx, picture)
 		}
 		if f.out.frames > 0 {
-			f.watchdog.Reset(stallTime)
+			f.watchdog.Reset(f.stallLimit())
 		}
 	}
 	return err
@@ -262,7 +270,7 @@ func (f *feeder) fillPart() error {
 
 func (f *feeder) fill(frames int) (err error) {
 	for i := 0; i < frames && err == nil; i++ {
-		f.watchdog.Reset(stallTime)
+		f.watchdog.Reset(f.stallLimit())
 		err = f.out.picture(f.shown.Bytes)
 	}
 	return err
@@ -322,7 +330,7 @@ func (f *feeder) show(ctx context.Context) error {
 	if !f.timeline.Live && f.frames == 0 {
 		sleep.For(ctx, time.Until(f.began.Add(f.timeOf(f.out.frames))))
 	}
-	f.watchdog.Reset(stallTime)
+	f.watchdog.Reset(f.stallLimit())
 	offered := time.Now()
 	if err := f.out.picture(f.shown.Bytes); err != nil {
 		return err

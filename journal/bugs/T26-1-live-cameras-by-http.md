@@ -35,4 +35,20 @@ A tester found both. The table's last two rows are of that mend.
 - **T28-3.** It stamped counted pictures within 0.1 s of their arrival, which dropped those that came in bunches or after a stall. In return, the first seconds of a camera that does not send 25 a second can now be dated up to about 0.6 s off.
   A reviewer found the stamps further off in the unit test: at 60 a second by 0.41 s with jitter, 3.4 s in bunches and 4.3 s after a store. What that does to capture times was not measured. **Open:** `TestBugCountedPicturesKeepToTheClockFromTheFirst`
 
-**T28-6, open.** ffmpeg gives a live fragmented MP4 the length of its first fragment, which a short clip could have too. `TestBugACameraInFragmentedMP4IsTakenForLive`
+## T28-6: fragmented MP4 and playlists
+
+A tester found it. ffmpeg gives a live fragmented MP4 the length of its first fragments, which a short clip could have too. So an MP4 of unknown size becomes live once a picture lies beyond that length.
+To take every MP4 of unknown size for live would rush ordinary clips. Now only a fragmented recording of unknown size rushes its start.
+
+| Fragments | Error of the dates after a gap of 3 s, before | After |
+|---|---|---|
+| 0.1 s | -2.8 s | 0.20 s |
+| 1 s | -2.6 s | 0.24 s |
+| 2 s | -2.7 s | 0.36 and 0.58 s |
+
+In a run whose encoder was short of processor time, the last two were 1.8 and 4.4 s late. `TestBugACameraInFragmentedMP4IsTakenForLive`, `TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive`
+
+Two things are **open**.
+
+- The mend has a price: with fragments of 2 s, the first second after a gap is silent. Probably the pictures do not wait long enough there for the sound, which ends each fragment. All live sources share that wait, so it was left alone. `TestBugALongFragmentAfterAGapKeepsItsSound`
+- HLS and DASH must be paced, so when a picture arrives cannot tell a gap from a jump. To believe their stamps was considered and not built: a jump would then make all later dates late, and a gap misdates only 10 s. `TestBugAGapInALivePlaylistTakesItsTime`

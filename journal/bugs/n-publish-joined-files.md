@@ -17,4 +17,9 @@ A camera's looped file is searched for only 256 MB beyond each stated end, so th
 
 **T28-1.** A tester found that each picture of JPEG 2000 in MXF was then taken for an MP4. `TestBugAPictureOfJPEG2000IsNoPiece`
 
-**T28-7, open.** MPEG-TS and MPEG-PS have no signature, so they are found only at a stated end, and M2TS not even there. To search for them would also find those that another container wraps. `TestBugAStreamThatIsJoinedToAnotherFormatIsPublished`
+**T28-7.** A tester found MPEG-TS and MPEG-PS left out behind another format. They have no header, so they become pieces only at a stated end, and M2TS not even there.
+To part a file wherever their packets turn up would also cut a recorder's own header off its stream. So `publish` looks for the packets of whichever ffmpeg does not take the file for, beyond its stated size, and refuses it. That costs one more reading of the file. A loop does not look.
+The tester's five such files are now refused by name. `TestBugAStreamThatIsJoinedToAnotherFormatIsNotLeftOut`, `TestWhatOnlyLooksLikeAJoinedStreamIsPublished`
+
+Of 79 other files, 77 kept their lengths and verdicts. Two joined ones failed together with "nothing arrives" on overloaded cores, and in none of 12 more tries.
+The likely cause is that a clip had a camera's limit of 5 s with no frame, in which its next piece had to be opened. It now has a minute. `TestBugAClipOutlastsAStallBetweenItsPieces`

@@ -214,10 +214,12 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
 	var clock *restamper
-	log := frameLog{picture: func(e entry) {
+	var log frameLog
+	log = frameLog{picture: func(e entry) {
 		if clock != nil {
 			e.stamp = clock.next(e.stamp, time.Now())
 		}
+		d.judgeEnd(log.statedEnd, e.stamp)
 		send(ctx, pictures, e)
 	}, sound: func(e entry) {
 		d.heard.Store(true)

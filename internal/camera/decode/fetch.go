@@ -51,6 +51,15 @@ func (d *Decoder) FetchStream(ctx context.Context, stream io.Reader) error {
 	return d.Stream(ctx, io.MultiReader(&start, stream))
 }
 
+// judgeEnd takes a fetched MP4 for live once it has a picture beyond its stated end. ffmpeg gives a camera's the length of its
+// first fragments, so until then nothing tells it from a short clip.
+func (d *Decoder) judgeEnd(statedEnd, stamp time.Duration) {
+	const slack = 500 * time.Millisecond // reordered pictures may be shown a little after a clip's end
+	if d.fetched && statedEnd > 0 && stamp > statedEnd+slack {
+		d.live.Store(true)
+	}
+}
+
 // opened takes in what ffmpeg has found a source to be, and gives a restamper if it needs one. What Fetch takes for live may be a file
 // that states no length, and only its stamps show that. So those are kept, unless it is in a format that only cameras use.
 func (d *Decoder) opened(log frameLog) *restamper {

@@ -17,7 +17,9 @@ var (
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
 	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
 	lengthWords  = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
-	codecWords   = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
+	// ffmpeg has no bitrate for an MP4 whose size it does not know.
+	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
+	codecWords    = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
 )
 
 // tags are all of ffmpeg's names for colours. Nothing need follow one in the log to mark its end.
@@ -36,8 +38,9 @@ type entry struct {
 type frameLog struct {
 	picture, sound func(entry)
 
-	container, codec       string // of the first input and output, which are told before any frame
-	endless                bool   // the first input states no length
+	container, codec       string        // of the first input and output, which are told before any frame
+	endless                bool          // the first input states no length
+	statedEnd              time.Duration // the stamp at which it says that it ends, if it is an MP4 of unknown size, and else 0
 	lastPicture, lastSound entry
 	colourless             bool   // the last picture waits for its line of colours
 	follows                Format // of the picture before it, unless it is a key frame
@@ -71,7 +74,21 @@ func (l *frameLog) read(line string) {
 			l.container, l.endless = m[1], true
 		} else if lengthWords.MatchString(line) {
 			l.endless = false
+			l.readEnd(line)
 		}
+	}
+}
+
+func (l *frameLog) readEnd(line string) {
+	m := sizelessWords.FindStringSubmatch(line)
+	if m == nil || l.container != "mov" {
+		return
+	}
+	length, _ := time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // the pattern has matched numbers
+	start, _ := time.ParseDuration(m[4] + "s")
+	// The length of fragments is counted from stamp 0, which shows if they start long after that.
+	if l.statedEnd = length; length <= start || length > 2*start {
+		l.statedEnd += max(0, start)
 	}
 }
 
