@@ -18,6 +18,7 @@ The phone's rules are in `phone/paths/scout.go`, and the edge's in `link/supply.
 
 The edge beyond the partition cannot ask for a loan. But each phone that has gone there keeps a standby at the sender, which counts those and makes the claim on its behalf.
 With replays filling the rest of a link, both edges together sent 1.44 of it in 2 s without that, and 0.93 and 0.96 with it. Hostile phones need keep no standby, so N-link-1 stands.
+On an overfull link that was not enough, and [passes](T31-1-passes.md) took its place.
 
 ## Results
 

@@ -19,7 +19,7 @@ export const OFF_AIR: Notice = ["This camera is off the air", "It plays again by
 /** Says why a fan has been waiting for a picture so long, if it is time to say anything. */
 export function explain(status: Status, waitedMs: number, offAir: boolean): Notice | undefined {
   if (status.refusal) return REFUSED;
-  const offline = status.paths.every((path) => path.state !== PathState.Up);
+  const offline = status.paths.every((path) => path.state !== PathState.Up && path.state !== PathState.Elsewhere);
   if (offAir && !offline) return OFF_AIR;
   if (waitedMs < QUIET_MS) return undefined;
   if (status.waiting)

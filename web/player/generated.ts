@@ -112,6 +112,7 @@ export enum Grade {
 }
 export const PROOF_WITHIN = 3000000000;
 export const SEARCH_PAUSE = 4000000000;
+export const MOST_SEARCH_PAUSE = 60000000000;
 
 export const MOST_ANSWERS = 2;
 export const OFF_AIR_SEQS = 3;

@@ -35,10 +35,11 @@ type bench struct {
 	origin *relaytest.Origin
 	now    time.Duration
 	// While there are grants, a plan of them comes every slot.
-	grants []plan.Grant
-	planAt time.Duration
-	slot   uint64
-	sent   int // bytes of video that no slot's record has accounted for
+	grants  []plan.Grant
+	senders plan.Senders
+	planAt  time.Duration
+	slot    uint64
+	sent    int // bytes of video that no slot's record has accounted for
 }
 
 // newBench has the feed "main", which is a replay unless takes are given.
@@ -58,7 +59,7 @@ func settings(kbps plan.Kbps) link.Settings {
 func (b *bench) tick() {
 	if b.grants != nil && b.now >= b.planAt {
 		b.slot, b.planAt = b.slot+1, b.now+plan.Slot
-		_ = b.Control(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Tables: []proto.Table{{Grants: b.grants}}})
+		_ = b.Control(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Senders: b.senders, Tables: []proto.Table{{Grants: b.grants}}})
 	}
 	for _, ref := range b.origin.Supply(b.now) {
 		b.Grown(b.now, ref)
@@ -110,6 +111,8 @@ type ear struct {
 	deaf, manual bool
 	unacked      int
 	closed       bool
+	id           plan.ViewerID
+	cutOff       bool // by the last list of cameras
 
 	wants    proto.Subscription // less what has come
 	video    int
@@ -126,7 +129,7 @@ type piece struct {
 
 // open connects a phone that has not yet subscribed.
 func (b *bench) open(id plan.ViewerID) *ear {
-	e := &ear{bench: b, wants: proto.Subscription{Viewing: 1, Feed: "main", Take: take, SignalKbps: 100_000, PartTime: media.PartTime}}
+	e := &ear{bench: b, id: id, wants: proto.Subscription{Viewing: 1, Feed: "main", Take: take, SignalKbps: 100_000, PartTime: media.PartTime}}
 	e.path = b.Open(b.now, id, &proto.Hello{Ticket: "a ticket", Stamp: b.now}, e)
 	return e
 }
@@ -139,6 +142,8 @@ func (e *ear) hear(send link.Send) {
 		switch m := message.(type) {
 		case *proto.Status:
 			e.statuses = append(e.statuses, m)
+		case *proto.Cameras:
+			e.cutOff = m.CutOff != nil
 		case *proto.Piece:
 			e.take(m)
 		}

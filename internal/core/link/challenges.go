@@ -117,11 +117,12 @@ func (l *Link) reviewCameras(now time.Duration) {
 	told := l.cameras
 	l.cameras = &proto.Cameras{Takes: l.Store.Cameras()}
 	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
+	l.reviewPasses(now)
 	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool {
 		return a.ID == b.ID && told.CutOff.Has(a.Feed) == l.cameras.CutOff.Has(b.Feed)
 	})
 	for _, p := range l.paths {
-		if changed || p.roamed {
+		if changed || p.roamed || p.told.cutOff != p.hearsCutOff(now) {
 			p.tellCameras(now)
 		}
 		p.roamed = false
@@ -130,6 +131,14 @@ func (l *Link) reviewCameras(now time.Duration) {
 
 func (p *Path) tellCameras(now time.Duration) {
 	if l := p.link; l.cameras != nil && p.isPhone() {
-		l.Overhead(p.write(now, l.cameras))
+		m := l.cameras
+		if p.told.cutOff = p.hearsCutOff(now); m.CutOff != nil && !p.told.cutOff {
+			m = &proto.Cameras{Takes: m.Takes}
+		}
+		l.Overhead(p.write(now, m))
 	}
+}
+
+func (p *Path) hearsCutOff(now time.Duration) bool {
+	return p.link.cameras.CutOff != nil && p.isPhone() && p.takePass(now)
 }

@@ -120,7 +120,7 @@ func (l *Link) turnsAway(now time.Duration, id plan.ViewerID) bool {
 // budget is the payload that may still be sent in this slot.
 func (l *Link) budget() int {
 	if !l.borrows() {
-		return l.ledger.Budget()
+		return max(0, l.ledger.Budget()-l.passes.awayKbps.Bytes(plan.Slot))
 	}
 	left := l.guestBytes()
 	for _, sent := range l.guest.sent {
@@ -151,7 +151,7 @@ func (l *Link) share(now time.Duration) {
 	var others plan.Kbps
 	passed := min(now-l.tickedAt, plan.Slot)
 	if !l.borrows() {
-		others = min(l.leftToGuests(now), l.wire.Kbps().Payload()) + l.callKbps(now)
+		others = min(l.leftToGuests(now)+l.passes.awayKbps, l.wire.Kbps().Payload()) + l.callKbps(now)
 	} else if own := plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot); l.guest.lent > own {
 		l.guest.repay((l.guest.lent - own).Bytes(passed))
 		if l.guest.lent < l.guest.steady {

@@ -23,7 +23,9 @@ func (l *Link) followLoan(now time.Duration, orders *proto.Orders) {
 func (g *guest) planless() plan.Kbps { return min(g.lends, g.others.LowestKbps) }
 
 // usable is what is bookable and not taken by the guests' phones that have no grants.
-func (l *Link) usable() plan.Kbps { return max(0, l.bookable()-l.guest.unplanned-l.guest.planless()) }
+func (l *Link) usable() plan.Kbps {
+	return max(0, l.bookable()-l.guest.unplanned-l.guest.planless()-l.passes.awayKbps)
+}
 
 // overdue tells whether the edge should have had a newer plan.
 func (l *Link) overdue(now time.Duration) bool {
@@ -36,13 +38,13 @@ func (l *Link) reviewLoan(now time.Duration) {
 	if !l.settings.Shared {
 		return
 	}
-	g, capacity := &l.guest, l.wire.MostDeclarable()
-	g.others, g.lends = l.withUnheard(now, l.Claims.On(now, l.ID, capacity, l.Edge)), 0
+	g, capacity, away := &l.guest, l.wire.MostDeclarable(), l.passes.awayKbps
+	g.others, g.lends = l.Claims.On(now, l.ID, capacity, l.Edge), 0
 	g.yields = l.asks(now) && !l.ledger.Fresh(now) && (g.others.AskedKbps > 0 || l.overdue(now) && g.others.KeptKbps > 0)
 	switch {
 	case l.borrows() && l.asks(now):
 		lowest, wanted := l.need(now)
-		if g.lent = g.others.Leave(capacity, lowest); l.Guest() {
+		if g.lent = max(0, g.others.Leave(capacity, lowest+away)-away); l.Guest() {
 			g.lent = min(g.lent, wanted)
 		}
 	case l.borrows():
@@ -50,7 +52,7 @@ func (l *Link) reviewLoan(now time.Duration) {
 	case g.others.AskedKbps > 0:
 		own := plan.Status{DeclaredKbps: l.ledger.Declared(), WireKbps: l.wire.Kbps()}
 		own.LowestKbps, own.NeedKbps = l.need(now)
-		g.lends = max(0, min(g.others.AskedKbps, loan.Spare(own, g.others.LowestKbps)-l.control.guestKbps))
+		g.lends = max(0, min(g.others.AskedKbps, loan.Spare(own, g.others.LowestKbps)-l.control.guestKbps-away))
 	}
 }
 
@@ -62,9 +64,11 @@ func (l *Link) asks(now time.Duration) bool {
 // Claim is what the other edges are to be told of a shared link.
 func (l *Link) Claim(now time.Duration) loan.Claim {
 	l.reviewLoan(now)
-	c := loan.Claim{Asks: l.asks(now), KeepsKbps: l.guest.lent}
+	away := l.passes.awayKbps
+	c := loan.Claim{Asks: l.asks(now), KeepsKbps: l.guest.lent + away}
 	if c.Asks {
-		c.LowestKbps, c.NeedKbps = l.need(now)
+		lowest, wanted := l.need(now)
+		c.LowestKbps, c.NeedKbps = lowest+away, wanted+away
 	} else {
 		c.Backup, c.KeepsKbps = l.control.placement.Backup, l.guest.offered
 	}

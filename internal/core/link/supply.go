@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/hold"
-	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -79,10 +78,11 @@ func (p *Path) plans(now time.Duration) bool {
 
 // cutOff lists those cameras, or is nil. An edge that hears no origin at all is left anyway, unless the leader too may be cut off from the edges that have video.
 func (l *Link) cutOff(now time.Duration, cameras []proto.Camera) *proto.CutOff {
-	if len(cameras) == 0 {
-		return nil
+	some, all := l.Store.MissesOrigins()
+	if len(cameras) == 0 && !l.hearsEveryEdge(now) && (some || now < l.startedAt+stoppedAfter+plan.Slot) {
+		return &proto.CutOff{All: true} // it may have started during the partition, and cannot know what it lacks
 	}
-	if some, all := l.Store.MissesOrigins(); !some || all && (l.hearsEveryEdge(now) || l.overdue(now)) {
+	if !some || all && (l.hearsEveryEdge(now) || l.overdue(now)) {
 		return nil
 	}
 	var stopped []string
@@ -92,31 +92,14 @@ func (l *Link) cutOff(now time.Duration, cameras []proto.Camera) *proto.CutOff {
 		}
 	}
 	switch len(stopped) {
-	case 0:
-		return nil
 	case len(cameras):
 		return &proto.CutOff{All: true}
+	case 0:
+		return nil
 	}
 	return &proto.CutOff{Feeds: stopped}
 }
 
 func (l *Link) hearsEveryEdge(now time.Duration) bool {
 	return l.Claims.Heard(now) >= l.settings.Edges-1
-}
-
-// withUnheard adds the claim that an edge beyond a partition would make for the phones that have gone to it. Each of those keeps a standby at
-// the sender, and only a standby has never subscribed.
-func (l *Link) withUnheard(now time.Duration, others loan.Others) loan.Others {
-	if l.cameras == nil || l.cameras.CutOff == nil || l.Guest() || l.hearsEveryEdge(now) {
-		return others
-	}
-	var lowest plan.Kbps
-	for _, p := range l.paths {
-		if p.isPhone() && p.counts() && p.wishes.heardAt == 0 {
-			lowest += l.Ladder[0]
-		}
-	}
-	others.LowestKbps += lowest
-	others.AskedKbps += plan.Kbps(headroom * float64(lowest))
-	return others
 }

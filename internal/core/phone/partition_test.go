@@ -120,6 +120,65 @@ func TestBugAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
 	})
 }
 
+// restartApart restarts the edges that are apart, which then know of no camera. Unless they are informed, they have not caught up with their own origin either.
+func (v *venue) restartApart(informed bool) {
+	settings := v.settings()
+	settings.Shared, settings.Edges = false, len(edges) // no link of edgetest is shared, but this one must miss the other edges
+	for _, n := range v.links {
+		if n.origin.Apart {
+			v.disconnect(n)
+			n.origin = relaytest.NewOrigins(2, ladder, n.origin.Takes...)
+			n.origin.Apart = true
+			n.core = edgetest.New(v.now, link.Config{ID: n.id, Edge: n.edge, Ladder: ladder, Store: n.origin.Relay}, settings)
+			if n.core.Set(settings); informed {
+				n.origin.Relay.CaughtUp()
+			}
+		}
+	}
+}
+
+func TestBugAPhoneStaysWithTheVideoWhenItsSenderRestartsInAPartition(t *testing.T) {
+	t.Parallel()
+	for _, informed := range []bool{true, false} {
+		eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
+			v.run(10 * time.Second)
+			_, before := v.stalls()
+			v.restartApart(informed)
+			v.run(30 * time.Second)
+			v.heal()
+			v.run(15 * time.Second)
+			if _, total := v.stalls(); total > before {
+				t.Error(v.story())
+			}
+			v.wantSettled()
+		})
+	}
+}
+
+func TestBugANewcomerFindsTheCameraThatARestartedSenderDoesNotList(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T9-9") {
+		return
+	}
+	eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
+		v.tap("")
+		v.restartApart(true)
+		v.run(10 * time.Second)
+		v.tap("main")
+		v.run(15 * time.Second)
+		v.wantPlaysOn(5 * time.Second)
+	})
+}
+
+func TestBugACameraThatWasLongOffIsFoundBeyondAPartitionWithinAMinute(t *testing.T) {
+	t.Parallel()
+	const returns = partsAt + 6*time.Minute
+	eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, partsAt), live(2, returns, 0)}, func(v *venue) {
+		v.run(returns + time.Minute + 10*time.Second - v.now)
+		v.wantPlaysOn(5 * time.Second)
+	})
+}
+
 // With an origin dead as well, no edge can tell that the camera has stopped everywhere.
 func TestACameraThatStopsCostsFewDialsAndReturnsAsSoon(t *testing.T) {
 	t.Parallel()

@@ -164,7 +164,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if ready && a.missesPlans() { // a standby is told only once, which may have been before that
 		a.hearPlacement(a.standby)
 	}
-	if ready && (failing || !ps.lagsBehind(a.standby, &a.leg) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime)))) {
+	if ready && (failing || !ps.wouldLoseVideo(a) && (a.prefers(c.Now, a.standby) || missed && c.Reached(max(a.hastyAt, a.MissedAt+proto.RepairTime)))) {
 		ps.changeOver(c.Now, a)
 		ps.Regrade(c, watching)
 		failing = false

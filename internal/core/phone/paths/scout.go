@@ -20,11 +20,25 @@ const (
 	proofWithin = plan.SegmentTime + 2*proto.MostQuiet
 	// searchPause is the mean pause after all edges have been asked in vain. It doubles each time, since the camera has most likely stopped.
 	searchPause = 2 * plan.SegmentTime
+	// mostSearchPause bounds the wait for a camera that returns beyond the partition.
+	mostSearchPause = time.Minute
 )
 
 // cutOffAt is as far as a leg's edge has the watched camera, if it says that it is cut off from that, and otherwise nil.
 func (ps *Set) cutOffAt(l *leg) *proto.Camera {
-	if l.Cameras == nil || !l.Cameras.CutOff.Has(ps.watched.Feed) {
+	if !ps.saysCutOff(l) {
+		return nil
+	}
+	return ps.listedAt(l)
+}
+
+func (ps *Set) saysCutOff(l *leg) bool {
+	return l.Cameras != nil && l.Cameras.CutOff.Has(ps.watched.Feed)
+}
+
+// listedAt is the watched camera as a leg's edge lists it, or nil.
+func (ps *Set) listedAt(l *leg) *proto.Camera {
+	if l.Cameras == nil {
 		return nil
 	}
 	if i := slices.IndexFunc(l.Cameras.Takes, ps.watches); i >= 0 {
@@ -37,9 +51,14 @@ func (ps *Set) watches(c proto.Camera) bool {
 	return c.Feed == ps.watched.Feed && (ps.watched.Take == 0 || c.Take == ps.watched.Take)
 }
 
-// lagsBehind tells whether one leg's edge is cut off from the camera, and another's is not.
+// lagsBehind tells whether one leg's edge is cut off from the camera, and another's is not. One that has restarted meanwhile does not even list it.
 func (ps *Set) lagsBehind(l, other *leg) bool {
-	return ps.cutOffAt(l) != nil && ps.cutOffAt(other) == nil
+	return ps.saysCutOff(l) && (ps.listedAt(l) != nil || ps.listedAt(other) != nil) && ps.cutOffAt(other) == nil
+}
+
+// wouldLoseVideo tells whether a path's standby lags behind it, or has sent no list of cameras, as an edge that has yet to hear an origin does not.
+func (ps *Set) wouldLoseVideo(a *Path) bool {
+	return ps.lagsBehind(a.standby, &a.leg) || a.standby.Cameras == nil && a.Cameras != nil
 }
 
 // outrun tells whether another path that works has the camera from which this one is cut off.
@@ -52,7 +71,7 @@ func (ps *Set) outrun(a *Path) bool {
 func (ps *Set) Scouted(now time.Duration, judge func(now time.Duration, a *Path, has proto.Camera, shown [][]byte) (newer, genuine bool)) {
 	for _, a := range ps.All {
 		s, has := a.standby, ps.cutOffAt(&a.leg)
-		if s == nil || !s.scouts || s.Statements == nil || !ps.lagsBehind(&a.leg, s) {
+		if s == nil || !s.scouts || s.Statements == nil || has == nil || !ps.lagsBehind(&a.leg, s) {
 			continue
 		}
 		newer, genuine := judge(now, a, *has, s.Statements)
@@ -97,7 +116,7 @@ func (ps *Set) scout(c *clock.Clock, a *Path, failing bool) bool {
 	a.standby.dial(c, &a.leg)
 	ps.Dials = append(ps.Dials, Route{a.Link, a.standby.edge})
 	if a.edgesAsked++; a.edgesAsked%len(others) == 0 {
-		a.searchAt = c.Now + a.spread(searchPause)<<(a.edgesAsked/len(others)-1)
+		a.searchAt = c.Now + min(a.spread(searchPause)<<min(a.edgesAsked/len(others)-1, 16), mostSearchPause) // the shift must not overflow
 	}
 	return true
 }

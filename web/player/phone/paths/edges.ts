@@ -85,7 +85,10 @@ export class Steerer {
     const s = a.standby;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
     if (s?.connected && missesPlans(a)) a.hearPlacement(s, true);
-    if (s?.connected && (failing || (!paths.lagsBehind(s, a) && (prefers(a, c.now, s) || outlasts())))) {
+    if (
+      s?.connected &&
+      (failing || (!paths.lagsBehind(s, a) && (s.cameras || !a.cameras) && (prefers(a, c.now, s) || outlasts())))
+    ) {
       this.changeOver(a, s);
       paths.grade(c, watching);
       failing = false;

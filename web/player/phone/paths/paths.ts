@@ -52,7 +52,7 @@ export class Connections extends Paths {
   scouted(c: Clock, judge: (a: Path, has: Cameras["takes"][0], shown: Uint8Array[]) => boolean | undefined): void {
     for (const a of this.all) {
       const s = a.standby;
-      if (!s?.scouts || s.statements.length === 0 || !this.lagsBehind(a, s)) continue;
+      if (!s?.scouts || s.statements.length === 0 || !this.cutOffAt(a) || !this.lagsBehind(a, s)) continue;
       const genuine = judge(a, this.cutOffAt(a)!, s.statements);
       s.statements = [];
       if (genuine && s.connected) new Steerer(c, this).changeOver(a, s);

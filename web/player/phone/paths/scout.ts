@@ -1,5 +1,5 @@
 // Looks at other edges for a camera from which a path's own is cut off, as in scout.go.
-import { PROOF_WITHIN, SEARCH_PAUSE, Stage, UNHURRIED } from "../../generated";
+import { MOST_SEARCH_PAUSE, PROOF_WITHIN, SEARCH_PAUSE, Stage, UNHURRIED } from "../../generated";
 import type { Clock } from "../clock";
 import { Leg } from "./leg";
 import type { Path } from "./path";
@@ -31,6 +31,7 @@ export function scout(c: Clock, paths: Paths, a: Path, failing: boolean): boolea
   a.standby.dialer.dial(c, a.dialer);
   paths.dials.push({ link: a.link, edge: a.standby.edge });
   if (++a.edgesAsked % others.length === 0)
-    a.searchAt = c.now + a.dialer.spread(SEARCH_PAUSE) * 2 ** (a.edgesAsked / others.length - 1);
+    a.searchAt =
+      c.now + Math.min(a.dialer.spread(SEARCH_PAUSE) * 2 ** (a.edgesAsked / others.length - 1), MOST_SEARCH_PAUSE);
   return true;
 }

@@ -52,14 +52,15 @@ export class Paths {
     a.standby = undefined;
   }
 
-  cutOffAt({ cameras }: Leg) {
+  /** The camera is as the second leg's edge lists it. */
+  cutOffAt(leg: Leg, { cameras } = leg) {
     const { feed, take } = this.watchedID;
-    if (!cameras?.cutOff?.all && !cameras?.cutOff?.feeds.includes(feed)) return;
-    return cameras.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
+    if (!leg.cameras?.cutOff?.all && !leg.cameras?.cutOff?.feeds.includes(feed)) return;
+    return cameras?.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
   }
 
   lagsBehind(leg: Leg, other: Leg) {
-    return this.cutOffAt(leg) && !this.cutOffAt(other);
+    return (this.cutOffAt(leg) || this.cutOffAt(leg, other)) && !this.cutOffAt(other);
   }
 
   outrun(a: Path): boolean {

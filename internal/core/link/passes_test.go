@@ -1,0 +1,104 @@
+package link_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+)
+
+// partedBench is a sender that hears no other edge, and has just lost the camera "live" with an origin. Ten of its fans watch a replay, and of the
+// thirty who watch the camera, the last ten have places.
+func partedBench(t *testing.T, planned bool) (b *bench, replay, camera []*ear) {
+	live := relaytest.Live(2, -time.Minute, 0)
+	live.Feed = "live"
+	b = &bench{t: t, origin: relaytest.NewOrigins(2, ladder, relaytest.Replay(take, length), live), senders: plan.Senders{{Backup: 1}}}
+	shared := settings(benchKbps)
+	shared.Shared, shared.Edges = true, 3
+	b.Link = edgetest.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, shared)
+	b.Set(shared)
+	b.govern(20, 0)
+	for id := range plan.ViewerID(10) {
+		replay = append(replay, b.open(id).tap("main", 0))
+	}
+	for id := plan.ViewerID(39); id >= 10; id-- {
+		camera = append(camera, b.open(id).tap("live", 0))
+	}
+	b.tapFor(6*time.Second, replay[:1])
+	if b.origin.Apart = true; !planned {
+		b.grants = nil
+	}
+	b.tapFor(4*time.Second, replay[:1])
+	return b, replay, camera
+}
+
+// tapFor has phones tap the replay in each slot, which takes all that they can get, and keeps its start in the cache.
+func (b *bench) tapFor(span time.Duration, ears []*ear) {
+	for range span / plan.Slot {
+		for _, e := range ears {
+			e.tap("main", 0)
+		}
+		b.wait(plan.Slot)
+	}
+}
+
+// goBeyond has those who are told that the edge is cut off leave it, and returns their standbys.
+func goBeyond(ears []*ear) (standbys []*ear) {
+	for _, e := range ears {
+		if e.cutOff {
+			e.leave()
+			standbys = append(standbys, e.bench.open(e.id))
+		}
+	}
+	return standbys
+}
+
+func TestBugASenderAndThePhonesThatLeaveItTakeNoMoreThanTheLink(t *testing.T) {
+	t.Parallel()
+	for _, planned := range []bool{true, false} {
+		b, replay, camera := partedBench(t, planned)
+		gone := goBeyond(camera)
+		if !planned {
+			for _, e := range gone {
+				e.leave()
+			}
+		}
+		before, away := videoOf(replay), ladder[0]*plan.Kbps(len(gone))
+		b.tapFor(time.Minute, replay)
+		sent, offered := plan.RateOf(videoOf(replay)-before, time.Minute), b.Batch(b.now).Status.BookableKbps
+		if len(gone) < 10 || sent < 10*ladder[0] || away+max(sent, offered) > benchKbps {
+			t.Errorf("planned %v: %d fans take %v elsewhere, and it sends %v and offers %v", planned, len(gone), away, sent, offered)
+		}
+	}
+}
+
+func TestBugOnAFullLinkOnlyFansWithPlacesGoBeyondAPartition(t *testing.T) {
+	t.Parallel()
+	b, _, camera := partedBench(t, true)
+	waits := func(e *ear) bool { return !e.cutOff }
+	if slices.ContainsFunc(camera[20:], waits) || !slices.ContainsFunc(camera, waits) {
+		t.Fatal("those with places must have passes, and not all the others can")
+	}
+	gone, newcomer := goBeyond(camera), b.open(40)
+	if b.wait(time.Second); slices.ContainsFunc(gone, waits) || newcomer.cutOff {
+		t.Error("those who left must keep their passes, and a newcomer must wait")
+	}
+	scout := b.open(41)
+	scout.wants.Viewing, scout.wants.Feed, scout.wants.Take = 0, "live", 0
+	scout.subscribe()
+	if b.wait(time.Second); !scout.cutOff {
+		t.Error("a scout from another edge needs no pass")
+	}
+	for _, e := range gone {
+		e.leave()
+	}
+	waiting := slices.DeleteFunc(camera, func(e *ear) bool { return e.cutOff })
+	b.wait(time.Minute)
+	if next := goBeyond(waiting); len(next) != len(gone) {
+		t.Errorf("%d fans went home, and %d got their passes", len(gone), len(next))
+	}
+}
