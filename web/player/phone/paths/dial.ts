@@ -48,7 +48,7 @@ export class Dialer {
   }
 
   spread(pause: Duration): Duration {
-    return pause / 2 + div(pause * (this.seed >>> 22), 1 << 10);
+    return div(pause, 2) + div(pause * (this.seed >>> 22), 1 << 10);
   }
 
   within(most: Duration): Duration {

@@ -1,0 +1,40 @@
+# T31-1 to T31-5: in a partition, honest phones got 1.7 times a link
+
+Found by a tester, in the mend of [T25-3](T25-3-video-beyond-a-partition.md).
+
+## Cause
+
+A link of 22 places had 26 fans of cameras and 16 of a replay. All 26, those who waited too, went to the edge that had video, which heard nobody and took the whole link. The sender made that edge's claim for it, but lent only what it could spare, and the borrower never heard the answer.
+
+## Options
+
+| | |
+|---|---|
+| Each side has a fixed part of the link | No side can tell a partition from a dead server, so each death would cost every link that part. Not built. |
+| The sender yields a place for each standby | Phones keep none while there are no plans. Fans who waited would take the places of those who play. Not built. |
+| **The sender says that it is cut off only to phones for which it sets a place aside** | Chosen (`link/passes.go`). One edge decides both shares, and phones needed no new rule. |
+
+## Results
+
+On real processes, with the tester's cases, and one run each after the change:
+
+| | Before | After |
+|---|---|---|
+| 26 and 16 fans: video on the link over 20 s, and at most in 2 s | 1.69, 1.79 | 0.96, 1.06 |
+| The same with no controllers | Not run | 0.92, 1.01 |
+| T31-3, 45 fans of cameras: those who play | 0 | 23 |
+| T31-2, a server without video restarts: fans who stall, of 12 | 12 | 0 |
+
+## The other finds
+
+- **T31-2.** The restarted edge listed no camera, so it did not seem cut off, and phones returned to it. It now says that it is. Nor does a phone leave a working edge for one that has sent no list.
+- **T31-4.** The pause between searches now ends at a minute. A shorter one would pass the limit of twelve dials in two minutes. So a camera that was off for 30 s can still take as long again to be found.
+- **T31-5.** The page took a path at another edge than the sender for no path.
+- The changed vectors showed that the port did not round half of an odd pause.
+
+## Open
+
+- A phone that comes to a restarted edge does not look for a camera which that does not list ([T9-9](T9-9-edge-misses-an-origin.md)).
+- Hostile phones and stock players need no pass. With no plans, a sender that restarts or goes deaf forgets its passes, and learns only of the phones that dial it again. Both are N-link-1, and were found by reading.
+- With no plans, the place of a fan who has gone home stays set aside until the edge has every camera or hears every edge.
+- A phone with two links takes a whole place on each, so fewer may go than would fit.
