@@ -16,11 +16,11 @@ A link of 22 places had 26 fans of cameras and 16 of a replay. All 26, those who
 
 ## Results
 
-On real processes, with the tester's cases, and one run each after the change:
+On real processes, with the tester's cases. After the change the first was run twice, and the others once:
 
 | | Before | After |
 |---|---|---|
-| 26 and 16 fans: video on the link over 20 s, and at most in 2 s | 1.69, 1.79 | 0.96, 1.06 |
+| 26 and 16 fans: video on the link over 20 s, and at most in 2 s | 1.69, 1.79 | 0.96, 1.06 and 0.95, 1.02 |
 | The same with no controllers | Not run | 0.92, 1.01 |
 | T31-3, 45 fans of cameras: those who play | 0 | 23 |
 | T31-2, a server without video restarts: fans who stall, of 12 | 12 | 0 |

@@ -172,7 +172,7 @@ func TestBugANewcomerFindsTheCameraThatARestartedSenderDoesNotList(t *testing.T)
 
 func TestBugACameraThatWasLongOffIsFoundBeyondAPartitionWithinAMinute(t *testing.T) {
 	t.Parallel()
-	const returns = partsAt + 6*time.Minute
+	const returns = partsAt + 4*time.Minute
 	eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, partsAt), live(2, returns, 0)}, func(v *venue) {
 		v.run(returns + time.Minute + 10*time.Second - v.now)
 		v.wantPlaysOn(5 * time.Second)
