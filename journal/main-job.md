@@ -35,6 +35,18 @@ The same model, with the same plan, gave 21 s when links paced viewers at their 
 and 0.11 s when they sent the earliest deadline first and late pieces were moved. So the plan decides the quality and
 the link decides the wait. A tap must never wait for a plan, and effort on speed goes to the link and the phone first.
 
+## The runs for v0.5.2
+
+These six took turns on one fresh machine of 32 cores, with seeds 81 to 83. **It fell behind in all of them, for 128 to 172 s each, so they compare nothing.** The drill said that about 6,300 seats would have fitted.
+
+| Commit, evening | Wait p99, s | Quality | Cores for each Gbit/s |
+|---|---|---|---|
+| `f23da6c`, `match-night` | 4.4, 8.0, 8.0 | 0.83, 0.64, 0.64 | 0.84 to 0.97 |
+| `eb5b37d3`, `edge-night` | 17.6, 2.4, 17.4 | 0.69, 0.74, 0.65 | 0.75 to 0.89 |
+
+Promises 1 to 4 held in all. All broke promise 5, and two of each broke the rule that a buffer holds 6 s at most. Their records went with the machine.
+Overloaded edges twice waited much longer than overloaded links. We did not trace that.
+
 ## The runs for v0.5.1
 
 The first six took turns on one fresh machine of 32 cores, on new seeds. The machine kept up, no run had a long stall, and every promise held.
