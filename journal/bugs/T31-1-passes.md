@@ -32,9 +32,14 @@ On real processes, with the tester's cases. After the change the first was run t
 - **T31-5.** The page took a path at another edge than the sender for no path.
 - The changed vectors showed that the port did not round half of an odd pause.
 
+## T32-1: passes of fans who had gone home
+
+A tester found it. With one server dead and a camera stopped, its 21 fans closed the app, and 10 of 12 newcomers waited 31 s on an empty link. With no plans it did not end.
+A phone stops watching just before it hangs up, and no review came between the two. The pass is now also returned when the path ends, and in the tester's two cases nobody waits over 1 s. `TestBugAFanWhoStopsWatchingAndHangsUpGivesUpThePass`
+
 ## Open
 
 - A phone that comes to a restarted edge does not look for a camera which that does not list ([T9-9](T9-9-edge-misses-an-origin.md)).
 - Hostile phones and stock players need no pass. With no plans, a sender that restarts or goes deaf forgets its passes, and learns only of the phones that dial it again. Both are N-link-1, and were found by reading.
-- With no plans, the place of a fan who has gone home stays set aside until the edge has every camera or hears every edge.
+- A phone that vanishes while watching looks like one that has moved. Its place stays set aside for 32 s, or with no plans until the edge has every camera or hears every edge.
 - A phone with two links takes a whole place on each, so fewer may go than would fit.

@@ -87,3 +87,10 @@ func (p *Path) takePass(now time.Duration) bool {
 	ps.seenAt[p.viewer.id], ps.free = now, ps.free-1
 	return true
 }
+
+// returnPass is for a path that ends. A fan who closes the app stops watching just before, which no review may have seen.
+func (p *Path) returnPass() {
+	if ps := &p.link.passes; ps.needed && len(p.viewer.paths) == 1 && !p.wantsPass() {
+		delete(ps.seenAt, p.viewer.id)
+	}
+}

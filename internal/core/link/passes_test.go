@@ -102,3 +102,17 @@ func TestBugOnAFullLinkOnlyFansWithPlacesGoBeyondAPartition(t *testing.T) {
 		t.Errorf("%d fans went home, and %d got their passes", len(gone), len(next))
 	}
 }
+
+func TestBugAFanWhoStopsWatchingAndHangsUpGivesUpThePass(t *testing.T) {
+	t.Parallel()
+	for _, planned := range []bool{true, false} {
+		b, _, camera := partedBench(t, planned)
+		before := b.Batch(b.now).Status.BookableKbps
+		for _, e := range camera {
+			e.tap("", 0).leave()
+		}
+		if b.wait(2 * time.Second); b.Batch(b.now).Status.BookableKbps < before*9/10 {
+			t.Errorf("planned %v: it offers %v, and offered %v", planned, b.Batch(b.now).Status.BookableKbps, before)
+		}
+	}
+}
