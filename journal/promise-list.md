@@ -7,7 +7,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 - **Source** is the brief, the README, a page of `docs/`, or the venue file in `deploy/`. Pages and sections have today's names, though the shorter manual leaves out some of the old details.
 - **Exception** is where the documents then narrowed a promise or took it back. The promise stands all the same. **W** marks wording that was
   weakened, or a limit that was added, after a run had failed.
-- **Result** is of [the newest check](check-of-v0.5.1.md), of v0.5.0, which says what its drills, nights and edge runs were.
+- **Result** is of [the check of v0.5.0](check-of-v0.5.0.md), unless the row or its section names a later one. The newest is [of v0.5.2](check-of-v0.5.2.md). Each says what its runs were.
   - **Broken** means that a run broke it, or that an open bug with a marked test does. [The journal](bugs/README.md) has each bug by its id.
   - **Held** means only that no breach was seen in that check's runs: real processes, in small halls on one machine, with one seed. It says where only a part was tried.
     "Tests" marks one for which the project's own tests of real nodes stood in, a few commits earlier. "Unit tests" marks one that only tests of parts, or simulations, have tried.
@@ -19,10 +19,10 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P1 | "Grants carry an epoch. Links honor only the newest epoch, so no link is granted more than its declared capacity in any slot, even across failover." | brief; README 1 | After a link lowers what it declares, the plan may exceed that for 3 slots, and shares shrink alike (promises "Their exact sense"). **W** The judge stopped counting expired grants. | Tape statuses: no epoch goes back on a link, also across its restart, and one plan's shares add up to no more than it declared. | held: drills, nights and edge runs. **Since:** it also covers a change of edge, and counts airtime on a radio (P145, P146, P157) |
-| P2 | "Every played segment is byte-identical to the origin. Pieces are never duplicated or mixed across bitrates." | brief; README 2 | A moved piece may cross two wires, and is kept once. The gateway repacks, so only its pictures are the same. Stock players check nothing. Encoders are trusted. | Compare every part that a client hands on with what the encoder sent: once, in order, one rung to a segment. | **broken**: by its check in the night `WorseStorms` on [v0.5.1](check-of-v0.5.1.md), probably a fault of the test. Held in the drills and the other nights that ran |
+| P2 | "Every played segment is byte-identical to the origin. Pieces are never duplicated or mixed across bitrates." | brief; README 2 | A moved piece may cross two wires, and is kept once. The gateway repacks, so only its pictures are the same. Stock players check nothing. Encoders are trusted. | Compare every part that a client hands on with what the encoder sent: once, in order, one rung to a segment. | **broken**: by its check in the night `WorseStorms` on [v0.5.1](check-of-v0.5.1.md), probably a fault of the test. Held in the drills and the other nights that ran. On [v0.5.2](check-of-v0.5.2.md) it held, also in `WorseStorms`, whose judge has changed |
 | P3 | "A plan acknowledged by the controller survives the loss of any minority of replicas." | brief; README 3 | A lost disk counts as lost until it has copied a log. **W** With one controller absent and another on an old disk, "a few losses cannot be detected" (controllers). | Kill, wipe or rewind a minority: each new leader found the newest plan that was acknowledged or that any phone saw. | **broken**: N-controllers-8, which the edge run `idlecopy` showed again. Held with kills, pauses, cuts and lost disks. **Since:** witnesses have narrowed that bug, which is still open |
 | P4 | "If the controller is unreachable, clients keep their last grant for at most 4 slots, then fall to the lowest bitrate. They are never left with no plan." | brief; README 4 | A segment that has begun is finished, and the buffer plays: a higher rung can show for about 6 s, or 12 s at quarter speed. | Stop all controllers: no segment above rung 0 is begun over 2 s after the last plan, and every client plays on. | held: drills, nights and edge runs |
-| P5 | "In steady state, if one path is alive and has capacity for the lowest bitrate, no viewer stalls longer than 1 second, and none sits more than one bitrate below an offline fair optimum." | brief; README 5 | **W** Steady means 10 s with no tap, seek, move or fault on the viewer's links, and spare processor time. **W** README "Limits" admits breaches: one wild night in six, one random night in 100, slow relays, slow origins, the stadium. None for stock players. | Play each viewing again from when its parts came; compare its rungs with the optimum (`kestrel-lab check`). | **broken**: in the drill `restless` and the edge run `storm`, and by [the known issues](../docs/known-issues.md#promise-5). `restless` broke it on [v0.5.1](check-of-v0.5.1.md) too, as the machine fell behind |
+| P5 | "In steady state, if one path is alive and has capacity for the lowest bitrate, no viewer stalls longer than 1 second, and none sits more than one bitrate below an offline fair optimum." | brief; README 5 | **W** Steady means 10 s with no tap, seek, move or fault on the viewer's links, and spare processor time. **W** README "Limits" admits breaches: one wild night in six, one random night in 100, slow relays, slow origins, the stadium. None for stock players. | Play each viewing again from when its parts came; compare its rungs with the optimum (`kestrel-lab check`). | **broken**: in the drill `restless` and the edge run `storm`, and by [the known issues](../docs/known-issues.md#promise-5). `restless` broke it on [v0.5.1](check-of-v0.5.1.md) too, as the machine fell behind. On [v0.5.2](check-of-v0.5.2.md) it was **broken** in `long-faults`, `random-7104` and `random-7105` |
 
 ## The customer's other requirements
 
@@ -50,7 +50,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P18 | A tap needs no controller, and has its first part after one round trip, or three with no connection. | protocol "A tap" | **W** One who taps a newly cut replay every few seconds can stall for about a second (README). | Time from tap to first part, with and without controllers. | **broken**: N-check-14. Held in the nights. **Since:** the README no longer has the exception |
+| P18 | A tap needs no controller, and has its first part after one round trip, or three with no connection. | protocol "A tap" | **W** One who taps a newly cut replay every few seconds can stall for about a second (README). | Time from tap to first part, with and without controllers. | **broken**: N-check-14. Held in the nights. **Since:** the README no longer has the exception. On [v0.5.2](check-of-v0.5.2.md) it was **broken** once, in `BothOrigins` |
 | P19 | A replay plays every part once and in order, from its start, and the client then says that it has ended. | protocol |  | The parts handed over, and `Status.Ended`. | held: nights, for the Go client and the gateway |
 | P20 | A seek starts at its point, within 0.1 s, and plays at its speed. Slow motion is granted only the rate that it plays at. | protocol "A tap"; drill | A point that has left the window gives the oldest but one. It missed on 5 of 1,600 wild nights (journal). | The first part's position and `Skip`; each part's `PlayTime`. | held: nights, and the drill `restless` |
 | P21 | A rewound viewing stays as far behind the camera as it is, and plays on. | protocol "A tap" | If its next segment has left the window, it goes to the oldest but one. | Rewind, and watch for a minute amid faults: no stall over 1 s, and no skip inside the window. | held: nights, `BothOrigins` among them |
@@ -358,6 +358,25 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P218 | The status and `KestrelWitnessDown` name a witness that cannot write. | changelog |  | Make its disk read-only. | held (unit tests). `TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded` |
 | P219 | `kestrel help` works, `status` does not wait for a silent controller, and `replays` shows the title that fans see. | changelog |  | Run each, with a controller paused. | held (unit tests). `TestBugHelpIsACommand`, `TestBugSilentControllersDoNotHoldUpTheStatus`, `TestBugAReplayWithNoTitleIsListedAsFansSeeIt` |
 | P220 | With the leader killed in a rush, plans are at most 0.7 s apart for 100,000 viewers, and 1.1 s for 250,000. | performance "The controllers in a stadium" | Both miss their aims for p99. A million do not hold. | The benchmark of that page. | not checked |
+
+### Added with v0.5.2
+
+No run of [its check](check-of-v0.5.2.md) was aimed at these. Those that are broken are so by the known issues.
+
+| Id | Promise | Source | Exception | How to see it from outside | Result |
+|---|---|---|---|---|---|
+| P221 | A drain costs nobody a place, and cuts off no stock player. | operating | Fans who fit nowhere else stay, at the lowest rung. | Drain a link beside a full one. | not checked |
+| P222 | In a partition, phones move to an edge that has live video, and return afterwards. | edges | One stall. Only as many as the link has places for, and no stock players. A camera that was long off can take a minute more. | Let the cameras reach only one side. | **broken**: T9-9 |
+| P223 | Fans climb again after a camera's gap or late start. | changelog; protocol |  | Stop a camera, and read the rungs afterwards. | not checked |
+| P224 | After a standby encoder has come and gone, an edge's restart stalls no stock player. | changelog | **W** Unless the standby was paused or slow to start. | Compare playlists across the restart. | **broken**: T29-2 |
+| P225 | Colours follow tags that are dropped midway. Joined files are published whole, or refused. | video-in; changelog | HDR that only a URL's container declares needs a recording that opens twice. | Decode and count the pictures. | not checked |
+| P226 | A live camera by HTTP or TCP gets right capture times, holes and speed. RTSP is pushed over TCP, and RTMP takes any AAC. | video-in; changelog | **W** Not playlists, or bare pictures with no time stamps. | Film a clock each way, with gaps. | **broken**: T28-3, T28-6 |
+| P227 | A short name withdraws one replay at most, and an angle's short name follows its replay's. | video-in; operating | A repeat can move on if every origin that took the first is away. | Give two replays one name, and delay an origin. | not checked |
+| P228 | A cut that was made twice is listed once, and stays withdrawn. While an origin is away, one that the other cannot make gets 503 or 504. | video-in; api | **W** Not a late repeat. | Kill an origin in mid-cut, repeat, and withdraw. | **broken**: N-twins-1, T30-3 |
+| P229 | A restore makes no newer replay expire, and does not split the report. | operating; changelog | **W** Raise the limits first if all disks were lost and the clocks were behind. | Restore amid an event. | **broken**: T21-5 |
+| P230 | Origins refuse a clip that would make most replays expire. Raising the limits deletes nothing. | video-in; changelog |  | Do each with an origin down or wiped. | not checked |
+| P231 | Fans who hang up or connect again stop counting as cut off. A stock player of one rung keeps its viewing when its edge dies. | api; report | A phone that reaches no edge cannot say that it left. | Compare the status and report with the clients. | **broken**: T29-3 |
+| P232 | Beside a hung edge, the gateway answers for an unknown feed in 1.5 s. Origins and encoders upgrade in any order. | players; changelog | 503, unless two other edges deny the feed. | Pause an edge. Mix releases. | not checked |
 
 ## The tests that guard what the documents promise
 
