@@ -14,7 +14,7 @@ An independent `make promises` ran once, on 07d05f15 with seed 845678 and 28 cor
 
 ## Failures
 
-None has a marked test or a traced cause. All four runs passed last time, the two random drills with the same faults. No control was run, so any may be a regression.
+None has a marked test or a traced cause. All four runs passed last time, the two random drills with the same faults.
 
 **`long-faults`.** 44 segments were two rungs under fair. Probably the product, since the machine kept up. In the three examples, plans granted the lowest rung about 25 s after one link was paused and another cut off. Within 4 s another controller took over, because it heard a link that the leader did not.
 
@@ -22,9 +22,19 @@ None has a marked test or a traced cause. All four runs passed last time, the tw
 
 **`BothOrigins`.** One seek of 105 was too slow: it took 2.67 s to start. It began 8 s after both origins were killed for 3.6 s.
 
+## Controls
+
+The authors ran each once more, with the same seed. That does not undo the failures.
+
+| Run | Result |
+|---|---|
+| `random-7104`, `random-7105`, with the cores under 40% busy | Passed |
+| `long-faults`, with the cores 27% busy | Passed, as did v0.5.1. So its breach depends on timing, and may be new |
+| `BothOrigins`, on v0.5.1 | **Failed** at the same seek, which took 2.73 s. So that is no regression |
+
 ## Not covered
 
-- Later commits, other seeds, `make test` and `make test-install`.
+- The mend of T32-1, which came later, other seeds, `make test` and `make test-install`.
 - Most of this version's fixes: no run was aimed at [P221 to P232](promise-list.md#added-with-v052).
 - Wi-Fi, full halls, hostile crowds, real phones and power cuts.
 - Much of promise 5 in `disks` and the random drills, where under 5% was steady.

@@ -47,6 +47,8 @@ These six took turns on one fresh machine of 32 cores, with seeds 81 to 83. **It
 Promises 1 to 4 held in all. All broke promise 5, and two of each broke the rule that a buffer holds 6 s at most. Their records went with the machine.
 Overloaded edges twice waited much longer than overloaded links. We did not trace that.
 
+`fcd22877` played `edge-night` once, with seed 84, on another machine of 32 cores. That fell behind for 22 s, as its host withheld 435 core-seconds. Every promise held, with no long stall. The wait was 0.316 s at quality 0.917, and 0.43 s for the struck, which misses all three bars. It took 0.48 cores for each Gbit/s.
+
 ## The runs for v0.5.1
 
 The first six took turns on one fresh machine of 32 cores, on new seeds. The machine kept up, no run had a long stall, and every promise held.
