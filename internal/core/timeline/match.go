@@ -66,6 +66,9 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 	if r := t.lastRun(); picturesJumped && (c.stamp+r.offset-s.end()).Abs() <= s.tolerance() { // both have jumped alike, whatever paused
 		return r, matched
 	}
+	if !picturesJumped && t.lostTogether(step) {
+		return run{number: s.run, offset: s.offset}, matched
+	}
 	oldest, skew := s.run, usualSkew
 	if picturesJumped {
 		skew = MaxSkew // it may be another mux from here on
@@ -90,7 +93,7 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 			r.offset, r.alone = s.offset-step, true
 		}
 	case !picturesJumped && t.onlyStampsMoved(step):
-		return run{number: s.run, offset: s.offset - step, alone: true}, matched
+		r, patience = run{number: s.run, offset: s.offset - step, alone: true}, 2*maxJitter
 	default:
 		return r, matched
 	}
@@ -98,6 +101,12 @@ func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 		return run{}, undecided
 	}
 	return r, matched
+}
+
+// lostTogether tells whether the pictures have had the gap that a step of the sound's stamps shows.
+func (t *Timeline) lostTogether(step time.Duration) bool {
+	from := t.sound.end()
+	return step > 0 && (from-t.gap[0]).Abs() <= 2*maxJitter && (from+step-t.gap[1]).Abs() <= 2*maxJitter
 }
 
 // onlyStampsMoved tells whether no sound was lost or repeated at a step.

@@ -69,9 +69,12 @@ type Timeline struct {
 	resumed int           // how many more pictures may have been held back over a pause
 	began   time.Time     // when the first picture arrived
 	prompts prompts
-	paused  bool          // as in Placing
-	lateAt  time.Duration // the feed's time of the last picture that was Late
-	gained  time.Duration // by the last track that caught up: positive if that was the pictures
+	gain    prompt           // the last picture that was clearly prompter than the one before it here
+	gaining bool             // that was within burstTime, and not the first picture: the source has a backlog
+	gap     [2]time.Duration // from when to when of the feed the pictures were last lost
+	paused  bool             // as in Placing
+	lateAt  time.Duration    // the feed's time of the last picture that was Late
+	gained  time.Duration    // by the last track that caught up: positive if that was the pictures
 
 	sound sound
 }
@@ -113,6 +116,7 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	t.stamp, t.arrived = stamp, arrived
 	at := t.newest()
 	p.Late = t.Live && len(t.prompts) > 0 && arrived.Sub(t.prompts[0].zero)-at > 2*maxJitter
+	t.watchGain(prompt{at, arrived.Add(-at)})
 	t.prompts.remember(prompt{at, arrived.Add(-at)})
 
 	// A picture gets the nearest frame. The margins keep a source at 29.97 from wavering between two.
@@ -173,6 +177,8 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 	case t.passed(step, regular, arrived):
 		if gap := step - t.usual; gap > maxJitter && t.clocked(arrived) && t.early(step, arrived) {
 			t.gained = gap
+		} else if gap > maxJitter {
+			t.gap = [2]time.Duration{t.newest() + t.usual, t.newest() + step}
 		}
 		if t.stuck = 0; (step - t.usual).Abs() <= rounding {
 			t.usual += (step - t.usual) / memory
@@ -207,12 +213,34 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 
 // clocked tells whether a picture's arrival says anything of when it was made.
 func (t *Timeline) clocked(arrived time.Time) bool {
-	return t.Live && arrived.Sub(t.began) >= burstTime
+	return t.Live && (t.gaining || arrived.Sub(t.began) >= burstTime)
 }
 
-// early tells whether a picture has come sooner after its stamp than any of the last clockMemory.
+// early tells whether a picture has come too soon for its stamp to be true, going by the promptest of the last clockMemory.
 func (t *Timeline) early(step time.Duration, arrived time.Time) bool {
-	return t.newest()+step > arrived.Sub(t.prompts[0].zero)+t.timeOf(1)
+	return t.newest()+step > arrived.Sub(t.prompts[0].zero)+t.leeway(step-t.usual)
+}
+
+// leeway is how much prompter than all before it the picture after a gap may be. Those may all have waited in some queue, and a gap
+// empties every queue. That wait is a hiccup at most once the source has kept pace, and is unknown until then.
+// A picture that is early by over half the gap fits a jump better.
+func (t *Timeline) leeway(gap time.Duration) time.Duration {
+	if t.gaining || t.resumed > 0 && t.newest() < clockMemory {
+		return MaxSkew
+	}
+	return max(t.timeOf(1), min(gap/2, hiccup))
+}
+
+// watchGain finds a backlog. What a step of the stamps gains shows none.
+func (t *Timeline) watchGain(p prompt) {
+	switch {
+	case len(t.prompts) == 0:
+		t.gain = p
+	case t.gain.zero.Sub(p.zero) > maxJitter/2:
+		t.gain, t.gaining = p, t.gaining || t.step <= t.usual+t.timeOf(1)
+	case p.at-t.gain.at > burstTime:
+		t.gain, t.gaining = prompt{p.at, t.prompts[0].zero}, false
+	}
 }
 
 // pause is for how long a track stood still between two arrivals, or 0 if the clock cannot tell that it did.

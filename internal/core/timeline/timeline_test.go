@@ -56,6 +56,9 @@ type source struct {
 	recording      bool
 	held           int // how many pictures the decoder holds back until later ones come
 	soundHeld      int // likewise, of chunks of sound
+	// Each track begins late by its backlog, and is then decoded at some times the speed of filming.
+	backlog time.Duration
+	speed   float64
 }
 
 func both(jumps ...jump) source {
@@ -107,8 +110,20 @@ func (c source) events() (events []event) {
 	for i := pictures; i < len(events); i++ {
 		events[i].arrives = events[min(i+c.soundHeld, len(events)-1)].arrives
 	}
+	if c.backlog > 0 {
+		c.queue(events[:pictures], time.Duration(float64(s)/rate))
+		c.queue(events[pictures:], lengthOf(chunk))
+	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.arrives, b.arrives) })
 	return events
+}
+
+func (c source) queue(track []event, each time.Duration) {
+	free := c.backlog
+	for i := range track {
+		track[i].arrives = max(track[i].arrives, free)
+		free = track[i].arrives + time.Duration(float64(each)/c.speed)
+	}
 }
 
 // feed is what came of a source.
