@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -222,13 +221,4 @@ func playPieces(ctx context.Context, d *decode.Decoder, pieces []piece) error {
 		}
 		return d.Input(ctx, []string{"-i", pieces[i].url})
 	})
-}
-
-// redact words why a source ended, without its URL, which may hold a password.
-func redact(err error, source string) string {
-	why := cmp.Or(err, errors.New("the source ended")).Error()
-	if strings.Contains(source, "://") {
-		return strings.ReplaceAll(why, source, "the source")
-	}
-	return why
 }
