@@ -47,7 +47,7 @@ type running struct {
 // runFeeds keeps the wanted feeds running until ctx ends. It fails if one of the first cannot start. One that is wanted
 // later is tried until it does start, since the others are on the air by then.
 //
-// A restart takes a camera off the air, and puts its footage out of a cut's reach. So only a new source restarts a feed.
+// A restart takes a camera off the air, and begins a new take. So only a new source restarts a feed.
 func runFeeds(ctx context.Context, wanted func() []venue.Feed, run func(context.Context, venue.Feed) error) error {
 	all, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

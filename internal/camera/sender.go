@@ -45,7 +45,9 @@ func (p parcel) sent() int {
 	return len(p.parts) - 1
 }
 
+// startSender begins a new take. Only the sender that has numbered, dated and doubted a take's parts knows how to go on with it.
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
+	client.EndTake(feed.Name)
 	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
@@ -76,7 +78,7 @@ var seqZero = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // firstSeq tries to number on from the feed's last take, which keeps stock players' playlists moving forward. The clock
 // does that even if the origins have lost everything, and the origins even if the clock has gone back. Nothing else
-// rests on it: each process is a new take, which may start at any seq.
+// rests on it: each sender has a new take, which may start at any seq.
 func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()

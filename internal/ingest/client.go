@@ -44,7 +44,7 @@ const MaxAnswerBytes = 16 << 20
 // concurrent use.
 //
 // A Client is one run of an encoder: it draws a take for each feed that it sends, and must never be given two contents
-// for one seq. An encoder that starts to number again needs a new Client.
+// for one seq. An encoder that starts to number again calls EndTake first.
 type Client struct {
 	origins []venue.Origin
 	ladder  plan.Ladder
@@ -121,6 +121,13 @@ func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	r.next = max(r.next, seq+1)
 	c.runs[f.Name] = r
 	return r.id, nil
+}
+
+// EndTake makes whatever is next sent under a short name a new take, which may begin at any seq.
+func (c *Client) EndTake(feed string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.runs, feed)
 }
 
 // withdrawn ends a camera's take. The next begins with a new seq, since the one that is being filmed has pictures that were withdrawn.
