@@ -229,7 +229,7 @@ func (h *hall) copyVolume(name string) (restore func()) {
 	member, copied := filepath.Join(h.dataDir(name), "etcd", "member"), h.t.TempDir()
 	h.must(os.CopyFS(copied, os.DirFS(member)))
 	return func() {
-		h.must(errors.Join(os.RemoveAll(filepath.Join(member, "snap")), os.RemoveAll(filepath.Join(member, "wal")), os.RemoveAll(filepath.Join(member, "stamp"))))
+		h.must(errors.Join(os.RemoveAll(filepath.Join(member, "snap")), os.RemoveAll(filepath.Join(member, "wal"))))
 		h.must(os.CopyFS(member, os.DirFS(copied)))
 	}
 }

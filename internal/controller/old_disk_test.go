@@ -311,24 +311,33 @@ func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 // Here plans are made after the snapshot, and the one link that had them loses its disk. The hall holds the records against promise 3.
 func TestBugASnapshotOfAWholeMachineLosesNoPlan(t *testing.T) {
 	t.Parallel()
-	putBackBeforeSomePlans(t)
+	putBackBeforeSomePlans(ownMachines.hall(t, 3, 30).open(), func() {})
 }
 
 // Nor does any witness that answers know of those plans.
 func TestBugASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Fails(t, "N-controllers-8") {
-		putBackBeforeSomePlans(t, "o0", "o1")
-	}
+	h := ownMachines.hall(t, 3, 30).open()
+	putBackBeforeSomePlans(h, func() { h.switchOff("o0", "o1") })
 }
 
-func putBackBeforeSomePlans(t *testing.T, thenOff ...string) {
+// Those witnesses answer, but were down while the plans were made.
+func TestBugASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-controllers-8") {
+		return
+	}
 	h := ownMachines.hall(t, 3, 30).open()
+	h.switchOff("o0", "o1")
+	putBackBeforeSomePlans(h, func() { h.switchOn("o0", "o1") })
+}
+
+func putBackBeforeSomePlans(h *hall, afterThem func()) {
 	putBack(h, func() {
 		unaware := h.links[0]
 		h.restartLink(0)
 		h.awaitPlans()
-		h.switchOff(thenOff...)
+		afterThem()
 		h.links[0].stop()
 		h.wipe("L0")
 		h.links[0] = unaware

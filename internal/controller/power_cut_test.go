@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,16 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // These halls have three servers and an encoder. When a test ends, its hall holds the records against promise 3.
 
 const (
-	// returnsWithin is how soon after two servers start there must be plans.
+	// returnsWithin is how soon after two servers start there must be plans, given an operator's word.
 	returnsWithin = 30 * time.Second
-	// neverResumes is well past the time at which disks that are vouched for go on.
+	// neverResumes is well past every time for which a controller waits.
 	neverResumes = 20 * time.Second
 )
 
@@ -57,8 +56,14 @@ func (h *hall) copyVolumeAndWitness(name string) (restore func()) {
 	}
 }
 
+// resume is the operator's word, once a controller asks for it.
+func (h *hall) resume(name string) {
+	h.awaitWaiting(name, "kestrel resume")
+	h.must(store.Overrule(h.dataDir(name)))
+}
+
 // Unsynced writes are lost too. The server that stays off is the leader's, or a standby's.
-func TestAPowerCutNeedsNobody(t *testing.T) {
+func TestAfterAPowerCutTwoServersGoOnAtAnOperatorsWordAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	for _, absent := range []string{"the leader", "a standby"} {
 		t.Run(absent, func(t *testing.T) {
@@ -78,7 +83,9 @@ func TestAPowerCutNeedsNobody(t *testing.T) {
 			loseUnsynced()
 
 			began := time.Now()
-			if h.powerOn(off); !plansFlow(h, returnsWithin) {
+			h.powerOn(off)
+			h.wantNoPlans(neverResumes)
+			if h.resume(h.names(off)[0]); !plansFlow(h, returnsWithin-neverResumes) {
 				t.Fatalf("no plan for %v\n%s", returnsWithin, readiness(h))
 			}
 			t.Log("plans after", time.Since(began).Round(100*time.Millisecond))
@@ -86,57 +93,30 @@ func TestAPowerCutNeedsNobody(t *testing.T) {
 			confirmDrain(h, "L2", true)
 			h.start(off)
 			h.awaitReady(off)
-			if newConsoleAPI(h).wantDrains(h.names(), "L1", "L2"); h.logged(lossLine) > 0 {
-				t.Error("a loss was reported")
+			if newConsoleAPI(h).wantDrains(h.names(), "L1", "L2"); h.logged(lossLine) != h.logged(`why="an operator went on without`) {
+				t.Error("a loss was found")
 			}
 		})
 	}
 }
 
-// A chown or a backup moves the time of etcd's folder, as a restore does. Here the log is also put back under the running controller, or is not.
+// A chown or a backup moves the time of etcd's folder, as a restore does.
 func TestBugAFolderThatWasOnlyTouchedIsNoCopy(t *testing.T) {
 	t.Parallel()
-	for name, putBack := range map[string]bool{"touched": false, "put back": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			h := threeServers.hall(t, 3, 30).open()
-			h.awaitReady(oldOne)
-			time.Sleep(time.Second) // stamps are in seconds
-			folder := filepath.Join(h.dataDir(oldOne), "etcd")
-			if putBack {
-				logs, err := filepath.Glob(filepath.Join(folder, "member", "wal", "*.wal"))
-				h.must(err)
-				for _, log := range logs {
-					text, err := os.ReadFile(log)
-					h.must(errors.Join(err, os.Remove(log), os.WriteFile(log, text, 0o600)))
-				}
-			}
-			h.must(os.Chown(folder, os.Getuid(), os.Getgid()))
-			stamp := func() string {
-				text, err := os.ReadFile(filepath.Join(folder, "member", "stamp"))
-				h.must(err)
-				return string(text)
-			}
-			before := stamp()
-			if putBack {
-				if time.Sleep(5 * time.Second); stamp() != before {
-					t.Error("a copy no longer shows as one")
-				}
-				return
-			}
-			h.await("the stamp is renewed", func() bool { return stamp() != before })
-			h.awaitPlans()
-			h.powerOff()
-			if h.powerOn(awayOne); !plansFlow(h, returnsWithin) {
-				t.Fatalf("no plan for %v\n%s", returnsWithin, readiness(h))
-			}
-		})
+	h := threeServers.hall(t, 3, 30).open()
+	h.powerOff()
+	for _, name := range h.names() {
+		h.must(os.Chown(filepath.Join(h.dataDir(name), "etcd"), os.Getuid(), os.Getgid()))
+	}
+	if h.powerOn(""); !plansFlow(h, returnsWithin) || h.logged(lossLine) > 0 {
+		t.Fatalf("no plan for %v, or a loss was reported\n%s", returnsWithin, readiness(h))
 	}
 }
 
 // c0 and c1 store plans while c2 is down. After the power cut c1 stays off, and c0 has a disk that may lack some of those.
-func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
+func TestAfterAPowerCutADiskThatIsOldStillWaits(t *testing.T) {
 	t.Parallel()
+	const noProof = "only 0 of the 3 controllers can prove"
 	for name, c := range map[string]struct {
 		spoil      func(h *hall) (afterwards func())
 		encoderOff bool // after the cut
@@ -145,13 +125,13 @@ func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
 		"one plan old": {spoil: func(h *hall) func() { return h.copyDisk(oldOne) }, why: "the witness encoder knows of plan"},
 		"empty":        {spoil: func(h *hall) func() { return func() { h.wipe(oldOne) } }, why: "the witness encoder knows of plan"},
 		"old, and the encoder stays off": {
-			spoil: func(h *hall) func() { return h.copyDisk(oldOne) }, encoderOff: true, why: "only 2 of the 4 witnesses say which plan was the newest",
+			spoil: func(h *hall) func() { return h.copyDisk(oldOne) }, encoderOff: true, why: noProof,
 		},
-		"old, and the encoder has lost its disk": {why: "only 2 of the 4 witnesses say which plan was the newest", spoil: func(h *hall) func() {
+		"old, and the encoder has lost its disk": {why: noProof, spoil: func(h *hall) func() {
 			restore := h.copyDisk(oldOne)
 			return func() { restore(); h.wipe(venue.EncoderName) }
 		}},
-		"old, and so is the encoder's": {why: "nothing vouches for the disk of c2", spoil: func(h *hall) func() {
+		"old, and so is the encoder's": {why: noProof, spoil: func(h *hall) func() {
 			for range 6 {
 				h.awaitPlans()
 			}
@@ -160,11 +140,11 @@ func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
 			h.switchOn(venue.EncoderName)
 			return func() { restoreEncoder(); restore() }
 		}},
-		"a backup from when the witnesses were lost": {why: "nothing vouches for the disk of c0", spoil: func(h *hall) func() {
+		"a backup from when the witnesses were lost": {why: noProof, spoil: func(h *hall) func() {
 			h.switchOff(venue.EncoderName)
 			return h.copyDisk(oldOne)
 		}},
-		"old, from a time with no witnesses": {why: "nothing vouches for the disk of c0, c2", spoil: func(h *hall) func() {
+		"old, from a time with no witnesses": {why: noProof, spoil: func(h *hall) func() {
 			h.switchOff(venue.EncoderName)
 			for range 6 {
 				h.awaitPlans()
@@ -195,9 +175,6 @@ func TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits(t *testing.T) {
 // The snapshot of the volume is from the very moment at which c2 and the encoder's machine went, so it looks as it would after a power cut at that moment.
 func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-controllers-8") {
-		return
-	}
 	h := threeServers.hall(t, 3, 30).open()
 	h.switchOff(behindOne, venue.EncoderName)
 	restore := h.copyVolumeAndWitness(oldOne)
@@ -210,7 +187,7 @@ func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 	plansFlow(h, returnsWithin)
 }
 
-// The same, but with an epoch that the copy lacks, and c1 returns at the end.
+// The same, but with an epoch that the copy lacks, and an operator who does not know that. c1 returns at the end.
 func TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
@@ -232,7 +209,8 @@ func TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheL
 	forgotten := h.newestTakeover().Epoch
 	h.forgetPlans()
 	restore()
-	if h.powerOn(awayOne); !plansFlow(h, returnsWithin) {
+	h.powerOn(awayOne)
+	if h.resume(oldOne); !plansFlow(h, returnsWithin) {
 		t.Fatalf("no plan for %v\n%s", returnsWithin, readiness(h))
 	}
 	h.wantEpochsAbove(forgotten)
@@ -241,7 +219,7 @@ func TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheL
 	h.awaitStatus(lossLine + ": this controller had plan")
 }
 
-// No plan is made after the copy, so nothing shows that c0's disk is old. The others go on, and the witnesses give the drain back. But c1
+// No plan is made after the copy, so nothing shows that c0's disk is old. The others are told to go on, and the witnesses give the drain back. But c1
 // was only paused, and wakes with committed entries that the new leader lacks.
 func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {
 	t.Parallel()
@@ -263,6 +241,7 @@ func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {
 		h.reconnect(l)
 	}
 	h.start(oldOne, behindOne)
+	h.resume(oldOne)
 	h.awaitPlans()
 	h.await("plans have the drain", func() bool { return h.links[1].state().draining })
 

@@ -36,8 +36,8 @@ func (c *Controller) recoverRecords(ctx context.Context) (done <-chan struct{}) 
 	return waiting.Done()
 }
 
-// tellWitnesses has them keep the name of a plan that the store has acknowledged, so that they can vouch for its disks after a power
-// cut. One that knows of a newer plan counts as a link that does: the leader must climb above it.
+// tellWitnesses has them keep the name of a plan that the store has acknowledged, so that they can show a restored machine to be
+// old. One that knows of a newer plan counts as a link that does: the leader must climb above it.
 func (c *Controller) tellWitnesses(ctx context.Context, id plan.ID, signature string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
 	defer cancel()

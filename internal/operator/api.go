@@ -102,7 +102,7 @@ func (o Origin) Answers() bool { return o.Healthy || o.Unready != "" }
 // IsSilent is the opposite.
 func (o Origin) IsSilent() bool { return !o.Answers() }
 
-// Witness is a node that keeps drains, and vouches for controllers after a power cut.
+// Witness is a node that keeps drains, revocations and the name of the newest plan.
 type Witness struct {
 	Name string `json:"name"`
 	// Fault is why it does not answer or cannot write, and is empty while it is well.

@@ -35,7 +35,7 @@ func (s Status) witnessesRemain(v *venue.Venue, stopping, away []string) error {
 	if _, quorum := register.Quorums(len(s.Witnesses)); taken == 0 || left >= quorum || taken == 1 && missing == nil {
 		return nil
 	}
-	err := fmt.Errorf("without %s, %d of the %d witnesses would be left: too few to store a drain or a revocation, or to vouch for the controllers after a power cut",
+	err := fmt.Errorf("without %s, %d of the %d witnesses would be left: too few to store a drain or a revocation, or for controllers to resume while one is away",
 		strings.Join(stopping, " and "), left, len(s.Witnesses))
 	if missing != nil {
 		err = fmt.Errorf("%w. Bring back the witness %s, or accept that with --without=%s", err, strings.Join(missing, " and "), strings.Join(missing, ","))

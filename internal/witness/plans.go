@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
-// A witness keeps the name of the newest plan, so that it can vouch for the controllers' disks after a power cut (package rejoin).
+// A witness keeps the name of the newest plan, so that it can show a controller's restored machine to be old (package rejoin).
 
 const (
 	// planQuery marks a call that is about plans, and not votes.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
@@ -18,16 +17,18 @@ import (
 type powerCuts struct {
 	rollbacks
 	encoder *process
+	// copiesAtOnce has disks copied at the very moment at which the witnesses are lost. That looks just like a power cut.
+	copiesAtOnce bool
 }
 
 // powerTally counts the rounds by how they went.
-type powerTally struct{ returned, waited, lostEntries, exposed int }
+type powerTally struct{ ordered, waited, lostEntries int }
 
 func newPowerCuts(seed uint64, story seeds.Story) powerCuts {
 	hall := &scenario.Scenario{
 		Ladder: plan.Ladder{64}, Controllers: []int{3, 3, 3, 5}[rand.New(rand.NewPCG(seed, 1)).IntN(4)], Origins: 1, Links: []scenario.Link{{ID: "L0", Kbps: 400}},
 	}
-	p := powerCuts{rollbacks{newWorld(hall, seed, storm{}, "")}, &process{}}
+	p := powerCuts{rollbacks: rollbacks{newWorld(hall, seed, storm{}, "")}, encoder: &process{}}
 	p.story = story
 	p.encoder.launch(p.world, "encoder", func() {}, nil)
 	for _, c := range p.controllers {
@@ -96,7 +97,7 @@ func (p powerCuts) round(tally *powerTally) {
 	p.away(behind, false)
 	encoderToo := len(behind) > 0 && p.chance(4)
 	unwitnessed := encoderDown && len(behind) == minority || encoderToo
-	if unwitnessed { // a copy from the very moment at which the witnesses were lost cannot be told from a power cut
+	if unwitnessed && !p.copiesAtOnce {
 		p.play(3*plan.GrantLife, 4*plan.GrantLife)
 	}
 	if idle {
@@ -108,7 +109,6 @@ func (p powerCuts) round(tally *powerTally) {
 
 	p.tell("the power fails")
 	var wake []func()
-	before := len(p.store.unwitnessed)
 	for _, i := range p.random.Perm(len(all) + 1) {
 		switch {
 		case i == len(all):
@@ -124,21 +124,6 @@ func (p powerCuts) round(tally *powerTally) {
 	if restored {
 		restore()
 	}
-	// N-controllers-8: a plan that two stored after the witnesses had gone may be lost with an old disk, unless a witness that returns knows
-	// of it. Such rounds are counted, and every other plan and check must hold in them.
-	if last := p.store.unwitnessed[before:]; restored && !unwitnessed && len(last) > 0 {
-		known := func(id plan.ID) bool {
-			for i, w := range p.store.witnesses {
-				answers := i == len(all) && !encoderStaysOff || i < len(all) && slices.Contains(returning, p.controllers[i])
-				if answers && !w.newest.Before(id) {
-					return true
-				}
-			}
-			return false
-		}
-		p.promises.acked = slices.DeleteFunc(p.promises.acked, func(id plan.ID) bool { return slices.Contains(last, id) && !known(id) })
-		tally.exposed++
-	}
 	p.play(ms, 20*time.Second)
 	p.set(!encoderStaysOff, p.encoder)
 	p.set(true, edge)
@@ -146,13 +131,14 @@ func (p powerCuts) round(tally *powerTally) {
 		p.play(0, 3*time.Second)
 		p.back([]*controller{c})
 	}
-	plans := p.promises.tally.plans
-	switch p.play(30*time.Second-ms, 30*time.Second); {
-	case p.promises.tally.plans > plans:
-		tally.returned++
-	case !restored && len(behind) == 0 && !encoderStaysOff && len(all) == 3:
-		p.promises.fail("no recovery: the disks are good and have their witnesses, and there is no plan")
-	default:
+	if p.plansWithin(30 * time.Second) {
+		p.promises.fail("promise 3: controllers with no proof of their disks plan without the absent")
+	}
+	// This operator gives the word only when it costs no plan, so that every plan counts in every round.
+	if slices.ContainsFunc(returning, p.hasEveryPlan) {
+		p.order(returning[0])
+		tally.ordered++
+	} else {
 		tally.waited++
 	}
 	if p.store.forgiven {
@@ -170,19 +156,77 @@ func (p powerCuts) round(tally *powerTally) {
 	p.store.forgiven = false
 }
 
-func TestAPowerCutNeedsNobodyAndLosesNoPlan(t *testing.T) {
+func (p powerCuts) plansWithin(limit time.Duration) bool {
+	plans := p.promises.tally.plans
+	p.RunUntil(p.Now + limit)
+	return p.promises.tally.plans > plans
+}
+
+func (p powerCuts) hasEveryPlan(c *controller) bool {
+	return !slices.ContainsFunc(p.promises.acked, c.disk.log.Plan.Before)
+}
+
+// order is `kestrel resume`.
+func (p powerCuts) order(c *controller) {
+	p.tell("%s is told to resume", c.name)
+	if c.overruled = true; !p.plansWithin(18 * time.Second) {
+		p.promises.fail("no recovery: an operator has given the word, and there is no plan")
+	}
+}
+
+func TestAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, false) }
+
+func TestBugACopyThatLooksLikeAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, true) }
+
+func playPowerCuts(t *testing.T, copiesAtOnce bool) {
 	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally powerTally, _ error) {
 		p := newPowerCuts(seed, story)
+		p.copiesAtOnce = copiesAtOnce
 		for range 3 {
 			p.round(&tally)
 		}
 		return tally, p.promises.broken
 	}, func(a, b powerTally) powerTally {
-		return powerTally{a.returned + b.returned, a.waited + b.waited, a.lostEntries + b.lostEntries, a.exposed + b.exposed}
+		return powerTally{a.ordered + b.ordered, a.waited + b.waited, a.lostEntries + b.lostEntries}
 	})
-	if *count >= 60 && (2*sum.returned < *count || sum.waited < *count || sum.lostEntries == 0) {
+	if *count >= 60 && (2*sum.ordered < *count || 4*sum.waited < *count || sum.lostEntries == 0) {
 		t.Errorf("too little happened for the checks to mean much: %+v", sum)
 	}
+}
+
+// A minority of machines is copied with its memory, and put back beside those that were behind. A write quorum of witnesses had every
+// plan, but any of them may stay off.
+func TestBugASnapshotWithItsMemoryLosesNoWitnessedPlan(t *testing.T) {
+	seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (int, error) {
+		p := newPowerCuts(seed, story)
+		all, edge := slices.Clone(p.controllers), &p.edges[0].process
+		p.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		minority := len(all) / 2
+		behind, old, absent := all[:minority], all[minority:2*minority], all[2*minority:]
+		p.play(3*time.Second, 4*time.Second)
+		p.away(slices.Concat(behind, old), false)
+		restore, notes := p.copyDisks(old, false), map[*controller]note{}
+		for _, c := range old {
+			notes[c] = c.note
+		}
+		p.back(old)
+		p.play(time.Second, 8*time.Second)
+		p.away(all, false)
+		p.set(false, edge)
+		p.set(p.chance(2), p.encoder)
+		restore()
+		for _, c := range old {
+			c.note = notes[c]
+		}
+		p.set(true, edge)
+		p.store.forgiven = true // entries other than plans have no witness
+		p.back(slices.Concat(behind, old))
+		p.play(5*time.Second, 20*time.Second)
+		if p.back(absent); !p.plansWithin(2 * stopAfter) {
+			p.promises.fail("no recovery: every controller runs, and there is no plan")
+		}
+		return p.promises.tally.plans, p.promises.broken
+	}, func(a, b int) int { return a + b })
 }
 
 // A disk is copied just after another controller has stopped. Its controller claims an epoch, the power fails, and the copy is put back.
@@ -196,11 +240,9 @@ func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
 	}
 }
 
-// The two return just as their stop becomes a long one, so that only one of them resumes on the proofs.
+// The two return just as their stop becomes a long one, so that only one of them may resume on the proofs. Plans must then come at once,
+// or as soon after an operator's word as they ever do.
 func TestBugPlansResumeSoonAfterAStopOfAnyLength(t *testing.T) {
-	if knownbug.Fails(t, "T20-7") {
-		return
-	}
 	for stop := 11 * time.Second; stop < 13*time.Second; stop += 20 * ms {
 		p := newPowerCuts(1, nil)
 		p.play(3*time.Second, 4*time.Second)
@@ -210,9 +252,11 @@ func TestBugPlansResumeSoonAfterAStopOfAnyLength(t *testing.T) {
 		p.back(p.controllers[:1])
 		p.RunUntil(p.Now + 30*ms)
 		p.back(p.controllers[1:2])
-		plans := p.promises.tally.plans
-		if p.RunUntil(p.Now + 18*time.Second); p.promises.tally.plans == plans {
-			t.Errorf("no plan for 18 s after a stop of %v", stop)
+		if !p.plansWithin(3 * time.Second) {
+			p.order(p.controllers[1])
+		}
+		if p.promises.broken != nil {
+			t.Errorf("after a stop of %v: %v", stop, p.promises.broken)
 		}
 	}
 }
@@ -221,16 +265,15 @@ func TestEveryMutantOfTheWitnessesIsCaught(t *testing.T) {
 	if !*mutants {
 		t.Skip("needs -mutants, as make simulate gives")
 	}
-	for _, m := range []struct{ name, rule, without, breach string }{
-		{"what witnesses know does not count", "s.Testimony.Newest[witness]; best.Before(newest)", "s.Testimony.Newest[witness]; false", "promise 3"},
-		{"any number of witnesses will do", "len(s.Testimony.Newest) < needed", "len(s.Testimony.Newest) < 0*needed", "promise 3"},
-		{"only one of five may forget", "max(1, (len(s.Controllers)-1)/2)", "1", "promise 3"},
-		{"a disk that was behind counts", "best.Slot <= r.Log.Plan.Slot+lastSlots", "true", "promise 3"},
-		{"nobody is fenced", "Leapt(own, sent) &&", "false &&", "promise 3"},
-		{"the disks must end at the very same plan", "r.Log.Plan.Slot+lastSlots", "r.Log.Plan.Slot", "no recovery"},
+	for _, m := range []struct{ name, file, rule, without, tests string }{
+		{"what witnesses know does not count", "witnesses.go", "s.Testimony.Newest[witness]; best.Before(newest)", "s.Testimony.Newest[witness]; false", "ItsMemory"},
+		{"any number of witnesses will do", "witnesses.go", "len(s.Testimony.Newest) < needed", "len(s.Testimony.Newest) < 0*needed", "ItsMemory"},
+		{"only one of five may forget", "witnesses.go", "max(1, (len(s.Controllers)-1)/2)", "1", "ItsMemory"},
+		{"nobody is fenced", "witnesses.go", "Leapt(own, sent) &&", "false &&", "PowerCut"},
+		{"witnesses stand in for proofs", "incarnations.go", "return r.Proven && ", "return !r.Log.empty() && ", "PowerCut"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
-			mutant.MustFail(t, "../../internal/core/controller/rejoin/witnesses.go", m.rule, m.without, m.breach, "PowerCut", 2000)
+			mutant.MustFail(t, "../../internal/core/controller/rejoin/"+m.file, m.rule, m.without, "promise 3", m.tests, 2000)
 		})
 	}
 }

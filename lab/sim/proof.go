@@ -14,6 +14,7 @@ type note struct {
 	incarnations rejoin.Incarnations
 	longStopped  bool
 	running      time.Duration // when a process last ran
+	committed    time.Duration // when the replica last committed an entry of its own
 }
 
 // openNote is the first thing that a process does.

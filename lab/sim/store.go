@@ -48,10 +48,9 @@ type store struct {
 	term    uint64      // the leader's
 	electAt time.Duration
 	newest  state // as of the last write
-	// forgiven says that a replica has started without an entry, and has reported the loss, or was vouched for. Plans must survive all the same.
-	forgiven    bool
-	witnesses   []*witness // only a test of power cuts has any
-	unwitnessed []plan.ID  // of which no write quorum heard
+	// forgiven says that a replica has started without an entry, and has reported the loss. Plans must survive all the same.
+	forgiven  bool
+	witnesses []*witness // only a test of power cuts has any
 }
 
 // replica is one controller's part in the store.
@@ -215,6 +214,7 @@ func (c *controller) survey() rejoin.Survey {
 			s.Present = append(s.Present, rejoin.Replica{
 				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven(), New: !o.used, Overruled: o.overruled,
 				Incarnations: o.note.incarnations, FirstStart: !o.note.tookPart, LongStopped: o.longStopped(),
+				Running: o.voting, InTouch: o.note.committed > 0 && o.Now-o.note.committed <= rejoin.LongStop,
 				Links: rejoin.Links{Newest: o.intake.NewestPlan()},
 			})
 		}
@@ -247,7 +247,7 @@ func (c *controller) rejoin() {
 		copied.log.Term = max(d.Term, copied.log.End.Term)
 		c.disk, c.used, c.voting, c.note.tookPart = copied, true, true, true
 		c.starts, c.checkedIn = c.starts+1, c.Now
-		c.store.forgiven = c.store.forgiven || (d.Loss != "" || d.Vouched) && copied.entries < c.store.newest.entries
+		c.store.forgiven = c.store.forgiven || d.Loss != "" && copied.entries < c.store.newest.entries
 		c.checkIn(leadership.Head{})
 	})
 }
@@ -267,7 +267,7 @@ func (c *controller) checkIn(checked leadership.Head) {
 				all[c.name], s.log.Held = held, all
 			}
 		}) {
-			checked, c.checkedIn, c.overruled = head, c.Now, false
+			checked, c.checkedIn, c.note.committed, c.overruled = head, c.Now, c.Now, false
 			c.noteRunning(false)
 		}
 		if c.Now-c.checkedIn < stopAfter {

@@ -3,7 +3,6 @@ package sim
 import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -18,14 +17,10 @@ func (c *controller) reachesWitness(w *witness) bool {
 }
 
 func (c *controller) tellWitnesses(id plan.ID) {
-	_, lacking := register.Quorums(len(c.store.witnesses))
 	for _, w := range c.store.witnesses {
 		if c.reachesWitness(w) && w.newest.Before(id) {
-			w.newest, lacking = id, lacking-1
+			w.newest = id
 		}
-	}
-	if lacking > 0 {
-		c.store.unwitnessed = append(c.store.unwitnessed, id)
 	}
 }
 

@@ -35,7 +35,7 @@
   ansible.builtin.debug:
     msg: >-
       If a controller is among {{ skip }}, and {{ inventory_hostname }} cannot prove that its disk is not old, plans will wait for that
-      controller or for `kestrel resume`. It cannot after a change of the controllers, or after a restart of its machine if no witnesses vouch for it.
+      controller or for `kestrel resume`. It cannot after a change of the controllers, or after a restart of its machine.
   when: role == 'controller' and step == 'start' and skip | length > 0
 
 # An origin that serves is not ready for a moment whenever it saves a replay.

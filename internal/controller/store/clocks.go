@@ -73,7 +73,7 @@ func (p *proof) keepTime(ctx context.Context) {
 // caughtUp is for a member that has just committed an entry, and so has all that was committed before it made that entry.
 func (p *proof) caughtUp(made clocks) {
 	_ = p.write(func(n *note) { // as in keepTime
-		n.breaks, n.clocks = breaks{}, made
+		n.breaks, n.clocks, n.Committed = breaks{}, made, made
 		n.beat()
 	})
 }

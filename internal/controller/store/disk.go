@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/sys/unix"
@@ -45,24 +44,6 @@ func (d disk) stamp() int64 {
 		return -1
 	}
 	return folder.Ctim.Nano()
-}
-
-// stampFile has the stamp of the folder that a member started on, in seconds, since not every file system keeps more.
-func (d disk) stampFile() string { return filepath.Join(d.etcdDir(), "member", "stamp") }
-
-func stampText(stamp int64) string { return fmt.Sprint(stamp / int64(time.Second)) }
-
-func (d disk) keepStamp(stamp int64) error {
-	if err := atomicfile.SyncFolder(d.etcdDir()); err != nil {
-		return err
-	}
-	return atomicfile.WriteDurably(d.stampFile(), []byte(stampText(stamp)))
-}
-
-// copied tells whether etcd's folder has been put back from a copy of its files. A volume that is rolled back does not show so.
-func (d disk) copied() bool {
-	kept, err := os.ReadFile(d.stampFile())
-	return err == nil && string(kept) != stampText(d.stamp())
 }
 
 func (d disk) isNew() bool     { return exists(d.path(node.FoundingMark)) }

@@ -62,6 +62,8 @@ type note struct {
 
 	// Incarnations is as in rejoin.Replica. The map is replaced, and never changed.
 	Incarnations rejoin.Incarnations
+	// Committed is when the replica made the last entry of its own that was committed.
+	Committed clocks
 	breaks
 	// clocks has when a process was last there to answer the others.
 	clocks

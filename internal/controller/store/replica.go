@@ -195,9 +195,6 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 		}
 		slog.Info("copied the store", "from", from, "led", d.Action == rejoin.Follow, "end", copied.Log.end(), "had", self.Log.End)
 	}
-	if d.Vouched {
-		slog.Warn("going on without the controllers that do not answer, since the witnesses vouch for this disk", "witnesses", survey.Testimony.Newest)
-	}
 	if d.Loss != "" { // before the evidence for it is overwritten
 		r.controller.NoteLoss(d.Loss)
 	}
@@ -326,9 +323,6 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 	}
 	// Not before, since etcd touches the folder as it starts. If this fails so does the next write of the log, which stops the member.
 	_ = r.proof.write(func(s *note) { s.Stamp = r.disk.stamp() })
-	if err := r.disk.keepStamp(r.disk.stamp()); err != nil {
-		slog.Warn("a backup of this disk will not show as one after a power cut", "error", err)
-	}
 	return m, nil
 }
 
@@ -353,7 +347,6 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 			r.proof.caughtUp(made)
 			m.fence.inTouch.Store(&made)
 			r.noteCaughtUp()
-			r.renewStamp(ctx)
 			sleep.For(ctx, plan.Slot)
 		}
 		if ctx.Err() != nil {
@@ -362,23 +355,6 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 		}
 	}
 	return Waiting{Why: errNoRaftLeader.Error()}
-}
-
-// renewStamp keeps a folder that was only touched, as by a chown or by taking a backup, from counting as a copy. Files may also have been put
-// back under the member, which then writes to others. So the folder must first show an entry that is newer than its stamp.
-func (r *replica) renewStamp(ctx context.Context) {
-	const still = 2 * time.Second // so that a restore that is under way moves the stamp to another second
-	stamp := r.disk.stamp()
-	if !r.disk.copied() || time.Since(time.Unix(0, stamp)).Abs() < still {
-		return
-	}
-	end, err := r.commit(ctx)
-	if err != nil {
-		return
-	}
-	if log, err := readLog(r.disk.etcdDir()); err == nil && !log.end().Before(end) {
-		_ = r.disk.keepStamp(stamp) // the next turn tries again
-	}
 }
 
 func (r *replica) noteCaughtUp() {
@@ -440,7 +416,8 @@ func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error)
 	since := noted.sinceCommit(readClocks())
 	self = rejoin.Replica{
 		Name: r.cluster.self, Proven: proven && !since.Jumped, Incarnations: noted.Incarnations, FirstStart: noted.Lineage == "", LongStopped: since.LongStopped,
-		New: r.disk.isNew(), Copied: r.disk.copied(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
+		Running: m != nil, InTouch: readClocks().since(noted.Committed) <= rejoin.LongStop,
+		New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
 	}
 	switch {
 	case m != nil:

@@ -15,10 +15,10 @@ import (
 //
 //   - Every majority that it could be in has another member that was told. That one refuses the old note. If any controller was not told,
 //     another new incarnation does not count as told either, since only a minority need be rolled back for both old notes to meet.
-//   - An operator or the witnesses let it go on without the absent, and it has been calling them for over LongStop. Those that were not told have
+//   - An operator lets it go on without the absent, and it has been calling them for over LongStop. Those that were not told have
 //     then had a long stop, and so has the old note. A majority needs one member that has had none, and that one was told.
 //
-// The second holds if the absent are off. Beside one that was only cut off, it is the witnesses who refuse the old note. Whoever loses its own note is a new incarnation,
+// The second holds if the absent are off, which the operator is told to see to. Whoever loses its own note is a new incarnation,
 // and learns all numbers again from the answers that it needs.
 
 const (

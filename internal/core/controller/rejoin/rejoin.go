@@ -5,7 +5,7 @@
 // Replication. It stays a member meanwhile: the members are always the venue's controllers, so every majority is one of
 // them. Its disk stays as it is until the log that it takes is on that disk, whole.
 //
-// There are four ways to such a log.
+// There are three ways to such a log.
 //
 //  1. Another replica has a leader. It commits an entry, and the returning replica copies its log. The entry was made after
 //     the replica stopped and is on a majority without it. So the copy holds all that the replica ever acknowledged, and any
@@ -17,8 +17,10 @@
 //     if a majority can prove that their disks have all that they ever acknowledged (Replica.Proven). One of any such majority has
 //     each acknowledged entry. The disks alone cannot show that: an old one beside a replica that was behind looks just like
 //     two kept ones, and links know nothing of drains or claims.
-//  4. The same, but the proofs are gone, as after a power cut. The replica takes the best log if witnesses on other machines vouch
-//     for a majority of disks (witnesses.go). It first gives the absent time to start, and it fences them.
+//     A snapshot of a whole machine brings its proof back too, so the witnesses must also be heard (witnesses.go).
+//
+// With no such proof, as after a power cut, only an operator can let it go on without the absent. Disks and witnesses that were all
+// copied at one moment look exactly as if the power had failed at that moment, so nothing that they say can stand in for a proof.
 //
 // Taking a better log never harms Raft. If the replica's own log held a committed entry, the better one is either longer in
 // the same term or comes from a later leader, and has that entry too. The replica then starts in a term that no replica that
@@ -78,8 +80,8 @@ type Replica struct {
 	Log Log
 	// Proven says that this disk has all that the replica ever acknowledged: it is running on it, or its machine remembers how much that was.
 	Proven bool
-	// Copied says that the disk's files are not those that the replica last ran on, as when a backup has been put back.
-	Copied bool
+	// Running says that it takes part in Raft, and InTouch that it has committed an entry of its own within LongStop.
+	Running, InTouch bool
 	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led.
 	Incarnations Incarnations
 	// FirstStart says that its own has never taken part in Raft.
@@ -133,8 +135,6 @@ type Decision struct {
 	Term uint64
 	// Loss is empty unless resuming may lose acknowledged plans, and then says why.
 	Loss string
-	// Vouched says that resuming rests on the witnesses' word.
-	Vouched bool
 
 	// Why is for Wait. Missing is the controllers that it waits for.
 	Why     string
@@ -151,7 +151,7 @@ const (
 // Decide is called again and again, until its decision has been carried out.
 func Decide(s Survey) Decision {
 	d := s.chooseLog()
-	if untold := s.untold(); d.Action != Wait && !d.Vouched && len(untold) > 0 {
+	if untold := s.untold(); d.Action != Wait && len(untold) > 0 {
 		why := fmt.Sprintf("%s must first hear that this controller has started with no proof of its disk", list(untold))
 		if s.overruled() {
 			why += fmt.Sprintf(", or be silent for %v", silentTime)
@@ -186,14 +186,6 @@ func (s Survey) chooseLog() Decision {
 		return Decision{Missing: missing, Why: s.advice("the rest are no majority")}
 	case s.overruled():
 		d.Loss = "an operator went on without " + list(missing)
-		return d.fencing()
-	case s.Testimony.Witnesses == 0 || s.lacking() != "":
-	case s.unvouched() != "":
-		doubt += ", and " + s.unvouched()
-	case s.Telling <= silentTime:
-		return Decision{Missing: missing, Why: fmt.Sprintf("the witnesses vouch for this disk, so it goes on without %s after %v of silence", list(missing), silentTime)}
-	default:
-		d.Vouched = true
 		return d.fencing()
 	}
 	return Decision{Missing: missing, Why: s.advice(doubt) +
@@ -264,8 +256,10 @@ func (s Survey) doubt() string {
 		return doubt
 	case !slices.Contains(proven, s.Self):
 		return "this disk may be old, and the others have no leader yet"
+	case s.unbroken(proven):
+		return ""
 	}
-	return ""
+	return s.unheard()
 }
 
 // links pools what the controllers have heard, since one may be cut off from the links.

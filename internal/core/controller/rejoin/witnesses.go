@@ -10,31 +10,23 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
-// A power cut ends every proof. What is left is on other machines' disks: the witnesses of package register. The leader has a write quorum of
-// them sync each plan's name after the store has the plan, and before anyone else hears of it. So enough of them know of every acknowledged plan,
-// even if a minority of the controllers' machines were put back, and a log that has the newest plan that they name lacks none. Drains need nothing
-// more, since the same witnesses hold them.
+// A snapshot of a running machine has its memory too, so the restored replica's proof holds for a disk that is old. What is left is on
+// other machines: the leader has the witnesses of package register sync each plan's name after the store has the plan, and before it is sent.
+// So replicas that have lost their majority go on without the absent only once enough witnesses have answered, and none knows a plan that
+// the best log lacks. Witnesses can only forbid that. They never stand in for a proof, since plans go on while they are down.
 //
-// Plans go on without a write quorum, and one backup may put back a controller and a witness together. So the disks must also bear each other out: a
-// majority of them must end at the same plan, as they do when the power fails. A copy from while another controller was behind does not. Only a
-// copy from the moment at which that one stopped looks like a power cut at that moment, and then only if no witness that answers knows better.
-//
-// Witnesses know nothing of the other entries, such as claims and pulses. To lose those harms nobody (resumption.go), unless an absent replica
-// still runs on a log that has them. That one is fenced: a resumption leaps to a far later term, and a replica that sees such a leap must stop and copy.
+// Whoever goes on without a replica may lack entries that it has. If it still runs it is fenced: a resumption leaps to a far later term,
+// and a replica that sees such a leap must stop and copy.
 
 // Testimony is what the witnesses say.
 type Testimony struct {
-	// Witnesses is how many the venue has. With none, nobody vouches for anything.
+	// Witnesses is how many the venue has.
 	Witnesses int
 	// Newest is the newest plan for which each has shown a controller's signature, by the name of its node. One that has shown none is left out.
 	Newest map[string]plan.ID
 }
 
 const (
-	// lastSlots is by how many plans the disks of controllers may differ that ran until the power failed. Machines go one after the other.
-	lastSlots = uint64(plan.GrantLife / plan.Slot)
-	// planEntries is ample for all that is logged from one plan to the next.
-	planEntries = 16
 	// fenceTerms is more than elections ever add while a replica is away. Terms start at the date, so it is also 10 s.
 	fenceTerms = 10_000
 	// fenceAfter spares a replica that has only just lost its majority, and with whose log another has resumed. One that holds entries
@@ -73,30 +65,20 @@ func (s Survey) lacking() string {
 	return ""
 }
 
-// unvouched is empty if a majority of disks are vouched for, Self's among them. Otherwise it says what is missing.
-func (s Survey) unvouched() string {
+// unheard is empty if so many witnesses have answered that one which was not restored knows of each plan that a write quorum has synced.
+func (s Survey) unheard() string {
 	_, told := register.Quorums(s.Testimony.Witnesses)
 	mayForget := max(1, (len(s.Controllers)-1)/2)
-	if needed := s.Testimony.Witnesses - told + mayForget + 1; len(s.Testimony.Newest) < needed {
+	if needed := s.Testimony.Witnesses - told + mayForget + 1; s.Testimony.Witnesses > 0 && len(s.Testimony.Newest) < needed {
 		return fmt.Sprintf("only %d of the %d witnesses say which plan was the newest, where %d must", len(s.Testimony.Newest), s.Testimony.Witnesses, needed)
-	}
-	if current := s.names(s.current); !s.majority(current) || !slices.Contains(current, s.Self) {
-		return "nothing vouches for the disk of " + list(s.names(func(r Replica) bool { return !s.current(r) })) + ", which is a copy or was behind"
 	}
 	return ""
 }
 
-// current tells whether a disk took plans to the end, and nothing shows it to be old. It may be ahead of the best log: a leader that is
-// cut off logs a plan that nobody acknowledges, and the others go on in a later term.
-func (s Survey) current(r Replica) bool {
-	best := s.best().Plan
-	return !r.Log.empty() && !r.Copied && !s.contradicted(r) && s.endsWithBest(r.Log) && r.Log.Plan.Slot <= best.Slot+lastSlots && best.Slot <= r.Log.Plan.Slot+lastSlots
-}
-
-// endsWithBest tells whether a log lacks no more entries than the last slots add. Plans alone cannot show that, since none is made while no
-// edge runs. But each controller still checks in once a slot.
-func (s Survey) endsWithBest(l Log) bool {
-	best := s.best()
-	plansBehind := best.Plan.Slot - min(best.Plan.Slot, l.Plan.Slot)
-	return best.End.Index <= l.End.Index+lastSlots*uint64(len(s.Controllers)+1)+plansBehind*planEntries
+// unbroken tells whether Self and others were a majority a moment ago, and one of them still runs, as when a process restarts. They
+// need no witness then, any more than replicas that keep running through a short cut do.
+func (s Survey) unbroken(proven []string) bool {
+	inTouch := func(r Replica) bool { return r.InTouch && slices.Contains(proven, r.Name) }
+	names := s.names(inTouch)
+	return s.majority(names) && slices.Contains(names, s.Self) && slices.ContainsFunc(s.Present, func(r Replica) bool { return inTouch(r) && r.Running })
 }
