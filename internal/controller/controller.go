@@ -23,7 +23,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
@@ -31,7 +30,7 @@ import (
 
 // Controller is one replica.
 type Controller struct {
-	revocations atomic.Pointer[proto.Revocations] // nil until the store has been read
+	revocations heardRevocations
 	revoking    revocationQueue
 
 	node    *node.Node

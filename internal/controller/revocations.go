@@ -6,46 +6,50 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 // The revoked tickets are one record of the register, and so as durable as a drain. Every controller reads it, and tells its edges.
 const revocationsKey = "revocations"
 
-// ErrTooManyRevocations means that the list is full.
-var ErrTooManyRevocations = fmt.Errorf("%d tickets are revoked already: undo those that have expired, or replace the key that signed them", proto.MaxRevocations)
-
 // Revocations is the list, as confirmed after the call began.
 func (c *Controller) Revocations(ctx context.Context) (proto.Revocations, error) {
 	all, _, err := c.readRevocations(ctx)
-	return all, c.nameWitnesses(err)
+	return all.Revocations, c.nameWitnesses(err)
 }
 
-func (c *Controller) readRevocations(ctx context.Context) (all proto.Revocations, version int64, _ error) {
+func (c *Controller) readRevocations(ctx context.Context) (all revoked.Record, version int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
 	records, err := c.store.Register().Read(ctx)
-	record := records[revocationsKey]
-	if all.List = []proto.Revocation{}; record.Value != "" {
-		err = json.Unmarshal([]byte(record.Value), &all)
-	}
 	if err == nil {
-		c.hearRevocations(all)
+		all, err = c.hearRecords(records)
 	}
-	return all, record.Version, err
+	return all, records[revocationsKey].Version, err
+}
+
+func (c *Controller) hearRecords(records map[string]register.Record) (all revoked.Record, _ error) {
+	all.List = []proto.Revocation{}
+	if err := json.Unmarshal([]byte(cmp.Or(records[revocationsKey].Value, "{}")), &all); err != nil {
+		return all, fmt.Errorf("the stored revocations are malformed: %w", err)
+	}
+	c.revocations.hear(all.Revocations)
+	return all, nil
 }
 
 // Revoke ends the tickets that a viewer has been issued so far, or undoes that. A nil error means that the store and the witnesses have it.
-func (c *Controller) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool) error {
-	call := revocationCall{ctx: ctx, viewer: viewer, revoked: revoked, done: make(chan error, 1)}
+func (c *Controller) Revoke(ctx context.Context, asked revoked.Call) error {
+	call := revocationCall{Call: asked, ctx: ctx, done: make(chan error, 1)}
 	if c.revoking.add(call) {
 		go func() {
 			for calls := c.revoking.take(); len(calls) > 0; calls = c.revoking.take() {
@@ -65,9 +69,8 @@ func (c *Controller) Revoke(ctx context.Context, viewer plan.ViewerID, revoked b
 }
 
 type revocationCall struct {
+	revoked.Call
 	ctx     context.Context
-	viewer  plan.ViewerID
-	revoked bool
 	done    chan error
 	refusal error // why the last write left it out
 }
@@ -96,7 +99,7 @@ func (q *revocationQueue) take() []revocationCall {
 	return calls
 }
 
-// writeRevocations leaves out a call that has been given up, since its caller may have gone on to undo it through another controller.
+// writeRevocations leaves out a call that has been given up.
 func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCall) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*leadership.CallTime)
 	defer cancel()
@@ -106,13 +109,10 @@ func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCal
 			return c.nameWitnesses(err)
 		}
 		stored := all.Version
+		all = all.WithoutWalkIns(time.Now().Add(-2 * trust.WalkInLife)) // whose tickets have long expired
 		for i, call := range calls {
-			next := withRevocation(all, call.viewer, call.revoked, time.Now())
-			if calls[i].refusal = call.ctx.Err(); len(next.List) > proto.MaxRevocations {
-				calls[i].refusal = ErrTooManyRevocations
-			}
-			if calls[i].refusal == nil {
-				all = next
+			if calls[i].refusal = call.ctx.Err(); calls[i].refusal == nil {
+				all, calls[i].refusal = all.With(call.Call, time.Now())
 			}
 		}
 		if all.Version == stored {
@@ -120,7 +120,7 @@ func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCal
 		}
 		text, _ := json.Marshal(all) // it has only numbers
 		if err = c.store.Register().Write(ctx, revocationsKey, version, string(text)); err == nil {
-			c.hearRevocations(all)
+			c.revocations.hear(all.Revocations)
 		}
 		if !errors.Is(err, register.ErrOvertaken) {
 			return c.nameWitnesses(err)
@@ -128,37 +128,48 @@ func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCal
 	}
 }
 
-// withRevocation also drops those of walk-ins' tickets that have long expired. Its version goes by the clock where it can, so that
-// edges take it even if the whole store has been lost.
-func withRevocation(all proto.Revocations, viewer plan.ViewerID, revoked bool, now time.Time) proto.Revocations {
-	next, at := proto.Revocations{Version: max(all.Version+1, now.UnixMilli()), List: []proto.Revocation{}}, now.Unix()
-	for _, r := range all.List {
-		if _, walkIn := proto.DoorOf(r.Viewer); r.Viewer == viewer {
-			at = max(at, r.At)
-		} else if !walkIn || now.Before(time.Unix(r.At, 0).Add(2*trust.WalkInLife)) {
-			next.List = append(next.List, r)
-		}
-	}
-	if revoked {
-		next.List = append(next.List, proto.Revocation{Viewer: viewer, At: at})
-	}
-	return next
+// mostHearings is how many versions' times are kept. Before the oldest, none is known.
+const mostHearings = 1024
+
+// heardRevocations is the newest list that the controller knows of, which goes to each edge with its next message.
+type heardRevocations struct {
+	newest atomic.Pointer[proto.Revocations] // nil until the store has been read
+
+	mu       sync.Mutex // guards hearings, and changes of newest
+	hearings []hearing  // oldest first
 }
 
-// hearRevocations has a newer list go to each edge with its next message.
-func (c *Controller) hearRevocations(all proto.Revocations) {
-	for {
-		known := c.revocations.Load()
-		if known != nil && known.Version >= all.Version || c.revocations.CompareAndSwap(known, &all) {
-			return
-		}
+type hearing struct {
+	at      time.Time
+	version int64
+}
+
+func (h *heardRevocations) hear(all proto.Revocations) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if known := h.newest.Load(); known == nil || known.Version < all.Version {
+		h.newest.Store(&all)
+		h.hearings = append(h.hearings[max(len(h.hearings)+1-mostHearings, 0):], hearing{time.Now(), all.Version})
 	}
 }
 
+// RevocationsVersionAt is one that the list had reached by a time, as far as this controller then knew.
+func (c *Controller) RevocationsVersionAt(then time.Time) int64 {
+	c.revocations.mu.Lock()
+	defer c.revocations.mu.Unlock()
+	for _, heard := range slices.Backward(c.revocations.hearings) {
+		if heard.at.Before(then) {
+			return heard.version
+		}
+	}
+	return 0
+}
+
+// followRevocations needs no witness: whatever the store has was confirmed by them first.
 func (c *Controller) followRevocations(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, time.Second) {
-		if _, err := c.store.State(); err == nil {
-			_, _, _ = c.readRevocations(ctx) // the next round tries again
+	c.store.FollowRecords(ctx, func(records map[string]register.Record) {
+		if _, err := c.hearRecords(records); err != nil {
+			slog.Error("cannot tell the edges of revocations", "error", err)
 		}
-	}
+	})
 }

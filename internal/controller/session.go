@@ -130,7 +130,7 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 				return err
 			}
 			joined = true
-			helpers.Go(func() { s.write(ctx, c.revocations.Load) })
+			helpers.Go(func() { s.write(ctx, c.revocations.newest.Load) })
 			helpers.Go(func() { c.takeReports(ctx, s) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -16,7 +17,16 @@ func (c *Client) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool)
 		method = http.MethodPut
 	}
 	return c.any(func(console string) error {
-		return c.call(ctx, console, method, fmt.Sprintf("/api/v1/revocations/%d", viewer), nil, nil)
+		for {
+			var list struct{ Version int64 }
+			if err := c.call(ctx, console, http.MethodGet, "/api/v1/revocations", nil, &list); err != nil {
+				return err
+			}
+			err := c.call(ctx, console, method, fmt.Sprintf("/api/v1/revocations/%d?version=%d", viewer, list.Version), nil, nil)
+			if problem, ok := errors.AsType[*Problem](err); !ok || problem.Status != http.StatusPreconditionFailed {
+				return err
+			}
+		}
 	})
 }
 

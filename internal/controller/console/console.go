@@ -90,7 +90,7 @@ func (c *console) serve(ctx context.Context, handler http.Handler) error {
 		return fmt.Errorf("console: %w", err)
 	}
 	listener.Follow(n.Keys)
-	server := &http.Server{Handler: handler, ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: handler, ConnContext: withCallersTurn, ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := inbound.Serve(server, listener); ctx.Err() == nil {
 		return fmt.Errorf("console: %w", err)
@@ -152,6 +152,7 @@ type call func(w http.ResponseWriter, r *http.Request) (any, error)
 
 func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	value, err := answer(w, r)
+	*turnOf(r) = callersTurn{began: time.Now(), reused: true}
 	status := http.StatusOK
 	if err != nil {
 		problem, ok := errors.AsType[*operator.Problem](err)

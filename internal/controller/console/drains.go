@@ -54,7 +54,11 @@ func (c *console) drain(w http.ResponseWriter, r *http.Request, target store.Tar
 	if asked.Version == nil {
 		version, err := strconv.ParseInt(r.URL.Query().Get("version"), 10, 64)
 		if err != nil {
-			return nil, c.redirectToVersion(w, r, target)
+			wish, err := c.controller.Wish(r.Context(), target)
+			if err != nil {
+				return nil, err
+			}
+			return nil, redirectToVersion(w, r, wish.Version)
 		}
 		asked.Version = &version
 	}
@@ -66,13 +70,9 @@ func (c *console) drain(w http.ResponseWriter, r *http.Request, target store.Tar
 	return nil, err
 }
 
-// redirectToVersion answers a wish that has none. Nothing in such a call says how long it was on its way, but only a caller that
+// redirectToVersion answers a call that has none. Nothing in such a call says how long it was on its way, but only a caller that
 // still waits for it will follow.
-func (c *console) redirectToVersion(w http.ResponseWriter, r *http.Request, target store.Target) error {
-	wish, err := c.controller.Wish(r.Context(), target)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Location", fmt.Sprintf("%s?version=%d", r.URL.EscapedPath(), wish.Version))
-	return refuse(http.StatusTemporaryRedirect, `nothing is stored yet: follow this redirect, as curl -L does, or repeat the call with "version": %d`, wish.Version)
+func redirectToVersion(w http.ResponseWriter, r *http.Request, version int64) error {
+	w.Header().Set("Location", fmt.Sprintf("%s?version=%d", r.URL.EscapedPath(), version))
+	return refuse(http.StatusTemporaryRedirect, "nothing is stored yet: follow this redirect, as curl -L does, or repeat the call with ?version=%d", version)
 }

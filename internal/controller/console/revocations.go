@@ -3,39 +3,95 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"strconv"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
+// spreadTime is ample for every controller that is well to hear of a change. The answer waits for it, so that the caller's next
+// call is not taken for a late one elsewhere. Safety does not need it.
+const spreadTime = 100 * time.Millisecond
+
 type revoker interface {
 	Revocations(context.Context) (proto.Revocations, error)
-	Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool) error
+	RevocationsVersionAt(time.Time) int64
+	Revoke(context.Context, revoked.Call) error
+}
+
+// callersTurn is when a connection's present request was sent, at the earliest: before its handshake, or before the answer to the last one.
+// Only the handler of that request uses it.
+type callersTurn struct {
+	began  time.Time
+	reused bool
+}
+
+type callersTurnKey struct{}
+
+func withCallersTurn(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, callersTurnKey{}, &callersTurn{began: inbound.Opened(c)})
+}
+
+func turnOf(r *http.Request) *callersTurn {
+	if turn, ok := r.Context().Value(callersTurnKey{}).(*callersTurn); ok {
+		return turn
+	}
+	return &callersTurn{}
 }
 
 func (c *console) revocations(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return c.revoker.Revocations(r.Context())
 }
 
-// revoke answers PUT, and DELETE undoes it.
-func (c *console) revoke(_ http.ResponseWriter, r *http.Request) (any, error) {
+// revoke answers PUT, and DELETE undoes it. A call that names no version gets the one that this controller knew when the caller's turn began.
+func (c *console) revoke(w http.ResponseWriter, r *http.Request) (any, error) {
 	viewer, err := trust.ViewerNamed(r.PathValue("subject"))
 	if err != nil {
 		return nil, refuse(http.StatusBadRequest, "%v", err)
 	}
-	revoked := r.Method == http.MethodPut
-	slog.Info("an operator revokes a ticket, or undoes that", "viewer", viewer, "revoked", revoked, "from", r.RemoteAddr)
-	err = c.revoker.Revoke(r.Context(), viewer, revoked)
-	if errors.Is(err, controller.ErrTooManyRevocations) {
-		return nil, refuse(http.StatusConflict, "%v", err)
-	} else if err == nil && revoked { // tickets are dated in whole seconds, and one that is issued after the answer must be good
-		sleep.For(r.Context(), time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	call := revoked.Call{Viewer: viewer, Revoked: r.Method == http.MethodPut, After: c.revoker.RevocationsVersionAt(turnOf(r).began)}
+	versioned := r.URL.Query().Has("version")
+	if versioned {
+		if call.After, err = strconv.ParseInt(r.URL.Query().Get("version"), 10, 64); err != nil {
+			return nil, refuse(http.StatusBadRequest, "version must be the number that GET /api/v1/revocations gives")
+		}
 	}
-	return nil, err
+	slog.Info("an operator revokes a ticket, or undoes that", "viewer", viewer, "revoked", call.Revoked, "from", r.RemoteAddr)
+	switch err = c.revoker.Revoke(r.Context(), call); {
+	case errors.Is(err, revoked.ErrFull):
+		return nil, refuse(http.StatusConflict, "%v", err)
+	case errors.Is(err, revoked.ErrLate) && versioned:
+		return nil, refuse(http.StatusPreconditionFailed, "%v: read the version again", err)
+	case errors.Is(err, revoked.ErrLate):
+		return nil, c.askAgain(w, r)
+	case err != nil:
+		return nil, err
+	}
+	wait := spreadTime
+	if call.Revoked { // tickets are dated in whole seconds, and one that is issued after the answer must be good
+		wait = max(wait, time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	}
+	sleep.For(r.Context(), wait)
+	return nil, nil
+}
+
+// askAgain has a caller show that it still waits. On a connection that has lain idle that is routine, so it is a redirect. On a new one it is
+// an error, since a one-off caller such as `curl -f` would take a redirect for success.
+func (c *console) askAgain(w http.ResponseWriter, r *http.Request) error {
+	if !turnOf(r).reused {
+		return fmt.Errorf("nothing is stored, since %w: repeat it", revoked.ErrLate)
+	}
+	all, err := c.revoker.Revocations(r.Context())
+	if err != nil {
+		return err
+	}
+	return redirectToVersion(w, r, all.Version)
 }

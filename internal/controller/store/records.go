@@ -9,11 +9,14 @@ import (
 	"maps"
 	"strconv"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // A drain's record has the key drain/TARGET, and the value drained or none.
@@ -98,6 +101,23 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	return s.Register().Write(ctx, drainKey(target), wish.Version, value)
 }
 
+// FollowRecords gives take the store's own records soon after each change, and at least once a second while it has a majority, until ctx ends.
+func (s *Store) FollowRecords(ctx context.Context, take func(map[string]register.Record)) {
+	var recorded int64
+	for read := (time.Time{}); sleep.For(ctx, glanceEvery); {
+		state, err := s.State()
+		if err != nil || state.recorded == recorded && time.Since(read) < time.Second {
+			continue
+		}
+		reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
+		all, err := records{s}.Records(reading)
+		if cancel(); err == nil {
+			recorded, read = state.recorded, time.Now()
+			take(all)
+		}
+	}
+}
+
 // records is the store's own copy of them, as a register.Store.
 type records struct{ *Store }
 
@@ -161,7 +181,7 @@ func (s records) unrecorded(all map[string]register.Record, read answer) map[str
 func (s records) write(ctx context.Context, key string, r register.Record, revision int64) error {
 	name := s.prefix + "records/" + key
 	text, _ := json.Marshal(r) // a string and an integer
-	ops := []clientv3.Op{clientv3.OpPut(name, string(text))}
+	ops := []clientv3.Op{clientv3.OpPut(name, string(text)), clientv3.OpPut(s.prefix+recordedName, "")}
 	if target, isDrain := strings.CutPrefix(key, drainKeys); isDrain {
 		state := clientv3.OpDelete(s.drainPrefix() + target)
 		if r.Value == drained {

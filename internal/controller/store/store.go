@@ -4,6 +4,7 @@
 //
 //	state/head                    the leadership.Head; every write of a leader is conditional on it
 //	state/pulse                   empty; a leader that is at work for long writes it again and again
+//	state/recorded                empty; it is written with every record
 //	state/resumed                 the last rejoin.Resumption
 //	state/drain/TARGET            one for each link or edge that an operator is draining
 //	records/KEY                   a register.Record; state/drain follows those of the drains
@@ -36,6 +37,7 @@ import (
 const (
 	headName     = "state/head"
 	resumedName  = "state/resumed"
+	recordedName = "state/recorded"
 	glanceEvery  = 20 * time.Millisecond
 	compactEvery = 3 * time.Second
 )
@@ -62,6 +64,7 @@ type State struct {
 	Draining     map[plan.LinkID]bool
 	DrainedEdges []plan.EdgeID
 	ResumedIn    uint64 // see leadership.View
+	recorded     int64  // changes with any record
 }
 
 // Store is safe for concurrent use.
@@ -224,6 +227,8 @@ func (s *Store) parseState(keys *pb.RangeResponse, term uint64) (state State, er
 			}
 		} else if string(kv.Key) == s.prefix+resumedName {
 			resumed = parseResumption(kv.Value)
+		} else if string(kv.Key) == s.prefix+recordedName {
+			state.recorded = kv.ModRevision
 		} else if string(kv.Key) == s.pulseKey() {
 			state.Pulse = kv.ModRevision
 		} else if target, isDrain := targetAfter(s.drainPrefix(), string(kv.Key)); isDrain && target.edge {

@@ -171,7 +171,7 @@ func (l *Listener) hand(c net.Conn) {
 }
 
 func (l *Listener) enter(tcp net.Conn) *conn {
-	c := &conn{Conn: greeting.Conn{Conn: tcp}, tcp: tcp.(*net.TCPConn), listener: l}
+	c := &conn{Conn: greeting.Conn{Conn: tcp}, tcp: tcp.(*net.TCPConn), listener: l, opened: time.Now()}
 	if l.port.Raw {
 		c.Conn.Conn = rawsock.Over(tcp)
 	}
@@ -266,14 +266,27 @@ func (l *Listener) forget(c *conn) {
 // SignedIn says that a connection has shown a password or a key, so that strangers can no longer push it out. It does
 // nothing unless the connection is a Listener's, on a port with no Wrap.
 func SignedIn(accepted net.Conn) {
-	if secure, ok := accepted.(*tls.Conn); ok {
-		accepted = secure.NetConn()
-	}
-	if c, ok := accepted.(*conn); ok {
+	if c, ok := socketOf(accepted); ok {
 		c.listener.mu.Lock()
 		defer c.listener.mu.Unlock()
 		c.listener.name(c, "", placesPerName) // no node's name is empty
 	}
+}
+
+// Opened is a time before a connection's handshake. It is zero for one that SignedIn would do nothing for.
+func Opened(accepted net.Conn) time.Time {
+	if c, ok := socketOf(Accepted(accepted)); ok {
+		return c.opened
+	}
+	return time.Time{}
+}
+
+func socketOf(accepted net.Conn) (*conn, bool) {
+	if secure, ok := accepted.(*tls.Conn); ok {
+		accepted = secure.NetConn()
+	}
+	c, ok := accepted.(*conn)
+	return c, ok
 }
 
 // conn is a socket that has a place until it is closed.
@@ -281,6 +294,7 @@ type conn struct {
 	greeting.Conn // which is its handshake
 	tcp           *net.TCPConn
 	listener      *Listener
+	opened        time.Time
 }
 
 func (c *conn) Close() error {
