@@ -50,17 +50,16 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 	if err := c.checkName(ctx, client, v); err != nil {
 		return ingest.Listed{}, err
 	}
-	longest, err := roomFor(ctx, client, v)
-	if err != nil {
-		return ingest.Listed{}, err
-	}
+	longest, while := roomFor(ctx, client, v)
 	file, err := os.CreateTemp("", "kestrel-clip")
 	if err != nil {
 		return ingest.Listed{}, err
 	}
 	defer file.Close()
 	s := &spool{file: file}
-	if err := cmp.Or(os.Remove(file.Name()), c.encode(ctx, v, longest, s)); err != nil {
+	if err := cmp.Or(os.Remove(file.Name()), c.encode(ctx, v, longest, s)); errors.Is(err, errNoRoom) {
+		return ingest.Listed{}, fmt.Errorf("cannot encode %s: %w%s", c.File, err, while)
+	} else if err != nil {
 		return ingest.Listed{}, fmt.Errorf("cannot encode %s: %w", c.File, err)
 	}
 	name, length := media.ID{Feed: c.Name, Take: ingest.NewTake()}.String(), s.length()
@@ -102,14 +101,11 @@ func (c Clip) checkName(ctx context.Context, client *ingest.Client, v *venue.Ven
 	return cmp.Or(err, fmt.Errorf("the name %s is taken, by %s", c.Name, rival.FullName))
 }
 
-// roomFor is the longest clip that fits in what is free of replays_mb, or else in half of it. So none can make most replays expire.
-func roomFor(ctx context.Context, client *ingest.Client, v *venue.Venue) (time.Duration, error) {
-	feeds, err := client.Feeds(ctx)
-	all, used := v.ReplaysMB<<20/v.Window().SeqBytes(), 0
-	for _, f := range feeds {
-		used += f.Length
-	}
-	return time.Duration(min(max(all-used, all/2), media.MaxLength)) * plan.SegmentTime, err
+// roomFor is the longest clip that the origins have room for. It only saves encoding in vain: if they do not say, they refuse the upload.
+func roomFor(ctx context.Context, client *ingest.Client, v *venue.Venue) (longest time.Duration, while string) {
+	room, _ := client.Room(ctx)
+	bytes := min(cmp.Or(room.Bytes, math.MaxInt), v.ReplaysMB<<20)
+	return time.Duration(min(bytes/v.Window().SeqBytes(), media.MaxLength)) * plan.SegmentTime, room.While
 }
 
 func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration, s *spool) error {
@@ -129,8 +125,10 @@ func (c Clip) encode(ctx context.Context, v *venue.Venue, longest time.Duration,
 	})
 }
 
+var errNoRoom = errors.New("which is all that replays_mb has room for")
+
 func tooLong(longest time.Duration) error {
-	return fmt.Errorf("it is longer than %v, which is all that replays_mb has room for", longest)
+	return fmt.Errorf("it is longer than %v, %w", longest, errNoRoom)
 }
 
 // check finds what can be refused before any encoding.

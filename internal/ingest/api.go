@@ -72,6 +72,8 @@ type Status struct {
 	Seqs     []int  `json:"seqs"` // published, in rising order
 	// Saved says that a replay is whole on this origin's disk.
 	Saved bool `json:"saved,omitempty"`
+	// Fault, unless it is empty, says why fans cannot get a replay from this origin.
+	Fault string `json:"fault,omitempty"`
 	// OnAir says that the take is a camera's whose video keeps coming, by the rule of catalog.OnAir.
 	OnAir bool `json:"on_air"`
 	// LastOnAir is when a live take's newest part was published, by the origin's wall clock, and SilentMs how long ago that is. Both are
@@ -93,6 +95,14 @@ type Status struct {
 	Settled bool `json:"settled,omitempty"`
 	// Removed replays have been withdrawn, or have expired. Only GET /v1/feeds?name=NAME lists any.
 	Removed bool `json:"removed,omitempty"`
+}
+
+// Room answers GET /v1/room.
+type Room struct {
+	// Bytes is the most that a new upload may take.
+	Bytes int `json:"bytes"`
+	// While ends a sentence about that, if it is less for a time.
+	While string `json:"while,omitempty"`
 }
 
 // Camera is what an origin holds of a live feed's current take: GET /v1/cameras lists them all.

@@ -37,6 +37,8 @@ type Listed struct {
 	Earlier  bool          `json:"earlier,omitempty"`
 	// SavedOn names the origins that have answered, and have all of it safely on disk. After an edit, it names those that have saved that.
 	SavedOn []string `json:"saved_on"`
+	// Fault, unless it is empty, says why fans cannot get it from any origin that has answered.
+	Fault string `json:"fault,omitempty"`
 	// Twins has the full names of the other takes that origins made of the same cut while they were apart.
 	Twins []string `json:"twins,omitempty"`
 
@@ -107,11 +109,17 @@ func askVenue[T any](ctx context.Context, c *Client, path string) ([]said[T], er
 }
 
 func (l *Listed) add(s Status, origin string, saved bool) {
-	if l.FullName == "" {
-		*l = Listed{Name: s.Name, FullName: s.FullName, Title: cmp.Or(s.Title, media.ParseID(s.FullName).Feed), Created: s.Created, Earlier: true, SavedOn: []string{}}
+	if l.LengthMs > 0 && s.Length == 0 { // this origin cannot read what another has described
+		return
+	}
+	if l.FullName == "" || l.LengthMs == 0 && s.Length > 0 {
+		*l = Listed{Fault: s.Fault, Name: s.Name, FullName: s.FullName, Title: cmp.Or(s.Title, media.ParseID(s.FullName).Feed), Created: s.Created, Earlier: true, SavedOn: []string{}}
 	}
 	if s.Retitled > l.retitled {
 		l.Title, l.retitled = s.Title, s.Retitled
+	}
+	if s.Fault == "" {
+		l.Fault = ""
 	}
 	if saved {
 		l.SavedOn = append(l.SavedOn, origin)
@@ -125,7 +133,7 @@ func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
 	all, places := []Listed{}, map[string]int{}
 	var unsettled takes
 	for _, answer := range answers {
-		for _, s := range slices.DeleteFunc(answer.value, func(s Status) bool { return s.Length == 0 || s.AngleOf != "" }) {
+		for _, s := range slices.DeleteFunc(answer.value, func(s Status) bool { return s.Length == 0 && s.Fault == "" || s.AngleOf != "" }) {
 			if _, known := places[s.FullName]; !known {
 				places[s.FullName], all = len(all), append(all, Listed{})
 			}

@@ -98,3 +98,17 @@ func (c *Client) uploadTo(ctx context.Context, o venue.Origin, u Upload, savedEl
 	}
 	return errors.New("it keeps losing what it has saved")
 }
+
+// Room is the most that a new upload may take on any origin.
+func (c *Client) Room(ctx context.Context) (most Room, _ error) {
+	rooms, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (room Room, err error) {
+		err = c.callJSON(ctx, o, http.MethodGet, "/v1/room", nil, &room)
+		return room, err
+	})
+	for _, room := range rooms {
+		if room.Bytes > most.Bytes {
+			most = room
+		}
+	}
+	return most, err
+}

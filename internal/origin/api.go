@@ -40,6 +40,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/unfinished", trust.Only(o.answer(open, o.serveUnfinished), trust.Origin))
 	mux.Handle("GET /v1/feeds", trust.Only(o.answer(informed, o.forVenue(o.serveList)), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveStatus), anyone...))
+	mux.Handle("GET /v1/room", trust.Only(o.answer(informed, o.serveRoom), anyone...))
 	mux.Handle("GET /v1/ready", trust.Only(o.answer(informed, o.serveReady), operators...))
 	mux.Handle("GET /v1/contacts", trust.Only(o.answer(informed, o.serveContacts), operators...))
 	mux.Handle("GET /v1/cameras", trust.Only(o.answer(informed, o.serveCameras), anyone...))
@@ -72,7 +73,8 @@ func httpStatus(err error) int {
 	for kind, status := range map[error]int{
 		catalog.ErrUnknown: http.StatusNotFound, catalog.ErrRemoved: http.StatusGone, catalog.ErrInvalid: http.StatusBadRequest,
 		catalog.ErrConflict: http.StatusConflict, catalog.ErrNotSaved: http.StatusInsufficientStorage,
-		context.Canceled: http.StatusServiceUnavailable, // the origin is stopping
+		catalog.ErrUnread: http.StatusServiceUnavailable,
+		context.Canceled:  http.StatusServiceUnavailable, // the origin is stopping
 	} {
 		if errors.Is(err, kind) {
 			return status
@@ -232,6 +234,9 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		play := s.Play()
 		status.CutKey, status.CutFrom, status.CutTo = play.Key, play.From, play.To
 	}
+	if s.Broken {
+		status.Fault = "some of its video is missing, or cannot be read"
+	}
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()
 	}
@@ -246,16 +251,30 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 }
 
 func (o *origin) serveList(r *http.Request) (int, any, error) {
-	all, list := []ingest.Status{}, o.catalog.Statuses
-	if query := r.URL.Query(); query.Has("name") {
-		list = func() []catalog.Status { return o.catalog.Claimants(query.Get("name")) }
-	}
+	all, query := []ingest.Status{}, r.URL.Query()
 	o.look(func(now time.Time) {
-		for _, s := range list() {
-			all = append(all, statusOf(now, s))
+		add := func(list []catalog.Status) {
+			for _, s := range list {
+				all = append(all, statusOf(now, s))
+			}
+		}
+		if query.Has("name") {
+			add(o.catalog.Claimants(query.Get("name")))
+			return
+		}
+		if add(o.catalog.Statuses()); query.Has("venue") {
+			for _, id := range o.catalog.Unreadable() {
+				all = append(all, ingest.Status{Name: id.String(), FullName: id.String(), Seqs: []int{}, Fault: "its description is missing, or cannot be read"})
+			}
 		}
 	})
 	return http.StatusOK, all, nil
+}
+
+func (o *origin) serveRoom(*http.Request) (int, any, error) {
+	var room ingest.Room
+	o.look(func(time.Time) { room.Bytes, room.While = o.catalog.RoomBytes() })
+	return http.StatusOK, room, nil
 }
 
 func (o *origin) serveStatus(r *http.Request) (_ int, _ any, err error) {

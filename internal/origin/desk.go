@@ -19,9 +19,9 @@ func plausible(at media.Instant) bool {
 // forVenue refuses a call that asks what the whole venue holds, unless this origin has at some time known that.
 func (o *origin) forVenue(c call) call {
 	return func(r *http.Request) (int, any, error) {
-		var unfilled bool
-		if o.look(func(time.Time) { unfilled = o.catalog.Unfilled() }); unfilled && r.URL.Query().Has("venue") {
-			return 0, nil, ingest.Refuse(http.StatusConflict, "the disk of %s is new, and has yet to be filled from the other origins", o.node.Name)
+		var err error
+		if o.look(func(time.Time) { err = o.catalog.KnowsVenue() }); err != nil && r.URL.Query().Has("venue") {
+			return 0, nil, ingest.Refuse(http.StatusConflict, "the disk of %s %v", o.node.Name, err)
 		}
 		return c(r)
 	}

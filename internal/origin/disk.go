@@ -27,6 +27,11 @@ const (
 func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, error) {
 	unsynced := o.replays.Sync()
 	o.update(func(time.Time) { o.catalog.Synced(unsynced) })
+	event, damaged, err := o.replays.LoadEvent() // first, since it says which replays fans are offered
+	if err != nil {
+		return nil, err
+	}
+	o.update(func(time.Time) { o.catalog.RestoreEvent(event) })
 	takes, sets, unread, err := o.replays.Load()
 	if err != nil {
 		return nil, err
@@ -46,6 +51,7 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 		})
 		return taken
 	})
+	unread = slices.Concat(unread, damaged, o.replays.Undescribed(orphans))
 	complete := o.replays.Marked(node.CompleteMark)
 	o.update(func(now time.Time) { o.catalog.Loaded(now, complete, unread) })
 	return orphans, nil
@@ -56,15 +62,11 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 func (o *origin) keepDisk(ctx context.Context) {
 	var orphans []media.Announcement
 	var failed error
-	event, err := o.replays.LoadEvent()
-	if err != nil {
-		slog.Error("cannot read when the event started: unless another origin knows, start it again", "error", err)
-	}
-	o.update(func(time.Time) { o.catalog.RestoreEvent(event) })
 	for ctx.Err() == nil {
 		var err error
 		if orphans, err = o.restore(orphans); err != nil {
 			slog.Error("cannot read the data folder", "error", err)
+			o.update(func(time.Time) { o.catalog.NotLoaded(err) })
 			sleep.For(ctx, reloadEvery)
 			continue
 		}
@@ -121,7 +123,17 @@ func (o *origin) checkDisk(ctx context.Context) {
 			slog.Error("cannot read a saved seq", "replay", a.ID.String(), "seq", a.Seq, "error", err)
 			logged = ref
 		}
+		if a.Seq == 0 || err != nil {
+			o.checkDescription(a.ID)
+		}
 		o.update(func(now time.Time) { o.catalog.Checked(now, a.ID, a.Seq, err) })
+	}
+}
+
+// checkDescription has a replay's description written again, unless it can be read back.
+func (o *origin) checkDescription(id media.ID) {
+	if o.replays.LostTake(id) {
+		o.update(func(time.Time) { o.catalog.Misfiled(id) })
 	}
 }
 
@@ -167,6 +179,8 @@ func (o *origin) read(ref media.Ref) (segment *media.Segment, err error) {
 	bytes, saved, err := o.replays.Read(ref)
 	if err == nil {
 		segment, err = o.signSaved(d, *saved, ref.Rung, bytes)
+	} else {
+		o.checkDescription(ref.ID())
 	}
 	o.update(func(now time.Time) { o.catalog.Read(now, ref, segment, err) })
 	return segment, err

@@ -149,22 +149,24 @@ func uneven(ref media.Ref) error {
 	return ingest.Refuse(http.StatusUnprocessableEntity, "%v: all rungs must end at the same part", ref)
 }
 
-// noteEnd takes in an upload's last seq, and tells the catalog if that ends short.
-func (o *origin) noteEnd(d media.Description, rungs []*media.Segment) error {
+// endOf finds where an upload ends, by one of its seqs. That is zero unless the seq is the last, and ends short.
+func endOf(d media.Description, rungs []*media.Segment) (end media.Shot, _ error) {
 	ref, parts := rungs[0].Parts[0].Ref, filled(rungs[0].Parts)
+	if ref.Seq != d.Length-1 || d.Renditions == nil {
+		return end, nil
+	}
 	if slices.ContainsFunc(rungs, func(s *media.Segment) bool { return filled(s.Parts) != parts }) {
-		return uneven(ref)
+		return end, uneven(ref)
 	}
 	header, err := cmaf.ParseHeader(d.Renditions[0].Init)
 	if err != nil {
-		return err
+		return end, err
 	}
 	length, err := header.PlayingTime(slices.Concat(rungs[0].Runs...))
 	if err == nil && length < plan.SegmentTime {
-		shortfall := min(max(0, time.Duration(parts)*media.PartTime-length), media.PartTime)
-		o.update(func(time.Time) { o.catalog.Ends(d.ID(), media.PositionOf(ref.Seq, parts), shortfall) })
+		end.End, end.Shortfall = media.PositionOf(ref.Seq, parts), min(max(0, time.Duration(parts)*media.PartTime-length), media.PartTime)
 	}
-	return err
+	return end, err
 }
 
 // noteRefusal tells the catalog of a seq that was refused for what it holds.
@@ -238,16 +240,10 @@ func eachRung(count int, build func(plan.Rung) (*media.Segment, error)) ([]*medi
 // confirm publishes a seq, unless it is given none, and answers with an HTTP status: OK for a live feed's at once, and
 // Created once a replay's is also on disk.
 func (o *origin) confirm(ctx context.Context, d media.Description, seq int, rungs []*media.Segment) (status int, err error) {
-	if rungs != nil {
-		if d.Kind == media.Replay {
-			o.awaitDisk(ctx, func(time.Time) bool { return true })
-		}
-		if seq == d.Length-1 && d.Renditions != nil {
-			err = o.noteEnd(d, rungs)
-		}
-		if err == nil {
-			err = o.publish(rungs)
-		}
+	if rungs != nil && d.Kind == media.Replay {
+		err = o.upload(ctx, d, rungs)
+	} else if rungs != nil {
+		err = o.publish(rungs)
 	}
 	if err != nil || d.Kind == media.Live {
 		return http.StatusOK, err
@@ -260,6 +256,19 @@ func (o *origin) awaitDisk(ctx context.Context, may func(now time.Time) bool) {
 	ctx, cancel := context.WithTimeout(ctx, backlogTime)
 	defer cancel()
 	_ = o.await(ctx, func(now time.Time) (bool, error) { return !o.catalog.Backlogged() || !may(now), nil })
+}
+
+func (o *origin) upload(ctx context.Context, d media.Description, rungs []*media.Segment) error {
+	end, err := endOf(d, rungs)
+	if err != nil {
+		return err
+	}
+	o.awaitDisk(ctx, func(time.Time) bool { return true })
+	o.update(func(now time.Time) {
+		err = o.catalog.Upload(now, rungs, end)
+		o.supplyWaiting(now)
+	})
+	return err
 }
 
 func (o *origin) publish(rungs []*media.Segment) (err error) {

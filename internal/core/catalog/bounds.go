@@ -182,54 +182,6 @@ func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 	}
 }
 
-// Room comes before an encoder declares a replay, and refuses a new one while the unfinished ones are over the limits.
-// None is removed to make room: however long it has been silent here, another origin may just have confirmed the rest.
-// Each counts at the nominal size of its whole length, so an upload that has been let in can always be finished.
-func (c *Catalog) Room(id media.ID) error {
-	if c.find(id) != nil {
-		return nil
-	}
-	unfinished := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool {
-		return len(t.sets) >= t.Length || !c.config.Limits.Fits(t.Description) || t.otherLadder
-	})
-	seqs := 0
-	for _, t := range unfinished {
-		seqs += t.Length
-	}
-	if limits := c.newestBounds(); len(unfinished) > limits.Replays || seqs*c.config.Limits.SeqBytes() > limits.Bytes {
-		oldest := slices.MinFunc(unfinished, byOrder)
-		return refuse(ErrNotSaved, "unfinished replays are over max_replays or replays_mb: finish or withdraw some, such as %v", oldest.ID())
-	}
-	return nil
-}
-
-// RoomForClip is Room for a whole file, which must also fit in what is free of the bounds, or else in half of them. So none can make most
-// replays expire. What is free is known only while every origin is in touch.
-func (c *Catalog) RoomForClip(d media.Description) error {
-	if c.find(d.ID()) != nil {
-		return nil
-	}
-	all := c.newestBounds().Bytes / c.config.Limits.SeqBytes()
-	free, when := all, ""
-	for _, t := range c.kept {
-		free -= t.Length
-	}
-	if !c.inTouch() {
-		free, when = 0, " while an origin is away"
-	}
-	if most := max(free, all/2); d.Length > most {
-		return refuse(ErrNotSaved, "it is longer than %v, which is all that the origins' replays_mb has room for%s", time.Duration(most)*plan.SegmentTime, when)
-	}
-	return c.Room(d.ID())
-}
-
-func (t *take) bytes() (sum int) {
-	for _, s := range t.sets {
-		sum += s.Bytes()
-	}
-	return sum
-}
-
 // Fits tells whether a take's headers, if it has any, are for this ladder. A replay of an earlier one keeps its name and its
 // place in the order of expiry, and plays again if that ladder returns.
 func (l Limits) Fits(d media.Description) bool {

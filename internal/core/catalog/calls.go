@@ -55,7 +55,9 @@ func (c *Catalog) checkDeclaration(d media.Description) error {
 	case t != nil:
 	case rival >= 0:
 		return refuse(ErrConflict, "the name %s is taken, by %v%s", d.Feed, rivals[rival].ID(), rivals[rival].summary())
-	case d.Kind == media.Replay && slices.ContainsFunc(c.unread, func(u Unread) bool { return u.Feed == d.Feed }):
+	case d.Kind == media.Replay && !c.loaded && !slices.ContainsFunc(c.peers, (*peer).toldAll):
+		return refuse(ErrUnread, "the name %s may be taken: this origin has yet to read its disk, and hears no other that has", d.Feed)
+	case d.Kind == media.Replay && c.loaded && c.mayHide(d.Feed):
 		return refuse(ErrConflict, "the name %s is taken, by a file that cannot be read", d.Feed)
 	case d.Kind == media.Live && c.liveTakes() >= maxLiveTakes:
 		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
@@ -126,7 +128,7 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, ref.Seq)
 	case ref.Seq < t.floor:
 		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", ref, t.front+1)
-	case len(t.sets)+len(t.begun) > 0 && ref.Seq > t.front+maxLeap && now.Sub(t.active) < media.OffAir:
+	case isLive(t) && len(t.sets)+len(t.begun) > 0 && ref.Seq > t.front+maxLeap && now.Sub(t.active) < media.OffAir:
 		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), t.front, ref.Seq)
 	}
 	return false, nil
@@ -134,17 +136,20 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 
 // Publish takes in one seq at every rung: whole or, of a live take, as far as it has been filmed. A replay's plays from
 // now on, but is safe only once it is Saved.
-func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) (err error) {
-	published := false
-	for _, segment := range rungs {
-		if published, err = c.Admits(now, segment); err != nil {
-			return err
-		}
-	}
-	if published {
-		return nil
+func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) error {
+	if published, err := c.admitsAll(now, rungs); published || err != nil {
+		return err
 	}
 	return c.publish(now, rungs)
+}
+
+func (c *Catalog) admitsAll(now time.Time, rungs []*media.Segment) (published bool, err error) {
+	for _, segment := range rungs {
+		if published, err = c.Admits(now, segment); err != nil {
+			return false, err
+		}
+	}
+	return published, nil
 }
 
 func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
@@ -217,7 +222,7 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 // It returns those that it removed, now or earlier, for Recorded. A full name may be of a replay that only an absent peer
 // has, and that links still show.
 func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
-	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
+	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && (!c.inTouch() || c.mayHide(name.Feed)) {
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
 	if owners := c.settledAs(name.Feed); name.Take == 0 && len(owners) > 1 {
@@ -228,7 +233,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 		takes = slices.DeleteFunc(takes, func(other *take) bool { return other != t && !t.SameCut(other.Description) })
 	} else if t != nil {
 		takes = slices.DeleteFunc(takes, isReplay)
-	} else if name.Take != 0 || slices.ContainsFunc(takes, isKept) {
+	} else if name.Take != 0 || slices.ContainsFunc(takes, isKept) || len(takes) == 0 && c.mayHide(name.Feed) {
 		_, err := c.lookUp(name)
 		return nil, err
 	} else if !slices.ContainsFunc(takes, ownsName) { // those that were removed earlier need not be the one that is meant

@@ -29,6 +29,8 @@ var (
 	ErrInvalid  = errors.New("invalid")
 	ErrConflict = errors.New("conflict")
 	ErrNotSaved = errors.New("not saved")
+	// ErrUnread says that the answer is on a disk that has yet to give it.
+	ErrUnread = errors.New("unread")
 )
 
 type refusal struct {
@@ -77,8 +79,9 @@ type Catalog struct {
 	// open and informed stay true once they are.
 	open, informed bool
 
-	awaitsDisk bool // it has not been read, and is not yet taken for hung
-	loaded     bool // the disk has been read, but for unread
+	awaitsDisk bool  // it has not been read, and is not yet taken for hung
+	loaded     bool  // the disk has been read, but for unread
+	loadErr    error // why it has not
 	unread     []Unread
 	complete   bool      // the disk has at some time held all that the other origins did
 	mark       write     // of that
@@ -97,6 +100,7 @@ type take struct {
 	media.Description
 	sets  map[int]*set
 	begun map[int]*begunSeq
+	size  int // the bytes of all sets
 	front int // a live take's highest seq, begun or whole
 	floor int // a live take's seqs under this have left the window
 	// cramped says that the last of them left for its bytes or its date, before the window was full.
@@ -194,6 +198,8 @@ func (c *Catalog) lookUp(name media.ID) (*take, error) {
 		return nil, refuse(ErrConflict, "the name %v is taken, by an angle of %v: use its full name, %v", name, takes[0].Shot.Lead, takes[0].ID())
 	case name.Take == 0 && slices.ContainsFunc(takes, isKept):
 		return nil, refuse(ErrConflict, "rival replays are called %v: use a full name, one of %v", name, ids(takes))
+	case c.mayHide(name.Feed):
+		return nil, refuse(ErrUnread, "%v may be in a file that this origin has not been able to read", name)
 	}
 	return nil, refuse(ErrUnknown, "there is no feed %q", name.String())
 }
@@ -276,6 +282,7 @@ func (c *Catalog) release(t *take) {
 
 func (s *set) drop() {
 	delete(s.take.sets, s.Seq)
+	s.take.size -= s.Bytes()
 	s.state, s.rungs, s.unchecked = dropped, nil, false
 }
 
@@ -294,7 +301,7 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 		return s
 	}
 	s = &set{Announcement: a, take: t, rungs: make([]*media.Segment, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
-	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
+	t.sets[a.Seq], t.size, c.lacking = s, t.size+a.Bytes(), append(c.lacking, s)
 	t.otherLadder = t.otherLadder || len(a.Sizes) != len(c.config.Limits.Ladder)
 	if t.Kind == media.Live {
 		if c.stir(now, t, a); a.Born.After(t.newest) {

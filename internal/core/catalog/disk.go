@@ -117,8 +117,36 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 		if s := c.setOf(w.Set.ID, w.Set.Seq); s != nil && s.state == inMemory {
 			if s.write = outcome; err == nil {
 				s.state, s.checkAt = saved, now.Add(checkEvery)
+				c.noteIfWhole(s.take)
 			}
 		}
+	}
+}
+
+// noteIfWhole has the disk say that it has held all of a replay. Otherwise one that has lost a file would pass for an unfinished upload.
+func (c *Catalog) noteIfWhole(t *take) {
+	if !t.WasWhole && len(t.sets) == t.Length && t.whole() {
+		t.WasWhole = true
+		c.rewrite(t)
+	}
+}
+
+// lostSeq finds a seq that the disk has held, and of which no origin is known to have a file.
+func (t *take) lostSeq() (seq int, lost bool) {
+	if !t.WasWhole || len(t.sets) >= t.Length {
+		return 0, false
+	}
+	for t.sets[seq] != nil {
+		seq++
+	}
+	return seq, true
+}
+
+// Misfiled says that the description of a replay could not be read back.
+func (c *Catalog) Misfiled(id media.ID) {
+	if t := c.find(id); t != nil && isKept(t) {
+		t.named = false
+		c.rewrite(t)
 	}
 }
 
@@ -141,9 +169,10 @@ func (c *Catalog) vouch(t *take) {
 	}
 }
 
-// Unread is a file that is damaged or cannot be read. Its name says which feed it is of, but not which take.
+// Unread is a file that is damaged, missing or cannot be read. Its name says which feed it is of, if any, and may say which take.
 type Unread struct {
 	File, Feed string
+	Take       media.Take
 	Err        error
 }
 
@@ -158,6 +187,28 @@ func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
 		c.vouchAll()
 	}
 	c.inform(now)
+}
+
+// NotLoaded says why the disk could not be read at all.
+func (c *Catalog) NotLoaded(err error) {
+	c.loadErr = refuse(ErrUnread, "cannot read the disk: %v", err)
+}
+
+// mayHide tells whether the disk may have a take of a feed that is not known.
+func (c *Catalog) mayHide(feed string) bool {
+	return !c.loaded || slices.ContainsFunc(c.unread, func(u Unread) bool { return u.Feed == feed })
+}
+
+// Unreadable names the replays of which nothing is known but the names of files.
+func (c *Catalog) Unreadable() (all []media.ID) {
+	for _, u := range c.unread {
+		id := media.ID{Feed: u.Feed, Take: u.Take}
+		known := slices.ContainsFunc(c.feeds[u.Feed], func(t *take) bool { return u.Take == 0 || t.Take == u.Take })
+		if u.Feed != "" && !known && !slices.Contains(all, id) {
+			all = append(all, id)
+		}
+	}
+	return all
 }
 
 // Synced gives the outcome of making safe what an earlier process left on the disk. That fails on a disk that has turned read-only.
@@ -206,6 +257,7 @@ func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
 		if s := c.know(now, t, a); s.state == absent && slices.Equal(s.Digests, a.Digests) {
 			s.state, s.checkAt, s.unchecked, c.toCheck = saved, now, true, append(c.toCheck, s)
 			c.announce(s.Announcement)
+			c.noteIfWhole(t)
 		} else if s.state == inMemory && slices.Equal(s.Digests, a.Digests) {
 			s.checkAt = now // so that the file stands in, if this copy is given up
 		}

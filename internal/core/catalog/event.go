@@ -31,9 +31,9 @@ func (c *Catalog) StartEvent(e media.Event) {
 	}
 }
 
-// RestoreEvent takes in the event that is on the disk.
+// RestoreEvent takes in the event that is on the disk. A file that a failed write has left there is not safe.
 func (c *Catalog) RestoreEvent(e media.Event) {
-	if c.StartEvent(e); e.Newer(c.event) == e {
+	if c.StartEvent(e); e.Newer(c.event) == e && c.eventWrite.err == nil {
 		c.eventWrite = write{}
 	}
 }

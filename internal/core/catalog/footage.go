@@ -132,7 +132,7 @@ func (c *Catalog) leadOf(t *take) *take {
 // An angle whose lead is not known expires by itself only if no disk can be hiding that lead.
 func (c *Catalog) plays() (leads []*take, angleBytes map[*take]int) {
 	angleBytes = map[*take]int{}
-	known := c.knowsDisk() && !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch || !p.whole })
+	known := c.knowsEveryDisk()
 	for _, t := range slices.Clone(c.kept) {
 		switch lead := c.leadOf(t); {
 		case isLive(t):

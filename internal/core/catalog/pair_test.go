@@ -29,6 +29,7 @@ func onlySeq(id media.ID) []*media.Segment { return oneRung(id.Ref(0, 0), make([
 func restored(replays ...media.Description) *Catalog {
 	c := New(now, paired())
 	for _, d := range replays {
+		d.WasWhole = true
 		c.Restore(now, d)
 		c.RestoreSet(now, media.Announce(onlySeq(d.ID())))
 	}

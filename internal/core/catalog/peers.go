@@ -39,6 +39,8 @@ type peer struct {
 	bounds     media.Bounds // the last that it told of
 }
 
+func (p *peer) toldAll() bool { return p.whole }
+
 // Connected says that a new subscription to a peer, given by its index in Config.Peers, has begun.
 func (c *Catalog) Connected(from int) {
 	p := c.peers[from]
@@ -59,6 +61,7 @@ func (c *Catalog) Lost(now time.Time, from int) {
 // an encoder that has broken the rule to draw a new take.
 func (c *Catalog) Described(now time.Time, from int, d media.Description, saved bool) error {
 	c.Shown(now, media.ReadStatement(d.Proof))
+	d.WasWhole = false
 	if d.Kind == media.Replay && d.Removal == media.Kept && c.peers[from].listing && c.find(d.ID()) == nil {
 		// It may be older than those that were made here meanwhile. The peer stamps those above it, unless it loses its disk first.
 		for _, t := range c.ownPending() {
@@ -185,9 +188,21 @@ func (c *Catalog) Open() bool { return c.open }
 // could offer what they have withdrawn, or give away a name that they have taken.
 func (c *Catalog) Informed() bool { return c.informed }
 
-// Unfilled tells whether the disk is new, and some peer has yet to say what it holds. A list of what is here then says nothing of the venue.
-func (c *Catalog) Unfilled() bool {
-	return !c.complete && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.heard })
+// KnowsVenue is nil if a list of what is here says what the venue holds. That is not so before the disk has been read, nor while it is new
+// and some peer has yet to tell all that it holds.
+func (c *Catalog) KnowsVenue() error {
+	switch {
+	case !c.loaded:
+		return refuse(ErrUnread, "has yet to be read")
+	case !c.complete && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.toldAll() }):
+		return refuse(ErrUnread, "is new, and has yet to be filled from the other origins")
+	}
+	return nil
+}
+
+// knowsEveryDisk tells whether no origin can have a replay that is not known here.
+func (c *Catalog) knowsEveryDisk() bool {
+	return c.knowsDisk() && !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch || !p.toldAll() })
 }
 
 func (c *Catalog) inform(now time.Time) {
@@ -284,7 +299,7 @@ var errAsking = errors.New("asking the other origins what they hold")
 
 func (c *Catalog) behind() error {
 	if !c.loaded {
-		return errors.New("reading the disk")
+		return cmp.Or(c.loadErr, errors.New("reading the disk"))
 	}
 	if c.sync.err != nil {
 		return fmt.Errorf("cannot write to disk: %w", c.sync.err)
@@ -308,6 +323,11 @@ func (c *Catalog) behind() error {
 		}
 		if s.state == unreadable {
 			return fmt.Errorf("cannot read %v/%d, and knows of no other copy", s.ID, s.Seq)
+		}
+	}
+	for _, t := range c.kept {
+		if seq, lost := t.lostSeq(); lost {
+			return fmt.Errorf("the file of %v/%d is missing, and no other copy is known: restore it from a backup, or withdraw the replay", t.ID(), seq)
 		}
 	}
 	if seqs := c.Unchecked(); seqs > 0 {

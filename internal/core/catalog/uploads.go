@@ -14,11 +14,22 @@ import (
 
 func beforeRestart(at time.Time) time.Time { return at.Add(-media.Abandoned - 1) }
 
-// Ends says where an upload ends. It comes before the last seq is published, so that it is on the disk before that is.
-func (c *Catalog) Ends(id media.ID, end media.Position, shortfall time.Duration) {
-	if t := c.find(id); t != nil && t.sets[t.Length-1] == nil {
-		c.raise(t, media.Description{Shot: media.Shot{End: end, Shortfall: shortfall}})
+// Upload is Publish for an encoder's seq of a replay. If that is the last, and ends short, end has the replay's End and Shortfall.
+// A seq that is refused leaves them unset.
+func (c *Catalog) Upload(now time.Time, rungs []*media.Segment, end media.Shot) error {
+	if published, err := c.admitsAll(now, rungs); published || err != nil {
+		return err
 	}
+	a := media.Announce(rungs)
+	t := c.find(a.ID)
+	if err := c.roomForSeq(t, a); err != nil {
+		c.setBroken(t, true)
+		return err
+	}
+	if c.makeRoom(t, a.Bytes()) { // first, so that links and the disk have the end before the seq
+		c.raise(t, media.Description{Shot: end})
+	}
+	return c.publish(now, rungs)
 }
 
 // Refused says that an encoder has sent a seq that cannot be published.

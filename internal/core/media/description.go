@@ -34,6 +34,8 @@ type Description struct {
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
+	// WasWhole says that this origin's disk has held all of the replay, so a seq that it lacks has been lost. It is saved, and not passed on.
+	WasWhole bool `json:",omitempty"`
 	// OffAir says that no video of the camera has come lately. Only a link sets it, in what it lists for fans.
 	OffAir bool `json:"-"`
 	// Proof is the signed Statement of a replay, or of any take that has been removed. With it a link can pass a withdrawal on.
@@ -194,6 +196,9 @@ func (d *Description) Merge(other Description) (changed bool) {
 	}
 	if made := InstantOf(other.Created); d.Kind == Replay && 0 < made && made < InstantOf(d.Created) {
 		d.Created, changed = other.Created, true
+	}
+	if other.WasWhole && !d.WasWhole {
+		d.WasWhole, changed = true, true
 	}
 	if other.Event > d.Event {
 		d.Event, changed = other.Event, true

@@ -1,11 +1,14 @@
 package replaystore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -21,10 +24,11 @@ func (s *Store) SaveEvent(e media.Event) error {
 	if err != nil {
 		return err
 	}
-	own := fmt.Sprintf("%016d%s", int64(e.Start()), eventExtension)
+	own := eventFile(e)
 	if err := errors.Join(s.write(own, [][]byte{head}), s.write(newestEvent, [][]byte{head})); err != nil {
 		return err
 	}
+	s.event = nil
 	names, _ := s.eventFiles()
 	for _, name := range names {
 		if name < own {
@@ -34,17 +38,41 @@ func (s *Store) SaveEvent(e media.Event) error {
 	return nil
 }
 
-// LoadEvent returns the newest that can be read, even with an error, and the zero event if none is saved.
-func (s *Store) LoadEvent() (newest media.Event, err error) {
+// LoadEvent returns the newest that is saved, or the zero event if none is. It fails if a file that cannot be read now may have a newer one.
+// Such a file that is damaged is returned instead, since it will never tell. Once the event is known, the disk is not read again.
+func (s *Store) LoadEvent() (newest media.Event, damaged []catalog.Unread, _ error) {
+	if s.event != nil {
+		return *s.event, nil, nil
+	}
 	names, err := s.eventFiles()
+	if err != nil {
+		return newest, nil, err
+	}
+	failed := map[string]error{}
 	for _, name := range names {
-		l, unread := s.loadLabel(name)
-		if err = errors.Join(err, unread); l.Event != nil {
+		if l, err := s.loadLabel(name); l.Event != nil {
 			newest = newest.Newer(*l.Event)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			failed[name] = cmp.Or(err, errLabel)
 		}
 	}
-	return newest, err
+	for _, name := range names {
+		// An event's own file is written first, so newestEvent has none that is newer than all of those.
+		switch err := failed[name]; {
+		case err == nil, newest.Start() > 0 && (name == newestEvent || name <= eventFile(newest)):
+		case errors.Is(err, errDamaged):
+			damaged = append(damaged, catalog.Unread{File: s.path(name), Err: err})
+		default:
+			return newest, nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if damaged == nil {
+		s.event = &newest
+	}
+	return newest, damaged, nil
 }
+
+func eventFile(e media.Event) string { return fmt.Sprintf("%016d%s", int64(e.Start()), eventExtension) }
 
 func (s *Store) eventFiles() ([]string, error) {
 	names, err := s.disk.List(s.dir)

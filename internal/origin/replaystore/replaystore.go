@@ -6,6 +6,7 @@ package replaystore
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -44,6 +45,7 @@ type Store struct {
 	takes  map[string]map[media.ID]summary
 	synced bool              // Sync has succeeded
 	buried map[media.ID]bool // the takes that have a tombstone
+	event  *media.Event      // the newest that is saved; nil until that is known
 	dated  []datedFile       // those that are still to be migrated
 
 	mu sync.Mutex // guards files, and is never held across a call to the disk
@@ -74,7 +76,8 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		}
 		s.taken[name] = !errors.Is(err, errDamaged) // a file that only cannot be read now may yet be good
 		if err != nil {
-			unread = append(unread, catalog.Unread{File: s.path(name), Feed: hintOf(name).id.Feed, Err: err})
+			id := hintOf(name).id
+			unread = append(unread, catalog.Unread{File: s.path(name), Feed: id.Feed, Take: id.Take, Err: err})
 			if !s.unread[name] {
 				slog.Error("passing over a file for now", "path", s.path(name), "error", err)
 			}
@@ -95,6 +98,18 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		takes = append(takes, s.onlyBuried(takes)...)
 	}
 	return takes, sets, slices.DeleteFunc(unread, func(u catalog.Unread) bool { return s.superseded(filepath.Base(u.File)) }), nil
+}
+
+// Undescribed gives one file of each take that some seqs are of, for which no description has been found.
+func (s *Store) Undescribed(orphans []media.Announcement) (all []catalog.Unread) {
+	for _, a := range slices.CompactFunc(slices.Clone(orphans), func(a, b media.Announcement) bool { return a.ID == b.ID }) {
+		name := s.fileOf(key{a.ID, a.Seq})
+		if _, err := s.loadLabel(name); !errors.Is(err, fs.ErrNotExist) { // or else the operator has deleted it
+			err = fmt.Errorf("the description of %v is missing: restore it from a backup, or withdraw that name", a.ID)
+			all = append(all, catalog.Unread{File: s.path(name), Feed: a.Feed, Take: a.Take, Err: err})
+		}
+	}
+	return all
 }
 
 // onlyBuried describes the withdrawals of which the tombstone is all that could be read.
@@ -184,6 +199,14 @@ func (s *Store) Read(ref media.Ref) (video []byte, saved *media.Announcement, er
 		}
 	}
 	return video, saved, err
+}
+
+// LostTake tells whether the description of a take, which was saved, is now missing or damaged.
+func (s *Store) LostTake(id media.ID) bool {
+	return !slices.ContainsFunc(s.filesOf(key{id, described}), func(name string) bool {
+		_, err := s.loadLabel(name)
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged)
+	})
 }
 
 func (s *Store) readFrom(name string, ref media.Ref) ([]byte, *media.Announcement, error) {

@@ -89,7 +89,7 @@ func TestBugABackupDoesNotUndoANewerEvent(t *testing.T) {
 	must(t, New(OS{}, backup).SaveEvent(media.Event{Number: 7, Title: "last week", Started: tonight.AddDate(0, 0, -7)}))
 	must(t, New(OS{}, dir).SaveEvent(media.Event{Number: 1, Title: "tonight", Started: tonight}))
 	s := unpack(t, backup, dir)
-	got, err := s.LoadEvent()
+	got, _, err := s.LoadEvent()
 	if want := (media.Event{Number: 8, Title: "tonight", Started: tonight}); got != want || err != nil {
 		t.Errorf("the event is %+v, want %+v: %v", got, want, err)
 	}
