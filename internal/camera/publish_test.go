@@ -108,7 +108,9 @@ func TestBugAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
 }
 
 func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
-	r := publishing(t)
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.Ladder, v.Feeds, v.ReplaysMB = oneRung, []venue.Feed{{Name: "main"}}, 1 })
+	r.StartOrigins()
 	client, good, text := r.Client(node.OperatorFolder), fileOf(t, "mp4", flashes+x264+"-t 1"), filepath.Join(t.TempDir(), "notes.mp4")
 	rig.Must(t, os.WriteFile(text, []byte("notes"), 0o600))
 	_, err := Clip{File: good, Name: "first", Progress: unheeded}.Publish(t.Context(), client, r.Venue)
@@ -125,8 +127,6 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 		rig.Must(t, errors.Join(err, os.Truncate(file, info.Size()/2), os.Truncate(file, info.Size())))
 		return file
 	}
-	small := *r.Venue
-	small.ReplaysMB = 1
 	for _, c := range []struct{ file, name, title, words string }{
 		{text, "a", "", "Invalid data"},
 		{half("mp4", "-movflags faststart"), "a", "", "is damaged"},
@@ -137,14 +137,14 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 		{zeroed("mov", "-c:v prores -movflags faststart"), "a", "", "is damaged"},
 		{zeroed("avi", "-c:v mjpeg -pix_fmt yuvj420p"), "a", "", "is damaged"},
 		{fileOf(t, "wav", beeps+"-t 1"), "a", "", "no picture"},
-		{fileOf(t, "mp4", flashes+x264+"-t 15"), "a", "", "longer than 14s"},
-		{fileOf(t, "ts", flashes+x264+"-t 15"), "a", "", "longer than 14s"},
+		{fileOf(t, "mp4", flashes+x264+"-t 17"), "a", "", "longer than 16s"},
+		{fileOf(t, "ts", flashes+x264+"-t 17"), "a", "", "longer than 16s"},
 		{good, "first", "", "is taken"},
 		{good, "main", "", "a camera"},
 		{good, "my clip", "", plan.NameRule},
 		{good, "a", strings.Repeat("é", 101), "202 bytes"},
 	} {
-		_, err := Clip{File: c.file, Name: c.name, Title: c.title, Progress: unheeded}.Publish(t.Context(), client, &small)
+		_, err := Clip{File: c.file, Name: c.name, Title: c.title, Progress: unheeded}.Publish(t.Context(), client, r.Venue)
 		if err == nil || !strings.Contains(err.Error(), c.words) {
 			t.Errorf("got %v, want %q", err, c.words)
 		}
