@@ -55,6 +55,13 @@ func (r *Relay) MissesOrigins() (some, all bool) {
 // Trouble tells whether the link has ceased to hear any origin, and whether video does come but slower than it plays.
 func (r *Relay) Trouble() (deaf, slow bool) { return r.health.deaf, r.health.slow }
 
+// awaitsDisk tells whether a segment is a replay's that has not begun to come. An origin reads all of one before it sends any, so that
+// wait may be a disk's, which no lower rung would shorten. A slow backhaul shows in the parts that follow.
+func (r *Relay) awaitsDisk(s *segment) bool {
+	take := r.Take(s.ref.ID())
+	return len(s.parts) == 0 && take != nil && take.Kind == media.Replay
+}
+
 func (r *Relay) reviewHealth(now time.Duration) {
 	h := &r.health
 	if now > h.advancedAt+media.PartTime {
@@ -65,7 +72,7 @@ func (r *Relay) reviewHealth(now time.Duration) {
 	}
 	coming, behind := 0, 0
 	for _, s := range r.held {
-		if !s.whole() && r.owed(s.ref, 0) {
+		if !s.whole() && r.owed(s.ref, 0) && !r.awaitsDisk(s) {
 			if coming++; s.behind(now) > plan.Slot {
 				behind++
 			}
