@@ -209,7 +209,7 @@ func TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder(t *testing.T) {
 // `revoked` is near the end of the file, so it is the first to go when an edited file is cut short.
 func TestBugInitLetsNoRevokedNodeBackUnasked(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Revoked = []string{"L7", "L8"} })
-	h.venue.Revoked = []string{"L7", "L9"}
+	h.venue.Links, h.venue.Revoked = h.venue.Links[:2], []string{"L7", "L2"}
 	h.wantInitRefused("L8")
 	h.wantInitRefused("--unrevoke", "--expire-replays")
 	h.init("--unrevoke")

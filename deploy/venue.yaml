@@ -118,8 +118,9 @@ doors:
   address: ""
   # Open doors give a ticket to any device on the venue's network.
   open: false
-  # Leave this as it is. In the nodes' copies it says when the doors were last closed, which ended the tickets that they had given.
+  # Leave these two as they are. In the nodes' copies they say which tickets have ended, by a closing of the doors or an edge's revocation.
   closed_at: 0
+  reinstated: []
   # The most that an edge then makes for one link, at once and in each minute. Addresses that take many, such as routers', share as many
   # again. 0 is as many fans as the link carries at the lowest rung.
   tickets_per_minute: 0

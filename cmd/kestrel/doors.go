@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/mdp/qrterminal/v3"
@@ -55,6 +54,10 @@ type revokeCmd struct {
 }
 
 func (c *revokeCmd) Run(ctx context.Context) error {
+	subjects, err := trust.Subjects(c.Subjects)
+	if err != nil {
+		return err
+	}
 	client, err := c.client()
 	if err != nil {
 		return err
@@ -64,10 +67,10 @@ func (c *revokeCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("--ticket: %w", err)
 		}
-		c.Subjects = append(c.Subjects, fmt.Sprint(uint64(viewer)))
+		subjects = append(subjects, fmt.Sprint(uint64(viewer)))
 	}
-	for _, subject := range c.Subjects {
-		viewer, err := trust.ViewerNamed(strings.TrimSpace(subject))
+	for _, subject := range subjects {
+		viewer, err := trust.ViewerNamed(subject)
 		if err == nil {
 			err = client.Revoke(ctx, viewer, !c.Undo)
 		}
@@ -76,7 +79,7 @@ func (c *revokeCmd) Run(ctx context.Context) error {
 		}
 		fmt.Printf("Done. The tickets that viewer %d has been issued are %s.\n", viewer, map[bool]string{false: "revoked", true: "good again"}[c.Undo])
 	}
-	if len(c.Subjects) > 0 {
+	if len(subjects) > 0 {
 		return nil
 	} else if c.Undo {
 		return errors.New("--undo needs a subject or a ticket")

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,7 +61,10 @@ func (c *initCmd) Run() error {
 		return fmt.Errorf("%s may be cut short. If it is whole, make %q its last line", c.Venue, venue.EndMark)
 	}
 	kept := filepath.Join(c.Out, node.AuthorityFolder, sourceCopy)
-	lastText, _ := os.ReadFile(kept) // there is none before this version's first init
+	lastText, err := os.ReadFile(kept)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	last := node.LastVenue(v, c.Out)
 	if v.DateClosing(time.Now(), last); last == nil {
 		last, _ = venue.Parse(lastText) // with nothing to compare, init is how the folders are mended
@@ -80,7 +85,7 @@ func (c *initCmd) Run() error {
 	if err := run(v); err != nil {
 		return err
 	}
-	if err := atomicfile.WriteDurably(kept, text); err != nil {
+	if err := errors.Join(node.NoteNames(c.Out, last, v), atomicfile.WriteDurably(kept, text)); err != nil {
 		return err
 	}
 	fmt.Printf("%s has %d links. Its %d controllers, %d origins and %d edges each have a folder in %s.\n",
@@ -126,7 +131,7 @@ func (c *initCmd) checkLosses(last, v *venue.Venue) error {
 			return fmt.Errorf("%s is no longer in revoked, so whoever has its keys may connect again: if that is meant, run kestrel init once with --unrevoke", name)
 		}
 	}
-	return nil
+	return node.CheckRevoked(c.Out, last, v)
 }
 
 func (c *initCmd) fill(v *venue.Venue) error {

@@ -21,11 +21,18 @@ type ticketCmd struct {
 }
 
 func (c *ticketCmd) Run() error {
+	subjects, err := trust.Subjects(c.Subjects)
+	if err != nil {
+		return err
+	}
+	if c.Life <= 0 {
+		return fmt.Errorf("--life is %v, want more than 0", c.Life)
+	}
 	authority, err := trust.OpenAuthority(c.Authority)
 	if err != nil {
 		return err
 	}
-	for _, subject := range c.Subjects {
+	for _, subject := range subjects {
 		ticket, err := authority.Ticket(subject, c.Life)
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -21,17 +20,25 @@ import (
 // With open doors an edge signs tickets under its own certificate, which each ticket carries. So it needs no other node for that,
 // and no folder lists the edges' keys. The invariants:
 //
-//   - Such a ticket is good only until the doors are next closed, and while its signer is trusted.
+//   - Such a ticket is good only until the doors are next closed or its signer is revoked, and while its signer is trusted.
 //   - It is for one of its signer's own viewers (proto.WalkIn). A stolen edge can pose as no fan whom it did not let in.
 
 // WalkInLife is how long such a ticket is good.
 const WalkInLife = 12 * time.Hour
 
-// SetDoors says whether edges' tickets are good, and when the doors were last closed.
-func (k *Keys) SetDoors(open bool, closedAt int64) {
-	k.doorsClosedAt.Store(closedAt)
-	k.doorsOpen.Store(open)
+// Doors is what the venue file says of edges' tickets.
+type Doors struct {
+	Open bool
+	// ClosedAt is when the doors were last closed, and ReinstatedAt when an edge, by its name, last ceased to be revoked. Both only rise.
+	ClosedAt     int64
+	ReinstatedAt map[string]int64
 }
+
+// since is what the tickets of an edge must have been made under.
+func (d *Doors) since(edge string) int64 { return max(d.ClosedAt, d.ReinstatedAt[edge]) }
+
+// SetDoors replaces what was set before.
+func (k *Keys) SetDoors(d Doors) { k.doors.Store(&d) }
 
 // WalkInTicket signs one for the edge's viewer of some number.
 func (k *Keys) WalkInTicket(number uint32, now time.Time) (string, error) {
@@ -41,7 +48,7 @@ func (k *Keys) WalkInTicket(number uint32, now time.Time) (string, error) {
 	}
 	viewer := proto.WalkIn(ring.identity.Edge, number)
 	claims := newClaims(fmt.Sprint(uint64(viewer)), key, now.Add(WalkInLife))
-	claims.DoorsClosedAt = k.doorsClosedAt.Load()
+	claims.DoorsClosedAt = k.doors.Load().since(ring.identity.Name)
 	token := jwt.NewWithClaims(jwt.SigningMethodES256, claims)
 	token.Header[doorHeader] = base64.StdEncoding.EncodeToString(ring.node.Leaf.Raw)
 	signed, err := token.SignedString(ring.node.PrivateKey)
@@ -57,29 +64,41 @@ type door struct {
 	key crypto.PublicKey
 }
 
-// door checks the signer of a pass. Only the first check after a reload costs anything.
+// door checks the signer of a pass.
 func (k *Keys) door(pass Pass) (door, error) {
-	ring, certificate := k.current.Load(), pass.door
-	if !k.doorsOpen.Load() {
+	doors := k.doors.Load()
+	if !doors.Open {
 		return door{}, errors.New("the venue's doors are not open")
 	}
-	if pass.doorsClosedAt < k.doorsClosedAt.Load() {
+	if pass.doorsClosedAt < doors.ClosedAt {
 		return door{}, errors.New("the venue's doors have been closed since it was made")
 	}
-	if known, ok := ring.doors.Load(certificate); ok {
-		return known.(door), k.checkRevoked(known.(door).Name)
+	signer, err := k.current.Load().door(pass.door)
+	if err != nil {
+		return door{}, err
+	}
+	if pass.doorsClosedAt < doors.since(signer.Name) {
+		return door{}, fmt.Errorf("%s has been revoked since it was made", signer.Name)
+	}
+	return signer, k.checkRevoked(signer.Name)
+}
+
+// door checks an edge's certificate. Only the first check after a reload costs anything.
+func (r *keyring) door(certificate string) (door, error) {
+	if known, ok := r.doors.Load(certificate); ok {
+		return known.(door), nil
 	}
 	der, _ := base64.StdEncoding.DecodeString(certificate) // what does not decode fails below
 	leaf, err := x509.ParseCertificate(der)
-	if err != nil || base64.StdEncoding.EncodeToString(der) != certificate || ring.rootOf(leaf) == nil {
+	if err != nil || base64.StdEncoding.EncodeToString(der) != certificate || r.rootOf(leaf) == nil {
 		return door{}, errors.New("its signer is none of the venue's")
 	}
 	id, err := identityOf(leaf)
 	if err != nil || id.Role != Link {
 		return door{}, errors.New("its signer is no edge")
 	}
-	ring.doors.Store(certificate, door{id, leaf.PublicKey})
-	return door{id, leaf.PublicKey}, k.checkRevoked(id.Name)
+	r.doors.Store(certificate, door{id, leaf.PublicKey})
+	return door{id, leaf.PublicKey}, nil
 }
 
 // PublishedKey is one with which the venue's own ticketing signs, and ID is its kid.
@@ -126,8 +145,5 @@ func ViewerNamed(text string) (plan.ViewerID, error) {
 	if text == "" || ticketWords.MatchString(text) {
 		return HolderOf(text)
 	}
-	if hashed, err := strconv.ParseUint(text, 10, 64); err == nil && hashed >= 1<<63 {
-		return plan.ViewerID(hashed), nil
-	}
-	return ViewerOf(text), nil
+	return viewerCalled(text), nil
 }

@@ -28,7 +28,7 @@ func openVenue(t *testing.T) (a *Authority, all []*Keys) {
 		if err != nil || unread != nil {
 			t.Fatal(err, unread)
 		}
-		k.SetDoors(true, 0)
+		k.SetDoors(Doors{Open: true})
 		all = append(all, k)
 	}
 	return a, all
@@ -37,8 +37,8 @@ func openVenue(t *testing.T) (a *Authority, all []*Keys) {
 func TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation(t *testing.T) {
 	viewer := proto.WalkIn(1, 5)
 	for name, end := range map[string]func(*Keys){
-		"the doors close":     func(k *Keys) { k.SetDoors(false, 0) },
-		"they open again":     func(k *Keys) { k.SetDoors(true, 8) },
+		"the doors close":     func(k *Keys) { k.SetDoors(Doors{}) },
+		"they open again":     func(k *Keys) { k.SetDoors(Doors{Open: true, ClosedAt: 8}) },
 		"its edge is revoked": func(k *Keys) { k.Revoke([]string{"n1"}) },
 		"it is revoked":       func(k *Keys) { k.SetRevocations([]proto.Revocation{{Viewer: viewer}}) },
 	} {
@@ -112,7 +112,7 @@ func TestATicketIsRevokedByAnyOfItsNamesAlsoAsAGuest(t *testing.T) {
 
 func TestBugATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge(t *testing.T) {
 	_, keys := openVenue(t)
-	keys[1].SetDoors(true, 8)
+	keys[1].SetDoors(Doors{Open: true, ClosedAt: 8})
 	ticket, _ := keys[1].WalkInTicket(5, time.Now())
 	for _, k := range keys[:2] { // the first has yet to be reloaded
 		if _, err := k.CheckTicket(ticket, time.Now()); err != nil {

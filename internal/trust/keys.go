@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,10 +31,9 @@ type Keys struct {
 	refusals refusals
 	changed  atomic.Pointer[chan struct{}] // closed and replaced at each change of current or revoked
 
-	doorsOpen     atomic.Bool
-	doorsClosedAt atomic.Int64
-	published     atomic.Pointer[[]PublishedKey]
-	revokedAt     atomic.Pointer[map[plan.ViewerID]int64]
+	doors     atomic.Pointer[Doors]
+	published atomic.Pointer[[]PublishedKey]
+	revokedAt atomic.Pointer[map[plan.ViewerID]int64]
 
 	reloading sync.Mutex // guards storeDir, and keeps its files in step with current
 	storeDir  string     // see StoreFiles
@@ -63,6 +63,7 @@ type keyring struct {
 // Load reads a folder that Authority.Issue has filled.
 func Load(dir string) (*Keys, error) {
 	k := &Keys{dir: dir}
+	k.SetDoors(Doors{})
 	k.SetPublishedKeys(nil)
 	k.SetRevocations(nil)
 	k.changed.Store(new(make(chan struct{})))
@@ -132,7 +133,10 @@ func readKeyring(dir string) (*keyring, error) {
 		if ring.planKeys, err = readPublicKeys(filepath.Join(dir, planKeysFile)); err != nil {
 			return nil, err
 		}
-		doorSealKey, _ := readSecret(filepath.Join(dir, doorSealKeyFile)) // only open doors need it, and WalkInTicket says so
+		doorSealKey, err := readSecret(filepath.Join(dir, doorSealKeyFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // only open doors need it, and WalkInTicket says so
+			return nil, err
+		}
 		ring.doorSealKey = string(bytes.TrimSpace(doorSealKey))
 		if ring.edgeSignatures, err = readEdgeSignatures(dir); err != nil {
 			return nil, err

@@ -96,10 +96,7 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	}
 	// Counted from now, so that setting the machine's clock later ends no pass.
 	pass.Viewer, pass.until = ViewerOf(claims.Subject), now.Add(claims.ExpiresAt.Sub(now))
-	pass.holder, pass.named = pass.Viewer, pass.Viewer
-	if number, err := strconv.ParseUint(claims.Subject, 10, 64); err == nil && number >= 1<<63 {
-		pass.named = plan.ViewerID(number)
-	}
+	pass.holder, pass.named = pass.Viewer, viewerCalled(trimUnseen(claims.Subject))
 	if voucher, isGuest := strings.CutPrefix(ending, voucherPrefix); isGuest {
 		sponsor, err := k.checkVoucher(token, voucher)
 		if err != nil {

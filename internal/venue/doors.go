@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
@@ -18,6 +19,8 @@ type Doors struct {
 	// ClosedAt is when kestrel init last closed them, in milliseconds of Unix time, and rises even if its clock goes back. Tickets that
 	// edges made under a lower one are not good.
 	ClosedAt int64 `yaml:"closed_at,omitempty"`
+	// Reinstated is kestrel init's list of the names that have left Venue.Revoked since then. It ends the tickets that those made before.
+	Reinstated []Reinstatement `yaml:"reinstated,omitempty"`
 	// TicketsPerMinute bounds those that an edge makes for one link. Zero is as many as that has room for at the lowest rung.
 	TicketsPerMinute int `yaml:"tickets_per_minute,omitempty"`
 	// JWKS is the URL of the keys with which the venue's own ticketing signs, and SignIn is where a fan with no ticket gets one.
@@ -25,12 +28,29 @@ type Doors struct {
 	SignIn string `yaml:"sign_in,omitempty"`
 }
 
-// DateClosing sets Doors.ClosedAt. last is the venue as the nodes were last given it. With nil, as after a restore, nothing tells
-// when the doors were last closed, so that is taken to be now.
+// Reinstatement is ClosedAt for the tickets of one edge.
+type Reinstatement struct {
+	Name string `yaml:"name"`
+	At   int64  `yaml:"at"`
+}
+
+// DateClosing sets Doors.ClosedAt and Doors.Reinstated. last is the venue as the nodes were last given it. With nil, as after a
+// restore, nothing tells when the doors were last closed, so that is taken to be now.
 func (v *Venue) DateClosing(now time.Time, last *Venue) {
 	was := cmp.Or(last, &Venue{}).Doors
-	if v.Doors.ClosedAt = was.ClosedAt; last == nil || was.Open && !v.Doors.Open {
-		v.Doors.ClosedAt = max(now.UnixMilli(), was.ClosedAt+1)
+	at := max(now.UnixMilli(), was.ClosedAt+1)
+	for _, r := range was.Reinstated {
+		at = max(at, r.At+1)
+	}
+	if last == nil || was.Open && !v.Doors.Open {
+		v.Doors.ClosedAt, v.Doors.Reinstated = at, nil
+		return
+	}
+	v.Doors.ClosedAt, v.Doors.Reinstated = was.ClosedAt, slices.Clone(was.Reinstated)
+	for _, name := range last.Revoked {
+		if v.Doors.Open && !slices.Contains(v.Revoked, name) {
+			v.Doors.Reinstated = append(v.Doors.Reinstated, Reinstatement{name, at})
+		}
 	}
 }
 
