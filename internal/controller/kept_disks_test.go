@@ -217,7 +217,7 @@ func TestFiveSurviveQuickRestartsInTurn(t *testing.T) {
 func (h *hall) reconnect(l *syntheticLink) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { _ = uplink.Run(ctx, l.node, l.started, l, &l.goodbyes) })
+	running.Go(func() { _ = uplink.Run(ctx, l.node, l.started, l, &l.goodbyes, new(uplink.Briefing)) })
 	h.t.Cleanup(func() { cancel(); running.Wait() })
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -177,7 +177,10 @@ func (s *stadium) startEdge(name string) *syntheticEdge {
 	e := &syntheticEdge{stadium: s, id: n.Keys.Identity().Edge, started: time.Now(), orders: &proto.Orders{}, planned: make(chan *proto.Orders, 1)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { defer close(e.planned); _ = uplink.Run(ctx, n, e.started, e, new(uplink.Goodbyes)) })
+	running.Go(func() {
+		defer close(e.planned)
+		_ = uplink.Run(ctx, n, e.started, e, new(uplink.Goodbyes), new(uplink.Briefing))
+	})
 	running.Go(e.playFans)
 	e.stop = func() { cancel(); running.Wait() }
 	s.t.Cleanup(e.stop)

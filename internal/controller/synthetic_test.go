@@ -91,7 +91,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Store: informed{}, Governor: overload.New(0)}, link.Settings{Kbps: 2 * crowd.kbps})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { _ = uplink.Run(ctx, n, l.started, l, &l.goodbyes) })
+	running.Go(func() { _ = uplink.Run(ctx, n, l.started, l, &l.goodbyes, new(uplink.Briefing)) })
 	l.stop = func() {
 		cancel()
 		running.Wait()

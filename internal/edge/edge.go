@@ -35,6 +35,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -73,6 +74,8 @@ type edge struct {
 
 	keySet      *ticketing.KeySet
 	revocations *ticketing.Revocations
+	briefing    uplink.Briefing
+	cannotJudge func() error  // nil while it knows enough to judge tickets
 	walkIns     atomic.Uint32 // numbers the tickets that it makes
 
 	sponsors sync.Map                     // has each plan.EdgeID that a plan has named as one
@@ -92,7 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	e := newEdge(n, started, store, workers)
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
-	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready()) })
+	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready(), e.cannotJudge()) })
 	e.checkFiles()
 	e.checkTrains()
 	e.locations.Mount(&store.Mux)
@@ -111,9 +114,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return store.Run(running) })
-	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes) })
-	go e.keySet.Run(running, e.keySet.Restore()) // these two may wait for a disk that hangs
-	go e.revocations.Run(running)
+	group.Go(func() error { e.keySet.Run(running); return nil })
+	group.Go(func() error { e.revocations.Run(running); return nil })
+	for ok := true; ok && e.keySet.Overdue(); { // or the plan would send it fans whom it would keep waiting
+		ok = sleep.For(ctx, verdictPoll) && running.Err() == nil
+	}
+	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes, &e.briefing) })
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
@@ -144,8 +150,8 @@ func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 		node: n, id: n.Keys.Identity().Edge, started: started, store: store, mostFiles: mostFiles(), obeyed: make(chan struct{}, 1),
 		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{}, locations: locations.NewServer(n),
 	}
-	e.keySet = &ticketing.KeySet{URL: func() string { return n.Venue().Doors.JWKS }, Client: &http.Client{}, DataDir: n.DataDir, Set: n.Keys.SetPublishedKeys}
-	e.revocations = ticketing.OpenRevocations(n.DataDir, n.Keys.SetRevocations)
+	e.keySet = ticketing.NewKeySet(n.DataDir, func() string { return n.Venue().Doors.JWKS }, n.Keys.SetPublishedKeys)
+	e.revocations, e.cannotJudge = ticketing.NewRevocations(n.DataDir, n.Keys.SetRevocations), e.missingFacts
 	e.walkIns.Store(rand.Uint32())
 	for index := range workers {
 		e.workers = append(e.workers, newWorker(e, index))

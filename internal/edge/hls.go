@@ -3,61 +3,31 @@ package edge
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
-	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 // This is the link as stock HLS players see it.
 
 // Admit implements hlsserver.Link.
 func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
-	pass, err := l.verify(token)
+	pass, err := l.verify(r.Context(), token)
 	if err == nil {
+		l.endWithTicket(r, pass)
 		s := socketOf(r)
 		if playlists := l.admission.admit(s.caller, s.tcp, pass.Viewer); s.ticketed.Swap(playlists) == nil && strings.HasSuffix(r.URL.Path, ".m4s") {
 			l.admission.redial(playlists)
 		}
 	}
 	return pass.Viewer, err
-}
-
-func (l *link) verify(token string) (trust.Pass, error) {
-	pass, err := l.node.Keys.CheckTicket(token, time.Now())
-	if err == nil && pass.Sponsor != nil && !l.hasNeighbour(*pass.Sponsor) {
-		err = fmt.Errorf("bad ticket: link %d, which vouches for it, is no neighbour", *pass.Sponsor)
-	}
-	if err != nil {
-		l.metrics.refusedTickets.Inc()
-	}
-	if errors.Is(err, trust.ErrUnknownSigner) {
-		l.keySet.Doubt()
-	}
-	return pass, err
-}
-
-// hasNeighbour stays true once the plan has said so, since a guest shows its voucher for as long as it watches.
-func (l *link) hasNeighbour(id plan.EdgeID) bool {
-	if _, named := l.sponsors.Load(id); named {
-		return true
-	}
-	if l.node.Topology().Link(l.id).Shared {
-		return l.node.Topology().MayServe(id, l.id)
-	}
-	told := l.Venue()
-	told.Near = nil // the first guess
-	return slices.ContainsFunc(told.Nearby(), func(near discovery.Link) bool { return plan.EdgeID(near.ID) == id })
 }
 
 // Vouch implements hlsserver.Link.

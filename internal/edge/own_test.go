@@ -14,6 +14,7 @@ import (
 func newOwnLink(n *node.Node, started time.Time, store store) *link {
 	n.Metrics = prometheus.NewRegistry() // a test may make several on one node
 	l, _ := newEdge(n, started, store, 1).ownLink()
+	l.cannotJudge = func() error { return nil } // it runs with no disk and no controllers
 	return l
 }
 

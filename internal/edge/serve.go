@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
@@ -39,10 +38,6 @@ func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) err
 		slog.Warn("the kernel does not offer this congestion control, so the edge uses the machine's default. "+
 			"With Cubic, a path that loses 2% of its packets over a round trip of 70 ms carries only about 1.4 Mbit/s",
 			"wanted", wanted, "remedy", "install kestrel-link.sysctl", "error", err)
-	}
-	select { // its disk may lack a revocation, but fans must be served with no controller too
-	case <-e.revocations.Heard():
-	case <-time.After(plan.Slot):
 	}
 	return e.serveOn(ctx, listener, siteOf)
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -35,14 +37,17 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has answered
 	}
 	s, conn := socketOf(r), inbound.Accepted(ws.NetConn())
-	pass, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
+	pass, hello, rest, err := l.greet(r.Context(), proto.Greeting(websocket.Subprotocols(r)))
 	if err == nil && !l.placed() {
 		err = l.refuseUnplaced(r)
 	}
 	if err != nil {
-		reason := err.Error()
+		code, reason := websocket.ClosePolicyViolation, err.Error()
+		if errors.Is(err, hlsserver.ErrNoVerdict) {
+			code = websocket.CloseTryAgainLater
+		}
 		_ = ws.WriteControl(websocket.CloseMessage,
-			websocket.FormatCloseMessage(websocket.ClosePolicyViolation, reason[:min(len(reason), 120)]), time.Now().Add(time.Second))
+			websocket.FormatCloseMessage(code, reason[:min(len(reason), 120)]), time.Now().Add(time.Second))
 		_ = s.Close()
 		return
 	}
@@ -89,7 +94,7 @@ func decode(frame []byte) (messages []proto.Message, err error) {
 }
 
 // greet checks the Hello that starts a phone's greeting, and returns the messages after it.
-func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest []proto.Message, err error) {
+func (l *link) greet(ctx context.Context, greeting []byte) (pass trust.Pass, hello *proto.Hello, rest []proto.Message, err error) {
 	messages, err := decode(greeting)
 	if len(messages) > 0 {
 		hello, _ = messages[0].(*proto.Hello)
@@ -100,7 +105,7 @@ func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest
 	if err != nil || hello == nil {
 		return pass, nil, nil, fmt.Errorf("this link speaks version %d", proto.PhoneVersion)
 	}
-	pass, err = l.verify(hello.Ticket)
+	pass, err = l.verify(ctx, hello.Ticket)
 	return pass, hello, messages[1:], err
 }
 

@@ -172,7 +172,7 @@ func TestBugALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
 	if _, err := readVideo(ws, 1); !websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
 		t.Errorf("the path ended with %v", err)
 	}
-	if _, err := h.Admit(nil, seen); err == nil {
+	if _, err := h.Admit(new(http.Request), seen); err == nil {
 		t.Error("it is good for HLS")
 	}
 }

@@ -152,7 +152,7 @@ func (f *feeds) Knows(id media.ID) bool { return f.Take(id) != nil }
 func (f *feeds) Expects(ref media.Ref) bool {
 	take, e := f.Take(ref.ID()), f.edges[ref.ID()]
 	switch {
-	case take == nil || e == nil || ref.Rung > f.ladder.Top():
+	case take == nil || e == nil || ref.Rung > f.ladder.Top() || f.Hides(take):
 		return false
 	case take.Kind == media.Live:
 		return take.Oldest() <= ref.Seq && ref.Seq <= e.end.Seq()+1

@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"iter"
 	"net/http"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
+	"github.com/kestrel-fabric/kestrel/internal/edge/saved"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -36,14 +38,14 @@ type Cache struct {
 	// Mux is served at the edge's address, to other edges and to the locator.
 	Mux http.ServeMux
 
-	node      *node.Node
-	started   time.Time
-	changed   func(feed string)
-	work      sync.WaitGroup
-	server    relay.Server
-	fetched   *prometheus.CounterVec
-	withdrawn chan struct{}             // wakes the saving of withdrawals
-	heard     atomic.Pointer[time.Time] // see Heard
+	node    *node.Node
+	started time.Time
+	changed func(feed string)
+	work    sync.WaitGroup
+	server  relay.Server
+	fetched *prometheus.CounterVec
+	files   struct{ withdrawals, latest *saved.File }
+	heard   atomic.Pointer[time.Time] // see Heard
 
 	mu         sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
 	core       *core.Relay
@@ -55,6 +57,8 @@ type Cache struct {
 	venue      *venue.Venue        // that the sources were chosen from
 	keys       []ed25519.PublicKey // that what is held was checked with
 	shown      []byte              // the latest statement that the origins were shown
+	// knowsWithdrawals says that the disk or every origin has told them.
+	knowsWithdrawals bool
 	// The cameras' fingerprints are kept apart, or they would soon push out the replays', which are wanted for longer.
 	live, replays media.Fingerprints
 }
@@ -68,13 +72,13 @@ const advanceEvery = 2 * time.Millisecond
 // New makes an empty cache, for so many workers, whose clock counts from started. It calls changed with a feed's short name, and no
 // lock held, whenever there is news of that feed. For a new event, or a change of Deaf, the name is empty.
 func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
-	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
+	c := &Cache{node: n, started: started, changed: changed, children: map[int]*relay.Conn{}}
 	c.grown = make([][]media.Ref, workers)
 	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
 	c.server.Ladder = n.Venue().Ladder
 	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
-	c.loadWithdrawals()
-	c.loadLatest()
+	c.files.withdrawals = saved.New(filepath.Join(n.DataDir, withdrawalsFile), c.restoreWithdrawals, c.saveWithdrawals)
+	c.files.latest = saved.New(filepath.Join(n.DataDir, latestFile), c.Offer, c.saveLatest)
 
 	metrics := promauto.With(n.Metrics)
 	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
@@ -94,6 +98,11 @@ func (c *Cache) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	failed := make(chan error, 1)
+	c.work.Go(func() { c.files.withdrawals.Run(ctx) })
+	c.work.Go(func() { c.keepLatest(ctx) })
+	c.files.withdrawals.AwaitRead()
+	c.files.latest.AwaitRead()
+	c.reviewWithdrawals()
 	c.review(ctx) // so that the links that dial have their places
 	if self, _ := c.node.Venue().Edge(c.node.Name); self.Address != "" {
 		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link, trust.Locator))
@@ -104,8 +113,6 @@ func (c *Cache) Run(ctx context.Context) error {
 		c.Mux.Handle("GET "+relay.URL, trust.Only(&c.server, trust.Link))
 		c.work.Go(func() { failed <- relay.Serve(ctx, listener, &c.Mux) })
 	}
-	c.work.Go(func() { c.saveWithdrawals(ctx) })
-	c.work.Go(func() { c.saveLatest(ctx) })
 	for review, deaf := time.Tick(plan.Slot), true; ; {
 		if deaf != c.Deaf() {
 			deaf = !deaf
@@ -120,6 +127,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		case err := <-failed:
 			return err
 		case <-review:
+			c.reviewWithdrawals()
 			c.review(ctx)
 		}
 	}

@@ -3,9 +3,6 @@ package cache
 import (
 	"bytes"
 	"context"
-	"log/slog"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
@@ -58,28 +55,19 @@ func (c *Cache) counts(statement []byte) bool {
 	return err == nil && s != nil && s.AsOf <= media.MostAsOf(time.Now())
 }
 
-// loadLatest does without a file that is missing or damaged, since any other link's will do.
-func (c *Cache) loadLatest() {
-	if saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, latestFile)); c.counts(saved) {
-		c.core.Note(saved)
+// keepLatest also saves when ctx ends. A file that is damaged is done without, since any other link's will do.
+func (c *Cache) keepLatest(ctx context.Context) {
+	saving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	c.work.Go(func() { c.files.latest.Run(saving) })
+	var kept []byte
+	for running := true; running; {
+		running = sleep.For(ctx, saveLatestEvery)
+		if latest := c.Latest(); !bytes.Equal(latest, kept) {
+			kept = latest
+			c.files.latest.Changed()
+		}
 	}
 }
 
-// saveLatest also saves when ctx ends.
-func (c *Cache) saveLatest(ctx context.Context) {
-	saved := c.Latest()
-	for running, warned := true, false; running; {
-		running = sleep.For(ctx, saveLatestEvery)
-		latest := c.Latest()
-		if bytes.Equal(latest, saved) {
-			continue
-		}
-		err := atomicfile.WriteDurably(filepath.Join(c.node.DataDir, latestFile), latest)
-		if err == nil {
-			saved = latest
-		} else if !warned {
-			slog.Warn("cannot save the latest statement", "error", err)
-		}
-		warned = err != nil
-	}
-}
+func (c *Cache) saveLatest(path string) error { return atomicfile.WriteDurably(path, c.Latest()) }

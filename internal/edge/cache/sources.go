@@ -145,7 +145,7 @@ func (c *Cache) Mismatch() (err error) {
 // or is not heard now.
 func (c *Cache) Unsure(name string) bool {
 	defer c.lock()()
-	unheard := len(c.sources) == 0
+	unheard := len(c.sources) == 0 || !c.knowsWithdrawals
 	for place, s := range c.sources {
 		unheard = unheard || place.Origin && (!s.listed || !c.core.Hears(time.Since(c.started), place))
 	}

@@ -2,10 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"context"
-	"log/slog"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
@@ -23,24 +19,26 @@ type subscription struct {
 
 func (s *subscription) Describe(d media.Description, _ bool) {
 	c := s.cache
-	c.mu.Lock()
-	changed, fits := c.core.Describe(time.Since(c.started), s.source.name, d)
-	if changed && d.Removal == media.Withdrawn {
-		for _, origin := range c.origins() { // one of them may be cut off from the others
-			origin.Send(&proto.Recall{Withdrawn: d})
-		}
-		select {
-		case c.withdrawn <- struct{}{}:
-		default:
-		}
-	}
-	c.mu.Unlock()
+	changed, fits := c.describe(s.source.name, d)
 	if s.fits[d.ID()] = fits; !fits {
 		delete(s.fits, d.ID())
 	}
 	if changed {
 		c.changed(d.Feed)
 	}
+}
+
+// describe passes a new withdrawal on to the disk and to every origin, since one may be cut off from the others.
+func (c *Cache) describe(origin string, d media.Description) (changed, fits bool) {
+	defer c.lock()()
+	changed, fits = c.core.Describe(time.Since(c.started), origin, d)
+	if changed && d.Removal == media.Withdrawn {
+		for _, origin := range c.origins() {
+			origin.Send(&proto.Recall{Withdrawn: d})
+		}
+		c.files.withdrawals.Changed()
+	}
+	return changed, fits
 }
 
 func (s *subscription) Announce(a media.Announcement) {
@@ -84,33 +82,39 @@ func (c *Cache) withdrawals() []media.Description {
 	return c.core.Withdrawals()
 }
 
-// loadWithdrawals takes what it can from a file that is missing or damaged, since the origins tell all of it again.
-func (c *Cache) loadWithdrawals() {
-	saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, withdrawalsFile))
-	_ = proto.ReadControl(bytes.NewReader(saved), func(m proto.Message) error {
+// reviewWithdrawals hides the replays for as long as the disk is unread and some origin has yet to tell what it holds. Those two
+// may be all that know of a withdrawal.
+func (c *Cache) reviewWithdrawals() {
+	c.mu.Lock()
+	listed := len(c.sources) > 0
+	for place, s := range c.sources {
+		listed = listed && (s.listed || !place.Origin)
+	}
+	c.knowsWithdrawals = c.knowsWithdrawals || listed || c.files.withdrawals.IsRead()
+	changed := c.core.HideReplays(!c.knowsWithdrawals)
+	c.mu.Unlock()
+	if changed {
+		c.changed("")
+	}
+}
+
+// restoreWithdrawals takes what it can from a file that is damaged, since the origins tell all of it again.
+func (c *Cache) restoreWithdrawals(file []byte) {
+	_ = proto.ReadControl(bytes.NewReader(file), func(m proto.Message) error {
 		if m, ok := m.(*proto.Recall); ok && m.Withdrawn.Proven(c.node.Keys.ManifestKeys()) {
 			m.Withdrawn.Proof = bytes.Clone(m.Withdrawn.Proof) // the reader uses its frame again
-			c.core.Describe(0, "", m.Withdrawn)
+			if changed, _ := c.describe("", m.Withdrawn); changed {
+				c.changed(m.Withdrawn.Feed)
+			}
 		}
 		return nil
 	})
 }
 
-func (c *Cache) saveWithdrawals(ctx context.Context) {
-	for again := (<-chan time.Time)(nil); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.withdrawn:
-		case <-again:
-		}
-		var file []byte
-		for _, d := range c.withdrawals() {
-			file = proto.AppendFramed(file, &proto.Recall{Withdrawn: d})
-		}
-		if err := atomicfile.WriteDurably(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
-			slog.Warn("cannot save the withdrawals", "error", err)
-			again = time.After(10 * time.Second)
-		}
+func (c *Cache) saveWithdrawals(path string) error {
+	var file []byte
+	for _, d := range c.withdrawals() {
+		file = proto.AppendFramed(file, &proto.Recall{Withdrawn: d})
 	}
+	return atomicfile.WriteDurably(path, file)
 }

@@ -98,6 +98,9 @@ func goesOn(p stock.Player) bool {
 	return p != 0 && max(age, -age) > startsWithinSeconds
 }
 
+// ErrNoVerdict is why Link.Admit fails for a ticket that may yet be found good.
+var ErrNoVerdict = errors.New("the edge cannot judge tickets yet")
+
 // Link is the link that serves the players.
 type Link interface {
 	Venue() discovery.Venue
@@ -194,7 +197,10 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		w.Header().Set("Access-Control-Expose-Headers", hls.CMSDHeader+", "+hls.BitrateHeader)
 		w.Header().Set("Cache-Control", "no-store")
 		viewer, err := s.link.Admit(r, r.PathValue("ticket"))
-		if err != nil {
+		if errors.Is(err, ErrNoVerdict) {
+			tryLater(w, err.Error())
+			return
+		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}

@@ -60,7 +60,9 @@ func (t timeline) follow(l media.Listing) timeline {
 func (s *Server) Published(feed string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.follow(feed)
+	if d, _ := s.catalogue.Describe(feed); d.Kind != media.Replay { // to list a replay at each of its seqs would take the square of its length
+		s.follow(feed)
+	}
 	if waiting := s.awaited[feed]; waiting != nil {
 		close(waiting)
 		delete(s.awaited, feed)

@@ -3,77 +3,78 @@ package ticketing
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/edge/saved"
 )
 
 // Revocations keeps the newest list that any controller has sent. It is safe for concurrent use.
 type Revocations struct {
-	path    string
-	set     func([]proto.Revocation)
-	heard   chan struct{}
-	hear    func()
-	changed chan struct{}
+	file  *saved.File
+	set   func([]proto.Revocation)
+	known atomic.Bool
 
 	mu     sync.Mutex // guards newest
 	newest proto.Revocations
 }
 
-// OpenRevocations calls set with the list on the disk, and later with each newer one.
-func OpenRevocations(dataDir string, set func([]proto.Revocation)) *Revocations {
-	r := &Revocations{path: filepath.Join(dataDir, "revocations.json"), set: set, heard: make(chan struct{}), changed: make(chan struct{}, 1)}
-	r.hear = sync.OnceFunc(func() { close(r.heard) })
-	if text, _ := os.ReadFile(r.path); json.Unmarshal(text, &r.newest) != nil { // any controller sends it again
-		r.newest = proto.Revocations{}
-	}
-	set(r.newest.List)
+// NewRevocations calls set with each newer list, whether from the disk or from a controller.
+func NewRevocations(dataDir string, set func([]proto.Revocation)) *Revocations {
+	r := &Revocations{set: set}
+	r.file = saved.New(filepath.Join(dataDir, "revocations.json"), r.restore, r.save)
 	return r
 }
 
-// Heard is closed once a controller has sent a list.
-func (r *Revocations) Heard() <-chan struct{} { return r.heard }
+// Run reads the disk and saves each new list, until ctx ends.
+func (r *Revocations) Run(ctx context.Context) { r.file.Run(ctx) }
+
+// Known tells whether a controller or a sound disk has said what is revoked.
+func (r *Revocations) Known() bool { return r.known.Load() }
 
 // Take never waits for the disk.
 func (r *Revocations) Take(m *proto.Revocations) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer r.hear()
 	if m.Version > r.newest.Version {
 		r.newest = *m
 		r.set(m.List)
-		r.change()
+		r.file.Changed()
+	}
+	if !r.known.Swap(true) { // which mends a damaged file, also in a venue that has revoked nothing
+		r.file.Changed()
 	}
 }
 
-func (r *Revocations) change() {
-	select {
-	case r.changed <- struct{}{}:
-	default:
-	}
-}
-
-// Run saves each new list, until ctx ends.
-func (r *Revocations) Run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
+func (r *Revocations) restore(text []byte) {
+	var kept proto.Revocations
+	if text != nil {
+		checked, err := verifyChecksum(text)
+		if err = errors.Join(err, json.Unmarshal(text, &kept)); err != nil {
+			slog.Warn("the saved revocations are damaged, so no ticket is judged until a controller has sent them", "error", err)
 			return
-		case <-r.changed:
 		}
-		r.mu.Lock()
-		text, _ := json.Marshal(r.newest) // it has only numbers
-		r.mu.Unlock()
-		if err := atomicfile.WriteDurably(r.path, text); err != nil {
-			slog.Warn("cannot save the revoked tickets", "error", err)
-			sleep.For(ctx, 10*time.Second)
-			r.change()
+		if !checked { // it stands only until a controller has a list
+			kept.Version = 0
 		}
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if kept.Version >= r.newest.Version {
+		r.newest = kept
+		r.set(kept.List)
+	}
+	r.known.Store(true)
+}
+
+func (r *Revocations) save(path string) error {
+	r.mu.Lock()
+	text, _ := json.Marshal(r.newest) // it has only numbers
+	r.mu.Unlock()
+	return atomicfile.WriteDurably(path, withChecksum(text))
 }

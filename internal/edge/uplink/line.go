@@ -81,13 +81,17 @@ type line struct {
 	address string
 	batches chan batch
 	stop    context.CancelFunc
+	spoke   bool // the controller has, since it was last dialled
 }
 
 func (l *line) run(ctx context.Context) {
 	for told := false; ctx.Err() == nil; {
 		conn, err := l.dial(ctx)
-		if err == nil {
+		if l.spoke = false; err == nil {
 			err, told = l.talk(ctx, conn), false
+		}
+		if !l.spoke {
+			l.uplink.briefing.note(time.Now(), l.address, false)
 		}
 		if !told && ctx.Err() == nil {
 			slog.Info("no connection to a controller", "address", l.address, "error", err)
@@ -134,6 +138,10 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 			m = last
 		}
 		l.uplink.receive(m)
+		if _, isList := m.(*proto.Revocations); isList || !l.spoke {
+			l.spoke = true
+			l.uplink.briefing.note(time.Now(), l.address, isList)
+		}
 		return conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
 	})
 }

@@ -1,10 +1,8 @@
 package uplink
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/edge/saved"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -30,30 +29,41 @@ func (p signedPlan) bytes() []byte {
 // savedPlan keeps the name of the newest plan on the link's disk. If the controllers lose their store while the link restarts, it can
 // then still show them what they have lost, and refuse an epoch that has been passed.
 type savedPlan struct {
-	path string
-	// earlier is what an earlier life of the link saved.
-	earlier signedPlan
-	changed chan struct{}
+	file   *saved.File
+	synced plan.Epoch // only save uses it
 
-	mu     sync.Mutex // guards newest
-	newest signedPlan
+	mu sync.Mutex // guards the rest
+	// earlier is what an earlier life of the link saved.
+	earlier, newest signedPlan
 }
 
-// openSavedPlan ignores a file that is damaged, or that the controllers would not believe.
-func openSavedPlan(n *node.Node) *savedPlan {
-	s := &savedPlan{path: filepath.Join(n.DataDir, "newest-plan"), changed: make(chan struct{}, 1)}
-	if b, _ := os.ReadFile(s.path); len(b) > idBytes {
+// newSavedPlan ignores a file that is damaged, or that the controllers would not believe.
+func newSavedPlan(n *node.Node) *savedPlan {
+	s := &savedPlan{}
+	s.file = saved.New(filepath.Join(n.DataDir, "newest-plan"), func(b []byte) {
+		if len(b) <= idBytes {
+			return
+		}
 		id := plan.ID{Epoch: plan.Epoch(binary.BigEndian.Uint64(b)), Slot: binary.BigEndian.Uint64(b[8:])}
 		if signature := string(b[idBytes:]); n.Keys.CheckPlan(id, signature) {
-			s.earlier = signedPlan{id, signature}
+			s.restore(signedPlan{id, signature})
 		}
-	}
-	s.newest = s.earlier
+	}, s.save)
 	return s
+}
+
+func (s *savedPlan) restore(earlier signedPlan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.earlier = earlier; s.newest.id.Before(earlier.id) {
+		s.newest = earlier
+	}
 }
 
 // show has a batch name the earlier life's plan, until the link has heard of a newer plan or epoch.
 func (s *savedPlan) show(b *proto.Batch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if (plan.ID{Epoch: b.Epoch, Slot: b.Slot}).Before(s.earlier.id) {
 		b.Epoch, b.Slot, b.Signature = s.earlier.id.Epoch, s.earlier.id.Slot, s.earlier.signature
 	}
@@ -65,37 +75,25 @@ func (s *savedPlan) admit(t *proto.Orders) bool {
 	defer s.mu.Unlock()
 	if s.newest.id.Before(t.ID) {
 		s.newest = signedPlan{t.ID, t.Signature}
-		select {
-		case s.changed <- struct{}{}:
-		default:
-		}
+		s.file.Changed()
 	}
 	return !t.ID.Before(s.earlier.id)
 }
 
-// keep writes until ctx ends. Only an epoch's first plan is synced, which spares a small machine's flash two syncs a second.
-func (s *savedPlan) keep(ctx context.Context) {
-	for synced, failing := plan.Epoch(0), false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.changed:
-		}
-		s.mu.Lock()
-		newest := s.newest
-		s.mu.Unlock()
-		write := overwrite
-		if newest.id.Epoch != synced {
-			write = atomicfile.WriteDurably
-		}
-		err := write(s.path, newest.bytes())
-		if synced = newest.id.Epoch; err != nil {
-			if synced = 0; !failing {
-				slog.Warn("cannot save the newest plan's name", "error", err)
-			}
-		}
-		failing = err != nil
+// save syncs only an epoch's first plan, which spares a small machine's flash two syncs a second.
+func (s *savedPlan) save(path string) error {
+	s.mu.Lock()
+	newest := s.newest
+	s.mu.Unlock()
+	write := overwrite
+	if newest.id.Epoch != s.synced {
+		write = atomicfile.WriteDurably
 	}
+	err := write(path, newest.bytes())
+	if s.synced = newest.id.Epoch; err != nil {
+		s.synced = 0
+	}
+	return err
 }
 
 // overwrite is for data that fits one sector, which a power cut leaves old or new.

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,10 +29,15 @@ func TestBugALinkThatRestartsRefusesOlderPlansIfItCanProveItsOwn(t *testing.T) {
 	link, id := open("L0"), plan.ID{Epoch: 7, Slot: 100}
 	signature := open("c0").Keys.SignPlan(id)
 	for saved, proven := range map[signedPlan]bool{{id, signature}: true, {plan.ID{Epoch: 71, Slot: 100}, signature}: false, {}: false} {
-		if err := os.WriteFile(openSavedPlan(link).path, saved.bytes(), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(link.DataDir, "newest-plan"), saved.bytes(), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		s, fenced := openSavedPlan(link), &proto.Batch{Epoch: 4}
+		s, fenced := newSavedPlan(link), &proto.Batch{Epoch: 4}
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		for s.file.Run(stopped); !s.file.IsRead(); {
+			s.file.AwaitRead()
+		}
 		if s.show(fenced); (signedPlan{plan.ID{Epoch: fenced.Epoch, Slot: fenced.Slot}, fenced.Signature} == signedPlan{id, signature}) != proven {
 			t.Errorf("having saved %v, it shows %d.%d", saved.id, fenced.Epoch, fenced.Slot)
 		}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -29,6 +28,7 @@ type uplink struct {
 	started  time.Time
 	workers  Workers
 	goodbyes *Goodbyes
+	briefing *Briefing
 	saved    *savedPlan
 	planned  chan struct{} // wakes the batch loop, since a plan may move the next batch
 
@@ -38,21 +38,19 @@ type uplink struct {
 }
 
 // Run talks to the venue's controllers until ctx ends, for an edge whose clock counts from started.
-func Run(ctx context.Context, n *node.Node, started time.Time, workers Workers, goodbyes *Goodbyes) error {
+func Run(ctx context.Context, n *node.Node, started time.Time, workers Workers, goodbyes *Goodbyes, briefing *Briefing) error {
 	u := &uplink{
-		node: n, started: started, workers: workers, goodbyes: goodbyes,
-		saved: openSavedPlan(n), planned: make(chan struct{}, 1), session: edge.NewSession(time.Since(started)),
+		node: n, started: started, workers: workers, goodbyes: goodbyes, briefing: briefing,
+		saved: newSavedPlan(n), planned: make(chan struct{}, 1), session: edge.NewSession(time.Since(started)),
 	}
-	saving := make(chan struct{})
-	go func() { defer close(saving); u.saved.keep(ctx) }()
-	defer func() {
-		select {
-		case <-saving:
-		case <-time.After(plan.Slot): // a disk that hangs does not keep the edge from stopping
-		}
-	}()
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { u.saved.file.Run(ctx) })
+	u.saved.file.AwaitRead()
+	briefing.pulse(time.Now())
 	go func() {
 		for sleep.For(ctx, edge.PulseEvery*3/4) {
+			briefing.pulse(time.Now())
 			u.with(u.session.Pulse)
 		}
 	}()

@@ -22,6 +22,7 @@ const liveEntries = 5
 type Take struct {
 	media.Description
 	Entries []media.Announcement // sorted by seq
+	room    []media.Announcement // is free, and ends where Entries begins
 	// Stated is the statement to go by, of all that origins have signed of the take, and is nil until one has come.
 	Stated *media.Statement
 	signed []byte
@@ -118,6 +119,21 @@ func (t *Take) search(seq int) (i int, found bool) {
 	return slices.BinarySearchFunc(t.Entries, seq, func(a media.Announcement, seq int) int { return cmp.Compare(a.Seq, seq) })
 }
 
+// insert is as cheap at the front as at the end, since origins list a replay's seqs backwards.
+func (t *Take) insert(i int, a media.Announcement) {
+	count := len(t.Entries)
+	if i > 0 || count == 0 || t.Kind == media.Live {
+		t.Entries, t.room = slices.Insert(t.Entries, i, a), nil
+		return
+	}
+	if len(t.room) == 0 {
+		t.room = append(make([]media.Announcement, count, 2*count), t.Entries...)[:count]
+	}
+	free := len(t.room) - 1
+	t.room, t.Entries = t.room[:free], t.room[free:free+1+count]
+	t.Entries[0] = a
+}
+
 // Entry finds a listed seq.
 func (t *Take) Entry(seq int) (media.Announcement, bool) {
 	if i, found := t.search(seq); found {
@@ -155,6 +171,7 @@ type Directory struct {
 	shown          []*Take  // what Shown last returned; nil after a change
 	compareCameras func(a, b string) int
 	event          media.Event
+	hidesReplays   bool
 	// latest is the statement with the latest time, of any take. It outlasts its take.
 	latest     []byte
 	latestAsOf media.Instant
@@ -171,7 +188,7 @@ func (d *Directory) Take(id media.ID) *Take { return d.kept[id] }
 // Find is Take for a short or a full name.
 func (d *Directory) Find(name string) *Take {
 	id := media.ParseID(name)
-	if t, ok := media.Resolve(d.feeds, id); ok && t.Removal == media.Kept {
+	if t, ok := media.Resolve(d.feeds, id); ok && t.Removal == media.Kept && !d.Hides(t) {
 		return t
 	}
 	return nil
@@ -182,9 +199,9 @@ func (d *Directory) Removed(id media.ID) bool {
 	return d.kept[id] == nil && slices.ContainsFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
 }
 
-// HeardOf tells whether a short or a full name is that of any take, removed or not.
+// HeardOf tells whether a short or a full name is that of any take, removed or not, that it does not hide.
 func (d *Directory) HeardOf(name media.ID) bool {
-	return slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool { return name.Take == 0 || t.Take == name.Take })
+	return slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool { return (name.Take == 0 || t.Take == name.Take) && !d.Hides(t) })
 }
 
 // Name is a take's short name if that stands for it, and otherwise its full name.
@@ -211,7 +228,7 @@ func (d *Directory) Earlier() []*Take {
 
 func (d *Directory) list(wanted func(*Take) bool) []*Take {
 	takes := slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool {
-		return !wanted(t) || t.broken || t.Kind == media.Live && d.Find(t.Feed) != t || d.repeats(t)
+		return !wanted(t) || d.Hides(t) || t.broken || t.Kind == media.Live && d.Find(t.Feed) != t || d.repeats(t)
 	})
 	slices.SortFunc(takes, func(a, b *Take) int {
 		if a.Kind != b.Kind || a.Kind == media.Live {
@@ -290,7 +307,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	}
 	if t.Removal != media.Kept {
 		delete(d.kept, t.ID())
-		t.Entries, t.origins = nil, nil
+		t.Entries, t.room, t.origins = nil, nil, nil
 		d.State(t, desc.Proof)
 		if desc.Removal == media.Withdrawn && len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
@@ -369,7 +386,8 @@ func (d *Directory) Announce(now time.Time, a media.Announcement) bool {
 		}
 		return false
 	}
-	t.Entries, t.heard, t.broken = slices.Insert(t.Entries, i, a), now, false
+	t.insert(i, a)
+	t.heard, t.broken = now, false
 	if t.Kind == media.Live && len(t.Entries) > liveEntries {
 		t.Entries = slices.Delete(t.Entries, 0, 1)
 		return i > 0

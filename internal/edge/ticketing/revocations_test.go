@@ -1,0 +1,54 @@
+package ticketing
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+var confirmed = proto.Revocations{Version: 1_700_000_000_000, List: []proto.Revocation{{Viewer: 4711, At: 1_700_000_000}}}
+
+// fileOf052 is as v0.5.2 saved that list.
+const fileOf052 = `{"version":1700000000000,"list":[{"viewer":"4711","at":1700000000}]}`
+
+func TestBugNoFlippedBitChangesWhoIsRevoked(t *testing.T) {
+	var list []proto.Revocation
+	restored := func(text []byte) *Revocations {
+		list = nil
+		r := NewRevocations("", func(l []proto.Revocation) { list = l })
+		r.restore(text)
+		return r
+	}
+	first, path := restored(nil), filepath.Join(t.TempDir(), "file")
+	first.Take(&confirmed)
+	if err := first.save(path); err != nil {
+		t.Fatal(err)
+	}
+	file, _ := os.ReadFile(path)
+	for text, checked := range map[string]bool{string(file): true, fileOf052: false} {
+		if !restored([]byte(text)).Known() || !slices.Equal(list, confirmed.List) {
+			t.Fatalf("%s is read as %v", text, list)
+		}
+		for bit := range 8 * len(text) {
+			damaged := []byte(text)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			r := restored(damaged)
+			if checked && r.Known() && !slices.Equal(list, confirmed.List) {
+				t.Errorf("it goes by %s", damaged)
+			}
+			if r.Take(&confirmed); !r.Known() || !slices.Equal(list, confirmed.List) {
+				t.Errorf("%s outranks the controllers' list", damaged)
+			}
+		}
+	}
+	if restored(file).Take(&proto.Revocations{Version: 5}); !slices.Equal(list, confirmed.List) {
+		t.Error("an older list outranks the disk's")
+	}
+	first.Take(&proto.Revocations{Version: confirmed.Version + 1})
+	if first.restore(file); len(list) > 0 {
+		t.Error("a disk that is read late outranks a newer list")
+	}
+}
