@@ -36,6 +36,7 @@ type Controller struct {
 	node    *node.Node
 	peers   *peer.Peers
 	store   *store.Store
+	mover   *store.Mover
 	metrics metrics
 	loss    *lossNote
 	counter *counter.Counter
@@ -77,6 +78,7 @@ func New(n *node.Node) (*Controller, error) {
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err
 	}
+	c.mover = store.NewMover(c.store, n.Venue().Etcd.StoreName(), n.DataDir, c.peers)
 	c.store.Witnesses = witness.NewPanel(n)
 	c.peers.Mux.Handle(witness.Route, witness.Open(n.DataDir))
 	n.ReadyWhen(c.waiting)

@@ -167,7 +167,7 @@ func (c *Controller) RevocationsVersionAt(then time.Time) int64 {
 
 // followRevocations needs no witness: whatever the store has was confirmed by them first.
 func (c *Controller) followRevocations(ctx context.Context) {
-	c.store.FollowRecords(ctx, func(records map[string]register.Record) {
+	c.mover.Run(ctx, func(records map[string]register.Record) {
 		if _, err := c.hearRecords(records); err != nil {
 			slog.Error("cannot tell the edges of revocations", "error", err)
 		}

@@ -41,8 +41,12 @@ func (n *Node) fingerprintAtStart() Fingerprint {
 	for _, c := range v.Controllers {
 		members = append(members, c.Name+"="+c.Peer)
 	}
+	shared := fmt.Sprintf("protocol %d, ladder_kbps %v, controllers %v, etcd %v", proto.Version, v.Ladder, members, v.Etcd.Endpoints)
+	if len(v.Etcd.Endpoints) > 0 && v.Etcd.Prefix != venue.Default().Etcd.Prefix {
+		shared += fmt.Sprintf(" under %q", v.Etcd.Prefix)
+	}
 	return Fingerprint{
-		Shared:  fmt.Sprintf("protocol %d, ladder_kbps %v, controllers %v, etcd %v", proto.Version, v.Ladder, members, v.Etcd.Endpoints),
+		Shared:  shared,
 		Version: Version,
 		Started: digest(readAtStart(*v, n.Keys.Identity()), n.Keys.Signer()),
 	}

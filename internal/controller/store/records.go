@@ -9,14 +9,11 @@ import (
 	"maps"
 	"strconv"
 	"strings"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // A drain's record has the key drain/TARGET, and the value drained or none.
@@ -64,9 +61,9 @@ func targetAfter(prefix, key string) (Target, bool) {
 // Register reads and writes records, on the witnesses and in this store.
 func (s *Store) Register() register.Client {
 	if s.Witnesses == nil {
-		return register.Client{Store: records{s}}
+		return register.Client{Store: whileOpen{records{s}}}
 	}
-	return s.Witnesses.Client(records{s})
+	return s.Witnesses.Client(whileOpen{records{s}})
 }
 
 // Drains is the targets that are drained, as confirmed after the call began.
@@ -101,21 +98,14 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	return s.Register().Write(ctx, drainKey(target), wish.Version, value)
 }
 
-// FollowRecords gives take the store's own records soon after each change, and at least once a second while it has a majority, until ctx ends.
-func (s *Store) FollowRecords(ctx context.Context, take func(map[string]register.Record)) {
-	var recorded int64
-	for read := (time.Time{}); sleep.For(ctx, glanceEvery); {
-		state, err := s.State()
-		if err != nil || state.recorded == recorded && time.Since(read) < time.Second {
-			continue
-		}
-		reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
-		all, err := records{s}.Records(reading)
-		if cancel(); err == nil {
-			recorded, read = state.recorded, time.Now()
-			take(all)
-		}
+// whileOpen fails until a Mover has opened the store.
+type whileOpen struct{ records }
+
+func (s whileOpen) Records(ctx context.Context) (map[string]register.Record, error) {
+	if err := s.closed(); err != nil {
+		return nil, err
 	}
+	return s.records.Records(ctx)
 }
 
 // records is the store's own copy of them, as a register.Store.

@@ -17,6 +17,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -75,10 +76,11 @@ type Store struct {
 	etcd   backend
 	prefix string
 
-	mu       sync.Mutex // guards the rest
-	state    State
-	revision int64 // of state
-	glanced  error // how the last glance ended
+	mu        sync.Mutex // guards the rest
+	state     State
+	revision  int64 // of state
+	glanced   error // how the last glance ended
+	closedFor error // see NewMover
 }
 
 func newStore(etcd backend, prefix string) *Store {
@@ -117,6 +119,29 @@ func (s *Store) glance(ctx context.Context) {
 
 // State is the newest that this controller has seen. Its error says why the store is not worth calling.
 func (s *Store) State() (State, error) {
+	state, err := s.seen()
+	return state, cmp.Or(s.closed(), err)
+}
+
+func (s *Store) closeFor(why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closedFor = why
+}
+
+// closed is nil once the store is open. Until then, what etcd waits for comes first.
+func (s *Store) closed() error {
+	s.mu.Lock()
+	why := s.closedFor
+	s.mu.Unlock()
+	if why == nil {
+		return nil
+	}
+	return cmp.Or(s.etcd.waiting(), why)
+}
+
+// seen is State, whether or not the store is open.
+func (s *Store) seen() (State, error) {
 	err := s.etcd.waiting()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,105 @@
+package controller_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// These halls have no witnesses.
+
+func (h *hall) confirmDrainAndRevocation() {
+	confirmDrain(h, "L1", true)
+	client := newOperator(h)
+	h.await("the revocation is confirmed", func() bool { return client.Revoke(h.t.Context(), 7, true) == nil })
+	h.awaitPlans()
+	h.awaitPlans()
+}
+
+func (h *hall) wantDrainAndRevocation() {
+	h.t.Helper()
+	client := newOperator(h)
+	h.await("the revocations can be read", func() bool {
+		all, err := client.Revocations(h.t.Context())
+		if err == nil && len(all.List) != 1 {
+			h.t.Fatalf("the revocations are %+v", all)
+		}
+		return err == nil
+	})
+	h.awaitReady(h.names()...)
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
+}
+
+func (h *hall) stop(names ...string) {
+	h.signal(syscall.SIGTERM, names...)
+	h.must(h.Wait(names...))
+}
+
+// The links forget their plans, so that only the controllers know the epoch. c2 misses the first drain and revocation, and starts first.
+func TestBugAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	h.stop("c2")
+	h.confirmDrainAndRevocation()
+	running := h.names("c2")
+	for _, move := range []func(){h.useExternalEtcd, func() { h.venue.Etcd.Prefix = "/hall/" }, func() { h.venue.Etcd = venue.Default().Etcd }} {
+		epoch := h.newestTakeover().Epoch
+		h.stop(running...)
+		h.forgetPlans()
+		for i := range h.links {
+			h.restartLink(i)
+		}
+		move()
+		running = h.names()
+		for _, name := range running {
+			h.SaveVenue(name, h.venue)
+		}
+		h.start("c2")
+		h.wantNoPlans(3 * time.Second)
+		h.start(h.names("c2")...)
+		h.wantDrainAndRevocation()
+		h.awaitPlans()
+		h.wantEpochsAbove(epoch)
+	}
+}
+
+func TestBugANewPrefixMakesNoSecondLeader(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	h.open().confirmDrainAndRevocation()
+	h.venue.Etcd.Prefix = "/hall/"
+	for _, name := range h.names() {
+		if h.stop(name); name == "c2" {
+			h.pause("c0", "c1")
+			h.forgetPlans()
+			h.signal(syscall.SIGCONT, "c0", "c1")
+		}
+		h.SaveVenue(name, h.venue)
+		if h.start(name); name != "c2" {
+			h.awaitWaiting(name, "restart every controller")
+		}
+		h.awaitPlans()
+	}
+	h.wantDrainAndRevocation()
+}
+
+func TestBugAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	h.open().confirmDrainAndRevocation()
+	h.stop(h.names()...)
+	h.forgetPlans()
+	for _, member := range []string{"etcd0", "etcd1", "etcd2"} {
+		h.kill(member)
+		h.must(os.RemoveAll(filepath.Join(h.dir, member)))
+	}
+	h.startEtcd()
+	h.start(h.names()...)
+	h.wantDrainAndRevocation()
+}

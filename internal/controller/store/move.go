@@ -1,0 +1,234 @@
+package store
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// The venue file may come to name another store: another etcd or prefix, or the embedded one. The old one may be gone by then. So each
+// controller keeps its own copy of what cannot be recomputed, with the name of the store that it is from. These hold:
+//
+//   - After a move, a controller uses the store only once every other controller has moved too. So there are never two leaders.
+//   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands.
+//   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name.
+
+// carried is a controller's copy. It never changes.
+type carried struct {
+	// Store is empty if there is no copy.
+	Store   string
+	Epoch   plan.Epoch
+	Records map[string]register.Record
+}
+
+// whereabouts is a controller's word to the others.
+type whereabouts struct {
+	Uses string
+	Has  carried
+}
+
+const (
+	carriedFile     = "records.json.gz"
+	whereaboutsPath = "/kestrel/whereabouts"
+)
+
+var errUnsettled = errors.New("this controller has not read the drains and revocations yet")
+
+// Mover keeps a controller's copy, and brings it to a store that lacks it.
+type Mover struct {
+	store      *Store
+	name, path string
+	outside    bool
+	peers      *peer.Peers
+	has        atomic.Pointer[carried] // nil until the disk has been read
+}
+
+// NewMover closes a store to all other use until Run has opened it. name tells that store from any other. It adds its handler to peers.
+func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
+	m := &Mover{store: s, name: name, path: filepath.Join(dataDir, carriedFile), peers: peers}
+	_, m.outside = s.etcd.(*external)
+	s.closeFor(errUnsettled)
+	peer.HandleLarge(peers, whereaboutsPath, func(context.Context) (whereabouts, error) {
+		if has := m.has.Load(); has != nil {
+			return whereabouts{name, *has}, nil
+		}
+		return whereabouts{}, errReading
+	})
+	return m
+}
+
+// Run gives take the store's own records, first before the store opens and then soon after each change, until ctx ends.
+func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) {
+	for err := m.moveIn(ctx); err != nil; err = m.moveIn(ctx) {
+		if m.store.closeFor(err); !sleep.For(ctx, askEvery) {
+			return
+		}
+	}
+	saved, onDisk := make(chan struct{}), m.has.Load()
+	go func() { defer close(saved); m.keepSaved(ctx, onDisk) }()
+	m.follow(ctx, take)
+	select {
+	case <-saved:
+	case <-time.After(writeTime): // the disk hangs
+	}
+}
+
+func (m *Mover) moveIn(ctx context.Context) error {
+	if m.has.Load() == nil {
+		own, err := readCarried(m.path)
+		if err != nil {
+			return err
+		}
+		m.has.Store(&own)
+	}
+	own, moved := *m.has.Load(), func(c carried) bool { return c.Store != "" && c.Store != m.name }
+	if !m.outside && !moved(own) {
+		return nil
+	}
+	others, silence := m.askOthers(ctx)
+	copies := []carried{own}
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		if copies = append(copies, others[name].Has); others[name].Uses != m.name {
+			return fmt.Errorf("%s uses %s, and this controller %s: restart every controller with the same venue file", name, others[name].Uses, m.name)
+		}
+	}
+	if silence != nil && slices.ContainsFunc(copies, moved) {
+		return fmt.Errorf("the move to %s needs every controller's drains and revocations, so start them all: %w", m.name, silence)
+	}
+	for _, c := range copies {
+		if err := m.give(ctx, c); err != nil {
+			return fmt.Errorf("bringing the drains and revocations to %s: %w", m.name, err)
+		}
+	}
+	return nil
+}
+
+// askOthers leaves out the controllers that have no peer address.
+func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, silence error) {
+	others = map[string]whereabouts{}
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	for _, name := range m.peers.Names() {
+		if name == m.peers.Self() || m.peers.Address(name) == "" {
+			continue
+		}
+		asking.Go(func() {
+			answer, err := peer.AskLarge[whereabouts](ctx, m.peers, name, whereaboutsPath, askTime)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silence = fmt.Errorf("%s: %w", name, err)
+			} else {
+				others[name] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return others, silence
+}
+
+// give raises the store to a copy. If its time runs out, the next call goes on from there.
+func (m *Mover) give(ctx context.Context, c carried) error {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	own := records{m.store}
+	stored, err := own.Records(ctx)
+	for key, r := range c.Records {
+		if err == nil && stored[key].Version < r.Version {
+			_, err = own.Advance(ctx, key, r)
+		}
+	}
+	if state, _ := m.store.seen(); err == nil && state.Head.Epoch < c.Epoch {
+		_, err = m.store.transact(ctx, m.store.headIs(state.Head), m.store.putHead(leadership.Head{Epoch: c.Epoch, Plan: state.Head.Plan, Vacant: true}))
+	}
+	return err
+}
+
+// follow reads after each change, and once a second.
+func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record)) {
+	var last State
+	for read := (time.Time{}); sleep.For(ctx, glanceEvery); {
+		state, err := m.store.seen()
+		if err != nil || state.recorded == last.recorded && state.Head.Epoch == last.Head.Epoch && time.Since(read) < time.Second {
+			continue
+		}
+		if m.outside && m.give(ctx, *m.has.Load()) != nil {
+			continue
+		}
+		reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
+		all, err := records{m.store}.Records(reading)
+		if cancel(); err != nil {
+			continue
+		}
+		if had := m.has.Load(); had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {
+			m.has.Store(&carried{m.name, max(had.Epoch, state.Head.Epoch), all})
+		}
+		last, read = state, time.Now()
+		take(all)
+		m.store.closeFor(nil)
+	}
+}
+
+// keepSaved saves each new copy, for the last time when ctx ends.
+func (m *Mover) keepSaved(ctx context.Context, saved *carried) {
+	for ok := true; ok; {
+		ok = sleep.For(ctx, glanceEvery)
+		if has := m.has.Load(); has == saved {
+			continue
+		} else if err := has.write(m.path); err == nil {
+			saved = has
+		} else {
+			slog.Warn("cannot save this controller's copy of the drains and revocations", "error", err)
+			sleep.For(ctx, writeTime)
+		}
+	}
+}
+
+// write uses gzip for its checksum.
+func (c *carried) write(path string) error {
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	if err := errors.Join(json.NewEncoder(packer).Encode(c), packer.Close()); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(path, packed.Bytes())
+}
+
+// readCarried gives no copy for a file that is missing or damaged, and fails for one that cannot be read.
+func readCarried(path string) (c carried, _ error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return carried{}, nil
+	} else if err != nil {
+		return carried{}, err
+	}
+	unpacker, err := gzip.NewReader(bytes.NewReader(text))
+	if err == nil {
+		text, err = io.ReadAll(unpacker)
+	}
+	if err != nil || json.Unmarshal(text, &c) != nil {
+		slog.Warn("this controller's copy of the drains and revocations is damaged, so it is made again", "file", path)
+		return carried{}, nil
+	}
+	return c, nil
+}
