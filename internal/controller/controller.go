@@ -65,7 +65,7 @@ type Controller struct {
 // New makes a controller that does nothing until Run.
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
-		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
+		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: newLossNote(n.DataDir), started: time.Now(),
 		sieve:    intake.NewSieve(rand.Uint64()),
 		sessions: map[plan.EdgeID]*session{}, callers: map[plan.EdgeID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
@@ -108,6 +108,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	defer stopStore()
 	parts, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { c.stopping.Store(true) })
+	parts.Go(func() error { c.loss.load(ctx); return nil })
 	parts.Go(func() error { return c.peers.Serve(lasting) })
 	parts.Go(func() error { defer stopPeers(); return c.store.Run(storing) })
 	parts.Go(func() error { defer stopStore(); c.lead(ctx); return nil })

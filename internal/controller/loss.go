@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // lossShownFor is how long the console shows a loss, as the alert KestrelPlansMayBeLost does.
@@ -33,12 +36,19 @@ type lossNote struct {
 	last loss
 }
 
-func openLossNote(dataDir string) *lossNote {
-	n := &lossNote{path: filepath.Join(dataDir, "loss")}
-	if text, err := os.ReadFile(n.path); err == nil {
+func newLossNote(dataDir string) *lossNote { return &lossNote{path: filepath.Join(dataDir, "loss")} }
+
+// load tries until the file has been read, or is not there.
+func (n *lossNote) load(ctx context.Context) {
+	text, err := os.ReadFile(n.path)
+	for err != nil && !errors.Is(err, fs.ErrNotExist) && sleep.For(ctx, time.Second) {
+		text, err = os.ReadFile(n.path)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.last.At.IsZero() {
 		_ = json.Unmarshal(text, &n.last) // a torn note is no reason not to plan
 	}
-	return n
 }
 
 func (n *lossNote) write(why string) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -39,10 +40,14 @@ func (d *disk) path(write uint64) string {
 	return filepath.Join(d.dir, fmt.Sprint(d.name, ".", write%2))
 }
 
-// read returns the newest text that is whole, or nil.
-func (d *disk) read() (text []byte) {
+// read returns the newest text that is whole, or nil. It fails unless both files can be read or are not there.
+func (d *disk) read() (text []byte, _ error) {
+	d.writes = 0
 	for copy := range uint64(2) {
-		file, _ := os.ReadFile(d.path(copy)) // a witness may forget
+		file, err := os.ReadFile(d.path(copy))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		if len(file) < headBytes {
 			continue
 		}
@@ -52,7 +57,7 @@ func (d *disk) read() (text []byte) {
 			text, d.writes = file[headBytes:], number
 		}
 	}
-	return text
+	return text, nil
 }
 
 // use waits for a disk that may hang for as long as ctx lasts. The caller must then call done.

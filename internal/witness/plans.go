@@ -61,8 +61,12 @@ func (k *planKeeper) take(ctx context.Context, call planCall) error {
 	}
 	defer done()
 	if k.synced.Load() == nil {
+		text, err := k.disk.read()
+		if err != nil {
+			return err
+		}
 		var found signedPlan
-		_ = json.Unmarshal(k.disk.read(), &found) // it is whole, or there is none
+		_ = json.Unmarshal(text, &found) // it is whole, or there is none
 		k.synced.Store(&found)
 	}
 	if held := k.synced.Load().ID; !tells || !held.Before(call.Keep.ID) && held != call.Untrusted {

@@ -64,8 +64,8 @@ func tagOf(text []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// Open does not touch the disk before the first call, so one that hangs holds up nothing else of the node. Votes that cannot be read are
-// forgotten, and the leader gives them back.
+// Open does not touch the disk before the first call, so one that hangs holds up nothing else of the node. It gives no answer until it has read
+// the disk. Votes that are damaged are forgotten, and the leader gives them back.
 func Open(dataDir string) *Witness {
 	return &Witness{disk: newDisk(dataDir, "votes", reserveBytes), plans: &planKeeper{disk: newDisk(dataDir, "witnessed", 0)}}
 }
@@ -107,7 +107,9 @@ func (w *Witness) take(ctx context.Context, message register.Votes) error {
 	}
 	defer done()
 	if w.synced.Load() == nil {
-		w.load()
+		if err := w.load(); err != nil {
+			return err
+		}
 	}
 	votes := maps.Clone(w.synced.Load().votes)
 	if votes.Take(message) {
@@ -126,13 +128,18 @@ func (w *Witness) try(ctx context.Context) {
 	}
 }
 
-func (w *Witness) load() {
+func (w *Witness) load() error {
+	text, err := w.disk.read()
+	if err != nil {
+		return err
+	}
 	votes := register.Votes{}
-	_ = json.Unmarshal(w.disk.read(), &votes) // it is whole, or there is none
+	_ = json.Unmarshal(text, &votes) // it is whole, or there is none
 	found := stateOf(votes)
 	w.synced.Store(found)
 	for w.disk.writes < 2 && w.save(found) == nil { // which takes the room for both copies
 	}
+	return nil
 }
 
 func (w *Witness) save(next *state) error {

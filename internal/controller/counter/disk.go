@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,6 +21,8 @@ import (
 
 // folder, in the data folder, has a file for each event. It is the audience.Count as a gob, in gzip, whose checksum finds damage.
 const folder = "reports"
+
+const rereadEvery = 2 * time.Second
 
 func (c *Counter) encode(started time.Time) ([]byte, error) {
 	var plain, packed bytes.Buffer
@@ -51,16 +54,10 @@ func decode(packed []byte) (count *audience.Count, err error) {
 // keepOnDisk reads the saved counts, and then saves those that change, for the last time when ctx ends. A round is a change, since rounds rank the counts.
 func (c *Counter) keepOnDisk(ctx context.Context) {
 	dir, saved := filepath.Join(c.node.DataDir, folder), map[string]mark{}
-	files, _ := os.ReadDir(dir)                   // there is none before the first fan
-	for _, file := range slices.Backward(files) { // the newest first, or an event that is over would be counted on meanwhile
-		packed, _ := os.ReadFile(filepath.Join(dir, file.Name())) // decode fails too
-		count, err := decode(packed)
-		if err != nil {
-			slog.Warn("cannot read a report, so it is taken from the other controllers", "file", file.Name(), "error", err)
-			continue
+	for err := c.load(dir, saved); err != nil; err = c.load(dir, saved) {
+		if slog.Warn("cannot read the saved reports, so none is saved until that passes", "error", err); !sleep.For(ctx, rereadEvery) {
+			return
 		}
-		saved[file.Name()] = markOf(count, false)
-		c.adopt(count, c.node.Venue().Ladder)
 	}
 	close(c.loaded)
 	for ok := true; ok; {
@@ -76,6 +73,31 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// load takes in all of the files or none. It skips only those that are damaged.
+func (c *Counter) load(dir string, saved map[string]mark) error {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // there is none before the first fan
+		return err
+	}
+	files = slices.DeleteFunc(files, fs.DirEntry.IsDir)
+	packed := make([][]byte, len(files))
+	for i, file := range files {
+		if packed[i], err = os.ReadFile(filepath.Join(dir, file.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for i, file := range slices.Backward(files) { // the newest first, or an event that is over would be counted on meanwhile
+		count, err := decode(packed[i])
+		if err != nil {
+			slog.Warn("a report is damaged, so it is taken from the other controllers", "file", file.Name(), "error", err)
+			continue
+		}
+		saved[file.Name()] = markOf(count, false)
+		c.adopt(count, c.node.Venue().Ladder)
+	}
+	return nil
 }
 
 func (c *Counter) save(path string, m mark) error {

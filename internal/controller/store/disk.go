@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -75,6 +76,33 @@ func (d disk) lock() (io.Closer, error) {
 	return lock, nil
 }
 
+// read gives the zero Log, and the damage, for a folder whose files are missing or hold the wrong bytes. If they cannot be read, it fails.
+// etcd's readers report both alike, so a plain reading of the files decides.
+func (d disk) read() (log rejoin.Log, damage, err error) {
+	if err := d.finishReplacing(); err != nil {
+		return log, nil, err
+	}
+	for range 2 { // the fault may have passed just before the plain reading
+		if _, log, damage = readStopped(d.etcdDir()); damage == nil {
+			break
+		}
+		if err := filepath.WalkDir(d.etcdDir(), readThrough); err != nil {
+			return log, nil, err
+		}
+	}
+	return log, damage, nil
+}
+
+func readThrough(path string, entry fs.DirEntry, err error) error {
+	if err == nil && !entry.IsDir() {
+		_, err = os.ReadFile(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // replace has write fill a new folder for etcd, and swaps it in.
 func (d disk) replace(write func(dir string) error) error {
 	part := d.path("etcd.part")
@@ -119,6 +147,12 @@ func (d disk) rename(from, to string) error {
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
+}
+
+// isMissing is false, as exists is, if the disk does not say.
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func remove(path string) error {

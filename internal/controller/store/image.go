@@ -164,7 +164,7 @@ func readStopped(dir string) (copied image, sum rejoin.Log, err error) {
 	if copied.Log, err = readLog(dir); err != nil {
 		return image{}, rejoin.Log{}, err
 	}
-	copied.Summed = exists(lineageFile(dir))
+	copied.Summed = !isMissing(lineageFile(dir))
 	path := datadir.ToBackendFileName(dir)
 	applied, keys, err := readDatabase(path, copied.Summed)
 	// A snapshot from the leader is entered in the log before its file takes the database's place.

@@ -132,7 +132,7 @@ func sweep(folder string, cluster []string) {
 	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(proofPath("")), "*")) // the pattern is sound
 	for _, path := range paths {
 		spared := slices.ContainsFunc(cluster, func(identity string) bool { return proofPath(identity) == path })
-		if of := readNote(path).Folder; !spared && of != "" && (of == folder || !exists(of)) {
+		if of := readNote(path).Folder; !spared && of != "" && (of == folder || isMissing(of)) {
 			_ = os.Remove(path) // another controller may have done it
 		}
 	}

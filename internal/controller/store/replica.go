@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -82,12 +84,14 @@ type replica struct {
 	// telling is as in rejoin.Survey, and surveyed is when the last survey began.
 	telling  time.Duration
 	surveyed time.Time
+	readAt   time.Time // when the disk was last read
 
 	stopped sync.Mutex // held to read the disk while no member runs, and to replace it and start one
 
 	mu     sync.Mutex  // guards the rest
 	member *member     // nil while none is running
 	onDisk *rejoin.Log // nil while a member is running, and until the disk has been read
+	unread error       // why the last reading of the disk failed
 	proven bool        // see rejoin.Replica
 	why    error       // nil once the member has caught up
 	// turned is when run last began a step, and checkedIn when the member started or last committed an entry of its own.
@@ -160,16 +164,17 @@ func (r *replica) run(ctx context.Context) error {
 
 // comeBack asks the others what they hold and, if that allows it, starts a member. Its error says why none runs.
 func (r *replica) comeBack(ctx context.Context) (*member, error) {
-	if err := r.readDisk(); err != nil {
-		return nil, err
-	}
+	unread := r.readDisk()
 	testimony := r.askWitnesses(ctx)
 	others, faulty, err := r.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
 	self, err := r.describe(ctx)
-	if err != nil {
+	if unread != nil && slices.ContainsFunc(others, func(o rejoin.Replica) bool { return o.Led }) { // a leader's log makes up for any disk
+		noted := r.proof.read()
+		self = rejoin.Replica{Name: r.cluster.self, Incarnations: noted.Incarnations, FirstStart: noted.Lineage == ""}
+	} else if err != nil {
 		return nil, err
 	}
 	survey := rejoin.Survey{
@@ -262,22 +267,27 @@ func (r *replica) answerSurvey(ctx context.Context, query url.Values) (rejoin.Re
 	return r.describe(ctx)
 }
 
-// readDisk does its work once for each time that the member has stopped.
+// readDisk does its work once for each time that the member has stopped. It goes on reading a disk that is not proven, since the fault may pass.
 func (r *replica) readDisk() error {
-	if _, onDisk := r.current(); onDisk != nil {
+	r.mu.Lock()
+	had, proven := r.onDisk, r.proven
+	r.mu.Unlock()
+	if had != nil && (proven || time.Since(r.readAt) < restAfterFailure) {
 		return nil
 	}
 	r.stopped.Lock()
 	defer r.stopped.Unlock()
-	if err := r.disk.finishReplacing(); err != nil {
+	log, damage, err := r.disk.read()
+	if r.readAt = time.Now(); err != nil {
+		err = fmt.Errorf("cannot read the store: %w", err)
+		r.set(func() { r.onDisk, r.proven, r.unread = nil, false, err })
 		return err
 	}
-	_, log, err := readStopped(r.disk.etcdDir())
-	if err != nil && exists(r.disk.etcdDir()) {
-		slog.Error("cannot read the store, so its disk counts as empty", "error", err)
+	if damage != nil && had == nil && exists(r.disk.etcdDir()) {
+		slog.Error("cannot read the store, so its disk counts as empty", "error", damage)
 	}
-	proven := err == nil && r.proof.watched(r.disk.stamp()) && r.proof.proves(r.disk.lineage(), log)
-	r.set(func() { r.onDisk, r.proven = &log, proven })
+	proven = damage == nil && r.proof.watched(r.disk.stamp()) && r.proof.proves(r.disk.lineage(), log)
+	r.set(func() { r.onDisk, r.proven, r.unread = &log, proven, nil })
 	return nil
 }
 
@@ -303,13 +313,15 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 	r.stopped.Lock()
 	defer r.stopped.Unlock()
 	var m *member
-	defer r.set(func() { r.member, r.onDisk, r.proven, r.checkedIn = m, nil, m != nil, time.Now() })
+	defer r.set(func() { r.member, r.onDisk, r.unread, r.proven, r.checkedIn = m, nil, nil, m != nil, time.Now() })
 	config, err := r.config()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.proof.replacing(lineage); err != nil {
-		return nil, err
+	if _, onDisk := r.current(); onDisk != nil { // a disk that could not be read keeps its proof until it has been replaced
+		if err := r.proof.replacing(lineage); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term, lineage) }); err != nil {
 		return nil, fmt.Errorf("writing the store: %w", err)
@@ -405,7 +417,7 @@ func (r *replica) caughtUp() (*member, error) {
 func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error) {
 	noted := r.proof.read()
 	r.mu.Lock()
-	m, onDisk, proven, turned, checkedIn := r.member, r.onDisk, r.proven, r.turned, r.checkedIn
+	m, onDisk, unread, proven, turned, checkedIn := r.member, r.onDisk, r.unread, r.proven, r.turned, r.checkedIn
 	r.mu.Unlock()
 	switch {
 	case m != nil && m.led() && time.Since(checkedIn) <= patience:
@@ -428,7 +440,7 @@ func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error)
 	case onDisk != nil:
 		self.Log = *onDisk
 	default:
-		err = errReading
+		err = cmp.Or(unread, errReading)
 	}
 	return self, err
 }
