@@ -117,7 +117,8 @@ func (c *Counter) Run(ctx context.Context) {
 	})
 	for ok := true; ok; {
 		ok = sleep.For(ctx, plan.Slot)
-		c.count(ctx)
+		c.count(ctx, listEvery)
+		c.retitle()
 	}
 	comparing.Wait()
 	stopKeeping()
@@ -128,14 +129,14 @@ func (c *Counter) Run(ctx context.Context) {
 }
 
 // count asks the origins after it has emptied the queue, so they can name every feed that those phones have played.
-func (c *Counter) count(ctx context.Context) {
+func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	c.counting.Lock()
 	defer c.counting.Unlock()
 	c.queueMu.Lock()
 	queue := c.queue
 	c.queue, c.queued = nil, 0
 	c.queueMu.Unlock()
-	event, everyOrigin := c.origins.ask(ctx, queue)
+	event, everyOrigin := c.origins.ask(ctx, queue, titlesAge)
 	file := c.node.Venue()
 	v := audience.Venue{Ladder: file.Ladder, Feeds: c.origins.feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
 	if c.node.Topology().HasRadios() {
@@ -146,6 +147,17 @@ func (c *Counter) count(ctx context.Context) {
 		v.Links[l.ID] = l.Name
 	}
 	c.take(queue, event, everyOrigin, v)
+}
+
+// retitle gives the replays in every count the titles that the origins last gave.
+func (c *Counter) retitle() {
+	c.counting.Lock()
+	defer c.counting.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, count := range c.counts {
+		count.Retitle(c.origins.feeds)
+	}
 }
 
 // take is given the newest event that the origins have named, and whether all have answered. An edge's word begins no event. Tallies
@@ -217,15 +229,16 @@ func (c *Counter) Summary() audience.Report {
 // Report is that of the current event, or of one so many back. It first catches up with the origins and the other controllers.
 // A brief one is only its Summary, and is asked for often. So it may lack what only another controller has heard in the last mergeEvery.
 func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Report, error) {
-	c.count(context.WithoutCancel(ctx))
 	var maxAge time.Duration
 	if brief {
 		maxAge = mergeEvery
 	}
+	c.count(context.WithoutCancel(ctx), maxAge)
 	unheard := c.catchUp(ctx, maxAge)
 	if !c.awaitDisk() {
 		unheard = append(unheard, "its own disk")
 	}
+	c.retitle()
 	r, err := c.render(back, brief, unheard)
 	if err != nil {
 		return r, err

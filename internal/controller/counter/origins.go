@@ -30,19 +30,21 @@ type origins struct {
 	http *http.Client
 	// feeds keeps those that have been withdrawn, of which phones may yet tell.
 	feeds    map[plan.FeedKey]audience.Label
+	retitled map[string]media.Instant // by full name, so that an origin which has missed a new title does not bring the old one back
 	listedAt time.Time
 }
 
 func newOrigins(n *node.Node) origins {
 	transport := &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Origin), TLSHandshakeTimeout: fetchTime, DialContext: (&net.Dialer{Timeout: askTime}).DialContext}
-	return origins{node: n, http: &http.Client{Transport: transport}, feeds: map[plan.FeedKey]audience.Label{}}
+	return origins{node: n, http: &http.Client{Transport: transport}, feeds: map[plan.FeedKey]audience.Label{}, retitled: map[string]media.Instant{}}
 }
 
-// ask gives the newest event that any origin knows of, and whether all have said. It also learns names for the feeds in some tallies.
-func (o *origins) ask(ctx context.Context, queue []arrival) (event media.Event, everyOrigin bool) {
+// ask gives the newest event that any origin knows of, and whether all have said. It also learns names for the feeds in some tallies,
+// and all titles anew if they are older than maxAge.
+func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration) (event media.Event, everyOrigin bool) {
 	ctx, cancel := context.WithTimeout(ctx, originTime)
 	defer cancel()
-	list := len(queue) > 0 && time.Since(o.listedAt) > listEvery || slices.ContainsFunc(queue, o.hasNewFeed)
+	list := time.Since(o.listedAt) >= maxAge || slices.ContainsFunc(queue, o.hasNewFeed)
 	all := o.node.Venue().Origins
 	events, lists := make([]*media.Event, len(all)), make([][]ingest.Status, len(all))
 	var asking sync.WaitGroup
@@ -57,6 +59,11 @@ func (o *origins) ask(ctx context.Context, queue []arrival) (event media.Event, 
 	}
 	asking.Wait()
 	for _, s := range slices.Concat(lists...) {
+		if s.Retitled < o.retitled[s.FullName] {
+			continue
+		} else if s.Retitled > 0 {
+			o.retitled[s.FullName] = s.Retitled
+		}
 		label := audience.Label{Name: media.ParseID(s.FullName).Feed, Title: s.Title, Kind: "replay"}
 		if s.Length == 0 {
 			label.Kind = "camera"

@@ -88,6 +88,15 @@ func (c *Count) Take(now time.Time, t plan.Tally, v Venue) {
 // TakeLate counts one that was sent in an earlier event, and has come too late for that. It is not lost, but it adds no Progress.
 func (c *Count) TakeLate(now time.Time, t plan.Tally, v Venue) { c.take(now, t, v) }
 
+// Retitle brings the replays' titles up to date, whether or not anybody still watches. A camera keeps the one under which it was watched.
+func (c *Count) Retitle(feeds map[plan.FeedKey]Label) {
+	for key, s := range c.Feeds {
+		if label := feeds[key]; label.Kind == "replay" && s.Kind == label.Kind {
+			s.Title = label.Title
+		}
+	}
+}
+
 // take tells whether the tally added anything, and its feeds were all known.
 func (c *Count) take(now time.Time, t plan.Tally, v Venue) bool {
 	c.sample(now)
