@@ -33,9 +33,10 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 	} else if s.leader() == "" {
 		return nil, errNoLeader
 	}
-	viewer, ok := s.explain(trust.ViewerOf(r.PathValue("subject")))
+	cameras := c.survey(r.Context()).status.Cameras
+	viewer, ok := s.explain(trust.ViewerOf(r.PathValue("subject")), cameras)
 	if id, err := strconv.ParseUint(r.PathValue("subject"), 10, 64); !ok && err == nil { // the status lists IDs, of which some are hashes
-		viewer, ok = s.explain(plan.ViewerID(id))
+		viewer, ok = s.explain(plan.ViewerID(id), cameras)
 	}
 	if !ok && s.CutOff > 0 {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off or gone", r.PathValue("subject"), s.CutOff)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
@@ -124,9 +125,35 @@ func (s snapshot) viewers() operator.Viewers {
 // plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare still sends it the lowest rung.
 func plays(r plan.Report) bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
 
+// whyNoVideo is empty if the plan is to blame. No report says what a viewer watches.
+func (s snapshot) whyNoVideo(r plan.Report, grant plan.Grant, cameras []operator.Camera) string {
+	var short, off []string
+	for _, l := range s.Links {
+		if l.Alive && l.Status.Unsupplied && slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return p.Link == l.Status.Link }) {
+			short = append(short, l.Name)
+		}
+	}
+	for _, camera := range cameras {
+		if !camera.OnAir {
+			off = append(off, camera.Name)
+		}
+	}
+	switch {
+	case short != nil:
+		return "it has no video, since too little or none comes from the origins to " + strings.Join(short, " and ")
+	case grant.Waiting:
+		return ""
+	case cameras == nil:
+		return "it has no video, and no origin answers"
+	case off != nil:
+		return "it has no video, and may be watching a camera that is off the air (" + strings.Join(off, ", ") + ")"
+	}
+	return "it has no video just now, and the controllers do not know why"
+}
+
 var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt", plan.Elsewhere: "elsewhere"}
 
-func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
+func (s snapshot) explain(id plan.ViewerID, cameras []operator.Camera) (operator.Viewer, bool) {
 	i, reported := slices.BinarySearchFunc(s.Reports, id, func(r plan.Report, id plan.ViewerID) int { return cmp.Compare(r.Viewer, id) })
 	grant, granted := s.Plan.Grant(id)
 	if !reported || !granted {
@@ -142,6 +169,9 @@ func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
 	report, ladder := s.Reports[i], s.venue.Ladder
 	why := solver.Explain(ladder, report, alive, s.Plan)
 	viewer := operator.Viewer{ID: id, Rung: grant.Rung, BufferMs: report.BufferMs, Why: string(why.Cause), Paths: []operator.Path{}}
+	if report.BufferMs == 0 && report.WaitedMs > 0 {
+		viewer.Why = cmp.Or(s.whyNoVideo(report, grant, cameras), viewer.Why)
+	}
 	if !grant.Waiting {
 		viewer.Kbps = ladder[min(grant.Rung, ladder.Top())]
 	} else if plays(report) {
