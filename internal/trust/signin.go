@@ -51,10 +51,12 @@ func (k *Keys) CheckPassword(password string) bool {
 	return len(strings.TrimSpace(password)) >= secretLength && hmac.Equal(signInKey(password), k.current.Load().signInKey)
 }
 
-// Session makes a token that stands for a sign-in, on every controller and across restarts.
-func (k *Keys) Session(until time.Time) (string, error) {
-	claims := jwt.RegisteredClaims{ID: rand.Text(), ExpiresAt: jwt.NewNumericDate(until)}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.current.Load().sessionKey())
+// deskKey signs the passes of sessions, so that none is taken for a session's own token.
+func (r *keyring) deskKey() []byte {
+	if key := r.sessionKey(); key != nil {
+		return append(key, "desk"...)
+	}
+	return nil
 }
 
 // SignIn is what a session's token stands for.
@@ -63,10 +65,31 @@ type SignIn struct {
 	Until time.Time
 }
 
+// Session makes a token that stands for a sign-in, on every controller and across restarts.
+func (k *Keys) Session(until time.Time) (string, error) {
+	return SignIn{rand.Text(), until}.token(k.current.Load().sessionKey())
+}
+
 // CheckSession is nil unless Session made the token, and it has not run out.
 func (k *Keys) CheckSession(token string, now time.Time) *SignIn {
+	return checkSignIn(k.current.Load().sessionKey(), token, now)
+}
+
+// DeskPass makes a second token for a sign-in, which the console's page may hold.
+func (k *Keys) DeskPass(s SignIn) (string, error) { return s.token(k.current.Load().deskKey()) }
+
+// CheckDeskPass is nil unless DeskPass made the token, and it has not run out.
+func (k *Keys) CheckDeskPass(token string, now time.Time) *SignIn {
+	return checkSignIn(k.current.Load().deskKey(), token, now)
+}
+
+func (s SignIn) token(key []byte) (string, error) {
+	claims := jwt.RegisteredClaims{ID: s.ID, ExpiresAt: jwt.NewNumericDate(s.Until)}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(key)
+}
+
+func checkSignIn(key []byte, token string, now time.Time) *SignIn {
 	var claims jwt.RegisteredClaims
-	key := k.current.Load().sessionKey()
 	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return key, nil },
 		jwt.WithValidMethods([]string{"HS256"}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil || len(key) == 0 || claims.ID == "" {

@@ -4,8 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // tap watches, on the wire, which links a phone tells anything. It sees what the phone's own account would leave out, such as a
@@ -36,6 +40,9 @@ func (t *tap) hasTold(address string, after time.Time) bool {
 
 // dial dials a link for a phone that speaks TLS.
 func (a *air) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if slices.ContainsFunc(a.hall.Venue.Controllers, func(c venue.Controller) bool { return c.Console == address }) {
+		return a.hall.Backhaul().Dial(ctx, netip.Addr{}, address)
+	}
 	l := line{address, time.Now()}
 	conn, err := a.hall.DialLink(ctx, network, address)
 	if err != nil {

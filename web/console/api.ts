@@ -57,6 +57,8 @@ export interface Status {
   leader_unknown?: boolean;
   /** Why the figures on viewers and links cannot be trusted, if they cannot. */
   hall_unknown?: string;
+  /** Why no majority has confirmed the drains, if none has. */
+  drains_unknown?: string;
   verdict: { level: "good" | "warn" | "bad" | "unknown"; lead: string; troubles: string[] };
   slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number };
   viewers: {
@@ -80,7 +82,6 @@ export interface Status {
   /** Null if no origin answers. */
   cameras: { name: string; on_air: boolean; state: string }[] | null;
   certificates?: string[];
-  feeds: { name: string; title: string; live: boolean }[];
 }
 
 export interface Viewer {
@@ -160,17 +161,31 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether a call has surely changed nothing. */
+export const isRefused = (error: unknown): error is Refusal => error instanceof Refusal && error.status < 500;
+export const isSignedOut = (error: unknown) => isRefused(error) && error.status === 401;
+
+/** Why a call failed, in words for an operator. */
+export const reason = (error: unknown) => (error instanceof Refusal ? error.message : "the controller does not answer");
+
+export const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** How long an answer is waited for. */
+const READ_MS = 3000;
+export const CHANGE_MS = 25_000;
+
 export async function call<T = void>(method: string, path: string, body?: object): Promise<T> {
   const response = await send(method, path, body);
   return (response.status === 204 ? undefined : await response.json()) as T;
 }
 
-export async function send(method: string, path: string, body?: object): Promise<Response> {
-  const response = await fetch(`api/v1/${path}`, {
-    method,
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(method === "GET" ? 3000 : 25000),
-  });
+export function send(method: string, path: string, body?: object): Promise<Response> {
+  const signal = AbortSignal.timeout(method === "GET" ? READ_MS : CHANGE_MS);
+  return answerTo(`api/v1/${path}`, { method, body: body && JSON.stringify(body), signal });
+}
+
+export async function answerTo(url: string, request: RequestInit): Promise<Response> {
+  const response = await fetch(url, request);
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ error: response.statusText }));
     throw new Refusal(response.status, problem.error);

@@ -5,6 +5,8 @@ import { count, counted, find, make, rate, report, say } from "./dom";
 const output = find("#chosen output");
 let latest: Status;
 let chosen = "";
+/** The operator's last change to the chosen one. Until it is stored, `storedAt` is infinite. */
+let change: { drain: boolean; storedAt: number } | undefined;
 
 export function condition(service: Service, status: Status): string {
   if (status.hall_unknown) return NOT_KNOWN;
@@ -22,8 +24,9 @@ export function tile(name: string, detail: HTMLElement) {
     document.querySelector(".tiles [aria-pressed]")?.removeAttribute("aria-pressed");
     button.ariaPressed = "true";
     chosen = name;
+    change = undefined;
     say(output, "");
-    showChosen(latest);
+    showChosen(latest, 0);
   };
   function show(service: Service, status: Status) {
     const words = condition(service, status);
@@ -48,26 +51,45 @@ function figures(service: Link | Edge): string {
   return `${phones}, declared ${rate(service.declared_kbps)}, granted ${rate(service.granted_kbps)}, ${sent}${sender}`;
 }
 
-export function showChosen(status: Status) {
+export function showChosen(status: Status, askedAt: number) {
   latest = status;
   const service = [...status.edges, ...status.links].find(({ name }) => name === chosen);
-  const [text, drain] = [find("#chosen p"), find("#drain")];
-  drain.hidden = service?.drain === undefined;
+  const [text, button] = [find("#chosen p"), find<HTMLButtonElement>("#drain")];
+  button.hidden = !service;
   if (!service) return say(text, "Choose one for its figures, or to drain it.", "dim");
-  say(text, `${service.name} (${condition(service, status)}): ${figures(service)}`, "");
-  say(drain, service.drain ? "Use again" : "Drain");
-  drain.onclick = () => toggleDrain(service, "links" in service ? "edge" : "link");
+  const unknown = status.drains_unknown
+    ? `. Drains can be neither read nor changed until a majority is back: ${status.drains_unknown}`
+    : "";
+  say(text, `${service.name} (${condition(service, status)}): ${figures(service)}${unknown}`, unknown && "warn");
+  button.disabled = service.drain === undefined || (change !== undefined && askedAt < change.storedAt);
+  if (change && !button.disabled) say(output, ...outcome(change.drain, service, status));
+  say(button, (service.drain ?? service.state === "draining") ? "Use again" : "Drain");
+  button.onclick = (event) => event.detail < 2 && toggleDrain(service, "links" in service ? "edge" : "link");
 }
 
-function toggleDrain({ name, drain }: Service, kind: "edge" | "link") {
+/** What has become of a stored change, by a status that is newer. */
+function outcome(drain: boolean, service: Service, status: Status): [words: string, level: string] {
+  const [{ name }, state] = [service, condition(service, status)];
+  if (service.drain !== drain) return [`${name}'s drain has since been ${drain ? "undone" : "stored again"}.`, "warn"];
+  if (drain) return [`The drain is stored. ${name}: ${state}.`, "good"];
+  return state === "up"
+    ? [`${name} is in use again.`, "good"]
+    : [`The drain is undone, but ${name} is not well: ${state}.`, "warn"];
+}
+
+async function toggleDrain({ name, drain }: Service, kind: "edge" | "link") {
   const inService = latest[`${kind}s`].filter(({ state }) => !["down", "unreachable", "draining"].includes(state));
   const isLast = inService.length === 1 && inService[0].name === name;
   if (!drain && isLast && !confirm(`${name} is the last ${kind} in service. Drain it all the same?`)) return;
-  void report(output, async () => {
+  const asked = (change = { drain: !drain, storedAt: Infinity });
+  showChosen(latest, 0);
+  await report(output, `${drain ? "Undoing the" : "The"} drain of ${name}`, async () => {
     // With the version, a call that is held up on its way cannot overwrite a later wish.
     const path = `${kind}s/${name}/drain`;
     const { version } = await call<{ version: number }>("GET", path);
-    await call("PUT", path, { drain: !drain, version });
-    return drain ? `${name} is in use again.` : `The drain is stored. ${name} will say when it is safe to stop.`;
+    await call("PUT", path, { drain: asked.drain, version });
+    asked.storedAt = performance.now();
+    return `The change to ${name} is stored.`;
   });
+  if (change === asked && asked.storedAt === Infinity) change = undefined;
 }

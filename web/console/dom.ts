@@ -1,4 +1,5 @@
 // Small helpers for the page. Text only ever goes in as text, never as HTML.
+import { isRefused, reason } from "./api";
 
 export function find<E extends Element = HTMLElement>(selector: string): E {
   return document.querySelector<E>(selector)!;
@@ -11,6 +12,8 @@ export function make(tag: string, className = "", ...children: (Node | string)[]
   return element;
 }
 
+export const link = (text: string, href: string) => Object.assign(make("a", "", text), { href, target: "_blank" });
+
 /** Leaves an unchanged element alone, so that a selection in it lasts and a screen reader stays quiet. */
 export function say(element: Element, text: string, className = element.className) {
   if (element.textContent !== text) element.textContent = text;
@@ -22,13 +25,16 @@ export function stretch(bar: HTMLElement, fraction: number) {
   bar.style.transform = `scaleX(${Math.min(fraction || 0, 1).toFixed(2)})`;
 }
 
-/** Shows how an action ended. */
-export async function report(output: Element, action: () => Promise<string>) {
+/** Shows how a change ended. Its name, such as "The drain of e0", opens the words on a failure. */
+export async function report(output: Element, change: string, action: () => Promise<string>) {
   say(output, "…", "dim");
   try {
     say(output, await action(), "good");
   } catch (error) {
-    say(output, (error as Error).message, "bad");
+    const outcome = isRefused(error)
+      ? "was refused"
+      : "is not confirmed, and may or may not have happened. Look again when the fault is over, or at another controller, before you repeat it. The fault";
+    say(output, `${change} ${outcome}: ${reason(error)}`, "bad");
   }
 }
 

@@ -1,6 +1,7 @@
 // The verdict at the top of the page, and the table of controllers, origins and cameras.
 import { type Health, NOT_KNOWN, type Status } from "./api";
-import { find, make, say } from "./dom";
+import { find, link, make, say } from "./dom";
+import { otherConsoles } from "./failover";
 
 function row(role: string, node: Health): HTMLElement {
   return make(
@@ -30,9 +31,6 @@ export function showHealth(s: Status) {
 export function showSilence(last: Status | undefined) {
   const verdict = find("#verdict");
   if (!last) return say(verdict, "This controller does not answer. The page keeps trying.", "bad");
-  const others = last.controllers.filter((c) => c.name !== last.via && c.console);
   say(verdict, `${last.via} does not answer, so these figures are old. Try: `, "bad");
-  for (const other of others) {
-    verdict.append(Object.assign(make("a", "", other.name), { href: `https://${other.console}/` }), " ");
-  }
+  for (const other of otherConsoles()) verdict.append(link(other.name, other.url), " ");
 }

@@ -1,12 +1,11 @@
 // The replays that the origins hold, and the event: retitle, withdraw, offer again, and start anew.
-import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call, send } from "./api";
+import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call } from "./api";
 import { seconds } from "./cuts";
 import { count, find, make, report, say } from "./dom";
+import { onListing, refreshListing } from "./listing";
 
-const ASK_MS = 2000;
 const MOST_ROWS = 50;
 
-const library = find<HTMLDetailsElement>("#library");
 const filter = find<HTMLInputElement>("#library [name=filter]");
 const output = find("#library output");
 const list = find("#library tbody");
@@ -14,7 +13,6 @@ const list = find("#library tbody");
 let rows = new Map<string, Row>();
 let replays: ListedReplay[] = [];
 let origins: string[] = [];
-let askedAt = -Infinity;
 
 const dateOf = (time: number | string) =>
   new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
@@ -24,9 +22,9 @@ function savedOn(names: string[]): string {
   return `Saved on ${names.join(" and ")}${absent.length ? `, but not yet on ${absent.join(" or ")}` : ""}.`;
 }
 
-async function act(action: () => Promise<string>) {
-  await report(output, action);
-  await refresh();
+async function act(change: string, action: () => Promise<string>) {
+  await report(output, change, action);
+  await refreshListing();
 }
 
 function button(text: string, press: () => void): HTMLElement {
@@ -69,14 +67,14 @@ class Row {
   private retitle() {
     const title = prompt(`A new title for ${this.quoted}`, this.replay.title);
     if (title === null) return;
-    void act(async () => {
+    void act(`The new title of ${this.quoted}`, async () => {
       const edited = await call<ListedReplay>("PATCH", this.path, { title });
       return `It is now called “${edited.title}”. ${savedOn(edited.saved_on)}`;
     });
   }
 
   private offerAgain() {
-    void act(async () => {
+    void act(`Offering ${this.quoted} again`, async () => {
       const edited = await call<ListedReplay>("PATCH", this.path, { earlier: false });
       return `Fans are offered ${this.quoted} again. ${savedOn(edited.saved_on)}`;
     });
@@ -84,7 +82,7 @@ class Row {
 
   private withdraw() {
     if (!confirm(`Withdraw ${this.quoted}? It is deleted for good, with all of its angles.`)) return;
-    void act(async () => {
+    void act(`The withdrawal of ${this.quoted}`, async () => {
       const withdrawal = await call<Withdrawal>("DELETE", this.path);
       return `${this.quoted} is withdrawn. ${savedOn(withdrawal.saved_on)}`;
     });
@@ -103,36 +101,29 @@ function draw() {
   say(find("#library caption"), found.length ? some : "There is none.");
 }
 
-async function refresh() {
-  const asked = (askedAt = performance.now());
-  try {
-    const [answer, event] = await Promise.all([send("GET", "replays"), call<VenueEvent>("GET", "event")]);
-    const listed = (await answer.json()) as ListedReplay[];
-    const unheard = answer.headers.get("Kestrel-Unheard");
-    if (asked !== askedAt) return;
-    const name = `Event ${event.number}${event.title && `, “${event.title}”,`}`;
-    const started = event.started ? `${name} started on ${dateOf(event.started)}.` : "";
-    if (unheard) say(find("#event"), `${started} This list may be old: no answer from ${unheard}.`.trim(), "warn");
-    else say(find("#event"), started, "");
-    replays = listed;
-    draw();
-  } catch (error) {
-    say(find("#event"), `This list may be old: ${(error as Error).message}`, "bad");
-  }
-}
+onListing((listing) => {
+  const { event, unheard, failure } = listing;
+  if (failure || !event) return say(find("#event"), `This list may be old: ${failure}`, "bad");
+  const name = `Event ${event.number}${event.title && `, “${event.title}”,`}`;
+  const started = event.started ? `${name} started on ${dateOf(event.started)}.` : "";
+  if (unheard) say(find("#event"), `${started} This list may be old: no answer from ${unheard}.`.trim(), "warn");
+  else say(find("#event"), started, "");
+  replays = listing.replays;
+  draw();
+});
 
-library.ontoggle = () => library.open && refresh();
 filter.oninput = draw;
 find("#new-event").onclick = () => {
-  const title = prompt("Start a new event? Fans' list of replays is emptied, but none is deleted. Its title:");
+  const title = prompt(
+    "Start a new event? This ends the report of the night, and starts the next. Fans' list of replays is emptied, but none is deleted. Its title:",
+  );
   if (title === null) return;
-  void act(async () => {
+  void act("The new event", async () => {
     const event = await call<VenueEvent & { saved_on: string[] }>("POST", "event", { title });
     return `Event ${event.number} has started. ${savedOn(event.saved_on)}`;
   });
 };
 
-export function showLibrary(status: Status) {
+export function followOrigins(status: Status) {
   origins = status.origins.map(({ name }) => name);
-  if (library.open && performance.now() - askedAt >= ASK_MS) void refresh();
 }

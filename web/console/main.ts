@@ -1,25 +1,22 @@
 // The operator's console. It signs in, then asks its controller for the status every slot.
-import { Refusal, type Status, call } from "./api";
-import { find, report } from "./dom";
+import { type Status, call, isSignedOut, pause } from "./api";
 import { showChosen } from "./chosen";
+import { find } from "./dom";
 import { showEdges } from "./edges";
+import { followConsoles } from "./failover";
 import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
-import { showLibrary } from "./library";
+import { followOrigins } from "./library";
 import { showLinks } from "./links";
+import { keepListing } from "./listing";
 import { showNight } from "./night";
-import { runDesk, showFeeds } from "./replay";
+import { runDesk } from "./replay";
 import { followViewer, showViewers } from "./search";
+import { asksPassword, finishLeaving, isLeaving, showSignIn } from "./session";
 
 const SLOT_MS = 500;
 const page = find("main");
-const signInForm = find<HTMLFormElement>("#sign-in");
 let last: Status | undefined;
-
-function showSignIn(shown: boolean) {
-  signInForm.hidden = !shown;
-  page.hidden = shown;
-}
 
 let recentlySent: Map<string, number>[] = [];
 
@@ -34,48 +31,30 @@ function smooth(status: Status) {
 }
 
 async function refresh() {
+  const askedAt = performance.now();
   try {
     last = await call<Status>("GET", "status");
   } catch (error) {
-    if (error instanceof Refusal && error.status === 401) return showSignIn(true);
-    showSignIn(false);
+    showSignIn(isSignedOut(error));
+    if (asksPassword()) return;
     if (!page.classList.contains("stale")) showSilence(last);
     return page.classList.add("stale");
   }
   showSignIn(false);
   smooth(last);
   page.classList.remove("stale");
-  for (const show of [
-    showHealth,
-    showFigures,
-    showEdges,
-    showLinks,
-    showChosen,
-    showNight,
-    showFeeds,
-    showLibrary,
-    showViewers,
-  ])
+  for (const show of [followConsoles, followOrigins, showHealth, showFigures, showEdges, showLinks, showViewers])
     show(last);
+  showChosen(last, askedAt);
+  showNight();
+  keepListing();
   await followViewer();
 }
 
-signInForm.onsubmit = (event) => {
-  event.preventDefault();
-  void report(find("#sign-in output"), async () => {
-    await call("POST", "session", { password: new FormData(signInForm).get("password") });
-    signInForm.reset();
-    await refresh();
-    return "";
-  });
-};
-
-find("#sign-out").onclick = () =>
-  report(find("#sign-in output"), () => call("DELETE", "session").then(() => "")).then(refresh);
-
 void runDesk();
 for (;;) {
-  const slot = new Promise((resolve) => setTimeout(resolve, SLOT_MS));
-  if (signInForm.hidden && !document.hidden) await refresh();
+  const slot = pause(SLOT_MS);
+  if (isLeaving()) await finishLeaving();
+  else if (!asksPassword() && !document.hidden) await refresh();
   await slot;
 }

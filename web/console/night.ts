@@ -1,6 +1,6 @@
 // The report of the night in brief, with links to the whole of it.
 import { call } from "./api";
-import { count, counted, find, make, say } from "./dom";
+import { count, counted, find, link, make, say } from "./dom";
 
 const REFRESH_MS = 5000;
 const SHOWN_FEEDS = 5;
@@ -31,11 +31,19 @@ export function showNight() {
   call<Report>("GET", "report?brief").then(show, () => {});
 }
 
+function offerEarlier(reports: number) {
+  const list = find("#earlier p");
+  find("#earlier").hidden = reports === 0;
+  if (list.children.length === reports) return;
+  const back = (n: number) => link(n === 1 ? "Last event" : `${n} events ago`, `api/v1/report?format=html&back=${n}`);
+  list.replaceChildren(...Array.from({ length: reports }, (_, i) => back(i + 1)));
+}
+
 function show({ all, feeds, doubts, earlier }: Report) {
   const house = `${counted(all.fans ?? 0, "fan")}, ${count(all.peak)} at the peak.`;
   const words = [`${house} The slowest 1% waited ${all.wait_p99_s.toFixed(2)} s.`, ...(doubts ?? [])];
   say(find("#night > p"), words.join(" "), doubts ? "warn" : "");
-  find("#earlier").hidden = earlier === 0;
+  offerEarlier(earlier);
   find("#night table").replaceChildren(
     ...[{ ...all, title: "All" }, ...feeds.slice(0, SHOWN_FEEDS)].map((row) =>
       make(

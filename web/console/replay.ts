@@ -1,7 +1,8 @@
 // The replay desk: every camera at one instant, two marks, and the button that cuts. Times are as in monitor.ts.
-import { type Camera, type Status, call } from "./api";
-import { Cuts, USUAL_S, seconds, timeOfDay } from "./cuts";
+import { type Camera, call, pause, reason } from "./api";
+import { Cuts, DOUBLE_MS, USUAL_S, playOf, seconds, timeOfDay } from "./cuts";
 import { find, say } from "./dom";
+import { onListing } from "./listing";
 import { IN_HAND_MS, Monitor, windowOf } from "./monitor";
 
 const ASK_MS = 200;
@@ -26,6 +27,8 @@ let motion: "live" | "playing" | "paused" = "live";
 let marks: { from?: number; to?: number } = {};
 let drawnAt = 0;
 let listedAt = 0;
+/** What to say while there is no monitor. */
+let noCamera = "";
 
 /** Until the operator picks one, it is the first that is on the air. */
 let usual = "";
@@ -35,7 +38,7 @@ const inUse = () => desk.open && !document.hidden && !find("main").hidden;
 
 function follow(cameras: Camera[]) {
   usual = cameras.find((camera) => camera.on_air)?.name ?? usual;
-  listedAt = performance.now();
+  [listedAt, noCamera] = [performance.now(), "No camera is on air."];
   for (const [name, monitor] of monitors) {
     if (!monitor.failed && cameras.some((camera) => camera.full_name === monitor.camera.full_name)) continue;
     monitor.close();
@@ -89,7 +92,7 @@ function draw() {
   drawnAt += elapsed;
   find<HTMLFieldSetElement>("#transport").disabled = slider.disabled = !camera?.dated;
   find<HTMLButtonElement>("#cut").disabled = !camera;
-  if (!camera) return say(find("#marked"), "No camera is on air.");
+  if (!camera) return say(find("#marked"), noCamera, "warn");
 
   const now = newest();
   const oldest = Math.min(camera.window[0], oldestBefore(now));
@@ -157,36 +160,49 @@ document.addEventListener("keydown", (event) => {
   act(event.shiftKey);
 });
 
-// A double click, or a key that is held, is one press. The first may be done, and have cleared the title, before the second.
+// A double press, or a key that is held, is one press. The first may be done, and have cleared the form, before the second.
+let cleared = { at: -Infinity, feed: "" };
 let pressedTitle = "";
-const sameTitle = () => ["", pressedTitle].includes(caption.value);
-find("#cut").onclick = (event) => event.detail < 2 || !sameTitle();
+find("#cut").onclick = (event) => event.detail < 2 || !["", pressedTitle].includes(caption.value);
 form.onkeydown = (event) => event.key !== "Enter" || !event.repeat;
 
 form.onsubmit = async (event) => {
   event.preventDefault();
   const [camera, cutMarks, typed] = [lead(), marks, (pressedTitle = caption.value)];
   const play = { title: typed.trim() || "Replay", feed: camera.camera.name };
+  const untouched = !typed && !marks.from && !marks.to && motion === "live" && play.feed === cleared.feed;
+  if (untouched && performance.now() - cleared.at < DOUBLE_MS) return;
   const times = camera.dated ? { from: marks.from, to: marks.to ?? Math.round(unmarkedEnd()) } : {};
+  const pressed = { at: performance.now(), feed: play.feed };
   if (!(await cuts.press({ ...play, ...times }, marks.to !== undefined || motion === "paused"))) return;
+  cleared = pressed;
   if (marks === cutMarks) [marks, motion] = [{}, "live"]; // unless the next play is being marked
   if (caption.value === typed) caption.value = "";
 };
 
-export function showFeeds({ feeds }: Status) {
-  const replays = feeds.filter((feed) => !feed.live).map((feed) => feed.title || feed.name);
-  say(
-    find("#replays"),
-    replays.length ? `Newest replays: ${replays.slice(-6).reverse().join(", ")}` : "No replays yet.",
-  );
+onListing(({ replays, failure, unheard }) => {
+  const titles = replays.filter(({ earlier }) => !earlier).map(({ title }) => title);
+  const none = unheard ? `No replays at the origins that answer.` : "No replays yet.";
+  const known = titles.length ? `Newest replays: ${titles.slice(0, 6).join(", ")}` : none;
+  say(find("#replays"), failure ? "The replays are not known just now." : known);
+});
+
+/** Any site can link here, so a play that comes in the address only fills the desk in. */
+function takePlay() {
+  const play = playOf(location.hash);
+  if (!play) return;
+  [chosen, caption.value, marks] = [play.feed, play.title, { from: play.from, to: play.to }];
+  history.replaceState(null, "", location.pathname);
 }
 
 /** Keeps the monitors fed for as long as the page is open. */
 export async function runDesk(): Promise<never> {
+  takePlay();
   setInterval(() => inUse() && draw(), DRAW_MS);
+  const unknown = (error: unknown) => (noCamera = `The cameras are not known just now: ${reason(error)}`);
   for (;;) {
-    const pause = new Promise((resolve) => setTimeout(resolve, ASK_MS));
-    if (inUse()) await call<Camera[]>("GET", "cameras").then(follow, () => {}); // the header says what is unwell
-    await pause;
+    const turn = pause(ASK_MS);
+    if (inUse()) await call<Camera[]>("GET", "cameras").then(follow, unknown);
+    await turn;
   }
 }

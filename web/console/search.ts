@@ -1,5 +1,5 @@
 // The search for one viewer, which then follows it.
-import { type Status, type Viewer, call } from "./api";
+import { type Status, type Viewer, call, reason } from "./api";
 import { find, make, rate, say } from "./dom";
 
 const form = find<HTMLFormElement>("#search");
@@ -28,7 +28,7 @@ function row(cell: string, className: string, texts: string[]): HTMLElement {
 }
 
 function show(viewer: Viewer) {
-  const has = viewer.kbps ? `has ${rate(viewer.kbps)}` : "waits for capacity";
+  const has = viewer.kbps ? `has room for ${rate(viewer.kbps)}` : "waits for capacity";
   const blamed = viewer.paths.filter((path) => path.limits).map((path) => path.link);
   const why = blamed.length ? `${viewer.why} (${blamed.join(", ")})` : viewer.why;
   say(output, `Viewer ${subject} ${has}: ${why}. Its buffer holds ${(viewer.buffer_ms / 1000).toFixed(1)} s.`, "");
@@ -53,7 +53,7 @@ export async function followViewer() {
   const answer = await call<Viewer>("GET", `viewers/${encodeURIComponent(asked)}`).catch((error: Error) => error);
   if (asked !== subject) return;
   if (answer instanceof Error) {
-    say(output, answer.message, "warn");
+    say(output, reason(answer), "warn");
     table.replaceChildren();
   } else {
     show(answer);

@@ -115,7 +115,11 @@ func (c *console) handler() http.Handler {
 	mux.Handle("GET /", web.Bundle("console"))
 	mux.Handle("POST /api/v1/session", call(c.signIn))
 	mux.Handle("DELETE /api/v1/session", call(c.signOut))
+	for _, method := range []string{"OPTIONS ", "POST "} {
+		mux.Handle(method+passedCuts, fromAnyPage(onlyIf(c.hasDeskPass, c.atOrigins(cut))))
+	}
 	for pattern, answer := range map[string]call{
+		"GET /api/v1/session":                  c.deskPass,
 		"GET /api/v1/status":                   c.status,
 		"GET /api/v1/report":                   c.report,
 		"GET /api/v1/viewers/{subject}":        c.viewer,
@@ -136,9 +140,9 @@ func (c *console) handler() http.Handler {
 		"GET /api/v1/cameras":                  c.cameras,
 		"GET /api/v1/cameras/{feed}/{seq}":     c.preview,
 	} {
-		mux.Handle(pattern, c.signedIn(answer))
+		mux.Handle(pattern, onlyIf(c.admits, answer))
 	}
-	return guard(mux)
+	return c.guard(mux)
 }
 
 // document is an answer that is already encoded.

@@ -16,19 +16,22 @@ const (
 )
 
 // guard refuses any change that another site asks a browser to make, and keeps the page out of frames and caches.
-func guard(next http.Handler) http.Handler {
-	next = http.NewCrossOriginProtection().Handler(next)
+func (c *console) guard(next http.Handler) http.Handler {
+	protection := http.NewCrossOriginProtection()
+	protection.AddInsecureBypassPattern(passedCuts)
+	next = protection.Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; media-src blob:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
+		w.Header().Set("Content-Security-Policy",
+			"default-src 'self'; connect-src 'self'"+consoleSources(c.node.Venue())+"; media-src blob:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	})
 }
 
-func (c *console) signedIn(next call) call {
+func onlyIf(admits func(*http.Request) bool, next call) call {
 	return func(w http.ResponseWriter, r *http.Request) (any, error) {
-		if !c.admits(r) {
+		if !admits(r) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return nil, refuse(http.StatusUnauthorized, "sign in first")
 		}

@@ -22,6 +22,8 @@ const commands = {
   goto: async (url) => void (await page.goto(url)),
   reload: async () => void (await page.reload()),
   tap: (selector) => page.tap(selector),
+  twice: (selector) => page.dblclick(selector, { delay: 40, force: true }),
+  key: (key) => page.keyboard.press(key),
   // Taps at some share of an element's width.
   touch: async (where) => {
     const [selector, share] = where.split(" ");

@@ -1,0 +1,56 @@
+package console
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// A marked play leaves the origins' window within seconds, which is too soon to sign in at another console. So a desk whose
+// controller fails sends its cut straight to the others. A browser shows no cookie to another host, and no script may read it.
+// The page is given a pass instead, which is good for cuts alone, and ends with its session.
+
+// passedCuts takes no cookie and no certificate, so a page of another site gains nothing by being allowed to call it.
+const passedCuts = "/api/v1/desk/replays"
+
+// deskPass gives none to a caller that has signed in without a cookie.
+func (c *console) deskPass(_ http.ResponseWriter, r *http.Request) (_ any, err error) {
+	var answer struct {
+		Pass string `json:"desk_pass"`
+	}
+	if session := c.session(r); session != nil {
+		answer.Pass, err = c.node.Keys.DeskPass(*session)
+	}
+	return answer, err
+}
+
+func (c *console) hasDeskPass(r *http.Request) bool {
+	session := c.node.Keys.CheckDeskPass(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), time.Now())
+	return session != nil && c.sessions.stands(r.Context(), c.controller.Register(), *session)
+}
+
+// fromAnyPage lets a page of any host POST to next, and read the answer.
+func fromAnyPage(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+		if r.Method == http.MethodPost {
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// consoleSources lists the consoles as a Content-Security-Policy does. That has no way to write an IPv6 address.
+func consoleSources(v *venue.Venue) (sources string) {
+	for _, controller := range v.Controllers {
+		if host, port, err := net.SplitHostPort(controller.Console); strings.Contains(host, ":") {
+			sources += " https://*:" + port
+		} else if err == nil {
+			sources += " https://" + controller.Console
+		}
+	}
+	return sources
+}

@@ -1,0 +1,60 @@
+// The ways to the origins that a cut can take: the page's own controller, and then each of the others.
+// internal/controller/console/failover.go says how those know the page.
+import { CHANGE_MS, type Replay, type Status, answerTo, call, pause } from "./api";
+
+/** A cut can rightly take many seconds. So its controller is asked this often whether it still runs, and has this long to say so. */
+const PROBE_EVERY_MS = 500;
+const PROBE_MS = 1500;
+
+/** Another controller's console. */
+export interface Console {
+  name: string;
+  url: string;
+}
+
+let others: Console[] = [];
+let pass: string | undefined;
+
+export const otherConsoles = () => others;
+
+/** Keeps what is needed for the time when this controller answers no more. */
+export function followConsoles({ controllers, via }: Status) {
+  others = controllers
+    .filter((c) => c.name !== via && c.console)
+    .map((c) => ({ name: c.name, url: `https://${c.console}/` }));
+  if (pass === undefined)
+    call<{ desk_pass: string }>("GET", "session").then(
+      (session) => (pass = session.desk_pass),
+      () => {},
+    );
+}
+
+export const forgetPass = () => (pass = undefined);
+
+/** The consoles to ask in turn. Undefined stands for the page's own. */
+export const routes = (): (Console | undefined)[] => [undefined, ...(pass ? others : [])];
+
+export async function cutThrough(other: Console | undefined, request: object): Promise<Replay> {
+  const over = new AbortController();
+  void abortWhenSilent(other?.url ?? "", over);
+  const [url, headers] = other
+    ? [`${other.url}api/v1/desk/replays`, { Authorization: `Bearer ${pass}` }]
+    : ["api/v1/replays", undefined];
+  try {
+    return await (
+      await answerTo(url, { method: "POST", headers, body: JSON.stringify(request), signal: over.signal })
+    ).json();
+  } finally {
+    over.abort();
+  }
+}
+
+async function abortWhenSilent(base: string, over: AbortController) {
+  for (const until = performance.now() + CHANGE_MS; performance.now() < until;) {
+    await pause(PROBE_EVERY_MS);
+    if (over.signal.aborted) return;
+    const signal = AbortSignal.timeout(PROBE_MS);
+    await fetch(`${base}icon.svg`, { method: "HEAD", mode: "no-cors", signal }).catch(() => over.abort());
+  }
+  over.abort();
+}
