@@ -11,26 +11,50 @@ import (
 
 // A packet may wait in its socket while the locator is paused, and another locator hears newer ones. So it is dated by the kernel.
 
-func stampArrivals(conn syscall.Conn) {
+func stampArrivals(conn syscall.Conn) { turnOn(conn, unix.SOL_SOCKET, unix.SO_TIMESTAMP) }
+
+// noteDestinations has the kernel say to which of the machine's addresses each packet was sent. Its sender takes an answer from no other.
+func noteDestinations(conn syscall.Conn) {
+	turnOn(conn, unix.IPPROTO_IP, unix.IP_PKTINFO)
+	turnOn(conn, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO)
+}
+
+func turnOn(conn syscall.Conn, level, option int) {
 	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) }) // every Linux has it
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, 1) }) // it fails only for a family that the socket lacks
 	}
 }
 
+// asker is whom to answer. asAsked is the control message that sends from the address that it used.
+type asker struct {
+	address *net.UDPAddr
+	asAsked []byte
+}
+
 // receive reads a datagram of UDP, or of a Unix socket.
-func receive(conn net.Conn, buffer []byte) (n int, from *net.UDPAddr, arrived time.Time, err error) {
-	var control [64]byte
-	var stamp unix.Timeval
+func receive(conn net.Conn, buffer []byte) (n int, from asker, arrived time.Time, err error) {
+	var control [256]byte
 	var controls int
 	if local, is := conn.(*net.UnixConn); is {
 		n, controls, _, _, err = local.ReadMsgUnix(buffer, control[:])
 	} else {
-		n, controls, _, from, err = conn.(*net.UDPConn).ReadMsgUDP(buffer, control[:])
+		n, controls, _, from.address, err = conn.(*net.UDPConn).ReadMsgUDP(buffer, control[:])
 	}
-	if messages, _ := unix.ParseSocketControlMessage(control[:controls]); len(messages) > 0 {
-		if _, short := binary.Decode(messages[0].Data, binary.NativeEndian, &stamp); short == nil {
-			return n, from, time.Unix(stamp.Unix()), err
+	arrived = time.Now()
+	messages, _ := unix.ParseSocketControlMessage(control[:controls])
+	for _, m := range messages {
+		if stamp, is := decode[unix.Timeval](m, unix.SOL_SOCKET, unix.SCM_TIMESTAMP); is {
+			arrived = time.Unix(stamp.Unix())
+		} else if to, is := decode[unix.Inet4Pktinfo](m, unix.IPPROTO_IP, unix.IP_PKTINFO); is {
+			from.asAsked = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: to.Spec_dst})
+		} else if to, is := decode[unix.Inet6Pktinfo](m, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO); is {
+			from.asAsked = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: to.Addr})
 		}
 	}
-	return n, from, time.Now(), err
+	return n, from, arrived, err
+}
+
+func decode[T any](m unix.SocketControlMessage, level, kind int32) (value T, is bool) {
+	_, short := binary.Decode(m.Data, binary.NativeEndian, &value)
+	return value, m.Header.Level == level && m.Header.Type == kind && short == nil
 }

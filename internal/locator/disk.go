@@ -1,8 +1,11 @@
 package locator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -28,19 +31,35 @@ type saved struct {
 
 func (l *locator) savedPath() string { return filepath.Join(l.node.DataDir, "locations.json") }
 
-func (l *locator) load() {
+// load adds the file to what has been heard since the start. It fails only if another try could do better.
+func (l *locator) load() error {
 	var last saved
-	if text, err := os.ReadFile(l.savedPath()); err != nil || json.Unmarshal(text, &last) != nil || time.Since(last.At) > core.KeptFor {
-		return
+	if text, err := os.ReadFile(l.savedPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if json.Unmarshal(text, &last) != nil || time.Since(last.At) > core.KeptFor {
+		return nil
 	}
-	maps.Copy(l.sessions, last.Sessions)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key, s := range last.Sessions {
+		l.sessions[key] = cmp.Or(l.sessions[key], s)
+	}
 	for _, station := range last.Stations {
 		_ = station.TellTo(l.table.Tell, time.Now(), l.node.Addresses().Radios) // its radio may have left the venue file
 	}
+	l.unsent = append(l.unsent, last.Stations...)
+	return nil
 }
 
-func (l *locator) keepSaving(ctx context.Context) {
-	for sleep.For(ctx, saveEvery) {
+// keepOnDisk overwrites no file that it has not read. It saves for the last time when ctx ends.
+func (l *locator) keepOnDisk(ctx context.Context) {
+	for err := l.load(); err != nil; err = l.load() {
+		if slog.Warn("cannot read the saved locations", "error", err); !sleep.For(ctx, time.Second) {
+			return
+		}
+	}
+	for running := true; running; {
+		running = sleep.For(ctx, saveEvery)
 		l.save()
 	}
 }
@@ -50,7 +69,8 @@ func (l *locator) save() {
 	l.mu.Lock()
 	l.table.Sweep(now)
 	l.sessions.sweep(now)
-	open := maps.Clone(l.sessions)
+	open, owed := maps.Clone(l.sessions), l.afterSave
+	l.afterSave = nil
 	l.mu.Unlock()
 	text, err := json.Marshal(saved{now, l.all(), open})
 	if err == nil {
@@ -58,5 +78,7 @@ func (l *locator) save() {
 	}
 	if err != nil {
 		slog.Warn("cannot save the locations", "error", err)
+	} else {
+		owed.give()
 	}
 }

@@ -38,7 +38,24 @@ type locator struct {
 	table    *core.Table
 	sessions sessions
 	unsent   []locations.Station
-	sendErr  error
+	// A source that is answered does not repeat. So its answer waits for an edge to have the news, or if none can be told, for the disk.
+	afterSend, afterSave answers
+	sendErr              error
+}
+
+type answers []func()
+
+func (all answers) give() {
+	for _, give := range all {
+		give()
+	}
+}
+
+// onceKept gives an answer when all that has been told so far would outlast this process.
+func (l *locator) onceKept(answer func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.afterSend = append(l.afterSend, answer)
 }
 
 func newLocator(n *node.Node) *locator {
@@ -58,7 +75,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		return errors.New("wifi.locator: has no source, want radius_port, leases or hostapd")
 	}
 	l := newLocator(n)
-	l.load()
 	var work sync.WaitGroup
 	if settings.RadiusPort != 0 {
 		conn, err := net.ListenUDP("udp", &net.UDPAddr{Port: settings.RadiusPort})
@@ -73,7 +89,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	for _, address := range settings.Hostapd {
 		work.Go(func() { l.source(address).followHostapd(ctx) })
 	}
-	work.Go(func() { l.keepSaving(ctx) })
+	work.Go(func() { l.keepOnDisk(ctx) })
 	n.ReadyWhen(func() error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -81,7 +97,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	l.send(ctx)
 	work.Wait()
-	l.save()
 	return nil
 }
 
@@ -92,12 +107,12 @@ func (l *locator) send(ctx context.Context) {
 	var failed, repeat bool
 	for sleep.For(ctx, sendEvery) {
 		l.mu.Lock()
-		stations := l.unsent
-		l.unsent = nil
+		stations, owed := l.unsent, l.afterSend
+		l.unsent, l.afterSend = nil, nil
 		l.mu.Unlock()
 		if client.Restarted() || repeat {
 			stations = l.all()
-		} else if len(stations) == 0 && time.Since(sentAt) < askEvery {
+		} else if len(stations)+len(owed) == 0 && time.Since(sentAt) < askEvery {
 			continue
 		}
 		err := client.Tell(ctx, stations)
@@ -109,8 +124,10 @@ func (l *locator) send(ctx context.Context) {
 		l.mu.Lock()
 		if l.sendErr = nil; failed {
 			l.sendErr = fmt.Errorf("no edge answers: %w", err)
+			l.afterSave, owed = append(l.afterSave, owed...), nil
 		}
 		l.mu.Unlock()
+		owed.give()
 	}
 }
 

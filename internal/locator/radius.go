@@ -31,6 +31,7 @@ func (s *source) serveRadius(ctx context.Context, conn *net.UDPConn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetReadBuffer(4 << 20) // access points repeat what is dropped
 	stampArrivals(conn)
+	noteDestinations(conn)
 	var secret []byte
 	rereads, buffer := rate.Sometimes{Interval: time.Second}, make([]byte, radius.MaxPacketLength)
 	for ctx.Err() == nil {
@@ -40,9 +41,9 @@ func (s *source) serveRadius(ctx context.Context, conn *net.UDPConn) {
 		}
 		rereads.Do(func() { secret, _ = os.ReadFile(filepath.Join(filepath.Dir(s.node.DataDir), node.RadiusSecretFile)) }) // with none, no packet is authentic
 		if response, err := s.account(arrived, buffer[:n], bytes.TrimSpace(secret)); err != nil {
-			s.fail(fmt.Errorf("from %v: %w", from.IP, err))
+			s.fail(fmt.Errorf("from %v: %w", from.address.IP, err))
 		} else {
-			_, _ = conn.WriteToUDP(response, from)
+			s.onceKept(func() { _, _, _ = conn.WriteMsgUDP(response, from.asAsked, from.address) }) // the access point repeats what gets no answer
 		}
 	}
 }
@@ -138,17 +139,26 @@ type session struct {
 	Radio        string
 	Since, Heard time.Time
 	Ended        bool
+	// Shared says that radios account apart under this one ID, since a roam has come with a Start. Otherwise a controller keeps
+	// one session through roams, and tells of them by updates.
+	Shared bool
+}
+
+// isOfEarlierRadio tells whether a packet speaks of an association before the session's present one. No Stop begins one.
+func (s session) isOfEarlierRadio(e event) bool {
+	beganLater := e.at.Add(-e.age).After(s.Since)
+	return e.radio != s.Radio && (e.status == stop || e.status == interim && s.Shared && !s.Ended && !beganLater)
 }
 
 func (all sessions) date(e event) locations.Station {
 	key := e.mac + " " + e.session
 	s, known := all[key]
-	if !e.at.Before(s.Heard) { // or else a later packet has overtaken it
+	if overtaken := e.at.Before(s.Heard) || known && s.isOfEarlierRadio(e); !overtaken {
 		switch {
 		case !known:
 			s.Since = e.at.Add(-e.age)
-		case e.radio != s.Radio, s.Ended && e.status == start: // a controller keeps one session through roams, and some use an ID again
-			s = session{Since: e.at}
+		case e.radio != s.Radio, s.Ended && e.status == start: // some use an ID again
+			s = session{Since: e.at, Shared: e.status == start && !s.Ended}
 		}
 		s.Radio, s.Heard, s.Ended = e.radio, e.at, s.Ended || e.status == stop
 	}

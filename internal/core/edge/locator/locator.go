@@ -106,8 +106,8 @@ func New() *Table { return &Table{leases: map[netip.Addr]lease{}, stations: map[
 // Tell takes in some news.
 func (t *Table) Tell(now time.Time, n News) error {
 	n.Address, n.Since, n.Seen = n.Address.Unmap().WithZone(""), portable(n.Since), portable(n.Seen)
-	if n.Station == "" {
-		n.Station = n.Address.String()
+	if name := n.Address.String(); n.Station == "" || n.Station == name { // it says nothing of who has the address
+		n.Station, n.Address = name, netip.Addr{}
 	}
 	_, leased := t.leases[n.Address]
 	_, associated := t.stations[n.Station]
@@ -176,17 +176,20 @@ func (t *Table) renew(f fact, of key, now, since time.Time, changed bool) fact {
 	return f
 }
 
-// Find tells where an address is. If its station is nowhere, a source that knows only addresses may have placed it since.
+// Find tells where an address is: where its station is, or where a source that knows only addresses has put it, whichever began last.
+// If the two agree, it is the one that has the newer rate.
 func (t *Table) Find(address netip.Addr) Place {
 	address = address.Unmap().WithZone("")
-	l, leased := t.leases[address]
-	a := t.stations[l.station]
-	if leased && a.left() {
-		if other := t.stations[address.String()]; other.since.After(a.since) {
-			return other.Place
-		}
+	byMAC := t.stations[t.leases[address].station]
+	byAddress, placed := t.stations[string(address.AppendTo(make([]byte, 0, 64)))]
+	later := byAddress.since.After(byMAC.since) || byMAC.heard.IsZero()
+	if byMAC.Known && byAddress.Known && byMAC.Radio == byAddress.Radio {
+		later = byAddress.Kbps > 0 && (byMAC.Kbps == 0 || byAddress.Rating > byMAC.Rating)
 	}
-	return a.Place
+	if placed && later {
+		return byAddress.Place
+	}
+	return byMAC.Place
 }
 
 // Revive dates the word that a station is on a radio now. If it is taken to have left, that is just after the association that has ended.
