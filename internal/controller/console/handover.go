@@ -54,6 +54,7 @@ func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) 
 	drains, err := c.controller.Drains(ctx)
 	h := operator.Handover{Status: c.surveyOf(time.Now(), s, origins, lists).withDrains(drains, err), Doubts: []operator.Doubt{}}
 	h.Doubts = append(h.Doubts, s.doubtsWithoutWitness(name, missed)...)
+	h.Doubts = append(h.Doubts, s.doubtsOfCertificates(name)...)
 
 	link := slices.IndexFunc(s.Links, func(l controller.Link) bool { return l.Name == name })
 	edge := slices.IndexFunc(s.Edges, func(e controller.Edge) bool { return e.Name == name })
@@ -149,6 +150,19 @@ func (s snapshot) doubtsWithoutWitness(stopping string, missed map[string][]stri
 			if witness != stopping && s.Witnesses[stopping] == nil && s.Witnesses[witness] == nil {
 				doubts = append(doubts, operator.Doubt{Nodes: []string{peer.Name, witness}, Why: fmt.Sprintf("%s does not reach the witness %s", peer.Name, witness)})
 			}
+		}
+	}
+	return doubts
+}
+
+// doubtsOfCertificates names the other edges that live on their open connections alone. A handover needs new ones, to them or from them.
+// An edge that no fan uses hands nothing over.
+func (s snapshot) doubtsOfCertificates(stopping string) (doubts []operator.Doubt) {
+	for _, e := range s.Edges {
+		if e.Name == stopping && !e.HearsPhones {
+			return nil
+		} else if e.Name != stopping && e.Lapsed {
+			doubts = append(doubts, operator.Doubt{Nodes: []string{e.Name}, Why: e.Name + " has a certificate that is outside its dates: renew it, and reload"})
 		}
 	}
 	return doubts
