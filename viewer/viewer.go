@@ -10,6 +10,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	cryptorand "crypto/rand"
@@ -22,12 +23,14 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
 
 // The fabric's vocabulary.
@@ -246,6 +249,7 @@ func (v *Viewer) move(now time.Duration) {
 				v.phone.Lost(now, c.name, false)
 			}
 			r.close()
+			r.err = nil
 		}
 		r.Path, routes = p, append(routes, r)
 	}
@@ -280,13 +284,28 @@ func (v *Viewer) Status() (s Status) {
 				s.Connected++
 			}
 		}
-		for _, r := range v.routes {
-			if s.Connected == 0 && r.err != nil && !s.Refused {
-				s.Err, s.Refused = r.err, isRefusal(r.err)
-			}
+		if s.Connected == 0 {
+			s.Refused, s.Err = v.failure()
 		}
 	})
 	return s
+}
+
+// failure says why no path answers. An edge also refuses a network that is on no link, and the proof for a link that it was taken for.
+func (v *Viewer) failure() (refused bool, err error) {
+	unplaced := 0
+	for _, r := range v.routes {
+		_, knowsAddress := v.leadsToEdge[r.Address]
+		switch {
+		case !isRefusal(r.err):
+			err = cmp.Or(r.err, err)
+		case strings.Contains(r.err.Error(), discovery.Unplaced):
+			err, unplaced = cmp.Or(err, r.err), unplaced+1
+		case r.Address == "" || knowsAddress:
+			return true, r.err
+		}
+	}
+	return unplaced > 0 && unplaced == len(v.routes), err
 }
 
 // Close leaves, and closes the connections. OnPart is not called after it returns.

@@ -19,7 +19,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-const maxDocumentBytes = 4 << 20
+const (
+	// MaxDocumentBytes bounds an edge's answer.
+	MaxDocumentBytes = 4 << 20
+	// Unplaced opens an edge's refusal of an address that is on none of its links. That says nothing of the ticket, or of the phone's other networks.
+	Unplaced = "join the venue's network to watch"
+)
 
 // Client reads the venue and its feeds from whichever of some links first gives a good answer, so a dead link costs no time.
 type Client struct {
@@ -54,7 +59,7 @@ func (c Client) Find(ctx context.Context, names ...string) (has, stale bool, err
 	if has, stale, err = c.lists(ctx, names); has || err != nil {
 		return has, stale, err
 	}
-	answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, c.URLs[0]+renditionPath(names[0], 0), nil, maxDocumentBytes)
+	answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, c.URLs[0]+renditionPath(names[0], 0), nil, MaxDocumentBytes)
 	switch {
 	case err != nil || answer.StatusCode == http.StatusNotFound:
 		return false, stale, err
@@ -117,7 +122,7 @@ var ErrClosed = errors.New("the venue's doors are not open, so a ticket is neede
 // Ticket asks the first of the URLs for one.
 func (c Client) Ticket(ctx context.Context) (entry Entry, _ error) {
 	method, path, _ := strings.Cut(TicketPattern, " ")
-	answer, err := httpcall.Do(ctx, c.HTTP, method, c.URLs[0]+path, nil, maxDocumentBytes)
+	answer, err := httpcall.Do(ctx, c.HTTP, method, c.URLs[0]+path, nil, MaxDocumentBytes)
 	switch {
 	case err != nil:
 	case json.Unmarshal(answer.Bytes, &entry) != nil:
@@ -137,7 +142,7 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 	for _, base := range c.URLs {
 		go func() {
 			var document T
-			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, base+path, nil, maxDocumentBytes)
+			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, base+path, nil, MaxDocumentBytes)
 			if err == nil && answer.StatusCode == http.StatusGone {
 				err = ErrUnknown
 			} else if err == nil {

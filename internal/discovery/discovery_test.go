@@ -100,7 +100,7 @@ func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
 		cut := time.Now().Add(3 * time.Second)
 		time.AfterFunc(time.Until(cut), func() { c.add("goal"); link.Changed() })
 		var after Change
-		err = httpcall.Get(t.Context(), client.HTTP, "https://link/v1/feeds?after="+before.Version, maxDocumentBytes, &after)
+		err = httpcall.Get(t.Context(), client.HTTP, "https://link/v1/feeds?after="+before.Version, MaxDocumentBytes, &after)
 		told := slices.ContainsFunc(after.Parts, func(p Part) bool { return p.Feed != nil && p.Feed.Name == "goal" })
 		if late := time.Since(cut); err != nil || len(after.Parts) != 2 || !told || late > 2*glance {
 			t.Errorf("got %+v, %v, %v after the cut", after, err, late)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -99,7 +100,7 @@ func (l *link) mount(siteOf func(*link) *http.ServeMux) {
 func (l *link) refuseUnplaced(r *http.Request) error {
 	l.refusals.refuse(refusedAddress)
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return fmt.Errorf("join the venue's network to watch: %s is in no link's subnets", host)
+	return fmt.Errorf("%s: %s is in no link's subnets", discovery.Unplaced, host)
 }
 
 // connChanged ends a stock player's path once its connection carries HTTP no more.

@@ -25,7 +25,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
-	"github.com/kestrel-fabric/kestrel/internal/net/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -72,8 +71,7 @@ type Gateway struct {
 
 // Open finds the venue, and connects to it. The caller must then call Serve.
 func Open(ctx context.Context, config Config) (_ *Gateway, err error) {
-	transport := &http.Transport{DialContext: config.dialAny(), TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}
-	client := &http.Client{Transport: transport, Timeout: patience}
+	client := &http.Client{Transport: config.transport(), Timeout: patience}
 	defer func() {
 		if err != nil {
 			client.CloseIdleConnections()
@@ -393,10 +391,12 @@ func tryLater(w http.ResponseWriter, why string) {
 // Problem says why the viewer gets no video, if it knows.
 func (g *Gateway) Problem() string {
 	switch status := g.viewer.Status(); {
-	case status.Err != nil:
+	case status.Refused:
 		return "no link has let this ticket in: " + status.Err.Error()
+	case status.Err != nil:
+		return "no link answers: " + status.Err.Error()
 	case status.Connected == 0:
-		return "no link has let this ticket in"
+		return "no link answers, or none has this feed"
 	case status.Waiting:
 		return "waiting for capacity"
 	}

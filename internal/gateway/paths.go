@@ -76,44 +76,6 @@ func (c Config) dialer(radio viewer.Path) dialer {
 	}}).DialContext
 }
 
-// dialAny connects over whichever of the links' radios does so first. An edge refuses an address that is on none of its links.
-func (c Config) dialAny() dialer {
-	var radios []viewer.Path
-	for _, text := range c.Links {
-		if _, radio := parseLink(text); !slices.Contains(radios, radio) {
-			radios = append(radios, radio)
-		}
-	}
-	if len(radios) < 2 {
-		return c.dialer(append(radios, viewer.Path{})[0])
-	}
-	return func(ctx context.Context, network, address string) (first net.Conn, err error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		type dialled struct {
-			net.Conn
-			err error
-		}
-		results := make(chan dialled)
-		for _, radio := range radios {
-			go func() {
-				conn, err := c.dialer(radio)(ctx, network, address)
-				results <- dialled{conn, err}
-			}()
-		}
-		for range radios {
-			if r := <-results; first == nil {
-				if first, err = r.Conn, r.err; err == nil {
-					cancel()
-				}
-			} else if r.err == nil {
-				_ = r.Close()
-			}
-		}
-		return first, err
-	}
-}
-
 // servers are those that the viewer may use.
 func (g *Gateway) servers() discovery.Client {
 	servers := g.links

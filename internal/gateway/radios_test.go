@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+)
+
+func TestBugEachRequestTakesARadioThatWorks(t *testing.T) {
+	var dead, unserved atomic.Value
+	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch radio, _, _ := strings.Cut(r.RemoteAddr, ":"); radio {
+		case dead.Load():
+			_ = http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+		case unserved.Load():
+			http.Error(w, discovery.Unplaced, http.StatusForbidden)
+		default:
+			fmt.Fprint(w, "{}")
+		}
+	}))
+	defer edge.Close()
+	radios := []string{"127.0.0.2", "127.0.0.3"}
+	client := &http.Client{Transport: Config{Links: []string{"%" + radios[0], "%" + radios[1]}}.transport()}
+	defer client.CloseIdleConnections()
+	for name, fault := range map[string]*atomic.Value{"dead": &dead, "on no link": &unserved} {
+		for _, radio := range append(radios, "") {
+			fault.Store(radio)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			if _, err := (discovery.Client{HTTP: client, URLs: []string{edge.URL}}).Programme(ctx); err != nil {
+				t.Errorf("while %s is %s: %v", radio, name, err)
+			}
+			cancel()
+		}
+	}
+}
