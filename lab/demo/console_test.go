@@ -244,7 +244,7 @@ func TestBugTheConsoleFitsATablet(t *testing.T) {
 
 func TestBugTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow(t *testing.T) {
 	c := openConsole(t)
-	fan := c.hall.rig.OpenFan(viewer.Config{Ticket: c.hall.rig.Ticket(77), Paths: c.hall.rig.Paths(0), OnPart: func(viewer.Part) {}})
+	fan := c.hall.rig.OpenFan(viewer.Config{Ticket: c.hall.rig.Ticket(77), Paths: c.hall.rig.Paths(0), OnPart: func(*viewer.Part) {}})
 	c.run(t, step{"the report has a replay's new title", func(t *testing.T) {
 		c.cut(t, "Goal")
 		c.awaitWords(t, "#replay", "“Goal” is on fans' screens")

@@ -45,8 +45,9 @@ export class CameraChoice {
  * not know it from a camera that is off the air, and a video with nothing in it never ends.
  */
 export const withdrawn = (watched: Feed | Angle, listed: Feed[], waitedMs: number): boolean =>
-  watched.length > 0 &&
-  waitedMs >= TRIAL_MS &&
+  watched.length > 0 && waitedMs >= TRIAL_MS && unlisted(watched, listed);
+
+export const unlisted = (watched: Feed | Angle, listed: Feed[]): boolean =>
   !listed.some((feed) => [feed, ...(feed.angles ?? [])].some(({ name }) => name === watched.name));
 
 /**

@@ -54,7 +54,7 @@ export function refreshControls(viewing: Viewing): void {
 
 function letGo(viewing: Viewing): void {
   const [playback, span, wantedMs] = [viewing.playback(), viewing.span(), held && timeOf(held, scrubber.valueAsNumber)];
-  const point = playback?.showing();
+  const point = playback?.showing() ?? (span?.take && { take: span.take, atMs: span.toMs }); // live, a stopped camera shows nothing
   held = undefined;
   if (!playback || !point || !span || wantedMs === undefined) return;
   if (viewing.live()) {

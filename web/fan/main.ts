@@ -2,7 +2,7 @@
 import { type Angle, type Cue, type Feed, type Playback } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
-import { CameraChoice, EarlierTakes, awaitsDate, hasStopped, offAirSinceMs, withdrawn } from "./camera";
+import { CameraChoice, EarlierTakes, awaitsDate, hasStopped, offAirSinceMs, unlisted, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
 import { askAtDoor, seemsExpired } from "./door";
@@ -32,7 +32,11 @@ let screen: Screen;
 /** The camera or replay that the fan has picked, and the angle of it that is on the screen, which is at first the same. */
 let watched: Feed | undefined;
 let angle: Feed | Angle | undefined;
+/** The replay that is on the screen, or was a moment ago. */
+let lately: { replay: Feed | Angle; until: number } | undefined;
 let playback: Playback | undefined;
+/** The last playback of this camera that learned its window. A live one does not, while the camera is off the air. */
+let informed: Playback | undefined;
 let listed: Feed[] = [];
 const earlier = new EarlierTakes();
 /** Where the fan goes back to when a replay ends. */
@@ -109,13 +113,14 @@ async function arrive(): Promise<void> {
 }
 
 function windowOf(playback: Playback | undefined): Span | undefined {
-  const window = playback?.window();
-  return window && window.take === playback!.showing()?.take
+  const window = playback?.window() ?? informed?.window();
+  return window && window.take === (playback!.showing() ?? window).take
     ? { ...window, camera: true, liveMs: playback!.liveWithinMs() }
     : undefined;
 }
 
 function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
+  informed = feed.name !== watched?.name ? undefined : playback?.window() ? playback : informed;
   [watched, angle] = [feed, from];
   playback = screen.play(from.name, cue);
   if (!playback) video.play().catch(() => {}); // the element then shows that it is paused
@@ -213,7 +218,18 @@ function backToCamera(): void {
   else pause();
 }
 
-function leaveIfWithdrawn(): void {
+/** The phone hears of a withdrawal only while it fetches, and then just ends the replay. So the page asks about one that has left the list. */
+async function leaveIfWithdrawn(): Promise<void> {
+  if (angle?.length) lately = { replay: angle, until: performance.now() + 2 * RETRY_MS };
+  if (!lately || performance.now() > lately.until) return;
+  const { replay } = lately;
+  if (!unlisted(replay, listed) || !(await screen.gone(replay))) return;
+  lately = undefined;
+  remark("That replay has been taken down.");
+  if (angle === replay) backToCamera();
+}
+
+function leaveIfLost(): void {
   const begun = video.readyState > video.HAVE_NOTHING;
   if (viewing.paused() || !angle || (begun && listed.length === 0)) return;
   if (withdrawn(angle, listed, stillMs() - (begun ? LOST_MS : 0))) backToCamera();
@@ -235,7 +251,7 @@ function refresh(): void {
   refreshControls(viewing);
   changeIfDated();
   tryCameras();
-  leaveIfWithdrawn();
+  leaveIfLost();
   restWhileHidden(); // a page that was opened in a tab behind hears of no change
 }
 
@@ -286,6 +302,7 @@ async function start(ticket: string): Promise<void> {
   holdPictures(video, byID("still"));
   document.onvisibilitychange = () => (restWhileHidden(), refreshControls(viewing));
   setInterval(refresh, 100);
+  setInterval(leaveIfWithdrawn, RETRY_MS);
   setTimeout(keepForReload, RETRY_MS); // the first picture goes first
 }
 

@@ -1,6 +1,7 @@
 // What the page says over the picture when there is none, and in passing.
 import { PathState, type Status } from "../player/main";
 import { byID, setText } from "./dom";
+import { answerOf } from "./ticket";
 
 /** A shorter wait is not worth a word. */
 export const QUIET_MS = 700;
@@ -13,12 +14,15 @@ export type Notice = [title: string, text: string];
 export const NO_TICKET: Notice = ["You need a ticket", "Scan the QR code on your ticket or at your seat."];
 export const BUSY_DOORS: Notice = ["Many fans are arriving", "You are let in as soon as there is room."];
 export const OFFLINE: Notice = ["You are offline", "Check that you are on the venue’s Wi-Fi. We keep trying."];
-export const REFUSED: Notice = ["This ticket was not accepted", "It may have expired. Scan your QR code again."];
+export const REFUSALS: Record<"refused" | "revoked", Notice> = {
+  refused: ["This ticket was not accepted", "It may have expired. Scan your QR code again."],
+  revoked: ["This ticket was not accepted", "The venue has revoked it. Please ask the staff."],
+};
 export const OFF_AIR: Notice = ["This camera is off the air", "It plays again by itself when it returns."];
 
 /** Says why a fan has been waiting for a picture so long, if it is time to say anything. */
 export function explain(status: Status, waitedMs: number, offAir: boolean): Notice | undefined {
-  if (status.refusal) return REFUSED;
+  if (status.refusal) return REFUSALS[answerOf(status.refusal)];
   const offline = status.paths.every((path) => path.state !== PathState.Up && path.state !== PathState.Elsewhere);
   if (offAir && !offline) return OFF_AIR;
   if (waitedMs < QUIET_MS) return undefined;

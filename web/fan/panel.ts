@@ -1,5 +1,6 @@
 // The optional panel: the grant, and the parts with the links that brought them.
-import { type Kestrel, PARTS, PathState, type Part, type Status } from "../player/main";
+import type { Client } from "../player/kestrel";
+import { PARTS, PathState, type Part, type Status } from "../player/main";
 import { byID, element, setText } from "./dom";
 
 const ROWS = 6;
@@ -37,7 +38,7 @@ function describeGrant({ plan, grant, ladder, buffer }: Status): string {
   return `${granted} by plan ${plan.epoch}.${plan.slot} · ${ahead}`;
 }
 
-export function runPanel(kestrel: Kestrel): void {
+export function runPanel(kestrel: Client): void {
   let recent: Part[][] = [];
   kestrel.onPart = (part) => {
     if (part.header.index === 0) recent = [[], ...recent].slice(0, ROWS);

@@ -1,27 +1,29 @@
 // The two ways to get a feed into the video element.
-import { getVenue, pictureURL } from "../player/discovery";
+import { getVenue, isGone, pictureURL } from "../player/discovery";
 import {
+  type Angle,
   type Cue,
   type Feed,
-  Kestrel,
   Kind,
   type Options,
   type Playback,
   type Venue,
   hasMediaSource,
 } from "../player/main";
+import { Client } from "../player/kestrel";
 import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
-import { type Notice, OFFLINE, OFF_AIR, REFUSED, explain } from "./notice";
+import { type Notice, OFFLINE, OFF_AIR, REFUSALS, explain } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
-import type { Answer } from "./ticket";
+import { type Answer, answerOf } from "./ticket";
 
 export interface Screen {
   venue: Venue;
   /** A screen that cannot seek ignores the cue, and returns nothing. */
   play(feed: string, cue?: Cue): Playback | undefined;
   picture(feed: Feed): string | undefined;
+  gone(replay: Feed | Angle): Promise<boolean>;
   /** Whether the feed has given a camera's video since it was tapped. */
   live(): boolean;
   explain(waitedMs: number, offAir: boolean): Notice | undefined;
@@ -39,7 +41,7 @@ export const openScreen = (video: HTMLVideoElement, options: Options, on: Events
   hasMediaSource() ? multipath(video, options, on) : native(video, options, on);
 
 async function multipath(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
-  const kestrel = await Kestrel.connect(options);
+  const kestrel = await Client.connect(options);
   kestrel.onFeeds = on.feeds;
   runPanel(kestrel);
   video.onerror = on.failed;
@@ -48,12 +50,12 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
     venue: kestrel.venue,
     play: (feed, cue) => kestrel.play(video, feed, cue),
     picture: (feed) => kestrel.picture(feed),
+    gone: (replay) => kestrel.gone(replay),
     live: () => kestrel.status().kind === Kind.Live && video.readyState > video.HAVE_NOTHING,
     explain: (waitedMs, offAir) => explain(kestrel.status(), waitedMs, offAir),
     ticket() {
       const { admitted, refusal } = kestrel.status();
-      if (!admitted && refusal.includes("has revoked it")) return "revoked";
-      return admitted ? "taken" : refusal ? "refused" : undefined;
+      return admitted ? "taken" : refusal ? answerOf(refusal) : undefined;
     },
   };
 }
@@ -73,16 +75,17 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
     programme.follow(servers);
     on.failed();
     const response = await fetch(video.src).catch(() => undefined); // the element does not say why
-    if (response?.status === 401 || response?.status === 403) ticket = "refused";
+    if (response?.status === 401 || response?.status === 403) ticket = answerOf(await response.text());
   };
   return {
     venue,
     play: (feed) =>
       void (video.src = `${servers[0].url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
     picture: (feed) => pictureURL(servers[0], feed),
+    gone: (replay) => isGone(servers[0], replay),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain(waitedMs, offAir) {
-      if (ticket === "refused") return REFUSED;
+      if (ticket && ticket !== "taken") return REFUSALS[ticket];
       if (offAir && programme.online()) return OFF_AIR;
       return waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE;
     },

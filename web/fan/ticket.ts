@@ -6,6 +6,8 @@ const KEY = "ticket";
 const REFUSED_MS = 1500;
 
 export type Answer = "taken" | "refused" | "revoked" | undefined;
+export const answerOf = (refusal: string) => (refusal.includes("has revoked it") ? "revoked" : "refused");
+
 type Store = Pick<Storage, "getItem" | "setItem">;
 
 export class Tickets {

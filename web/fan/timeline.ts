@@ -7,6 +7,8 @@ export interface Span {
   fromMs: number;
   toMs: number;
   camera: boolean;
+  /** A camera's. */
+  take?: number;
   /** How much of a camera's end counts as live. */
   liveMs?: number;
 }

@@ -110,8 +110,17 @@ export const getProgramme = (link: Link, version: string) =>
   get<Answer>(`${link.url}/v1/feeds?after=${encodeURIComponent(version)}`, AbortSignal.timeout(PROGRAMME_PATIENCE_MS));
 
 /** A JPEG of 160 by 90, which never changes. Ask for one at a time, since a new connection costs a link more than it does. */
-export const pictureURL = (link: Link, { name, take }: Feed) =>
-  `${link.url}/v1/feeds/${encodeURIComponent(fullName({ ...parseID(name), take }))}/picture`;
+export const pictureURL = (link: Link, replay: Feed) => `${takeURL(link, replay)}/picture`;
+
+const takeURL = (link: Link, { name, take }: Feed | Angle) =>
+  `${link.url}/v1/feeds/${encodeURIComponent(fullName({ ...parseID(name), take }))}`;
+
+/** Whether a link knows that a replay has been withdrawn, or has expired. One that has only left the list still plays. */
+export const isGone = (link: Link, replay: Feed | Angle) =>
+  fetch(`${takeURL(link, replay)}/segments`, { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) }).then(
+    (response) => response.status === 410,
+    () => false,
+  );
 
 export const reaches = (link: Link, withinMs = PATIENCE_MS) =>
   fetch(`${link.url}/v1/venue`, { method: "HEAD", signal: AbortSignal.timeout(withinMs) }).then(

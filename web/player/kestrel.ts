@@ -1,15 +1,12 @@
 // Joins the viewer, its servers and discovery into the one object that a page uses.
-import type { HlsConfig } from "hls.js";
-import { type Feed, type Venue, fromBase64, getVenue, pictureURL, reaches } from "./discovery";
+import { type Angle, type Feed, type Venue, fromBase64, getVenue, isGone, pictureURL, reaches } from "./discovery";
 import { Feeder, type Player } from "./feeder";
 import { Keys } from "./header";
 import { Inits } from "./inits";
-import { hlsConfig } from "./loader";
 import { parseID } from "./media";
 import type { Part, PhoneStatus } from "./phone/phone";
 import type { Cue as PhoneCue } from "./phone/seek";
 import { type Cue, Playback } from "./playback";
-import { Playlist } from "./playlist";
 import { Programme } from "./programme";
 import { Edges, OwnLinks, type Servers } from "./servers";
 import { Viewer } from "./viewer";
@@ -42,9 +39,7 @@ export interface Status extends PhoneStatus {
 
 const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, ms));
 
-export class Kestrel {
-  /** For a page that plays with its own hls.js instead of `play`: pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
-  readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
+export class Client {
   /**
    * Called with the cameras and the newest replays, the newest first: at the start, and at every change. `firstCameras`
    * has the first camera that is on the air, or else the first, of each link that is followed.
@@ -58,7 +53,7 @@ export class Kestrel {
   private readonly viewer: Viewer;
   private readonly servers: Servers;
   /** Undefined while the fan is not watching. */
-  private feeder?: Feeder;
+  protected feeder?: Feeder;
   private playback?: Playback;
   private feeds: Feed[] = [];
   private readonly programme = new Programme((feeds, firstCameras) => {
@@ -69,14 +64,14 @@ export class Kestrel {
   private closed = false;
 
   /** Fails if that link cannot be reached. From then on, links may come and go. */
-  static async connect(options: Options): Promise<Kestrel> {
+  static async connect<T>(this: new (venue: Venue, options: Options) => T, options: Options): Promise<T> {
     const venue = await getVenue(options.url);
     const advised = venue.links.find(({ id }) => id === options.start && id !== venue.link);
     const moves = advised && (await reaches(advised, ADVISED_WITHIN_MS));
-    return new Kestrel(moves ? { ...venue, link: advised.id, near: [] } : venue, options);
+    return new this(moves ? { ...venue, link: advised.id, near: [] } : venue, options);
   }
 
-  private constructor(
+  constructor(
     readonly venue: Venue,
     options: Options,
   ) {
@@ -113,8 +108,10 @@ export class Kestrel {
     return link && feed.picture ? pictureURL(link, feed) : undefined;
   }
 
-  source(feed: string): string {
-    return `kestrel://venue/${encodeURIComponent(feed)}/index.m3u8`;
+  /** Whether a replay or an angle that has left the list is known to be withdrawn, or to have expired. */
+  async gone(replay: Feed | Angle): Promise<boolean> {
+    const link = this.programme.link();
+    return link !== undefined && isGone(link, replay);
   }
 
   /** Stops watching, which frees the fan's share. With hls.js, call `hls.stopLoad` too. */
@@ -135,7 +132,7 @@ export class Kestrel {
     return { ...viewer.status(), refusal: viewer.refusal(), admitted: viewer.admitted(), server: name };
   }
 
-  private watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Playback): void {
+  protected watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Playback): void {
     this.feeder?.player.close();
     this.playback = playback;
     this.feeder = player && new Feeder(player, (rendition) => this.inits.get(rendition));
@@ -178,14 +175,6 @@ export class Kestrel {
     for (const { name, take } of this.feeds.filter((feed) => feed.length === 0).slice(0, READY_CAMERAS)) {
       if (rungs.map((rung) => this.inits.get({ feed: parseID(name).feed, take, rung })).includes(undefined)) return;
     }
-  }
-
-  private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
-    const [feed, ...file] = url.href.split("?")[0].split("/").slice(3);
-    if (opening) this.watch(decodeURIComponent(feed), new Playlist());
-    const playlist = this.feeder?.player;
-    if (!(playlist instanceof Playlist)) throw new Error("nothing is being watched");
-    return playlist.file(file.join("/"));
   }
 
   private async keepUp(): Promise<void> {

@@ -1,5 +1,6 @@
 // The player library. See docs/players.md.
-export { Kestrel, type Options, type Status } from "./kestrel";
+export type { Options, Status } from "./kestrel";
+export { Kestrel } from "./library";
 export type { Angle, Edge, Feed, Link, Venue } from "./discovery";
 export { Kind, PARTS, PathState, Speed } from "./generated";
 export { type Cue, type Playback, type Point, across } from "./playback";

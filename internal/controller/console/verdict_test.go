@@ -122,7 +122,7 @@ func TestBugAFanWhoPlaysIsNotSaidToWaitForCapacity(t *testing.T) {
 	s.drainAll()
 	s.Reports[1].BufferMs = 0
 	playing, _ := s.explain(0, nil)
-	waiting, _ := s.explain(1)
+	waiting, _ := s.explain(1, nil)
 	if onLowest := s.viewers().ByRung[0]; playing.Kbps != s.venue.Ladder[0] || waiting.Kbps != 0 || onLowest != 1 {
 		t.Errorf("one plays %d kbit/s and the other %d, and %d are on the lowest rung", playing.Kbps, waiting.Kbps, onLowest)
 	}

@@ -1,0 +1,73 @@
+package demo_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+func TestBugThePageLeavesAWithdrawnReplayAndSaysSo(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	open := func(t *testing.T, name string) {
+		e.cutGoal(t, name, 10)
+		e.watch(t, name)
+		e.await(t, `now.innerText === "Goal" && video.currentTime > 0.2 && video.currentTime < 9`)
+	}
+	withdraw := func(t *testing.T, name string) {
+		_, err := e.Origins.Withdraw(t.Context(), name)
+		rig.Must(t, err)
+		e.await(t, `news.textContent === "That replay has been taken down." && now.innerText === "camera1" && notice.hidden`)
+		e.wantPicture(t, 10*time.Second)
+	}
+	e.tell(t, []step{{"while it plays", func(t *testing.T) {
+		open(t, "playing")
+		withdraw(t, "playing")
+	}}, {"while it is paused, though not for a new event", func(t *testing.T) {
+		open(t, "paused")
+		e.do(t, "tap", "#pause")
+		_, err := e.Origins.StartEvent(t.Context(), "Next")
+		rig.Must(t, err)
+		e.await(t, "replays.children.length === 0")
+		time.Sleep(2500 * time.Millisecond)
+		if title := eval[string](t, e.browser, "now.innerText"); title != "Goal" {
+			t.Fatalf("a replay that has only left the list has given way to %s", title)
+		}
+		withdraw(t, "paused")
+	}}})
+}
+
+func TestBugARevokedFanIsToldSo(t *testing.T) {
+	e := phonesOpen(t)
+	e.do(t, "goto", "https://"+e.public(0)+"/#ticket="+e.rig.Ticket(77))
+	e.awaitPlay(t, 1)
+	rig.Must(t, e.rig.Operator().Revoke(t.Context(), 77, true))
+	e.await(t, `notice.innerText.includes("The venue has revoked it")`)
+}
+
+func TestBugAReplaysTitleShowsOnASmallScreen(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.cutGoal(t, "goal", 4)
+	for _, size := range []string{"320x568", "320x480", "360x640", "320x660", "375x667"} {
+		e.do(t, "resize", size)
+		e.await(t, `replays.querySelector("span")?.getBoundingClientRect().bottom <= shelf.getBoundingClientRect().bottom`)
+		e.picture(t, size)
+	}
+}
+
+func TestBugAStoppedCameraCanBeRewoundAfterATapOnLive(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.awaitPlay(t, 20)
+	e.stop()
+	for round := range 2 {
+		t.Log("round", round)
+		e.awaitNotice(t, "This camera is off the air")
+		time.Sleep(time.Second) // for the link's word on the window
+		e.scrub(t, "0")
+		e.wantPicture(t, 10*time.Second)
+		e.do(t, "tap", "#live")
+	}
+}
