@@ -377,3 +377,17 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T28-3](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) | A camera with no time stamps starts at the wrong speed | **Open** in part |
 | [T28-6](T26-1-live-cameras-by-http.md) | A camera in fragmented MP4, HLS or DASH is paced like a recording | **Open** in part |
 | [T28-7](n-publish-joined-files.md) | MPEG-TS that is joined to another format was left out | Mended |
+| [N-desk-1](n-desk-1-goal-lost-with-its-controller.md) | A marked goal was lost with the console's controller | Mended |
+| [N-desk-2](n-desk-2-silent-sign-out.md) | A sign-out failed in silence | Mended |
+| [N-desk-3](n-desk-3-lines-that-outlast-their-truth.md) | The console went on saying what was no longer so | Mended |
+| [N-desk-4](n-desk-4-presses-and-dead-ends.md) | Double presses, dead ends and a broken layout in the console | Mended |
+| [N-desk-5](n-desk-5-old-title-in-the-report.md) | The report kept a replay's old title | Mended |
+| [N-desk-6](n-desk-6-top-rung-with-no-video.md) | A viewer with no video was said to have the top rung | Mended |
+| [N-desk-7](n-desk-7-can-stop-and-a-lapsed-edge.md) | Can-stop spared an edge for one whose certificate had lapsed | Mended |
+| [N-fan-1](n-fan-1-withdrawn-replay-stays.md) | A withdrawn replay stayed on a paused page, and left a playing one with no word | Mended |
+| [N-fan-2](n-fan-2-words-rewind-and-small-screens.md) | A revoked fan was told to scan again, a stopped camera could not be rewound twice, and short screens hid the titles | Mended |
+| [N-roam-1](n-roam-1-old-radios-stop.md) | The old radio's Stop took a roamed phone off its new one | Mended |
+| [N-roam-2](n-roam-2-place-by-address.md) | A place by address outranked later roams, and the reverse | Mended |
+| [N-roam-3](n-roam-3-answers-to-accounting.md) | Accounting was answered before it was kept, and from another address | Mended |
+| [N-app-1](n-app-1-two-networks.md) | An app with two networks asked over the dead or unserved one | Mended |
+| [N-app-2](n-app-2-good-ticket-called-refused.md) | A good ticket was said to be refused | Mended |

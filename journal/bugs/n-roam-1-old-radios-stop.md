@@ -1,0 +1,15 @@
+# N-roam-1: the old radio's Stop took a roamed phone off its new one
+
+Found by an independent test of the clients and the locator. Both radios accounted under one session ID.
+
+## Cause
+
+Any packet that named another radio was taken for a roam.
+
+## Fix and cost
+
+No Stop begins an association. Once a roam has come with a Start, an update moves the phone only if its age shows that it began later. If a controller tells of a roam only by the session's Stop, the phone that has gone keeps its last place. If two locators each hear only one of the radios, the Stop still counts as the newer sighting, until the next update: that was found by reading.
+
+## Test
+
+`TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID`
