@@ -133,6 +133,9 @@ type Slot struct {
 	DeclaredKbps plan.Kbps  `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps  `json:"granted_kbps"`
 	SentBytes    int        `json:"sent_bytes"`
+	// No grant was in force for so long at the slot's start, and at its end.
+	BeforeGrantsMs int64 `json:"before_grants_ms,omitempty"`
+	AfterGrantsMs  int64 `json:"after_grants_ms,omitempty"`
 	// These are shares of all time, and only a radio has them.
 	DeclaredAir float64 `json:"declared_air,omitempty"`
 	GrantedAir  float64 `json:"granted_air,omitempty"`
@@ -145,11 +148,15 @@ type Slot struct {
 
 // SlotOf describes a slot that ended at a time.
 func SlotOf(edge, link string, end float64, s ledger.Slot) Slot {
-	return Slot{
+	line := Slot{
 		T: end, Edge: edge, Link: link, Epoch: s.Accepted.Epoch, Slot: s.Accepted.Slot,
 		DeclaredKbps: s.DeclaredKbps, GrantedKbps: s.GrantedKbps, SentBytes: s.SentBytes, ShrunkToKbps: s.ShrunkToKbps,
 		DeclaredAir: s.DeclaredAir.Share(), GrantedAir: s.GrantedAir.Share(), UsedAir: plan.AirIn(s.Airtime, plan.Slot).Share(),
 	}
+	if s.GrantedKbps > 0 {
+		line.BeforeGrantsMs, line.AfterGrantsMs = (s.GrantedFrom - (s.End - plan.Slot)).Milliseconds(), (s.End - s.GrantedUntil).Milliseconds()
+	}
+	return line
 }
 
 // Ev implements Line.

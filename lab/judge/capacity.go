@@ -138,14 +138,15 @@ func (v *Verdict) checkBooks(link scenario.Link) {
 func (v *Verdict) checkSharing(all slotList, senders []slotList) {
 	for _, s := range all {
 		var together record.Slot
+		from, _ := inForce(s) // the sum rises only when some slot's grants begin
 		for _, own := range senders {
-			held := own.heldAt(s.T - slotS/2)
+			held := own.heldAt(from)
 			together.GrantedKbps, together.DeclaredKbps = together.GrantedKbps+held.GrantedKbps, max(together.DeclaredKbps, held.DeclaredKbps)
 			together.GrantedAir, together.DeclaredAir = together.GrantedAir+held.GrantedAir, max(together.DeclaredAir, held.DeclaredAir)
 		}
 		fits := together.GrantedKbps <= together.DeclaredKbps && together.GrantedAir <= together.DeclaredAir+roundingAir
 		v.require(fits, capacity, "no link is booked twice", func() string {
-			return fmt.Sprintf("%s at %.2f s: the edges held %d kbit/s of %d, and %.3f of all time", s.Link, s.T, together.GrantedKbps, together.DeclaredKbps, together.GrantedAir)
+			return fmt.Sprintf("%s at %.2f s: the edges held %d kbit/s of %d, and %.3f of all time", s.Link, from, together.GrantedKbps, together.DeclaredKbps, together.GrantedAir)
 		})
 		// The edges' slots are not in phase, so those that end within the time of four may cover that of five.
 		last := all.until(s.T).after(s.T - 4*slotS + skewS)
@@ -156,19 +157,19 @@ func (v *Verdict) checkSharing(all slotList, senders []slotList) {
 	}
 }
 
-// heldAt is the grants that one edge surely held at t. A slot tells only the most that was in force during it, which may have ended
-// before t or begun after. So this is the least of the slot around t and its two neighbours, or nothing if one is missing.
+// inForce is when a slot's grants were, by any machine's clock.
+func inForce(s record.Slot) (from, until float64) {
+	return s.T - slotS + float64(s.BeforeGrantsMs)/1000 + skewS/2, s.T - float64(s.AfterGrantsMs)/1000 - skewS/2
+}
+
+// heldAt is the slot of one edge whose grants were in force at t, if there is one.
 func (l slotList) heldAt(t float64) record.Slot {
-	i := len(l.until(t))
-	if i == 0 || i+1 >= len(l) || l[i+1].T-l[i-1].T > 2*slotS+2*skewS {
-		return record.Slot{}
+	if later := l.after(t); len(later) > 0 {
+		if from, until := inForce(later[0]); from <= t && t < until {
+			return later[0]
+		}
 	}
-	held := l[i]
-	for _, s := range l[i-1 : i+2] {
-		held.GrantedKbps, held.DeclaredKbps = min(held.GrantedKbps, s.GrantedKbps), max(held.DeclaredKbps, s.DeclaredKbps)
-		held.GrantedAir, held.DeclaredAir = min(held.GrantedAir, s.GrantedAir), max(held.DeclaredAir, s.DeclaredAir)
-	}
-	return held
+	return record.Slot{}
 }
 
 // latelyDeclared is the most that was declared for the link in its last eight slots, up to the one that was open at t. Edges write no

@@ -40,7 +40,7 @@ func (r *Run) goOn(slots int, granted plan.Kbps, sentBytes int) {
 
 func TestAHandoverMayOverlapInTheRecords(t *testing.T) {
 	for name, overlap := range map[string]func(*Run){
-		"the slot in which its grants ended": func(r *Run) { r.goOn(1, 900, 50_000) },
+		"the slot in which its grants ended": func(r *Run) { r.goOn(1, 900, 50_000); r.slotOf("e0", 20.3).AfterGrantsMs = 400 },
 		"the lowest rung with no grant":      func(r *Run) { r.goOn(20, 0, 6000) },
 	} {
 		r := onEdges(t)

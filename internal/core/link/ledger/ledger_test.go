@@ -69,7 +69,7 @@ func TestOneBudgetAcrossEpochs(t *testing.T) {
 		t.Errorf("after a change of epoch: %d bytes left and %d kbit/s granted, want 10 and 800", l.Budget(), l.Granted(100*ms))
 	}
 	got, _ := l.Turn(3200 * ms)
-	want := Slot{End: 500 * ms, Accepted: plan.ID{Epoch: 2, Slot: 2}, DeclaredKbps: 1000, GrantedKbps: 900, SentBytes: 62490}
+	want := Slot{End: 500 * ms, Accepted: plan.ID{Epoch: 2, Slot: 2}, DeclaredKbps: 1000, GrantedKbps: 900, SentBytes: 62490, GrantedUntil: 500 * ms}
 	if got != want || l.Budget() != 62500 || l.SlotEnd() != 3500*ms {
 		t.Errorf("after a pause: %+v, %d bytes until %v", got, l.Budget(), l.SlotEnd())
 	}
