@@ -51,6 +51,7 @@ type Controller struct {
 	mu       sync.Mutex // guards the rest
 	intake   intake.Intake
 	sessions map[plan.EdgeID]*session // the connections that are open
+	rivals   map[plan.EdgeID]*session // see callers.go
 	callers  map[plan.EdgeID]caller   // all edges that ever connected
 	leading  bool
 	gathered gathered
@@ -67,7 +68,8 @@ func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: newLossNote(n.DataDir), started: time.Now(),
 		sieve:    intake.NewSieve(rand.Uint64()),
-		sessions: map[plan.EdgeID]*session{}, callers: map[plan.EdgeID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		sessions: map[plan.EdgeID]*session{}, rivals: map[plan.EdgeID]*session{}, callers: map[plan.EdgeID]caller{},
+		reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	c.intake.SealKey, c.counter = n.Keys.SealKey, counter.New(n, c.peers)
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })

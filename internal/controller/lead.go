@@ -275,6 +275,9 @@ func (l *leader) send(born, dated time.Duration) {
 	for _, s := range l.sessions {
 		s.offer(part{of: divided, venue: d.venue, signature: d.signature, born: s.clock.OnPeer(dated), notes: notes})
 	}
+	for _, s := range l.rivals {
+		s.offer(part{of: divided, signature: d.signature, born: s.clock.OnPeer(dated), rival: true})
+	}
 	slot.Whole = l.now() - d.began
 	l.slot, l.plan, l.deserted = slot, d.plan, l.placer.Deserted()
 	l.mu.Unlock()

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
@@ -40,6 +38,7 @@ type session struct {
 	conn   *tls.Conn
 	end    context.CancelFunc
 	forged bool // it has sent a bad signature, and that has been logged
+	rival  bool // see callers.go
 
 	clock   proto.Clock // guarded by the Controller's mu
 	parts   chan part   // holds the newest only
@@ -57,6 +56,7 @@ type part struct {
 	born      time.Duration // on the edge's clock
 	// notes has what each link is told besides the plan.
 	notes map[plan.LinkID]note
+	rival bool
 }
 
 // note is as in proto.Table.
@@ -66,7 +66,12 @@ type note struct {
 }
 
 func (p part) change(edge plan.EdgeID, told *parts.Told) *proto.Change {
-	orders := p.of.Change(edge, p.venue, told)
+	var orders *proto.Change
+	if p.rival {
+		orders = p.of.Dismissal(edge, told)
+	} else {
+		orders = p.of.Change(edge, p.venue, told)
+	}
 	orders.Signature, orders.Born = p.signature, p.born
 	for i := range orders.Tables {
 		t := &orders.Tables[i]
@@ -160,51 +165,6 @@ func (s *session) identify() (err error) {
 	return err
 }
 
-// caller is what outlasts one edge's connections, so that dialling again earns it nothing.
-type caller struct {
-	name    string
-	newest  *session
-	pace    *rate.Limiter
-	traffic traffic
-}
-
-// admit ends the edge's earlier connection before a byte is read from this one, since each may hold a frame of megabytes.
-func (c *Controller) admit(s *session) *rate.Limiter {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	edge, known := c.callers[s.peer.Edge]
-	if known {
-		edge.newest.end()
-	} else {
-		edge.pace = rate.NewLimiter(messagesPerSecond, messageBurst)
-	}
-	edge.name, edge.newest = s.peer.Name, s
-	c.callers[s.peer.Edge] = edge
-	return edge.pace
-}
-
-func (c *Controller) join(s *session, m *proto.Join) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.callers[s.peer.Edge].newest != s {
-		return
-	}
-	s.clock.Observe(c.now(), m.Clock)
-	c.sessions[s.peer.Edge] = s
-	c.intake.ForgetRosters(s.peer.Edge)
-	c.metrics.links.Set(float64(len(c.sessions)))
-}
-
-func (c *Controller) leave(s *session) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.sessions[s.peer.Edge] == s {
-		delete(c.sessions, s.peer.Edge)
-		c.intake.Drop(s.peer.Edge)
-		c.metrics.links.Set(float64(len(c.sessions)))
-	}
-}
-
 func (c *Controller) venue() intake.Venue {
 	return intake.Venue{Topology: c.node.Topology(), Ladder: c.node.Venue().Ladder}
 }
@@ -238,6 +198,8 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 		if c.sessions[s.peer.Edge] == s {
 			c.intake.TakeBatch(arrived, s.clock.Observe(arrived, b.Clock), s.peer.Edge, b, venue)
 			c.noteTraffic(s.peer.Edge, b, len(reports) > 0)
+		} else if s.rival {
+			c.reviewRival(s)
 		}
 	})
 	s.offerReports(reports)

@@ -74,3 +74,7 @@ func (e *edge) claim() loan.Claims {
 func (e *edge) hearClaims(from plan.EdgeID, claims loan.Claims) {
 	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Hear(now, from, claims) })
 }
+
+func (e *edge) hearRefusal(by plan.EdgeID) {
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Refuse(now, by) })
+}

@@ -123,7 +123,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
-	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim); return nil })
+	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim, e.hearRefusal); return nil })
 	go paceCollector(running, e.phones)
 	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
 		go keepHugePages(running, e)
@@ -222,6 +222,8 @@ func (e *edge) ready() error {
 	states := e.states() // which also finds a worker that is stuck
 	if last := e.orders.Load(); last == nil || e.now() >= last.Born+plan.GrantLife {
 		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", cmp.Or(last, &proto.Orders{}).ID)
+	} else if _, own := e.ownLink(); last.Dismissed && !own {
+		planned = errors.New("the controllers' venue file does not list it, or another process has its id: sending phones to the other edges")
 	}
 	if heard := e.store.Heard(); heard.IsZero() {
 		informed = errors.New("it has not caught up with any origin: offering nothing")

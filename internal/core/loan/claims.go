@@ -47,11 +47,28 @@ type Board map[plan.EdgeID]posted
 type posted struct {
 	claims, before Claims
 	at             time.Duration
+	// refusedUntil is how long the edge's last refusal of the reader's own claims counts.
+	refusedUntil time.Duration
 }
 
 // Post replaces an edge's claims.
 func (b Board) Post(now time.Duration, from plan.EdgeID, claims Claims) {
-	b[from] = posted{claims, b[from].claims, now}
+	b[from] = posted{claims, b[from].claims, now, b[from].refusedUntil}
+}
+
+// Refuse notes that an edge does not list the reader, and so leaves it nothing of any link.
+func (b Board) Refuse(now time.Duration, by plan.EdgeID) {
+	b[by] = posted{at: now, refusedUntil: now + plan.GrantLife}
+}
+
+// Refused tells whether some edge has lately done so.
+func (b Board) Refused(now time.Duration) bool {
+	for _, p := range b {
+		if now < p.refusedUntil {
+			return true
+		}
+	}
+	return false
 }
 
 // Heard counts the edges whose claims are not overdue.

@@ -26,10 +26,11 @@ type Change struct {
 
 func (*Change) kind() byte { return 51 }
 func (m *Change) code(c *coder) {
-	m.Orders.code(c)
+	m.codeRequired(c)
 	flag(c, &m.SameSenders)
 	planID(c, &m.Since)
 	list(c, &m.Gone, maxLinks, viewers)
+	m.codeOptional(c)
 }
 
 // ChangeFrom is the Change that turns last into m.

@@ -26,10 +26,24 @@ type Orders struct {
 	Loans []plan.Share
 	// Unplaced is sorted, and has the viewers at this edge who must wait for a place on such a link.
 	Unplaced []plan.ViewerID
+	// Dismissed says that no plan counts this process, as when the venue no longer lists it. It has Senders only in order to send phones on.
+	Dismissed bool
 }
 
 func (*Orders) kind() byte { return 50 }
 func (m *Orders) code(c *coder) {
+	m.codeRequired(c)
+	m.codeOptional(c)
+}
+
+// codeOptional is for the fields that end the message, which may be a Change.
+func (m *Orders) codeOptional(c *coder) {
+	if c.reading && len(c.b) > 0 || m.Dismissed {
+		flag(c, &m.Dismissed)
+	}
+}
+
+func (m *Orders) codeRequired(c *coder) {
 	planID(c, &m.ID)
 	text(c, &m.Signature, signatureBytes)
 	millis(c, &m.Born)

@@ -42,7 +42,8 @@ func Mount(mux *http.ServeMux, n *node.Node, hear func(plan.EdgeID, loan.Claims)
 }
 
 // Tell sends every other edge the node's own claims after each plan, or else once a slot, until ctx ends. An edge that is slow misses some, and holds up no other.
-func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() loan.Claims) {
+// refused is called with each edge that does not list this one.
+func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() loan.Claims, refused func(by plan.EdgeID)) {
 	client := &http.Client{Timeout: plan.GrantLife, Transport: &http.Transport{
 		TLSClientConfig: n.Keys.ClientTLS(trust.Link), TLSHandshakeTimeout: plan.GrantLife, DialContext: dial,
 	}}
@@ -70,7 +71,10 @@ func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() l
 			if _, is := busy.LoadOrStore(e.Address, true); !is {
 				calls.Go(func() {
 					defer busy.Delete(e.Address)
-					_, _ = httpcall.Do(ctx, client, http.MethodPost, "https://"+e.Address+URL, body, claimBytes)
+					answer, err := httpcall.Do(ctx, client, http.MethodPost, "https://"+e.Address+URL, body, claimBytes)
+					if err == nil && answer.StatusCode == http.StatusForbidden {
+						refused(e.ID)
+					}
 				})
 			}
 		}

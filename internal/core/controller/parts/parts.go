@@ -135,11 +135,29 @@ func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *
 			}
 		}
 	}
+	if _, listed := slices.BinarySearch(venue.Edges(), edge); !listed { // only it knows whether it is a link's own edge, or shared the others
+		change.Dismissed, next.senders = true, ps.Senders
+	}
 	slices.Sort(change.Unplaced)
 	if change.SameSenders = slices.Equal(next.senders, told.senders); !change.SameSenders {
 		change.Senders = next.senders
 	}
 	*told = next
+	return change
+}
+
+// Dismissal is in place of Change for a process that has the number of an edge which another process is. It sends that edge's phones to the backups.
+func (ps Parts) Dismissal(edge plan.EdgeID, told *Told) *proto.Change {
+	change := &proto.Change{Orders: proto.Orders{ID: ps.ID, Dismissed: true}, Since: told.parts.ID}
+	for _, s := range ps.Senders {
+		if s.Edge == edge {
+			s = plan.Sender{Link: s.Link, Edge: s.Backup, Backup: s.Backup}
+		}
+		if s.Edge != edge {
+			change.Senders = append(change.Senders, s)
+		}
+	}
+	*told = Told{parts: ps, senders: change.Senders}
 	return change
 }
 
