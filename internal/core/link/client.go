@@ -65,7 +65,7 @@ type Standing struct {
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, granted := l.ledger.Grant(now, id)
 	v := l.viewers[id]
-	grant.Waiting = grant.Waiting || v != nil && v.waits
+	grant.Waiting = grant.Waiting || v != nil && (v.waits || l.refusesPlace(now, v))
 	standing := Standing{
 		Grant: grant, Granted: granted, Planned: l.servesAllRungs(now), Draining: l.leaving(now) || l.supply.setAside && l.supply.unsupplied(),
 	}

@@ -54,6 +54,7 @@ type viewer struct {
 	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
 	// overloaded link may read too late.
 	waits bool
+	seat  seat
 }
 
 // recentHigh is the highest of some rates in the time that a wish can last.
@@ -107,8 +108,11 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	// A radio that is leaving may have viewers waiting just because it was granted nothing.
 	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now))
 	if granted && !g.Waiting {
-		v.keptUntil = now + plan.SegmentTime
+		v.keptUntil, v.seat.until, v.seat.refused = now+plan.SegmentTime, now+placeLife, false
+	} else if granted || l.turnsAway(now, v.id) {
+		v.seat.until, v.seat.refused = 0, true
 	}
+	full = full || l.refusesPlace(now, v)
 	if now < v.keptUntil || !full && !v.waits && !l.turnsAway(now, v.id) {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
@@ -133,6 +137,12 @@ func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
 // the time since its last.
 func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
+	v.seat.links = 0
+	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
+		if p.State == plan.Up || p.State == plan.Elsewhere {
+			v.seat.links++
+		}
+	}
 	r.Viewer, v.reportedAt, v.playing = v.id, now, r.Phase == plan.Playing
 	return r
 }

@@ -12,13 +12,6 @@ import (
 //     that, and only room on the wire refills them. Those who have places may use it, so a small dip in the link's offer costs none.
 //   - The places of viewers who have only just lost them, as while a phone looks for an edge that it can reach.
 
-const (
-	// One part in reserveShare is the reserve. Promise 5 covers fans while their link has an eleventh to spare, and its offer leaves out a fortieth or so.
-	reserveShare = 16
-	// awaySlots is long enough for a phone to give up on two edges, and for its report to come from a third.
-	awaySlots = 10
-)
-
 // place is what is remembered of a viewer's.
 type place struct {
 	link  plan.LinkID
@@ -28,7 +21,7 @@ type place struct {
 // readPlace is given the viewer's split in the last plan. One that is away and has no path is left with its place's link first.
 func (s *Solver) readPlace(v *viewer, p *place, shares []plan.Share) {
 	if len(shares) > 0 {
-		*p = place{shares[0].Link, awaySlots}
+		*p = place{shares[0].Link, plan.AwaySlots}
 	}
 	if v.kept != none {
 		return
@@ -61,7 +54,7 @@ func (n *sector) reserve(absent []int32) {
 		}
 	}
 	for i := range n.links {
-		take(&n.links[i], n.links[i].capacityKbps/reserveShare)
+		take(&n.links[i], n.links[i].capacityKbps/plan.ReserveShare)
 	}
 	for _, i := range absent {
 		v := &n.viewers[i]

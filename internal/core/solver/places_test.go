@@ -43,12 +43,12 @@ func TestAPlaceIsKeptForAViewerWhoIsAwayButNotForLong(t *testing.T) {
 		want  []int
 	}{{plan.Down, before[1:]}, {plan.Up, before}} {
 		path.State = step.state
-		if got := placed(awaySlots - 2); !slices.Equal(got, step.want) {
+		if got := placed(plan.AwaySlots - 2); !slices.Equal(got, step.want) {
 			t.Errorf("with its path in state %d, %v have places", step.state, got)
 		}
 	}
 	path.State = plan.Down
-	if got := placed(awaySlots + 1); len(got) != len(before) {
+	if got := placed(plan.AwaySlots + 1); len(got) != len(before) {
 		t.Errorf("in the end %v have places", got)
 	}
 }
