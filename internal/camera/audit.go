@@ -33,6 +33,7 @@ type audit struct {
 	arrivals []arrival
 	source   int           // counts them
 	skipped  time.Duration // by how much the stamps are ahead of the positions
+	unsure   bool          // the source itself says that the parts that now come cannot be dated exactly
 	doubts   media.Doubts
 }
 
@@ -41,12 +42,13 @@ type arrival struct {
 	by      media.Instant
 	source  int
 	skipped time.Duration
+	unsure  bool
 	date    media.Instant // zero if it has none
 }
 
 // see takes in that the part at a position had been filmed by an instant.
 func (a *audit) see(at media.Position, by media.Instant) {
-	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{at: at, by: by, source: a.source, skipped: a.skipped})
+	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{at: at, by: by, source: a.source, skipped: a.skipped, unsure: a.unsure})
 }
 
 // zero is when the stamps would have been at 0, in Unix time, if the part began at some instant.
@@ -69,7 +71,7 @@ func (a *audit) review(dates media.Dates) media.Doubts {
 			a.arrivals[i].date = dates.FilmedAt(media.Position(0).Until(p.at))
 		}
 		date := a.arrivals[i].date
-		if date == 0 || (p.zero(date)-bound).Abs() <= mostError && (i < recent || p.zero(date) <= lately+mostError) {
+		if date == 0 || !p.unsure && (p.zero(date)-bound).Abs() <= mostError && (i < recent || p.zero(date) <= lately+mostError) {
 			continue
 		}
 		if n := len(stretches); n == media.MaxDoubts || n > 0 && stretches[n-1].From == a.arrivals[i+1].at {

@@ -54,14 +54,21 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
-		return s.sendLive(f, time.Now().Add(-time.Duration(feed.DelayMs)*time.Millisecond))
+		delay := time.Duration(feed.DelayMs) * time.Millisecond
+		if schedule := t.facts.Schedule.Load(); schedule != nil {
+			delay = max(delay, schedule.Lag)
+		}
+		s.audit.unsure = t.facts.Unsure.Load()
+		return s.sendLive(f, time.Now().Add(-delay))
 	}
 	for logged := ""; ; {
 		first, shown := s.next, key()
 		err := take(ctx, func(in input) error {
 			defer loop.Rest()
 			defer s.endShort()
-			t.outages = new(outages)
+			if t.outages, t.facts = new(outages), new(decode.Facts); in.pushed || t.repeats == nil {
+				t.repeats = new(repeats)
+			}
 			use := t.outages.around(s, send)
 			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, rate, use) })
 		})

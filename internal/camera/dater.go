@@ -30,6 +30,8 @@ type dater struct {
 	first, finalAt int
 	came           media.Instant
 	moving         bool // that date was provisional at the last part
+	// steady says that since the source came, its parts have grown no prompter over a whole segment. Until then they may be a relay's store.
+	steady bool
 	// punctual says that its parts keep to a timetable, so that their first date is final at once.
 	punctual bool
 }
@@ -41,6 +43,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	if fresh {
 		d.first, d.finalAt, d.came = at.Seq(), (at + datingParts - 1).Seq(), by
 	}
+	d.steady = d.punctual || d.steady && !fresh || d.keepsPace()
 	seq, young := at.Seq(), by.Sub(d.came) < movingTime
 	d.moving = young && seq < d.finalAt
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
@@ -55,6 +58,12 @@ func (d *dater) see(at media.Position, by media.Instant) {
 		return
 	}
 	d.date(seq, fresh)
+}
+
+func (d *dater) keepsPace() bool {
+	zeros := d.zeros[d.doubted:]
+	split := len(zeros) - media.Parts
+	return split > 0 && slices.Min(zeros[:split]).Sub(slices.Min(zeros[split:])) <= mostError
 }
 
 // catchesUp tells whether the parts have grown prompter over each of the last two segments. Then they have a backlog, and the stamps say more than they do.

@@ -213,3 +213,8 @@ func TestBugALongFragmentAfterAGapKeepsItsSound(t *testing.T) {
 		t.Errorf("flashes at %.3f, and beeps at %.3f", seen, heard)
 	}
 }
+
+func httpInput(source string) input {
+	in, _ := inputOf(source, oneRung, frameRate) // it is a test server's
+	return in
+}

@@ -14,6 +14,9 @@ import (
 // transitTime bounds how long a prompt picture takes from the camera through ffmpeg. Every date is later than the truth by that.
 const transitTime = 500 * time.Millisecond
 
+// maxBacklog bounds how old the pictures are with which a source begins.
+const maxBacklog = time.Minute
+
 // sender numbers a feed's parts and puts them to the origins, in order.
 type sender struct {
 	next  media.Position
@@ -99,6 +102,9 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 		by := media.InstantOf(filmed)
 		if s.dater.see(s.next, by); len(s.parts) == 0 {
 			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(by) - transitTime)
+			if !s.dater.steady {
+				s.began = s.began.Add(-maxBacklog)
+			}
 		}
 		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
 		if s.audit.see(s.next, by); len(s.parts) == 0 {

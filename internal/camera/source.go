@@ -6,22 +6,25 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/push"
 	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.
@@ -34,8 +37,12 @@ var queueArgs = []string{"-thread_queue_size", "512"}
 type input struct {
 	live    bool // it sends at its own pace
 	decode  func(context.Context, *decode.Decoder) error
-	indexed bool // see timeline.Timeline
-	looped  bool // likewise
+	indexed bool         // see timeline.Timeline
+	looped  bool         // likewise
+	pushed  bool         // its camera has called, so it has nothing in store
+	stalls  *stall.Watch // of its connections, if it has any
+	// related, unless nil, is set when the source first says how the stamps of its tracks relate, if that is after they have begun.
+	related *atomic.Bool
 	// spans has one for each piece of a clip, of which nothing may be left out at either end. It is empty for any other source.
 	spans []*span
 }
@@ -85,12 +92,7 @@ func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, key 
 	default:
 		port, err := push.Listen(ctx, u, key)
 		return func(ctx context.Context, read func(input) error) error {
-			return port.Next(ctx, func(args []string) error {
-				if u.Scheme == "rtsp" {
-					return read(ffmpegInput(true, (*decode.Decoder).Input, args...))
-				}
-				return read(streamInput(true, args...))
-			})
+			return port.Next(ctx, func(camera push.Camera) error { return read(pushedInput(u.Scheme, port, camera)) })
 		}, err
 	}
 	return func(_ context.Context, read func(input) error) error { return read(in) }, nil
@@ -104,75 +106,77 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	if source == Pattern {
 		top := topSize(ladder)
 		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.Width, top.Height, rate, soundRate)
-		return ffmpegInput(false, (*decode.Decoder).Input, "-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
+		return ffmpegInput((*decode.Decoder).Input, "-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
 	}
 	if !strings.Contains(source, "://") {
 		_, err := os.Stat(source)
 		return loopInput(source), err
 	}
 	u, err := url.Parse(source)
-	switch {
+	switch stalls := new(stall.Watch); {
 	case err != nil:
 		return input{}, errors.New("the source is not a well-formed URL")
 	case slices.Contains([]string{"rtsp", "rtsps"}, u.Scheme):
-		return input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
-			return rtsp.Pull(ctx, u, func(local string) error {
-				if err := ffmpegInput(true, (*decode.Decoder).Input, "-rtsp_transport", "tcp", "-i", local).decode(ctx, d); err != nil {
-					return errors.New(redact(err, local))
-				}
-				return nil
-			})
-		}}, nil
+		return pulledInput(u, stalls), nil
 	case slices.Contains([]string{"srt", "rtmp", "rtmps", "udp", "rist"}, u.Scheme):
-		return streamInput(true, "-i", source), nil
-	case slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
-		return httpInput(source), nil
-	case u.Scheme == "tcp":
-		return streamInput(false, "-i", source), nil
+		return streamInput(true, stalls, "-i", source), nil
+	case slices.Contains([]string{"http", "https"}, u.Scheme):
+		return input{stalls: stalls, decode: newWebSource(u, stalls).decode}, nil
+	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
+		return streamInput(false, stalls, "-i", source), nil
 	}
-	return ffmpegInput(false, (*decode.Decoder).Fetch, "-i", source), nil
+	return ffmpegInput((*decode.Decoder).Fetch, "-i", source), nil
 }
 
 // ffmpegInput is for a source whose tracks are fixed at its start, and which ffmpeg opens with some options.
-func ffmpegInput(live bool, by func(*decode.Decoder, context.Context, []string) error, args ...string) input {
-	if live {
-		args = slices.Concat(queueArgs, args)
-	}
-	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error { return by(d, ctx, args) }}
+func ffmpegInput(by func(*decode.Decoder, context.Context, []string) error, args ...string) input {
+	return input{decode: func(ctx context.Context, d *decode.Decoder) error { return by(d, ctx, args) }}
+}
+
+// fetchArgs has ffmpeg open a URL itself, and give up on a server that hangs.
+func fetchArgs(source string) []string {
+	return []string{"-rw_timeout", strconv.FormatInt((2 * stall.Time).Microseconds(), 10), "-i", source}
 }
 
 // streamInput is for a protocol that carries a stream of bytes. Unless that protocol is only for live ones, the stream shows whether it is.
-func streamInput(live bool, args ...string) input {
-	return input{live: live, decode: func(ctx context.Context, d *decode.Decoder) error {
+func streamInput(live bool, stalls *stall.Watch, args ...string) input {
+	return input{live: live, stalls: stalls, decode: func(ctx context.Context, d *decode.Decoder) error {
 		return receive(ctx, args, nil, func(receiver *ffmpeg.Process) error {
+			stream := stalls.Guard(receiver.Out, receiver.Close)
 			if live {
-				return d.Stream(ctx, receiver.Out)
+				return d.Stream(ctx, stream)
 			}
-			return d.FetchStream(ctx, receiver.Out)
+			return d.FetchStream(ctx, stream)
 		})
 	}}
 }
 
-// httpInput fetches a stream of bytes itself, since ffmpeg does not tell whether the server states a length, as it does of a recording.
-// If that fails, ffmpeg tries, which knows more protocols and ways to sign in.
-func httpInput(source string) input {
-	return input{decode: func(ctx context.Context, d *decode.Decoder) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, source, nil)
-		if err != nil {
-			return err
-		}
-		request.Close, request.Header = true, http.Header{"Accept-Encoding": {"identity"}}
-		answer, err := http.DefaultClient.Do(request)
-		if err == nil && answer.StatusCode == http.StatusOK {
-			defer answer.Body.Close()
-			if answer.ContentLength > 0 {
-				return d.Stream(ctx, answer.Body)
+// pushedInput is for a camera that has signed in at a port.
+func pushedInput(scheme string, port *push.Port, camera push.Camera) input {
+	if scheme != "rtsp" {
+		in := streamInput(true, &port.Stalls, camera.Args...)
+		in.pushed = true
+		return in
+	}
+	return input{live: true, pushed: true, stalls: &port.Stalls, related: camera.Related, decode: func(ctx context.Context, d *decode.Decoder) error {
+		ctx, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		defer context.AfterFunc(camera.Connected, func() { // an ffmpeg that has got no picture would listen for it again
+			if sleep.For(ctx, stall.Time/2) && !d.Began() {
+				giveUp(errors.New("it has gone before its first picture"))
 			}
-			return d.FetchStream(ctx, answer.Body)
-		} else if err == nil {
-			_ = answer.Body.Close() // it is not wanted
-		}
-		return streamInput(false, "-i", source).decode(ctx, d)
+		})()
+		return d.Input(ctx, slices.Concat(queueArgs, camera.Args))
+	}}
+}
+
+// pulledInput is for a camera that is fetched by RTSP.
+func pulledInput(source *url.URL, stalls *stall.Watch) input {
+	related := new(atomic.Bool)
+	return input{live: true, stalls: stalls, related: related, decode: func(ctx context.Context, d *decode.Decoder) error {
+		return rtsp.Pull(ctx, source, stalls, related, func(ctx context.Context, local string) error {
+			return d.Input(ctx, slices.Concat(queueArgs, []string{"-rtsp_transport", "tcp", "-i", local}))
+		})
 	}}
 }
 

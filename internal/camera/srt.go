@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -27,10 +28,11 @@ type srtPort struct {
 	key      func() string
 	log      *slog.Logger
 	refusals rate.Sometimes
+	stalls   stall.Watch
 }
 
 func newSRTPort(source *url.URL, key func() string, log *slog.Logger) *srtPort {
-	return &srtPort{*source, key, log, rate.Sometimes{Interval: warnEvery}}
+	return &srtPort{source: *source, key: key, log: log, refusals: rate.Sometimes{Interval: warnEvery}}
 }
 
 // take listens on IPv6 and IPv4 at once, or on IPv4 alone where the machine or its libsrt cannot do that.
@@ -81,9 +83,9 @@ func (p *srtPort) listen(ctx context.Context, address string, read func(input) e
 			return context.Cause(ctx)
 		}
 		called = true
-		return read(input{live: true, decode: func(ctx context.Context, d *decode.Decoder) error {
+		return read(input{live: true, pushed: true, stalls: &p.stalls, decode: func(ctx context.Context, d *decode.Decoder) error {
 			defer context.AfterFunc(ctx, receiver.Close)()
-			return d.Stream(ctx, receiver.Out)
+			return d.Stream(ctx, p.stalls.Guard(receiver.Out, receiver.Close))
 		}})
 	})
 	return called, err

@@ -8,23 +8,24 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
 	// A source is given up when nothing has come of it for this long: at first, and once it has begun. That finds a
 	// camera that vanished without closing its connection, whatever the protocol, and an ffmpeg that hangs.
 	startTime = time.Minute
-	stallTime = 5 * time.Second
+	stallTime = stall.Time
 	// pictureTime is for how long sound alone keeps a source: two of the longest usual intervals between key frames.
 	pictureTime = 20 * time.Second
 	// maxStored is more than a relay keeps of a camera for a new reader, which is from its last key frame on.
@@ -44,6 +45,10 @@ type transcoder struct {
 	frames int
 	// outages, unless nil, hears of each that is left out.
 	outages *outages
+	// facts, unless nil, is where the source's are kept.
+	facts *decode.Facts
+	// repeats, unless nil, knows what the source's earlier connections gave.
+	repeats *repeats
 }
 
 // stallLimit is longer for a clip, for which no fan waits. A busy machine takes seconds to open the next of files that were joined.
@@ -60,7 +65,7 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	defer stages.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	watchdog := time.AfterFunc(startTime, func() { fail(errors.New("nothing arrives")) })
+	watchdog := time.AfterFunc(startTime, func() { fail(stall.Err) })
 	defer watchdog.Stop()
 
 	encoder, err := ffmpeg.Start(ctx, encoderArgs(t.ladder, t.fps, t.preset), nil)
@@ -89,6 +94,9 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	if f.out.frames == 0 {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	if in.stalls != nil {
+		in.stalls.Reset()
+	}
 	_ = encoder.In.Close() // which tells it to finish
 	encoding := <-encoded
 	return cmp.Or(context.Cause(ctx), encoding, err)
@@ -103,7 +111,8 @@ type feeder struct {
 	converter decode.Converter
 	out       matroska
 	watchdog  *time.Timer
-	spans     []*span // of the files that have not ended
+	related   *atomic.Bool // see input
+	spans     []*span      // of the files that have not ended
 
 	shown           decode.Frame   // the picture of the last frame
 	field           decode.Field   // of the last picture
@@ -127,7 +136,9 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Looped: in.looped, Unpaced: t.frames > 0},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
 	}
-	f.decoder.Choice, f.sounds = t.sound, f.decoder.Sound
+	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
+	f.related, f.repeats = in.related, cmp.Or(t.repeats, new(repeats))
+	f.repeats.reconnected()
 	return f
 }
 
@@ -137,10 +148,10 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 	for err = f.out.begin(f.converter.Size); err == nil && f.wantsMore(); {
 		select {
 		case sound := <-f.sounds:
-			f.judgeLive()
+			f.takeFacts()
 			err = f.hear(sound)
 		case picture, more := <-f.decoder.Pictures:
-			f.judgeLive()
+			f.takeFacts()
 			if f.hearTheRest(); !more {
 				return cmp.Or(<-decoded, f.holdLast(ctx, f.decoder.Damage), f.fillPart())
 			}
@@ -151,19 +162,6 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 		}
 	}
 	return err
-}
-
-// judgeLive goes by the decoder, until the source is further ahead of the clock than a camera can be. From there on it is paced.
-func (f *feeder) judgeLive() {
-	if !f.mayBeLive {
-		return
-	}
-	const drift = 1000 // no camera's clock gains one part in so many
-	played, passed := f.timeOf(f.out.frames), time.Since(f.began)
-	if played > passed+passed/drift+maxStored {
-		f.mayBeLive, f.began = false, time.Now().Add(-played)
-	}
-	f.timeline.Live = f.mayBeLive && f.decoder.Live()
 }
 
 func (f *feeder) hear(sound decode.Frame) error {
@@ -210,6 +208,7 @@ func (f *feeder) repeat(ctx context.Context, p timeline.Placing) (err error) {
 		}
 		return err
 	}
+	f.awaitTurn(ctx, p.Repeats)
 	from, filler := f.out.frames+f.skipped, f.framesToFill(plan.SegmentTime)
 	f.editor.edits = append(f.editor.edits, soundEdit{f.soundBytes(from), f.soundBytes(from + p.Repeats), f.soundBytes(filler)})
 	f.skipped += p.Repeats - filler
@@ -280,6 +279,10 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	if picture.EndsPiece {
 		return f.nextPiece(ctx, picture)
 	}
+	if f.repeated(picture) {
+		f.decoder.Recycle(picture.Bytes)
+		return nil
+	}
 	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing
 	first := f.out.frames == 0
@@ -327,9 +330,7 @@ func (f *feeder) show(ctx context.Context) error {
 	if f.sound.Track > 1 && !f.heard && f.out.frames == f.framesIn(timeline.MaxSkew) {
 		f.log.Warn("the camera has sent no sound on its sound_track, so silence stands in", "sound_track", f.sound.Track)
 	}
-	if !f.timeline.Live && f.frames == 0 {
-		sleep.For(ctx, time.Until(f.began.Add(f.timeOf(f.out.frames))))
-	}
+	f.awaitTurn(ctx, 0)
 	f.watchdog.Reset(f.stallLimit())
 	offered := time.Now()
 	if err := f.out.picture(f.shown.Bytes); err != nil {

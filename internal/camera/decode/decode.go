@@ -62,29 +62,34 @@ type Decoder struct {
 	Pictures, Sound chan Frame
 	// Choice may be set before the first use.
 	Choice Choice
+	// Facts may be replaced before the first use.
+	Facts *Facts
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
-	heard     atomic.Bool
-	retagged  bool     // the colour tags have changed midway
-	rewinder  rewinder // of a stream that package tracks does not take
-	size      Size
-	live      atomic.Bool
-	impatient bool // its protocol may drop what is not read at once
-	fetched   bool // see Fetch
-	log       *slog.Logger
-	unused    chan []byte
+	heard, saw atomic.Bool
+	retagged   bool     // the colour tags have changed midway
+	rewinder   rewinder // of a stream that package tracks does not take
+	size       Size
+	live       atomic.Bool
+	impatient  bool // its protocol may drop what is not read at once
+	fetched    bool // see Fetch
+	log        *slog.Logger
+	unused     chan []byte
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
 func New(size Size, live bool, log *slog.Logger) *Decoder {
 	d := &Decoder{
 		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, queuedFrames),
-		size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
+		Facts: new(Facts), size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
 	}
 	d.live.Store(live)
 	return d
 }
+
+// Began tells whether any picture has been decoded.
+func (d *Decoder) Began() bool { return d.saw.Load() }
 
 // Recycle takes back the bytes of a picture.
 func (d *Decoder) Recycle(picture []byte) {
@@ -108,10 +113,7 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		return nil
 	}
 	if !tracks.Splits(start) {
-		d.rewinder.stream = in
-		return d.probing(func(probe []string) error {
-			return d.whole(ctx, append(probe, "-i", ffmpeg.In), d.rewinder.fromStart())
-		})
+		return d.piped(ctx, in)
 	}
 	if d.Live() {
 		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
@@ -122,6 +124,14 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		d.Damage, err = "it stops in the middle of a packet", nil
 	}
 	return err
+}
+
+// piped has one ffmpeg decode all of a stream, with some options.
+func (d *Decoder) piped(ctx context.Context, stream io.Reader, options ...string) error {
+	d.rewinder.stream = stream
+	return d.probing(func(probe []string) error {
+		return d.whole(ctx, slices.Concat(probe, options, []string{"-i", ffmpeg.In}), d.rewinder.fromStart())
+	})
 }
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
@@ -219,6 +229,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		if clock != nil {
 			e.stamp = clock.next(e.stamp, time.Now())
 		}
+		d.saw.Store(true)
 		d.judgeEnd(log.statedEnd, e.stamp)
 		send(ctx, pictures, e)
 	}, sound: func(e entry) {

@@ -1,11 +1,15 @@
 package decode
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
 // HTTP and TCP carry cameras and recordings alike. A camera must be read as fast as it sends, and held against the clock. A recording
@@ -37,6 +41,21 @@ func (d *Decoder) Fetch(ctx context.Context, input []string) error {
 	d.fetched = true
 	return d.Input(ctx, input)
 }
+
+// FetchBody is Fetch for an answer by HTTP that has no known end. A format that cannot state its length is judged as by FetchStream.
+func (d *Decoder) FetchBody(ctx context.Context, body *bufio.Reader, contentType string) error {
+	start, _ := body.Peek(tracks.SniffBytes) // an error comes again
+	if tracks.Splits(start) || slices.ContainsFunc(bareStarts, func(s string) bool { return bytes.HasPrefix(start, []byte(s)) }) {
+		return d.FetchStream(ctx, body)
+	}
+	if d.fetched = true; strings.HasPrefix(strings.ToLower(contentType), "multipart/x-mixed-replace") {
+		return d.piped(ctx, body, "-f", multipartJPEG)
+	}
+	return d.piped(ctx, body)
+}
+
+// bareStarts are how H.264, HEVC, MPEG and JPEG begin.
+var bareStarts = []string{"\x00\x00\x01", "\x00\x00\x00\x01", "\xff\xd8"}
 
 // FetchStream is Stream for a source that may be live.
 func (d *Decoder) FetchStream(ctx context.Context, stream io.Reader) error {

@@ -12,11 +12,13 @@ import (
 	"net/url"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 )
 
@@ -30,8 +32,8 @@ const (
 // A greeting reads a caller's first words. It returns the URL that the caller pushes to, and how to hand the rest to ffmpeg.
 type greeting func(camera io.ReadWriter) (*url.URL, relay, error)
 
-// A relay meets ffmpeg at the address of a listener, and runs until either end hangs up.
-type relay func(ctx context.Context, meeting net.Listener) error
+// A relay meets ffmpeg at the address of a listener, and runs until either end hangs up. That of RTSP goes through pushed.
+type relay func(ctx context.Context, meeting net.Listener, pushed *rtsp.Pushed) error
 
 // protocols has, by scheme, the usual port, and the scheme and options by which ffmpeg meets the relay.
 var protocols = map[string]struct {
@@ -46,6 +48,9 @@ var protocols = map[string]struct {
 
 // Port is where one feed's camera calls. It has one camera on air at a time.
 type Port struct {
+	// Stalls watches the camera that is on air.
+	Stalls stall.Watch
+
 	scheme   string
 	key      func() string
 	listener net.Listener
@@ -58,6 +63,17 @@ type caller struct {
 	net.Conn
 	key   string // that it showed
 	relay relay
+	via   *readWriter // by which the relay reaches it
+}
+
+// Camera is on air.
+type Camera struct {
+	// Args are the options by which ffmpeg gets its video.
+	Args []string
+	// Connected ends when nothing more will come of it.
+	Connected context.Context
+	// Related is as in rtsp.Pass.
+	Related *atomic.Bool
 }
 
 // Listen opens the port of an rtmp or rtsp URL until ctx ends. key is asked at each sign-in.
@@ -92,12 +108,12 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	_ = conn.SetDeadline(deadline) // a closed connection fails the greeting
-	key := p.key()
-	relay, err := signIn(conn, protocols[p.scheme].greet, key)
+	key, via := p.key(), &readWriter{conn, conn}
+	relay, err := signIn(via, protocols[p.scheme].greet, key)
 	if err == nil {
 		inbound.SignedIn(conn)
 		select {
-		case p.waiting <- caller{conn, key, relay}:
+		case p.waiting <- caller{conn, key, relay, via}:
 			return
 		case <-ctx.Done():
 			err = errors.New("another camera is on air")
@@ -107,17 +123,6 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 	_ = conn.Close()
 }
 
-// stranger is a caller that may send only so much. It also fails a read that could never be filled, since RTMP's
-// reader sets aside up to 10 MB on a chunk's word, and would hold that while it waits.
-type stranger struct{ io.LimitedReader }
-
-func (s *stranger) Read(b []byte) (int, error) {
-	if int64(len(b)) > max(s.N, signInBytes) {
-		return 0, io.ErrUnexpectedEOF
-	}
-	return s.LimitedReader.Read(b)
-}
-
 type readWriter struct {
 	io.Reader
 	io.Writer
@@ -125,7 +130,7 @@ type readWriter struct {
 
 // signIn's errors never quote the caller, whose words may hold the key.
 func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
-	heard := &stranger{io.LimitedReader{R: camera, N: signInBytes}}
+	heard := &io.LimitedReader{R: camera, N: signInBytes}
 	to, relay, err := greet(readWriter{heard, camera})
 	switch {
 	case err != nil:
@@ -137,8 +142,8 @@ func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
 	return relay, nil
 }
 
-// Next waits for a camera, and calls read with the options by which ffmpeg gets its video. It hangs up when read returns.
-func (p *Port) Next(ctx context.Context, read func(input []string) error) (err error) {
+// Next waits for a camera, and calls read with it. It hangs up when read returns.
+func (p *Port) Next(ctx context.Context, read func(Camera) error) (err error) {
 	var camera caller
 	select {
 	case camera = <-p.waiting:
@@ -148,7 +153,7 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) (err e
 	var relaying sync.WaitGroup
 	var relayed error
 	defer func() {
-		if relaying.Wait(); errors.Is(relayed, rtsp.ErrUDP) { // any other end of the relay, read tells better
+		if relaying.Wait(); errors.Is(relayed, rtsp.ErrUDP) || errors.Is(relayed, errRTMP) || errors.Is(relayed, stall.Err) { // any other end of the relay, read tells better
 			err = relayed
 		}
 	}()
@@ -167,6 +172,11 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) (err e
 		return err
 	}
 	defer meeting.Close()
-	relaying.Go(func() { relayed = camera.relay(ctx, meeting) })
-	return read(append(protocols[p.scheme].args, "-i", protocols[p.scheme].inner+"://"+meeting.Addr().String()+"/live/camera"))
+	var pushed rtsp.Pushed
+	camera.via.Reader = p.Stalls.Guard(camera.Conn, func() { _ = camera.Close() })
+	relaying.Go(func() {
+		defer cancel()
+		relayed = camera.relay(ctx, meeting, &pushed)
+	})
+	return read(Camera{append(protocols[p.scheme].args, "-i", protocols[p.scheme].inner+"://"+meeting.Addr().String()+"/live/camera"), ctx, &pushed.Related})
 }

@@ -94,7 +94,7 @@ func TestBugAStrangerCannotKeepACameraOffTheAir(t *testing.T) {
 	fmt.Fprintf(camera, "OPTIONS rtsp://%s/%s RTSP/1.0\r\n", address, cameraKey)
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
-	if err := port.Next(ctx, func([]string) error { return nil }); err != nil {
+	if err := port.Next(ctx, func(Camera) error { return nil }); err != nil {
 		t.Errorf("a camera with the key is not on air 15 s after it called: %v", err)
 	}
 }

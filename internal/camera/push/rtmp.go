@@ -5,38 +5,45 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/url"
 	"slices"
 
 	"github.com/bluenviron/gortmplib"
-	"github.com/bluenviron/gortmplib/pkg/bytecounter"
 	"github.com/bluenviron/gortmplib/pkg/message"
-	"github.com/bluenviron/gortmplib/pkg/rawmessage"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 )
 
 const (
 	// A caller's handshake is its version and two blocks. Other versions are encrypted.
-	plainRTMP, handshakeBytes = 3, 1 + 2*1536
-	flvHeader                 = "FLV\x01\x05\x00\x00\x00\x09\x00\x00\x00\x00"
+	plainRTMP, handshakeBytes       = 3, 1 + 2*1536
+	flvHeader                       = "FLV\x01\x05\x00\x00\x00\x09\x00\x00\x00\x00"
+	tagHeaderBytes, tagTrailerBytes = 11, 4
 )
 
 // greetRTMP has to answer for itself, since the key comes only after several round trips. The library that does so would also parse
-// the video and sound, and drop or refuse what it does not know. So the relay reads all from the start again, as raw messages.
+// the video and sound, and drop or refuse what it does not know. So it gets only the handshake and the commands.
 func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
-	var said bytes.Buffer
-	conn := &gortmplib.ServerConn{RW: readWriter{io.TeeReader(camera, &said), camera}}
+	in := newChunkReader(camera, signInBytes)
+	if version, err := in.in.Peek(1); err != nil || version[0] != plainRTMP {
+		return nil, nil, errors.New("not plain RTMP")
+	}
+	conn := new(gortmplib.ServerConn)
+	next := func() (rtmpMessage, error) { return nextMessage(in, conn.Write) }
+	conn.RW = readWriter{io.MultiReader(io.LimitReader(in.in, handshakeBytes), &commands{next: next}), camera}
 	if err := conn.Initialize(); err != nil {
 		return nil, nil, err
 	}
 	if err := conn.AcceptConn(); err != nil {
 		return nil, nil, err
 	}
-	if !conn.Publish || said.Bytes()[0] != plainRTMP {
-		return nil, nil, errors.New("not a publisher of plain RTMP")
+	if !conn.Publish {
+		return nil, nil, errors.New("not a publisher")
 	}
-	return conn.URL, func(_ context.Context, meeting net.Listener) error {
+	return conn.URL, func(_ context.Context, meeting net.Listener, _ *rtsp.Pushed) error {
 		ffmpeg, err := meeting.Accept()
 		if err != nil {
 			return err
@@ -45,53 +52,82 @@ func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
 		if err := conn.AcceptAction(); err != nil {
 			return err
 		}
-		return relayRTMP(ffmpeg, io.MultiReader(&said, camera), conn.Write)
+		in.room += maxHeldBytes
+		return relayRTMP(ffmpeg, next)
 	}, nil
 }
 
-// relayRTMP writes what a camera sends as FLV.
-func relayRTMP(flv io.Writer, camera io.Reader, answer func(message.Message) error) error {
-	counted := bytecounter.NewReader(camera)
-	_, err := io.CopyN(io.Discard, counted, handshakeBytes)
-	if err != nil {
-		return err
+// nextMessage answers pings on its way.
+func nextMessage(in *chunkReader, answer func(message.Message) error) (rtmpMessage, error) {
+	m, err := in.next(func(bytes uint32) error { return answer(&message.Acknowledge{Value: bytes}) })
+	if err == nil && m.kind == message.TypeUserControl && len(m.body) == 6 && message.UserControlType(bigEndian(m.body[:2])) == message.UserControlTypePingRequest {
+		err = answer(&message.UserControlPingResponse{ServerTime: bigEndian(m.body[2:])})
 	}
-	in := rawmessage.NewReader(counted, counted, func(count uint32) error { return answer(&message.Acknowledge{Value: count}) })
-	for _, err = io.WriteString(flv, flvHeader); err == nil; {
-		var m *rawmessage.Message
-		if m, err = in.Read(); err != nil {
-			break
+	return m, err
+}
+
+// commands reads as a caller that sends nothing else, and those in AMF0.
+type commands struct {
+	next   func() (rtmpMessage, error)
+	unread bytes.Buffer
+}
+
+func (c *commands) Read(b []byte) (int, error) {
+	for c.unread.Len() == 0 {
+		m, err := c.next()
+		if err != nil {
+			return 0, err
 		}
-		if kind := message.Type(m.Type); kind == message.TypeVideo || kind == message.TypeAudio {
-			_, err = flv.Write(flvTag(m))
-		} else {
-			err = control(in, m, answer)
+		if m.kind == message.TypeCommandAMF3 { // which begins in AMF0, after one byte
+			m.kind, m.body = message.TypeCommandAMF0, bytes.TrimPrefix(m.body, []byte{0})
+		}
+		if m.kind == message.TypeCommandAMF0 {
+			c.unread.Write(m.plainChunks())
+		}
+	}
+	return c.unread.Read(b)
+}
+
+// relayRTMP writes what a camera sends as FLV.
+func relayRTMP(flv io.Writer, next func() (rtmpMessage, error)) error {
+	_, err := io.WriteString(flv, flvHeader)
+	for err == nil {
+		var m rtmpMessage
+		if m, err = next(); err == nil {
+			err = m.writeTags(flv)
 		}
 	}
 	return err
 }
 
-// control acts on the messages that are about the connection itself.
-func control(in *rawmessage.Reader, m *rawmessage.Message, answer func(message.Message) error) error {
-	var body [6]byte
-	copy(body[:], m.Body)
-	switch kind, value := message.Type(m.Type), binary.BigEndian.Uint32(body[:]); {
-	case kind == message.TypeSetChunkSize:
-		return in.SetChunkSize(value)
-	case kind == message.TypeAbortMessage:
-		in.AbortChunkStream(value)
-	case kind == message.TypeSetWindowAckSize:
-		in.SetWindowAckSize(value)
-	case kind == message.TypeUserControl && message.UserControlType(value>>16) == message.UserControlTypePingRequest:
-		return answer(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(body[2:])})
+// writeTags leaves out all but video and sound. An aggregate holds tags, whose stamps count from its own at the first.
+func (m rtmpMessage) writeTags(flv io.Writer) error {
+	const aggregate = 22
+	if m.kind != aggregate {
+		return m.writeTag(flv)
+	}
+	stampOf := func(tag []byte) uint32 { return uint32(tag[7])<<24 | bigEndian(tag[4:7]) }
+	for rest := m.body; len(rest) > 0; {
+		if len(rest) < tagHeaderBytes || len(rest) < tagHeaderBytes+int(bigEndian(rest[1:4])) {
+			return fmt.Errorf("%w: an aggregate ends within one of its messages", errRTMP)
+		}
+		end := tagHeaderBytes + int(bigEndian(rest[1:4]))
+		part := rtmpMessage{kind: message.Type(rest[0]), stamp: m.stamp + stampOf(rest) - stampOf(m.body), body: rest[tagHeaderBytes:end]}
+		if err := part.writeTag(flv); err != nil {
+			return err
+		}
+		rest = rest[min(len(rest), end+tagTrailerBytes):]
 	}
 	return nil
 }
 
-// flvTag has a type and a size, a stamp with its top byte last, a stream of 0, the body, and its own size.
-func flvTag(m *rawmessage.Message) []byte {
-	stamp := uint32(m.Timestamp.Milliseconds())
-	tag := binary.BigEndian.AppendUint32(nil, uint32(m.Type)<<24|uint32(len(m.Body)))
-	tag = slices.Concat(binary.BigEndian.AppendUint32(tag, stamp<<8|stamp>>24), []byte{0, 0, 0}, m.Body)
-	return binary.BigEndian.AppendUint32(tag, uint32(len(tag)))
+// writeTag writes a type and a size, a stamp with its top byte last, a stream of 0, the body, and its own size.
+func (m rtmpMessage) writeTag(flv io.Writer) error {
+	if m.kind != message.TypeVideo && m.kind != message.TypeAudio {
+		return nil
+	}
+	tag := binary.BigEndian.AppendUint32(nil, uint32(m.kind)<<24|uint32(len(m.body)))
+	tag = slices.Concat(binary.BigEndian.AppendUint32(tag, m.stamp<<8|m.stamp>>24), []byte{0, 0, 0}, m.body)
+	_, err := flv.Write(binary.BigEndian.AppendUint32(tag, uint32(len(tag))))
+	return err
 }

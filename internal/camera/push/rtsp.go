@@ -28,8 +28,7 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 		return nil, nil, errors.New("not a request")
 	}
 	to, err := url.Parse(words[1])
-	return to, func(ctx context.Context, meeting net.Listener) error {
-		var pushed rtsp.Pushed
+	return to, func(ctx context.Context, meeting net.Listener, pushed *rtsp.Pushed) error {
 		ffmpeg := &redialler{dial: func() (net.Conn, error) {
 			conn, err := dialInstead(ctx, meeting)
 			if err != nil {

@@ -8,15 +8,21 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/icholy/digest"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 )
 
 const dialTime = 5 * time.Second
 
 // Pull dials the camera of an rtsp or rtsps URL, and calls read with a URL on loopback that leads to it, for one caller after another.
-// It hangs up when read returns.
-func Pull(ctx context.Context, source *url.URL, read func(url string) error) error {
+// It hangs up when read returns, and ends read's context if the camera stalls. related is as in Pass.
+func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, related *atomic.Bool, read func(ctx context.Context, url string) error) error {
 	meeting, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -24,8 +30,8 @@ func Pull(ctx context.Context, source *url.URL, read func(url string) error) err
 	var passing sync.WaitGroup
 	defer passing.Wait()
 	defer meeting.Close()
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
 	camera, err := dial(ctx, source)
 	if err != nil {
 		return err
@@ -39,16 +45,17 @@ func Pull(ctx context.Context, source *url.URL, read func(url string) error) err
 				camera, err = dial(ctx, source)
 			}
 			if err == nil {
-				join(ctx, ffmpeg, camera, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host))
+				said := stalls.Guard(camera, func() { hangUp(stall.Err) })
+				join(ctx, ffmpeg, camera, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host, source.User), func() { _ = Pass(ffmpeg, said, related) })
 			}
 			camera, _ = nil, ffmpeg.Close() // ffmpeg tells how it ended
 		}
 	})
-	return read(local.String())
+	return read(ctx, local.String())
 }
 
 // join passes messages both ways until either end hangs up, and then closes both.
-func join(ctx context.Context, ffmpeg, camera net.Conn, editRequest func([]byte) []byte) {
+func join(ctx context.Context, ffmpeg, camera net.Conn, editRequest func([]byte) []byte, passAnswers func()) {
 	ctx, hangUp := context.WithCancel(ctx)
 	var passing sync.WaitGroup
 	defer passing.Wait()
@@ -61,7 +68,7 @@ func join(ctx context.Context, ffmpeg, camera net.Conn, editRequest func([]byte)
 	})
 	passing.Go(func() {
 		defer hangUp()
-		_ = Pass(ffmpeg, camera)
+		passAnswers()
 	})
 	<-ctx.Done()
 }
@@ -76,11 +83,22 @@ func dial(ctx context.Context, source *url.URL) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", net.JoinHostPort(source.Hostname(), cmp.Or(source.Port(), "322")))
 }
 
-// readdress gives a request the camera's own name, unless a digest of the password covers the one that it has.
-func readdress(from, to string) func([]byte) []byte {
+// readdress gives a request the camera's own name. A digest of the password covers that name, and so is made anew.
+func readdress(from, to string, user *url.Userinfo) func([]byte) []byte {
 	return func(m []byte) []byte {
-		if m[0] == '$' || bytes.Contains(m, []byte("Authorization: Digest")) {
+		if m[0] == '$' {
 			return m
+		}
+		method, _, _ := bytes.Cut(m, []byte(" "))
+		given := header(m, "Authorization")
+		if c, err := digest.ParseCredentials(given); err == nil && strings.HasPrefix(c.URI, from) {
+			password, _ := user.Password()
+			c, err = digest.Digest(&digest.Challenge{Realm: c.Realm, Nonce: c.Nonce, Opaque: c.Opaque, Algorithm: c.Algorithm, QOP: strings.Fields(c.QOP)},
+				digest.Options{Method: string(method), URI: to + c.URI[len(from):], Count: c.Nc, Cnonce: c.Cnonce, Username: c.Username, Password: password})
+			if err != nil { // the camera may yet take ffmpeg's own
+				return m
+			}
+			m = bytes.Replace(m, []byte(given), []byte(c.String()), 1)
 		}
 		return bytes.Replace(m, []byte(from), []byte(to), 1)
 	}

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,9 @@ var ErrUDP = errors.New("the camera offered RTSP only over UDP: set its transpor
 //
 // ffmpeg takes no gap in the requests' numbers. So it is asked for its options in place of that offer, and its answer becomes the refusal.
 type Pushed struct {
+	// Related is as in Pass.
+	Related atomic.Bool
+
 	refused  sync.Map // the numbers of such requests
 	answered sync.Map // those of all that have had an answer, which a second ffmpeg would repeat
 }
@@ -29,7 +33,7 @@ type Pushed struct {
 // Requests is Pass.
 func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
 	var udp bool
-	pass := passer()
+	pass := passer(&p.Related)
 	err := copyMessages(ffmpeg, camera, func(m []byte) []byte {
 		rest, setsUp := bytes.CutPrefix(m, []byte("SETUP "))
 		if !setsUp {

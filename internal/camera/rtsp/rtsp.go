@@ -14,6 +14,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,14 +29,23 @@ const (
 
 var errTooLong = errors.New("an RTSP message is too long")
 
-// Pass copies what a camera sends, until either end fails.
-func Pass(ffmpeg io.Writer, camera io.Reader) error {
-	return copyMessages(ffmpeg, camera, passer())
+// Pass copies what a camera sends, until either end fails. It sets related at a track's first report, if any track has begun without one.
+// Until then ffmpeg has started each track at its own first packet.
+func Pass(ffmpeg io.Writer, camera io.Reader, related *atomic.Bool) error {
+	return copyMessages(ffmpeg, camera, passer(related))
 }
 
-func passer() func([]byte) []byte {
+func passer(related *atomic.Bool) func([]byte) []byte {
 	tracks := reports{tracks: map[byte]*track{}}
-	return func(m []byte) []byte { return tracks.pass(time.Now(), m) }
+	var guessed bool
+	return func(m []byte) []byte {
+		guessed = guessed || m[0] == '$' && m[1]%2 == 0 && tracks.tracks[m[1]+1] == nil
+		known := len(tracks.tracks)
+		if m = tracks.pass(time.Now(), m); guessed && len(tracks.tracks) > known {
+			related.Store(true)
+		}
+		return m
+	}
 }
 
 func copyMessages(to io.Writer, from io.Reader, edit func([]byte) []byte) error {

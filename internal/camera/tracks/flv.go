@@ -38,7 +38,7 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 		return err
 	}
 	var codecs [kinds]string
-	var parameters string
+	var parameters [kinds]string
 	for tag := []byte(nil); ; {
 		head, err := in.Peek(tagHeaderBytes)
 		if len(head) > 0 && errors.Is(err, io.EOF) {
@@ -61,27 +61,31 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			continue
 		}
 		tag[topOfStamp] &= 0x7f // ffmpeg may take a stamp with its top bit set for a negative one. This way it reports a jump.
-		if body := tag[tagHeaderBytes:][:size]; kind == Picture && hasParameters(body) {
-			if parameters != "" && parameters != string(body) { // see colourWatch
+		var needed []byte       // by any decoder of the track
+		if body := tag[tagHeaderBytes:][:size]; hasParameters(kind, body) && parameters[kind] != string(body) {
+			if kind == Sound || parameters[kind] != "" { // see colourWatch
 				codecs[kind] = ""
 			}
-			parameters = string(body)
+			parameters[kind], needed = string(body), tag
 		}
 		if codec != codecs[kind] {
-			if err := out.start(Track{kind, "flv", codec, nil}, []byte(flvHeaders[kind])); err != nil {
+			if err := out.start(Track{kind, "flv", codec, append([]byte(flvHeaders[kind]), needed...)}, []byte(flvHeaders[kind])); err != nil {
 				return err
 			}
 			codecs[kind] = codec
 		}
-		if _, err := out.buffers[kind].Write(tag); err != nil {
+		if _, err := out.tracks[kind].Write(tag); err != nil { // whole, since a new reader can join only at a tag
 			return err
 		}
 	}
 }
 
-// hasParameters tells whether the body of a picture's tag is a sequence header.
-func hasParameters(body []byte) bool {
-	const h264, hevc = 7, 12
+// hasParameters tells whether the body of a tag is a sequence header.
+func hasParameters(kind Kind, body []byte) bool {
+	const h264, hevc, enhanced, aac = 7, 12, 9, 10
+	if id := body[0] >> 4; kind == Sound {
+		return id == aac && len(body) > 2 && body[1] == 0 || id == enhanced && body[0]&0x0f == 0
+	}
 	if id := body[0] & 0x0f; body[0]&0x80 == 0 {
 		return (id == h264 || id == hevc) && len(body) > 1 && body[1] == 0
 	}

@@ -29,7 +29,7 @@ type Track struct {
 	Kind   Kind
 	Format string // ffmpeg's name for the container
 	Codec  string // for people
-	// Resume, unless nil, is the header after which a new reader can join the stream at any byte.
+	// Resume, unless nil, is the header after which a new reader can join the stream at any write.
 	Resume []byte
 }
 

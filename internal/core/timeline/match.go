@@ -13,6 +13,10 @@ const (
 	refused           // nothing relates it to any picture
 )
 
+// Relate says that the source has only now told how the stamps of its tracks relate. A step of one track alone in the next seconds
+// is that correction, and no jump.
+func (t *Timeline) Relate() { t.relatedUntil = t.timeOf(t.frames) + clockMemory }
+
 // match finds the run whose offset a chunk takes. The chunk must be the next after the last that was placed.
 func (t *Timeline) match(c chunk) (run, verdict) {
 	s := &t.sound
@@ -22,6 +26,9 @@ func (t *Timeline) match(c chunk) (run, verdict) {
 	step := c.stamp + s.offset - s.end()
 	if stuck := (c.stamp - s.last.stamp).Abs() < min(rounding, s.last.length()/2); stuck {
 		return run{number: s.run, offset: s.offset - step}, matched
+	}
+	if r := t.lastRun(); c.beside < t.relatedUntil && (c.stamp+r.offset-c.beside).Abs() <= MaxSkew {
+		return r, matched
 	}
 	if step.Abs() <= s.tolerance() {
 		return t.matchUnbroken(c), matched

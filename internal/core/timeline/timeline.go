@@ -45,6 +45,8 @@ type Timeline struct {
 	// Live says that the source sends at its own pace, so that when something arrives tells when it was made. A recording
 	// is read at the feed's pace.
 	Live bool
+	// Scheduled says that it is a camera that comes in whole segments, and is read at the feed's pace. A step ahead of up to MaxSkew is a gap.
+	Scheduled bool
 	// Indexed says that it is a file such as MP4, whose stamps a player follows whatever they are. So every step ahead is a still.
 	Indexed bool
 	// Looped says that it is a file that plays over and over, with an EndSound and a NextPiece in each round.
@@ -76,7 +78,8 @@ type Timeline struct {
 	lateAt  time.Duration    // the feed's time of the last picture that was Late
 	gained  time.Duration    // by the last track that caught up: positive if that was the pictures
 
-	sound sound
+	sound        sound
+	relatedUntil time.Duration // see Relate
 }
 
 // run is a stretch of pictures with no jump.
@@ -125,7 +128,7 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 		p.Repeats++
 		t.frames++
 	}
-	p.Outage = t.Live && t.timeOf(p.Repeats) > t.usual+hiccup
+	p.Outage = (t.Live || t.Scheduled) && t.timeOf(p.Repeats) > t.usual+hiccup
 	t.paused = p.Late && !p.Outage && (t.paused || arrived.Sub(zero)-at > 2*maxJitter && at-t.lateAt > clockMemory)
 	if p.Paused = t.paused; p.Late {
 		t.lateAt = at
@@ -201,7 +204,7 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 	switch {
 	case step < 0:
 		return false
-	case step <= t.usual+t.timeOf(1), t.Indexed:
+	case step <= t.usual+t.timeOf(1), t.Indexed, t.Scheduled && step <= MaxSkew:
 		return true
 	case t.clocked(arrived):
 		return !t.early(step, arrived) || t.picturesCatchUp(step-t.usual)

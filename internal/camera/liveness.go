@@ -1,0 +1,45 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// A source is live and sends at its own pace, or is a recording and is paced here, or is live and paced: it has a decode.Schedule.
+
+// takeFacts comes before each frame. A source that may be live is so by the decoder's word, until it is further ahead of the clock than a
+// camera can be. From there on it is paced.
+func (f *feeder) takeFacts() {
+	if f.related != nil && f.related.Swap(false) {
+		f.timeline.Relate()
+	}
+	if !f.mayBeLive {
+		return
+	}
+	const drift = 1000 // no camera's clock gains one part in so many
+	played, passed := f.timeOf(f.out.frames+f.skipped), time.Since(f.began)
+	if schedule := f.decoder.Facts.Schedule.Load(); schedule != nil {
+		f.mayBeLive, f.began, f.timeline.Scheduled = false, cmp.Or(schedule.Due, time.Now()), true
+	} else if played > passed+passed/drift+maxStored {
+		f.mayBeLive, f.began, *f.repeats = false, time.Now().Add(-played), repeats{}
+	}
+	f.timeline.Live = f.mayBeLive && f.decoder.Live()
+}
+
+// repeated tells whether a camera has given a picture before.
+func (f *feeder) repeated(picture decode.Frame) bool {
+	return (f.timeline.Live || f.timeline.Scheduled || len(f.repeats.seen) > 0) && f.repeats.has(picture)
+}
+
+// awaitTurn paces a source, up to so many frames beyond those that it has had.
+func (f *feeder) awaitTurn(ctx context.Context, frames int) {
+	if !f.timeline.Live && f.frames == 0 {
+		wait := time.Until(f.began.Add(f.timeOf(f.out.frames + f.skipped + frames)))
+		f.watchdog.Reset(max(0, wait) + f.stallLimit())
+		sleep.For(ctx, wait)
+	}
+}

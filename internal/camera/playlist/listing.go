@@ -1,0 +1,96 @@
+package playlist
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Is tells whether a document that begins with some bytes is a playlist of HLS or DASH.
+func Is(start []byte) bool {
+	start = bytes.TrimLeft(start, "\ufeff \t\r\n")
+	return bytes.HasPrefix(start, []byte("#EXTM3U")) || bytes.HasPrefix(start, []byte("<")) && bytes.Contains(start, []byte("<MPD"))
+}
+
+// listing is what a playlist says at one time.
+type listing struct {
+	dash    bool
+	variant string // the address of the first, if it lists other playlists
+	closed  bool   // it says that it will not grow
+	wasLive bool   // it shows that it once grew
+	// tail changes whenever a segment is added. It is empty for DASH that numbers its segments by the clock, which cannot go stale.
+	tail string
+	// These are of HLS only.
+	target   time.Duration
+	first    int // the number of the first segment
+	segments []segment
+}
+
+type segment struct {
+	length time.Duration
+	breaks bool // it does not follow on the one before it
+}
+
+func (l listing) end() int { return l.first + len(l.segments) }
+
+// from gives the segments from a number on.
+func (l listing) from(number int) []segment {
+	return l.segments[min(max(0, number-l.first), len(l.segments)):]
+}
+
+func lengthOf(segments []segment) (sum time.Duration) {
+	for _, s := range segments {
+		sum += s.length
+	}
+	return sum
+}
+
+var (
+	dashIsLive   = regexp.MustCompile(`<MPD[^>]*\stype\s*=\s*["']dynamic`)
+	dashSegments = regexp.MustCompile(`<(?:S|SegmentURL)\s[^>]*>`)
+)
+
+func parse(text string) listing {
+	if strings.Contains(text, "#EXTM3U") {
+		return parseHLS(text)
+	}
+	return listing{dash: true, closed: !dashIsLive.MatchString(text), tail: strings.Join(dashSegments.FindAllString(text, -1), "")}
+}
+
+// parseHLS skips what it does not know. ffmpeg reads the playlist too, and tells what is wrong with it.
+func parseHLS(text string) (l listing) {
+	var next segment
+	var kind string
+	var master bool
+	for line := range strings.Lines(text) {
+		line = strings.Trim(line, "\ufeff \t\r\n")
+		tag, value, _ := strings.Cut(line, ":")
+		value, _, _ = strings.Cut(strings.TrimSpace(value), ",")
+		switch seconds, _ := time.ParseDuration(value + "s"); {
+		case tag == "#EXT-X-STREAM-INF":
+			master = true
+		case tag == "#EXT-X-TARGETDURATION":
+			l.target = max(l.target, seconds)
+		case tag == "#EXT-X-MEDIA-SEQUENCE":
+			l.first, _ = strconv.Atoi(value)
+		case tag == "#EXT-X-PLAYLIST-TYPE":
+			kind = value
+		case tag == "#EXT-X-ENDLIST":
+			l.closed = true
+		case tag == "#EXT-X-DISCONTINUITY":
+			next.breaks = true
+		case tag == "#EXTINF":
+			next.length = seconds
+		case line == "" || line[0] == '#':
+		case master:
+			return listing{variant: line}
+		default:
+			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
+			l.tail = strconv.Itoa(l.end())
+		}
+	}
+	l.wasLive = kind == "EVENT" || kind != "VOD" && l.first > 1
+	return l
+}

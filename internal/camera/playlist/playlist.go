@@ -1,0 +1,162 @@
+// Package playlist decides what may be played of a camera that is fetched as HLS or DASH, and when. ffmpeg fetches the video.
+//
+// A web server goes on serving a dead camera's last playlist, and nothing in one copy of it says how old that is. Only its growth does:
+//
+//   - A live playlist is opened only just after a segment was seen to be added. That segment ended at about that time.
+//   - HLS plays a fixed lag after it was filmed, whenever it is opened. So no connection gives footage that an earlier one has given,
+//     even in another process, and the capture times are known.
+//   - A connection ends where the segments do not follow on each other, since the playlist does not say how much time passed there.
+//   - A playlist that was live and has been closed is no recording.
+package playlist
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+const (
+	// lookEvery bounds how late a new segment is seen.
+	lookEvery = 100 * time.Millisecond
+	// lagSegments is how far HLS has its players keep behind the end.
+	lagSegments = 3
+	// The promptest of judgedSegments may come mostOff before or after its time, or else the lag is in doubt.
+	judgedSegments, mostOff = 3, 3 * lookEvery
+)
+
+// Why a camera is off the air.
+var (
+	ErrEnded = errors.New("its playlist was live, and has ended; that of a recording needs #EXT-X-PLAYLIST-TYPE:VOD")
+	ErrStill = errors.New("its playlist has stopped growing")
+	ErrBreak = errors.New("its playlist has a break")
+)
+
+// Start says how to play a playlist. The zero value is for a recording.
+type Start struct {
+	Live bool
+	// The rest is zero unless the playlist tells.
+	Segments int           // how many of the last to begin with
+	Due      time.Time     // when to show the first picture
+	Lag      time.Duration // from when a picture is filmed until it is shown
+}
+
+// Follower follows one source over all its connections. It is not safe for concurrent use.
+type Follower struct {
+	// Fetch gives a document, and its address after any redirects.
+	Fetch func(context.Context, *url.URL) (string, *url.URL, error)
+
+	address *url.URL
+	live    bool // it has been seen to be
+	last    listing
+	grew    time.Time // when that was first seen
+	joined  int       // the number from which the segments are known to follow on each other
+}
+
+// Await returns once the playlist at an address may be opened.
+func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
+	f.address = address
+	for began, first := time.Now(), true; ; first = false {
+		grown, _, err := f.look(ctx)
+		switch l := f.last; {
+		case err != nil:
+			return Start{}, err
+		case l.closed && (f.live || l.wasLive):
+			return Start{}, ErrEnded
+		case l.closed:
+			return Start{}, nil
+		case l.dash && (l.tail == "" || grown && !first):
+			return Start{Live: true}, nil
+		case grown && !first:
+			return f.start(), nil
+		case time.Since(began) > lagSegments*l.target+stall.Time:
+			return Start{}, ErrStill
+		case !sleep.For(ctx, lookEvery):
+			return Start{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (f *Follower) start() Start {
+	lag, segments := lagSegments*f.last.target, f.last.from(f.joined)
+	for lengthOf(segments) > lag {
+		segments = segments[1:]
+	}
+	return Start{Live: true, Segments: len(segments), Due: f.grew.Add(lag - lengthOf(segments)), Lag: lag}
+}
+
+// Watch follows a playlist that is playing with a lag, and returns once all before a break has been shown. With each new segment
+// it tells whether the lag is in doubt.
+func (f *Follower) Watch(ctx context.Context, lag time.Duration, doubt func(bool)) error {
+	var offs []time.Duration
+	for due := f.grew; sleep.For(ctx, lookEvery); {
+		end := f.last.end()
+		grown, broken, err := f.look(ctx)
+		if err != nil || !grown && !broken { // ffmpeg tells if the server stays away
+			continue
+		}
+		if broken {
+			sleep.For(ctx, time.Until(due.Add(lag)))
+			return ErrBreak
+		}
+		due = due.Add(lengthOf(f.last.from(end)))
+		offs = append(offs[max(0, len(offs)+1-judgedSegments):], f.grew.Sub(due))
+		doubt(slices.Min(offs).Abs() > mostOff)
+	}
+	return context.Cause(ctx)
+}
+
+// look takes in the playlist as it is now.
+func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
+	l, err := f.read(ctx)
+	if err != nil {
+		return false, false, err
+	}
+	was, waited := f.last, time.Since(f.grew)
+	if behind := was.end() - l.end(); !l.closed && !was.closed && 0 < behind && behind < lagSegments { // a cache's older copy
+		return false, false, nil
+	}
+	if f.last, f.live = l, f.live || !l.closed; l.tail == was.tail {
+		return false, false, nil
+	}
+	joined, added := f.joined, l.from(was.end())
+	switch f.grew = time.Now(); {
+	case was.tail == "":
+		f.joined = l.first
+	case len(added) == 0: // it numbers anew
+		f.joined = l.end()
+	case l.first > was.end() || waited > lengthOf(added)+l.target:
+		f.joined = l.end() - 1
+	}
+	for i, s := range l.segments {
+		if s.breaks {
+			f.joined = max(f.joined, l.first+i)
+		}
+	}
+	return l.dash || len(added) > 0, f.joined != joined, nil
+}
+
+func (f *Follower) read(ctx context.Context) (listing, error) {
+	for range 2 {
+		text, at, err := f.Fetch(ctx, f.address)
+		if err != nil {
+			return listing{}, err
+		} else if !Is([]byte(text)) {
+			break
+		}
+		l := parse(text)
+		if l.variant == "" {
+			return l, nil
+		}
+		variant, err := at.Parse(l.variant)
+		if err != nil {
+			break
+		}
+		f.address = variant
+	}
+	return listing{}, errors.New("its playlist is not well-formed")
+}

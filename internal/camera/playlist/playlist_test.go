@@ -1,0 +1,124 @@
+package playlist
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const s = time.Second
+
+// sliding lists the last five of so many segments of 2 s.
+func sliding(count int) string {
+	first := max(0, count-5)
+	return fmt.Sprintf("#EXTM3U\r\n#EXT-X-TARGETDURATION:2\r\n#EXT-X-MEDIA-SEQUENCE:%d\r\n", first) + strings.Repeat("#EXTINF:2.000,\r\na.ts\r\n", count-first)
+}
+
+func following(playlist func(since time.Duration) string) (*Follower, time.Time) {
+	zero := time.Now()
+	return &Follower{Fetch: func(_ context.Context, at *url.URL) (string, *url.URL, error) {
+		if at.Path == "/master" {
+			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nvariant\n", at, nil
+		}
+		return playlist(time.Since(zero)), at, nil
+	}}, zero
+}
+
+var master = &url.URL{Path: "/master"}
+
+func TestBugADeadCamerasPlaylistIsNotOpened(t *testing.T) {
+	const end = "#EXT-X-ENDLIST\n"
+	for text, want := range map[string]error{
+		sliding(9):       ErrStill,
+		sliding(9) + end: ErrEnded,
+		sliding(3) + end + "#EXT-X-PLAYLIST-TYPE:EVENT": ErrEnded,
+		`<MPD type="dynamic"><S t="8" d="2"/></MPD>`:    ErrStill,
+		sliding(3) + end: nil,
+		sliding(9) + end + "#EXT-X-PLAYLIST-TYPE:VOD": nil,
+		`<MPD type="static"><S d="2"/></MPD>`:         nil,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := following(func(time.Duration) string { return text })
+			if start, err := f.Await(t.Context(), master); start != (Start{}) || !errors.Is(err, want) {
+				t.Errorf("%q gives %+v: %v", text, start, err)
+			}
+		})
+	}
+}
+
+func TestBugAShortPlaylistThatWasSeenLiveIsNoRecording(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := following(func(since time.Duration) string {
+			return sliding(min(3, int(since/s/2))) + strings.Repeat("#EXT-X-ENDLIST\n", int(since/s/7))
+		})
+		for _, want := range []error{nil, ErrEnded} {
+			if _, err := f.Await(t.Context(), master); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+			time.Sleep(10 * s)
+		}
+	})
+}
+
+func TestBugAPlaylistHasOneLagWheneverItIsOpened(t *testing.T) {
+	for _, opened := range []time.Duration{0, 2500 * time.Millisecond, 20 * s, 21900 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f, zero := following(func(since time.Duration) string { return sliding(int(since / s / 2)) })
+			time.Sleep(opened)
+			start, err := f.Await(t.Context(), master)
+			filmed := zero.Add(time.Since(zero).Truncate(2*s) - time.Duration(start.Segments)*2*s)
+			if err != nil || start.Lag != 6*s || (start.Due.Sub(filmed)-start.Lag).Abs() > lookEvery || start.Due.Before(time.Now()) {
+				t.Errorf("opened at %v, what was filmed at %v gets %+v: %v", opened, filmed, start, err)
+			}
+		})
+	}
+}
+
+// The camera stops after 20 s. Nothing from before may be played with what follows.
+func TestBugABreakEndsAConnectionOnceAllBeforeItHasPlayed(t *testing.T) {
+	for name, after := range map[string]func(since time.Duration) string{
+		"marked": func(d time.Duration) string {
+			return sliding(10) + strings.Repeat("#EXT-X-DISCONTINUITY\n#EXTINF:2,\nb.ts\n", int(d/s/3))
+		},
+		"hidden":  func(d time.Duration) string { return sliding(10 + max(0, int(d/s/2)-2)) },
+		"restart": func(d time.Duration) string { return sliding(int(d / s / 2)) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, zero := following(func(since time.Duration) string {
+				if since > 21*s {
+					return after(since - 20*s)
+				}
+				return sliding(int(since / s / 2))
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			start, _ := f.Await(ctx, master)
+			if err := f.Watch(ctx, start.Lag, func(bool) {}); !errors.Is(err, ErrBreak) || (time.Since(zero)-26*s).Abs() > lookEvery {
+				t.Errorf("%s: it ends after %v: %v", name, time.Since(zero), err)
+			}
+			if start, err := f.Await(ctx, master); err != nil || start.Due.Sub(zero) < 26*s || name != "restart" && f.last.end()-start.Segments < 10 {
+				t.Errorf("%s: it goes on with %+v: %v", name, start, err)
+			}
+		})
+	}
+}
+
+func TestALagThatHasMovedIsDoubted(t *testing.T) {
+	for lost, want := range map[time.Duration]bool{0: false, s: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := following(func(since time.Duration) string { return sliding(int(max(min(since, 9*s), since-lost) / s / 2)) })
+			ctx, cancel := context.WithTimeout(t.Context(), 20*s)
+			defer cancel()
+			start, _ := f.Await(ctx, master)
+			var doubted bool
+			if err := f.Watch(ctx, start.Lag, func(d bool) { doubted = d }); errors.Is(err, ErrBreak) || doubted != want {
+				t.Errorf("with %v lost it is doubted: %v, and ends: %v", lost, doubted, err)
+			}
+		})
+	}
+}
