@@ -179,9 +179,6 @@ func TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive(t *testing.T) {
 }
 
 func TestBugAGapInALivePlaylistTakesItsTime(t *testing.T) {
-	if knownbug.Fails(t, "T28-6") {
-		return
-	}
 	playlist := filepath.Join(t.TempDir(), "live.m3u8")
 	camera := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(gappedCamera+"hls -hls_time 2 -hls_list_size 0 "+playlist)...)
 	rig.Must(t, camera.Start())

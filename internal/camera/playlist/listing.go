@@ -88,9 +88,8 @@ func parseHLS(text string) (l listing) {
 			return listing{variant: line}
 		default:
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
-			l.tail = strconv.Itoa(l.end())
 		}
 	}
-	l.wasLive = kind == "EVENT" || kind != "VOD" && l.first > 1
+	l.tail, l.wasLive = strconv.Itoa(l.end()), kind == "EVENT" || kind != "VOD" && l.first > 1
 	return l
 }

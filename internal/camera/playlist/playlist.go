@@ -137,7 +137,7 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 			f.joined = max(f.joined, l.first+i)
 		}
 	}
-	return l.dash || len(added) > 0, f.joined != joined, nil
+	return l.dash || len(added) > 0, f.joined != joined || len(added) == 0, nil
 }
 
 func (f *Follower) read(ctx context.Context) (listing, error) {

@@ -59,6 +59,7 @@ type source struct {
 	// Each track begins late by its backlog, and is then decoded at some times the speed of filming.
 	backlog time.Duration
 	speed   float64
+	related time.Duration // unless 0, when Relate is called
 }
 
 func both(jumps ...jump) source {
@@ -138,6 +139,10 @@ func (c source) play(t *testing.T) feed {
 	f, line := feed{source: c}, Timeline{FrameRate: 30, Live: !c.recording}
 	for _, e := range c.events() {
 		e.arrives -= min(max(e.arrives, c.skipped.from), c.skipped.to) - c.skipped.from
+		if c.related != 0 && e.arrives >= c.related {
+			line.Relate()
+			c.related = 0
+		}
 		if c.stall.has(e.arrives) {
 			e.arrives = c.stall.to
 		}
