@@ -20,7 +20,9 @@ import (
 // matter. They are packets that do not decode or, where the damage has taken the packets' own headers too, bytes that are in no packet.
 
 const (
-	leastLoss = time.Second
+	leastLoss = media.PartTime
+	// sureLoss is longer than pictures are ever reordered by.
+	sureLoss = time.Second
 	// noChangeBytes is the most in which a codec says that the last picture stays. Its decoder may give nothing for that.
 	noChangeBytes = 8
 	// indexBytes is the most that a file's index takes for each packet.
@@ -44,6 +46,8 @@ type packet struct {
 type contents struct {
 	packets   []packet // in the order of their bytes
 	complaint string
+	// lastPlace is the furthest byte at which ffmpeg has said that a packet begins.
+	lastPlace int64
 }
 
 // checkWhole refuses a file that has lost pictures.
@@ -55,24 +59,34 @@ func checkWhole(ctx context.Context, file piece, said container, progress func(t
 	if err == nil && said.indexed { // a stream may change its codec, which ffprobe does not follow
 		err = c.checkDecoded()
 	}
+	if err == nil && said.format == "mpegts" {
+		err = checkEnds(file.bytes, c)
+	}
 	return cmp.Or(err, c.checkHoles(said.indexed), checkFragments(file.bytes, file.bytes.Size(), c.complaint != ""))
 }
 
-// checkDecoded looks for stored pictures that gave none. Those before the first key frame never could.
+// checkDecoded looks for stored pictures that gave none. Those before the first key frame never could, nor those that it is shown after.
 func (c contents) checkDecoded() error {
-	var began, losing bool
+	first := slices.IndexFunc(c.packets, func(p packet) bool { return p.picture && p.key })
+	if first < 0 {
+		return nil
+	}
+	var losses int
 	var from time.Duration
-	for _, p := range c.packets {
-		if began = began || p.picture && p.key; !began || !p.picture {
+	for _, p := range c.packets[first:] {
+		if lead := c.packets[first].stamp - p.stamp; !p.picture || 0 < lead && lead < sureLoss {
 			continue
 		}
 		lost := !p.decoded && p.size > noChangeBytes
 		// A lone packet that gives nothing, and no complaint either, is a second field or a hidden reference.
-		if losing && p.stamp-from > leastLoss && (lost || c.complaint != "") {
+		if losses > 0 && p.stamp-from > sureLoss && (lost || c.complaint != "") || losses > 2 && p.stamp-from > leastLoss && c.complaint != "" {
 			return c.lost(from)
 		}
-		if p.decoded || lost && !losing {
-			from, losing = p.stamp, lost
+		if p.decoded || lost && losses == 0 {
+			from, losses = p.stamp, 0
+		}
+		if lost {
+			losses++
 		}
 	}
 	return nil
@@ -88,25 +102,26 @@ func (c contents) checkHoles(indexed bool) error {
 	var length time.Duration // without any jump of the stamps
 	for i, p := range pictures {
 		bytes += p.size
-		length += min(max(p.stamp-pictures[max(0, i-1)].stamp, -leastLoss), leastLoss)
+		length += min(max(p.stamp-pictures[max(0, i-1)].stamp, -sureLoss), sureLoss)
 	}
 	first, last, reached := c.packets[0], c.packets[len(c.packets)-1], pictures[0].stamp
-	perSecond := float64(last.at+last.size-first.at) / max(leastLoss, length).Seconds() // with any padding
-	if header := int64(indexBytes * len(c.packets)); first.stamp > leastLoss && float64(first.hole-header) > perSecond {
+	perSecond := float64(last.at+last.size-first.at) / max(sureLoss, length).Seconds() // with any padding
+	if header := int64(indexBytes * len(c.packets)); first.stamp > sureLoss && float64(first.hole-header) > perSecond {
 		return c.lost(0)
 	}
 	room := bytes / int64(len(pictures))
 	if !indexed {
 		room = paddedPictures * pictures[len(pictures)-1].at / int64(len(pictures))
 	}
+	var usual time.Duration // the longest step so far
 	for _, p := range c.packets[1:] {
 		if hole = max(hole, p.hole); !p.picture {
 			continue
 		}
-		if p.stamp-reached > leastLoss && hole > room {
+		if p.stamp-reached > min(sureLoss, usual+leastLoss) && hole > room {
 			return c.lost(reached)
 		}
-		hole, reached = 0, max(reached, p.stamp)
+		hole, usual, reached = 0, max(usual, p.stamp-reached), max(reached, p.stamp)
 	}
 	return nil
 }
@@ -118,11 +133,11 @@ func (c contents) lost(from time.Duration) error {
 // Some demuxers only warn when they skip.
 var skipWords = regexp.MustCompile(`Packet corrupt|edit unit sync lost`)
 
-// contentsOf decodes all of a file.
+// contentsOf decodes all of a file, and notes in said where its tracks end.
 func contentsOf(ctx context.Context, url string, said container, progress func(time.Duration)) (c contents, _ error) {
 	// showall also gives the pictures that a gradual refresh has not yet made whole.
 	args := "-threads 0 -skip_loop_filter all -flags2 showall -of compact" +
-		" -show_entries packet=stream_index,pts_time,dts_time,size,pos,flags:frame=stream_index,pts_time,pkt_pos"
+		" -show_entries packet=stream_index,pts_time,dts_time,duration_time,size,pos,flags:frame=stream_index,pts_time,pkt_pos"
 	if said.timesPictures { // so that the container says which are key frames. A parser would go by the damaged bytes.
 		args += " -fflags noparse+nofillin"
 	}
@@ -146,7 +161,9 @@ func contentsOf(ctx context.Context, url string, said container, progress func(t
 				stamp: line.time("pts_time", line.time("dts_time", last.stamp)), at: line.number("pos", last.at+last.size), size: line.number("size", 0),
 				picture: picture, key: strings.Contains(line.field("flags"), "K"), decoded: strings.Contains(line.field("flags"), "D"),
 			}
-			c.packets = append(c.packets, last)
+			track := line.field("stream_index")
+			c.lastPlace = max(c.lastPlace, line.number("pos", 0))
+			c.packets, said.ends[track] = append(c.packets, last), max(said.ends[track], last.stamp+line.time("duration_time", 0))
 			progress(max(0, last.stamp-said.start))
 		} else if picture {
 			stamps[line.time("pts_time", -1)], places[line.number("pkt_pos", -1)] = true, true

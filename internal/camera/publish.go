@@ -13,12 +13,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
-	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -138,7 +136,7 @@ func (c Clip) check(ctx context.Context, pieces []piece, longest time.Duration) 
 		if said[i], err = probe(ctx, pieces[i]); err != nil {
 			return err
 		}
-		return cmp.Or(checkSize(pieces[i].bytes), checkStrays(ctx, pieces[i].bytes, said[i].format))
+		return cmp.Or(checkSize(pieces[i].bytes), checkStrays(ctx, pieces[i]))
 	})
 	if err != nil {
 		return nil, err
@@ -149,6 +147,7 @@ func (c Clip) check(ctx context.Context, pieces []piece, longest time.Duration) 
 	}
 	return said, eachPiece(pieces, func(i int) error {
 		before := lengthOf(said[:i])
+		defer said[i].settle(pieces[i], c.Sound.Track)
 		return checkWhole(ctx, pieces[i], said[i], func(done time.Duration) { c.Progress("checking", before+done, length) })
 	})
 }
@@ -161,16 +160,19 @@ func lengthOf(pieces []container) (length time.Duration) {
 }
 
 func allIndexed(pieces []container) bool {
-	return !slices.ContainsFunc(pieces, func(said container) bool { return !said.indexed })
+	return !slices.ContainsFunc(pieces, func(said container) bool { return !said.indexed && !said.vouched })
 }
 
 func (c Clip) transcode(ctx context.Context, v *venue.Venue, pieces []piece, said []container, longest time.Duration, s *spool) error {
 	rate, length := fps(v.FrameRate), lengthOf(said)
-	in := input{indexed: allIndexed(said), decode: func(ctx context.Context, d *decode.Decoder) error { return playPieces(ctx, d, pieces) }}
+	in := input{indexed: allIndexed(said), decode: func(ctx context.Context, d *decode.Decoder) error {
+		d.NeedsSound = true
+		return playPieces(ctx, d, pieces)
+	}}
 	for i := range said {
 		in.spans = append(in.spans, &said[i].span)
 	}
-	t := transcoder{fps: rate, ladder: v.Ladder, sound: said[0].choose(c.Sound), preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
+	t := transcoder{fps: rate, ladder: v.Ladder, sound: c.Sound, preset: "veryfast", log: slog.Default(), frames: rate.framesIn(longest + media.PartTime)}
 	return t.run(ctx, in, func(stream io.Reader) error {
 		return cut(stream, rate, func(f *footage) error {
 			part, err := f.take(media.Position(len(s.parts)))
@@ -182,98 +184,6 @@ func (c Clip) transcode(ctx context.Context, v *venue.Venue, pieces []piece, sai
 			return s.add(part)
 		})
 	})
-}
-
-// checkPlayed refuses a file that has turned out shorter than it says.
-func (c container) checkPlayed() error {
-	if c.played < c.length-time.Second && (c.damage != "" || c.statesLength && c.missing > time.Second) {
-		return fmt.Errorf("it is damaged, and ends after %v of %v: %s", c.played, c.length, cmp.Or(c.damage, "the rest is missing"))
-	}
-	return nil
-}
-
-// What ffmpeg logs of a file that it opens.
-var (
-	formatWords   = regexp.MustCompile(`Input #0, (\w+)`)
-	durationWords = regexp.MustCompile(`Duration: (\d+):(\d+):([\d.]+)`)
-	startWords    = regexp.MustCompile(`Duration: .*, start: (-?[\d.]+)`)
-	soundWords    = regexp.MustCompile(`Stream #.*: Audio: (?:.* (\d+) channels,)?`)
-	pictureWords  = regexp.MustCompile(`Stream #0:(\d+).*: Video: `)
-	rateWords     = regexp.MustCompile(`Stream #.*: Video: .* ([\d.]+) fps`)
-	timedWords    = regexp.MustCompile(`Input #0, (mov|matroska|gif),`)
-	// These formats have their length in a header. ffmpeg guesses that of others.
-	statedWords = regexp.MustCompile(`Input #0, (avi|mxf|flv),`)
-	// The stamps of these formats may jump, and players go on regardless.
-	streamWords = regexp.MustCompile(`Input #0, (mpegts|mpeg|flv|live_flv|ogg),`)
-)
-
-// container is what a file says of itself.
-type container struct {
-	span
-	statesLength bool
-	indexed      bool   // as package timeline means that
-	format       string // ffmpeg's name for it
-	pictureTrack string // its index; empty if there is none
-	// unordered has, for each track of sound, its number of channels if nothing tells which is which, and else 0.
-	unordered []int
-}
-
-func probe(ctx context.Context, file piece) (container, error) {
-	said := container{indexed: true}
-	p, err := ffmpeg.Start(ctx, []string{"-i", file.url}, func(line string) {
-		if m := durationWords.FindStringSubmatch(line); m != nil {
-			said.length, _ = time.ParseDuration(m[1] + "h" + m[2] + "m" + m[3] + "s") // or else it stays unknown
-		}
-		if m := startWords.FindStringSubmatch(line); m != nil {
-			said.start, _ = time.ParseDuration(m[1] + "s")
-		}
-		if m := soundWords.FindStringSubmatch(line); m != nil {
-			channels, _ := strconv.Atoi(m[1])
-			said.unordered = append(said.unordered, channels)
-		}
-		if m := rateWords.FindStringSubmatch(line); m != nil && said.pictureTrack == "" && !said.timesPictures {
-			if rate, _ := strconv.ParseFloat(m[1], 64); rate > 0 && rate < slideRate {
-				said.slide = time.Duration(float64(time.Second) / rate)
-			}
-		}
-		if m := formatWords.FindStringSubmatch(line); m != nil {
-			said.format = cmp.Or(said.format, m[1])
-		}
-		said.timesPictures = said.timesPictures || timedWords.MatchString(line)
-		said.statesLength = said.statesLength || statedWords.MatchString(line)
-		said.indexed = said.indexed && !streamWords.MatchString(line)
-		if m := pictureWords.FindStringSubmatch(line); m != nil && !strings.Contains(line, "(attached pic)") {
-			said.pictureTrack = cmp.Or(said.pictureTrack, m[1])
-		}
-	})
-	if err != nil {
-		return said, err
-	}
-	defer p.Close()
-	switch err := p.Wait(); { // which it always fails, since it has no output
-	case said.format == "":
-		return said, err
-	case said.pictureTrack == "" && said.indexed:
-		return said, errors.New("it has no picture")
-	}
-	if each, all := aviPictures(file.bytes); each > 0 { // ffmpeg's length is that of the longest track, which may be one that is not taken
-		if said.length = min(said.length, all); said.slide > 0 {
-			said.slide = each // which ffmpeg rounds
-		}
-	}
-	return said, nil
-}
-
-// slideRate is the number of pictures a second under which they are slides.
-const slideRate = 2
-
-// choose takes the first two channels of sound that ffmpeg could not mix down. A broadcast master has its programme there.
-func (c container) choose(sound decode.Choice) decode.Choice {
-	if track := max(0, sound.Track-1); sound.Channels == nil && track < len(c.unordered) && c.unordered[track] > 2 {
-		slog.Warn("nothing tells which channel of the sound is which, so the first two are taken", "channels", c.unordered[track])
-		sound.Channels = []int{1, 2}
-	}
-	return sound
 }
 
 // poster is nil if it cannot be made.

@@ -115,3 +115,17 @@ func aviPictures(file io.ReaderAt) (each, all time.Duration) {
 	}
 	return 0, 0
 }
+
+// flvLength is the length that an FLV's header states, or 0. ffmpeg does not tell it from one that it has guessed by the last stamp.
+func flvLength(file io.ReaderAt) time.Duration {
+	head := make([]byte, 4<<10)
+	_, _ = file.ReadAt(head, 0) // the file may be shorter
+	_, number, _ := bytes.Cut(head, []byte("\x00\x08duration\x00"))
+	if string(head[:3]) != "FLV" || len(number) < 8 {
+		return 0
+	}
+	if seconds := math.Float64frombits(binary.BigEndian.Uint64(number)); 0 < seconds && seconds < math.MaxInt32 {
+		return time.Duration(seconds * float64(time.Second))
+	}
+	return 0
+}

@@ -196,25 +196,6 @@ func receive(ctx context.Context, args []string, log func(string), read func(*ff
 	return receiver.Wait()
 }
 
-// loopInput plays a file on a loop.
-func loopInput(name string) input {
-	const searchBytes = 256 << 20 // which keeps a large file from starting late
-	return input{looped: true, decode: func(ctx context.Context, d *decode.Decoder) error {
-		return readPieces(name, searchBytes, func(pieces []piece) (err error) {
-			if first := pieces[0]; len(pieces) == 1 && first.splits() {
-				return d.Loop(ctx, first.bytes)
-			} else if len(pieces) == 1 {
-				return d.LoopInput(ctx, []string{"-i", first.url})
-			}
-			for err == nil && ctx.Err() == nil {
-				err = playPieces(ctx, d, pieces)
-				d.EndFile(ctx)
-			}
-			return err
-		})
-	}}
-}
-
 func playPieces(ctx context.Context, d *decode.Decoder, pieces []piece) error {
 	return eachPiece(pieces, func(i int) error {
 		if i > 0 {

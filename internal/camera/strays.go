@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 )
 
 // MPEG-TS and MPEG-PS have no header. Behind a file that states no size, nothing shows at which byte one begins, so it cannot be made
@@ -29,7 +30,8 @@ var headerless = []struct {
 }
 
 // checkStrays refuses a file that ffmpeg reads as one format, and that holds a stream of another beyond the size that it states.
-func checkStrays(ctx context.Context, file *io.SectionReader, format string) error {
+func checkStrays(ctx context.Context, p piece) error {
+	file, said := p.bytes, sync.OnceValues(func() (container, error) { return probe(ctx, p) })
 	block := make([]byte, 1<<20)
 	for at := headedSize(file); at < file.Size() && ctx.Err() == nil; at += int64(len(block) - len(packStart)) {
 		n, err := file.ReadAt(block, at)
@@ -37,9 +39,14 @@ func checkStrays(ctx context.Context, file *io.SectionReader, format string) err
 			return err
 		}
 		for _, stream := range headerless {
-			for rest, found := block[:n], stream.format != format; found; {
+			for rest, found := block[:n], true; found; {
 				_, rest, found = bytes.Cut(rest, []byte(stream.mark))
 				if mark := at + int64(n-len(rest)-len(stream.mark)); found && stream.goesOn(file, mark) {
+					if said, err := said(); err != nil {
+						return err
+					} else if said.format == stream.format {
+						break
+					}
 					return fmt.Errorf("it was joined from files of different formats, and the %s near byte %d would be left out: publish each by itself", stream.name, mark)
 				}
 			}
@@ -56,7 +63,7 @@ func isTransportStream(file io.ReaderAt, at int64) bool {
 	if start[3]&hasAdaptation != 0 {
 		payload = payload[1+int(payload[0]):]
 	}
-	for _, size := range []int{188, 192, 204} { // plain, M2TS, and with error correction
+	for _, size := range packetSizes {
 		if start[size] == 'G' && start[2*size] == 'G' && start[3*size] == 'G' {
 			return bytes.HasPrefix(payload, []byte(tableHead))
 		}

@@ -1,7 +1,6 @@
 package decode
 
 import (
-	"bufio"
 	"context"
 	"os"
 	"slices"
@@ -14,48 +13,65 @@ import (
 // containerTime bounds the wait for a server that serves one reader at a time.
 const containerTime = 3 * time.Second
 
-// taggedContainers are ffmpeg's names for those that have colour tags of their own.
-var taggedContainers = []string{"mov", "matroska", "mxf", "hls", "dash"}
+const avi = "avi"
 
-// containerTags opens the source a second time for its container's colour tags, which many of ffmpeg's decoders discard. That of H.264 does not.
-func (d *Decoder) containerTags(ctx context.Context, url string) (f Format) {
+// These are ffmpeg's names for containers.
+var (
+	// taggedContainers have colour tags of their own, which many of ffmpeg's decoders discard. That of H.264 does not.
+	taggedContainers = []string{"mov", "matroska", "mxf", "hls", "dash"}
+	// statingContainers may have any of the rest of a stated.
+	statingContainers = []string{"mov", "matroska", "mxf", avi}
+)
+
+// stated is what a container says of its pictures.
+type stated struct {
+	Format        // only its colours
+	parity string // as in a treatment
+	alpha  bool   // it keeps their transparency beside them
+	// delay is how late ffmpeg may stamp them. AVI has no times to show them at, so each gets that at which the decoder gives it up.
+	delay time.Duration
+}
+
+var parities = map[string]string{"tt": "tff", "tb": "tff", "bb": "bff", "bt": "bff"}
+
+// askContainer opens the source a second time.
+func (d *Decoder) askContainer(ctx context.Context, url, container string) (said stated, _ error) {
 	if strings.Contains(url, "://") {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, containerTime)
 		defer cancel()
 	}
-	p, err := ffmpeg.Probe(ctx, append(strings.Fields("-nofind_stream_info -select_streams V:0 -of default=nw=1"+
-		" -show_entries stream=color_range,color_space,color_primaries,color_transfer"), url), nil)
-	if err != nil {
-		d.log.Warn("cannot read the container's own colour tags, so only those of its pictures count", "why", err)
-		return f
+	args := []string{"-select_streams", "V:0", url}
+	if container != avi {
+		args = slices.Insert(args, 0, "-nofind_stream_info")
 	}
-	defer p.Close()
-	if url == ffmpeg.In {
-		_, _ = p.In.Write(d.rewinder.start()) // it stops reading when it has the header
+	found, err := ffmpeg.Describe(ctx, args, d.rewinder.start())
+	if err != nil || len(found.Tracks) == 0 {
+		return said, err
 	}
-	_ = p.In.Close() // which is open
-	fields := map[string]*string{"color_space": &f.Matrix, "color_primaries": &f.Primaries, "color_transfer": &f.Transfer}
-	for lines := bufio.NewScanner(p.Out); lines.Scan(); {
-		key, name, _ := strings.Cut(lines.Text(), "=")
-		if f.FullRange = f.FullRange || name == "pc"; fields[key] != nil && slices.Contains(tags, name) {
-			*fields[key] = name
+	t := found.Tracks[0]
+	if container == avi {
+		return stated{delay: time.Duration(t.Reordered) * time.Duration(t.Step)}, nil
+	}
+	known := func(name string) string {
+		if slices.Contains(tags, name) {
+			return name
 		}
+		return ""
 	}
-	if p.Wait() != nil { // whose words may hold the URL's password
-		d.log.Warn("the source's pictures have no colour tags, and it cannot be opened again for its container's, so they are taken for SDR")
-	}
-	return f
+	colours := Format{FullRange: t.Range == "pc", Matrix: known(t.Matrix), Primaries: known(t.Primaries), Transfer: known(t.Transfer)}
+	return stated{Format: colours, parity: parities[t.FieldOrder], alpha: t.Tags.Alpha == "1"}, nil
 }
 
 // reopens is false for a named pipe or a device, from which a second reader would take bytes away, and for a camera, which may drop the first.
 func (d *Decoder) reopens(url string) bool {
-	if d.Live() {
-		return url == ffmpeg.In
-	}
-	name, isFile := strings.CutPrefix(url, "file:")
+	return url == ffmpeg.In || !d.Live() && (rereadable(url) || !strings.HasPrefix(url, "file:"))
+}
+
+func rereadable(url string) bool {
+	_, name, _ := strings.Cut(url, "file:")
 	info, err := os.Stat(name)
-	return !isFile || err == nil && info.Mode().IsRegular()
+	return err == nil && info.Mode().IsRegular()
 }
 
 func (f Format) untagged() bool { return f.Matrix == "" && f.Primaries == "" && f.Transfer == "" }

@@ -6,12 +6,11 @@ package decode
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -41,6 +40,7 @@ type Frame struct {
 	Stamp    time.Duration
 	Arrived  time.Time
 	Format   Format // of a picture
+	Mute     bool   // the source of a picture has no track of sound
 	Channels int    // that sound had in the source
 	Bytes    []byte
 	// EndsPiece marks, in place of a frame, the end of a looped file or of one that another is joined to.
@@ -62,6 +62,8 @@ type Decoder struct {
 	Pictures, Sound chan Frame
 	// Choice may be set before the first use.
 	Choice Choice
+	// NeedsSound may be too. It makes an error of a track of sound that cannot be decoded at all.
+	NeedsSound bool
 	// Facts may be replaced before the first use.
 	Facts *Facts
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
@@ -76,13 +78,15 @@ type Decoder struct {
 	fetched    bool // see Fetch
 	log        *slog.Logger
 	unused     chan []byte
+	openings   map[string]*opening // by URL
+	unmixed    sync.Once
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
 func New(size Size, live bool, log *slog.Logger) *Decoder {
 	d := &Decoder{
 		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, queuedFrames),
-		Facts: new(Facts), size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
+		Facts: new(Facts), openings: map[string]*opening{}, size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
 	}
 	d.live.Store(live)
 	return d
@@ -102,7 +106,7 @@ func (d *Decoder) Recycle(picture []byte) {
 // Input decodes what ffmpeg opens with some options, to its end. Its tracks are those that it has at the start.
 // If its first picture is late, it is opened again.
 func (d *Decoder) Input(ctx context.Context, input []string) error {
-	return d.probing(func(probe []string) error { return d.whole(ctx, slices.Concat(probe, input), strings.NewReader("")) })
+	return d.whole(ctx, input, func() io.Reader { return strings.NewReader("") })
 }
 
 // Stream decodes a stream of bytes to its end, and follows its tracks if its format lets them change.
@@ -111,8 +115,12 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	start, err := in.Peek(tracks.SniffBytes)
 	if errors.Is(err, io.EOF) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	if !tracks.Splits(start) {
+	if bytes.HasPrefix(start, []byte(jpegStart)) { // which ffmpeg is sure of only after a megabyte
+		return d.piped(ctx, in, "-f", "mjpeg")
+	} else if !tracks.Splits(start) {
 		return d.piped(ctx, in)
 	}
 	if d.Live() {
@@ -129,9 +137,7 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 // piped has one ffmpeg decode all of a stream, with some options.
 func (d *Decoder) piped(ctx context.Context, stream io.Reader, options ...string) error {
 	d.rewinder.stream = stream
-	return d.probing(func(probe []string) error {
-		return d.whole(ctx, slices.Concat(probe, options, []string{"-i", ffmpeg.In}), d.rewinder.fromStart())
-	})
+	return d.whole(ctx, append(options, "-i", ffmpeg.In), d.rewinder.fromStart)
 }
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
@@ -169,53 +175,14 @@ func (d *Decoder) LoopInput(ctx context.Context, input []string) error {
 	return nil
 }
 
-func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) error {
-	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
-	maps := fmt.Sprintf("-map 0:a:%d? -map 1 -c:v copy", max(0, d.Choice.Track-1))
-	input = slices.Concat(input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
-	output := slices.Concat(d.pictureArgs(), d.soundArgs(maps))
-	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
-		output = append(output, copyArgs...)
-	}
-	p, err := d.start(ctx, input, output)
-	if err != nil {
-		return err
-	}
-	_, _ = io.Copy(p.In, stdin) // if it fails, ffmpeg tells why
-	err = p.finish()
-	d.Damage = p.Complaints()
-	return err
-}
-
-// pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
-// the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
-//
-// HEVC codes each field as a picture of its own, at half the height. Those are told by their shape and not deinterlaced.
-// So they alone are still marked as interlaced in the log.
-func (d *Decoder) pictureArgs() []string {
-	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=deint=interlaced:enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)',settb=AVTB,showinfo=checksum=0,"+
-		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
-		" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
-		widestFrame, sdHeight/2, sdHeight, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
-}
-
-// soundArgs uses the muxer rawvideo, which writes any packet as it is. Here as for pictures, setts hides the jumps from the muxer.
-func (d *Decoder) soundArgs(maps string) []string {
-	layout, pick := ":stereo", ""
-	if c := d.Choice.Channels; len(c) > 0 {
-		layout, pick = "", fmt.Sprintf(",pan=stereo|c0=c%d|c1=c%d", c[0]-1, c[len(c)-1]-1)
-	}
-	return strings.Fields(fmt.Sprintf("%s -af aresample=%[2]d,aformat=s16:%[2]d%s,asettb=AVTB,ashowinfo%s -c:a pcm_s16le"+
-		" -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo %s", maps, timeline.SampleRate, layout, pick, ffmpeg.Extra))
-}
-
 // process is an ffmpeg whose frames are being passed to a Decoder's channels.
 type process struct {
 	*ffmpeg.Process
 	passing sync.WaitGroup
 }
 
-func (d *Decoder) start(ctx context.Context, input, output []string) (*process, error) {
+// start gives the sound to hear. Once ffmpeg has opened the source, seer says what is to take the pictures.
+func (d *Decoder) start(ctx context.Context, input, output []string, hear func(Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
 	args := []string{"-copyts", "-max_error_rate", "1"}
 	if d.Live() { // the decoder's threads share a frame, since otherwise each would hold one back
 		args = append(args, "-thread_type", "slice")
@@ -254,15 +221,9 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		ffmpeg.Fit(p.In, ffmpeg.MaxPipeBytes)
 	}
 	ffmpeg.Fit(p.Out, d.size.Bytes())
+	p.passing.Go(func() { pass(pictures, p.Out, d.pictureBytes, seer(p, <-opened)) })
 	p.passing.Go(func() {
-		var formatOf func(entry) Format
-		if slices.Contains(output, ffmpeg.Copy) {
-			formatOf = d.trueFormats(ctx, p, input[slices.Index(input, "-i")+1], <-opened)
-		}
-		pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes, formatOf)
-	})
-	p.passing.Go(func() {
-		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, nil)
+		pass(sound, p.Extra, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, func(_ entry, f Frame) { hear(f) })
 	})
 	p.passing.Go(func() {
 		_ = p.Wait() // finish reports it
@@ -271,23 +232,6 @@ func (d *Decoder) start(ctx context.Context, input, output []string) (*process, 
 		close(sound)
 	})
 	return p, nil
-}
-
-// trueFormats corrects the colour tags in the log of an ffmpeg that writes a copy.
-func (d *Decoder) trueFormats(ctx context.Context, p *process, url string, opened frameLog) func(entry) Format {
-	tags := newRetagger(p.Copy, opened.codec)
-	p.passing.Go(tags.watch)
-	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && d.reopens(url)
-	container := sync.OnceValue(func() Format { return d.containerTags(ctx, url) })
-	return func(e entry) Format {
-		if discarded = discarded && e.format.untagged(); discarded { // they stand only for the opening pictures
-			e.format = e.format.orTagsOf(container())
-		}
-		d.rewinder.forget()
-		f := tags.formatOf(e)
-		d.retagged = d.retagged || tags.changed
-		return f
-	}
 }
 
 func (d *Decoder) pictureBytes(entry) []byte {
@@ -300,14 +244,11 @@ func (d *Decoder) pictureBytes(entry) []byte {
 }
 
 // pass joins each entry of the log with its bytes.
-func pass(ctx context.Context, entries <-chan entry, raw io.Reader, to chan<- Frame, bytesFor func(entry) []byte, formatOf func(entry) Format) {
+func pass(entries <-chan entry, raw io.Reader, bytesFor func(entry) []byte, take func(entry, Frame)) {
 	for e := range entries {
 		bytes := bytesFor(e)
 		if _, err := io.ReadFull(raw, bytes); err == nil {
-			if formatOf != nil {
-				e.format = formatOf(e)
-			}
-			send(ctx, to, Frame{Stamp: e.stamp, Arrived: time.Now(), Format: e.format, Channels: e.channels, Bytes: bytes})
+			take(e, Frame{Stamp: e.stamp, Arrived: time.Now(), Format: e.format, Channels: e.channels, Bytes: bytes})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -55,7 +56,9 @@ func (d *Decoder) FetchBody(ctx context.Context, body *bufio.Reader, contentType
 }
 
 // bareStarts are how H.264, HEVC, MPEG and JPEG begin.
-var bareStarts = []string{"\x00\x00\x01", "\x00\x00\x00\x01", "\xff\xd8"}
+var bareStarts = []string{"\x00\x00\x01", "\x00\x00\x00\x01", jpegStart}
+
+const jpegStart = "\xff\xd8\xff"
 
 // FetchStream is Stream for a source that may be live.
 func (d *Decoder) FetchStream(ctx context.Context, stream io.Reader) error {
@@ -66,6 +69,9 @@ func (d *Decoder) FetchStream(ctx context.Context, stream io.Reader) error {
 		n, err = stream.Read(block)
 		start.Write(block[:n])
 		d.live.Store(err == nil && time.Since(began) > trialTime)
+	}
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
 	}
 	return d.Stream(ctx, io.MultiReader(&start, stream))
 }

@@ -16,6 +16,7 @@ var (
 	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
 	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
+	trackWords   = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Audio: `)
 	lengthWords  = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	// ffmpeg has no bitrate for an MP4 whose size it does not know.
 	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
@@ -39,6 +40,7 @@ type frameLog struct {
 	picture, sound func(entry)
 
 	container, codec       string        // of the first input and output, which are told before any frame
+	soundTracks            int           // of the first input
 	endless                bool          // the first input states no length
 	statedEnd              time.Duration // the stamp at which it says that it ends, if it is an MP4 of unknown size, and else 0
 	lastPicture, lastSound entry
@@ -72,6 +74,8 @@ func (l *frameLog) read(line string) {
 			l.codec = m[1]
 		} else if m := inputWords.FindStringSubmatch(line); m != nil {
 			l.container, l.endless = m[1], true
+		} else if trackWords.MatchString(line) {
+			l.soundTracks++
 		} else if lengthWords.MatchString(line) {
 			l.endless = false
 			l.readEnd(line)

@@ -7,67 +7,106 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
-// restartEvery bounds how often a track of sound gets a new ffmpeg. A damaged frame can end one, and a codec that it lacks ends all.
-const restartEvery = time.Second
+const (
+	// restartEvery bounds how often a track of sound gets a new ffmpeg. A damaged frame can end one, and a codec that it lacks ends all.
+	restartEvery = time.Second
+	// maxUnheardBytes is more than can be written to an ffmpeg that fails at its first frame.
+	maxUnheardBytes = 2 * ffmpeg.MaxPipeBytes
+)
 
 // track decodes one track of a stream. A source fails with its picture, but goes on without its sound.
 type track struct {
 	tracks.Track
-	start func() (*process, error)
+	start func(mixing) (*process, error)
 	log   *slog.Logger
 
 	running *process // nil once it has ended
 	started time.Time
 	warned  bool
+	mixing  mixing
+	heard   atomic.Bool // the last ffmpeg has given sound
+	unheard []byte      // what it was given until then
 }
 
 func (d *Decoder) opener(ctx context.Context) tracks.Open {
+	var hasSound atomic.Bool
 	return func(opened tracks.Track) (io.WriteCloser, error) {
-		// The track is known, so there is nothing to wait and probe for.
-		input, output := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f "+opened.Format+" -i "+ffmpeg.In), d.pictureArgs()
-		if opened.Kind == tracks.Sound {
-			// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
-			input, output = append([]string{"-fflags", "nofillin"}, input...), d.soundArgs("-map 0:a:0")
+		t := &track{Track: opened, log: d.log}
+		hasSound.CompareAndSwap(false, opened.Kind == tracks.Sound)
+		see := func(_ entry, picture Frame) {
+			picture.Mute = !hasSound.Load()
+			send(ctx, d.Pictures, picture)
 		}
-		t := &track{Track: opened, log: d.log, start: func() (*process, error) { return d.start(ctx, input, output) }}
-		return t, t.restart()
+		t.start = func(m mixing) (*process, error) {
+			// The track is known, so there is nothing to wait and probe for.
+			input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + opened.Format + " -i " + ffmpeg.In)
+			output := treatment{fields: opened.HasFields(), alpha: opened.HasAlpha()}.pictureArgs(d.size)
+			if opened.Kind == tracks.Sound {
+				// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
+				input, output = append([]string{"-fflags", "nofillin"}, input...), m.soundArgs(d.Choice, "-map 0:a:0")
+			}
+			return d.start(ctx, input, output, func(sound Frame) {
+				t.heard.Store(true)
+				d.noteMixing(m, sound)
+				send(ctx, d.Sound, sound)
+			}, func(*process, frameLog) func(entry, Frame) { return see })
+		}
+		return t, t.restart(mixDown, nil)
 	}
 }
 
-func (t *track) restart() (err error) {
-	t.started = time.Now()
-	t.running, err = t.start()
+func (t *track) restart(m mixing, first []byte) (err error) {
+	t.heard.Store(false)
+	t.started, t.mixing, t.unheard = time.Now(), m, nil
+	if t.running, err = t.start(m); err == nil {
+		_ = t.write(first) // if it fails, so does the next
+	}
+	return err
+}
+
+func (t *track) write(b []byte) error {
+	if t.heard.Load() {
+		t.unheard = nil
+	} else if t.Kind == tracks.Sound && len(t.unheard) < maxUnheardBytes {
+		t.unheard = append(t.unheard, b...)
+	}
+	_, err := t.running.In.Write(b)
 	return err
 }
 
 func (t *track) Write(b []byte) (int, error) {
 	if t.running == nil {
-		if t.Resume == nil || time.Since(t.started) < restartEvery {
+		if t.Kind == tracks.Picture || time.Since(t.started) < restartEvery {
 			return len(b), nil
 		}
-		if err := t.restart(); err != nil {
+		if err := t.restart(mixDown, t.Resume); err != nil {
 			return 0, err
 		}
-		_, _ = t.running.In.Write(t.Resume) // if it fails, so does the next
 	}
-	if _, err := t.running.In.Write(b); err != nil {
-		if why := t.Close(); t.Kind == tracks.Picture {
+	if err := t.write(b); err != nil {
+		if why := t.end(); t.Kind == tracks.Picture {
 			return 0, cmp.Or(why, err)
 		}
 	}
 	return len(b), nil
 }
 
-func (t *track) Close() error {
-	if t.running == nil {
-		return nil
+func (t *track) Close() (err error) {
+	for t.running != nil {
+		err = t.end()
 	}
+	return err
+}
+
+// end finishes the ffmpeg that runs. If that could mix none of the sound down, another gets all of it again.
+func (t *track) end() error {
 	err := t.running.finish()
 	t.running = nil
 	switch {
@@ -75,6 +114,8 @@ func (t *track) Close() error {
 		return err
 	case t.Kind == tracks.Picture:
 		return fmt.Errorf("cannot decode its picture, which is %s: %w", t.Codec, err)
+	case t.mixing == mixDown && !t.heard.Load():
+		return t.restart(firstTwo, t.unheard)
 	case !t.warned:
 		t.warned = true
 		t.log.Warn("cannot decode the camera's sound, so silence stands in", "codec", t.Codec, "why", err)

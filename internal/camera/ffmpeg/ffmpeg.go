@@ -37,7 +37,12 @@ const (
 
 // complaint matches a line of the log that tells of an error, without the address of whatever logged it. An error that comes in the
 // middle of another thread's line has no level, so those of a file that is cut short are known by their words too.
-var complaint = regexp.MustCompile(`\[(?:error|fatal|panic)\] (.+)|(File ended prematurely|partial file)`)
+var complaint = regexp.MustCompile(`\[(?:error|fatal|panic)\] (.+)|(` + cutShort.String() + `)`)
+
+var cutShort = regexp.MustCompile(`File ended prematurely|partial file`)
+
+// CutShort tells whether some Complaints say that a file ends before its headers do.
+func CutShort(complaints string) bool { return cutShort.MatchString(complaints) }
 
 // Process is a running ffmpeg. Close it when its outputs have been read.
 type Process struct {
@@ -100,13 +105,25 @@ func start(ctx context.Context, program string, args []string, log func(line str
 	return p, nil
 }
 
+// tagsHead opens a list of a file's titles and other tags, which are indented further.
+var tagsHead = regexp.MustCompile(`^(\[info\] +)Metadata:$`)
+
+// readLog leaves out a file's tags. They are anybody's text, and could pass for ffmpeg's own words.
 func readLog(stderr io.Reader, log func(string)) (complaints []string) {
+	var tagIndent string
 	for lines := bufio.NewReader(stderr); ; {
 		bytes, _, err := lines.ReadLine() // which gives a long line in pieces
 		if err != nil {
 			return complaints
 		}
 		line := string(bytes)
+		if tagIndent != "" && (strings.HasPrefix(line, tagIndent) || !strings.HasPrefix(line, "[")) {
+			continue
+		}
+		tagIndent = ""
+		if m := tagsHead.FindStringSubmatch(line); m != nil {
+			tagIndent = m[1] + " "
+		}
 		if log != nil {
 			log(line)
 		}

@@ -17,6 +17,7 @@ const (
 	topOfStamp      = 7 // in a tag's header
 	soundTag        = 8
 	pictureTag      = 9
+	vp6WithAlpha    = "VP6 with alpha"
 )
 
 // flvHeaders each declare one kind of track.
@@ -26,7 +27,7 @@ var flvHeaders = [kinds]string{
 }
 
 var flvCodecs = [kinds]map[byte]string{
-	Picture: {2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: "VP6 with alpha", 6: "Screen Video 2", 7: "H.264", 9: "MPEG-4", 12: "HEVC"},
+	Picture: {2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: vp6WithAlpha, 6: "Screen Video 2", 7: "H.264", 9: "MPEG-4", 12: "HEVC"},
 	Sound:   {1: "ADPCM", 2: "MP3", 3: "PCM", 4: "Nellymoser 16k", 5: "Nellymoser 8k", 6: "Nellymoser", 7: "G.711 A-law", 8: "G.711 mu-law", 10: "AAC", 11: "Speex"},
 }
 

@@ -43,8 +43,9 @@ func (w *joinWatch) begins(p packet, playing [kinds]stream) bool {
 	w.seen, w.recounted, w.playing = true, false, playing
 	step := w.dts - last.dts
 	others := !playing[Picture].is(last.playing[Picture]) || !playing[Sound].is(last.playing[Sound])
-	// Lost packets break the count too, but never make the stamps go back.
-	return last.seen && p.isKey() && (step < 0 && (last.recounted || others) || step > second && others)
+	// Lost packets break the count too, but never make the stamps go back. With no sound, nothing is lost by taking them for a join.
+	mute := playing[Sound].codec == ""
+	return last.seen && p.isKey() && (step < 0 && (last.recounted || others) || step > second && (others || last.recounted && mute))
 }
 
 // holds takes in each packet of the sound, and tells whether it has kept it, since a piece's sound may come before its first picture.

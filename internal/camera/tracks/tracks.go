@@ -12,6 +12,8 @@ import (
 	"context"
 	"errors"
 	"io"
+
+	"github.com/asticode/go-astits"
 )
 
 // Kind tells pictures from sound.
@@ -32,6 +34,14 @@ type Track struct {
 	// Resume, unless nil, is the header after which a new reader can join the stream at any write.
 	Resume []byte
 }
+
+// HasFields tells whether its codec may code each field as a picture.
+func (t Track) HasFields() bool {
+	return t.Codec == "HEVC" || t.Codec == astits.StreamTypeH265Video.String()
+}
+
+// HasAlpha tells whether its pictures may be transparent.
+func (t Track) HasAlpha() bool { return t.Codec == vp6WithAlpha }
 
 // Open starts whatever takes a track. The last track of that kind has been closed by then.
 type Open func(Track) (io.WriteCloser, error)
@@ -109,7 +119,7 @@ func (o *outputs) start(t Track, header []byte) error {
 	}
 	o.tracks[t.Kind] = track
 	o.buffers[t.Kind].Reset(track)
-	_, err = o.buffers[t.Kind].Write(header)
+	_, err = track.Write(header)
 	return err
 }
 

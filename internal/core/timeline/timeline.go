@@ -27,8 +27,10 @@ const (
 	hiccup = 500 * time.Millisecond
 	// PaceTime is for how long a source that is Paused must be InPace to show that it has no backlog. A route with an eighth to spare is not.
 	PaceTime = 5 * maxJitter
-	// maxStill is the longest that a recording with no sound is believed to show each of its pictures.
-	maxStill = 10 * time.Second
+	// maxSlide is the longest that a recording is believed to show each of its pictures, with no sound meanwhile.
+	maxSlide = 10 * time.Second
+	// maxStill is the longest that a Mute one is believed to show any one of them.
+	maxStill = time.Minute
 	// rounding is how far the difference of two stamps can be off, since FLV's are whole milliseconds.
 	rounding = 2 * time.Millisecond
 	// stuckTime is for how much of the picture stamps may stand still. A camera that stamps in batches catches up within it.
@@ -49,6 +51,8 @@ type Timeline struct {
 	Scheduled bool
 	// Indexed says that it is a file such as MP4, whose stamps a player follows whatever they are. So every step ahead is a still.
 	Indexed bool
+	// Mute says that it has no track of sound, which could tell a still from a jump.
+	Mute bool
 	// Looped says that it is a file that plays over and over, with an EndSound and a NextPiece in each round.
 	Looped bool
 	// Unpaced says that a recording is read as fast as can be. Waiting for sound then costs nobody any time.
@@ -211,7 +215,7 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 	case step <= hiccup, t.sound.fills(t.stamp, t.stamp+step):
 		return true
 	}
-	return !t.Live && regular && step <= maxStill
+	return !t.Live && (regular && step <= maxSlide || t.Mute && !t.Scheduled && step <= maxStill)
 }
 
 // clocked tells whether a picture's arrival says anything of when it was made.

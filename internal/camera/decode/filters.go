@@ -1,0 +1,104 @@
+package decode
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
+)
+
+// noTags keeps a file's own text out of the log, once that has frames in it.
+const noTags = " -map_metadata -1 -map_chapters -1"
+
+// treatment is what a source's pictures need. With the zero value, those that are marked as interlaced are deinterlaced.
+type treatment struct {
+	// fields is for HEVC, which codes each field as a picture of its own, at half the height. Those are told by their shape and
+	// not deinterlaced. So they alone are still marked as interlaced in the log.
+	fields bool
+	// parity, unless empty, says that all are interlaced, and which field is first.
+	parity string
+	// alpha lays them on black.
+	alpha bool
+	// decoder, unless empty, stands in for ffmpeg's own.
+	decoder string
+}
+
+var (
+	alphaLayout = regexp.MustCompile(`^(yuva|gbrap|ya\d|rgba|bgra|argb|abgr|pal8)`)
+	// alphaDecoders read the transparency that WebM keeps beside the pictures.
+	alphaDecoders = map[string]string{"vp8": "libvpx", "vp9": "libvpx-vp9"}
+)
+
+// with adds what a source's first picture shows it to need. If it is cheap to open again, that includes what later pictures may.
+func (t treatment) with(opened frameLog, first Format, said stated, cheap bool) treatment {
+	mayBeField := first.Height <= sdHeight/2 || first.Height <= sdHeight && float64(first.Width) >= widestFrame*float64(first.Height)
+	t.fields = t.fields || opened.codec == "hevc" && (cheap || mayBeField)
+	if opened.codec != "hevc" && opened.codec != "mpeg2video" { // which must mark each picture, and may mix both kinds
+		t.parity = cmp.Or(t.parity, said.parity)
+	}
+	if said.alpha {
+		t.decoder = cmp.Or(t.decoder, alphaDecoders[opened.codec])
+	}
+	padded := opened.container == avi && opened.codec == "rawvideo" // whose fourth byte means nothing
+	t.alpha = t.alpha || t.decoder != "" || alphaLayout.MatchString(first.Layout) && !padded
+	return t
+}
+
+func (t treatment) inputArgs() []string {
+	if t.decoder == "" {
+		return nil
+	}
+	return []string{"-c:V:0", t.decoder}
+}
+
+// pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
+// the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
+func (t treatment) pictureArgs(size Size) []string {
+	yadif, ground := "deint=interlaced", ""
+	if t.fields {
+		yadif += fmt.Sprintf(":enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)'", widestFrame, sdHeight/2, sdHeight)
+	} else if t.parity != "" {
+		yadif = "parity=" + t.parity
+	}
+	if t.alpha {
+		ground = "premultiply=inplace=1,"
+	}
+	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=%s,settb=AVTB,showinfo=checksum=0,%s"+
+		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
+		noTags+" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
+		yadif, ground, size.Width, size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
+}
+
+// mixing is how sound becomes stereo if no channels were chosen. Each is for sound with which the one before it fails.
+type mixing int
+
+const (
+	mixDown mixing = iota
+	// firstTwo is for channels that have no stated order. A broadcast master has its programme there.
+	firstTwo
+	noSound
+)
+
+// soundArgs uses the muxer rawvideo, which writes any packet as it is. Here as for pictures, setts hides the jumps from the muxer.
+func (m mixing) soundArgs(choice Choice, maps string) []string {
+	layout, pick, c := ":stereo", "", choice.Channels
+	if len(c) == 0 && m == firstTwo {
+		c = []int{1, 2}
+	}
+	if len(c) > 0 {
+		layout, pick = "", fmt.Sprintf(",pan=stereo|c0=c%d|c1=c%d", c[0]-1, c[len(c)-1]-1)
+	}
+	return strings.Fields(fmt.Sprintf("%s -af aresample=%[2]d,aformat=s16:%[2]d%s,asettb=AVTB,ashowinfo%s -c:a pcm_s16le"+
+		noTags+" -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo %s", maps, timeline.SampleRate, layout, pick, ffmpeg.Extra))
+}
+
+func (d *Decoder) noteMixing(m mixing, sound Frame) {
+	if m == firstTwo && len(d.Choice.Channels) == 0 {
+		d.unmixed.Do(func() {
+			d.log.Warn("nothing tells which channel of the sound is which, so the first two are taken", "channels", sound.Channels)
+		})
+	}
+}

@@ -1,0 +1,169 @@
+package decode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+)
+
+// One ffmpeg decodes all of a source that package tracks does not take. Its filters are fixed when it starts, and which ones the source needs
+// shows only then. So it may be started again: for another treatment at the first picture, and with another mixing if it fails before any sound.
+// No frame is passed on twice.
+
+// soundPictures is for how many pictures a stream is kept, in case its first sound makes ffmpeg fail.
+const soundPictures = 300
+
+var errUntreated = errors.New("its pictures need other filters")
+
+// opening is what has been learnt of a source by opening it.
+type opening struct {
+	url string
+	treatment
+	mixing    mixing
+	container func() (stated, error) // asks at most once
+	passed    int                    // how many pictures, since it was last begun
+}
+
+// whole decodes a source to its end. input ends with its URL, and each call of stdin gives that from the start.
+func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Reader) (first error) {
+	url := input[len(input)-1]
+	o := cmp.Or(d.openings[url], &opening{url: url})
+	for d.openings[url], o.passed = o, 0; ; {
+		var a *attempt
+		err := d.probing(func(probe []string) error {
+			a = &attempt{Decoder: d, opening: o}
+			return a.run(ctx, slices.Concat(probe, input), stdin())
+		})
+		switch {
+		case errors.Is(err, errUntreated):
+			continue
+		case !ffmpeg.Failed(err) || !a.hasSound || a.heard || o.passed >= soundPictures && !rereadable(url):
+			return err
+		}
+		if o.mixing, first = o.mixing+1, cmp.Or(first, err); o.mixing == noSound && d.NeedsSound {
+			return first
+		} else if o.mixing == noSound { // ffmpeg's words may hold the URL's password
+			d.log.Warn("cannot decode the camera's sound, so silence stands in")
+		}
+	}
+}
+
+// attempt is one run of that ffmpeg.
+type attempt struct {
+	*Decoder
+	*opening
+	hasSound bool
+
+	mu      sync.Mutex // guards all below
+	heard   bool
+	treated bool    // the first picture has shown that the filters are right
+	held    []Frame // the sound from before that
+}
+
+func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) error {
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
+	maps := "-map 1 -c:v copy"
+	if a.mixing != noSound {
+		maps = fmt.Sprintf("-map 0:a:%d? %s", max(0, a.Choice.Track-1), maps)
+	}
+	output := slices.Concat(a.pictureArgs(a.size), a.mixing.soundArgs(a.Choice, maps))
+	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
+		output = append(output, copyArgs...)
+	}
+	input = slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
+	p, err := a.start(running, input, output, func(sound Frame) { a.hear(running, sound) }, func(p *process, opened frameLog) func(entry, Frame) {
+		a.hasSound = a.mixing != noSound && opened.soundTracks >= max(1, a.Choice.Track)
+		if a.container == nil && opened.container != "" {
+			a.container = sync.OnceValues(func() (stated, error) { return a.askContainer(ctx, a.url, opened.container) })
+		}
+		return a.seer(running, p, opened, func() { stop(errUntreated) })
+	})
+	if err != nil {
+		return err
+	}
+	_, _ = io.Copy(p.In, stdin) // if it fails, ffmpeg tells why
+	err = p.finish()
+	a.Damage = p.Complaints()
+	return cmp.Or(context.Cause(running), err)
+}
+
+func (a *attempt) hear(ctx context.Context, sound Frame) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.noteMixing(a.mixing, sound)
+	if a.heard = true; a.treated {
+		send(ctx, a.Sound, sound)
+	} else {
+		a.held = append(a.held, sound)
+	}
+}
+
+// release passes on the sound that is held, and tells whether any has come.
+func (a *attempt) release(ctx context.Context) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, sound := range a.held {
+		send(ctx, a.Sound, sound)
+	}
+	a.treated, a.held = true, nil
+	return a.heard
+}
+
+// seer gives what takes each picture. That corrects the colour tags and the stamp that the log has.
+func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAgain func()) func(entry, Frame) {
+	tags := newRetagger(p.Copy, opened.codec)
+	p.passing.Go(tags.watch)
+	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && a.reopens(a.url)
+	var said stated
+	var count int
+	return func(e entry, picture Frame) {
+		discarded = discarded && e.format.untagged() // they stand only for the opening pictures
+		if count++; count == 1 {
+			said = a.stated(opened, discarded)
+			if needed := a.with(opened, e.format, said, !a.Live() || a.url == ffmpeg.In); needed != a.treatment {
+				a.treatment = needed
+				startAgain()
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if discarded {
+			e.format = e.format.orTagsOf(said.Format)
+		}
+		if a.release(ctx) || !a.hasSound || count >= soundPictures {
+			a.rewinder.forget()
+		}
+		if count == 1 {
+			said.delay = min(said.delay, max(0, e.stamp))
+		}
+		picture.Format, picture.Stamp, picture.Mute = tags.formatOf(e), e.stamp-said.delay, !a.hasSound
+		if a.retagged = a.retagged || tags.changed; count > a.passed {
+			a.passed = count
+			send(ctx, a.Pictures, picture)
+		}
+	}
+}
+
+// stated asks the container if it may know more than the pictures do. A server is spared a second reader for H.264.
+func (a *attempt) stated(opened frameLog, needsTags bool) stated {
+	spared := opened.codec == "h264" && opened.container != avi && strings.Contains(a.url, "://")
+	if !needsTags && (spared || !slices.Contains(statingContainers, opened.container) || !a.reopens(a.url)) {
+		return stated{}
+	}
+	said, err := a.container()
+	if err != nil && needsTags { // whose words may hold the URL's password
+		a.log.Warn("the source's pictures have no colour tags, and it cannot be opened again for its container's, so they are taken for SDR")
+	}
+	return said
+}

@@ -1,0 +1,90 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Description is what ffprobe says of a source.
+type Description struct {
+	Format struct {
+		Name string `json:"format_name"`
+		extent
+	} `json:"format"`
+	Tracks []Track `json:"streams"`
+}
+
+// Track is one of a source's. Names are ffmpeg's.
+type Track struct {
+	extent
+	Index int    `json:"index"`
+	Kind  string `json:"codec_type"`
+	// The rest is of pictures.
+	MeanStep    Step   `json:"avg_frame_rate"`
+	Step        Step   `json:"r_frame_rate"`
+	Reordered   int    `json:"has_b_frames"` // how many its decoder holds back
+	FieldOrder  string `json:"field_order"`
+	Range       string `json:"color_range"`
+	Matrix      string `json:"color_space"`
+	Primaries   string `json:"color_primaries"`
+	Transfer    string `json:"color_transfer"`
+	Disposition struct {
+		Cover int `json:"attached_pic"`
+	} `json:"disposition"`
+	Tags struct {
+		Alpha string `json:"alpha_mode"`
+	} `json:"tags"`
+}
+
+type extent struct {
+	Start  Seconds `json:"start_time"`
+	Length Seconds `json:"duration"`
+}
+
+// Seconds is 0 if it is not known.
+type Seconds time.Duration
+
+// UnmarshalText takes a number of seconds.
+func (s *Seconds) UnmarshalText(text []byte) error {
+	d, _ := time.ParseDuration(string(text) + "s")
+	*s = Seconds(d)
+	return nil
+}
+
+// Step is the time for one picture, or 0 if that is not known.
+type Step time.Duration
+
+// UnmarshalText takes a rate, as a fraction.
+func (s *Step) UnmarshalText(text []byte) error {
+	var pictures, seconds int64
+	_, err := fmt.Sscanf(string(text), "%d/%d", &pictures, &seconds)
+	if pictures > 0 {
+		*s = Step(seconds * int64(time.Second) / pictures)
+	}
+	return err
+}
+
+const described = "-of json -show_entries format=format_name,start_time,duration:stream_disposition=attached_pic:stream_tags=alpha_mode:" +
+	"stream=index,codec_type,start_time,duration,avg_frame_rate,r_frame_rate,has_b_frames,field_order,color_range,color_space,color_primaries,color_transfer"
+
+// Describe has ffprobe open a source with some options. It gets stdin as In.
+func Describe(ctx context.Context, input []string, stdin []byte) (d Description, _ error) {
+	p, err := Probe(ctx, slices.Concat(strings.Fields(described), input), nil)
+	if err != nil {
+		return d, err
+	}
+	defer p.Close()
+	go func() {
+		_, _ = p.In.Write(stdin) // it stops reading when it has the header
+		_ = p.In.Close()
+	}()
+	err = json.NewDecoder(p.Out).Decode(&d)
+	_, _ = io.Copy(io.Discard, p.Out) // so that it never waits to write
+	return d, cmp.Or(p.Wait(), err)
+}
