@@ -48,7 +48,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, ToNow: true, Angles: c.Angles}
-	if from == 0 {
+	if cut.Relative = ingest.IsRelative(c.From) || ingest.IsRelative(c.To); from == 0 {
 		cut.Seconds = cmp.Or(c.Seconds, 16)
 	}
 	return c.callOrigins(func(client *ingest.Client) error {
@@ -86,6 +86,9 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 		}
 		fmt.Printf("%s: withdrawn on %s\n", cmp.Or(strings.Join(w.FullNames, ", "), c.Name), strings.Join(w.SavedOn, " and "))
 		warnAbsent(client, w.SavedOn, "it will hear of this from the other origins, or from any link that is running now")
+		for _, name := range w.Held {
+			warnHeld(name)
+		}
 		if w.Doubt != "" {
 			fmt.Fprintln(os.Stderr, "warning:", w.Doubt)
 		}

@@ -14,6 +14,7 @@ import (
 func init() {
 	program.Add("replays", "Operate", "List the replays, the newest first.", &replaysCmd{})
 	program.Add("retitle", "Operate", "Change the title of a replay.", &retitleCmd{})
+	program.Add("offer", "Operate", "Offer fans a replay that is held, or is of an earlier event.", &offerCmd{})
 }
 
 const hearsLater = "it will hear of this from the other origins"
@@ -22,7 +23,7 @@ type replaysCmd struct{ operatorFlags }
 
 func (c *replaysCmd) Run(ctx context.Context) error {
 	return c.callOrigins(func(client *ingest.Client) error {
-		replays, err := client.Replays(ctx)
+		replays, err := client.AllReplays(ctx)
 		if err != nil {
 			return err
 		}
@@ -31,6 +32,15 @@ func (c *replaysCmd) Run(ctx context.Context) error {
 		}
 		table := "NAME\tTITLE\tMADE\tLENGTH\tEVENT\tSAVED ON\n"
 		for _, r := range replays {
+			if r.Held {
+				warnHeld(r.FullName)
+				continue
+			} else if r.Fault != "" {
+				fmt.Fprintf(os.Stderr, "warning: fans cannot get %s: %s\n", r.FullName, r.Fault)
+			}
+			for _, twin := range r.Twins {
+				fmt.Fprintf(os.Stderr, "note: %s was cut twice. Its other take is %s\n", r.FullName, twin)
+			}
 			event := "this"
 			if r.Earlier {
 				event = "earlier"
@@ -41,6 +51,25 @@ func (c *replaysCmd) Run(ctx context.Context) error {
 		w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		_, _ = w.Write([]byte(table)) // Flush reports it
 		return w.Flush()
+	})
+}
+
+func warnHeld(fullName string) {
+	fmt.Fprintf(os.Stderr, "warning: %s is kept from fans, since it may be a play that was withdrawn: kestrel withdraw deletes it, and kestrel offer shows it\n", fullName)
+}
+
+type offerCmd struct {
+	operatorFlags
+	Name string `arg:"" help:"The replay's short or full name."`
+}
+
+func (c *offerCmd) Run(ctx context.Context) error {
+	return c.callOrigins(func(client *ingest.Client) error {
+		replay, err := client.Relist(ctx, c.Name)
+		if err == nil {
+			printReplay(client, replay, hearsLater)
+		}
+		return err
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -21,9 +20,6 @@ func TestBugAReplayWithNoTitleIsListedAsFansSeeIt(t *testing.T) {
 }
 
 func TestBugAnInterruptedUploadLeavesItsNameFree(t *testing.T) {
-	if knownbug.Fails(t, "N-publish-1") {
-		return
-	}
 	r := publishing(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()

@@ -68,7 +68,7 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 	if err != nil && !refusedRoom(ctx, client, name, err) { // so that a part of it takes up no room
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
-		if _, failure := client.Withdraw(ctx, name); failure == nil { // fans are not offered it either way
+		if _, failure := client.Withdraw(ctx, name); failure == nil && ingest.Gone(c.checkName(ctx, client, v)) { // fans are not offered it either way
 			err = fmt.Errorf("%w; the name %s is used up, so publish it again under another", err, c.Name)
 		}
 	}
@@ -93,7 +93,7 @@ func (c Clip) checkName(ctx context.Context, client *ingest.Client, v *venue.Ven
 		return fmt.Errorf("the name %q must be %s", c.Name, plan.NameRule)
 	}
 	rival, err := client.Find(ctx, c.Name)
-	if refusal, ok := errors.AsType[*ingest.Refusal](err); ok && refusal.Status == http.StatusNotFound {
+	if refusal, ok := errors.AsType[*ingest.Refusal](err); ok && refusal.Status == http.StatusNotFound || rival.Draft {
 		return ingest.CheckTitle(c.Title)
 	}
 	return cmp.Or(err, fmt.Errorf("the name %s is taken, by %s", c.Name, rival.FullName))

@@ -47,6 +47,8 @@ type Declared struct {
 	FullName string `json:"full_name"`
 	// Stamp orders a live take among its feed's others. Origins lose it when they all restart, so the encoder keeps it.
 	Stamp uint64 `json:"stamp,omitempty"`
+	// After says which withdrawals of the feed came before the take began. The encoder keeps that too, and brings it as ?after=.
+	After uint64 `json:"after,omitempty"`
 }
 
 // Part is one part of a seq, by rung. One with no bytes ends the seq short.
@@ -87,14 +89,18 @@ type Status struct {
 	Earlier  bool          `json:"earlier,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
-	// These are its media.Play, by which the takes are known that origins made of one cut while they were apart.
+	// These are of its media.Try, by which the takes are known that origins made of one cut while they were apart.
 	CutKey  string        `json:"cut_key,omitempty"`
-	CutFrom media.Instant `json:"cut_from,omitempty"`
 	CutTo   media.Instant `json:"cut_to,omitempty"`
+	Held    bool          `json:"held,omitempty"`
+	Cleared bool          `json:"cleared,omitempty"`
+	// Draft says that it is an upload with when_whole that is not whole, and so has no claim to its short name.
+	Draft bool `json:"draft,omitempty"`
 	// Settled says that every origin saved the replay before any knew of another of its name.
 	Settled bool `json:"settled,omitempty"`
-	// Removed replays have been withdrawn, or have expired. Only GET /v1/feeds?name=NAME lists any.
-	Removed bool `json:"removed,omitempty"`
+	// Removed replays have been withdrawn, or have expired. Only GET /v1/feeds?name=NAME and ?removed list any.
+	Removed   bool `json:"removed,omitempty"`
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // Room answers GET /v1/room.
@@ -152,6 +158,8 @@ type Withdrawal struct {
 	FullNames []string `json:"full_names"`
 	// SavedOn names the origins that have that safely on disk.
 	SavedOn []string `json:"saved_on"`
+	// Held are other takes of the name that may be the same play. They are kept from fans until each is offered or withdrawn.
+	Held []string `json:"held,omitempty"`
 	// Doubt, unless it is empty, says why another origin may still have the replay that was meant, and what to do.
 	Doubt string `json:"doubt,omitempty"`
 }

@@ -38,7 +38,7 @@ type Cut struct {
 	Seconds int           `json:"seconds,omitempty"`
 	// Angles names the other cameras to cut. Nil means every one that filmed the play.
 	Angles []string `json:"angles,omitzero"`
-	// Key is any text. It makes a cut with no To safe to repeat, as any other is: see Keyed.
+	// Key is any text. With it, the repeat of a cut with no To gets the first answer, as any other does: see Keyed.
 	Key string `json:"key,omitempty"`
 
 	// A cut with a FirstSeq is settled: it names its footage exactly, so it can be repeated, and sent to every origin.
@@ -55,6 +55,8 @@ type Cut struct {
 	InVenue bool `json:"-"`
 	// ToNow is as in cut.Request. An operator's cut has it.
 	ToNow bool `json:"-"`
+	// Relative says that a mark was given as how long ago, so that the same words give other marks at a repeat.
+	Relative bool `json:"-"`
 }
 
 // ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.
@@ -90,17 +92,28 @@ func (c Cut) Footage() (cameras [][]Span) {
 	return cameras
 }
 
-// Keyed gives a request the Key by which origins know a repeat of it: a digest of all that it asks for. One that runs up to now asks for
-// another play each time, so it is a repeat only if its caller says so, with a key of its own.
+// Keyed gives a request the Key by which origins know a repeat of it: a digest of all that it asks for. See media.Try.
 func (c Cut) Keyed() Cut {
 	switch settled := c.FirstSeq != nil; {
 	case settled && c.Key != "":
-	case !settled && c.To == 0 && c.Key == "":
-		c.Key = rand.Text()
-	default:
-		text, _ := json.Marshal(c) // it cannot fail
-		digest := sha256.Sum256(text)
-		c.Key = hex.EncodeToString(digest[:16])
+	case settled, c.To != 0 && !c.Relative:
+		c.Key = media.ExactKey(c.digest())
+	case c.Key != "":
+		c.Key = c.digest()
+	default: // an operator may move the marks of a repeat, to make up for the time that has passed
+		c.Key = media.RunKey(Cut{Name: c.Name, Title: c.Title, Feed: c.Feed}.digest(), rand.Text())
 	}
 	return c
+}
+
+func (c Cut) digest() string {
+	text, _ := json.Marshal(c) // it cannot fail
+	digest := sha256.Sum256(text)
+	return hex.EncodeToString(digest[:16])
+}
+
+// IsRelative tells whether a mark that ParseMark takes says how long ago.
+func IsRelative(mark string) bool {
+	_, err := time.ParseDuration(mark)
+	return err == nil
 }

@@ -46,6 +46,11 @@ func (c *Client) Cut(ctx context.Context, request Cut) (_ Replay, err error) {
 			replay.Name = r.Name
 		}
 	}
+	if slices.ContainsFunc(replay.Lacks, func(l Lack) bool { return l.Why == cut.Unheard }) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.unheard = c.Absent(replay.SavedOn)
+	}
 	return replay, nil
 }
 
@@ -61,17 +66,22 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 			stop()
 		}
 	}()
-	partial := request.needsMoreThan
+	partial, everyOrigin := request.needsMoreThan, false
 	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) {
 		began := time.Now()
 		views, err := c.views(settling, partial)
-		if time.Since(began) >= grace { // an origin is away. To wait for it at each look would let the footage leave the window
+		if everyOrigin = len(views) == len(c.origins); time.Since(began) >= grace { // an origin is away. To wait for it at each look would let the footage leave the window
 			partial = nil
 		}
 		return views, err
 	})
 	if first := <-recalled; first != nil {
 		return *first, nil
+	}
+	for i, lack := range settled.Lacks {
+		if !everyOrigin && lack.Why.OfFootage() { // an origin that is cut off from a camera cannot tell that from its silence
+			settled.Lacks[i].Why = cut.Unheard
+		}
 	}
 	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusNotFound) {
 		if first, unheard := c.recall(ctx, request, grace); first != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -39,6 +40,10 @@ type Listed struct {
 	SavedOn []string `json:"saved_on"`
 	// Fault, unless it is empty, says why fans cannot get it from any origin that has answered.
 	Fault string `json:"fault,omitempty"`
+	// Held says that it may be a play that was withdrawn under the same name. It is kept from fans until it is offered or withdrawn.
+	Held bool `json:"held,omitempty"`
+	// Draft is as in a Status.
+	Draft bool `json:"draft,omitempty"`
 	// Twins has the full names of the other takes that origins made of the same cut while they were apart.
 	Twins []string `json:"twins,omitempty"`
 
@@ -69,11 +74,15 @@ type said[T any] struct {
 func askJSON[T any](ctx context.Context, c *Client, linger time.Duration, method, path string, body any) ([]said[T], error) {
 	p := patience[said[T]]{limit: callTime, linger: linger, saves: method != http.MethodGet}
 	var heard sync.Map
+	var gone atomic.Pointer[error]
 	answers, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (said[T], error) {
 		answer := said[T]{origin: o.Name}
 		err := c.callJSON(ctx, o, method, path, body, &answer.value)
 		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusNotFound {
 			heard.Store(o.Name, true)
+		} else if Gone(err) {
+			heard.Store(o.Name, true)
+			gone.Store(&err)
 		}
 		return answer, err
 	})
@@ -86,6 +95,9 @@ func askJSON[T any](ctx context.Context, c *Client, linger time.Duration, method
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unheard, err = unheard, gravestFirst(err)
+	if withdrawn := gone.Load(); withdrawn != nil { // any other origin has yet to hear of that
+		return nil, *withdrawn
+	}
 	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusNotFound && len(unheard) > 0 {
 		err = Refuse(refusal.Status, "%v, but %s has not answered, and may have it", err, strings.Join(unheard, " or "))
 	}
@@ -113,69 +125,18 @@ func (l *Listed) add(s Status, origin string, saved bool) {
 		return
 	}
 	if l.FullName == "" || l.LengthMs == 0 && s.Length > 0 {
-		*l = Listed{Fault: s.Fault, Name: s.Name, FullName: s.FullName, Title: cmp.Or(s.Title, media.ParseID(s.FullName).Feed), Created: s.Created, Earlier: true, SavedOn: []string{}}
+		*l = Listed{Fault: s.Fault, Draft: true, Name: s.Name, FullName: s.FullName, Title: cmp.Or(s.Title, media.ParseID(s.FullName).Feed), Created: s.Created, Earlier: true, SavedOn: []string{}}
 	}
 	if s.Retitled > l.retitled {
 		l.Title, l.retitled = s.Title, s.Retitled
 	}
-	if s.Fault == "" {
+	if l.Draft = l.Draft && s.Draft; s.Fault == "" {
 		l.Fault = ""
 	}
 	if saved {
 		l.SavedOn = append(l.SavedOn, origin)
 	}
 	l.Name, l.Earlier, l.LengthMs = max(l.Name, s.Name), l.Earlier && s.Earlier, min(cmp.Or(l.LengthMs, s.LengthMs), s.LengthMs)
-}
-
-// Replays lists them without their other angles, the newest first.
-func (c *Client) Replays(ctx context.Context) ([]Listed, error) {
-	answers, err := askVenue[[]Status](ctx, c, "/v1/feeds")
-	all, places := []Listed{}, map[string]int{}
-	var unsettled takes
-	for _, answer := range answers {
-		for _, s := range slices.DeleteFunc(answer.value, func(s Status) bool { return s.Length == 0 && s.Fault == "" || s.AngleOf != "" }) {
-			if _, known := places[s.FullName]; !known {
-				places[s.FullName], all = len(all), append(all, Listed{})
-			}
-			all[places[s.FullName]].add(s, answer.origin, s.Saved)
-			if s.CutKey != "" {
-				unsettled = append(unsettled, s)
-			}
-		}
-	}
-	claims := map[string]int{}
-	for _, l := range all {
-		claims[l.Name]++
-	}
-	for i, l := range all {
-		if claims[l.Name] > 1 { // the origins are apart, and each has given the name to its own
-			all[i].Name = l.FullName
-		}
-	}
-	all = foldTwins(all, places, unsettled)
-	slices.SortStableFunc(all, func(a, b Listed) int { return cmp.Compare(a.Created, b.Created) })
-	slices.Reverse(all)
-	return all, err
-}
-
-// foldTwins leaves one take of each cut: the longest that is saved. places has each full name's index.
-func foldTwins(all []Listed, places map[string]int, cuts takes) []Listed {
-	listed := func(s Status) *Listed { return &all[places[s.FullName]] }
-	saved := func(s Status) int { return min(1, len(listed(s).SavedOn)) }
-	slices.SortFunc(cuts, func(a, b Status) int {
-		return cmp.Or(saved(b)-saved(a), cmp.Compare(b.LengthMs, a.LengthMs), cmp.Compare(b.FullName, a.FullName))
-	})
-	var shown takes
-	folded := map[string]bool{}
-	for _, s := range slices.CompactFunc(cuts, func(a, b Status) bool { return a.FullName == b.FullName }) {
-		if i := slices.IndexFunc(shown, s.sameCut); i >= 0 {
-			l := listed(shown[i])
-			l.Twins, folded[s.FullName] = append(l.Twins, s.FullName), true
-		} else {
-			shown = append(shown, s)
-		}
-	}
-	return slices.DeleteFunc(all, func(l Listed) bool { return folded[l.FullName] })
 }
 
 // Find looks a feed up on every origin, by its short or its full name.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -72,14 +73,21 @@ func (ts takes) include(s Status) bool {
 }
 
 func (s Status) sameCut(other Status) bool {
-	return s.play().Same(other.play()) && media.ParseID(s.FullName).Feed == media.ParseID(other.FullName).Feed
+	return s.try().Same(other.try()) && media.ParseID(s.FullName).Feed == media.ParseID(other.FullName).Feed
 }
 
-func (s Status) play() media.Play { return media.Play{Key: s.CutKey, From: s.CutFrom, To: s.CutTo} }
+func (s Status) try() media.Try {
+	t := media.Try{Key: s.CutKey, Settled: s.Settled, To: s.CutTo, Length: time.Duration(s.LengthMs) * time.Millisecond, Take: media.ParseID(s.FullName).Take}
+	if s.Cleared {
+		t.Hold = media.Cleared
+	}
+	return t
+}
 
 func (s Status) isKept() bool       { return !s.Removed }
 func (s Status) isKeptReplay() bool { return !s.Removed && s.Length > 0 }
 func (s Status) isCamera() bool     { return !s.Removed && s.Length == 0 }
+func (s Status) isHeld() bool       { return !s.Removed && s.Held }
 func (s Status) isSettled() bool    { return s.Settled }
 func (s Status) hasShortName() bool { return s.Name != s.FullName }
 
@@ -111,6 +119,9 @@ func (ts takes) replay(name string) (takes, error) {
 		return nil, nil
 	case len(kept) == 0: // it is a repeat, which some origin may have missed
 		return ts, nil
+	case len(ts.where(Status.isHeld).fullNames()) == len(kept.fullNames()):
+		return nil, Refuse(http.StatusConflict, "nothing more was withdrawn: %s has been. %s may be the same play, and is kept from fans: offer or withdraw it by its full name",
+			name, strings.Join(kept.fullNames(), " or "))
 	}
 	first := ts.where(func(s Status) bool { return s.FullName == kept[0].FullName })
 	switch names := ts.fullNames(); {
@@ -119,6 +130,9 @@ func (ts takes) replay(name string) (takes, error) {
 			name, strings.Join(names, " and "), strings.Join(ts.where(Status.isKept).fullNames(), ", "))
 	case !named && len(names) == 1:
 		return nil, Refuse(http.StatusConflict, "nothing was withdrawn: %s does not stand for %s, so use a full name", name, names[0])
+	case !kept[0].try().Exact(): // the origins hold its twins
+		shown := slices.MaxFunc(kept, func(a, b Status) int { return a.try().Compare(b.try()) })
+		return ts.where(func(s Status) bool { return s.Removed || s.FullName == shown.FullName && len(kept) == len(ts) }), nil
 	}
 	return ts, nil
 }
@@ -132,13 +146,14 @@ func (c *Client) withdrawTakes(ctx context.Context, name string, replay takes) (
 			return w, err
 		}
 		left, err := c.claimants(ctx, o, name)
-		left = left.where(Status.isKeptReplay)
+		left = left.where(func(s Status) bool { return s.isKeptReplay() && !s.Draft })
+		meant := func(s Status) bool { return replay.include(s) && s.try().Exact() }
 		for _, s := range left {
-			if !replay.include(s) {
+			if !meant(s) {
 				rival.Store(&s)
 			}
 		}
-		if err = cmp.Or(err, c.remove(ctx, o, left.where(replay.include), &w)); err == nil && w.SavedOn == nil {
+		if err = cmp.Or(err, c.remove(ctx, o, left.where(meant), &w)); err == nil && w.SavedOn == nil {
 			err = Refuse(http.StatusNotFound, "there is no feed %q", replay[0].FullName)
 		}
 		if !slices.ContainsFunc(replay, Status.isSettled) {
@@ -158,7 +173,7 @@ func (c *Client) remove(ctx context.Context, o venue.Origin, ts takes, w *Withdr
 		var one Withdrawal
 		err := c.callJSON(ctx, o, http.MethodDelete, feedURL(fullName), nil, &one)
 		if err == nil {
-			w.FullNames, w.SavedOn = append(w.FullNames, one.FullNames...), one.SavedOn
+			w.FullNames, w.SavedOn, w.Held = append(w.FullNames, one.FullNames...), one.SavedOn, one.Held
 		} else if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound {
 			return err
 		}
@@ -171,11 +186,12 @@ func (c *Client) withdrawEverywhere(ctx context.Context, saves bool, call func(c
 	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: saves}, call)
 	for _, w := range answers {
 		all.FullNames, all.SavedOn = append(all.FullNames, w.FullNames...), append(all.SavedOn, w.SavedOn...)
-		if len(answers) < len(c.origins) {
+		if all.Held = append(all.Held, w.Held...); len(answers) < len(c.origins) {
 			all.Doubt = cmp.Or(all.Doubt, w.Doubt)
 		}
 	}
 	all.FullNames = slices.Compact(slices.Sorted(slices.Values(all.FullNames)))
+	all.Held = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(all.Held))), func(name string) bool { return slices.Contains(all.FullNames, name) })
 	return all, err
 }
 

@@ -133,13 +133,17 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	id := media.ParseID(r.PathValue("feed"))
-	if id.Take == 0 {
-		id.Take = ingest.NewTake()
+	run, err := runOf(r.URL.Query())
+	if err != nil {
+		return 0, nil, err
 	}
-	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f)
+	if id.Take == 0 { // so a stamp is that of the encoder's last take
+		id.Take, run.place, f.Stamp = ingest.NewTake(), cmp.Or(run.place, o.placeOf(id.Feed, f.Stamp)), 0
+	}
+	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f, run)
 	if f.Length == 0 {
 		d, _ := o.describe(id)
-		declared.Stamp = d.Stamps.High
+		declared.Stamp, declared.After = d.Stamps.High, d.AfterCutoff
 	}
 	return http.StatusOK, declared, err
 }
@@ -231,10 +235,12 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	if s.Kind == media.Replay {
 		status.Created, status.LengthMs, status.Retitled, status.Earlier = media.InstantOf(s.Created), s.Duration().Milliseconds(), s.Retitled, s.Earlier
 		status.Settled, status.Removed = s.Claim == media.Settled, s.Removal != media.Kept
-		play := s.Play()
-		status.CutKey, status.CutFrom, status.CutTo = play.Key, play.From, play.To
+		status.CutKey, status.CutTo, status.Held, status.Cleared = s.Shot.Key, s.Try().To, s.Hold == media.Held, s.Hold == media.Cleared
+		status.Withdrawn, status.Draft = s.Removal == media.Withdrawn, s.IsDraft()
 	}
-	if s.Broken {
+	if s.IsDraft() {
+		status.Fault = "its upload has not been finished"
+	} else if s.Broken {
 		status.Fault = "some of its video is missing, or cannot be read"
 	}
 	if s.IsAngle() {
@@ -257,6 +263,10 @@ func (o *origin) serveList(r *http.Request) (int, any, error) {
 			for _, s := range list {
 				all = append(all, statusOf(now, s))
 			}
+		}
+		if query.Has("removed") {
+			add(o.catalog.Removed())
+			return
 		}
 		if query.Has("name") {
 			add(o.catalog.Claimants(query.Get("name")))
@@ -341,7 +351,12 @@ func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 		return 0, nil, err
 	}
 	withdrawal := ingest.Withdrawal{SavedOn: []string{o.node.Name}}
-	o.look(func(time.Time) { withdrawal.Doubt = o.catalog.Doubt(name) })
+	o.look(func(time.Time) {
+		withdrawal.Doubt = o.catalog.Doubt(name)
+		for _, id := range o.catalog.HeldAs(name.Feed) {
+			withdrawal.Held = append(withdrawal.Held, id.String())
+		}
+	})
 	for _, id := range takes {
 		if name.Take == 0 || withdrawal.Doubt == "" { // a full name is in doubt if no such take was known here
 			withdrawal.FullNames = append(withdrawal.FullNames, id.String())

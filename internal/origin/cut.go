@@ -143,7 +143,7 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 		replay.From, replay.To = from, to
 	}
 	for _, a := range play {
-		if a.IsAngle() && len(a.Seqs) < a.Length {
+		if a.IsAngle() && (len(a.Seqs) < a.Length || a.Hold == media.Held) {
 			continue
 		}
 		if err := o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(a.ID(), 0, a.Length) }); err != nil {
@@ -166,12 +166,7 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 // anglesOf describes the replays of a settled cut, the lead first. It leaves out any other whose footage is not here,
 // since a camera that has failed must not cost the play. If a peer has that footage, this origin copies the angle from it.
 func (o *origin) anglesOf(settled ingest.Cut) (angles []angle, _ error) {
-	record := struct {
-		ingest.Cut
-		media.Reach
-	}{Cut: settled}
-	o.look(func(time.Time) { record.Reach = o.catalog.Reach(media.ParseID(settled.Feed)) })
-	text, _ := json.Marshal(record) // it cannot fail
+	text, _ := json.Marshal(settled) // it cannot fail
 	switch {
 	case len(settled.Also) > ingest.MaxAngles:
 		return nil, ingest.Refuse(http.StatusBadRequest, "a replay has at most %d other angles", ingest.MaxAngles)

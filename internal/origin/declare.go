@@ -2,10 +2,14 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"image/jpeg"
+	"math"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
@@ -57,8 +61,34 @@ func isSmallJPEG(picture []byte) bool {
 	return err == nil && size.Width <= thumbnail.Width && size.Height <= thumbnail.Height
 }
 
+// encoderRun is what the query of a live declaration says of the encoder. Origins of earlier releases pass over a query, and refuse unknown fields.
+type encoderRun struct{ after, place, ageMs uint64 }
+
+func runOf(query url.Values) (run encoderRun, err error) {
+	for name, value := range map[string]*uint64{"after": &run.after, "place": &run.place, "age_ms": &run.ageMs} {
+		if *value, err = strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, 53); err != nil {
+			return run, ingest.Refuse(http.StatusBadRequest, "%s must be a whole number, not %q", name, query.Get(name))
+		}
+	}
+	if run.after > uint64(media.MaxTake) || run.ageMs > math.MaxInt32 {
+		return run, ingest.Refuse(http.StatusBadRequest, "after must be what an origin has answered, and age_ms under 2^31")
+	}
+	return run, nil
+}
+
+// placeOf is the stamp that a new take may keep, of an encoder that knows only stamps. With one from before a withdrawal, the other
+// origins would take it for withdrawn.
+func (o *origin) placeOf(feed string, stamp uint64) uint64 {
+	o.look(func(time.Time) {
+		if stamp < o.catalog.NewestCutoff(feed) {
+			stamp = 0
+		}
+	})
+	return stamp
+}
+
 // declare makes known a take whose segments an encoder is to send.
-func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) error {
+func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, run encoderRun) error {
 	d, err := o.description(id, f)
 	if err != nil {
 		return err
@@ -67,9 +97,15 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) error 
 		return err
 	}
 	o.update(func(now time.Time) {
-		if d.Kind == media.Replay && f.WhenWhole {
-			err = o.catalog.RoomForClip(d)
-		} else if d.Kind == media.Replay {
+		switch {
+		case d.Kind == media.Live && f.Stamp == 0:
+			err = o.catalog.Begin(now, d, run.place, time.Duration(run.ageMs)*time.Millisecond)
+			return
+		case d.Kind == media.Live:
+			d.AfterCutoff = run.after
+		case f.WhenWhole:
+			d.Stage, err = media.Draft, o.catalog.RoomForClip(d)
+		default:
 			err = o.catalog.Room(id)
 		}
 		if err == nil {

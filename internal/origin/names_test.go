@@ -45,7 +45,9 @@ func cutApart(t *testing.T, r *rig.Rig, name string) (names []string) {
 	for salt, o := range []string{"o0", "o1"} {
 		r.Start(o, origin.Run)
 		film(t, r, "main", 0, byte(salt), o)
-		names = append(names, cut(t, r, name, "main", o).Name)
+		replay, err := r.Client(node.OperatorFolder, o).Cut(t.Context(), ingest.Cut{Name: name, Title: "the play at " + o, Feed: "main", Seconds: 4})
+		rig.Must(t, err)
+		names = append(names, replay.Name)
 		r.Stop(o)
 	}
 	return names

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
@@ -68,7 +69,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
 	o.challenges, o.inquiries = newChallengeQueue(), newChallengeQueue()
 	config := catalog.Config{
-		Limits: o.limits(), Published: o.record,
+		Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,
 		Sign: func(s *media.Statement) []byte { return s.Sign(n.Keys.ManifestKey()) },
 	}
 	var peers []venue.Origin

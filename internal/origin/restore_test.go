@@ -45,19 +45,25 @@ func TestBugARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
 	r.Stop("o0")
 	shell(strings.ReplaceAll(regexp.MustCompile("tar -xf replays.tar[^`]*").FindString(string(manual)), "/var/lib/kestrel/origin/data", o0.DataDir))
 	r.StartOrigins()
-	rig.Eventually(t, func() error {
-		replays, err := r.Client(node.OperatorFolder).Replays(t.Context())
-		var titles []string
-		for _, replay := range replays {
-			if len(replay.SavedOn) == 2 {
-				titles = append(titles, replay.Title)
+	operator := r.Client(node.OperatorFolder)
+	wantTitles := func(want ...string) {
+		rig.Eventually(t, func() error {
+			replays, err := operator.Replays(t.Context())
+			var titles []string
+			for _, replay := range replays {
+				if len(replay.SavedOn) == 2 {
+					titles = append(titles, replay.Title)
+				}
 			}
-		}
-		if slices.Sort(titles); !slices.Equal(titles, []string{"new goal", "new save", "old c", "old goal"}) {
-			return fmt.Errorf("the origins keep %q: %w", titles, err)
-		}
-		return nil
-	})
+			if slices.Sort(titles); !slices.Equal(titles, want) {
+				return fmt.Errorf("the origins keep %q: %w", titles, err)
+			}
+			return nil
+		})
+	}
+	wantTitles("new goal", "new save", "old a", "old b", "old c", "old goal")
+	upload("then", "x", "y")
+	wantTitles("new goal", "new save", "old c", "old goal", "then x", "then y")
 }
 
 // Each origin has settled a "goal" of its own, and has yet to hear of the other's. The operator reaches both.

@@ -78,8 +78,20 @@ func TestBugAWithdrawalReachesAFirstTryWhoseFootageTheRepeatLacks(t *testing.T) 
 	withdraw(t, r.Client(node.OperatorFolder, "o1"), pressAlone(t, r, "o1", 1))
 	r.Stop("o1")
 	r.StartOrigins()
-	waitForSeqs(t, r, "o0", unheard)
+	waitUntilHeld(t, r, unheard)
 	wantReplays(t, r)
+}
+
+// waitUntilHeld waits for both origins to have a replay on their disks, and to keep it from fans.
+func waitUntilHeld(t *testing.T, r *rig.Rig, name string) {
+	t.Helper()
+	for _, o := range r.Venue.Origins {
+		c := r.Client(node.OperatorFolder, o.Name)
+		waitFor(t, o.Name+" holds "+name, func() bool {
+			all, _ := c.Feeds(t.Context())
+			return slices.ContainsFunc(all, func(s ingest.Status) bool { return s.FullName == name && s.Held && s.Saved })
+		})
+	}
 }
 
 func TestBugAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) {
@@ -92,7 +104,9 @@ func TestBugAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) 
 	r.Start("o1", origin.Run)
 	tonight := pressAlone(t, r, "o1", 10)
 	r.Start("o0", origin.Run)
-	waitForSaved(t, r, "o0", tonight)
+	waitUntilHeld(t, r, tonight)
+	_, err := r.Client(node.OperatorFolder).Relist(t.Context(), tonight)
+	rig.Must(t, err)
 	wantReplays(t, r, tonight)
 }
 
@@ -107,9 +121,11 @@ func TestBugUnsettledReplaysOfOneRequestAndTwoPlaysAreWithdrawnApart(t *testing.
 	r.Start("o0", origin.Run)
 	waitForSaved(t, r, "o0", tonight)
 	waitForSaved(t, r, "o1", old)
-	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal")
-	wantRefusal(t, err, http.StatusConflict, "stands for both")
+	wantReplays(t, r, tonight)
 	withdraw(t, r.Client(node.OperatorFolder), old)
+	waitUntilHeld(t, r, tonight)
+	_, err := r.Client(node.OperatorFolder).Relist(t.Context(), tonight)
+	rig.Must(t, err)
 	wantReplays(t, r, tonight)
 }
 

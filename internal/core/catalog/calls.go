@@ -31,7 +31,7 @@ const (
 // The angles of a play are declared together, and none is made known if any is refused.
 func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
 	for _, d := range slices.Backward(takes) { // the lead is last, and its refusal says the most
-		if err := c.checkDeclaration(d); err != nil {
+		if err := c.checkDeclaration(now, d); err != nil {
 			return err
 		}
 	}
@@ -41,14 +41,17 @@ func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
 	return nil
 }
 
-func (c *Catalog) checkDeclaration(d media.Description) error {
+func (c *Catalog) checkDeclaration(now time.Time, d media.Description) error {
 	// A camera has any number of takes, and a replay shares its name with nothing.
 	rivals := c.feeds[d.Feed]
 	rival := slices.IndexFunc(rivals, func(t *take) bool {
+		if t.IsDraft() && (d.IsDraft() || !isKept(t) || t.abandoned(now)) { // of two drafts, the first to be finished has the name
+			return false
+		}
 		return d.Kind == media.Replay || t.Kind == media.Replay && t.Claim != media.Rivalled
 	})
 	switch t := c.find(d.ID()); {
-	case t != nil && !isKept(t), t == nil && d.Stamps.High != 0 && c.covered(d):
+	case t != nil && (!isKept(t) || c.held(t)), t == nil && d.Stamps.High != 0 && c.covered(d):
 		return refuse(ErrRemoved, "%v has been withdrawn", d.ID())
 	case t != nil && !t.SameMedia(d):
 		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
@@ -78,25 +81,16 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		d.Stamps.High = 0
 	}
 	if t := c.find(d.ID()); t != nil {
-		c.raise(t, media.Description{Stamps: d.Stamps, Dates: d.Dates, FinalAt: d.FinalAt, Doubts: d.Doubts})
+		c.raise(t, media.Description{Stamps: d.Stamps, AfterCutoff: d.AfterCutoff, Dates: d.Dates, FinalAt: d.FinalAt, Doubts: d.Doubts})
 		return
 	}
 	if d.Kind == media.Replay {
-		c.anchorClock(now, d.Created)
-		d.Stamps, d.Event = media.Stamps{Low: c.clock + 1, High: c.clock + 1}, c.event.Start()
+		stamp := max(c.clock+1, uint64(c.time.at(now)))
+		d.Stamps, d.Event, d.Lineage = media.Stamps{Low: stamp, High: stamp}, c.event.Start(), c.lineage(d)
 	} else if d.Stamps.High == 0 {
-		d.Stamps.High = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1)
+		d.Stamps.High, d.AfterCutoff = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1), c.NewestCutoff(d.Feed)
 	}
-	c.own = append(c.ownPending(), c.add(now, d))
-}
-
-// anchorClock comes before a replay is stamped. Every origin may have started on an empty or an old disk, and a backup or a volume may
-// yet bring replays with stamps that none of them knows. Stamps rise more slowly than milliseconds, so those are all under the origins'
-// time, and each life's stamps start from there. They then only count, so that origins whose clocks differ give a replay the same stamp.
-func (c *Catalog) anchorClock(now, wall time.Time) {
-	if !c.anchored {
-		c.clock, c.anchored = max(c.clock, uint64(max(c.time.at(now), media.InstantOf(wall)))), true
-	}
+	c.add(now, d)
 }
 
 // Description describes a take, by its short or its full name.
@@ -212,10 +206,12 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 	switch {
 	case err != nil:
 		return id, true, err
+	case c.held(t):
+		return id, true, refuse(ErrRemoved, "%s has been withdrawn", id.Feed)
 	case t.Claim == media.Settled && c.vouches(t) && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
 		return media.ID{Feed: id.Feed}, true, nil
 	}
-	return id, !c.inTouch() || t.Claim != media.Settled && len(c.feeds[id.Feed]) > 1, nil
+	return id, !c.inTouch() || t.Claim != media.Settled && media.Claims(c.feeds[id.Feed]) > 1, nil
 }
 
 // Withdraw removes a take for ever. A camera's short name removes all of its takes, and a lead takes its angles with it.
@@ -230,7 +226,10 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
-		takes = slices.DeleteFunc(takes, func(other *take) bool { return other != t && !t.SameCut(other.Description) })
+		if takes = c.twinsOf(t); !t.Try().Exact() { // its twins are held
+			takes = []*take{t}
+		}
+		c.clearRivals(t)
 	} else if t != nil {
 		takes = slices.DeleteFunc(takes, isReplay)
 	} else if name.Take != 0 || slices.ContainsFunc(takes, isKept) || len(takes) == 0 && c.mayHide(name.Feed) {
@@ -283,6 +282,11 @@ func (c *Catalog) Doubt(name media.ID) string {
 	return ""
 }
 
+// HeldAs lists the replays of a name that are held.
+func (c *Catalog) HeldAs(feed string) []media.ID {
+	return ids(slices.DeleteFunc(slices.Clone(c.feeds[feed]), func(t *take) bool { return !c.held(t) }))
+}
+
 // DoubtOfUnsettled is the Doubt of a short name that is not known to be one replay's alone.
 func DoubtOfUnsettled(feed string) string {
 	return fmt.Sprintf("the name %s is not known to be settled, so it may have been used twice. %s", feed, byFullName(media.ID{Feed: feed}))
@@ -321,7 +325,7 @@ type Status struct {
 // Status describes a take, by its short or its full name.
 func (c *Catalog) Status(name media.ID) (Status, error) {
 	t, err := c.lookUp(name)
-	if errors.Is(err, ErrUnknown) && name.Take == 0 && slices.ContainsFunc(c.feeds[name.Feed], isReplay) { // it went before its name was settled
+	if errors.Is(err, ErrUnknown) && name.Take == 0 && slices.ContainsFunc(c.feeds[name.Feed], isReplay) && media.Claims(c.feeds[name.Feed]) > 0 { // it went before its name was settled
 		err = refuse(ErrRemoved, "%v has been withdrawn", name)
 	}
 	if err != nil {
@@ -333,6 +337,9 @@ func (c *Catalog) Status(name media.ID) (Status, error) {
 func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
 	s := Status{Description: t.Description, Current: current, Earlier: c.event.Follows(t.Description), Saved: t.whole()}
+	if c.held(t) {
+		s.Hold = media.Held
+	}
 	if !t.otherLadder {
 		s.Seqs = t.heldSeqs()
 	}
@@ -353,7 +360,7 @@ func (c *Catalog) status(t *take) Status {
 func (c *Catalog) Claimants(feed string) (all []Status) {
 	meant := c.meant(media.ID{Feed: feed})
 	for _, t := range c.feeds[feed] {
-		if t == meant || isReplay(t) && (isKept(t) || meant == nil) {
+		if t == meant || isReplay(t) && (isKept(t) && !t.IsDraft() || meant == nil) {
 			all = append(all, c.status(t))
 		}
 	}
@@ -365,6 +372,18 @@ func (c *Catalog) Statuses() (all []Status) {
 	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
 		if s := c.status(t); s.Current || t.Kind == media.Replay {
 			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// Removed lists the replays that have been withdrawn, or have expired.
+func (c *Catalog) Removed() (all []Status) {
+	for _, takes := range c.feeds {
+		for _, t := range takes {
+			if isReplay(t) && !isKept(t) {
+				all = append(all, Status{Description: t.Description})
+			}
 		}
 	}
 	return all

@@ -6,7 +6,8 @@
 //   - A content's name is its take, which its maker draws. No restart, clock or rival can give it to other bytes.
 //   - What changes about a take only grows (see media.Description), so origins that were apart just merge.
 //   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
-//   - Replays expire in the order of a logical clock, and never by bounds that may be old (expiry.go).
+//   - A replay expires only for others that are known to be newer, and never by bounds that may be old (expiry.go).
+//   - A withdrawal deletes only what it names exactly. A cut that it may have meant is kept, and hidden (twins.go).
 //
 // Times are readings of a monotonic clock, and their wall clock is only a floor for stamps and statements (statement.go).
 // A Catalog is not safe for concurrent use.
@@ -48,6 +49,8 @@ func refuse(kind error, format string, args ...any) error {
 // Config is what a catalog starts from.
 type Config struct {
 	Limits Limits
+	// Life is drawn at random, and is not 0. It tells the replays that this catalog makes from all others.
+	Life uint64
 	// Peers names the other origins.
 	Peers []string
 	// Sign signs a statement. With none, links are told of takes that no phone will play.
@@ -62,14 +65,12 @@ type Catalog struct {
 	started time.Time
 	clock   uint64 // the highest stamp of any replay known
 	time    timeline
-	// anchored says that clock has been raised to that time, which has not leapt since.
-	anchored bool
+	made    uint64 // counts the replays that this life has made
 
 	feeds map[string][]*take // every take, removed or not
 	kept  []*take            // those that are not removed
 	// These lists keep the work for each event from growing with the catalog. Each is a superset, pruned on use.
 	dirty   []*take // those whose description must be written
-	own     []*take // pending replays that were made here, or read from the disk
 	lacking []*set  // those that are absent or unreadable
 	hot     []*set  // replays' seqs with bytes in memory
 	toCheck []*set  // those that are unchecked, the newest first
@@ -87,7 +88,6 @@ type Catalog struct {
 	mark       write     // of that
 	sync       write     // of what an earlier process left
 	writing    time.Time // when the write that is under way began; zero if there is none
-	early      []*take   // pending replays that were stamped before all of the disk was known
 	newBounds  bool      // a reload has lowered them since replays last expired
 	expireAt   time.Time
 	probe      probe
@@ -119,9 +119,7 @@ type take struct {
 	// otherLadder says that it is a replay with a seq of another number of rungs. It is kept, checked and copied like any other, but links
 	// hear of none of its seqs, and it takes no more from an encoder.
 	otherLadder bool
-	// predates says that it is a replay whose claim was decided before this life heard of it.
-	predates bool
-	stated   stated
+	stated      stated
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -194,9 +192,11 @@ func (c *Catalog) lookUp(name media.ID) (*take, error) {
 		return t, nil
 	case t != nil:
 		return nil, refuse(ErrRemoved, "%v has been withdrawn", name)
+	case name.Take == 0 && onlyHeld(takes):
+		return nil, refuse(ErrRemoved, "%v has been withdrawn. %v may be the same play, and is kept from fans: offer or withdraw it by its full name", name, ids(takes))
 	case name.Take == 0 && len(takes) == 1 && takes[0].IsAngle():
 		return nil, refuse(ErrConflict, "the name %v is taken, by an angle of %v: use its full name, %v", name, takes[0].Shot.Lead, takes[0].ID())
-	case name.Take == 0 && slices.ContainsFunc(takes, isKept):
+	case name.Take == 0 && slices.ContainsFunc(takes, isKept) && media.Claims(takes) > 0:
 		return nil, refuse(ErrConflict, "rival replays are called %v: use a full name, one of %v", name, ids(takes))
 	case c.mayHide(name.Feed):
 		return nil, refuse(ErrUnread, "%v may be in a file that this origin has not been able to read", name)
@@ -221,16 +221,18 @@ func ids(takes []*take) (all []media.ID) {
 
 // add takes in a take that was not known.
 func (c *Catalog) add(now time.Time, d media.Description) *take {
-	t := &take{Description: d, active: now, predates: d.Claim != media.Pending, savedBy: make([]saving, len(c.peers))}
+	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
 		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)
-		if isReplay(t) && t.Claim == media.Pending && !c.knowsDisk() {
-			c.early = append(c.early, t)
-		}
 	}
 	c.applyCutoffs(d.Feed)
-	c.changed(t)
+	if c.mustHold(t) { // before any link hears of it
+		t.Hold = media.Held
+	}
+	if c.changed(t); t.Hold == media.Held {
+		c.retell(t)
+	}
 	return t
 }
 
@@ -249,11 +251,14 @@ func (c *Catalog) learn(now time.Time, d media.Description) *take {
 
 // raise merges what is now known of a take. Whether it is broken is left to broken.go.
 func (c *Catalog) raise(t *take, to media.Description) {
-	dates := t.Dates
+	dates, hold, draft := t.Dates, t.Hold, t.IsDraft()
 	if to.Broken = t.Broken; t.Merge(to) {
 		t.dropMisdated(c.time.now, dates)
 		c.changed(t)
 		c.redate(t)
+	}
+	if t.Hold != hold || t.IsDraft() != draft {
+		c.retell(t)
 	}
 }
 
@@ -308,6 +313,8 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 			t.newest = a.Born
 		}
 		t.trim(now, c.window())
+	} else if t.Stage == media.Draft && len(t.sets) == t.Length {
+		c.raise(t, media.Description{Stage: media.Finished})
 	}
 	return s
 }

@@ -21,6 +21,7 @@ var now = time.Unix(1e9, 0)
 func alone() *Catalog {
 	return loaded(Config{
 		Limits:    Limits{Ladder: plan.Ladder{4}, WindowSeqs: 4, Replays: 3, ReplayBytes: 1 << 20, MemoryBytes: 10 * seqBytes},
+		Life:      1,
 		Published: func(media.Kind, []*media.Segment, int) {},
 	})
 }

@@ -32,7 +32,7 @@ func (w *write) failure() error {
 
 // Write is one piece of work for the disk. Exactly one of Description, Set, Event and Complete is given.
 type Write struct {
-	// Description replaces the take's last one. If the take is removed, its seqs are deleted first.
+	// Description replaces the take's last one. If the take is removed, its seqs are deleted.
 	Description *media.Description
 	Set         *media.Announcement
 	Runs        [][]byte // the Set's bytes, rung after rung
@@ -179,11 +179,13 @@ type Unread struct {
 // Loaded says that all of the disk has been restored but for some files, and comes again whenever those have been tried
 // anew. complete says that the disk has the mark of a Write. No Write is asked for before the first call.
 func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
-	knew := c.knowsDisk()
+	knew, first := c.knowsDisk(), !c.loaded
 	slices.SortFunc(c.toCheck, sooner)
 	c.loaded, c.complete, c.unread = true, c.complete || complete, unread
+	if first {
+		c.holdLoaded()
+	}
 	if !knew && c.knowsDisk() {
-		c.early = nil
 		c.vouchAll()
 	}
 	c.inform(now)
@@ -227,8 +229,7 @@ func (c *Catalog) vouchAll() {
 	}
 }
 
-// knowsDisk tells whether all that is on the disk is known. Until then any name may have a rival there, and any stamp
-// may be too low.
+// knowsDisk tells whether all that is on the disk is known. Until then any name may have a rival there.
 func (c *Catalog) knowsDisk() bool { return c.loaded && len(c.unread) == 0 }
 
 // Restore takes in a description that was read from the disk. It may come late, if its file was at first unreadable.
@@ -236,13 +237,7 @@ func (c *Catalog) Restore(now time.Time, d media.Description) {
 	if !c.loaded { // after that, it would be called broken until its seqs had followed
 		now = beforeRestart(now)
 	}
-	t := c.learn(now, d)
-	c.own = append(c.own, t)
-	c.early = slices.DeleteFunc(c.early, func(other *take) bool { return other == t })
-	for _, newer := range c.early {
-		c.raise(newer, media.Description{Stamps: media.Stamps{High: d.Stamps.High + 1}})
-	}
-	c.found(t, d)
+	c.found(c.learn(now, d), d)
 }
 
 // RestoreSet takes in a seq that is on the disk. It returns false if it must come again, once its take is known.

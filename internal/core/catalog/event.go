@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -44,6 +43,7 @@ func (c *Catalog) EventSaved() (bool, error) {
 }
 
 // Edit merges a later title or event into a replay, and into any other take of the same cut. It returns those takes, for Recorded.
+// With no title it is an offer to fans, which also clears a take that is held, or hidden behind a twin.
 func (c *Catalog) Edit(name media.ID, edit media.Description) ([]media.ID, error) {
 	t, err := c.lookUp(name)
 	switch {
@@ -54,7 +54,10 @@ func (c *Catalog) Edit(name media.ID, edit media.Description) ([]media.ID, error
 	case t.IsAngle():
 		return nil, refuse(ErrConflict, "%v is an angle, and is shown as its lead %v is", name, t.Shot.Lead)
 	}
-	takes := slices.DeleteFunc(slices.Clone(c.feeds[t.Feed]), func(other *take) bool { return other != t && !t.SameCut(other.Description) })
+	if edit.Retitled == 0 && shownOf(c.twinsOf(t)) != t {
+		c.raise(t, media.Description{Hold: media.Cleared})
+	}
+	takes := c.twinsOf(t)
 	for _, t := range takes {
 		c.raise(t, edit)
 	}

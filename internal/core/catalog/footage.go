@@ -126,26 +126,3 @@ func (c *Catalog) leadOf(t *take) *take {
 	}
 	return c.find(t.Shot.Lead)
 }
-
-// plays lists the replays that expire by themselves, and the bytes that the saved angles of each add to it. It removes
-// the angles whose lead has gone: an origin may hear of one that was saved by a peer which had missed the removal.
-// An angle whose lead is not known expires by itself only if no disk can be hiding that lead.
-func (c *Catalog) plays() (leads []*take, angleBytes map[*take]int) {
-	angleBytes = map[*take]int{}
-	known := c.knowsEveryDisk()
-	for _, t := range slices.Clone(c.kept) {
-		switch lead := c.leadOf(t); {
-		case isLive(t):
-		case lead == nil && t.IsAngle() && !known:
-		case lead == nil:
-			leads = append(leads, t)
-		case !isKept(lead):
-			c.raise(t, media.Description{Removal: lead.Removal})
-		case c.withdrawnFromTwin(t, lead):
-			c.raise(t, media.Description{Removal: media.Withdrawn})
-		case t.whole():
-			angleBytes[lead] += t.bytes()
-		}
-	}
-	return leads, angleBytes
-}

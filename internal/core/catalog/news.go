@@ -38,15 +38,7 @@ func (c *Catalog) Subscribe(to Subscriber, link bool) {
 	for _, takes := range c.feeds {
 		all = append(all, takes...)
 	}
-	// Cameras come first. Then pending replays, the oldest first, since a peer stamps them in the order that it hears of
-	// them. Then the rest, the newest first.
-	slices.SortFunc(all, func(a, b *take) int {
-		age := byOrder(b, a)
-		if a.Claim == media.Pending {
-			age = -age
-		}
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), age)
-	})
+	slices.SortFunc(all, func(a, b *take) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), byOrder(b, a)) }) // cameras, and then the newest replays
 	s := &subscription{Subscriber: to, link: link, untold: map[string]bool{}}
 	for _, t := range all {
 		s.postpone(t.Feed)
@@ -115,14 +107,14 @@ func (c *Catalog) tellFeed(s *subscription, takes []*take) {
 		c.prove(t)
 	}
 	for _, t := range takes[min(1, len(takes)):] { // a peer must know of every rival before it hears that one is saved
-		s.Describe(t.Description, false)
+		c.describeTo(s, t, false)
 	}
 	for _, t := range takes {
-		s.Describe(t.Description, c.vouches(t))
+		c.describeTo(s, t, c.vouches(t))
 		statement := c.statement(t)
 		announce := func(a media.Announcement) {
 			a.Statement = statement
-			s.announce(t, a)
+			c.announceTo(s, t, a)
 		}
 		if begun := t.begun[t.front]; begun != nil && s.link {
 			announce(begun.Announcement)
@@ -144,7 +136,7 @@ func (c *Catalog) describe(t *take) {
 		c.postpone(t.Feed)
 	}
 	for _, s := range c.told(t.Feed) {
-		s.Describe(t.Description, c.vouches(t))
+		c.describeTo(s, t, c.vouches(t))
 	}
 }
 
@@ -152,12 +144,45 @@ func (c *Catalog) announce(a media.Announcement) {
 	t := c.find(a.ID)
 	a.Statement = c.statement(t)
 	for _, s := range c.told(a.Feed) {
-		s.announce(t, a)
+		c.announceTo(s, t, a)
 	}
 }
 
-func (s *subscription) announce(t *take, a media.Announcement) {
-	if !s.link || !t.otherLadder {
+func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
+	switch {
+	case !s.link:
+		s.Describe(t.Description, saved)
+	case !t.IsDraft() || t.Removal == media.Withdrawn: // an origin that is away may have all of it, and must hear of that
+		s.Describe(c.forLinks(t), saved)
+	}
+}
+
+func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
+	if !s.link || !t.otherLadder && !t.IsDraft() && !c.held(t) {
 		s.Announce(a)
+	}
+}
+
+// forLinks is a take's description as links are told it.
+func (c *Catalog) forLinks(t *take) media.Description {
+	d := t.Description
+	if d.Lineage = (media.Lineage{}); c.held(t) {
+		d.Merge(media.Description{Removal: media.Expired})
+	}
+	return d
+}
+
+// retell follows a change in whether links may hear of a replay and its angles.
+func (c *Catalog) retell(lead *take) {
+	for _, t := range append(c.anglesOf([]*take{lead}), lead) {
+		if c.held(t) {
+			c.describe(t)
+			continue
+		}
+		for _, s := range c.told(t.Feed) {
+			if s.link {
+				c.tellFeed(s, c.feeds[t.Feed])
+			}
+		}
 	}
 }

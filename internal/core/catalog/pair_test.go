@@ -114,7 +114,7 @@ func TestBugAReplayOfAnotherLadderIsCopiedAndCountedButNotOffered(t *testing.T) 
 
 func TestBugTheTwoTakesOfOneCutAreNoRivals(t *testing.T) {
 	short := stamped("goal", 1, media.Pending)
-	short.Shot, short.Dates = media.Shot{End: 1, Key: "one request"}, media.Dates{{Filmed: media.InstantOf(now)}}
+	short.Shot, short.Dates = media.Shot{End: 1, Key: media.ExactKey("one request")}, media.Dates{{Filmed: media.InstantOf(now)}}
 	long := short
 	long.Take, long.Shot.End = 2, 9
 	c := restored(short)

@@ -62,21 +62,7 @@ func (c *Catalog) Lost(now time.Time, from int) {
 func (c *Catalog) Described(now time.Time, from int, d media.Description, saved bool) error {
 	c.Shown(now, media.ReadStatement(d.Proof))
 	d.WasWhole = false
-	if d.Kind == media.Replay && d.Removal == media.Kept && c.peers[from].listing && c.find(d.ID()) == nil {
-		// It may be older than those that were made here meanwhile. The peer stamps those above it, unless it loses its disk first.
-		for _, t := range c.ownPending() {
-			if t.Stamps.High < d.Stamps.Low && !t.savedBy[from].name { // or else the peer has already put it in order
-				c.postpone(t.Feed) // every replay in the list may raise it again
-				c.raise(t, media.Description{Stamps: media.Stamps{High: d.Stamps.Low}})
-			}
-		}
-	}
-	switch t := c.find(d.ID()); {
-	case d.Removal != media.Kept:
-	case t == nil && d.Kind == media.Replay && d.Claim == media.Pending:
-		// A replay that was made while the origins were apart may be newer than any that is known here.
-		d.Stamps.High = max(d.Stamps.High, c.clock+1)
-	case t != nil && isKept(t) && !t.SameMedia(d):
+	if t := c.find(d.ID()); t != nil && isKept(t) && d.Removal == media.Kept && !t.SameMedia(d) {
 		return refuse(ErrConflict, "%v has other headers here", d.ID())
 	}
 	t := c.learn(now, d)
@@ -84,16 +70,11 @@ func (c *Catalog) Described(now time.Time, from int, d media.Description, saved 
 		c.setBroken(t, !t.playable())
 	}
 	if saved {
-		t.savedBy[from] = saving{name: true, settled: d.Claim == media.Settled}
+		t.savedBy[from] = saving{name: !d.IsDraft(), settled: d.Claim == media.Settled}
 	}
 	c.settle(t)
 	c.tellAll()
 	return nil
-}
-
-func (c *Catalog) ownPending() []*take {
-	c.own = slices.DeleteFunc(c.own, func(t *take) bool { return !isKept(t) || !isReplay(t) || t.Claim != media.Pending })
-	return c.own
 }
 
 // settle decides a replay's claim to its short name, once every origin has the claim on its disk.
@@ -102,14 +83,14 @@ func (c *Catalog) ownPending() []*take {
 // saved one. So any rival that a peer made is known here by then, and after that it makes none.
 // Two replays therefore cannot both be settled, unless every disk has forgotten the first (media.Current).
 func (c *Catalog) settle(t *take) {
-	if t.Kind != media.Replay || t.Claim != media.Pending || !t.named || !c.knowsDisk() || c.sync.err != nil {
+	if t.Kind != media.Replay || t.Claim != media.Pending || t.IsDraft() || !t.named || !c.knowsDisk() || c.sync.err != nil {
 		return
 	}
 	if !c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name }) {
 		return
 	}
 	claim := media.Settled
-	if len(c.feeds[t.Feed]) > 1 {
+	if media.Claims(c.feeds[t.Feed]) > 1 {
 		claim = media.Rivalled
 	}
 	c.raise(t, media.Description{Claim: claim})

@@ -2,11 +2,11 @@ package catalog
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // These are the cases of old data that comes back after every origin has gone on without it.
@@ -19,7 +19,9 @@ type life struct {
 }
 
 func startOn(t *testing.T, at time.Time, disks ...[]Status) life {
-	c := New(at, alone().config)
+	config := alone().config
+	config.Life = 1 + rand.Uint64N(1<<48)
+	c := New(at, config)
 	for _, disk := range disks {
 		for _, s := range disk {
 			c.Restore(at, s.Description)
@@ -43,7 +45,7 @@ func (l life) save(names string) []Status {
 	return l.Statuses()
 }
 
-func TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem(t *testing.T) {
+func TestBugReplaysThatComeBackPushOutNoneMadeWithoutThem(t *testing.T) {
 	snapshot := startOn(t, now, nil).save("a")
 	backup := startOn(t, now.Add(time.Hour), snapshot).save("bcdefg")
 	tonight, wrong := now.Add(2*time.Hour), now.AddDate(-1, 0, 0)
@@ -63,18 +65,23 @@ func TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := startOn(t, tonight.Add(time.Minute), start(t).save("xy"), backup)
-			wantKept(t, l.Catalog, "gxy")
+			made := start(t).save("xy")
+			l := startOn(t, tonight.Add(time.Minute), made, backup)
+			l.expire()
+			for _, s := range made {
+				if _, err := l.Status(s.ID()); err != nil && s.Feed != "a" {
+					t.Error(err)
+				}
+			}
 			l.save("z")
-			wantKept(t, l.Catalog, "xyz")
+			wantKept(t, l.Catalog, "fgxyz")
+			l.save("uv")
+			wantKept(t, l.Catalog, "zuv")
 		})
 	}
 }
 
 func TestBugABackupsPendingReplaysExpireBeforeTonights(t *testing.T) {
-	if knownbug.Fails(t, "T27-2") {
-		return
-	}
 	var tonight []media.Description
 	for i, name := range []string{"x", "y", "z"} {
 		d := stamped(name, uint64(now.UnixMilli())+uint64(i), media.Settled)
@@ -139,10 +146,9 @@ func TestBugReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem(t *testing.T) {
 	wantKept(t, l.Catalog, "zuv")
 }
 
-func TestBugReplaysThatComeBackExpireFirstThoughNoNodeKnowsTheTime(t *testing.T) {
-	if knownbug.Fails(t, "T21-5") {
-		return
-	}
+func TestBugReplaysThatComeBackPushOutNoneThoughNoNodeKnowsTheTime(t *testing.T) {
 	backup, wrong := startOn(t, now).save("efg"), now.AddDate(-1, 0, 0)
-	wantKept(t, startOn(t, now.Add(time.Hour), startOn(t, wrong).save("xy"), backup).Catalog, "gxy")
+	l := startOn(t, now.Add(time.Hour), startOn(t, wrong).save("xy"), backup)
+	l.Probed(0, errors.New("no space left"))
+	wantKept(t, l.Catalog, "xyefg")
 }

@@ -53,7 +53,6 @@ func (c *Catalog) putForward(now time.Time, to media.Instant) {
 	if to < was.Add(retellAfter) {
 		return
 	}
-	c.anchored = false
 	for _, t := range c.kept {
 		for _, s := range c.subscriptions {
 			if s.link && isReplay(t) {
@@ -88,7 +87,7 @@ func (c *Catalog) prove(t *take) {
 	if isLive(t) && isKept(t) {
 		return
 	}
-	s, since := t.Description.Statement(), media.Instant(0)
+	s, since := c.forLinks(t).Statement(), media.Instant(0)
 	if s.Removal != media.Withdrawn {
 		s.AsOf = c.time.at(c.time.now)
 		since = max(c.time.setTo, s.AsOf.Add(-restateAfter))
@@ -148,7 +147,7 @@ func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 // Expired lists, for an attestation, those of some replays that have expired here. One that is not known may be held by a peer.
 func (c *Catalog) Expired(replays []media.ID) (all []media.Filming) {
 	for _, id := range replays {
-		if t := c.find(id); t != nil && t.Removal == media.Expired {
+		if t := c.find(id); t != nil && (t.Removal == media.Expired || c.held(t)) {
 			all = append(all, media.ExpiredLine(t.ID()))
 		}
 	}

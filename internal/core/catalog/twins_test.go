@@ -1,11 +1,11 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // twin is one origin's take of a cut, and its angle.
@@ -17,6 +17,39 @@ func twin(take media.Take, made time.Time) (lead, angle media.Description) {
 	return lead, angle
 }
 
+// exactTwin is twin for a request that names its end.
+func exactTwin(take media.Take, made time.Time) (lead, angle media.Description) {
+	lead, angle = twin(take, made)
+	lead.Shot.Key = media.ExactKey("one request")
+	return lead, angle
+}
+
+// recorder keeps the last that a link has heard of each take.
+type recorder struct {
+	slowLink
+	last map[media.ID]media.Description
+}
+
+func (r *recorder) Describe(d media.Description, _ bool) { r.last[d.ID()] = d }
+
+func linkOf(c *Catalog) *recorder {
+	r := &recorder{last: map[media.ID]media.Description{}}
+	c.Lost(now.Add(aloneAfter), 0)
+	c.Subscribe(r, true)
+	return r
+}
+
+// wantOffered checks, of some takes that must all be kept, whether a link has a signed word that they are.
+func wantOffered(t *testing.T, c *Catalog, link *recorder, offered bool, takes ...media.Description) {
+	t.Helper()
+	c.tellAll()
+	for _, d := range takes {
+		if s, err := c.Status(d.ID()); err != nil || (s.Hold != media.Held) != offered || (link.last[d.ID()].Removal == media.Kept) != offered {
+			t.Errorf("%v has the hold %d, and a link has the removal %d: %v", d.ID(), s.Hold, link.last[d.ID()].Removal, err)
+		}
+	}
+}
+
 func TestBugLastWeeksWithdrawalLeavesTonightsCutOfTheSameRequest(t *testing.T) {
 	old, _ := twin(1, now.AddDate(0, 0, -7))
 	tonight, _ := twin(2, now)
@@ -26,27 +59,23 @@ func TestBugLastWeeksWithdrawalLeavesTonightsCutOfTheSameRequest(t *testing.T) {
 	wantKept(t, c, "g")
 }
 
-func TestBugAWithdrawalReachesOnlyTakesThatShareAMomentWithIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		filmed media.Instant
-		kept   string
-	}{
-		"overlapping": {media.InstantOf(now).Add(media.PartTime / 2), ""},
-		"just after":  {media.InstantOf(now).Add(media.PartTime), "g"},
-		"just before": {media.InstantOf(now).Add(-media.PartTime), "g"},
-		"undated":     {media.Undated, "g"},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestBugAWithdrawalDeletesOnlyExactTwinsAndHoldsAnyOther(t *testing.T) {
+	at := media.InstantOf(now)
+	for _, filmed := range []media.Instant{at.Add(media.PartTime / 2), at.Add(time.Hour), at.Add(-time.Hour), media.Undated} {
+		for kept, twin := range map[string]func(media.Take, time.Time) (_, _ media.Description){"g": twin, "": exactTwin} {
 			withdrawn, _ := twin(1, now)
 			withdrawn.Merge(media.Description{Removal: media.Withdrawn})
 			other, _ := twin(2, now)
-			other.Dates = media.Dates{{Filmed: c.filmed}}
+			other.Dates = media.Dates{{Filmed: filmed}}
 			for _, order := range [][2]media.Description{{withdrawn, other}, {other, withdrawn}} {
-				catalog := restored(order[0])
-				meet(t, catalog, order[1])
-				wantKept(t, catalog, c.kept)
+				c := restored(order[0])
+				link := linkOf(c)
+				meet(t, c, order[1])
+				if wantKept(t, c, kept); kept != "" {
+					wantOffered(t, c, link, false, other)
+				}
 			}
-		})
+		}
 	}
 }
 
@@ -61,8 +90,8 @@ func TestBugARepeatAfterARestoreIsAnsweredWithTonightsPlay(t *testing.T) {
 }
 
 func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.T) {
-	lead, angle := twin(1, now)
-	late, lateAngle := twin(2, now)
+	lead, angle := exactTwin(1, now)
+	late, lateAngle := exactTwin(2, now)
 	c := restored(lead, angle)
 	_, _ = c.Withdraw(now, angle.ID())
 	_, _ = c.Edit(lead.ID(), media.Description{Title: "1-0", Retitled: 1})
@@ -74,23 +103,62 @@ func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.
 }
 
 func TestBugAWithdrawalReachesAFirstTryFromBeforeARestart(t *testing.T) {
-	if knownbug.Fails(t, "N-twins-1") {
-		return
-	}
-	unheard, _ := twin(1, now.Add(-10*time.Second))
+	unheard, angle := twin(1, now.Add(-10*time.Second))
 	repeat, _ := twin(2, now)
 	c := restored(repeat)
+	link := linkOf(c)
 	_, _ = c.Withdraw(now, repeat.ID())
-	meet(t, c, unheard)
-	wantKept(t, c, "")
+	meet(t, c, angle, unheard)
+	wantOffered(t, c, link, false, unheard, angle)
+	if removed, err := c.Withdraw(now, media.ID{Feed: "g"}); !errors.Is(err, ErrRemoved) {
+		t.Errorf("a repeat by the short name withdraws %v: %v", removed, err)
+	}
+	_, _ = c.Edit(unheard.ID(), media.Description{})
+	wantOffered(t, c, link, true, unheard, angle)
 }
 
 func TestBugAWithdrawalThatOnlyEdgesKnowReachesATwin(t *testing.T) {
-	if knownbug.Fails(t, "T30-3") {
-		return
-	}
-	unheard, _ := twin(1, now)
-	c := restored(unheard)
+	unheard, angle := exactTwin(1, now)
+	c := restored(unheard, angle)
+	link := linkOf(c)
 	c.Recall(now, media.Description{Feed: "g", Take: 2, Kind: media.Replay, Removal: media.Withdrawn})
-	wantKept(t, c, "")
+	wantOffered(t, c, link, false, unheard, angle)
+}
+
+func TestAnAngleThatIsWithdrawnFromOneTryIsHeldInAnother(t *testing.T) {
+	lead, angle := twin(1, now)
+	late, lateAngle := twin(2, now)
+	c := restored(lead, angle)
+	link := linkOf(c)
+	_, _ = c.Withdraw(now, angle.ID())
+	meet(t, c, lateAngle, late)
+	c.expire()
+	wantOffered(t, c, link, false, lateAngle)
+	wantOffered(t, c, link, true, lead, late)
+}
+
+func TestARivalThatTheOperatorWasListedOutlastsAWithdrawal(t *testing.T) {
+	meant, _ := twin(1, now)
+	rival, _ := exactTwin(2, now)
+	c := restored(meant, rival)
+	link := linkOf(c)
+	_, _ = c.Withdraw(now, meant.ID())
+	wantOffered(t, c, link, true, rival)
+}
+
+func TestBugTheTakesOfOneCutCountOnceAndExpireTogether(t *testing.T) {
+	c := loaded(paired())
+	err := errors.Join(put(c, "a", 1, now, nil), put(c, "b", 1, now, nil))
+	first, _ := twin(1, now)
+	err = errors.Join(err, c.Declare(now, first), c.Publish(now, onlySeq(first.ID())))
+	second, _ := c.Description(first.ID())
+	second.Take, second.Lineage.Made = 2, media.Count{Life: 2, Number: 1}
+	meet(t, c, second)
+	err = errors.Join(err, c.Publish(now, onlySeq(second.ID())))
+	flush(c)
+	wantKept(t, c, "abgg")
+	if err = errors.Join(err, put(c, "x", 1, now, nil), put(c, "y", 1, now, nil), put(c, "z", 1, now, nil)); err != nil {
+		t.Fatal(err)
+	}
+	wantKept(t, c, "xyz")
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-// An upload is offered to fans from its declaration, which says only how many seqs it has, unless that calls it broken. Its last seq tells where it ends.
+// An upload is offered to fans from its declaration, which says only how many seqs it has, unless it is a media.Draft. Its last seq tells where it ends.
 //
 // One that stops short of that would leave fans stuck. It is called broken as soon as one of its seqs is refused, or when none has come for
 // media.Abandoned, and stays so until it is whole. That goes with its description, so a link that starts later does not list it either.
@@ -22,6 +22,9 @@ func (c *Catalog) Upload(now time.Time, rungs []*media.Segment, end media.Shot) 
 	}
 	a := media.Announce(rungs)
 	t := c.find(a.ID)
+	if t.IsDraft() && media.Claims(c.feeds[t.Feed]) > 0 {
+		return refuse(ErrConflict, "the name %s has been taken since %v was declared", t.Feed, t.ID())
+	}
 	if err := c.roomForSeq(t, a); err != nil {
 		c.setBroken(t, true)
 		return err

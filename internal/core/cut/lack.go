@@ -34,10 +34,16 @@ const (
 	Unknown     Reason = "no origin has dated video of such a camera"
 	TooMany     Reason = "a replay has no room for more angles"
 	NotSaved    Reason = "no origin that answered has saved it"
+	Unheard     Reason = "no origin that answered has that video, but another may: if it can be reached, cut again there"
 )
 
 // OfDates tells whether the footage is there, and only its dates are in doubt.
 func (r Reason) OfDates() bool { return r == Provisional || r == Doubted }
+
+// OfFootage tells whether it explains why the origins hold no such video.
+func (r Reason) OfFootage() bool {
+	return slices.Contains([]Reason{TooOld, OffAir, Restarted, Lost, Late}, r)
+}
 
 func (l Lack) String() string {
 	verb, what := "lacks", "some of the play"

@@ -13,7 +13,8 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, the Doubts' revision, Retitled, Event, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
+// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, the Doubts' revision, Retitled,
+// Event, Claim, Removal, Hold, Stage and AfterCutoff only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -31,6 +32,12 @@ type Description struct {
 	Stamps  Stamps
 	Claim   Claim
 	Removal Removal
+	Lineage Lineage `json:",omitzero"`
+	Hold    Hold    `json:",omitempty"`
+	Stage   Stage   `json:",omitempty"`
+	// AfterCutoff is the Take of the newest Cutoff that was known when a live take began, or 1 if none was. It is 0 if the take's encoder
+	// has brought only its stamp, which then stands in.
+	AfterCutoff uint64 `json:",omitempty"`
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
@@ -65,7 +72,7 @@ type Shot struct {
 	Lead ID `json:",omitzero"`
 	// Picture is a small JPEG. Only a lead has one.
 	Picture []byte `json:",omitempty"`
-	// Key stands for the request that made a lead, and Cut is how that was settled, as JSON with a Reach. By them any origin can answer a repeat.
+	// Key stands for the request that made a lead, and Cut is how that was settled, as JSON. By them any origin can answer a repeat.
 	Key string `json:",omitempty"`
 	Cut string `json:",omitempty"`
 }
@@ -85,14 +92,12 @@ const MaxPictureBytes = 3000
 // IsAngle tells whether the take is one of a lead's other angles.
 func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
 
-// Outlasts tells whether fans are shown this take rather than another of the same cut.
-func (d Description) Outlasts(other Description) bool {
-	return cmp.Or(cmp.Compare(d.End(), other.End()), cmp.Compare(d.Take, other.Take)) > 0
-}
+// IsDraft tells whether the take is an upload that has no claim to its name, and that no link has been offered.
+func (d Description) IsDraft() bool { return d.Stage == Draft && d.Claim == Pending }
 
 // CutsOff tells whether this is a Cutoff that withdraws a take of its feed.
 func (d Description) CutsOff(take Description) bool {
-	return d.Kind == Cutoff && take.Kind == Live && take.Feed == d.Feed && take.Stamps.High < uint64(d.Take)
+	return d.Kind == Cutoff && take.Kind == Live && take.Feed == d.Feed && cmp.Or(take.AfterCutoff, take.Stamps.High) < uint64(d.Take)
 }
 
 // End is the position at which a replay ends.
@@ -101,8 +106,8 @@ func (d Description) End() Position { return cmp.Or(d.Shot.End, PositionOf(d.Len
 // Duration is the media time at which a replay ends.
 func (d Description) Duration() time.Duration { return Position(0).Until(d.End()) - d.Shot.Shortfall }
 
-// Stamps date a replay on the origins' logical clocks. An origin stamps a new one above every stamp that it knows, so the
-// origins all give the same stamp unless they were apart. These are the lowest and the highest that it was given.
+// Stamps order the lists of replays, and decide no expiry of one that has a Lineage. An origin stamps a new one with the origins' time, and
+// above every stamp that it knows. These are the lowest and the highest that it was given.
 // A live take has only High, which orders it among the takes of its own feed.
 type Stamps struct{ Low, High uint64 }
 
@@ -116,6 +121,16 @@ const (
 	Rivalled
 	// Settled replays were saved by every origin before any knew of a rival. The short name is theirs for ever.
 	Settled
+)
+
+// Stage is how far an upload has got that is offered only when whole. It is 0 for any other take.
+type Stage uint8
+
+const (
+	// Draft uploads lack some seq on every origin, as far as is known. One that is given up leaves its name free.
+	Draft Stage = iota + 1
+	// Finished uploads are replays like any other.
+	Finished
 )
 
 // Removal says whether a take has been removed, and why. Origins remember a removed take for ever, so that an old disk
@@ -179,14 +194,19 @@ func (d *Description) Merge(other Description) (changed bool) {
 	stamps := d.mergedStamps(other)
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
+	changed = changed || other.Hold > d.Hold || other.Stage > d.Stage || other.AfterCutoff > d.AfterCutoff
+	d.Hold, d.Stage, d.AfterCutoff = max(d.Hold, other.Hold), max(d.Stage, other.Stage), max(d.AfterCutoff, other.AfterCutoff)
 	if d.Removal != Kept {
-		var left Description
+		var left Shot
 		if d.Removal == Withdrawn { // a twin may yet be heard of
-			left = d.onlyPlay(other)
-			changed = changed || left.Shot.Key != d.Shot.Key || left.Shot.Cut != d.Shot.Cut || left.Shot.End != d.Shot.End || !slices.Equal(left.Dates, d.Dates)
+			left.Key = cmp.Or(d.Shot.Key, other.Shot.Key)
+			changed = changed || left.Key != d.Shot.Key
 		}
-		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot = "", nil, left.Dates, 0, Doubts{}, left.Shot
+		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot, d.Lineage = "", nil, nil, 0, Doubts{}, left, Lineage{}
 		return changed
+	}
+	if other.Lineage.replaces(d.Lineage) {
+		d.Lineage, changed = other.Lineage, true
 	}
 	if d.Shot.End == 0 && other.Shot.End != 0 {
 		d.Shot.End, d.Shot.Shortfall, changed = other.Shot.End, other.Shot.Shortfall, true

@@ -36,7 +36,7 @@ const (
 	Live Kind = iota + 1
 	// Replay feeds have a fixed number of segments, from seq 0.
 	Replay
-	// Cutoff is no feed, but the withdrawal of each take of a camera whose stamp is lower than the cutoff's Take. So it covers takes that
+	// Cutoff is no feed, but the withdrawal of each take of a camera that was begun without knowing of it. So it covers takes that
 	// the origin which made it did not know. It is saved, signed and passed on as any withdrawn take is.
 	Cutoff
 )

@@ -72,7 +72,7 @@ type Candidate interface {
 // same rule, and it reads no wall clock:
 //
 //   - A replay has the name once it is Settled. While it is Pending it has the name only if no other take is known,
-//     not even a removed one. So the name passes from a replay to nothing, but never to another replay.
+//     not even a removed one. So the name passes from a replay to nothing, but never to another replay. Drafts do not count.
 //   - Two are Settled only if every origin lost its disk, and a backup has brought the first back. The later keeps the name.
 //   - Of a camera's takes, the latest to start, by its stamp, has the name as soon as it has a segment, and until it goes off air.
 func Current[T Candidate](takes []T) (current T, ok bool) {
@@ -85,7 +85,7 @@ func Current[T Candidate](takes []T) (current T, ok bool) {
 	for _, t := range takes {
 		switch d, newest := t.Candidacy(); {
 		case d.Removal != Kept:
-		case d.Kind == Replay && d.Claim == Pending && len(takes) == 1:
+		case d.Kind == Replay && d.Claim == Pending && (len(takes) == 1 || !d.IsDraft() && Claims(takes) == 1):
 			return t, true
 		case d.Kind == Live && newest.After(latest):
 			latest = newest
@@ -99,6 +99,16 @@ func Current[T Candidate](takes []T) (current T, ok bool) {
 		}
 	}
 	return current, best != nil
+}
+
+// Claims counts those of a feed's takes that have or had a claim to its name.
+func Claims[T Candidate](takes []T) (n int) {
+	for _, t := range takes {
+		if d, _ := t.Candidacy(); !d.IsDraft() {
+			n++
+		}
+	}
+	return n
 }
 
 // settledOwner is the latest of a feed's Settled replays, removed or not.

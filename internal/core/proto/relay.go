@@ -126,20 +126,43 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)
 	take(c, &d.Shot.Lead.Take)
 	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
-	if c.reading && len(c.b) == 0 || !c.reading && d.Shot.End == 0 && d.Shot.Key == "" && d.Doubts.Revision == 0 { // the rest is left out of a take that has none of it
+	plain := d.Shot.End == 0 && d.Shot.Key == "" && d.Doubts.Revision == 0 && !hasPlace(d)
+	if c.reading && len(c.b) == 0 || !c.reading && plain { // the rest is left out of a take that has none of it
 		return
 	}
 	upTo(c, &d.Shot.Shortfall, media.PartTime)
 	text(c, &d.Shot.Key, media.MaxKeyBytes)
 	text(c, &d.Shot.Cut, media.MaxCutBytes)
-	if c.reading && len(c.b) == 0 || d.Kind != media.Live {
+	if c.reading && len(c.b) == 0 {
 		return
 	}
-	upTo(c, &d.Doubts.Revision, media.MaxSeq)
-	list(c, &d.Doubts.Stretches, media.MaxDoubts, func(c *coder, s *media.Stretch) {
-		upTo(c, &s.From, media.PositionOf(media.MaxSeq, 0))
-		upTo(c, &s.To, media.PositionOf(media.MaxSeq, 0))
-	})
+	if d.Kind == media.Live {
+		upTo(c, &d.Doubts.Revision, media.MaxSeq)
+		list(c, &d.Doubts.Stretches, media.MaxDoubts, func(c *coder, s *media.Stretch) {
+			upTo(c, &s.From, media.PositionOf(media.MaxSeq, 0))
+			upTo(c, &s.To, media.PositionOf(media.MaxSeq, 0))
+		})
+	}
+	if c.reading && len(c.b) > 0 || !c.reading && hasPlace(d) {
+		placeOf(c, d)
+	}
+}
+
+func hasPlace(d *media.Description) bool {
+	return d.AfterCutoff != 0 || d.Hold != 0 || d.Stage != 0 || d.Lineage.Made.Life != 0
+}
+
+// placeOf codes where a take stands among the other takes, and their withdrawals.
+func placeOf(c *coder, d *media.Description) {
+	upTo(c, &d.AfterCutoff, uint64(media.MaxTake))
+	upTo(c, &d.Hold, media.Cleared)
+	upTo(c, &d.Stage, media.Finished)
+	made := func(c *coder, n *media.Count) {
+		upTo(c, &n.Life, math.MaxInt64)
+		upTo(c, &n.Number, math.MaxInt64)
+	}
+	made(c, &d.Lineage.Made)
+	list(c, &d.Lineage.After, media.MaxLives, made)
 }
 
 // Announced carries an announcement, which was made At a reading of the origin's clock.

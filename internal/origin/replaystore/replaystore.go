@@ -25,6 +25,8 @@ const (
 	// tombstone follows a withdrawn replay's full name, in the name of an empty file. Were its description the only record, one bad
 	// sector would let in a peer's older copy.
 	tombstone = ".withdrawn"
+	// removedEnding is that of a description which could not be written again when its take was removed.
+	removedEnding = "@removed" + extension
 	// described is the seq under which a take's description is filed.
 	described = -1
 )
@@ -86,6 +88,9 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		}
 		delete(s.unread, name)
 		if l.Feed != nil {
+			if strings.HasSuffix(name, removedEnding) {
+				l.Feed.Merge(media.Description{Removal: media.Expired})
+			}
 			takes = append(takes, *l.Feed)
 			s.note(*l.Feed)
 		} else if l.Set != nil {
@@ -218,13 +223,32 @@ func (s *Store) readFrom(name string, ref media.Ref) ([]byte, *media.Announcemen
 	return readRung(f, key{ref.ID(), ref.Seq}, int(ref.Rung))
 }
 
-// SaveTake saves or replaces a take's description. If the take is removed, its seqs go first, since the disk may be full.
+// SaveTake saves or replaces a take's description, and deletes the seqs of one that is removed. Those never go while the disk says that
+// they are wanted, or they would pass for lost.
 func (s *Store) SaveTake(d media.Description) error {
-	if d.Removal != media.Kept {
-		if err := s.removeSets(d.ID()); err != nil {
-			return err
-		}
+	err := s.record(d)
+	if d.Removal == media.Kept {
+		return err
+	} else if err == nil {
+		return s.removeSets(d.ID())
 	}
+	s.markRemoved(d.ID()) // the disk may be full
+	if err := s.removeSets(d.ID()); err != nil {
+		return err
+	}
+	return s.record(d)
+}
+
+// markRemoved gives a take's description a name by which Load takes it for expired, at least. That needs no room.
+func (s *Store) markRemoved(id media.ID) {
+	k, name := key{id, described}, id.String()+removedEnding
+	if old := s.fileOf(k); old != "" && old != name && s.disk.Rename(s.path(old), s.path(name)) == nil {
+		s.file(k, name)
+		_ = s.syncFolder(s.dir) // room must be made in any case
+	}
+}
+
+func (s *Store) record(d media.Description) error {
 	if err := s.bury(d); err != nil {
 		return err
 	}

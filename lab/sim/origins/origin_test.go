@@ -88,7 +88,9 @@ func (o *origin) ownLimits() catalog.Limits {
 }
 
 func (o *origin) start() {
+	o.lives++
 	config := catalog.Config{
+		Life:      1 + o.lives*0x9e3779b1%(1<<32), // in no order, and with no draw from the seed
 		Limits:    o.ownLimits(),
 		Sign:      func(*media.Statement) []byte { return []byte("proof") },
 		Published: func(_ media.Kind, rungs []*media.Segment, _ int) { o.judge.sawDigests(o.name, media.Announce(rungs)) },
@@ -190,6 +192,10 @@ func (o *origin) write(w catalog.Write) error {
 	if d := w.Description; d != nil && d.Removal != media.Kept {
 		o.judge.deleting(*d)
 		maps.DeleteFunc(o.disk.sets, func(f file, _ savedSet) bool { return f.id == d.ID() })
+		if old, ok := o.disk.takes[d.ID()]; ok { // the store renames the file, which needs no room
+			old.Merge(media.Description{Removal: media.Expired})
+			o.disk.takes[d.ID()] = old
+		}
 	}
 	switch {
 	case o.now.Before(o.fullUntil):

@@ -39,6 +39,7 @@ type world struct {
 	cameras  []*camera
 	stamps   map[media.ID]uint64 // that encoders keep for their takes
 	names    int                 // of replays, used so far
+	lives    uint64              // of origins, begun so far
 	judge    *judge
 }
 

@@ -1,0 +1,19 @@
+package ingest
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestBugAReplayIsSavedOnlyWhereAllItsAnglesAre(t *testing.T) {
+	lead := Status{Name: "goal", FullName: "goal~000000000001", Length: 1, LengthMs: 2000, Saved: true}
+	angle := Status{Name: "goal.net", FullName: "goal.net~000000000002", Length: 1, LengthMs: 2000, Saved: true, AngleOf: lead.FullName}
+	lists := []said[takes]{{"o0", takes{angle, lead}}, {"o1", takes{lead}}}
+	if all := mergeLists(lists, nil); len(all) != 1 || !slices.Equal(all[0].SavedOn, []string{"o0"}) {
+		t.Errorf("it is listed as %+v", all)
+	}
+	angle.Removed = true
+	if all := mergeLists(lists, takes{angle}); len(all) != 1 || len(all[0].SavedOn) != 2 {
+		t.Errorf("with the angle withdrawn, it is listed as %+v", all)
+	}
+}
