@@ -77,7 +77,7 @@ func (c *console) askOrigin(ctx context.Context, origin venue.Origin) (_ operato
 func feedsOf(lists [][]ingest.Status) []operator.Feed {
 	feeds := []operator.Feed{}
 	for _, f := range slices.MaxFunc(lists, func(a, b []ingest.Status) int { return len(a) - len(b) }) {
-		if f.AngleOf == "" && !f.Earlier {
+		if f.AngleOf == "" && !f.Earlier && !f.Held && !f.Draft {
 			feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
 		}
 	}
@@ -110,19 +110,21 @@ func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
 // soleCopies counts, for each origin's list, the replays that no other origin has saved. An origin cannot know this of
 // itself while it is cut off from the others.
 func soleCopies(lists [][]ingest.Status) []int {
-	savedOn := map[string][]int{}
-	for i, list := range lists {
-		for _, s := range list {
-			if s.Saved {
-				savedOn[s.FullName] = append(savedOn[s.FullName], i)
-			}
+	copies := map[string]int{}
+	for _, s := range slices.Concat(lists...) {
+		if s.Saved {
+			copies[s.FullName]++
 		}
 	}
 	sole := make([]int, len(lists))
-	for _, origins := range savedOn {
-		if len(origins) == 1 {
-			sole[origins[0]]++
+	for i, list := range lists {
+		replays := map[string]bool{}
+		for _, s := range list {
+			if s.Saved && copies[s.FullName] == 1 {
+				replays[cmp.Or(s.AngleOf, s.FullName)] = true
+			}
 		}
+		sole[i] = len(replays)
 	}
 	return sole
 }
