@@ -54,12 +54,8 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
-		delay := time.Duration(feed.DelayMs) * time.Millisecond
-		if schedule := t.facts.Schedule.Load(); schedule != nil {
-			delay = max(delay, schedule.Lag)
-		}
-		s.audit.unsure = t.facts.Unsure.Load()
-		return s.sendLive(f, time.Now().Add(-delay))
+		s.audit.unsure = t.facts.InDoubt()
+		return s.sendLive(f, time.Now().Add(-t.facts.Lag(time.Duration(feed.DelayMs)*time.Millisecond, rate.timeOf(1))))
 	}
 	for logged := ""; ; {
 		first, shown := s.next, key()

@@ -191,10 +191,16 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(F
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
 	var clock *restamper
+	var steps stepWatch
 	var log frameLog
 	log = frameLog{picture: func(e entry) {
 		if clock != nil {
 			e.stamp = clock.next(e.stamp, time.Now())
+			d.Facts.Unsure.Store(!clock.settled())
+		}
+		if d.Live() {
+			d.Facts.held.Store(heldPictures(log))
+			d.Facts.step.Store(int64(steps.next(e.stamp)))
 		}
 		d.saw.Store(true)
 		d.judgeEnd(log.statedEnd, e.stamp)

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -11,6 +12,49 @@ type Facts struct {
 	Schedule atomic.Pointer[Schedule]
 	// Unsure says that nothing tells just when the pictures that now come were filmed.
 	Unsure atomic.Bool
+
+	// A live picture is encoded only once so many more have come, at least a step apart.
+	held, step atomic.Int64
+}
+
+// sureStep is the longest time for a picture at which one more or less being held does not matter.
+const sureStep = 105 * time.Millisecond
+
+// Lag is how long ago the picture that is encoded now was filmed, beyond what is so of any camera that sends one for each frame.
+// delay is what the venue file gives.
+func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
+	if schedule := f.Schedule.Load(); schedule != nil {
+		return max(delay, schedule.Lag)
+	}
+	return max(delay, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
+}
+
+// InDoubt tells whether Lag may be off by over 0.1 s.
+func (f *Facts) InDoubt() bool { return f.Unsure.Load() || time.Duration(f.step.Load()) > sureStep }
+
+// heldPictures counts one for the deinterlacer, and one since only the next picture tells how long this one lasts. Where pictures come with no
+// length, so does only the next tell where one ends. MPEG-TS has that twice.
+func heldPictures(opened frameLog) int64 {
+	switch {
+	case opened.container == "mpegts":
+		return 4
+	case opened.container == "rtsp" && opened.codec != "mjpeg", opened.container == opened.codec && opened.codec != "flv":
+		return 3
+	}
+	return 2
+}
+
+// stepWatch finds the shortest of the last steps between a source's pictures. A gap or a still does not lengthen that.
+type stepWatch struct {
+	last  time.Duration
+	steps [5]time.Duration
+	count int
+}
+
+func (w *stepWatch) next(stamp time.Duration) time.Duration {
+	w.steps[w.count%len(w.steps)], w.last = (stamp - w.last).Abs(), stamp
+	w.count++
+	return slices.Min(w.steps[:])
 }
 
 // Schedule says when to show a source's first picture, and how long before that it was filmed. Both are zero if they are not known.

@@ -53,6 +53,9 @@ func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration
 	return a.stamp
 }
 
+// settled tells whether so many rates are known that those of a source's start no longer count.
+func (r *restamper) settled() bool { return len(r.rates) > 2*rateSeconds }
+
 // guess goes by the pictures that have come one by one, since a measured rate takes seconds.
 func (r *restamper) guess(a arrival) {
 	const sameBunch, leastRun = 4 * time.Millisecond, 200 * time.Millisecond
