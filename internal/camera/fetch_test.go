@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -201,9 +200,6 @@ func TestBugAGapInALivePlaylistTakesItsTime(t *testing.T) {
 }
 
 func TestBugALongFragmentAfterAGapKeepsItsSound(t *testing.T) {
-	if knownbug.MayFail(t, "T28-6") {
-		return
-	}
 	camera := strings.ReplaceAll(gappedCamera, "3.4,4.6", "8.01,10.9")
 	m, _, _ := served(t, "/live.mp4", camera+"mp4 -movflags empty_moov+delay_moov -frag_duration 2000000", 14)
 	if seen, heard := m.flashesAndBeeps(t); len(heard) < len(seen) {

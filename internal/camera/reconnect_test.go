@@ -155,3 +155,9 @@ func TestFootageThatItsSourceCannotDateIsDoubted(t *testing.T) {
 		t.Errorf("it doubts %v", got)
 	}
 }
+
+func TestBugALongFirstFragmentKeepsItsSound(t *testing.T) {
+	t.Parallel()
+	m, _, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+"-c:a aac -f mp4 -movflags empty_moov+delay_moov -frag_duration 4000000", 6)
+	m.wantInStep(t, 6, 0)
+}

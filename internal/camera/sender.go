@@ -54,7 +54,10 @@ func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *
 	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
-		s.deliver(ctx, func(p parcel) error { return client.PutParts(ctx, p.feed, p.seq, p.parts, p.sent()) })
+		s.deliver(ctx, func(p parcel) error {
+			p.feed.Began = p.began
+			return client.PutParts(ctx, p.feed, p.seq, p.parts, p.sent())
+		})
 	}()
 	return s
 }

@@ -37,3 +37,42 @@ func TestBugEachSenderHasATakeOfItsOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestBugANewEncoderSendsNothingThatMayBeFromBeforeAWithdrawal(t *testing.T) {
+	r := publishing(t)
+	old, operator := r.Client(node.EncoderFolder), r.Client(node.OperatorFolder)
+	rig.Must(t, old.Put(t.Context(), ingest.Feed{Name: "main"}, 0, [][]byte{{1}}))
+	_, err := operator.Withdraw(t.Context(), "main")
+	rig.Must(t, err)
+	s := startSender(t.Context(), r.Client(node.EncoderFolder), ingest.Feed{Name: "main"})
+	for range media.Parts {
+		rig.Must(t, s.send(onePart(), time.Now().Add(time.Second)))
+	}
+	s.stop()
+	for _, origin := range []string{"o0", "o1"} {
+		if feeds, err := r.Client(node.OperatorFolder, origin).Feeds(t.Context()); err != nil || len(feeds) > 0 {
+			t.Errorf("%s has %+v: %v", origin, feeds, err)
+		}
+	}
+}
+
+func TestBugTheLaterEncoderKeepsTheFeedOverAWithdrawal(t *testing.T) {
+	r, seq := publishing(t), 0
+	encoders := map[string]*ingest.Client{"earlier": r.Client(node.EncoderFolder, "o0"), "later": r.Client(node.EncoderFolder, "o0")}
+	put := func(names ...string) {
+		for _, name := range names {
+			rig.Eventually(t, func() error {
+				seq++
+				return encoders[name].Put(t.Context(), ingest.Feed{Name: "main", Title: name}, seq, [][]byte{{1}})
+			})
+		}
+	}
+	put("earlier", "later")
+	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "main")
+	rig.Must(t, err)
+	put("later", "earlier", "later", "earlier")
+	feeds, err := encoders["later"].Feeds(t.Context())
+	if !slices.ContainsFunc(feeds, func(f ingest.Status) bool { return f.Name == "main" && f.Title == "later" }) {
+		t.Errorf("the origin has %+v: %v", feeds, err)
+	}
+}

@@ -100,8 +100,8 @@ func (h *Header) check(video []byte, at media.Position, parts int, mayEnd bool) 
 			start, first = from, track.Samples[0].Payload
 		}
 	}
-	var frame h264.AVCC
-	if err := frame.Unmarshal(first); err != nil {
+	frame, err := unitsOf(first)
+	if err != nil {
 		return 0, fmt.Errorf("%w segment: %w", ErrMalformed, err)
 	}
 	if at.Index() == 0 && !h264.IsRandomAccess(frame) {
@@ -117,9 +117,26 @@ func (h *Header) KeyFrame(video []byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var frame h264.AVCC
-	err = frame.Unmarshal(h.pictures(tracks).Samples[0].Payload)
+	frame, err := unitsOf(h.pictures(tracks).Samples[0].Payload)
 	return slices.Concat(h.parameters, frame), err
+}
+
+// unitsOf parts a frame into its NAL units. The library takes no more than 50, and a picture may have a slice for each macroblock.
+func unitsOf(frame []byte) (units [][]byte, err error) {
+	const lengthBytes, maxUnits = 4, 1 << 16
+	for len(frame) >= lengthBytes && len(units) < maxUnits {
+		end := lengthBytes + int(binary.BigEndian.Uint32(frame))
+		if end > len(frame) {
+			break
+		} else if end > lengthBytes {
+			units = append(units, frame[lengthBytes:end])
+		}
+		frame = frame[end:]
+	}
+	if len(frame) > 0 || len(units) == 0 {
+		return nil, errors.New("a frame is not made of whole NAL units")
+	}
+	return units, nil
 }
 
 func (h *Header) pictures(tracks []*fmp4.PartTrack) *fmp4.PartTrack {
@@ -197,8 +214,7 @@ func (h *Header) split(segment []byte, seq, count int) (parts [][]byte, err erro
 // library does not read.
 func markKeyFrames(video *fmp4.PartTrack) {
 	for _, sample := range video.Samples {
-		var frame h264.AVCC
-		if frame.Unmarshal(sample.Payload) == nil && h264.IsRandomAccess(frame) {
+		if frame, err := unitsOf(sample.Payload); err == nil && h264.IsRandomAccess(frame) {
 			sample.IsNonSyncSample = false
 		}
 	}

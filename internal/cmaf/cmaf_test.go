@@ -97,3 +97,13 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestBugAPictureMayHaveManySlices(t *testing.T) {
+	h := header(t)
+	tracks, _ := h.tracks(cmaftest.Segment{}.Bytes())
+	tracks[0].Samples[0].Payload = bytes.Repeat(tracks[0].Samples[0].Payload, 68)
+	segment, _ := Chunk(0, tracks...)
+	if _, err := h.Check(segment, 0, media.Parts); err != nil {
+		t.Error(err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -30,6 +31,8 @@ type Feed struct {
 	Ladder plan.Ladder `json:"ladder_kbps,omitempty"`
 	// Stamp is the highest that any origin has Declared for this live take. A Client fills it in.
 	Stamp uint64 `json:"stamp,omitempty"`
+	// Began, unless zero, is the earliest at which the seq that is being sent can have been filmed. No take begins before a withdrawal.
+	Began time.Time `json:"-"`
 	// Dates says when it is filmed. They may grow from one declaration to the next. A camera with none is no replay's angle.
 	Dates media.Dates `json:"dates,omitempty"`
 	// FinalAt is for an encoder whose newest date is a first guess. It may move that earlier up to the first part of this seq, and for

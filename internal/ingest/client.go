@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -56,15 +57,15 @@ type Client struct {
 	calls   sync.WaitGroup
 
 	mu      sync.Mutex
-	runs    map[string]run      // by short name
-	stamps  map[media.ID]uint64 // of live takes
-	newest  map[string]turns    // of the last PutParts for each live feed
-	unheard []string            // see Unheard
+	runs    map[string]run    // by short name
+	ranks   map[media.ID]rank // of live takes
+	newest  map[string]turns  // of the last PutParts for each live feed
+	unheard []string          // see Unheard
 }
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, ranks: map[media.ID]rank{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -94,6 +95,20 @@ type run struct {
 	first, next int
 	// unreported says that no call has failed for the withdrawal, as when another origin took the part that one refused.
 	unreported bool
+	// place is the stamp of the take that was withdrawn, until the next has begun.
+	place uint64
+}
+
+// rank is the highest that any origin has Declared of a live take. Until one has, place is the stamp that it asks for, if any.
+type rank struct{ stamp, after, place uint64 }
+
+// query has what a declaration says of the encoder. Origins of earlier releases pass over a query, and refuse unknown fields.
+func (r rank) query(began time.Time) string {
+	query := fmt.Sprintf("?after=%d&place=%d", r.after, r.place)
+	if r.stamp == 0 && !began.IsZero() {
+		query += fmt.Sprint("&age_ms=", min(max(0, time.Since(began).Milliseconds()), math.MaxInt32))
+	}
+	return query
 }
 
 // noSeq stands for the seq of a call that has no video.
@@ -115,8 +130,9 @@ func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	if seq != noSeq && seq < r.first {
 		return r.id, Refuse(http.StatusGone, "%s has been withdrawn, and goes on at seq %d", f.Name, r.first)
 	}
-	if f.Dates, f.FinalAt, f.Doubts = nil, 0, (media.Doubts{}); !reflect.DeepEqual(r.feed, f) {
+	if f.Dates, f.FinalAt, f.Doubts, f.Began = nil, 0, (media.Doubts{}), (time.Time{}); !reflect.DeepEqual(r.feed, f) {
 		r.feed, r.id = f, media.ID{Feed: f.Name, Take: NewTake()}
+		c.ranks[r.id], r.place = rank{place: r.place}, 0
 	}
 	r.next = max(r.next, seq+1)
 	c.runs[f.Name] = r
@@ -135,7 +151,7 @@ func (c *Client) withdrawn(id media.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r := c.runs[id.Feed]; r.id == id {
-		c.runs[id.Feed] = run{first: r.next, next: r.next, unreported: true}
+		c.runs[id.Feed] = run{first: r.next, next: r.next, unreported: true, place: max(c.ranks[id].stamp, c.ranks[id].place)}
 	}
 }
 
@@ -171,18 +187,19 @@ func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration,
 // declare gives up a take's doubts if an origin refuses them. They only add a warning to cuts, and video that is refused is lost for good.
 func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) error {
 	c.mu.Lock()
-	f.Stamp, f.Ladder = c.stamps[id], c.ladder
+	known := c.ranks[id]
 	c.mu.Unlock()
+	f.Stamp, f.Ladder = known.stamp, c.ladder
 	var declared Declared
-	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, &declared)
+	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String())+known.query(f.Began), f, &declared)
 	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusBadRequest && f.Doubts.Revision != 0 {
 		f.Doubts = media.Doubts{}
 		return c.declare(ctx, o, id, f)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if declared.Stamp > c.stamps[id] {
-		c.stamps[id] = declared.Stamp
+	if known = c.ranks[id]; declared.Stamp != 0 {
+		c.ranks[id] = rank{stamp: max(known.stamp, declared.Stamp), after: max(known.after, declared.After)}
 	}
 	return err
 }
