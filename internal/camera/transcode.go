@@ -290,7 +290,8 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.timeline.Lead += f.spans[0].lead(picture.Stamp, f.timeline.Indexed)
 		f.timeline.Stated = f.spans[0].slide
 	}
-	if f.timeline.Mute = picture.Mute; f.field != decode.TopField || picture.Format.Field != decode.BottomField {
+	f.timeline.Mute, f.timeline.SoundTrails = picture.Mute, picture.SoundTrails
+	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)
 	}
 	if f.field = picture.Format.Field; placing.Jump != 0 && f.timeline.Live {

@@ -37,12 +37,13 @@ func (s Size) Bytes() int { return s.Width * s.Height * 3 / 2 }
 
 // Frame is a picture, or some sound as package timeline takes it.
 type Frame struct {
-	Stamp    time.Duration
-	Arrived  time.Time
-	Format   Format // of a picture
-	Mute     bool   // the source of a picture has no track of sound
-	Channels int    // that sound had in the source
-	Bytes    []byte
+	Stamp       time.Duration
+	Arrived     time.Time
+	Format      Format // of a picture
+	Mute        bool   // the source of a picture has no track of sound
+	SoundTrails bool   // it may send the sound of a whole fragment after its pictures
+	Channels    int    // that sound had in the source
+	Bytes       []byte
 	// EndsPiece marks, in place of a frame, the end of a looped file or of one that another is joined to.
 	// Each channel gets one, and that of the sound first.
 	EndsPiece bool

@@ -148,6 +148,7 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 			said.delay = min(said.delay, max(0, e.stamp))
 		}
 		picture.Format, picture.Stamp, picture.Mute = tags.formatOf(e), e.stamp-said.delay, !a.hasSound
+		picture.SoundTrails = a.hasSound && a.fetched && opened.container == "mov"
 		if a.retagged = a.retagged || tags.changed; count > a.passed {
 			a.passed = count
 			send(ctx, a.Pictures, picture)

@@ -3,6 +3,8 @@ package timeline
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Until an RTSP camera's first reports, after 4 s, one track's stamps are off.
@@ -12,4 +14,11 @@ func TestBugTracksThatAreRelatedLateComeIntoStep(t *testing.T) {
 		source{sound: wrong, related: 4 * s}.play(t).wantInStepFrom(t, 11*s)
 		source{picture: wrong, related: 4 * s}.play(t).wantInStepFrom(t, 11*s)
 	}
+}
+
+func TestBugAStepOfUnderATenthOfASecondInOnlyTheSoundsStampsLeavesItInStep(t *testing.T) {
+	if knownbug.Fails(t, "N-camera-2") {
+		return
+	}
+	source{sound: track{jumps: []jump{{10 * s, 80 * ms}}}}.play(t).wantInStepFrom(t, 12*s)
 }

@@ -128,7 +128,7 @@ func (t *Timeline) wait() time.Duration {
 	switch {
 	case t.sound.ended && len(t.sound.queue) == 0:
 		return 0
-	case t.Unpaced:
+	case t.Unpaced, t.SoundTrails && !t.sound.heard && t.timeOf(t.frames) < MaxWait:
 		return MaxWait
 	case t.sound.heard:
 		return hiccup + t.sound.trail

@@ -53,6 +53,8 @@ type Timeline struct {
 	Indexed bool
 	// Mute says that it has no track of sound, which could tell a still from a jump.
 	Mute bool
+	// SoundTrails says that its first sound may come as much as MaxSkew after its first picture.
+	SoundTrails bool
 	// Looped says that it is a file that plays over and over, with an EndSound and a NextPiece in each round.
 	Looped bool
 	// Unpaced says that a recording is read as fast as can be. Waiting for sound then costs nobody any time.
