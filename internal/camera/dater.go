@@ -63,7 +63,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 func (d *dater) keepsPace() bool {
 	zeros := d.zeros[d.doubted:]
 	split := len(zeros) - media.Parts
-	return split > 0 && slices.Min(zeros[:split]).Sub(slices.Min(zeros[split:])) <= mostError
+	return split > 0 && slices.Min(zeros[:split]).Sub(slices.Min(zeros[split:])) <= 2*media.DateError
 }
 
 // catchesUp tells whether the parts have grown prompter over each of the last two segments. Then they have a backlog, and the stamps say more than they do.

@@ -375,7 +375,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T25-3, T25-4](T25-3-video-beyond-a-partition.md) | One partition between servers stalled fans who could reach an edge with video | Mended |
 | [T31-1 to T31-5](T31-1-passes.md) | In a partition, honest phones got 1.7 times a link, and left the video for an edge that had restarted | Mended; T31-4 only bounded |
 | [T28-3](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) | A camera with no time stamps starts at the wrong speed | **Open** in part |
-| [T28-6](T26-1-live-cameras-by-http.md) | A camera in fragmented MP4, HLS or DASH is paced like a recording | **Open** in part |
+| [T28-6](T26-1-live-cameras-by-http.md) | A camera in fragmented MP4, HLS or DASH is paced like a recording | Mended |
 | [T28-7](n-publish-joined-files.md) | MPEG-TS that is joined to another format was left out | Mended |
 | [N-desk-1](n-desk-1-goal-lost-with-its-controller.md) | A marked goal was lost with the console's controller | Mended |
 | [N-desk-2](n-desk-2-silent-sign-out.md) | A sign-out failed in silence | Mended |
@@ -391,3 +391,26 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-roam-3](n-roam-3-answers-to-accounting.md) | Accounting was answered before it was kept, and from another address | Mended |
 | [N-app-1](n-app-1-two-networks.md) | An app with two networks asked over the dead or unserved one | Mended |
 | [N-app-2](n-app-2-good-ticket-called-refused.md) | A good ticket was said to be refused | Mended |
+| [Cameras](n-camera-gap-after-a-backlog.md) | A gap after a backlog was taken for a jump | Mended |
+| [Cameras](n-camera-reload-keeps-the-take.md) | A reload gave one segment two contents | Mended |
+| [Cameras](n-camera-password-in-the-log.md) | A camera's password was logged | Mended |
+| [Cameras](n-camera-dead-playlist.md) | A dead HLS camera looped its last seconds as live | Mended |
+| [Cameras](n-camera-withdrawn-store.md) | A relay's store brought withdrawn footage back | Mended |
+| [Cameras](n-camera-withdrawal-swaps-encoders.md) | A withdrawal handed the feed to the earlier encoder | Mended |
+| [Cameras](n-camera-late-reports.md) | An RTSP camera's sound stayed 0.6 s late | Mended |
+| [Cameras](n-camera-http-by-suffix.md) | MPEG-TS by HTTP was known only by its suffix | Mended |
+| [Cameras](n-camera-rtmp-sound.md) | An RTMP camera's sound never returned after its decoder died | Mended |
+| [Cameras](n-camera-hang-at-connect.md) | A camera that hung as it connected was lost for a minute | Mended |
+| [Cameras](n-camera-rtsp-digest.md) | With Digest, an RTSP camera was asked for a loopback address | Mended |
+| [Cameras](n-camera-rtmp-forms.md) | RTMP aggregates were dropped, and high chunk streams hung up on | Mended |
+| [Cameras](n-camera-mute-still.md) | A recording with no sound lost its still time | Mended |
+| [Cameras](n-camera-odd-sound.md) | Sound of 12 channels cost a camera its picture | Mended |
+| [Cameras](n-camera-transparency.md) | A transparent logo became a white screen | Mended |
+| [Cameras](n-camera-interlacing.md) | Wide pictures, and those that only the container marks, stayed combed | Mended |
+| [Cameras](n-camera-avi-delay.md) | B-frames in AVI made the sound early | Mended |
+| [Cameras](n-camera-title-sets-length.md) | A chapter's title set a clip's length | Mended |
+| [Cameras](n-camera-lost-ends.md) | MPEG-TS with a lost end, and short losses, were published | Mended |
+| [Cameras](n-camera-loop-skips-joined.md) | A loop skipped files that were joined to it | Mended |
+| [Cameras](n-camera-slow-pictures.md) | A camera with 2 pictures a second was dated 2 s late | Mended |
+| [Cameras](n-camera-many-slices.md) | An origin refused pictures of over 50 slices | Mended |
+| [N-camera-1 to N-camera-4](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |

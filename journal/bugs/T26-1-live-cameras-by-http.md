@@ -48,7 +48,7 @@ To take every MP4 of unknown size for live would rush ordinary clips. Now only a
 
 In a run whose encoder was short of processor time, the last two were 1.8 and 4.4 s late. `TestBugACameraInFragmentedMP4IsTakenForLive`, `TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive`
 
-Two things are **open**.
+Two things stayed open until v0.5.3.
 
-- The mend has a price: with fragments of 2 s, the first second after a gap is silent. Probably the pictures do not wait long enough there for the sound, which ends each fragment. All live sources share that wait, so it was left alone. `TestBugALongFragmentAfterAGapKeepsItsSound`
-- HLS and DASH must be paced, so when a picture arrives cannot tell a gap from a jump. To believe their stamps was considered and not built: a jump would then make all later dates late, and a gap misdates only 10 s. `TestBugAGapInALivePlaylistTakesItsTime`
+- With long fragments, sound was lost after a gap and in the first fragment. Sound that has [the pictures' gap](n-camera-gap-after-a-backlog.md) is now believed, and a fetched MP4's first sound is waited for. `TestBugALongFragmentAfterAGapKeepsItsSound`, `TestBugALongFirstFragmentKeepsItsSound`
+- A gap in HLS took no time. [The playlist now tells a gap from a jump](../camera-playlists.md). `TestBugAGapInALivePlaylistTakesItsTime`

@@ -1,0 +1,9 @@
+# A gap after a backlog was taken for a jump
+
+`TestBugALiveCameraByHTTPIsHeldAgainstTheClock` failed once in CI, with flashes 133 ms early.
+
+**Cause.** A step of the stamps was a jump if its picture came over one frame sooner than the promptest so far. But that one is only a bound. After a slow start or a relay's store all earlier pictures are late, and a gap empties the queue.
+
+**Mend.** The clock refutes a step only by more than it can itself be off: 5 s while the source still gains on it or is young and has really paused, and else half the gap, up to 0.5 s. Sound with the same gap as the pictures is believed. The cost: a true jump of under 5 s in a backlog becomes a hole.
+
+`TestBugAGapKeepsItsLengthThoughAllBeforeItCameLate`, `TestBugAGapKeepsItsLengthThoughItEndsASteadyDelay`, `TestBugAGapInARelaysStoreKeepsItsLength`

@@ -1,0 +1,16 @@
+# Cameras that are fetched as playlists
+
+ffmpeg opens a live playlist three segments from its end, however old those are. So a dead camera looped, withdrawn footage returned, and dates were late by a lag that changed with each connection.
+
+| Option | |
+|---|---|
+| Remember what was played | A new process remembers nothing, and it dates nothing. Built only for relays and DASH (`repeats.go`). |
+| Drop pictures until the reader has to wait | A slow server looks like the live end. Not built. |
+| Fetch the segments ourselves | Exact, but it needs renditions, keys and byte ranges, which ffmpeg has. Not built. |
+| **Watch the playlist, and let ffmpeg fetch** | Built. A segment ended when it appeared, so each picture is shown a fixed time after it was filmed. Two connections then never show the same one. |
+
+From ffmpeg's packager on loopback, in one run, dates were 0.12, 0.16 and 0.10 s late with segments of 1, 2 and 6 s. A camera by RTSP has 0.18 s.
+
+DASH is only kept from playing when it is stale. ffmpeg picks its start: in that run it was 9 to 11 s late, and gave one segment twice. So cuts warn of all DASH.
+
+Settings that state whether a URL is live, and dates that carry their own bounds to fans, were proposed and not built. Fans who change angle are still not told of a doubt.
