@@ -57,8 +57,8 @@ func (w *webSource) get(ctx context.Context, address *url.URL) (*http.Response, 
 	if err != nil {
 		return nil, err
 	}
-	if !w.basic {
-		request.URL.User = nil
+	if request.URL.User = nil; w.basic && address.Host == w.url.Host {
+		request.URL.User = w.url.User
 	}
 	answer, err := w.client.Do(request)
 	if err != nil || answer.StatusCode/100 == 2 {

@@ -130,7 +130,7 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 		discarded = discarded && e.format.untagged() // they stand only for the opening pictures
 		if count++; count == 1 {
 			said = a.stated(opened, discarded)
-			if needed := a.with(opened, e.format, said, !a.Live() || a.url == ffmpeg.In); needed != a.treatment {
+			if needed := a.with(opened, e.format, said, rereadable(a.url) || a.url == ffmpeg.In); needed != a.treatment {
 				a.treatment = needed
 				startAgain()
 			}
