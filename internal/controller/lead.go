@@ -138,7 +138,7 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		l.draft.receipt, err = l.reign.Commit(ctx, step.Head, l.draft.plan)
 		if err == nil {
 			l.draft.signature = l.node.Keys.SignPlan(l.draft.plan.ID)
-			err = l.tellWitnesses(ctx, l.draft.plan.ID, l.draft.signature)
+			l.tellWitnesses(ctx, l.draft.plan.ID, l.draft.signature)
 		}
 		l.draft.committed = l.now()
 		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
@@ -165,9 +165,6 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.mu.Lock()
 	acknowledged := l.intake.NewestPlan()
 	l.mu.Unlock()
-	if err := l.hearWitnesses(ctx, step.Over.Plan); err != nil {
-		return err
-	}
 	reign, err := l.store.Claim(ctx, step)
 	if err != nil {
 		return err

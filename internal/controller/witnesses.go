@@ -38,27 +38,13 @@ func (c *Controller) recoverRecords(ctx context.Context) (done <-chan struct{}) 
 
 // tellWitnesses has them keep the name of a plan that the store has acknowledged, so that they can show a restored machine to be
 // old. One that knows of a newer plan counts as a link that does: the leader must climb above it.
-func (c *Controller) tellWitnesses(ctx context.Context, id plan.ID, signature string) error {
-	newest, kept := c.store.Witnesses.KeepPlan(ctx, id, signature)
+func (c *Controller) tellWitnesses(ctx context.Context, id plan.ID, signature string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
+	defer cancel()
+	newest := c.store.Witnesses.KeepPlan(ctx, id, signature)
 	if id.Before(newest) {
 		c.post(func(time.Duration) { c.intake.Repeat(newest, func() bool { return true }) }) // the panel has checked it
 	}
-	if !kept {
-		return errors.New("too few witnesses have the plan")
-	}
-	return nil
-}
-
-// hearWitnesses comes before a claim.
-func (c *Controller) hearWitnesses(ctx context.Context, stored plan.ID) error {
-	all, named := len(c.node.Venue().Witnesses()), c.store.Witnesses.NewestPlans(ctx)
-	if quorum, _ := register.Quorums(all); all > 0 && stored != (plan.ID{}) && len(named) < quorum {
-		return errors.New("too few witnesses answer")
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(named)), stored.Before) {
-		return errors.New("a witness knows of a later plan")
-	}
-	return nil
 }
 
 // keepWitnesses has the leader repair them once a second. A standby only reads, which keeps its connections open for a takeover.

@@ -82,7 +82,7 @@ func (k *planKeeper) take(ctx context.Context, call planCall) error {
 
 // KeepPlan returns once a write quorum has synced a plan's name or a newer one, or all have answered, or ctx has ended. The other calls run on.
 // It gives the newest that any witness has named so far, so one that always answers last is heard a plan later.
-func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (newest plan.ID, kept bool) {
+func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (newest plan.ID) {
 	remotes := p.current()
 	_, lacking := register.Quorums(len(remotes))
 	p.askPlans(ctx, remotes, signedPlan{id, []byte(signature)}, func(string, plan.ID) bool {
@@ -96,7 +96,7 @@ func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (new
 			newest = r.named
 		}
 	}
-	return newest, len(remotes) == 0 || lacking == 0
+	return newest
 }
 
 // NewestPlans has the plan of each witness that names one before ctx ends, by the name of its node.

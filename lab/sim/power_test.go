@@ -131,9 +131,12 @@ func (p powerCuts) round(tally *powerTally) {
 		p.play(0, 3*time.Second)
 		p.back([]*controller{c})
 	}
-	returned := p.plansWithin(30 * time.Second)
+	if p.plansWithin(30 * time.Second) {
+		p.promises.fail("promise 3: controllers with no proof of their disks plan without the absent")
+	}
 	// This operator gives the word only when it costs no plan, so that every plan counts in every round.
-	if returned {
+	if slices.ContainsFunc(returning, p.hasEveryPlan) {
+		p.order(returning[0])
 		tally.ordered++
 	} else {
 		tally.waited++

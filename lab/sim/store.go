@@ -247,7 +247,7 @@ func (c *controller) rejoin() {
 		copied.log.Term = max(d.Term, copied.log.End.Term)
 		c.disk, c.used, c.voting, c.note.tookPart = copied, true, true, true
 		c.starts, c.checkedIn = c.starts+1, c.Now
-		c.store.forgiven = c.store.forgiven || (d.Loss != "" || d.Vouched) && copied.entries < c.store.newest.entries
+		c.store.forgiven = c.store.forgiven || d.Loss != "" && copied.entries < c.store.newest.entries
 		c.checkIn(leadership.Head{})
 	})
 }

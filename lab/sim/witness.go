@@ -3,7 +3,6 @@ package sim
 import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -17,14 +16,12 @@ func (c *controller) reachesWitness(w *witness) bool {
 	return w.running() && (w.process == &c.process || !c.cut(scenario.FromControllers) && !w.cut(scenario.FromControllers))
 }
 
-func (c *controller) tellWitnesses(id plan.ID) (kept bool) {
-	_, lacking := register.Quorums(len(c.store.witnesses))
+func (c *controller) tellWitnesses(id plan.ID) {
 	for _, w := range c.store.witnesses {
 		if c.reachesWitness(w) && w.newest.Before(id) {
-			w.newest, lacking = id, lacking-1
+			w.newest = id
 		}
 	}
-	return lacking <= 0 || len(c.store.witnesses) == 0
 }
 
 func (c *controller) testimony() rejoin.Testimony {

@@ -135,8 +135,6 @@ type Decision struct {
 	Term uint64
 	// Loss is empty unless resuming may lose acknowledged plans, and then says why.
 	Loss string
-	// Vouched says that resuming rests on the witnesses' word.
-	Vouched bool
 
 	// Why is for Wait. Missing is the controllers that it waits for.
 	Why     string
@@ -153,7 +151,7 @@ const (
 // Decide is called again and again, until its decision has been carried out.
 func Decide(s Survey) Decision {
 	d := s.chooseLog()
-	if untold := s.untold(); d.Action != Wait && !d.Vouched && len(untold) > 0 {
+	if untold := s.untold(); d.Action != Wait && len(untold) > 0 {
 		why := fmt.Sprintf("%s must first hear that this controller has started with no proof of its disk", list(untold))
 		if s.overruled() {
 			why += fmt.Sprintf(", or be silent for %v", silentTime)
@@ -188,9 +186,6 @@ func (s Survey) chooseLog() Decision {
 		return Decision{Missing: missing, Why: s.advice("the rest are no majority")}
 	case s.overruled():
 		d.Loss = "an operator went on without " + list(missing)
-		return d.fencing()
-	case s.Testimony.Witnesses > 0 && s.lacking() == "" && s.unheard() == "" && s.Telling > silentTime:
-		d.Vouched = true
 		return d.fencing()
 	}
 	return Decision{Missing: missing, Why: s.advice(doubt) +
