@@ -210,14 +210,25 @@ func (s Survey) advice(why string) string {
 }
 
 // best is the log that Raft would elect. That one has every acknowledged plan, unless it is from before a loss and the clocks have
-// since gone back. So a log that lacks the links' signed plan never beats one that has it.
+// since gone back. So a log never wins if it lacks the links' signed plan, or one that a majority has applied, and another log has that.
 func (s Survey) best() Log {
-	signed := s.links().Newest
-	logs := slices.DeleteFunc(slices.Clone(s.Present), func(r Replica) bool { return r.Log.Plan.Before(signed) })
-	if len(logs) == 0 {
-		logs = s.Present
+	logs := s.Present
+	for _, known := range []plan.ID{s.applied(), s.links().Newest} {
+		if having := slices.DeleteFunc(slices.Clone(logs), func(r Replica) bool { return r.Log.Plan.Before(known) }); len(having) > 0 {
+			logs = having
+		}
 	}
 	return slices.MaxFunc(logs, func(a, b Replica) int { return a.Log.End.Compare(b.Log.End) }).Log
+}
+
+// applied is the newest plan that a majority of the controllers are known to have applied.
+func (s Survey) applied() (newest plan.ID) {
+	for _, r := range s.Present {
+		if id := r.Log.Committed; newest.Before(id) && s.majority(s.names(func(o Replica) bool { return !o.Log.Committed.Before(id) })) {
+			newest = id
+		}
+	}
+	return newest
 }
 
 // disputed tells whether the links' word could change which log is the best.

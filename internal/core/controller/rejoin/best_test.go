@@ -1,0 +1,22 @@
+package rejoin
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// The store was founded again after the clocks had gone back, so a disk from before that has the highest term. No link is heard.
+func TestBugAnOldDiskDoesNotOutrankAPlanThatAMajorityHasApplied(t *testing.T) {
+	old := holding("a", 5)
+	old.Log.End.Term, old.Log.Term = 9000, 9000
+	current := func(name string, slot uint64) Replica {
+		r := holding(name, slot)
+		r.Log.Committed = plan.ID{Epoch: 1, Slot: slot - 1}
+		return r
+	}
+	if d := Decide(survey("abc", Links{}, old, current("b", 80), current("c", 90))); d.Action != Resume || !slices.Equal(d.From, []string{"c"}) || d.Loss != "" {
+		t.Errorf("%+v", d)
+	}
+}
