@@ -77,9 +77,9 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 	return m
 }
 
-// Run gives take the store's own records, first before the store opens and then soon after each change, until ctx ends.
+// Run gives take the records of this controller's copy, then those of the store before it opens, and again soon after each change, until ctx ends.
 func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) {
-	for err := m.moveIn(ctx); err != nil; err = m.moveIn(ctx) {
+	for err := m.moveIn(ctx, take); err != nil; err = m.moveIn(ctx, take) {
 		if m.store.closeFor(err); !sleep.For(ctx, askEvery) {
 			return
 		}
@@ -93,13 +93,16 @@ func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) 
 	}
 }
 
-func (m *Mover) moveIn(ctx context.Context) error {
+func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record)) error {
 	if m.has.Load() == nil {
 		own, err := readCarried(m.path)
 		if err != nil {
 			return err
 		}
 		m.has.Store(&own)
+		if own.Store != "" {
+			take(own.Records)
+		}
 	}
 	own, moved := *m.has.Load(), func(c carried) bool { return c.Store != "" && c.Store != m.name }
 	if !m.outside && !moved(own) {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -69,15 +70,16 @@ type note struct {
 	clocks
 }
 
+// proofPath is how the paths of an identity's notes begin.
 func proofPath(identity string) string {
 	return filepath.Join(sharedMemory, fmt.Sprint("kestrel-", os.Geteuid()), fmt.Sprintf("%.16x", sha256.Sum256([]byte(identity))))
 }
 
-// openProof takes up what an earlier process has seen. identity tells this replica from all others that a machine may run, and
+// openProof takes up what an earlier process has seen. With its folder, identity tells this replica from all others that a machine may run, and
 // fellows has the identities of its cluster.
 func openProof(d disk, self, identity string, fellows ...string) *proof {
-	p := &proof{path: proofPath(identity), self: self, machine: openGeneration()}
 	folder, err := filepath.Abs(filepath.Dir(string(d)))
+	p := &proof{path: fmt.Sprintf("%s-%.8x", proofPath(identity), sha256.Sum256([]byte(folder))), self: self, machine: openGeneration()}
 	if err = errors.Join(err, makeShelf(filepath.Dir(p.path))); err == nil {
 		sweep(folder, append(fellows, identity))
 		p.file, err = os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE, 0o600)
@@ -131,7 +133,7 @@ func readNote(path string) (n note) {
 func sweep(folder string, cluster []string) {
 	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(proofPath("")), "*")) // the pattern is sound
 	for _, path := range paths {
-		spared := slices.ContainsFunc(cluster, func(identity string) bool { return proofPath(identity) == path })
+		spared := slices.ContainsFunc(cluster, func(identity string) bool { return strings.HasPrefix(path, proofPath(identity)) })
 		if of := readNote(path).Folder; !spared && of != "" && (of == folder || isMissing(of)) {
 			_ = os.Remove(path) // another controller may have done it
 		}

@@ -126,8 +126,9 @@ func (r *replica) run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	// The cluster is a part of the identity, since a majority of other controllers proves nothing of this one's entries.
-	identity := func(name string) string { return fmt.Sprintln(r.peers.Keys.SealKey(), r.cluster.id(), name) }
+	// The cluster is a part of the identity, since a majority of other controllers proves nothing of this one's entries. No key is,
+	// since any may be replaced.
+	identity := func(name string) string { return fmt.Sprintln(r.cluster.id(), name, r.cluster.urls[name]) }
 	var fellows []string
 	for _, name := range r.cluster.names() {
 		fellows = append(fellows, identity(name))
