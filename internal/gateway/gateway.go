@@ -70,20 +70,8 @@ type Gateway struct {
 }
 
 // Open finds the venue, and connects to it. The caller must then call Serve.
-func Open(ctx context.Context, config Config) (_ *Gateway, err error) {
-	client := &http.Client{Transport: config.transport(), Timeout: patience}
-	defer func() {
-		if err != nil {
-			client.CloseIdleConnections()
-		}
-	}()
-	site := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}
-	venue, err := site.Venue(ctx)
-	if err == nil && config.Ticket == "" {
-		var entry discovery.Entry
-		entry, err = site.Ticket(ctx)
-		config.Ticket = entry.Ticket
-	}
+func Open(ctx context.Context, config Config) (*Gateway, error) {
+	venue, err := config.enter(ctx, net.DefaultResolver.LookupHost)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +79,7 @@ func Open(ctx context.Context, config Config) (_ *Gateway, err error) {
 	if err != nil {
 		return nil, err
 	}
+	client := &http.Client{Transport: config.transport(), Timeout: patience}
 	arrivals := make(chan arrival, window*media.Parts)
 	g := &Gateway{config: config, arrivals: arrivals, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
 	for _, path := range paths {

@@ -35,6 +35,9 @@ type remuxer struct {
 	parts        int64
 	// described says that this part has had the decoder's parameters. hls.js makes no buffer for video if its first segment lacks them.
 	described bool
+	// CMAF may show a picture before its decoding time, and MPEG-TS may not. So pictures are decoded earlier by reorder, which is the
+	// most that any has needed. decoded is the last one's time.
+	reorder, decoded int64
 	// rest is the start of a CMAF chunk. A segment that was put whole is cut into parts with no regard for its chunks.
 	rest []byte
 }
@@ -58,7 +61,7 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 	if err := errors.Join(headerErr, partsErr); err != nil {
 		return nil, err
 	}
-	if r.writer == nil {
+	if r.writer == nil || slices.ContainsFunc(header.Tracks, isSound) != (r.audio != nil) { // a new take may have gained or lost its sound
 		if err := r.start(header); err != nil {
 			return nil, err
 		}
@@ -70,7 +73,11 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 			return nil, err
 		}
 	}
-	for _, f := range frames(header, parts, at.Seq(), firstTick+(r.parts-int64(at.Index()))*ticksPerPart) {
+	all := frames(header, parts, at.Seq(), firstTick+(r.parts-int64(at.Index()))*ticksPerPart)
+	for _, f := range all {
+		r.reorder = max(r.reorder, f.dts-f.pts)
+	}
+	for _, f := range all {
 		if err := r.write(f); err != nil {
 			return nil, err
 		}
@@ -95,8 +102,13 @@ func cutChunks(b []byte) (chunks, rest []byte) {
 	return b[:end], b[end:]
 }
 
+func isSound(track *fmp4.InitTrack) bool {
+	_, is := track.Codec.(*mp4codecs.MPEG4Audio)
+	return is
+}
+
 func (r *remuxer) start(header fmp4.Init) error {
-	r.video = &mpegts.Track{Codec: &tscodecs.H264{}}
+	r.video, r.audio = &mpegts.Track{Codec: &tscodecs.H264{}}, nil
 	r.writer = &mpegts.Writer{W: &r.out, Tracks: []*mpegts.Track{r.video}}
 	for _, track := range header.Tracks {
 		if aac, ok := track.Codec.(*mp4codecs.MPEG4Audio); ok && r.audio == nil {
@@ -153,7 +165,8 @@ func (r *remuxer) write(f frame) error {
 		if !r.described || h264.IsRandomAccess(units) {
 			units, r.described = append([][]byte{codec.SPS, codec.PPS}, units...), true
 		}
-		return r.writer.WriteH264(r.video, f.pts, f.dts, units)
+		r.decoded = min(f.pts, max(f.dts-r.reorder, r.decoded+1))
+		return r.writer.WriteH264(r.video, f.pts, r.decoded, units)
 	case *mp4codecs.MPEG4Audio:
 		if r.audio != nil {
 			r.audio.Codec = &tscodecs.MPEG4Audio{Config: codec.Config} // a new take may have other sound

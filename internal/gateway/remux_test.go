@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // That players decode the result is tested with ffmpeg, in lab/demo.
@@ -102,6 +104,51 @@ func TestBugAPartWithNoKeyFrameHasTheDecodersParameters(t *testing.T) {
 	for index, part := range [][]byte{key, bytes.Replace(key, []byte{0x65, 0x88}, []byte{0x41, 0x9a}, 1)} {
 		if packets, err := r.remux(init, part, media.PositionOf(0, index)); !bytes.Contains(packets, []byte{0, 0, 1, 0x68, 7}) {
 			t.Errorf("part %d lacks them: %v", index, err)
+		}
+	}
+}
+
+func TestBugNoPictureIsShownBeforeItIsDecoded(t *testing.T) {
+	init, _ := oneFrame(t, 0, 1)
+	var body seekablebuffer.Buffer
+	track := &fmp4.PartTrack{ID: 1}
+	for _, offset := range []int32{0, 80, -40, -40} {
+		track.Samples = append(track.Samples, &fmp4.Sample{Duration: 40, PTSOffset: offset, Payload: []byte{0, 0, 0, 2, 0x65, 0x88}})
+	}
+	rig.Must(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{track}}).Marshal(&body))
+	stream, err := new(remuxer).remux(init, body.Bytes(), 0)
+	rig.Must(t, err)
+	reader := mpegts.Reader{R: bytes.NewReader(stream)}
+	rig.Must(t, reader.Initialize())
+	var times [][2]int64
+	reader.OnDataH264(reader.Tracks()[0], func(pts, dts int64, _ [][]byte) error {
+		times = append(times, [2]int64{dts / 90, pts / 90})
+		return nil
+	})
+	for reader.Read() == nil {
+	}
+	if want := [][2]int64{{960, 1000}, {1000, 1120}, {1040, 1040}, {1080, 1080}}; !slices.Equal(times, want) {
+		t.Errorf("the pictures are decoded and shown at %v ms, want %v", times, want)
+	}
+}
+
+func TestBugTheStreamHasSoundWhenItsTakeHas(t *testing.T) {
+	silent, segment := oneFrame(t, 0, 1)
+	header, err := cmaf.ReadInit(silent)
+	rig.Must(t, err)
+	aac := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48000, ChannelConfig: 2}
+	header.Tracks = append(header.Tracks, &fmp4.InitTrack{ID: 2, TimeScale: 48000, Codec: &codecs.MPEG4Audio{Config: aac}})
+	var loud, sound seekablebuffer.Buffer
+	rig.Must(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{{ID: 2, Samples: []*fmp4.Sample{{Duration: 1024, Payload: []byte{1}}}}}}).Marshal(&sound))
+	segment = append(segment, sound.Bytes()...)
+	rig.Must(t, header.Marshal(&loud))
+	var r remuxer
+	for take, init := range [][]byte{silent, loud.Bytes(), silent} {
+		stream, err := r.remux(init, segment, 0)
+		rig.Must(t, err)
+		reader := mpegts.Reader{R: bytes.NewReader(stream)}
+		if rig.Must(t, reader.Initialize()); len(reader.Tracks()) != 1+take%2 {
+			t.Errorf("take %d has %d tracks", take, len(reader.Tracks()))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -39,5 +40,21 @@ func TestBugEachRequestTakesARadioThatWorks(t *testing.T) {
 			}
 			cancel()
 		}
+	}
+}
+
+func TestBugAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs(t *testing.T) {
+	well := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"ticket": "new"}`) }))
+	defer well.Close()
+	_, port, _ := net.SplitHostPort(well.Listener.Addr().String())
+	hung, err := net.Listen("tcp", "127.0.0.2:"+port)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hung.Close()
+	config := Config{URL: "http://doors.example:" + port}
+	_, err = config.enter(t.Context(), func(context.Context, string) ([]string, error) { return []string{"127.0.0.2", "127.0.0.1"}, nil })
+	if config.Ticket != "new" {
+		t.Errorf("it has no ticket: %v", err)
 	}
 }
