@@ -141,19 +141,24 @@ func (v *Viewer) learn(now time.Duration, address string, venue discovery.Venue)
 const mostEdges = 64
 
 // resolve gives the paths as they are to be used. One whose Address is an edge's goes to all the edges, and so is the same as any other
-// such from its radio.
+// such from its radio. The Link of a path to the edges is only a name, so it gets another if a second radio has been given the same.
 func (v *Viewer) resolve() (paths []Path) {
-	var radios []Path
 	for _, p := range v.paths {
-		radio := Path{LocalAddress: p.LocalAddress, Interface: p.Interface}
-		switch {
-		case slices.ContainsFunc(paths, func(other Path) bool { return other.Link == p.Link }):
-		case !v.leadsToEdge[p.Address]:
-			paths = append(paths, p)
-		case !slices.Contains(radios, radio):
-			p.Address = ""
-			paths, radios = append(paths, p), append(radios, radio)
+		hasLink := func(other Path) bool { return other.Link == p.Link }
+		hasRadio := func(other Path) bool {
+			return other.Address == "" && other.LocalAddress == p.LocalAddress && other.Interface == p.Interface
 		}
+		toEdge, taken := v.leadsToEdge[p.Address], slices.ContainsFunc(paths, hasLink)
+		if toEdge {
+			p.Address = ""
+		}
+		if taken && p.Address != "" || (taken || toEdge) && slices.ContainsFunc(paths, hasRadio) {
+			continue
+		}
+		for taken && slices.ContainsFunc(slices.Concat(paths, v.paths), hasLink) {
+			p.Link++
+		}
+		paths = append(paths, p)
 	}
 	return paths
 }

@@ -64,7 +64,7 @@ const (
 
 // Path is the way to one link.
 type Path struct {
-	// Link is that of Address, which is shown a ticket that is good there alone. With no Address, it need only differ from the other paths'.
+	// Link is that of Address, which is shown a ticket that is good there alone. With no Address it may be left out.
 	Link LinkID
 	// Address is the link's own, as host:port or as the URL that /v1/venue gives. If it is empty, the link is reached at Config.Edges.
 	// It may also be any one edge's, and the viewer then finds the others.
@@ -124,6 +124,7 @@ type Viewer struct {
 	timerAt     time.Duration // 0 while the timer is not set
 	wake        time.Duration // when the phone next has something due
 	taps        int
+	paused      *Cue // from a Pause until the next tap
 	closed      bool
 	lent        loans
 	frame       []byte // scratch
@@ -185,10 +186,12 @@ func (v *Viewer) Watch(feed string) (viewing int) { return v.Seek(feed, Cue{Live
 
 // Seek is Watch from a point of the feed, and at a speed. A point that has left the origins' window gives the oldest that has
 // not. One that is past the end of a replay ends the viewing.
-func (v *Viewer) Seek(feed string, cue Cue) (viewing int) {
+func (v *Viewer) Seek(feed string, cue Cue) (viewing int) { return v.tap(feed, cue, nil) }
+
+func (v *Viewer) tap(feed string, cue Cue, paused *Cue) (viewing int) {
 	v.do(func(now time.Duration) {
 		v.phone.Seek(now, feed, cue)
-		v.taps, v.lent, v.wake = v.taps+1, nil, math.MaxInt64 // a tap is never put off
+		v.taps, v.paused, v.lent, v.wake = v.taps+1, paused, nil, math.MaxInt64 // a tap is never put off
 		viewing = v.taps
 	})
 	return viewing
@@ -198,14 +201,17 @@ func (v *Viewer) Seek(feed string, cue Cue) (viewing int) {
 func (v *Viewer) Showing() Cue {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.paused != nil {
+		return *v.paused
+	}
 	return v.phone.Showing(v.clock.now())
 }
 
 // Pause stops watching, which gives the fan's share back, and returns the cue to go on from.
 func (v *Viewer) Pause() Cue {
 	cue := v.Showing()
-	v.Leave()
 	cue.Live = false
+	v.tap("", Cue{Live: true}, &cue)
 	return cue
 }
 
