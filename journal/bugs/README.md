@@ -414,3 +414,10 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-slow-pictures.md) | A camera with 2 pictures a second was dated 2 s late | Mended |
 | [Cameras](n-camera-many-slices.md) | An origin refused pictures of over 50 slices | Mended |
 | [N-camera-1 to N-camera-4](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
+| [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |
+| [T34-3](T34-3-hlsjs-skips-a-paused-replay.md) | The library with hls.js left out a minute of a paused replay | Mended |
+| [T34-4](T34-4-element-paused.md) | The library skipped as much as its element had been paused for | Mended |
+| [T34-6](T34-6-second-radio-dropped.md) | The Go client dropped its second radio in silence | Mended |
+| [T34-7](T34-7-paused-viewer-forgets.md) | The Go client forgot its place once paused | Mended |
+| [T34-9](T34-9-b-frames-in-the-gateway.md) | The gateway stamped B-frames as shown before they were decoded | Mended |
+| [T34-10](T34-10-gateway-stays-silent.md) | The gateway stayed silent after a take with no sound | Mended |

@@ -1,6 +1,7 @@
 package demo_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -69,5 +70,26 @@ func TestBugAStoppedCameraCanBeRewoundAfterATapOnLive(t *testing.T) {
 		e.scrub(t, "0")
 		e.wantPicture(t, 10*time.Second)
 		e.do(t, "tap", "#live")
+	}
+}
+
+func TestBugTheLibraryFollowsAPauseOfItsElement(t *testing.T) {
+	e := phonesOpen(t)
+	e.cutGoal(t, "goal", 10)
+	e.do(t, "goto", "https://"+e.public(0)+"/") // with no ticket, the page leaves its element alone
+	skippedMs := eval[float64](t, e.browser, fmt.Sprintf(`(async () => {
+		const { Kestrel } = await import("/player/main.js"), sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+		const playback = (await Kestrel.connect({ url: origin, ticket: %q })).play(video, "goal");
+		while (video.currentTime < 0.5) await sleep(50);
+		video.pause();
+		const { atMs } = playback.showing();
+		await sleep(5000);
+		const resumed = performance.now();
+		await video.play();
+		await sleep(1000);
+		return playback.showing().atMs - atMs - (performance.now() - resumed);
+	})()`, e.ticket(t)))
+	if skippedMs > 500 {
+		t.Errorf("it skipped %.0f ms", skippedMs)
 	}
 }

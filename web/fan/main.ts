@@ -269,10 +269,6 @@ function restWhileHidden(): void {
 function wireVideo(): void {
   video.onloadstart = () => (moved = { at: performance.now(), time: 0 });
   video.onended = () => (playback?.paused ? undefined : backToCamera());
-  // The phone's own buttons can pause and play too. A change of source also pauses, but leaves nothing to play.
-  // So does a failure, after which the viewing is to start again as the fan had it.
-  video.onpause = () => video.paused && !video.ended && !video.error && video.readyState > 0 && playback?.pause();
-  video.onplay = () => !video.paused && playback?.resume();
   video.onratechange = () => (video.volume = video.defaultPlaybackRate < 1 ? 0 : 1);
   byID("sound").onclick = () => {
     video.muted = !video.muted;

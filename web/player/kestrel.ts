@@ -37,6 +37,9 @@ export interface Status extends PhoneStatus {
   server: string;
 }
 
+/** What decides, for the player of a viewing, when the phone rests and goes on. */
+type Pacer = Pick<Playback, "handed" | "heard">;
+
 const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, ms));
 
 export class Client {
@@ -50,11 +53,12 @@ export class Client {
   onPart: (part: Part) => void = () => {};
 
   private readonly inits: Inits;
-  private readonly viewer: Viewer;
+  protected readonly viewer: Viewer;
   private readonly servers: Servers;
   /** Undefined while the fan is not watching. */
   protected feeder?: Feeder;
-  private playback?: Playback;
+  private playback?: Pacer;
+  private following?: AbortController;
   private feeds: Feed[] = [];
   private readonly programme = new Programme((feeds, firstCameras) => {
     this.feeds = feeds;
@@ -98,8 +102,22 @@ export class Client {
       rest: () => this.playback === playback && this.viewer.watch(""),
     });
     playback.frameRate = this.venue.frameRate ?? playback.frameRate;
+    this.followElement(video, playback);
     playback.start(cue);
     return playback;
+  }
+
+  /**
+   * The element's own controls and a headset can pause and play too. A change of source also pauses, but leaves nothing to play.
+   * So does a failure, after which the viewing is to start again as the fan had it.
+   */
+  private followElement(video: HTMLVideoElement, playback: Playback): void {
+    this.following?.abort();
+    const { signal } = (this.following = new AbortController());
+    const on = (type: string, act: () => unknown) =>
+      video.addEventListener(type, () => this.playback === playback && act(), { signal });
+    on("pause", () => video.paused && !video.ended && !video.error && video.readyState > 0 && playback.pause());
+    on("play", () => !video.paused && playback.resume());
   }
 
   /** Where a replay's small picture is, if it has one. */
@@ -132,7 +150,7 @@ export class Client {
     return { ...viewer.status(), refusal: viewer.refusal(), admitted: viewer.admitted(), server: name };
   }
 
-  protected watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Playback): void {
+  protected watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Pacer): void {
     this.feeder?.player.close();
     this.playback = playback;
     this.feeder = player && new Feeder(player, (rendition) => this.inits.get(rendition));

@@ -12,9 +12,14 @@ export class Kestrel extends Client {
     return `kestrel://venue/${encodeURIComponent(feed)}/index.m3u8`;
   }
 
+  private open(feed: string): void {
+    const playlist = new Playlist({ goOn: (from) => this.viewer.watch(feed, from), rest: () => this.viewer.watch("") });
+    this.watch(feed, playlist, undefined, { handed: (header) => playlist.handed(header), heard() {} });
+  }
+
   private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
     const [feed, ...file] = url.href.split("?")[0].split("/").slice(3);
-    if (opening) this.watch(decodeURIComponent(feed), new Playlist());
+    if (opening) this.open(decodeURIComponent(feed));
     const playlist = this.feeder?.player;
     if (!(playlist instanceof Playlist)) throw new Error("nothing is being watched");
     return playlist.file(file.join("/"));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Feeder } from "./feeder";
+import { type Chunk, Feeder } from "./feeder";
 import type { Header } from "./header";
 import { type Rendition, indexOf, seqOf } from "./media";
 import type { Part } from "./phone/phone";
@@ -12,7 +12,7 @@ const entry = (index: number) => ["#EXTINF:0.2,", `part/${index}`];
 const JUMP = "#EXT-X-DISCONTINUITY";
 
 function viewing(init: (rendition: Rendition) => Uint8Array<ArrayBuffer> | undefined = initOf) {
-  const playlist = new Playlist();
+  const playlist = new Playlist({ goOn() {}, rest() {} });
   const feeder = new Feeder(playlist, init);
   const text = async () => (await playlist.file("index.m3u8")) as string;
   return {
@@ -79,4 +79,20 @@ test("after a long wait for an init segment, playing starts at a key frame", asy
   here = true;
   v.feeder.release();
   assert.deepEqual(await v.bytes("part/0"), [1, 10]);
+});
+
+test("TestBugAReplayWaitsForAPlayerThatIsPaused", async () => {
+  let [next, resting] = [0, false];
+  const playlist = new Playlist({
+    rest: () => (resting = true),
+    goOn: (cue) => ([next, resting] = [cue.atMs / 200, false]),
+  });
+  for (let wanted = 0; wanted < 250; wanted++) {
+    for (; !resting && next < 250; next++) {
+      const header = { take: 1, rung: 0, seq: seqOf(next), index: indexOf(next), length: 25 } as Header;
+      playlist.add({ header, bytes: Uint8Array.of(next) } as Chunk);
+      playlist.handed(header);
+    }
+    assert.deepEqual([...new Uint8Array((await playlist.file(`part/${wanted}`)) as ArrayBuffer)], [wanted]);
+  }
 });

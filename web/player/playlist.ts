@@ -4,8 +4,10 @@
 // and nothing to fetch twice: a change of rung is only a change of init segment. A gap in the parts, or a new take, is a
 // discontinuity. Parts are named by their place in the viewing, since a new take may use a seq again.
 import { type Chunk, type Player, follows } from "./feeder";
-import { MOST_BUFFER, PART_TIME } from "./generated";
+import { MOST_BUFFER, PARTS, PART_TIME, SEGMENT_TIME, Speed } from "./generated";
+import type { Header } from "./header";
 import { SECOND } from "./plan";
+import { type Fetcher, SEGMENT_MS } from "./playback";
 
 /** How many parts are kept. Far more than a viewer ever holds ahead of the screen. */
 const WINDOW = (3 * MOST_BUFFER) / PART_TIME;
@@ -26,6 +28,31 @@ export class Playlist implements Player {
   /** The index of the first part that no playlist has shown. */
   private shown = 0;
   private wake = () => {};
+  /** The index after the last part that the player has taken. */
+  private taken = 0;
+  /** The last part before the phone's rest, during that. */
+  private restsAfter?: Header;
+
+  constructor(private readonly phone: Omit<Fetcher, "start">) {}
+
+  private get untaken(): number {
+    return (this.listed.at(-1)?.index ?? 0) + 1 - this.taken;
+  }
+
+  /** Nothing of a replay may leave the window untaken. So the phone rests, at a segment's end, while a paused player takes none. */
+  handed(header: Header): void {
+    if (header.index < PARTS - 1 || header.seq + 1 >= header.length || this.untaken < WINDOW / 2) return;
+    this.restsAfter = header;
+    this.phone.rest();
+  }
+
+  private took({ index }: Listed): void {
+    this.taken = index + 1;
+    if (!this.restsAfter || this.untaken > WINDOW / 4) return;
+    const { take, seq } = this.restsAfter;
+    this.restsAfter = undefined;
+    this.phone.goOn({ take, atMs: (seq + 1) * SEGMENT_MS, speed: Speed.FullSpeed, live: false, in: SEGMENT_TIME });
+  }
 
   add(chunk: Chunk): void {
     const last = this.listed.at(-1);
@@ -44,9 +71,9 @@ export class Playlist implements Player {
   /** The playlist, or a file that it names. */
   async file(url: string): Promise<string | ArrayBuffer> {
     if (url === "index.m3u8") return this.text();
-    const bytes =
-      this.listed.find((part) => url === partURL(part))?.bytes ??
-      this.listed.find((part) => url === initURL(part))?.init;
+    const named = this.listed.find((part) => url === partURL(part));
+    const bytes = named?.bytes ?? this.listed.find((part) => url === initURL(part))?.init;
+    if (named) this.took(named);
     if (!bytes) throw new Error("the player has fallen too far behind");
     return bytes.buffer;
   }
