@@ -44,10 +44,10 @@ groups:
         annotations: { summary: "{{ $value }} viewers are told to wait for capacity." }
 
       - alert: KestrelFeedStopped
-        # A feed that has been quiet for ten minutes is taken to be off the air on purpose.
+        # A feed that has been quiet for ten minutes is taken to be off the air on purpose. Origins that restart have no series for it.
         expr: |
-          max by (feed) (increase(kestrel_origin_published_total[20s])) == 0
-          and max by (feed) (increase(kestrel_origin_published_total[10m])) > 0
+          max by (feed) (increase(kestrel_origin_published_total[10m])) > 0
+          unless max by (feed) (increase(kestrel_origin_published_total[20s])) > 0
         labels: { severity: page }
         annotations: { summary: "The camera {{ $labels.feed }} has stopped." }
 

@@ -49,6 +49,18 @@ tests:
           - exp_labels: { feed: main, severity: page }
             exp_annotations: { summary: "The camera main has stopped." }
 
+  # The origin restarts, and the camera does not come back.
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_origin_published_total{instance="o0",feed="net"}', values: 0+2x24 stale }
+    alert_rule_test:
+      - { alertname: KestrelFeedStopped, eval_time: 2m }
+      - alertname: KestrelFeedStopped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { feed: net, severity: page }
+            exp_annotations: { summary: "The camera net has stopped." }
+
   - interval: 5s
     input_series:
       - { series: 'up{job="kestrel",instance="c0"}', values: 1+0x21 0 0 0 1 0+0x38 }
