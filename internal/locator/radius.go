@@ -99,6 +99,7 @@ func (s *source) tellEvent(e event, addresses []net.IP) {
 type event struct {
 	status              rfc2866.AcctStatusType
 	session, mac, radio string
+	called              string // which stands for the radio while the venue file does not list that
 	at                  time.Time
 	age                 time.Duration // of the session, at most
 }
@@ -113,8 +114,9 @@ const (
 func (s *source) eventOf(now time.Time, p *radius.Packet) (e event, ofSession bool) {
 	e = event{
 		status: rfc2866.AcctStatusType_Get(p), session: rfc2866.AcctSessionID_GetString(p), mac: rfc2865.CallingStationID_GetString(p),
-		radio: s.radioAmong(radioNames(rfc2865.CalledStationID_GetString(p), rfc2865.NASIdentifier_GetString(p))),
-		at:    now.Add(-time.Duration(rfc2866.AcctDelayTime_Get(p)) * time.Second),
+		radio:  s.radioAmong(radioNames(rfc2865.CalledStationID_GetString(p), rfc2865.NASIdentifier_GetString(p))),
+		called: rfc2865.CalledStationID_GetString(p),
+		at:     now.Add(-time.Duration(rfc2866.AcctDelayTime_Get(p)) * time.Second),
 	}
 	if e.status != start {
 		e.age = (time.Duration(rfc2866.AcctSessionTime_Get(p)) + 1) * time.Second // it is rounded down
@@ -153,6 +155,9 @@ func (s session) isOfEarlierRadio(e event) bool {
 func (all sessions) date(e event) locations.Station {
 	key := e.mac + " " + e.session
 	s, known := all[key]
+	if s.Radio == e.called {
+		s.Radio = e.radio // a new alias is no roam
+	}
 	if overtaken := e.at.Before(s.Heard) || known && s.isOfEarlierRadio(e); !overtaken {
 		switch {
 		case !known:

@@ -111,3 +111,12 @@ func TestBugAFileThatCannotBeReadIsTriedAgainAndNotOverwritten(t *testing.T) {
 		}
 	})
 }
+
+func TestBugANewAliasIsNoRoam(t *testing.T) {
+	all := sessions{}
+	unlisted := all.date(event{status: start, called: "ap:fans", radio: "ap:fans", at: time.Unix(10, 0)})
+	listed := all.date(event{status: interim, called: "ap:fans", radio: "ap", at: time.Unix(60, 0), age: 51 * time.Second})
+	if listed.Radio != "ap" || listed.Since != unlisted.Since {
+		t.Errorf("%+v has become %+v", unlisted, listed)
+	}
+}
