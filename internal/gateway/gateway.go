@@ -199,6 +199,10 @@ func (g *Gateway) describe() {
 	if g.refused.Store(status.Refused); g.current != nil {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
+		if _, replay, _ := g.current.state(); replay && status.Refused { // or its player would wait without end
+			g.current.stop()
+			g.current = nil
+		}
 	}
 }
 

@@ -27,6 +27,10 @@ func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 	take, begun := media.ParseID(r.PathValue("feed")), false
 	defer g.want(take, seq)()
 	for again := numbered && take.Take != 0; again; again = sleep.For(r.Context(), media.PartTime) {
+		if g.refused.Load() && !begun {
+			http.Error(w, g.Problem(), http.StatusForbidden)
+			return
+		}
 		v, s, err := g.seek(r.Context(), take, seq)
 		if errors.Is(err, discovery.ErrUnknown) {
 			break

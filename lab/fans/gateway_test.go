@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -117,4 +118,20 @@ func TestFfmpegPlaysAReplayThroughTheGatewayWholeAndFromItsMiddle(t *testing.T) 
 	if all, rest := pictures(), pictures("-ss", "5.9"); all < 240 || rest < all-180 || rest > all-177 {
 		t.Errorf("it decoded %d pictures, and %d from 5.9 s on", all, rest)
 	}
+}
+
+func TestBugAGatewayWhoseTicketIsRevokedRefusesAReplay(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 1})
+	h.film("main")
+	h.until(5)
+	rig.Must(t, h.cutReplay("main", "goal", 2))
+	name, gateway := h.startGateway("L0")
+	address, player := gateway+"/goal/index.m3u8", &http.Client{Timeout: 2 * time.Second}
+	_, text, _ := fansGet(h.ctx, http.DefaultClient, address)
+	h.asOperator("revoke", strings.TrimPrefix(name, "gateway"))
+	h.within(10, "the doors", "a segment is refused", func() bool {
+		status, _, _ := fansGet(h.ctx, player, fansParsePlaylist(address, text).segments[0])
+		return status == http.StatusForbidden
+	})
+	h.verdict()
 }
