@@ -421,3 +421,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T34-7](T34-7-paused-viewer-forgets.md) | The Go client forgot its place once paused | Mended |
 | [T34-9](T34-9-b-frames-in-the-gateway.md) | The gateway stamped B-frames as shown before they were decoded | Mended |
 | [T34-10](T34-10-gateway-stays-silent.md) | The gateway stayed silent after a take with no sound | Mended |
+| [T34-13](T34-13-new-alias-is-a-roam.md) | A new alias moved a phone back to a radio that it had left | Mended |
+| [T34-14](T34-14-gateway-hangs-a-replay.md) | The gateway hung a replay's segment once its ticket had ended | Mended |
+| [N-alert-1](n-alert-1-camera-off-after-a-restart.md) | No alert came for a camera that stayed off after a restart | Mended |

@@ -138,10 +138,22 @@ export interface ListedReplay {
   created: number;
   length_ms: number;
   earlier?: boolean;
+  /** Why fans cannot get it, if it is damaged. */
+  fault?: string;
+  /** It may be a play that was withdrawn, and is kept from fans until it is offered. */
+  held?: boolean;
   saved_on: string[];
 }
 
+/** Why fans are not offered a replay, or nothing if they are. */
+export function whyNotOffered({ held, fault, earlier }: ListedReplay): string | undefined {
+  if (held) return "it is held, since it may be a play that was withdrawn";
+  return fault ?? (earlier ? "it is of an earlier event" : undefined);
+}
+
 export interface Withdrawal {
+  held?: string[];
+  doubt?: string;
   saved_on: string[];
 }
 

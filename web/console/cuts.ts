@@ -5,7 +5,17 @@
 // Its name is made of what it asks for, so the same marks and title are also one replay after a reload.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { type Lack, type ListedReplay, Refusal, type Replay, isRefused, isSignedOut, pause, reason } from "./api";
+import {
+  type Lack,
+  type ListedReplay,
+  Refusal,
+  type Replay,
+  isRefused,
+  isSignedOut,
+  pause,
+  reason,
+  whyNotOffered,
+} from "./api";
 import { link, make, say } from "./dom";
 import { cutThrough, otherConsoles, routes } from "./failover";
 import { type Listing, onListing, refreshListing } from "./listing";
@@ -85,11 +95,8 @@ function tell({ title, feed }: Play, replay: Replay, state: string): [words: str
 
 function tellListed(play: Play, replay: Replay, listed: ListedReplay | undefined): [words: string, level: string] {
   if (!listed) return [`“${play.title}” has been withdrawn, or has expired.`, "warn"];
-  if (listed.earlier)
-    return [
-      `“${listed.title}” is of an earlier event, so fans are not offered it. Offer it again under Replays and events.`,
-      "warn",
-    ];
+  const why = whyNotOffered(listed);
+  if (why) return [`“${listed.title}” was cut, but fans are not offered it: ${why}. See Replays and events.`, "warn"];
   return tell(play, replay, `is on fans' screens${listed.title === play.title ? "" : ` as “${listed.title}”`}`);
 }
 

@@ -1,5 +1,5 @@
 // The replays that the origins hold, and the event: retitle, withdraw, offer again, and start anew.
-import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call } from "./api";
+import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call, whyNotOffered } from "./api";
 import { seconds } from "./cuts";
 import { count, find, make, report, say } from "./dom";
 import { onListing, refreshListing } from "./listing";
@@ -49,10 +49,11 @@ class Row {
     this.replay = replay;
     const facts = [replay.name, seconds(replay.length_ms), dateOf(replay.created)];
     facts.push(replay.saved_on.length ? `on ${replay.saved_on.join(" and ")}` : "not saved whole");
-    if (replay.earlier) facts.push("of an earlier event");
-    say(this.title, replay.title || replay.name, replay.earlier ? "dim" : "");
+    const why = whyNotOffered(replay);
+    if (why) facts.push(why);
+    say(this.title, replay.title || replay.name, why ? "dim" : "");
     say(this.facts, facts.join(" · "));
-    this.offer.hidden = !replay.earlier;
+    this.offer.hidden = !replay.earlier && !replay.held;
     return this;
   }
 
@@ -84,7 +85,10 @@ class Row {
     if (!confirm(`Withdraw ${this.quoted}? It is deleted for good, with all of its angles.`)) return;
     void act(`The withdrawal of ${this.quoted}`, async () => {
       const withdrawal = await call<Withdrawal>("DELETE", this.path);
-      return `${this.quoted} is withdrawn. ${savedOn(withdrawal.saved_on)}`;
+      const held = withdrawal.held && `Other takes that may be the same play are held: ${withdrawal.held.join(", ")}.`;
+      return [`${this.quoted} is withdrawn.`, savedOn(withdrawal.saved_on), held, withdrawal.doubt]
+        .filter(Boolean)
+        .join(" ");
     });
   }
 }

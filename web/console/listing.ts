@@ -31,7 +31,7 @@ export async function refreshListing() {
 }
 
 async function ask(askedAt: number): Promise<Listing> {
-  const [answer, event] = await Promise.all([send("GET", "replays"), call<VenueEvent>("GET", "event")]);
+  const [answer, event] = await Promise.all([send("GET", "replays?held"), call<VenueEvent>("GET", "event")]);
   return { askedAt, event, replays: await answer.json(), unheard: answer.headers.get("Kestrel-Unheard") ?? undefined };
 }
 

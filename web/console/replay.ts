@@ -1,5 +1,5 @@
 // The replay desk: every camera at one instant, two marks, and the button that cuts. Times are as in monitor.ts.
-import { type Camera, call, pause, reason } from "./api";
+import { type Camera, call, pause, reason, whyNotOffered } from "./api";
 import { Cuts, DOUBLE_MS, USUAL_S, playOf, seconds, timeOfDay } from "./cuts";
 import { find, say } from "./dom";
 import { onListing } from "./listing";
@@ -181,7 +181,7 @@ form.onsubmit = async (event) => {
 };
 
 onListing(({ replays, failure, unheard }) => {
-  const titles = replays.filter(({ earlier }) => !earlier).map(({ title }) => title);
+  const titles = replays.filter((replay) => !whyNotOffered(replay)).map(({ title }) => title);
   const none = unheard ? `No replays at the origins that answer.` : "No replays yet.";
   const known = titles.length ? `Newest replays: ${titles.slice(0, 6).join(", ")}` : none;
   say(find("#replays"), failure ? "The replays are not known just now." : known);

@@ -33,6 +33,10 @@ export const MAX_TALLIED = 8;
 
 export const NONCE_BYTES = 16;
 export const ATTESTATION_FEED = "/attestation";
+export enum Stage {
+  Draft = 1,
+  Finished = 2,
+}
 export enum Removal {
   Kept = 0,
   Expired = 1,

@@ -41,6 +41,9 @@ func cut(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, e
 }
 
 func replays(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	if r.URL.Query().Has("held") {
+		return origins.AllReplays(r.Context())
+	}
 	return origins.Replays(r.Context())
 }
 
