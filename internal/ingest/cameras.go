@@ -31,3 +31,11 @@ func (c *Client) views(ctx context.Context, partial func([]Camera) bool) ([][]Ca
 		return cameras, err
 	})
 }
+
+// CameraNames names the cameras of a venue file.
+func CameraNames(feeds []venue.Feed) (names []string) {
+	for _, f := range feeds {
+		names = append(names, f.Name)
+	}
+	return names
+}

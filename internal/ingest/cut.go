@@ -51,8 +51,8 @@ type Cut struct {
 	// Lacks is what all that footage lacks of the play that was asked for.
 	Lacks []Lack `json:"lacks,omitempty"`
 
-	// InVenue is for whoever settles it: see cut.Request.
-	InVenue bool `json:"-"`
+	// Cameras is for whoever settles it, and names those of the venue file.
+	Cameras []string `json:"-"`
 	// ToNow is as in cut.Request. An operator's cut has it.
 	ToNow bool `json:"-"`
 	// Relative says that a mark was given as how long ago, so that the same words give other marks at a repeat.

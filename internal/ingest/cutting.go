@@ -56,7 +56,7 @@ func (c *Client) Cut(ctx context.Context, request Cut) (_ Replay, err error) {
 
 // settleOnce settles a request, unless an origin knows how it was settled before. It asks that meanwhile, since fans are waiting.
 func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
-	request.InVenue = slices.ContainsFunc(c.cameras, func(f venue.Feed) bool { return f.Name == request.Feed })
+	request.Cameras = CameraNames(c.cameras)
 	settling, stop := context.WithCancel(ctx)
 	defer stop()
 	recalled := make(chan *Cut, 1)

@@ -69,7 +69,7 @@ func CamerasOf(lacks []Lack) (names []string) {
 
 func (c Cut) cutter(delay time.Duration) *cut.Cutter {
 	return &cut.Cutter{Request: cut.Request{
-		Feed: c.Feed, InVenue: c.InVenue, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, ToNow: c.ToNow,
+		Feed: c.Feed, InVenue: slices.Contains(c.Cameras, c.Feed), Expected: c.Cameras, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, ToNow: c.ToNow,
 		Delay: delay, Asked: media.InstantOf(time.Now()),
 	}}
 }

@@ -51,7 +51,7 @@ func (o *origin) cut(ctx context.Context, request ingest.Cut) (_ ingest.Replay, 
 func (o *origin) settleAndMake(ctx context.Context, c ingest.Cut) (settled ingest.Cut, lead media.ID, err error) {
 	if c.FirstSeq == nil {
 		look := func() ([][]ingest.Camera, error) { return [][]ingest.Camera{o.cameras()}, nil }
-		_, c.InVenue = o.node.Venue().Feed(c.Feed)
+		c.Cameras = ingest.CameraNames(o.node.Venue().Feeds)
 		if c, _, err = c.SettleWhenFilmed(ctx, ingest.LongestDelay(o.node.Venue()), look); err != nil {
 			return c, lead, err
 		}

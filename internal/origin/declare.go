@@ -46,6 +46,8 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 		return d, ingest.Refuse(http.StatusBadRequest, "final_at must be a seq, not %d", f.FinalAt)
 	case !f.Doubts.Valid():
 		return d, ingest.Refuse(http.StatusBadRequest, "doubts needs a revision, and at most %d stretches of positions, in order", media.MaxDoubts)
+	case len(f.Inits) != 0 && len(f.Inits) != len(o.ladder):
+		return d, ingest.Refuse(http.StatusBadRequest, "%s has %d headers, and the ladder has %d rungs", d.Feed, len(f.Inits), len(o.ladder))
 	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
 		return d, ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}
@@ -131,9 +133,6 @@ func (o *origin) describeFitting(name media.ID) (media.Description, error) {
 
 // signRenditions reads the headers in a description, and fills in and signs its renditions.
 func (o *origin) signRenditions(d *media.Description) error {
-	if n := len(d.Renditions); n != 0 && n != len(o.ladder) {
-		return ingest.Refuse(http.StatusBadRequest, "%s has %d headers, and the ladder has %d rungs", d.Feed, n, len(o.ladder))
-	}
 	var renditions []media.Rendition
 	for rung, r := range d.Renditions {
 		if len(r.Init) > proto.MaxInitBytes {

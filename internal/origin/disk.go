@@ -145,6 +145,21 @@ func (o *origin) awaitCheck(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// getFitted is get for a link, which may ask for a rung that the ladder has gained since a replay was saved.
+func (o *origin) getFitted(ctx context.Context, ref media.Ref) (*media.Segment, error) {
+	var stored media.Ref
+	o.look(func(time.Time) { stored = o.catalog.Stored(ref) })
+	segment, err := o.get(ctx, stored)
+	if err != nil || stored == ref {
+		return segment, err
+	}
+	var videos [][]byte
+	for _, part := range segment.Parts {
+		videos = append(videos, part.Video)
+	}
+	return media.SignParts(o.node.Keys.ManifestKey(), ref, segment.Parts[0].Length, nil, videos), nil
+}
+
 // get finds a whole segment for a link or a peer.
 func (o *origin) get(ctx context.Context, ref media.Ref) (segment *media.Segment, err error) {
 	var where catalog.Whereabouts

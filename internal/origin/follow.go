@@ -72,8 +72,8 @@ type follower struct {
 func (f *follower) Describe(d media.Description, saved bool) {
 	o := f.origin
 	_, err := o.describe(d.ID())
-	if d.Kind == media.Replay && !o.limits().Fits(d) { // it cannot be played, but is kept
-		err = nil
+	if d.Kind == media.Live && !o.limits().Fits(d) {
+		err = plan.ErrOtherLadder
 	} else if err != nil { // it is new here
 		err = o.signRenditions(&d)
 	}

@@ -70,7 +70,8 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	o.challenges, o.inquiries = newChallengeQueue(), newChallengeQueue()
 	config := catalog.Config{
 		Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,
-		Sign: func(s *media.Statement) []byte { return s.Sign(n.Keys.ManifestKey()) },
+		Vouch: func(ref media.Ref, header []byte) []byte { return media.Vouch(n.Keys.ManifestKey(), ref, header) },
+		Sign:  func(s *media.Statement) []byte { return s.Sign(n.Keys.ManifestKey()) },
 	}
 	var peers []venue.Origin
 	for _, other := range n.Venue().Origins {
@@ -120,7 +121,7 @@ func (o *origin) limits() catalog.Limits {
 	v := o.node.Venue()
 	limits := v.Window()
 	limits.Ladder, limits.Replays, limits.ReplayBytes, limits.MemoryBytes = o.ladder, v.MaxReplays, v.ReplaysMB<<20, memoryBytes
-	limits.BoundsSetAt = v.BoundsSetAt
+	limits.BoundsSetAt, limits.Cameras = v.BoundsSetAt, ingest.CameraNames(v.Feeds)
 	return limits
 }
 

@@ -283,6 +283,8 @@ func (o *origin) publish(rungs []*media.Segment) (err error) {
 type partials struct {
 	mu   sync.Mutex
 	seqs []*partial // the oldest first
+	// dropped has the lowest rung of each seq that was given up, the oldest first, until its encoder has been told.
+	dropped []media.Ref
 }
 
 type partial struct {
@@ -299,6 +301,10 @@ func (ps *partials) add(now time.Time, segment *media.Segment, start float64, ru
 	defer ps.mu.Unlock()
 	ref := segment.Parts[0].Ref
 	first := ref.ID().Ref(ref.Seq, 0)
+	if i := slices.Index(ps.dropped, first); i >= 0 {
+		ps.dropped = slices.Delete(ps.dropped, i, i+1)
+		return nil, ingest.Refuse(http.StatusPreconditionFailed, "the other rungs of %v have waited too long, and are gone: send all again, within %v", ref, partialTime)
+	}
 	i := slices.IndexFunc(ps.seqs, func(p *partial) bool { return p.first == first })
 	if i < 0 {
 		i, ps.seqs = len(ps.seqs), append(ps.seqs, &partial{first: first, rungs: make([]*media.Segment, rungs), starts: make([]float64, rungs), since: now})
@@ -319,7 +325,10 @@ func (ps *partials) expire(now time.Time) {
 	bytes := 0
 	for i, p := range slices.Backward(ps.seqs) {
 		if bytes += p.bytes; bytes > partialBytes || now.Sub(p.since) > partialTime {
-			ps.seqs = slices.Delete(ps.seqs, 0, i+1)
+			for _, p := range ps.seqs[:i+1] {
+				ps.dropped = append(ps.dropped, p.first)
+			}
+			ps.seqs, ps.dropped = slices.Delete(ps.seqs, 0, i+1), ps.dropped[max(0, len(ps.dropped)-media.MaxLength):]
 			return
 		}
 	}

@@ -27,6 +27,16 @@ type client struct {
 	waiting []proto.Fetch // for parts that are yet to be filmed; guarded by the origin's lock
 }
 
+// subscriber is a connection that is told of events with their proofs.
+type subscriber struct {
+	*relay.Conn
+	origin *origin
+}
+
+func (s subscriber) StartEvent(e media.Event) {
+	s.Send(&proto.EventStarted{Event: e, Proof: e.Prove(s.origin.node.Keys.ManifestKey())})
+}
+
 // accept serves one connection.
 func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.Message), ended func()) {
 	c := &client{conn: conn, route: o.routesOf(conn.Peer)}
@@ -40,11 +50,17 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 		o.contacts.hear(conn.Peer.Name)
 		switch m := m.(type) {
 		case *proto.Subscribe:
-			subscribe.Do(func() { o.look(func(time.Time) { o.catalog.Subscribe(conn, conn.Peer.Role == trust.Link) }) })
+			subscribe.Do(func() {
+				o.look(func(time.Time) { o.catalog.Subscribe(subscriber{conn, o}, conn.Peer.Role == trust.Link) })
+			})
 		case *proto.Cancel:
 			o.look(func(time.Time) { c.forget(m.Ref) })
 		case *proto.Recall:
 			o.recall(m.Withdrawn)
+		case *proto.EventStarted:
+			if m.Proven(o.node.Keys.ManifestKeys(), m.Proof) {
+				o.update(func(time.Time) { o.catalog.StartEvent(m.Event) })
+			}
 		case *proto.Latest:
 			o.shown(m.Statement)
 		case *proto.Challenge:
@@ -67,7 +83,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			}
 			reads.Go(func() {
 				defer func() { <-reading }()
-				if segment, err := o.get(ctx, m.Ref); err == nil {
+				if segment, err := o.getFitted(ctx, m.Ref); err == nil {
 					c.supply(m, segment.Parts)
 				} else {
 					conn.Send(&proto.Missing{Ref: m.Ref})
@@ -79,7 +95,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 		stop()
 		reads.Wait()
 		o.look(func(time.Time) {
-			o.catalog.Unsubscribe(conn)
+			o.catalog.Unsubscribe(subscriber{conn, o})
 			o.clients = slices.DeleteFunc(o.clients, func(other *client) bool { return other == c })
 		})
 	}
@@ -101,6 +117,9 @@ func (o *origin) fetch(c *client, f proto.Fetch) (where catalog.Whereabouts) {
 
 // answerFetch sends the parts that are in memory. It needs the lock.
 func (o *origin) answerFetch(now time.Time, c *client, f *proto.Fetch) catalog.Whereabouts {
+	if o.catalog.Stored(f.Ref) != f.Ref { // it must be signed anew, which is not done under the lock
+		return catalog.OnDisk
+	}
 	segment, where := o.catalog.Find(now, f.Ref)
 	if segment != nil {
 		c.supply(f, segment.Parts)

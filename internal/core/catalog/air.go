@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -26,4 +27,21 @@ func (s Status) OnAir(now time.Time) bool { return !s.Newest.IsZero() && OnAir(n
 // or if the camera has gone off the air since: an encoder that gives a camera up sends the last that it had of it.
 func (b *begunSeq) bringsNoNews(more media.Announcement) bool {
 	return b != nil && (more.Filled() == b.Parts() || !OnAir(more.Born.Sub(b.Born)))
+}
+
+// retireAfter is the silence after which a camera that is not known to have been in the venue file is no longer expected. No event is as long.
+const retireAfter = 12 * time.Hour
+
+// retireCameras lets the last take of a camera expire, once it has left the venue file and its footage is older than a window. It would
+// otherwise be listed as off the air for ever. An encoder that comes back is told to start a new take.
+func (c *Catalog) retireCameras(now time.Time) {
+	for _, t := range slices.DeleteFunc(slices.Clone(c.kept), isReplay) {
+		inFile, patience := c.config.Limits.HasCamera(t.Feed), retireAfter
+		if t.wasInFile = t.wasInFile || inFile; t.wasInFile {
+			patience = time.Duration(c.config.Limits.WindowSeqs) * plan.SegmentTime
+		}
+		if !inFile && now.Sub(t.active) > patience {
+			c.raise(t, media.Description{Removal: media.Expired})
+		}
+	}
 }

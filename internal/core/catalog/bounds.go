@@ -24,6 +24,8 @@ const (
 // Limits bound an origin's memory and disk.
 type Limits struct {
 	Ladder plan.Ladder
+	// Cameras names those of the venue file.
+	Cameras []string
 	// WindowSeqs bounds each live take, and WindowBytes all of them together.
 	WindowSeqs, WindowBytes int
 	// Replays and ReplayBytes bound the whole replays on the disk and, separately, the unfinished ones.
@@ -33,6 +35,9 @@ type Limits struct {
 	// MemoryBytes bounds the replays in memory: those being watched, and those that the disk has yet to take.
 	MemoryBytes int
 }
+
+// HasCamera tells whether a feed is a camera of the venue file.
+func (l Limits) HasCamera(feed string) bool { return slices.Contains(l.Cameras, feed) }
 
 // SeqBytes is the nominal size of one seq, at every rung.
 func (l Limits) SeqBytes() (bytes int) {
@@ -49,6 +54,7 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.config.Limits = limits
 	c.putForward(now, media.InstantOf(now))
 	c.inform(now)
+	c.retireCameras(now)
 	for _, t := range slices.Clone(c.kept) {
 		if c.forgettable(now, t) {
 			c.release(t)
@@ -182,8 +188,7 @@ func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 	}
 }
 
-// Fits tells whether a take's headers, if it has any, are for this ladder. A replay of an earlier one keeps its name and its
-// place in the order of expiry, and plays again if that ladder returns.
+// Fits tells whether a take's headers, if it has any, are for this ladder.
 func (l Limits) Fits(d media.Description) bool {
 	return d.Renditions == nil || len(d.Renditions) == len(l.Ladder)
 }

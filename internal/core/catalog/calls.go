@@ -42,13 +42,13 @@ func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
 }
 
 func (c *Catalog) checkDeclaration(now time.Time, d media.Description) error {
-	// A camera has any number of takes, and a replay shares its name with nothing.
+	// A camera has any number of takes, and a replay shares its name with nothing. Once it has gone, only the venue file can give that to a camera.
 	rivals := c.feeds[d.Feed]
 	rival := slices.IndexFunc(rivals, func(t *take) bool {
 		if t.IsDraft() && (d.IsDraft() || !isKept(t) || t.abandoned(now)) { // of two drafts, the first to be finished has the name
 			return false
 		}
-		return d.Kind == media.Replay || t.Kind == media.Replay && t.Claim != media.Rivalled
+		return d.Kind == media.Replay || t.Kind == media.Replay && t.Claim != media.Rivalled && (isKept(t) || !c.config.Limits.HasCamera(d.Feed))
 	})
 	switch t := c.find(d.ID()); {
 	case t != nil && (!isKept(t) || c.held(t)), t == nil && d.Stamps.High != 0 && c.covered(d):
@@ -340,9 +340,7 @@ func (c *Catalog) status(t *take) Status {
 	if c.held(t) {
 		s.Hold = media.Held
 	}
-	if !t.otherLadder {
-		s.Seqs = t.heldSeqs()
-	}
+	s.Seqs = t.heldSeqs()
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
 		s.Partial = t.partial()

@@ -55,6 +55,8 @@ type Config struct {
 	Peers []string
 	// Sign signs a statement. With none, links are told of takes that no phone will play.
 	Sign func(*media.Statement) []byte
+	// Vouch signs a header for a rung that the ladder has gained since its replay was saved.
+	Vouch func(ref media.Ref, header []byte) []byte
 	// Published hears of all that is put, cut or copied here, before any subscriber does: a seq's parts from one on.
 	Published func(kind media.Kind, rungs []*media.Segment, from int)
 }
@@ -116,10 +118,11 @@ type take struct {
 	// filmed is when a live take last gained video, in the origins' time as it then stood. So putting that forward makes no old take seem new.
 	filmed media.Instant
 
-	// otherLadder says that it is a replay with a seq of another number of rungs. It is kept, checked and copied like any other, but links
-	// hear of none of its seqs, and it takes no more from an encoder.
+	// otherLadder says that it is a replay with a seq of another number of rungs. It takes no more from an encoder. See ladder.go.
 	otherLadder bool
-	stated      stated
+	// wasInFile says that this life has had its camera in the venue file.
+	wasInFile bool
+	stated    stated
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description

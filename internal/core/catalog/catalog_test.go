@@ -269,7 +269,7 @@ func TestBugReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload(t *testing.T)
 	if err := errors.Join(c.Room(media.ID{Feed: "new", Take: 1}), put(c, "new", 1, now, nil)); err != nil {
 		t.Fatal(err)
 	}
-	if got := fmt.Sprint(held(c)); got != "[e[] f[] new[0]]" {
+	if got := fmt.Sprint(held(c)); got != "[e[0] f[0] new[0]]" {
 		t.Errorf("it holds %s", got)
 	}
 }

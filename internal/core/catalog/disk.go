@@ -109,7 +109,6 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 		}
 	case w.Description != nil:
 		t := c.find(w.Description.ID())
-		c.probe.outdated = c.probe.outdated || !isKept(t)
 		if t.write = outcome; err == nil {
 			c.found(t, *w.Description)
 		}

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,18 +78,15 @@ func TestOnlyNewerBoundsApplyAtAReloadWhileThePeerIsAway(t *testing.T) {
 	}
 }
 
-func TestADiskDoesNotFillWhileThePeerIsAway(t *testing.T) {
+func TestBugAFullDiskExpiresNothingByBoundsThatMayBeOld(t *testing.T) {
 	c := overBounds(t)
-	enough := spareCuts * c.usualCutBytes()
-	c.Probed(enough, nil)
-	wantKept(t, c, "abcdef")
-	c.Probed(enough-1, nil)
-	wantKept(t, c, "bcdef")
-	c.Probed(enough-1, nil) // the files are not yet deleted
-	wantKept(t, c, "bcdef")
-	flush(c)
-	wantKept(t, c, "bcdef")
-	c.Probed(0, errors.New("no space left"))
+	c.Probed(0, nil)
+	if wantKept(t, c, "abcdef"); !strings.Contains(fmt.Sprint(c.Ready()), "lower replays_mb") {
+		t.Errorf("ready says %v", c.Ready())
+	}
+	limits := c.config.Limits
+	limits.BoundsSetAt, limits.ReplayBytes = limits.BoundsSetAt+1, limits.ReplayBytes-1
+	c.Tick(now, limits)
 	wantKept(t, c, "def")
 }
 

@@ -88,7 +88,7 @@ func (c *Catalog) tell(s *subscription) {
 			return
 		}
 		feed := s.queue[0]
-		if s.queue = s.queue[1:]; s.link && !c.informed && slices.ContainsFunc(c.feeds[feed], isReplay) {
+		if s.queue = s.queue[1:]; s.link && !c.informed && slices.ContainsFunc(c.feeds[feed], isReplay) && !c.config.Limits.HasCamera(feed) {
 			s.queue = append(s.queue, feed)
 			continue
 		}
@@ -153,13 +153,17 @@ func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 	case !s.link:
 		s.Describe(t.Description, saved)
 	case !t.IsDraft() || t.Removal == media.Withdrawn: // an origin that is away may have all of it, and must hear of that
-		s.Describe(c.forLinks(t), saved)
+		d := c.forLinks(t)
+		d.Renditions = c.fittedRenditions(d)
+		s.Describe(d, saved)
 	}
 }
 
 func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
-	if !s.link || !t.otherLadder && !t.IsDraft() && !c.held(t) {
+	if !s.link {
 		s.Announce(a)
+	} else if !t.IsDraft() && !c.held(t) {
+		s.Announce(c.fittedAnnouncement(a))
 	}
 }
 

@@ -86,7 +86,7 @@ func TestBugAReplayThatIsPendingInABackupKeepsItsAge(t *testing.T) {
 	}
 }
 
-func TestBugAReplayOfAnotherLadderIsCopiedAndCountedButNotOffered(t *testing.T) {
+func TestBugAReplayOfAnotherLadderIsCopiedCountedAndOffered(t *testing.T) {
 	rungs := append(onlySeq(goal), oneRung(goal.Ref(0, 1), make([]byte, seqBytes))...)
 	c := loaded(paired())
 	meet(t, c, stamped(goal.Feed, 1, media.Settled))
@@ -104,7 +104,7 @@ func TestBugAReplayOfAnotherLadderIsCopiedAndCountedButNotOffered(t *testing.T) 
 	link, peer := &slowLink{}, &slowLink{}
 	c.Subscribe(link, true)
 	c.Subscribe(peer, false)
-	if got := fmt.Sprint(link.heard, peer.heard); got != "[all] [goal all]" {
+	if got := fmt.Sprint(link.heard, peer.heard); got != "[goal all] [goal all]" {
 		t.Errorf("a link and a peer hear %s", got)
 	}
 	if err := c.Publish(now, onlySeq(goal)); !errors.Is(err, ErrConflict) {

@@ -20,7 +20,6 @@ type probe struct {
 	began     time.Time // of the one that is under way; zero if there is none
 	done      bool
 	freeBytes int64
-	outdated  bool // files have been deleted since
 	err       error
 }
 
@@ -40,7 +39,7 @@ func (c *Catalog) cannotSave() error {
 	case p.err != nil:
 		return fmt.Errorf("cannot write to disk, so no replay can be saved: %w", p.err)
 	case p.done && p.freeBytes < needed:
-		return fmt.Errorf("the disk is full: it has %.1f MB free, and a replay takes %.1f MB", megabytes(p.freeBytes), megabytes(needed))
+		return fmt.Errorf("the disk is full: it has %.1f MB free, and a replay takes %.1f MB: withdraw some, or lower replays_mb", megabytes(p.freeBytes), megabytes(needed))
 	case !p.began.IsZero() && c.time.now.Sub(p.began) >= probeHungAfter:
 		return fmt.Errorf("the disk has not finished a write for %v, so no replay can be saved", c.time.now.Sub(p.began).Truncate(time.Second))
 	}

@@ -63,6 +63,8 @@ type Request struct {
 	Angles []string
 	// InVenue says that Feed is one of the venue's cameras, and so no slip of the hand if no origin has a take of it.
 	InVenue bool
+	// Expected names the cameras that nil Angles stands for, even if no origin has a take of them.
+	Expected []string
 	// Without From the play starts Seconds before its end, and without To it ends now.
 	From, To media.Instant
 	Seconds  int

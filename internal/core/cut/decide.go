@@ -189,7 +189,11 @@ func (l look) complete(c choice) choice {
 	if l.absent {
 		c.lacks = append(c.lacks, Lack{l.Feed, c.play.from, c.play.to, OffAir})
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(l.Angles))) {
+	wanted := l.Angles
+	if wanted == nil {
+		wanted = l.Expected
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(wanted))) {
 		if name != l.Feed && !slices.Contains(l.cameras, cmp.Or(l.all.take(name).Camera, name)) {
 			c.lacks = append(c.lacks, Lack{name, c.play.from, c.play.to, Unknown})
 		}

@@ -1,6 +1,10 @@
 package media
 
-import "time"
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+)
 
 // Event is a match or a show. Fans are offered only the replays of the newest. The zero value is the time before the first.
 type Event struct {
@@ -30,4 +34,19 @@ func (e Event) Start() Instant { return max(0, InstantOf(e.Started)) }
 // missed the start, nor because a clock was set back. An angle goes by its lead.
 func (e Event) Follows(d Description) bool {
 	return d.Kind == Replay && !d.IsAngle() && d.Event < e.Start() && InstantOf(d.Created) < e.Start()
+}
+
+// eventRef is the name under which an event is signed. No feed's name has a slash.
+var eventRef = Ref{Feed: "/event"}
+
+func (e Event) signedBytes() []byte {
+	return fmt.Appendf(nil, "%d/%d/%s", e.Number, int64(e.Start()), e.Title)
+}
+
+// Prove signs the event, so that a link can give it back to origins that have lost it.
+func (e Event) Prove(key ed25519.PrivateKey) []byte { return Vouch(key, eventRef, e.signedBytes()) }
+
+// Proven tells whether one of keys made that proof.
+func (e Event) Proven(keys []ed25519.PublicKey, proof []byte) bool {
+	return Vouched(keys, proof, eventRef, e.signedBytes())
 }

@@ -203,8 +203,11 @@ func (m *Bounded) code(c *coder) {
 	upTo(c, &m.Bytes, math.MaxInt)
 }
 
-// EventStarted tells of the newest event, before any replay and whenever it changes.
-type EventStarted struct{ media.Event }
+// EventStarted tells of the newest event, before any replay and whenever it changes. A link gives it back to each origin that it connects to.
+type EventStarted struct {
+	media.Event
+	Proof []byte
+}
 
 func (*EventStarted) kind() byte { return 94 }
 func (m *EventStarted) code(c *coder) {
@@ -213,6 +216,9 @@ func (m *EventStarted) code(c *coder) {
 	start := m.Start()
 	if upTo(c, &start, media.MaxInstant); c.reading && start > 0 {
 		m.Started = time.UnixMilli(int64(start)).UTC()
+	}
+	if c.reading && len(c.b) > 0 || len(m.Proof) > 0 {
+		blob(c, &m.Proof, media.MaxSignedBytes)
 	}
 }
 

@@ -45,7 +45,8 @@ type Cache struct {
 	server  relay.Server
 	fetched *prometheus.CounterVec
 	files   struct{ withdrawals, latest *saved.File }
-	heard   atomic.Pointer[time.Time] // see Heard
+	event   atomic.Pointer[proto.EventStarted] // the newest that an origin has signed
+	heard   atomic.Pointer[time.Time]          // see Heard
 
 	mu         sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
 	core       *core.Relay

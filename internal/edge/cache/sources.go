@@ -183,6 +183,9 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 			conn.Send(&proto.Recall{Withdrawn: d})
 		}
 		conn.Send(&proto.Latest{Statement: c.Latest()})
+		if event := c.event.Load(); event != nil { // the origins may have been restored from before it
+			conn.Send(event)
+		}
 		news = conn.Subscribe(&subscription{cache: c, source: s, fits: map[media.ID]bool{}})
 	}
 	fetched := c.fetched.WithLabelValues(string(s.role))
@@ -207,7 +210,7 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 			}
 		case *proto.EventStarted:
 			if s.role == trust.Origin {
-				c.updateFor(s, func(time.Duration) { c.core.StartEvent(m.Event) })
+				c.updateFor(s, func(time.Duration) { c.startEvent(m) })
 				c.changed("")
 			}
 		case *proto.Working:

@@ -4,6 +4,9 @@
 // that no name has two contents. Each run then ends with uploads that are given up, one that is finished just as the
 // network is cut, rival encoders, or a segment that is damaged everywhere.
 //
+// A season (season_test.go) has operators who repeat cuts, upload light and heavy clips, and restore backups, with stores at
+// their limits. A plain model (model_test.go) says which deletions those allow, and what fans must be shown in the end.
+//
 // Disks and connections are models: a file is written whole or not at all, and news arrives in order. The real ones are
 // tested in package origin.
 //

@@ -220,7 +220,8 @@ func (o *origin) read(ref media.Ref) (*media.Segment, error) {
 	if !ok || s.damaged || o.now.Before(o.unreadableUntil) {
 		return nil, errDisk
 	}
-	return segment(ref, s.bytes[int(ref.Rung)*segmentBytes:][:segmentBytes]), nil
+	size := s.Sizes[ref.Rung]
+	return segment(ref, s.bytes[int(ref.Rung)*size:][:size]), nil
 }
 
 // get answers a fetch of a whole segment.

@@ -74,10 +74,16 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a name is settled alone", catalog + "peers.go", "!c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name })", "false", "two contents"},
 		{"a name is settled before the peer has saved it", catalog + "peers.go", "if saved {", "if true {", "two contents"},
 		{"a name is settled despite a rival", catalog + "peers.go", "claim = media.Rivalled", "claim = media.Settled", "two contents"},
-		{"a pending replay keeps the name beside a rival", segment + "take.go", "d.Claim == Pending && len(takes) == 1", "d.Claim == Pending", "two contents"},
-		{"replays are ordered by the wall clock", catalog + "calls.go", "{Low: c.clock + 1, High: c.clock + 1}", "{Low: uint64(d.Created.UnixMilli()), High: uint64(d.Created.UnixMilli())}", "lost"},
-		{"replays made apart keep their order", catalog + "peers.go", "d.Stamps.High = max(d.Stamps.High, c.clock+1)", "_ = d", "lost"},
-		{"overlapping stamps count as newer", catalog + "expiry.go", "uncounted[0].Stamps.Low > t.Stamps.High", "uncounted[0].Stamps.High > t.Stamps.High", "lost"},
+		{"a pending replay keeps the name beside a rival", segment + "take.go", "len(takes) == 1 ||", "true ||", "two contents"},
+		{"a season's replays are ordered by their clocks", catalog + "calls.go", "c.lineage(d)", "media.Lineage{}", "lost"},
+		{"a season's replays push out what they never knew", catalog + "order.go", "newer[0].number >= t.number", "t.number > 0", "lost"},
+		{"a season's histories stay for ever", catalog + "order.go", "case isLive(t):\n\t\tcase i >= 0:", "case made.Life != l.Made.Life:\n\t\tcase i >= 0:", "unbounded"},
+		{"a season's twins count twice", catalog + "order.go", "c.twinsOf(t)[0]", "t", "lost"},
+		{"a season's repeats need a key", segment + "try.go", "strings.HasPrefix(request, runKey)", "false", "(listed|lost)"},
+		{"a season's twins are never held", catalog + "twins.go", "return undecided &&", "return undecided && false &&", "withdrawn, and back"},
+		{"a season's twins are deleted on a guess", catalog + "twins.go", "if of.Try().Exact() {", "if true {", "lost"},
+		{"a season's clips have any room", catalog + "room.go", "t.size+a.Bytes() > most", "most < 0", "unbounded"},
+		{"a season's lost files go unreported", catalog + "disk.go", "!t.WasWhole || len(t.sets) >= t.Length", "true", "lost, in silence"},
 		{"confirmed before it is saved", catalog + "calls.go", "done = false", "done = true", "lost"},
 		{"ready before it has copied", catalog + "peers.go", "s.heldBy[i] != 0 && (", "s.heldBy[i] < 0 && (", "lost"},
 		{"ready before it has saved", catalog + "peers.go", "if s.state == inMemory {", "if s == nil {", "lost"},
@@ -86,7 +92,6 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a backup's bounds overrule newer ones", catalog + "expiry.go", "newest = newest.Newer(p.bounds)", "_ = p", "lost"},
 		{"ready on a new disk", catalog + "peers.go", "if !c.complete {", "if false {", "lost"},
 		{"an unread file is no reason for doubt", catalog + "disk.go", "c.complete || complete, unread", "c.complete || complete, nil", "(lost|two contents)"},
-		{"a late file leaves stamps as they are", catalog + "disk.go", "range c.early {", "range c.early[:0] {", "lost"},
 		{"a read error drops the seq", catalog + "disk.go", "c.lack(s, unreadable)", "c.lack(s, absent)", "(lost|stuck)"},
 		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
 		{"a merge drops a withdrawal", segment + "description.go", "max(d.Removal, other.Removal)", "max(d.Removal, other.Removal&Expired)", "withdrawn, and back"},
@@ -95,15 +100,15 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
-		{"unfinished replays push others out", catalog + "expiry.go", "return !t.whole()", "return false", "lost"},
-		{"uploads always have room", catalog + "bounds.go", "len(unfinished) > limits.Replays", "false", "unbounded"},
+		{"unfinished replays push others out", catalog + "order.go", "p.counts || t.whole() &&", "p.counts ||", "lost"},
+		{"uploads always have room", catalog + "room.go", "len(unfinished) > limits.Replays", "false", "unbounded"},
 		{"an encoder's stamp is ignored", catalog + "calls.go", "else if d.Stamps.High == 0 {", "else {", "the wrong encoder"},
 		{"a new encoder's stamp has no floor", catalog + "calls.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
 		{"a copy that cannot be read counts", catalog + "peers.go", "s.failedAt[from] = true", "s.failedAt[from] = false", "listed"},
 		{"a replay is broken though an origin is away", catalog + "broken.go", "!c.loaded || !c.inTouch()", "!c.loaded", "hidden"},
 		{"a broken replay stays so", catalog + "broken.go", "t.Broken && t.playable()", "false", "hidden"},
-		{"an angle expires while its lead may be hidden", catalog + "footage.go", "t.IsAngle() && !known:", "t.IsAngle() && !known && false:", "lost"},
-		{"an angle outlasts its lead", catalog + "footage.go", "c.raise(t, media.Description{Removal: lead.Removal})", "", "unbounded"},
+		{"an angle expires while its lead may be hidden", catalog + "order.go", "t.IsAngle() && !known:", "t.IsAngle() && !known && false:", "lost"},
+		{"an angle outlasts its lead", catalog + "order.go", "c.raise(t, media.Description{Removal: lead.Removal})", "", "unbounded"},
 		{"the last word on a broken replay holds", core + "link/directory/directory.go", "desc.Broken = t.calledBroken()", "", "hidden"},
 		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
 	} {
@@ -113,6 +118,8 @@ func TestEveryMutantIsCaught(t *testing.T) {
 				tests = "AnglesInAnyOrder"
 			} else if strings.HasPrefix(m.name, "a backup") {
 				tests = "BackupsInAnyOrder"
+			} else if strings.HasPrefix(m.name, "a season") {
+				tests = "KeepToTheModel"
 			}
 			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, tests, 3000)
 		})

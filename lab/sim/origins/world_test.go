@@ -73,7 +73,7 @@ func (w *world) tell(format string, args ...any) {
 
 // segment cuts the first bytes of a segment into parts of one length. Nothing here reads a signature or a seam.
 func segment(ref media.Ref, bytes []byte) *media.Segment {
-	const partBytes = segmentBytes / media.Parts
+	partBytes := max(segmentBytes, len(bytes)) / media.Parts
 	s := &media.Segment{Runs: slices.Collect(slices.Chunk(bytes, partBytes))}
 	for index := range s.Runs {
 		s.Digest = sha256.Sum256(bytes[:(index+1)*partBytes])
@@ -92,8 +92,7 @@ func rungs(id media.ID, seq, parts int, content string) (segments []*media.Segme
 	return segments
 }
 
-// run plays one seed, until a promise breaks or the time is up.
-func run(seed uint64, m mode, story func(string, ...any)) *judge {
+func newWorld(seed uint64, m mode, story func(string, ...any)) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), mode: m, story: story, cutUntil: map[[2]*origin]time.Time{}}
 	w.now, w.judge, w.stamps = w.began, newJudge(w), map[media.ID]uint64{}
 	w.limits = catalog.Limits{
@@ -113,6 +112,12 @@ func run(seed uint64, m mode, story func(string, ...any)) *judge {
 		w.links = append(w.links, &link{world: w, name: fmt.Sprint("L", i)})
 		w.links[i].start()
 	}
+	return w
+}
+
+// run plays one seed, until a promise breaks or the time is up.
+func run(seed uint64, m mode, story func(string, ...any)) *judge {
+	w := newWorld(seed, m, story)
 	faults := pick(w, []float64{0.01, 0.04, 0.1})
 	w.pass(stormTime, true, func() {
 		if w.chance(faults) {
