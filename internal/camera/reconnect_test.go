@@ -134,7 +134,9 @@ func TestBugASourceThatHangsBeforeItsFirstPictureIsDropped(t *testing.T) {
 func TestBugTracksAreFollowedWhateverAURLEndsIn(t *testing.T) {
 	t.Parallel()
 	const piece = flashes + beeps + x264 + "-c:a aac -f mpegts "
-	fetched(t, fileOf(t, "stream", piece+"-t 8 -an", piece+"-t 4 -output_ts_offset 8 -tables_version 1"), 12).wantInStep(t, 12, 4)
+	file := fileOf(t, "ts", piece+"-t 8 -an", piece+"-t 6 -output_ts_offset 8 -tables_version 1")
+	m, _, _ := served(t, "/stream", "-f data -i "+file+" -map 0 -c copy -f data", 10)
+	m.wantInStep(t, 10, 4)
 }
 
 func TestBugBareVideoByHTTPPlaysAtItsOwnSpeed(t *testing.T) {

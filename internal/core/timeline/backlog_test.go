@@ -9,7 +9,7 @@ import (
 func TestBugAGapKeepsItsLengthThoughAllBeforeItCameLate(t *testing.T) {
 	for _, lost := range []time.Duration{300 * ms, 1200 * ms, 3 * s} {
 		gap := span{3400 * ms, 3400*ms + lost}
-		for _, speed := range []float64{1.1, 1.3, 2, 20} {
+		for _, speed := range []float64{0.85, 0.97, 1.03, 1.1, 1.3, 2, 20} {
 			for _, late := range []time.Duration{400 * ms, 900 * ms, 2 * s, 4 * s, 8 * s} {
 				c := source{picture: track{lost: gap}, sound: track{lost: gap}, held: 2, backlog: late, speed: speed}
 				t.Logf("%v lost, after a start that is %v late and goes at %v times the speed", lost, late, speed)

@@ -23,6 +23,8 @@ const (
 	clockMemory = 10 * time.Second
 	// burstTime is for how long a new source may be sending what it had buffered, so that the clock says nothing.
 	burstTime = time.Second
+	// evenPace is how far the pictures of a camera on a quiet wire stray from its pace.
+	evenPace = 10 * time.Millisecond
 	// hiccup is the longest that a sound network or mux holds a track back. MPEG-TS gathers up to 0.35 s of sound in a packet.
 	hiccup = 500 * time.Millisecond
 	// PaceTime is for how long a source that is Paused must be InPace to show that it has no backlog. A route with an eighth to spare is not.
@@ -79,6 +81,7 @@ type Timeline struct {
 	prompts prompts
 	gain    prompt           // the last picture that was clearly prompter than the one before it here
 	gaining bool             // that was within burstTime, and not the first picture: the source has a backlog
+	astray  float64          // the share of the last pictures that came clearly sooner or later than that one
 	gap     [2]time.Duration // from when to when of the feed the pictures were last lost
 	paused  bool             // as in Placing
 	lateAt  time.Duration    // the feed's time of the last picture that was Late
@@ -222,7 +225,7 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 
 // clocked tells whether a picture's arrival says anything of when it was made.
 func (t *Timeline) clocked(arrived time.Time) bool {
-	return t.Live && (t.gaining || arrived.Sub(t.began) >= burstTime)
+	return t.Live && (t.backlogged() || arrived.Sub(t.began) >= burstTime)
 }
 
 // early tells whether a picture has come too soon for its stamp to be true, going by the promptest of the last clockMemory.
@@ -234,14 +237,21 @@ func (t *Timeline) early(step time.Duration, arrived time.Time) bool {
 // empties every queue. That wait is a hiccup at most once the source has kept pace, and is unknown until then.
 // A picture that is early by over half the gap fits a jump better.
 func (t *Timeline) leeway(gap time.Duration) time.Duration {
-	if t.gaining || t.resumed > 0 && t.newest() < clockMemory {
+	if t.backlogged() || t.resumed > 0 && t.newest() < clockMemory {
 		return MaxSkew
 	}
 	return max(t.timeOf(1), min(gap/2, hiccup))
 }
 
+// backlogged tells whether all pictures so far may have waited. A machine that is short of processor time does not gain on its
+// backlog, but neither does it keep an even pace.
+func (t *Timeline) backlogged() bool { return t.gaining || t.astray > 0.25 && t.newest() < clockMemory }
+
 // watchGain finds a backlog. What a step of the stamps gains shows none.
 func (t *Timeline) watchGain(p prompt) {
+	if t.astray -= t.astray / memory; len(t.prompts) > 0 && t.gain.zero.Sub(p.zero).Abs() > evenPace {
+		t.astray += 1.0 / memory
+	}
 	switch {
 	case len(t.prompts) == 0:
 		t.gain = p
