@@ -163,3 +163,16 @@ func TestBugALongFirstFragmentKeepsItsSound(t *testing.T) {
 	m, _, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+"-c:a aac -f mp4 -movflags empty_moov+delay_moov -frag_duration 4000000", 6)
 	m.wantInStep(t, 6, 0)
 }
+
+// Its sound begins at once, and its pictures after 2 s.
+func TestBugAnRTSPCamerasFirstPictureIsNotShownBeforeItsTime(t *testing.T) {
+	t.Parallel()
+	filmed, book := film(t, "rtsp://0.0.0.0:PORT", "-itsoffset 2"+flashes+beeps+"-t 80 -vf realtime -fps_mode passthrough"+x264+
+		"-tune zerolatency -c:a aac -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
+	select {
+	case m := <-filmed:
+		m.wantInStep(t, 2, 0)
+	case <-time.After(time.Minute):
+		book.wantSaid(t, errEnough.Error())
+	}
+}

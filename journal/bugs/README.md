@@ -424,3 +424,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T34-13](T34-13-new-alias-is-a-roam.md) | A new alias moved a phone back to a radio that it had left | Mended |
 | [T34-14](T34-14-gateway-hangs-a-replay.md) | The gateway hung a replay's segment once its ticket had ended | Mended |
 | [N-alert-1](n-alert-1-camera-off-after-a-restart.md) | No alert came for a camera that stayed off after a restart | Mended |
+| [Cameras](n-camera-first-rtsp-picture.md) | An RTSP camera's first picture was shown before its time | Mended |

@@ -7,3 +7,5 @@
 **Mend.** The clock refutes a step only by more than it can itself be off: 5 s while the source still gains on it or is young and has really paused, and else half the gap, up to 0.5 s. Sound with the same gap as the pictures is believed. The cost: a true jump of under 5 s in a backlog becomes a hole.
 
 `TestBugAGapKeepsItsLengthThoughAllBeforeItCameLate`, `TestBugAGapKeepsItsLengthThoughItEndsASteadyDelay`, `TestBugAGapInARelaysStoreKeepsItsLength`
+
+**A wrong guess.** The first mend knew a backlog only by its shrinking. On overloaded cores it does not shrink, and the test failed again. So in its first 10 s a source must also keep an even pace before the clock counts against it.

@@ -149,7 +149,8 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 		}
 		picture.Format, picture.Stamp, picture.Mute = tags.formatOf(e), e.stamp-said.delay, !a.hasSound
 		picture.SoundTrails = a.hasSound && a.fetched && opened.container == "mov"
-		if a.retagged = a.retagged || tags.changed; count > a.passed {
+		madeUp := count == 1 && e.stamp == 0 && opened.container == "rtsp" // ffmpeg loses the first one's stamp, however late that is
+		if a.retagged = a.retagged || tags.changed; count > a.passed && !madeUp {
 			a.passed = count
 			send(ctx, a.Pictures, picture)
 		}
