@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
@@ -41,8 +40,7 @@ type input struct {
 	looped  bool         // likewise
 	pushed  bool         // its camera has called, so it has nothing in store
 	stalls  *stall.Watch // of its connections, if it has any
-	// related, unless nil, is set when the source first says how the stamps of its tracks relate, if that is after they have begun.
-	related *atomic.Bool
+	news    *rtsp.News   // nil for other protocols
 	// spans has one for each piece of a clip, of which nothing may be left out at either end. It is empty for any other source.
 	spans []*span
 }
@@ -158,7 +156,7 @@ func pushedInput(scheme string, port *push.Port, camera push.Camera) input {
 		in.pushed = true
 		return in
 	}
-	return input{live: true, pushed: true, stalls: &port.Stalls, related: camera.Related, decode: func(ctx context.Context, d *decode.Decoder) error {
+	return input{live: true, pushed: true, stalls: &port.Stalls, news: camera.News, decode: func(ctx context.Context, d *decode.Decoder) error {
 		ctx, giveUp := context.WithCancelCause(ctx)
 		defer giveUp(nil)
 		defer context.AfterFunc(camera.Connected, func() { // an ffmpeg that has got no picture would listen for it again
@@ -172,9 +170,9 @@ func pushedInput(scheme string, port *push.Port, camera push.Camera) input {
 
 // pulledInput is for a camera that is fetched by RTSP.
 func pulledInput(source *url.URL, stalls *stall.Watch) input {
-	related := new(atomic.Bool)
-	return input{live: true, stalls: stalls, related: related, decode: func(ctx context.Context, d *decode.Decoder) error {
-		return rtsp.Pull(ctx, source, stalls, related, func(ctx context.Context, local string) error {
+	news := new(rtsp.News)
+	return input{live: true, stalls: stalls, news: news, decode: func(ctx context.Context, d *decode.Decoder) error {
+		return rtsp.Pull(ctx, source, stalls, news, func(ctx context.Context, local string) error {
 			return d.Input(ctx, slices.Concat(queueArgs, []string{"-rtsp_transport", "tcp", "-i", local}))
 		})
 	}}

@@ -8,13 +8,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -111,8 +111,8 @@ type feeder struct {
 	converter decode.Converter
 	out       matroska
 	watchdog  *time.Timer
-	related   *atomic.Bool // see input
-	spans     []*span      // of the files that have not ended
+	news      *rtsp.News
+	spans     []*span // of the files that have not ended
 
 	shown           decode.Frame   // the picture of the last frame
 	field           decode.Field   // of the last picture
@@ -137,7 +137,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
-	f.related, f.repeats = in.related, cmp.Or(t.repeats, new(repeats))
+	f.news, f.repeats = cmp.Or(in.news, new(rtsp.News)), cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
 	return f
 }

@@ -9,3 +9,4 @@
 `TestBugAGapKeepsItsLengthThoughAllBeforeItCameLate`, `TestBugAGapKeepsItsLengthThoughItEndsASteadyDelay`, `TestBugAGapInARelaysStoreKeepsItsLength`
 
 **A wrong guess.** The first mend knew a backlog only by its shrinking. On overloaded cores it does not shrink, and the test failed again. So in its first 10 s a source must also keep an even pace before the clock counts against it.
+That in turn took a step of a young RTSP camera's clock for a gap, in `TestBugSoundStaysInStepWhenAnRTSPCamerasClockIsSet`. The relay sees such a step in the reports, and now says so.

@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"path"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -72,8 +71,7 @@ type Camera struct {
 	Args []string
 	// Connected ends when nothing more will come of it.
 	Connected context.Context
-	// Related is as in rtsp.Pass.
-	Related *atomic.Bool
+	News      *rtsp.News
 }
 
 // Listen opens the port of an rtmp or rtsp URL until ctx ends. key is asked at each sign-in.
@@ -178,5 +176,5 @@ func (p *Port) Next(ctx context.Context, read func(Camera) error) (err error) {
 		defer cancel()
 		relayed = camera.relay(ctx, meeting, &pushed)
 	})
-	return read(Camera{append(protocols[p.scheme].args, "-i", protocols[p.scheme].inner+"://"+meeting.Addr().String()+"/live/camera"), ctx, &pushed.Related})
+	return read(Camera{append(protocols[p.scheme].args, "-i", protocols[p.scheme].inner+"://"+meeting.Addr().String()+"/live/camera"), ctx, &pushed.News})
 }

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/icholy/digest"
@@ -21,8 +20,8 @@ import (
 const dialTime = 5 * time.Second
 
 // Pull dials the camera of an rtsp or rtsps URL, and calls read with a URL on loopback that leads to it, for one caller after another.
-// It hangs up when read returns, and ends read's context if the camera stalls. related is as in Pass.
-func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, related *atomic.Bool, read func(ctx context.Context, url string) error) error {
+// It hangs up when read returns, and ends read's context if the camera stalls.
+func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, news *News, read func(ctx context.Context, url string) error) error {
 	meeting, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -46,7 +45,7 @@ func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, related *at
 			}
 			if err == nil {
 				said := stalls.Guard(camera, func() { hangUp(stall.Err) })
-				join(ctx, ffmpeg, camera, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host, source.User), func() { _ = Pass(ffmpeg, said, related) })
+				join(ctx, ffmpeg, camera, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host, source.User), func() { _ = Pass(ffmpeg, said, news) })
 			}
 			camera, _ = nil, ffmpeg.Close() // ffmpeg tells how it ended
 		}

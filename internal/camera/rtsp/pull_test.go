@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"testing"
 )
 
@@ -26,8 +25,8 @@ func TestBugADigestCoversTheCamerasOwnAddress(t *testing.T) {
 func TestOnlyAReportAfterATrackHasBegunRelatesItLate(t *testing.T) {
 	packet, report := "$\x00\x00\x01x", "$\x01\x00\x1c\x80\xc8"+strings.Repeat("\x00", 26)
 	for stream, want := range map[string]bool{report + packet + report: false, packet + report: true} {
-		var related atomic.Bool
-		if _ = Pass(io.Discard, strings.NewReader(stream), &related); related.Load() != want {
+		var news News
+		if _ = Pass(io.Discard, strings.NewReader(stream), &news); news.Related.Load() != want {
 			t.Errorf("%q gives %v", stream, !want)
 		}
 	}

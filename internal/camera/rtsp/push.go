@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,8 +22,7 @@ var ErrUDP = errors.New("the camera offered RTSP only over UDP: set its transpor
 //
 // ffmpeg takes no gap in the requests' numbers. So it is asked for its options in place of that offer, and its answer becomes the refusal.
 type Pushed struct {
-	// Related is as in Pass.
-	Related atomic.Bool
+	News News
 
 	refused  sync.Map // the numbers of such requests
 	answered sync.Map // those of all that have had an answer, which a second ffmpeg would repeat
@@ -33,7 +31,7 @@ type Pushed struct {
 // Requests is Pass.
 func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
 	var udp bool
-	pass := passer(&p.Related)
+	pass := passer(&p.News)
 	err := copyMessages(ffmpeg, camera, func(m []byte) []byte {
 		rest, setsUp := bytes.CutPrefix(m, []byte("SETUP "))
 		if !setsUp {

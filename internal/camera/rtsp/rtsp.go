@@ -29,20 +29,31 @@ const (
 
 var errTooLong = errors.New("an RTSP message is too long")
 
-// Pass copies what a camera sends, until either end fails. It sets related at a track's first report, if any track has begun without one.
-// Until then ffmpeg has started each track at its own first packet.
-func Pass(ffmpeg io.Writer, camera io.Reader, related *atomic.Bool) error {
-	return copyMessages(ffmpeg, camera, passer(related))
+// News says what a camera's reports are about to do to ffmpeg's stamps. Its reader clears it.
+type News struct {
+	// Related is set at a track's first report, if any track has begun without one. Until then ffmpeg starts each at its own first packet.
+	Related atomic.Bool
+	// Stepped is set when reports are passed on that show a step of the camera's clock.
+	Stepped atomic.Bool
 }
 
-func passer(related *atomic.Bool) func([]byte) []byte {
+// Pass copies what a camera sends, until either end fails.
+func Pass(ffmpeg io.Writer, camera io.Reader, news *News) error {
+	return copyMessages(ffmpeg, camera, passer(news))
+}
+
+func passer(news *News) func([]byte) []byte {
 	tracks := reports{tracks: map[byte]*track{}}
 	var guessed bool
 	return func(m []byte) []byte {
 		guessed = guessed || m[0] == '$' && m[1]%2 == 0 && tracks.tracks[m[1]+1] == nil
 		known := len(tracks.tracks)
 		if m = tracks.pass(time.Now(), m); guessed && len(tracks.tracks) > known {
-			related.Store(true)
+			news.Related.Store(true)
+		}
+		if tracks.released {
+			tracks.released = false
+			news.Stepped.Store(true)
 		}
 		return m
 	}
@@ -97,6 +108,7 @@ func readHeaders(in *bufio.Reader) (headers []byte, bodyBytes int, err error) {
 type reports struct {
 	tracks    map[byte]*track // by the channel of their reports
 	heldSince time.Time       // zero while none is held
+	released  bool            // some that were held have just been passed on
 }
 
 type track struct {
@@ -143,6 +155,6 @@ func (r *reports) release(now time.Time) (all []byte) {
 	for _, t := range r.tracks {
 		all, t.held = append(all, t.held...), nil
 	}
-	r.heldSince = time.Time{}
+	r.heldSince, r.released = time.Time{}, true
 	return all
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -74,10 +73,10 @@ func TestATrackThatStopsReportingHoldsNoOtherBackForLong(t *testing.T) {
 func TestAllElsePassesAsItIs(t *testing.T) {
 	const stream = "RTSP/1.0 200 OK\r\ncontent-length: 7\r\n\r\n$\x01\x00\x09\r\n\r" + "$\x00\x00\x03a\n\n" + "OPTIONS * RTSP/1.0\n\n"
 	var passed strings.Builder
-	if err := Pass(&passed, strings.NewReader(stream), new(atomic.Bool)); passed.String() != stream || !errors.Is(err, io.EOF) {
+	if err := Pass(&passed, strings.NewReader(stream), new(News)); passed.String() != stream || !errors.Is(err, io.EOF) {
 		t.Errorf("got %q: %v", &passed, err)
 	}
-	if err := Pass(io.Discard, strings.NewReader("RTSP/1.0 200 OK\r\nContent-Length: 2000000000\r\n\r\n"), new(atomic.Bool)); !errors.Is(err, errTooLong) {
+	if err := Pass(io.Discard, strings.NewReader("RTSP/1.0 200 OK\r\nContent-Length: 2000000000\r\n\r\n"), new(News)); !errors.Is(err, errTooLong) {
 		t.Errorf("a body of 2 GB gives %v", err)
 	}
 }
@@ -86,7 +85,7 @@ func FuzzPass(f *testing.F) {
 	f.Add(bytes.Repeat(report(1, 0, 0), 3))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var passed bytes.Buffer
-		if _ = Pass(&passed, bytes.NewReader(stream), new(atomic.Bool)); passed.Len() > len(stream) {
+		if _ = Pass(&passed, bytes.NewReader(stream), new(News)); passed.Len() > len(stream) {
 			t.Errorf("%d bytes became %d", len(stream), passed.Len())
 		}
 	})

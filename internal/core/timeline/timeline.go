@@ -89,6 +89,7 @@ type Timeline struct {
 
 	sound        sound
 	relatedUntil time.Duration // see Relate
+	jumpsUntil   time.Duration // see ExpectJump
 }
 
 // run is a stretch of pictures with no jump.
@@ -237,11 +238,14 @@ func (t *Timeline) early(step time.Duration, arrived time.Time) bool {
 // empties every queue. That wait is a hiccup at most once the source has kept pace, and is unknown until then.
 // A picture that is early by over half the gap fits a jump better.
 func (t *Timeline) leeway(gap time.Duration) time.Duration {
-	if t.backlogged() || t.resumed > 0 && t.newest() < clockMemory {
+	if t.newest() >= t.jumpsUntil && (t.backlogged() || t.resumed > 0 && t.newest() < clockMemory) {
 		return MaxSkew
 	}
 	return max(t.timeOf(1), min(gap/2, hiccup))
 }
+
+// ExpectJump says that the source's clock has been set. In the next seconds, a backlog does not make a gap of a step.
+func (t *Timeline) ExpectJump() { t.jumpsUntil = t.timeOf(t.frames) + clockMemory }
 
 // backlogged tells whether all pictures so far may have waited. A machine that is short of processor time does not gain on its
 // backlog, but neither does it keep an even pace.
