@@ -3,7 +3,9 @@ groups:
   - name: kestrel
     rules:
       - alert: KestrelNoPlans
-        expr: (sum(rate(kestrel_controller_slot_seconds_count[20s])) or vector(0)) == 0
+        # No rate counts as 0, once Prometheus has scraped often enough to have had one.
+        expr: |
+          (sum(rate(kestrel_controller_slot_seconds_count[20s])) or 0 * (max(count_over_time(up{job="kestrel"}[20s])) > 1)) == 0
         for: 10s
         labels: { severity: page }
         annotations: { summary: "No controller is making plans, so every viewer is on the lowest rung." }

@@ -13,6 +13,18 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "No controller is making plans, so every viewer is on the lowest rung." }
 
+  # Prometheus begins to scrape after 10 s, and no controller ever answers.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="kestrel",instance="c0"}', values: _ _ 0+0x20 }
+    alert_rule_test:
+      - { alertname: KestrelNoPlans, eval_time: 15s }
+      - alertname: KestrelNoPlans
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No controller is making plans, so every viewer is on the lowest rung." }
+
   - interval: 5s
     input_series:
       - { series: 'kestrel_controller_viewers{instance="c0"}', values: 9000+0x64 }
@@ -74,6 +86,7 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'up{job="kestrel",instance="c1"}', values: 1+0x64 }
       - { series: 'kestrel_ready{role="controller",node="c1"}', values: 1+0x24 0+0x39 }
       - { series: 'kestrel_ready{role="link",node="L0"}', values: 1+0x24 0+0x39 }
     alert_rule_test:
