@@ -24,6 +24,8 @@ type Doubt struct {
 	// Nodes are those that it is about. It falls away if any is known to be lost.
 	Nodes []string `json:"nodes"`
 	Why   string   `json:"why"`
+	// OfHeir says that the first of Nodes would take over, and does not hear the second.
+	OfHeir bool `json:"of_heir,omitempty"`
 }
 
 // CanStop is nil if the venue can spare the named node now. Every other node must be in service, but for those that
@@ -104,12 +106,29 @@ func (h Handover) doubts(v *venue.Venue, name string, away []string) (err error)
 			away = append(away, other.Name)
 		}
 	}
-	for _, doubt := range h.Doubts {
-		if !slices.ContainsFunc(doubt.Nodes, func(node string) bool { return slices.Contains(away, node) }) {
-			err = errors.Join(err, errors.New(doubt.Why))
-		}
+	standing := slices.DeleteFunc(slices.Clone(h.Doubts), func(d Doubt) bool { return d.concerns(away...) })
+	if _, isOrigin := v.Origin(name); isOrigin {
+		standing = withoutSpareOrigins(standing, v, append(away, name))
+	}
+	for _, doubt := range standing {
+		err = errors.Join(err, errors.New(doubt.Why))
 	}
 	return err
+}
+
+func (d Doubt) concerns(nodes ...string) bool {
+	return slices.ContainsFunc(d.Nodes, func(node string) bool { return slices.Contains(nodes, node) })
+}
+
+// withoutSpareOrigins drops the doubts of heirs if one origin that stays hears every edge and camera. That one does all the work, and
+// edges and cameras learn of a new origin only after the others have restarted.
+func withoutSpareOrigins(doubts []Doubt, v *venue.Venue, gone []string) []Doubt {
+	for _, heir := range v.Origins {
+		if !slices.Contains(gone, heir.Name) && !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.concerns(heir.Name) }) {
+			return slices.DeleteFunc(doubts, func(d Doubt) bool { return d.OfHeir })
+		}
+	}
+	return doubts
 }
 
 // CanStopAll is CanStop for the nodes of one machine. Two of a kind are refused, since each might be spared only thanks to the other.

@@ -133,7 +133,7 @@ func TestBugAnEdgeThatHasLeftTheVenueNeedNotTakeOver(t *testing.T) {
 		stop, doubted string
 		refused       bool
 	}{{"e0", "removed", false}, {"e0", "e1", true}, {"c0", "removed", true}} { // the last may be a new one, which the operator's file lacks
-		h := Handover{status, []Doubt{{[]string{c.doubted}, "why"}}}
+		h := Handover{status, []Doubt{{Nodes: []string{c.doubted}, Why: "why"}}}
 		if err := h.doubts(v, c.stop, nil); (err != nil) != c.refused {
 			t.Errorf("%+v: got %v", c, err)
 		}

@@ -121,7 +121,7 @@ func unheard(stopping string, peers []string, contacts map[string][]string) (dou
 	for _, peer := range peers {
 		for _, contact := range needed {
 			if contact != peer && !slices.Contains(contacts[peer], contact) {
-				doubts = append(doubts, operator.Doubt{Nodes: []string{peer, contact}, Why: fmt.Sprintf("%s could not take over: it does not hear %s", peer, contact)})
+				doubts = append(doubts, operator.Doubt{Nodes: []string{peer, contact}, OfHeir: true, Why: fmt.Sprintf("%s could not take over: it does not hear %s", peer, contact)})
 			}
 		}
 	}
