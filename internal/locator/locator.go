@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 const (
@@ -199,12 +201,13 @@ func (s *source) report(err error) {
 	}
 }
 
-// radioAmong picks the first name that the venue file lists, or else the first.
+// radioAmong picks the first name that the venue file lists. Failing that it is the likeliest to be added: a BSSID, or else the first.
 func (s *source) radioAmong(names []string) string {
 	for _, name := range names {
 		if _, listed := s.node.Addresses().Radios.Find(name); listed {
 			return name
 		}
 	}
-	return names[0]
+	isMAC := func(name string) bool { _, is := venue.ParseMAC(name); return is }
+	return names[max(0, slices.IndexFunc(names, isMAC))]
 }

@@ -113,6 +113,9 @@ func TestBugAFileThatCannotBeReadIsTriedAgainAndNotOverwritten(t *testing.T) {
 }
 
 func TestBugANewAliasIsNoRoam(t *testing.T) {
+	if name := newLocator(unstarted(t)).source("radius").radioAmong(radioNames("02-00-00-00-0D-01:fans", "ap")); name != "02-00-00-00-0D-01" {
+		t.Errorf("an unlisted radio goes by %q, which its alias will not match", name)
+	}
 	all := sessions{}
 	unlisted := all.date(event{status: start, called: "ap:fans", radio: "ap:fans", at: time.Unix(10, 0)})
 	listed := all.date(event{status: interim, called: "ap:fans", radio: "ap", at: time.Unix(60, 0), age: 51 * time.Second})
