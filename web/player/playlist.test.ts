@@ -93,6 +93,7 @@ test("TestBugAReplayWaitsForAPlayerThatIsPaused", async () => {
       playlist.add({ header, bytes: Uint8Array.of(next) } as Chunk);
       playlist.handed(header);
     }
+    if (resting) await playlist.file("index.m3u8");
     assert.deepEqual([...new Uint8Array((await playlist.file(`part/${wanted}`)) as ArrayBuffer)], [wanted]);
   }
 });

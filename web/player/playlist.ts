@@ -78,9 +78,12 @@ export class Playlist implements Player {
     return bytes.buffer;
   }
 
-  /** Waits for a part, or an end, that no playlist has shown, as a server that blocks reloads does. */
+  /**
+   * Waits for a part, or an end, that no playlist has shown, as a server that blocks reloads does. It does not while the phone
+   * rests, since hls.js takes no part of a playlist that it has long been unable to reload.
+   */
   private async text(): Promise<string> {
-    while (this.listed.length === 0 || (this.listed.at(-1)!.index < this.shown && !this.ended)) {
+    while (this.listed.length === 0 || (this.listed.at(-1)!.index < this.shown && !this.ended && !this.restsAfter)) {
       await new Promise<void>((wake) => (this.wake = wake));
     }
     this.shown = this.listed.at(-1)!.index + 1;
