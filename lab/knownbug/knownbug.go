@@ -7,7 +7,7 @@
 //		...
 //
 // A marked test is not skipped. Go has no way to take a failure back, so the mark runs the test in a process of its own,
-// where the mark does nothing, and reads the verdict. That also contains a bug that crashes.
+// where the mark does nothing, and reads the verdict. A crash is not the expected failure.
 //
 // The id is the bug's in docs/known-issues.md and in the journal.
 package knownbug
@@ -31,16 +31,16 @@ const Unmarked = "KESTREL_BUGS_FAIL"
 // goes with the fix. The caller returns at once if the answer is true.
 func Fails(t *testing.T, id string) bool {
 	t.Helper()
-	return expect(t, id, t.Errorf)
+	return expect(t, id, t.Errorf, t.Errorf)
 }
 
 // MayFail is Fails for a test on real clocks, which can miss its bug by chance. That is only logged.
 func MayFail(t *testing.T, id string) bool {
 	t.Helper()
-	return expect(t, id, t.Logf)
+	return expect(t, id, t.Logf, t.Errorf)
 }
 
-func expect(t *testing.T, id string, surprised func(format string, args ...any)) bool {
+func expect(t *testing.T, id string, surprised, wrong func(format string, args ...any)) bool {
 	t.Helper()
 	if os.Getenv(Unmarked) != "" {
 		return false
@@ -52,7 +52,9 @@ func expect(t *testing.T, id string, surprised func(format string, args ...any))
 	says := func(line string) bool { return strings.Contains(string(output), line) }
 	switch {
 	case !says("=== RUN   " + t.Name() + "\n"):
-		t.Errorf("the test of bug %s did not run:\n%s", id, output)
+		wrong("the test of bug %s did not run:\n%s", id, output)
+	case says("\npanic: "), says("\nfatal error: "):
+		wrong("the test of bug %s crashed, or ran out of time, which shows no bug:\n%s", id, quote(output))
 	case says("--- PASS: " + t.Name() + " "):
 		surprised("bug %s did not show. If it is mended, take this mark away, and its line out of docs/known-issues.md", id)
 	case says("--- SKIP: " + t.Name() + " "):

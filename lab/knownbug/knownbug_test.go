@@ -11,13 +11,14 @@ func TestOnlyAFailureIsExpected(t *testing.T) {
 		expected bool
 	}{
 		"fails":   {func(t *testing.T) { t.Fatal("the bug") }, true},
-		"crashes": {func(*testing.T) { panic("the bug") }, true},
+		"crashes": {func(*testing.T) { panic("no bug") }, false},
 		"passes":  {func(*testing.T) {}, false},
 		"skips":   {func(t *testing.T) { t.Skip() }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			surprised := false
-			if !expect(t, "X1", func(string, ...any) { surprised = true }) {
+			note := func(string, ...any) { surprised = true }
+			if !expect(t, "X1", note, note) {
 				c.body(t)
 			} else if surprised == c.expected {
 				t.Errorf("surprised is %v", surprised)
