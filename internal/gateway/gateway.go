@@ -419,8 +419,8 @@ func segmentOf(r *http.Request) (number int, ok bool) {
 	return number, err == nil && number >= 0
 }
 
-// send passes on each of a segment's parts as it comes, and tells whether any has.
-func send(w http.ResponseWriter, parts iter.Seq2[[]byte, error]) (sent bool, _ error) {
+// send passes on each of a segment's parts as it comes, and counts them.
+func send(w http.ResponseWriter, parts iter.Seq2[[]byte, error]) (sent int, _ error) {
 	w.Header().Set("Content-Type", "video/mp2t")
 	w.Header().Set("Cache-Control", "no-store") // the next answer may be at another rung
 	_ = http.NewResponseController(w).Flush()   // these fail only if the player has gone, which ends parts
@@ -430,7 +430,7 @@ func send(w http.ResponseWriter, parts iter.Seq2[[]byte, error]) (sent bool, _ e
 		}
 		_, _ = w.Write(stream)
 		_ = http.NewResponseController(w).Flush()
-		sent = true
+		sent++
 	}
 	return sent, nil
 }

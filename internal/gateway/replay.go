@@ -38,9 +38,9 @@ func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 			continue
 		}
 		begun = true
-		if sent, err := send(w, v.parts(r.Context(), s)); err == nil {
+		if sent, err := send(w, v.parts(r.Context(), s)); err == nil && !g.cutShort(r.Context(), take, sent) {
 			return
-		} else if sent || !v.failed.Load() {
+		} else if sent > 0 || !v.failed.Load() {
 			break
 		}
 	}
@@ -48,6 +48,15 @@ func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler) // so that the player cannot take half a segment for a whole one
 	}
 	http.NotFound(w, r)
+}
+
+// cutShort tells whether a segment that has ended after so many parts may have done so for a withdrawal. To a viewer that is an end like any other.
+func (g *Gateway) cutShort(ctx context.Context, take media.ID, parts int) bool {
+	if parts == media.Parts {
+		return false
+	}
+	_, err := g.segmentsOf(ctx, take)
+	return errors.Is(err, discovery.ErrUnknown)
 }
 
 // seek finds a segment. A viewing that is over hears of no withdrawal, so what it holds is good only while a link still has the replay.
