@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -91,5 +92,24 @@ func TestBugTheLibraryFollowsAPauseOfItsElement(t *testing.T) {
 	})()`, e.ticket(t)))
 	if skippedMs > 500 {
 		t.Errorf("it skipped %.0f ms", skippedMs)
+	}
+}
+
+func TestBugAFanCanRewindPastAnEncodersRestart(t *testing.T) {
+	if knownbug.Fails(t, "N-fan-3") {
+		return
+	}
+	e := phonesOpen(t)
+	e.enter(t)
+	e.stop()
+	stopped := time.Now()
+	e.awaitNotice(t, "This camera is off the air")
+	e.film(t)
+	e.await(t, `notice.hidden && time.innerText === "Live"`)
+	e.awaitPlay(t, 3)
+	since := time.Since(stopped)
+	reach := eval[float64](t, e.browser, `scrubber.value = 0, scrubber.dispatchEvent(new Event("input")), Number(time.innerText.match(/\d+/))`)
+	if reach <= since.Seconds() {
+		t.Errorf("the scrubber goes back %.0f s, and the last take ended %.0f s ago", reach, since.Seconds())
 	}
 }
