@@ -78,7 +78,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
 - [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
 - [Witnesses](witnesses.md): drains are chosen by quorums that share two machines, so one restored snapshot loses none.
-- [A power cut needs nobody](power-cut.md): witnesses keep the newest plan's name, and vouch for two disks of three.
+- [A power cut needs nobody](power-cut.md): witnesses vouched for two disks of three. Replaced: that lost plans, so [controllers wait](power-cut.md#the-return-is-withdrawn).
 - [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.

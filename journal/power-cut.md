@@ -1,5 +1,7 @@
 # A power cut needs nobody
 
+**Replaced.** [The return is withdrawn](#the-return-is-withdrawn). `216fc1de` is the last release with it.
+
 ## The problem
 
 A controller's proof of its disk is in memory, so a power cut ends all three. If one server then stayed off, the other two waited for `kestrel resume`, and fans stayed at the lowest rung.
@@ -106,3 +108,25 @@ A drain and a replay that were confirmed under a second before the first cut wer
   Over nine choices of the dead server and the drained edge, the last of 12 fans left the lowest rung 12 to 14 s after the controllers' return in eight, and now does after 6 s in all (`TestBugAfterAPowerCutEveryFanSoonFindsTheSender`). The real cut was not repeated.
 - `kestrel status` takes 3 s while the first controller is silent, since it asks in turn. The watch allows it 2 s, so it had no status then.
 - A fan whose only address is that of the dead server gets nothing. A venue's [one address](../docs/doors.md) names every edge for that reason.
+
+## The return is withdrawn
+
+It traded promise 3 for availability: the case under "What it costs" loses acknowledged plans under default settings, where v0.4.0 waited. Two designs were built.
+
+| | The wait (`4bb45504`), kept | Witnessed plans (`6cda96ff`) |
+|---|---|---|
+| A plan is sent | Once the store has it | Once a write quorum of witnesses has its name too |
+| With no proofs, and one controller absent | They wait for it, or for an operator | They return after 14 s, on a quorum's word |
+| Simulated power cuts, with a minority of controllers restored | No plan lost | No plan lost, on 500 seeds |
+| The same, where the fourth machine may be restored with them | No plan lost | **Plans lost on 17 of 500 seeds** |
+| A server and the encoder's machine are down, or two machines of five | Plans go on | **No plans**, even at an operator's word. Four tests of real faults fail |
+| A snapshot of memory, from while the other witnesses were down | Can lose plans | There are no such plans |
+
+So even the second design's return is safe only if no other machine is restored with a controller, and one backup may well put back two. No form of it is kept.
+Its first half alone would close the last row. But it puts every fan on the lowest rung in a common double fault, with a majority of the controllers well.
+
+**Proofs now need the witnesses too,** since a snapshot of memory brings a proof back. The first trial asked that of every resumption. Then one crash of a process, while a server and the encoder were down, needed an operator.
+So replicas that all committed within the last 12 s, and of which one still runs, are excused. A snapshot, more plans and the restore would all have to fit in that time, and two replicas that run through a cut of 8 s have the same hole.
+
+**Cost.** If a server stays off after a power cut, or a machine reboots while a controller is away, fans play the lowest rung until somebody acts. The rules that compared disks, and the stamp in etcd's folder, are deleted.
+`tools/power-cut` is as it was, so its second step now needs `kestrel resume`.

@@ -39,7 +39,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 |---|---|---|---|---|---|
 | P10 | Another controller leads, before grants expire, when the leader is killed, paused, stopped, cut from its peers or its links, or short of processor time. | controllers | "No test of the time" (promises). With an external etcd's stock time-outs it can be later. | With a majority well, no gap between plans is over 2 s. | held: nights, and drills, where the longest gap was 1.52 s |
 | P11 | No two controllers ever lead the same epoch. | controllers | One controller may lead its own epoch twice after an undetected loss. | One leader for each epoch in the takeover records. | held: drills, nights and edge runs. **Since:** a restored controller's repeated epoch is mended |
-| P12 | A replica with an empty, old or damaged disk catches up before it votes, and a majority of good disks resumes by itself after any order of restarts. | controllers "Coming back" | They wait for an absent one unless a majority can prove its disks (README): not after a restart of a machine, a step of a wall clock since that replica last committed, or a stop of all of them for over 10 s. | Restart in random orders with such disks: plans resume, and P3 holds. | **broken**: N-controllers-8. Held in the drill `disks`. **Since:** with witnesses they resume in about 15 s after a reboot, a step of a clock or a long stop (P193), or 25 s in T20-7 |
+| P12 | A replica with an empty, old or damaged disk catches up before it votes, and a majority of good disks resumes by itself after any order of restarts. | controllers "Coming back" | They wait for an absent one unless a majority can prove its disks (README): not after a restart of a machine, a step of a wall clock since that replica last committed, or a stop of all of them for over 10 s. | Restart in random orders with such disks: plans resume, and P3 holds. | **broken**: N-controllers-8. Held in the drill `disks`. **Since:** with witnesses they resume in about 15 s after a reboot, a step of a clock or a long stop (P193), or 25 s in T20-7. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
 | P13 | Controllers that wait say for what, and `kestrel resume` lets a majority go on. | controllers | The absent ones must really be off. | `/readyz`, `kestrel status`. | held: the night `Resume` |
 | P14 | With every controller running, planning resumes above every link's epoch whatever the disks hold, and a loss is reported. | controllers | Three undetectable cases are listed there. | Wipe all disks: the epoch rises, and `KestrelPlansMayBeLost` fires. | held: the night `LostStore` |
 | P15 | A full or slow disk costs one replica, and no more. | promises |  | Fill one disk: plans go on. | held (tests) |
@@ -174,7 +174,7 @@ The ids are stable: add to the end, and never renumber. [Promises, and what guar
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P96 | A path ends within a slot of its ticket's expiry, or of the removal of the key that signed it. | threat-model; changelog | | The night `OwnTickets`. | held: the night `OwnTickets` |
-| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193), or 25 s in T20-7. A container needs the host's `/dev/shm` |
+| P97 | With one controller of three away, plans resume by themselves after the others' processes crash, singly or together. After a restart of a machine they wait, and so they may if both were stopped for over 10 s. | controllers "Coming back" | A machine whose memory is put back with its disk. A container needs `--ipc host`. | The nights `ProvenDisks` and `Resume`. | held: those nights. **Since:** with witnesses they wait only about 15 s (P193), or 25 s in T20-7. A container needs the host's `/dev/shm`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
 | P98 | A late call never overwrites a later wish to drain: it gets 409, and one with no version gets 307 and stores nothing. A status tells of drains only if a majority has just confirmed them. | api | | The night `ProvenDisks`. | held: that night. Its test of a drain after a cut [timed out in `make test`](check-of-v0.5.0.md#failures). **Since:** the witnesses must confirm them too |
 | P99 | A link that is short of supply is set aside by the leader, and comes back by itself. The loss of all origins sets none aside, and replays that are in the caches play on. | sending "Overload" | It keeps the fans who have no supplied link. | The nights `SetAside` and `SlowRelay`. | held: those nights. **Since:** an edge that gets video too slowly loses its links to other edges (P148) |
 | P100 | A cut waits for the end of the play from every camera that is on the air, for 5 s at most, and names any camera of which it lacks some. | video-in "Replays" | Not for a camera that has sent nothing for 3 s. `delay_ms` adds to the 5 s. | The night `LateCamera`. | held: that night |
@@ -320,7 +320,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits` |
+| P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
 | P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestBugARestoredServerLosesNoDrainAndNoUndo`, `TestBugASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
 | P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
 | P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestBugCanStopWantsTheOthersToHearWhatTheNodeHears` |

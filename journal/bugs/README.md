@@ -11,6 +11,11 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-link-1](n-link-1-guests-beside-the-sender.md) | Edges that were not a link's sender sent beside its whole budget | Mended, but for an edge that hears no other server |
 | [D2](d2-flipped-bit.md) | One flipped bit on one disk spread to all controllers | Mended |
 | [D3](d3-cut-venue-file.md) | A venue file that was cut short destroyed confirmed replays | Mended |
+| [Revocations](late-try-of-a-revocation.md) | A late try undid a confirmed revocation | Mended |
+| [etcd](a-new-etcd-began-empty.md) | A new etcd or prefix began empty, and made two leaders | Mended |
+| [Read errors](controller-took-a-read-error-for-empty.md) | A controller took a read error for an empty disk | Mended |
+| [Clocks](old-disk-outranked-a-majority.md) | An old disk outranked a majority, if the clocks had gone back | Mended |
+| [T35-1](T35-1-seal-key-ended-the-proof.md) | A new seal key ended a controller's proof | Mended |
 | [D4](d4-late-drain.md) | A confirmed undo was overwritten by an earlier try of the drain | Mended |
 | [D5](d5-short-angles.md) | Confirmed angles lacked the end of the play, with no warning | Mended |
 | [D6](d6-saved-but-refused.md) | A cut was reported as not saved, though one origin had saved it | Mended |
@@ -138,7 +143,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-controllers-1](n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
 | [N-controllers-2](n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
 | [N-controllers-3](n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back, and lost a drain | Mended by [witnesses](../witnesses.md), given four machines |
-| [N-controllers-8](N-controllers-8-snapshot-loses-plans.md) | The same snapshot loses acknowledged plans | **Open** |
+| [N-controllers-8](N-controllers-8-snapshot-loses-plans.md) | The same snapshot loses acknowledged plans | Mended for disks. **Open** for memory, with no witness |
 | [N-controllers-4](n-controllers-4-origin-spared-too-soon.md) | `kestrel can-stop` spared an origin while the other was taking stock | Mended |
 | [N-controllers-5](n-controllers-5-a-test-raced-its-link.md) | A test raced with its own link | Mended |
 | [N-controllers-6](n-controllers-6-a-restored-leader-wrote.md) | A restored leader wrote to its log before it exited | Mended |
@@ -357,7 +362,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T21-1, T21-2](T21-1-a-cut-off-server-answers.md) | A server that was cut off called the venue dead, and denied a report | Mended |
 | [T21-4](T21-4-fans-with-no-picture-vanish.md) | Fans with no picture vanished from the status of a venue with edges | Mended |
 | [T29-3](../fans-who-leave-in-a-fault.md) | Fans on a link that flaps drop out of the count of those cut off | Open |
-| [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | **Open** |
+| [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | Gone with the unattended return |
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |
 | [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |
 | [T27-1, T27-4](T27-1-one-clip-deleted-every-replay.md) | One clip deleted every replay, and a report kept a wrong number | Mended |

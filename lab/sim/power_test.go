@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -229,11 +230,25 @@ func TestBugASnapshotWithItsMemoryLosesNoWitnessedPlan(t *testing.T) {
 	}, func(a, b int) int { return a + b })
 }
 
-// A disk is copied just after another controller has stopped. Its controller claims an epoch, the power fails, and the copy is put back.
+// A disk is copied just after another controller has stopped. The two restart and claim some epochs, the power fails, and the copy is put back.
 func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
 	p := newPowerCuts(4468, nil)
-	for range 2 {
-		p.round(&powerTally{})
+	old, absent, behind, edge := p.controllers[0], p.controllers[1], p.controllers[2], &p.edges[0].process
+	p.play(3*time.Second, 4*time.Second)
+	p.set(false, &behind.process, p.encoder)
+	disk, takeovers := old.disk, p.promises.tally.takeovers
+	for range 6 { // so that each claims some epochs
+		p.set(false, &p.store.leader.process)
+		p.set(true, &old.process, &absent.process)
+		p.play(5*time.Second, 6*time.Second)
+	}
+	forgotten := slices.Max(slices.Collect(maps.Keys(p.promises.leaders)))
+	p.set(false, &old.process, &absent.process, edge)
+	old.disk, old.note, behind.note, p.promises.acked = disk, note{}, note{}, nil // the operator gives those plans up
+	p.set(true, &old.process, &behind.process, edge)
+	p.play(time.Second, 2*time.Second)
+	if p.order(old); old.disk.head.Epoch <= forgotten || p.promises.tally.takeovers < takeovers+4 {
+		t.Errorf("epoch %d follows epoch %d, after %d takeovers", old.disk.head.Epoch, forgotten, p.promises.tally.takeovers-takeovers)
 	}
 	if p.promises.broken != nil {
 		t.Error(p.promises.broken)

@@ -38,6 +38,8 @@ const (
 	retryAfter = 50 * time.Millisecond
 	// forgottenEpochs is ample for the claims that an old disk can hide from a store that resumes.
 	forgottenEpochs = 1000
+	// termsPerEpoch follows from that, since two leaps are at least 10,000 terms apart (rejoin.Leapt).
+	termsPerEpoch = 10
 )
 
 // Head is the one value in the store that says who leads and which plan is the newest.
@@ -226,7 +228,8 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 	// The links' epoch is the higher one if the Head is out of date, or the store has lost plans.
 	used := max(m.seen.Epoch, v.Links.Newest.Epoch)
 	if v.ResumedIn > 0 && used > 0 {
-		used += forgottenEpochs
+		// The store may have forgotten earlier leaps too. Its term is the date, which keeps ahead of them unless the clocks have gone back.
+		used = max(used+forgottenEpochs, plan.Epoch(v.ResumedIn/termsPerEpoch))
 	}
 	m.mine = Head{Epoch: m.epochAfter(used), Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard, Tired: v.Tired}
 	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why, ResumedIn: v.ResumedIn}
