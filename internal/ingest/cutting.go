@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
@@ -22,14 +23,12 @@ import (
 // request goes by that: it finishes the same replay, or only confirms it. The caller keeps nothing, so any other may repeat it.
 
 // Cut makes a replay, and returns once it is safely on an origin's disk. After a Refusal with a status under 500 it has made none.
-func (c *Client) Cut(ctx context.Context, request Cut) (_ Replay, err error) {
+func (c *Client) Cut(ctx context.Context, request Cut) (Replay, error) {
 	request = request.Keyed()
-	if request.FirstSeq == nil {
-		if request, err = c.settleOnce(ctx, request); err != nil {
-			return Replay{}, err
-		}
+	replays, err := c.settleAndPost(ctx, request)
+	if errors.Is(err, errUnreached) && request.FirstSeq == nil { // it may have been settled on footage that has gone with that origin
+		replays, err = c.settleAndPost(ctx, request)
 	}
-	replays, err := c.post(ctx, request)
 	if err != nil {
 		return Replay{}, err
 	}
@@ -52,6 +51,18 @@ func (c *Client) Cut(ctx context.Context, request Cut) (_ Replay, err error) {
 		c.unheard = c.Absent(replay.SavedOn)
 	}
 	return replay, nil
+}
+
+// errUnreached comes with a refusal that some origin has had no part in.
+var errUnreached = errors.New("another origin has not answered")
+
+func (c *Client) settleAndPost(ctx context.Context, request Cut) (_ []Replay, err error) {
+	if request.FirstSeq == nil {
+		if request, err = c.settleOnce(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	return c.post(ctx, request)
 }
 
 // settleOnce settles a request, unless an origin knows how it was settled before. It asks that meanwhile, since fans are waiting.
@@ -125,6 +136,7 @@ func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
 		},
 	}
 	var undecided sync.Map // the origins that have been sent the cut, and have not refused it
+	var refusals atomic.Int32
 	began := time.Now()
 	replays, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
 		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
@@ -134,6 +146,7 @@ func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
 		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", settled, &r)
 		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.final() {
 			undecided.Delete(o.Name)
+			refusals.Add(1)
 		}
 		return r, err
 	})
@@ -143,7 +156,12 @@ func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
 	for origin := range undecided.Range {
 		return nil, Refuse(http.StatusGatewayTimeout, "%v has not answered, and may have cut %s. Ask again under that name, which cannot make a second replay (%v)", origin, settled.Name, err)
 	}
-	return nil, gravestFirst(err)
+	err = gravestFirst(err)
+	refusal, ok := errors.AsType[*Refusal](err)
+	if ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusNotFound) && int(refusals.Load()) < len(c.origins) {
+		err = errors.Join(err, errUnreached)
+	}
+	return nil, err
 }
 
 // gravestFirst orders the origins' joined refusals. One that could not save a replay shows it to fans all the same, and that outweighs

@@ -233,7 +233,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	} else if t != nil {
 		takes = slices.DeleteFunc(takes, isReplay)
 	} else if name.Take != 0 || slices.ContainsFunc(takes, isKept) || len(takes) == 0 && c.mayHide(name.Feed) {
-		_, err := c.lookUp(name)
+		_, err := c.lookUpSaved(name)
 		return nil, err
 	} else if !slices.ContainsFunc(takes, ownsName) { // those that were removed earlier need not be the one that is meant
 		return nil, refuse(ErrUnknown, "nothing was withdrawn: no feed %s is left here. %s", name, byFullName(name))
@@ -324,7 +324,7 @@ type Status struct {
 
 // Status describes a take, by its short or its full name.
 func (c *Catalog) Status(name media.ID) (Status, error) {
-	t, err := c.lookUp(name)
+	t, err := c.lookUpSaved(name)
 	if errors.Is(err, ErrUnknown) && name.Take == 0 && slices.ContainsFunc(c.feeds[name.Feed], isReplay) && media.Claims(c.feeds[name.Feed]) > 0 { // it went before its name was settled
 		err = refuse(ErrRemoved, "%v has been withdrawn", name)
 	}

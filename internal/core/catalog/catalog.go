@@ -201,10 +201,18 @@ func (c *Catalog) lookUp(name media.ID) (*take, error) {
 		return nil, refuse(ErrConflict, "the name %v is taken, by an angle of %v: use its full name, %v", name, takes[0].Shot.Lead, takes[0].ID())
 	case name.Take == 0 && slices.ContainsFunc(takes, isKept) && media.Claims(takes) > 0:
 		return nil, refuse(ErrConflict, "rival replays are called %v: use a full name, one of %v", name, ids(takes))
-	case c.mayHide(name.Feed):
-		return nil, refuse(ErrUnread, "%v may be in a file that this origin has not been able to read", name)
 	}
 	return nil, refuse(ErrUnknown, "there is no feed %q", name.String())
+}
+
+// lookUpSaved is lookUp for an operator, who must not be told that there is no such replay while the disk may have it. An encoder is told
+// so, since it then declares its take again.
+func (c *Catalog) lookUpSaved(name media.ID) (*take, error) {
+	t, err := c.lookUp(name)
+	if errors.Is(err, ErrUnknown) && c.mayHide(name.Feed) {
+		err = refuse(ErrUnread, "%v may be in a file that this origin has not been able to read", name)
+	}
+	return t, err
 }
 
 func isKept(t *take) bool { return t.Removal == media.Kept }

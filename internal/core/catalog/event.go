@@ -45,7 +45,7 @@ func (c *Catalog) EventSaved() (bool, error) {
 // Edit merges a later title or event into a replay, and into any other take of the same cut. It returns those takes, for Recorded.
 // With no title it is an offer to fans, which also clears a take that is held, or hidden behind a twin.
 func (c *Catalog) Edit(name media.ID, edit media.Description) ([]media.ID, error) {
-	t, err := c.lookUp(name)
+	t, err := c.lookUpSaved(name)
 	switch {
 	case err != nil:
 		return nil, err

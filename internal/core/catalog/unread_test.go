@@ -18,6 +18,9 @@ func TestBugAnOriginThatHasNotReadItsDiskDoesNotTakeItForEmpty(t *testing.T) {
 			t.Errorf("a %s is answered with %v", call, err)
 		}
 	}
+	if err := c.Publish(now, onlySeq(media.ID{Feed: "main", Take: 1})); !errors.Is(err, ErrUnknown) {
+		t.Errorf("a camera is not told to declare its take again: %v", err)
+	}
 	c.CaughtUp(now.Add(hungAfter), 0, true)
 	if err := put(c, goal.Feed, 1, now, nil); err != nil || c.KnowsVenue() == nil {
 		t.Errorf("beside a peer that knows every name, a cut gets %v, and a list %v", err, c.KnowsVenue())

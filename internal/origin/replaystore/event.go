@@ -28,7 +28,9 @@ func (s *Store) SaveEvent(e media.Event) error {
 	if err := errors.Join(s.write(own, [][]byte{head}), s.write(newestEvent, [][]byte{head})); err != nil {
 		return err
 	}
-	s.event = nil
+	if s.event != nil {
+		s.event = &e
+	}
 	names, _ := s.eventFiles()
 	for _, name := range names {
 		if name < own {

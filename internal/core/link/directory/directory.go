@@ -240,9 +240,13 @@ func (d *Directory) list(wanted func(*Take) bool) []*Take {
 	return byPlay(takes)
 }
 
-// repeats tells whether a replay was made twice, and the other take has been withdrawn, or is the one to show: the longer.
+// repeats tells whether a replay was made twice, and the other take is the one to show, or may have been withdrawn in its place.
+// Its origin, which would hold it, may be away.
 func (d *Directory) repeats(t *Take) bool {
 	return slices.ContainsFunc(d.feeds[t.Feed], func(other *Take) bool {
+		if other.Kind == media.Replay && other.Removal == media.Withdrawn && !other.IsDraft() && t.Try().MayBeWithdrawn() {
+			return true
+		}
 		plays := !other.broken && !other.Broken
 		return t.SameCut(other.Description) && (other.Removal == media.Withdrawn || plays && other.Outlasts(t.Description))
 	})

@@ -1,0 +1,22 @@
+package directory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+func TestBugACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing.T) {
+	d, now := New(1), time.Unix(1e9, 0)
+	first := media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Shot: media.Shot{Key: "one title"}}
+	d.Describe(now, "o0", first)
+	d.Describe(now, "o1", media.Description{Feed: "goal", Take: 2, Kind: media.Replay, Removal: media.Withdrawn, Shot: media.Shot{Key: "another"}})
+	if len(d.Shown()) != 0 {
+		t.Error("it is shown")
+	}
+	first.Hold = media.Cleared
+	if d.Describe(now, "o0", first); len(d.Shown()) != 1 {
+		t.Error("it is not shown though an operator has offered it")
+	}
+}
