@@ -137,6 +137,12 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	c.queue, c.queued = nil, 0
 	c.queueMu.Unlock()
 	event, everyOrigin := c.origins.ask(ctx, queue, titlesAge)
+	c.mu.Lock()
+	counted := c.current().Event
+	c.mu.Unlock()
+	if everyOrigin && counted.Start() > event.Start() {
+		c.origins.remind(ctx, counted)
+	}
 	file := c.node.Venue()
 	v := audience.Venue{Ladder: file.Ladder, Feeds: c.origins.feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
 	if c.node.Topology().HasRadios() {

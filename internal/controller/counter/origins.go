@@ -2,6 +2,7 @@ package counter
 
 import (
 	"context"
+	"encoding/json"
 	"net"
 	"net/http"
 	"slices"
@@ -76,6 +77,16 @@ func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration
 		}
 	}
 	return event, !slices.Contains(events, nil)
+}
+
+// remind gives the origins an event that all have lost, as by a restore. If that fails, the next round tries again.
+func (o *origins) remind(ctx context.Context, event media.Event) {
+	ctx, cancel := context.WithTimeout(ctx, originTime)
+	defer cancel()
+	body, _ := json.Marshal(event) // it cannot fail
+	for _, origin := range o.node.Venue().Origins {
+		_, _ = httpcall.Do(ctx, o.http, http.MethodPut, "https://"+origin.Address+"/v1/event", body, ingest.MaxAnswerBytes)
+	}
 }
 
 func (o *origins) hasNewFeed(a arrival) bool {
