@@ -31,11 +31,11 @@ func (n *sector) lowerHopes(top rung) {
 		if v.rung == none {
 			continue
 		}
-		n.hopes[i] = min(n.hopes[i], v.base+1)
 		bitrate := float64(n.rate[plan.FullSpeed][v.rung])
 		for p := range v.paths {
 			n.hoped[v.link[p]][n.hopes[i]] += float64(v.share[p]) / bitrate
 		}
+		n.hopes[i] = min(n.hopes[i], v.base+1)
 	}
 	for l := range n.links {
 		n.links[l].mayReach = n.mayReach(&n.links[l], &n.hoped[l], top)

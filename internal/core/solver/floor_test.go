@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // In each hall the base is rung 1, of 1,400 kbit/s. The next rung takes 2,400.
@@ -82,9 +81,6 @@ func TestBugPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
 // Two full links have 40 viewers each. The first just carries rung 2 for all of its own, and the second just misses that. Rung 3 is far out
 // of everyone's reach, so a viewer at rung 2 may go down to 1, whether or not it reaches the second link too.
 func TestBugALinkThatMissesALowerRungDoesNotMakeAGrantTight(t *testing.T) {
-	if knownbug.Fails(t, "N-plan-16") {
-		return
-	}
 	h := newHall(1, ladder, 100_000, 92_000)
 	h.add(ladder.Top(), []plan.Path{{Link: 0, MeasuredKbps: 50_000}, {Link: 1, MeasuredKbps: 50_000}})
 	for i := range 79 {
