@@ -78,7 +78,7 @@ func (l *Link) radioStatus(now time.Duration) plan.Radio {
 		return plan.Radio{}
 	}
 	return plan.Radio{
-		Declared: l.settings.Air, Free: l.radio.Free(), Usual: l.radio.Usual(), Bookable: l.bookableAir(), Granted: l.ledger.GrantedAir(now),
+		Declared: l.settings.Air, Free: l.radio.Free(), Usual: l.usualAir(now), Bookable: l.bookableAir(), Granted: l.ledger.GrantedAir(now),
 		Used: plan.AirIn(l.lastSlot.Airtime, plan.Slot), QueueMs: int(l.radio.Queue().Milliseconds()),
 	}
 }

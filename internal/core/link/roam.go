@@ -39,7 +39,7 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 	v.account.join(now, p.viewer.account)
 	l.entitle(now, v)
 	if !p.link.settings.Unlocated && !l.settings.Unlocated { // otherwise only the news has changed
-		p.solo = solo.Rate{}
+		p.solo, v.roamerUntil = solo.Rate{}, now+roamerLife
 	}
 	p.meter.Join(l.wire)
 	p.meter.LeastFeed = 0
@@ -52,4 +52,39 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 	l.challenges.adopt(p)
 	p.roamed, p.told.changes = true, -1
 	p.requeue(now)
+}
+
+// News of a roam is seconds late. Meanwhile the phone's last link sends it a high rung over this radio, which takes that for other traffic. When a
+// crowd gathers, it would turn watchers away for traffic that ends as each phone is located. So that time still counts for places.
+
+// A phone took about roamersShare of the time for which it counts as a roamer: an equal turn beside a dozen others, for half of that time.
+const roamerLife, roamersShare = 3 * plan.SegmentTime, plan.AllAir / 25
+
+// noteRoamer finds one that has come from another edge: it is playing by its first report.
+func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
+	if v.reportedAt < v.cameAt && r.Phase == plan.Playing && l.ledger.Fresh(now) {
+		v.roamerUntil = now + roamerLife
+	}
+}
+
+// roamersAir is how much of the other traffic may have been theirs.
+func (l *Link) roamersAir(now time.Duration) (air plan.Air) {
+	for _, p := range l.paths {
+		if now < p.viewer.roamerUntil && p == p.viewer.paths[0] {
+			air += roamersShare
+		}
+	}
+	return min(air, l.settings.Air-l.radio.Usual())
+}
+
+// usualAir is what the plan is told. It has as much of the roamers' time as the lowest rung for everybody needs.
+func (l *Link) usualAir(now time.Duration) plan.Air {
+	var lowest plan.Air
+	for _, v := range l.viewers {
+		if v.watches(now) {
+			lowest += plan.AirOf(l.Ladder[0], l.soloOf(v.id))
+		}
+	}
+	usual := l.radio.Usual()
+	return min(max(usual, lowest+lowest/notableChange), usual+l.roamersAir(now))
 }

@@ -1,10 +1,12 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -30,10 +32,11 @@ type viewer struct {
 	paths  []*Path
 	newest *Path // open or not
 	// returnsBy is until when a phone that has hung up may be dialling again, and so needs what was measured of its path.
-	returnsBy         time.Duration
-	expectedUntil     time.Duration // as a client has said
-	account           account
-	messages, fetches *rate.Limiter
+	returnsBy                    time.Duration
+	expectedUntil                time.Duration // as a client has said
+	account                      account
+	messages, fetches, refetches *rate.Limiter
+	paidFor                      [proto.MaxWishes]media.Ref // its last fetches, the newest first
 
 	// bitrate is that of the rung that the viewer is granted, and rate what the plan has set aside for it, which is less in slow motion.
 	// No link can check a speed, so all that the viewer may take goes by its rate.
@@ -45,12 +48,13 @@ type viewer struct {
 	// cutTo is its share of the link if that is less than the plan's, and otherwise plan.Unlimited.
 	cutTo plan.Kbps
 	// level differs whenever the grant does in a way that the phone should hear of at once.
-	level      int
-	keptUntil  time.Duration // a segment after it last had a share in a plan
-	cameAt     time.Duration
-	reportedAt time.Duration
-	offersAt   time.Duration // the earliest that it may next offer a statement
-	playing    bool          // by its last report
+	level       int
+	keptUntil   time.Duration // a segment after it last had a share in a plan
+	cameAt      time.Duration
+	reportedAt  time.Duration
+	roamerUntil time.Duration // see roam.go
+	offersAt    time.Duration // the earliest that it may next offer a statement
+	playing     bool          // by its last report
 	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
 	// overloaded link may read too late.
 	waits bool
@@ -72,8 +76,9 @@ func (h *recentHigh) note(now time.Duration, kbps plan.Kbps) {
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 	return &viewer{
 		id: id, cameAt: now, reportedAt: now - proto.GiveUpAfter,
-		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
-		fetches:  rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
+		messages:  rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
+		fetches:   rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
+		refetches: rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
 	}
 }
 
@@ -128,9 +133,18 @@ func (v *viewer) mayUseIdle(now time.Duration) bool {
 	return (v.account.share > 0 || v.playing) && v.phones() <= onePhone && v.account.playedAt < now+mostAhead
 }
 
-// mayFetch charges the viewer for a segment of some bitrate, if it can pay.
-func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
-	return v.fetches.AllowN(dated(now), min(int((bitrate+v.rate.kbps-1)/v.rate.kbps), fetchBurst))
+// mayFetch charges the viewer for a segment of some bitrate, if it can pay. The link asks again and again for one that the origins have lost, which
+// brings no bytes. Those tries have a limit of their own, or they would leave nothing for the segment that the phone turns to.
+func (v *viewer) mayFetch(now time.Duration, ref media.Ref, bitrate plan.Kbps) bool {
+	if slices.Contains(v.paidFor[:], ref) {
+		return v.refetches.AllowN(dated(now), 1)
+	}
+	if !v.fetches.AllowN(dated(now), min(int((bitrate+v.rate.kbps-1)/v.rate.kbps), fetchBurst)) {
+		return false
+	}
+	copy(v.paidFor[1:], v.paidFor[:])
+	v.paidFor[0] = ref
+	return true
 }
 
 // vouchFor puts the viewer's name to a report. Waits add up to what operators are alerted by, so it can tell of no more than
@@ -149,7 +163,7 @@ func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 
 func (v *viewer) rested(now time.Duration) bool {
 	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
-	return len(v.paths) == 0 && now >= max(v.expectedUntil, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
+	return len(v.paths) == 0 && now >= max(v.expectedUntil, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches) && full(v.refetches)
 }
 
 // phones counts the viewer's paths that are not a client's.
