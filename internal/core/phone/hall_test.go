@@ -108,6 +108,8 @@ type node struct {
 	handshake time.Duration
 	// A dead link refuses connections, and a paused one does nothing at all. An unplanned one is cut off from the controller.
 	dead, paused, unplanned, draining bool
+	// accepts has the kernel of a paused one still answer TCP's handshake.
+	accepts bool
 	// No packet passes between the phone and one that is cut.
 	cut bool
 	// lie, if set, alters each message, and swallows keeps the reports from the controller.
@@ -309,6 +311,8 @@ func (h *hall) serve(n *node) {
 	case !n.paused:
 		h.read(n)
 		h.tick(n)
+	case n.accepts && n.passes():
+		h.phone.Accepted(n.route())
 	}
 	c := n.conn
 	if !n.passes() {

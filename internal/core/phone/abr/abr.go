@@ -99,7 +99,9 @@ func Choose(s Situation) plan.Rung {
 func (s *Situation) safe(b *Begun) bool {
 	if s.InHand == 0 {
 		bitrate, skipped := s.Ladder[b.Rung], int(s.Skip/media.PartTime)
-		return media.UsualBytes(bitrate, 0, media.AllSlices)+skipped*media.UsualBytes(bitrate, 1, media.AllSlices) <= s.Burst
+		bytes := media.UsualBytes(bitrate, 0, media.AllSlices) + skipped*media.UsualBytes(bitrate, 1, media.AllSlices)
+		// Links limit a viewer's fetches and bursts by its rate, which in slow motion is far under its bitrate. A wait shows that it has met a limit.
+		return bytes <= s.Burst && (s.Speed == plan.FullSpeed || s.Stalled < media.PartTime)
 	}
 	// Until the viewer has settled its rates may be guesses. So it heeds jammed links and a short buffer, whatever they say.
 	if !s.Settled && (s.Burst == 0 || b.Rung == s.Room && s.InHand < s.Aim/3) {

@@ -98,6 +98,9 @@ func (d *dialer) dial(c *clock.Clock, other *leg) bool {
 	return due
 }
 
+// awaitsEdge tells whether a dial is under way that the network may well have carried.
+func (d *dialer) awaitsEdge() bool { return d.stage == handshaking || d.blind && d.stage == connecting }
+
 func (d *dialer) patient() bool {
 	return d.stage == connecting && !d.hurried && d.misses%patientEvery == patientEvery-1
 }

@@ -67,6 +67,8 @@ type steering struct {
 
 	// After a missed part it keeps a standby until waryUntil. hastyAt is the earliest that it next changes over for no more than that.
 	waryUntil, hastyAt time.Duration
+	// widensAt is the earliest that it next gives up its own edge in order to dial two others at once.
+	widensAt time.Duration
 
 	shunned      plan.EdgeID
 	shunnedUntil time.Duration
@@ -172,6 +174,9 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if !failing && !a.missesPlans() {
 		a.turn = 0
 	}
+	if failing && ps.Best == Down {
+		ps.widen(c, a)
+	}
 	news := a.stranded() && !a.wasStranded || a.hearsPlans() && !a.heardPlans
 	if news && a.standby != nil && a.standby.stage == idle { // it may have given up looking for plans
 		a.standby, a.turn = nil, 0
@@ -184,6 +189,19 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if a.wanted = wanted; wanted || a.standby != nil {
 		ps.dialStandby(c, a, failing || missed && a.MissedAt != 0, delay)
 	}
+}
+
+// widen is for a fan with no path left, whose standby's edge is silent too. A paused edge accepts a dial and never answers, but so for a while does one
+// that has many to answer. So that dial goes on, in place of the path's own connection, and the standby is free for the next edge.
+func (ps *Set) widen(c *clock.Clock, a *Path) {
+	s, others := a.standby, a.otherEdges(c.Now, ps.Config.Edges)
+	if s == nil || len(others) < 2 || a.OnProbation() || a.Status.Overloaded || !s.awaitsEdge() || !c.Reached(max(a.widensAt, s.dialAt+answerWithin)) {
+		return
+	}
+	next := others[(slices.Index(others, s.edge)+1)%len(others)]
+	ps.hangUp(a)
+	a.leg, a.Outdated, a.widensAt = *s, true, c.Now+greetWithin
+	a.standby, a.turn = a.newStandby(next), slices.Index(a.otherEdges(c.Now, ps.Config.Edges), next)
 }
 
 // dialStandby keeps to the best other edge, or tries each in turn if the path's own is failing, or if no edge has told it of a fresh plan.

@@ -51,7 +51,8 @@ export function chooseRung(s: Situation): Rung {
 
 function safe(s: Situation, rung: Rung): boolean {
   const usual = (index: number) => usualBytes(s.ladder[rung], index, ALL_SLICES);
-  if (s.inHand === 0) return usual(0) + div(s.skip, PART_TIME) * usual(1) <= s.burst;
+  if (s.inHand === 0)
+    return usual(0) + div(s.skip, PART_TIME) * usual(1) <= s.burst && (!s.speed || s.stalled < PART_TIME);
   if (!s.settled && (s.burst === 0 || (rung === s.room && s.inHand < div(s.aim, 3)))) return false;
   const { lead, left } = forecast(s, { rung }, s.sure);
   return lead <= s.inHand && left >= div(2 * s.aim, 3);

@@ -37,6 +37,10 @@ export class Dialer {
     return this.stage === Stage.Connecting || this.stage === Stage.Handshaking;
   }
 
+  get awaitsEdge(): boolean {
+    return this.stage === Stage.Handshaking || (this.blind && this.dialling);
+  }
+
   lost(now: Duration, pause: Duration): void {
     this.seed = (Math.imul(this.seed, 1664525) + 1013904223) >>> 0;
     [this.stage, this.failed, this.dialAt] = [Stage.Idle, true, now + this.spread(pause)];

@@ -3,6 +3,7 @@ import {
   ANSWER_WITHIN,
   GRACE,
   GRANT_LIFE,
+  GREET_WITHIN,
   Grade,
   REDIAL_PAUSE,
   REPAIR_TIME,
@@ -94,6 +95,7 @@ export class Steerer {
       failing = false;
     }
     if (!failing && !missesPlans(a)) a.turn = 0;
+    if (failing && paths.best === Grade.Down) this.widen(a);
     const news = (stranded(a) && !a.wasStranded) || (hearsPlans(a) && !a.heardPlans);
     if (news && a.standby?.dialer.stage === Stage.Idle) [a.standby, a.turn] = [undefined, 0];
     [a.wasStranded, a.heardPlans] = [stranded(a), hearsPlans(a)];
@@ -101,6 +103,17 @@ export class Steerer {
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
     a.wanted = delay !== undefined;
     if (a.wanted || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), delay ?? 0);
+  }
+
+  private widen(a: Path): void {
+    const [{ c }, s, others] = [this, a.standby, this.otherEdges(a)];
+    if (!s?.dialer.awaitsEdge || others.length < 2 || a.probe || a.status.overloaded) return;
+    if (!c.reached(Math.max(a.widensAt, s.dialer.dialAt + ANSWER_WITHIN))) return;
+    const next = others[(others.indexOf(s.edge) + 1) % others.length];
+    this.paths.hangUp(a);
+    Object.assign(a, s);
+    [a.outdated, a.widensAt] = [true, c.now + GREET_WITHIN];
+    [a.standby, a.turn] = [new Leg(next, 0, a.dialer.another()), this.otherEdges(a).indexOf(next)];
   }
 
   private standbyDelay(a: Path, failing: boolean): Duration | undefined {

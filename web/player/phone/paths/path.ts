@@ -57,6 +57,7 @@ export class Path extends Leg {
   canWait: Duration = 0;
   waryUntil: Duration = 0;
   hastyAt: Duration = 0;
+  widensAt: Duration = 0;
   shunned: EdgeID = 0;
   shunnedUntil: Duration = 0;
 
