@@ -29,9 +29,6 @@ const (
 // bearable is the stall that a radio risks before it goes under the floors: half of what promise 5 allows. Most runs of other traffic end sooner than forecast.
 const bearable = plan.Slot
 
-// coveredWeight is how many times the lowest rung a viewer's share must carry for promise 5 to cover it. No such viewer is made to wait for the others.
-const coveredWeight = 1.1
-
 // step is a viewer's giving up a rung that costs it some time.
 type step struct{ costs, saves plan.Air }
 
@@ -90,9 +87,7 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 		found.floorsUnder, load = r.lastSteps[i].costs, load-r.lastSteps[i].saves
 	}
 	if l.lacking(inHand) > deferringLack {
-		roamers := l.roamersAir(now)
-		load, fits := r.lowest, min(plan.Air(float64(r.Usual())/weight), leaving(0, plan.SegmentTime))+roamers
-		fits = max(fits, plan.Air(float64(r.Usual()+roamers)/max(weight, coveredWeight)))
+		load, fits := r.lowest, min(plan.Air(float64(r.Usual())/weight), leaving(0, plan.SegmentTime))+l.roamersAir(now)
 		for i := 0; i < len(r.places) && load > fits; i++ {
 			found.placesUnder, load = r.places[i].costs, load-r.places[i].saves
 		}
