@@ -120,6 +120,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		ok = sleep.For(ctx, verdictPoll) && running.Err() == nil
 	}
 	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes, &e.briefing) })
+	passes := e.newSavedPasses()
+	group.Go(func() error { passes.run(running); return nil })
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,11 +15,14 @@ import (
 //	An edge that misses another gives no more passes than the link has free places, and neither sends nor offers the place of a phone that has left with one.
 //
 // The two sides need agree on nothing. A phone with no pass waits here (journal/bugs/T31-1-passes.md).
+// With no plans, one that has left does not call again. So the edge keeps its passes across a restart, and while it hears no origin.
 
 // passes are those that a link has given.
 type passes struct {
 	// seenAt is when each holder last had a connection here.
 	seenAt map[plan.ViewerID]time.Duration
+	// restoredUntil is how long an earlier life's passes outlast cameras that seem well, as they may at first.
+	restoredUntil time.Duration
 	// These are as of the last review. free is how many more may be given, and awayKbps the lowest rung of the holders who have left.
 	needed   bool
 	free     int
@@ -28,13 +32,13 @@ type passes struct {
 // reviewPasses follows a review of the cameras. A guest needs none while there are plans, since its phones then go by the sender's word.
 func (l *Link) reviewPasses(now time.Duration) {
 	ps := &l.passes
-	if l.cameras.CutOff == nil || !l.settings.Shared || l.hearsEveryEdge(now) || l.sentElsewhere(now) {
+	_, deaf := l.Store.MissesOrigins()
+	mayBeAway := len(ps.seenAt) > 0 && (deaf || now < ps.restoredUntil)
+	if l.cameras.CutOff == nil && !mayBeAway || !l.settings.Shared || l.hearsEveryEdge(now) || l.sentElsewhere(now) {
 		*ps = passes{}
 		return
 	}
-	if !ps.needed {
-		*ps = passes{needed: true, seenAt: map[plan.ViewerID]time.Duration{}}
-	}
+	ps.begin()
 	ps.awayKbps = 0
 	for id, seenAt := range ps.seenAt {
 		var p *Path
@@ -59,6 +63,25 @@ func (l *Link) reviewPasses(now time.Duration) {
 		if now < p.viewer.keptUntil { // those who have places come first
 			p.takePass(now)
 		}
+	}
+}
+
+// Passes lists their holders, in order.
+func (l *Link) Passes() []plan.ViewerID { return slices.Sorted(maps.Keys(l.passes.seenAt)) }
+
+// RestorePasses takes over those of the edge's earlier life.
+func (l *Link) RestorePasses(now time.Duration, holders []plan.ViewerID) {
+	ps := &l.passes
+	ps.begin()
+	ps.restoredUntil = now + returnsWithin
+	for _, id := range holders {
+		ps.seenAt[id] = now
+	}
+}
+
+func (ps *passes) begin() {
+	if !ps.needed {
+		*ps = passes{needed: true, seenAt: map[plan.ViewerID]time.Duration{}}
 	}
 }
 
