@@ -45,7 +45,9 @@ type Path struct {
 	Slot  int // its place in arrays that are by path
 	Grade Grade
 	// Rests says that it is down only because its link has no place for the viewer, and so still counts for the plan.
-	Rests        bool
+	Rests bool
+	// idles says that it is down only because its link lacks the take.
+	idles        bool
 	benchedUntil time.Duration
 	// probe is set once the path has sent bytes that no origin signed. Nothing from it is then played until it has brought
 	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.

@@ -210,10 +210,10 @@ func (ps *Set) Regrade(c *clock.Clock, watching bool) {
 		if a.probe != nil && c.Reached(a.probeAt) {
 			a.probeAt, a.Outdated = clock.Never, true
 		}
-		failed := a.stage != connected || a.OnTrial() || a.probe != nil || a.Status.Lacks || ps.outrun(a) || ps.isTwin(a) || watching && c.Reached(a.silentAt())
-		a.Rests = !failed && a.Status.Resting
+		failed := a.stage != connected || a.OnTrial() || a.probe != nil || ps.outrun(a) || ps.isTwin(a) || watching && c.Reached(a.silentAt())
+		a.idles, a.Rests = !failed && a.Status.Lacks, !failed && !a.Status.Lacks && a.Status.Resting
 		switch {
-		case failed || a.Rests:
+		case failed || a.idles || a.Rests:
 			a.Grade = Down
 		case !c.Reached(a.benchedUntil) || a.MissedAt != 0 || !a.Status.Planned || a.Status.Draining || a.jammed():
 			a.Grade = Benched
@@ -229,7 +229,8 @@ func (ps *Set) Resting() bool {
 	return ps.Best == Down && slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Rests })
 }
 
-// Describe is for the controller. A path that was merely late stays up, since its own link sees to that.
+// Describe is for the controller. A path that was merely late stays up, since its own link sees to that. So does one
+// whose link lacks the take, unless another could bring it: nothing is wrong with the network.
 func (ps *Set) Describe() []plan.Path {
 	described := make([]plan.Path, 0, len(ps.Used()))
 	for _, a := range ps.Used() {
@@ -239,7 +240,7 @@ func (ps *Set) Describe() []plan.Path {
 			continue
 		case a.probe != nil:
 			state = plan.Corrupt
-		case a.Grade == Down && !a.Rests:
+		case a.Grade == Down && !a.Rests && !(a.idles && ps.Best == Down):
 			state = plan.Down
 		case a.placement != nil && a.placement.Edge != a.edge:
 			state = plan.Elsewhere

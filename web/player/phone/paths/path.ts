@@ -37,6 +37,7 @@ export const ONE_RUNG = NO_CEILING / MAX_RUNGS;
 export class Path extends Leg {
   grade = Grade.Down;
   rests = false;
+  idles = false;
   benchedUntil: Duration = 0;
   probe?: Joiner;
   probeAt: Duration = 0;

@@ -116,12 +116,11 @@ export class Paths {
       const failed =
         !a.connected ||
         a.probe !== undefined ||
-        lacks ||
         this.outrun(a) ||
         this.isTwin(a) ||
         (watching && c.reached(a.silentAt));
-      a.rests = !failed && resting;
-      if (failed || a.rests) a.grade = Grade.Down;
+      [a.idles, a.rests] = [!failed && lacks, !failed && !lacks && resting];
+      if (failed || lacks || a.rests) a.grade = Grade.Down;
       else
         a.grade =
           !c.reached(a.benchedUntil) || a.missedAt !== 0 || !planned || draining || a.jammed
@@ -231,9 +230,9 @@ export class Paths {
   }
 
   describe(): PathReport[] {
-    const stateOf = ({ probe, grade, rests, placement, edge }: Path) => {
+    const stateOf = ({ probe, grade, rests, idles, placement, edge }: Path) => {
       if (probe) return PathState.Corrupt;
-      if (grade === Grade.Down && !rests) return PathState.Down;
+      if (grade === Grade.Down && !rests && !(idles && this.best === Grade.Down)) return PathState.Down;
       return placement && placement.edge !== edge ? PathState.Elsewhere : PathState.Up;
     };
     return this.all
