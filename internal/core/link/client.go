@@ -27,6 +27,12 @@ func (l *Link) Attach(now time.Duration, id plan.ViewerID, conn any, client Clie
 
 func (p *Path) isPhone() bool { return p.client == nil }
 
+// wantsVideo tells whether the path has a subscription that stands. A phone ends its own. A client's is its last download, and its connection
+// may stay open long after that, as when all its requests are redirected.
+func (p *Path) wantsVideo(now time.Duration) bool {
+	return p.wishes.feed != "" && (p.isPhone() || p.next.part != nil || now < p.wishes.heardAt+plan.SegmentTime+plan.Slot)
+}
+
 // Rung is that of the path's first wish. It is settled once a piece has been sent.
 func (p *Path) Rung() plan.Rung {
 	if len(p.wishes.list) == 0 {

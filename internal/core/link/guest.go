@@ -89,7 +89,7 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	const refill = 1.5
 	var phones, fresh float64
 	for _, p := range l.paths {
-		if p.counts() && p.wishes.feed != "" && p.viewer.account.share > 0 && p.meter.Quiet() < proto.MostQuiet {
+		if p.counts() && p.wantsVideo(now) && p.viewer.account.share > 0 && p.meter.Quiet() < proto.MostQuiet {
 			if phones++; now < p.wishes.tappedAt+plan.SegmentTime {
 				fresh++
 			}

@@ -55,7 +55,7 @@ func (l *Link) reviewPasses(now time.Duration) {
 	room := l.wire.Bookable(l.settings.BookPercent) - l.guest.others.LowestKbps
 	ps.free = int(room/l.Ladder[0]) - len(ps.seenAt)
 	for _, p := range l.paths {
-		if p.counts() && p.wishes.feed != "" && p.viewer.account.share > 0 && !p.watchesCutOff() {
+		if p.counts() && p.wantsVideo(now) && p.viewer.account.share > 0 && !p.watchesCutOff() {
 			ps.free--
 		}
 	}

@@ -87,5 +87,5 @@ func (v *viewer) mayHaveMoreLinks(now time.Duration) bool {
 }
 
 func (v *viewer) watches(now time.Duration) bool {
-	return now < v.expectedUntil || slices.ContainsFunc(v.paths, func(p *Path) bool { return p.wishes.feed != "" && !p.isScout() })
+	return now < v.expectedUntil || slices.ContainsFunc(v.paths, func(p *Path) bool { return p.wantsVideo(now) && !p.isScout() })
 }
