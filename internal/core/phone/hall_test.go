@@ -106,6 +106,8 @@ type node struct {
 	delay  time.Duration // one way
 	// handshake is how long TLS and the WebSocket take, once TCP has answered.
 	handshake time.Duration
+	// synAck is how long TCP takes to answer, which is a part of that.
+	synAck time.Duration
 	// A dead link refuses connections, and a paused one does nothing at all. An unplanned one is cut off from the controller.
 	dead, paused, unplanned, draining bool
 	// accepts has the kernel of a paused one still answer TCP's handshake.
@@ -337,10 +339,10 @@ func (h *hall) serve(n *node) {
 	}
 }
 
-// read gives a link what the phone has sent. TCP's handshake takes no time.
+// read gives a link what the phone has sent.
 func (h *hall) read(n *node) {
 	c := n.conn
-	if !n.passes() {
+	if !n.passes() || h.now < c.dialled+n.synAck {
 		return
 	}
 	if c.path == nil {

@@ -1,8 +1,11 @@
 package phone_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
 // A paused edge's kernel still accepts connections, so a dial to it neither fails nor ends.
@@ -18,5 +21,24 @@ func TestBugAPhoneFindsTheOneEdgeThatIsNotPaused(t *testing.T) {
 				t.Errorf("it dialled %v, and had %s", v.dials, v.story())
 			}
 		})
+	}
+}
+
+func TestBugAFarPhoneLetsItsFirstDialToTheBackupEnd(t *testing.T) {
+	t.Parallel()
+	v := newVenue(t, 1, live(1, 0, 0))
+	for _, n := range v.links {
+		n.delay, n.synAck, n.handshake = 200*ms, 400*ms, 800*ms
+		v.disconnect(n)
+	}
+	v.run(10 * time.Second)
+	v.tap("main")
+	v.run(20 * time.Second)
+	v.dials = nil
+	v.strike(10, edgeFaults["cut off"])
+	v.disconnect(v.links[0]) // so the path dials its own edge again at once
+	v.run(10 * time.Second)
+	if living := slices.DeleteFunc(v.dials, func(r phone.Route) bool { return r.Edge != 11 }); len(living) != 1 || v.links[1].conn == nil {
+		t.Errorf("it dialled the backup %d times, and had %s", len(living), v.story())
 	}
 }

@@ -51,6 +51,8 @@ type dialer struct {
 	// hurried says that this dial's turn to be patient has been put off, as every one is until quickUntil.
 	hurried    bool
 	quickUntil time.Duration
+	// roundTrip is the least that the path's last connection had. Any edge is about as far.
+	roundTrip time.Duration
 }
 
 func (d *dialer) lost(now, pause time.Duration) {
@@ -114,7 +116,7 @@ func (d *dialer) giveUpAt() time.Duration {
 	case d.patient():
 		return d.dialAt + patientWithin
 	case d.stage == connecting:
-		return d.dialAt + connectWithin
+		return d.dialAt + min(max(connectWithin, d.roundTrip*5/4), patientWithin)
 	}
 	return d.dialAt + greetWithin
 }

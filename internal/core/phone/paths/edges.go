@@ -244,7 +244,7 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 }
 
 func (a *Path) newStandby(edge plan.EdgeID) *leg {
-	return &leg{edge: edge, dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
+	return &leg{edge: edge, dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses, roundTrip: a.roundTrip}}
 }
 
 func (ps *Set) dropStandby(a *Path) {

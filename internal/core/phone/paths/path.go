@@ -143,7 +143,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	return true
 }
 
-func (l *connection) hearStatus(now time.Duration, m *proto.Status) {
+func (l *leg) hearStatus(now time.Duration, m *proto.Status) {
 	roundTrip := min(cmp.Or(m.RoundTrip, l.Status.RoundTrip).Abs(), proto.HangUpAfter)
 	granted := m.Granted
 	if was := l.Status.Placement; granted.Plan.Epoch == 0 && was != nil && was.Moving { // the next sender is about to renew it
@@ -151,6 +151,7 @@ func (l *connection) hearStatus(now time.Duration, m *proto.Status) {
 	}
 	granted.Born = min(granted.Born, now)
 	l.Status, l.leastRoundTrip = *m, min(cmp.Or(l.leastRoundTrip, roundTrip), roundTrip)
+	l.roundTrip = l.leastRoundTrip
 	l.Status.RoundTrip, l.Status.Granted, l.Status.Feed.EndAt = min(roundTrip, proto.MostQuiet), granted, min(m.Feed.EndAt, now)
 	if l.statusAt = now; m.Placement != nil {
 		l.Status.Placement = new(*m.Placement)

@@ -22,11 +22,12 @@ export class Dialer {
     private readonly blind: boolean,
     private seed: number,
     private misses = 0,
+    public roundTrip: Duration = 0,
   ) {}
 
   /** The dialer of a second connection over the same path. */
   another(): Dialer {
-    return new Dialer(this.blind, this.seed + 1, this.misses);
+    return new Dialer(this.blind, this.seed + 1, this.misses, this.roundTrip);
   }
 
   private get patient(): boolean {
@@ -78,7 +79,8 @@ export class Dialer {
   private giveUpAt(): Duration {
     if (this.blind) return this.dialAt + GREET_WITHIN / 2;
     if (this.stage !== Stage.Connecting) return this.dialAt + GREET_WITHIN;
-    if (!this.patient) return this.dialAt + CONNECT_WITHIN;
+    if (!this.patient)
+      return this.dialAt + Math.min(Math.max(CONNECT_WITHIN, div(this.roundTrip * 5, 4)), PATIENT_WITHIN);
     return this.dialAt + PATIENT_WITHIN + (this.misses % LONGEST_EVERY === LONGEST_EVERY - 1 ? SECOND : 0);
   }
 }

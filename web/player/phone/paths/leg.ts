@@ -100,7 +100,7 @@ export class Leg extends Connection {
       feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
       placement: m.placement && { ...m.placement, born: Math.min(m.placement.born, now) },
     };
-    this.leastRoundTrip = Math.min(this.leastRoundTrip || roundTrip, roundTrip);
+    this.dialer.roundTrip = this.leastRoundTrip = Math.min(this.leastRoundTrip || roundTrip, roundTrip);
     this.statusAt = now;
   }
 }
