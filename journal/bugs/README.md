@@ -242,7 +242,16 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-plan-13](n-plan-13-strong-spare-found-late.md) | A strong fifth or sixth path was found late | Mended |
 | [N-plan-14](n-plan-14-after-a-blackout.md) | Long after a blackout, a fan on a lossy link is two rungs under fair | **Open** |
 | [N-plan-15](n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
-| [N-plan-16](n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | **Open** |
+| [N-plan-16](n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | Mended |
+| [N-check-18](n-check-18-judge-misses-short-overlaps.md) | The judge passed a link that was booked twice for a second | Mended |
+| [N-link-5](n-link-5-gathering.md) | Watchers lost their places when others roamed onto their radio | Mended, but for the fastest crowds |
+| [N-link-6](n-link-6-removed-edge.md) | An edge that had left the venue file sent on a whole link beside its sender | Mended |
+| [N-link-7](n-link-7-places-with-no-plans.md) | With no controllers, watchers lost their places to those who waited | Mended |
+| [N-link-8](n-link-8-slow-motion-waits-for-fetches.md) | Slow motion waited for seconds for the link to fetch | Mended |
+| [N-link-9](n-link-9-idle-stock-connections.md) | Stock players' idle connections kept half a link unused after a handover | Mended |
+| [N-phone-80](n-phone-80-dials-beside-failed-edges.md) | Phones were slow to find the edge that worked | Mended |
+| [N-phone-81](n-phone-81-healthy-links-called-unreachable.md) | A camera that was gone made healthy links unreachable | Mended |
+| [T33-1](T33-1-radio-and-second-link.md) | A phone on a radio is never granted its second link | **Open** |
 | [N-players-1](n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
 | [N-players-2](n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |
 | [N-players-3](n-players-3-grant-in-a-sleeping-phone.md) | A phone woke up with a grant that had run out while it slept | Mended |

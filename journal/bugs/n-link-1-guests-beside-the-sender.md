@@ -96,3 +96,14 @@ These runs, and those of the last table, are from before the last row of the fir
 Simulated, `edge-night` with 2,700 seats waits 0.083 s at p99 before all this and 0.075 s after, at qualities of 0.925 and 0.927, on one network. With 450 seats on six links, five networks gave 0.31 to 0.54 s before, and 0.25 to 0.68 s after.
 
 The claims have not been drilled. Drilled once after the first mend, with 300 seats on three links and three edges and 5% of the phones hostile, every promise held and the slowest 1% waited 0.24 s. The 1.6 s was not drilled again at its own size.
+
+## Passes across a restart
+
+Reading found that a sender with no plans forgot its [passes](T31-1-passes.md) when it restarted or lost its last origin, and then filled the link beside the phones that had left.
+It now keeps them while it is deaf, and saves them in the file `passes` within 250 ms of a change. That costs one synced write at each start. A damaged file is logged and ignored, since no safe guess serves anybody.
+`TestBugASenderThatRestartsWithNoPlansStillLeavesRoomForThoseWhoLeft` and `TestPassesOutlastARestartUnlessTheirFileIsDamaged` show it. It was not tried on real processes.
+
+## A one-way cut
+
+An independent test lost only the sender's packets to the other servers, on an overfull link. The edges wrote 1.27 to 1.39 times the link over 2 s, with honest phones, in three runs of four.
+Such a sender gets plans for a second longer, so its phones have not left when the next sender's grants begin. It then also served those with no place, which [N-link-7](n-link-7-places-with-no-plans.md) has ended.

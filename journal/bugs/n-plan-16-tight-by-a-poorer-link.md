@@ -1,6 +1,6 @@
 # N-plan-16: a link that only just misses a lower rung makes higher grants tight
 
-**This is open.** A change that mends its test is given below. It was found too late for this version, and may have a cost.
+The change below mended it in v0.5.3.
 
 ## How it showed
 
@@ -41,12 +41,12 @@ Cutting the hope only after it has been counted mends the test. It moves one lin
 
 So it mends that evening, but no wild night. Of the three more that break, 53033 and 53100 have one wait each, and 53021 has four such segments. Each is one run, and none was traced.
 
-The other tests in `solver/floor_test.go` pass with it, and so do seven simulated tests of floors and shedding, [N-check-8](n-check-8-full-lossy-links.md)'s among them. The whole suite was not run with it, and nobody has reviewed it.
+On wild nights 7001 to 7150, at v0.5.3, the same seven broke with it and without. Steady waits fell from 25 to 16, and segments needlessly two rungs under fair rose from 2 to 6.
 
 ## Cost
 
-None.
+Fewer grants are tight, so a few more segments go two rungs under on extreme evenings.
 
 ## Tests
 
-`TestBugALinkThatMissesALowerRungDoesNotMakeAGrantTight` is expected to fail.
+`TestBugALinkThatMissesALowerRungDoesNotMakeAGrantTight`.

@@ -1,0 +1,33 @@
+# N-link-6: an edge that had left the venue file sent on a whole link beside its sender
+
+Found by an independent test of the control plane. After the manual's steps for removing an edge, 17 phones came by its address. Phones got 11.5 Mbit/s over a link of 8.
+
+## Cause
+
+The edge keeps its old venue file and its keys. The controllers sent it no senders, and the other edges no claims. That looked like a venue whose other servers were dead.
+
+Reading found the same kind of fault for a renamed or moved edge. Two processes with one id ended each other's connections in turn, and both were sent the same grants.
+
+## Fix
+
+The nodes that know say so, and an edge that is not counted sends no video (`core/link/dismissal.go`).
+
+- Orders dismiss an edge that the topology lacks, and name every sender, so that it can send phones on.
+- With no fresh orders, another edge's refusal of its claims dismisses it. That covers a restart with no controllers.
+- A controller gives an id to one process at a time, told by name and host, and to the next only after the last one's grants have expired (`controller/callers.go`).
+
+The same test then gave 7.1 Mbit/s, and all 17 had grants.
+
+To keep the removed edge as a guest with loans was rejected: the other edges divide the fifth slot by their own venue files, and would not hear it once plans stopped. To have it exit would strand those who come by its address.
+
+## Cost
+
+- An edge that was removed without a drain has 2 s to finish downloads. A stock player's that takes longer is cut off.
+- A new edge sends nothing until the controllers have read the new file.
+- While there are no plans, a compromised edge can silence the others by refusing their claims. Before, it could cut them to their parts of the fifth slot.
+
+Two processes with the same name on two hosts can still both hold grants for up to 2 s at a change of leader, if the controllers met them in different orders. That is from reading.
+
+## Tests
+
+`TestBugARemovedEdgeSendsPhonesOnAndNoVideo`, `TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames`.
