@@ -14,7 +14,7 @@ import (
 // takeFacts comes before each frame. A source that may be live is so by the decoder's word, until it is further ahead of the clock than a
 // camera can be. From there on it is paced.
 func (f *feeder) takeFacts() {
-	if f.news.Stepped.Swap(false) {
+	if f.news.Stepped.Swap(false) || f.decoder.Facts.Spliced.Load() {
 		f.timeline.ExpectJump()
 	}
 	if f.news.Related.Swap(false) {
@@ -27,10 +27,18 @@ func (f *feeder) takeFacts() {
 	played, passed := f.timeOf(f.out.frames+f.skipped), time.Since(f.began)
 	if schedule := f.decoder.Facts.Schedule.Load(); schedule != nil {
 		f.mayBeLive, f.began, f.timeline.Scheduled = false, cmp.Or(schedule.Due, time.Now()), true
+		f.log.Info("playing a live playlist", "behind_ms", schedule.Lag.Milliseconds())
 	} else if played > passed+passed/drift+maxStored {
 		f.mayBeLive, f.began, *f.repeats = false, time.Now().Add(-played), repeats{}
 	}
 	f.timeline.Live = f.mayBeLive && f.decoder.Live()
+}
+
+// ended forgets a source that has come whole at over twice its speed, and so is a short recording.
+func (f *feeder) ended() {
+	if f.mayBeLive && !f.repeats.returned && f.timeOf(f.out.frames) > 2*f.shown.Arrived.Sub(f.repeats.first.Arrived) {
+		*f.repeats = repeats{}
+	}
 }
 
 // repeated tells whether a camera has given a picture before.

@@ -24,13 +24,14 @@ type repeats struct {
 	seen []uint64 // the oldest first
 
 	// Of this connection:
-	first decode.Frame // with no bytes
-	fresh bool         // it has given a picture that is no repeat
+	returned bool         // an earlier one was live
+	first    decode.Frame // with no bytes
+	fresh    bool         // it has given a picture that is no repeat
 }
 
 var pictureSeed = maphash.MakeSeed()
 
-func (r *repeats) reconnected() { *r = repeats{seen: r.seen} }
+func (r *repeats) reconnected() { *r = repeats{seen: r.seen, returned: len(r.seen) > 0} }
 
 // has takes in the next picture, and tells whether to leave it out.
 func (r *repeats) has(picture decode.Frame) bool {

@@ -153,6 +153,7 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 		case picture, more := <-f.decoder.Pictures:
 			f.takeFacts()
 			if f.hearTheRest(); !more {
+				f.ended()
 				return cmp.Or(<-decoded, f.holdLast(ctx, f.decoder.Damage), f.fillPart())
 			}
 			err = f.seeAll(ctx, picture)

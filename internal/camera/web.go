@@ -18,6 +18,7 @@ import (
 	"github.com/icholy/digest"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/playlist"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
@@ -27,17 +28,23 @@ const (
 	maxPlaylistBytes = 16 << 20
 	// endlessBytes is a length from which a server may mean that there is no end.
 	endlessBytes = 1e9 - 1
+	// After maxReopenings, a playlist that is slow to open plays with its dates in doubt.
+	maxReopenings = 2
 )
 
-var errRefused = errors.New("the server answers")
+var (
+	errRefused   = errors.New("the server answers")
+	errOvertaken = errors.New("its playlist grew while it was opened")
+)
 
 // webSource is fetched by HTTP. What it is shows only in the answer, and not in its URL.
 type webSource struct {
-	url      *url.URL
-	client   *http.Client
-	basic    bool // the server has asked for the password in the clear
-	stalls   *stall.Watch
-	playlist playlist.Follower
+	url       *url.URL
+	client    *http.Client
+	basic     bool // the server has asked for the password in the clear
+	stalls    *stall.Watch
+	playlist  playlist.Follower
+	overtaken int // how often in a row that has grown while it was opened
 }
 
 func newWebSource(source *url.URL, stalls *stall.Watch) *webSource {
@@ -45,11 +52,9 @@ func newWebSource(source *url.URL, stalls *stall.Watch) *webSource {
 	plain := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
 	password, _ := source.User.Password()
 	jar, _ := cookiejar.New(nil) // which never fails
-	w := &webSource{url: source, stalls: stalls, client: &http.Client{
+	return &webSource{url: source, stalls: stalls, client: &http.Client{
 		Jar: jar, Transport: &digest.Transport{Username: source.User.Username(), Password: password, Transport: plain},
 	}}
-	w.playlist.Fetch = w.document
-	return w
 }
 
 func (w *webSource) get(ctx context.Context, address *url.URL) (*http.Response, error) {
@@ -108,21 +113,55 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 	switch {
 	case errors.Is(err, errRefused), errors.Is(err, stall.Err):
 		return err
-	case r.answer == nil: // ffmpeg also understands cameras whose HTTP or TLS is not quite that
-		return streamInput(false, w.stalls, "-i", w.url.String()).decode(ctx, d)
+	case r.answer == nil:
+		return w.decodeOdd(ctx, d)
 	case playlist.Is(start):
 		hangUp()
-		return w.play(ctx, d)
+		return w.play(ctx, d, w.document)
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:
 		return d.Stream(ctx, body)
 	case !tracks.Splits(start) && r.answer.ContentLength > 0: // ffmpeg may have to seek in it
-		hangUp()
+		if hangUp(); r.answer.ContentLength < endlessBytes {
+			return d.Input(ctx, fetchArgs(w.url.String()))
+		}
 		return d.Fetch(ctx, fetchArgs(w.url.String()))
 	}
 	return d.FetchBody(ctx, body, r.answer.Header.Get("Content-Type"))
 }
 
-func (w *webSource) play(ctx context.Context, d *decode.Decoder) error {
+// decodeOdd is for a camera whose HTTP or TLS is not quite that, and which only ffmpeg understands.
+func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
+	var start []byte
+	errOther := errors.New("it has no tracks to follow")
+	err := receive(ctx, []string{"-i", w.url.String()}, nil, func(receiver *ffmpeg.Process) (err error) {
+		body := bufio.NewReader(w.stalls.Guard(receiver.Out, receiver.Close))
+		if start, err = body.Peek(tracks.SniffBytes); errors.Is(err, stall.Err) {
+			return err
+		} else if len(start) > 0 && !tracks.Splits(start) {
+			return errOther
+		}
+		return d.FetchStream(ctx, body)
+	})
+	switch {
+	case !errors.Is(err, errOther):
+		return err
+	case playlist.Is(start):
+		return w.play(ctx, d, oddDocument)
+	}
+	return d.Fetch(ctx, fetchArgs(w.url.String()))
+}
+
+func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error) {
+	var text []byte
+	err := receive(ctx, fetchArgs(address.String()), nil, func(receiver *ffmpeg.Process) (err error) {
+		text, err = io.ReadAll(http.MaxBytesReader(nil, receiver.Out, maxPlaylistBytes))
+		return err
+	})
+	return string(text), address, err
+}
+
+func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(context.Context, *url.URL) (string, *url.URL, error)) error {
+	w.playlist.Fetch = fetch
 	start, err := w.playlist.Await(ctx, w.url)
 	if err != nil {
 		return err
@@ -139,7 +178,21 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder) error {
 	defer watching.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	watching.Go(func() { end(w.playlist.Watch(ctx, start.Lag, d.Facts.Unsure.Store)) })
+	// ffmpeg counts back from the end of its own copy. If the playlist grows before the first picture, nothing tells which copy that was.
+	overtaken := sync.OnceValue(func() bool {
+		if w.overtaken++; d.Began() {
+			w.overtaken = 0
+		} else if w.overtaken <= maxReopenings {
+			end(errOvertaken)
+		}
+		return w.overtaken > 0
+	})
+	watching.Go(func() {
+		end(w.playlist.Watch(ctx, start.Lag, func(doubted, spliced bool) {
+			d.Facts.Unsure.Store(overtaken() || doubted)
+			d.Facts.Spliced.Store(spliced)
+		}))
+	})
 	err = d.Fetch(ctx, append([]string{"-live_start_index", strconv.Itoa(-start.Segments)}, args...))
 	return cmp.Or(context.Cause(ctx), err)
 }

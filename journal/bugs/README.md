@@ -444,3 +444,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-fan-3](n-fan-3-rewind-past-a-restart.md) | A fan cannot rewind past an encoder's restart | Open |
 | [N-app-3](n-app-3-gateway-numbers-go-back.md) | A restarted gateway's numbers can go back | Open |
 | [T33-7](T33-7-half-a-last-segment.md) | The gateway passed half a replay's last segment for a whole one | Mended |
+| [T38-1 to T38-6](T38-1-what-the-playlist-mends-broke.md) | What the mends of cameras broke | Mended |

@@ -12,6 +12,8 @@ type Facts struct {
 	Schedule atomic.Pointer[Schedule]
 	// Unsure says that nothing tells just when the pictures that now come were filmed.
 	Unsure atomic.Bool
+	// Spliced says that a step of the stamps may be where pieces were joined.
+	Spliced atomic.Bool
 
 	// A live picture is encoded only once so many more have come, at least a step apart.
 	held, step atomic.Int64
@@ -26,7 +28,7 @@ func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
 	if schedule := f.Schedule.Load(); schedule != nil {
 		return max(delay, schedule.Lag)
 	}
-	return max(delay, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
+	return delay + max(0, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
 }
 
 // InDoubt tells whether Lag may be off by over 0.1 s.

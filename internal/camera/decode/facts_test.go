@@ -16,7 +16,7 @@ func TestBugWhatHoldsASlowCamerasPicturesBackIsAllowedFor(t *testing.T) {
 		lag     time.Duration
 		doubted bool
 	}{"2 -f mpegts": {4 * slow, true}, "2 -f flv": {2 * slow, true}, "30 -f mpegts": {0, false}} {
-		if f := factsOf(t, args); (f.Lag(0, frame)-want.lag).Abs() > time.Millisecond || f.InDoubt() != want.doubted {
+		if f := factsOf(t, args); (f.Lag(time.Second, frame)-time.Second-want.lag).Abs() > time.Millisecond || f.InDoubt() != want.doubted {
 			t.Errorf("at %s it lags by %v, and is doubted: %v", args, f.Lag(0, frame), f.InDoubt())
 		}
 	}

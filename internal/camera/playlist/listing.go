@@ -35,6 +35,25 @@ type segment struct {
 
 func (l listing) end() int { return l.first + len(l.segments) }
 
+// slides tells whether segments have left it.
+func (l listing) slides() bool { return l.first > 1 }
+
+func (l listing) longest() (length time.Duration) {
+	for _, s := range l.segments {
+		length = max(length, s.length)
+	}
+	return length
+}
+
+// lag is how far behind to play. ffmpeg asks for a segment only when that is due, so it must still be listed then.
+func (l listing) lag() time.Duration {
+	room := lengthOf(l.segments) + l.longest()/2
+	if !l.slides() {
+		room = max(room, lagSegments*l.longest())
+	}
+	return min(room, lagSegments*l.target)
+}
+
 // from gives the segments from a number on.
 func (l listing) from(number int) []segment {
 	return l.segments[min(max(0, number-l.first), len(l.segments)):]
@@ -90,6 +109,6 @@ func parseHLS(text string) (l listing) {
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
 		}
 	}
-	l.tail, l.wasLive = strconv.Itoa(l.end()), kind == "EVENT" || kind != "VOD" && l.first > 1
+	l.tail, l.wasLive = strconv.Itoa(l.end()), kind == "EVENT" || kind != "VOD" && l.slides()
 	return l
 }

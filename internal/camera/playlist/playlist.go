@@ -5,7 +5,7 @@
 //   - A live playlist is opened only just after a segment was seen to be added. That segment ended at about that time.
 //   - HLS plays a fixed lag after it was filmed, whenever it is opened. So no connection gives footage that an earlier one has given,
 //     even in another process, and the capture times are known.
-//   - A connection ends where the segments do not follow on each other, since the playlist does not say how much time passed there.
+//   - A connection ends where the segments do not follow on each other in time, since the playlist does not say how much time passed there.
 //   - A playlist that was live and has been closed is no recording.
 package playlist
 
@@ -82,7 +82,7 @@ func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
 }
 
 func (f *Follower) start() Start {
-	lag, segments := lagSegments*f.last.target, f.last.from(f.joined)
+	lag, segments := f.last.lag(), f.last.from(f.joined)
 	for lengthOf(segments) > lag {
 		segments = segments[1:]
 	}
@@ -90,8 +90,8 @@ func (f *Follower) start() Start {
 }
 
 // Watch follows a playlist that is playing with a lag, and returns once all before a break has been shown. With each new segment
-// it tells whether the lag is in doubt.
-func (f *Follower) Watch(ctx context.Context, lag time.Duration, doubt func(bool)) error {
+// it tells whether the lag is in doubt, and whether the playlist has a splice, where the stamps may jump and no time passes.
+func (f *Follower) Watch(ctx context.Context, lag time.Duration, tell func(doubted, spliced bool)) error {
 	var offs []time.Duration
 	for due := f.grew; sleep.For(ctx, lookEvery); {
 		end := f.last.end()
@@ -103,9 +103,12 @@ func (f *Follower) Watch(ctx context.Context, lag time.Duration, doubt func(bool
 			sleep.For(ctx, time.Until(due.Add(lag)))
 			return ErrBreak
 		}
+		if l := f.last; l.slides() && lengthOf(l.segments)+l.longest() <= lag {
+			return errors.New("its playlist has proved too short for its lag")
+		}
 		due = due.Add(lengthOf(f.last.from(end)))
 		offs = append(offs[max(0, len(offs)+1-judgedSegments):], f.grew.Sub(due))
-		doubt(slices.Min(offs).Abs() > mostOff)
+		tell(slices.Min(offs).Abs() > mostOff, slices.ContainsFunc(f.last.from(f.joined+1), func(s segment) bool { return s.breaks }))
 	}
 	return context.Cause(ctx)
 }
@@ -132,9 +135,9 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 	case l.first > was.end() || waited > lengthOf(added)+l.target:
 		f.joined = l.end() - 1
 	}
-	for i, s := range l.segments {
-		if s.breaks {
-			f.joined = max(f.joined, l.first+i)
+	for i, s := range added {
+		if s.breaks && (waited-lengthOf(added)).Abs() > 2*mostOff { // or else it is a splice
+			f.joined = max(f.joined, l.end()-len(added)+i)
 		}
 	}
 	return l.dash || len(added) > 0, f.joined != joined || len(added) == 0, nil

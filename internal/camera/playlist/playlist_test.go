@@ -98,7 +98,7 @@ func TestBugABreakEndsAConnectionOnceAllBeforeItHasPlayed(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			start, _ := f.Await(ctx, master)
-			if err := f.Watch(ctx, start.Lag, func(bool) {}); !errors.Is(err, ErrBreak) || (time.Since(zero)-26*s).Abs() > lookEvery {
+			if err := f.Watch(ctx, start.Lag, func(bool, bool) {}); !errors.Is(err, ErrBreak) || (time.Since(zero)-26*s).Abs() > lookEvery {
 				t.Errorf("%s: it ends after %v: %v", name, time.Since(zero), err)
 			}
 			if start, err := f.Await(ctx, master); err != nil || start.Due.Sub(zero) < 26*s || name != "restart" && f.last.end()-start.Segments < 10 {
@@ -116,9 +116,35 @@ func TestALagThatHasMovedIsDoubted(t *testing.T) {
 			defer cancel()
 			start, _ := f.Await(ctx, master)
 			var doubted bool
-			if err := f.Watch(ctx, start.Lag, func(d bool) { doubted = d }); errors.Is(err, ErrBreak) || doubted != want {
+			if err := f.Watch(ctx, start.Lag, func(d, _ bool) { doubted = d }); errors.Is(err, ErrBreak) || doubted != want {
 				t.Errorf("with %v lost it is doubted: %v, and ends: %v", lost, doubted, err)
 			}
 		})
 	}
+}
+
+func TestBugEachSegmentIsDueWhileItIsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := following(func(since time.Duration) string {
+			return strings.Replace(sliding(9+int(since/s/2)), "DURATION:2", "DURATION:5", 1)
+		})
+		if start, err := f.Await(t.Context(), master); err != nil || start.Lag >= 12*s {
+			t.Errorf("five segments of 2 s get %+v: %v", start, err)
+		}
+	})
+}
+
+func TestBugASpliceIsNoBreak(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := following(func(since time.Duration) string {
+			return strings.ReplaceAll(sliding(9+int(since/s/2)), "#EXTINF", "#EXT-X-DISCONTINUITY\n#EXTINF")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		start, _ := f.Await(ctx, master)
+		var spliced bool
+		if err := f.Watch(ctx, start.Lag, func(_, s bool) { spliced = s }); !errors.Is(err, context.DeadlineExceeded) || !spliced {
+			t.Errorf("it is spliced: %v, and ends: %v", spliced, err)
+		}
+	})
 }

@@ -214,7 +214,7 @@ func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) b
 	switch {
 	case step < 0:
 		return false
-	case step <= t.usual+t.timeOf(1), t.Indexed, t.Scheduled && step <= MaxSkew:
+	case step <= t.usual+t.timeOf(1), t.Indexed, t.Scheduled && step <= MaxSkew && t.newest() >= t.jumpsUntil:
 		return true
 	case t.clocked(arrived):
 		return !t.early(step, arrived) || t.picturesCatchUp(step-t.usual)
@@ -244,7 +244,7 @@ func (t *Timeline) leeway(gap time.Duration) time.Duration {
 	return max(t.timeOf(1), min(gap/2, hiccup))
 }
 
-// ExpectJump says that the source's clock has been set. In the next seconds, a backlog does not make a gap of a step.
+// ExpectJump says that the source's clock has been set, or that it is spliced. In the next seconds, neither a backlog nor a schedule makes a gap of a step.
 func (t *Timeline) ExpectJump() { t.jumpsUntil = t.timeOf(t.frames) + clockMemory }
 
 // backlogged tells whether all pictures so far may have waited. A machine that is short of processor time does not gain on its

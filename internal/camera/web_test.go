@@ -1,0 +1,69 @@
+package camera
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+func playOnce(t *testing.T, in input, seen *repeats, seconds int) error {
+	return transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), repeats: seen}.run(t.Context(), in, new(movie).record(seconds))
+}
+
+func TestBugAPlaylistPlaysFromAServerWhoseHTTPIsOdd(t *testing.T) {
+	t.Parallel()
+	playlist := fileOf(t, "m3u8", flashes+x264+"-t 2")
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	rig.Must(t, err)
+	defer server.Close()
+	go func() {
+		for conn, err := server.Accept(); err == nil; conn, err = server.Accept() {
+			if r, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				body, _ := os.ReadFile(filepath.Dir(playlist) + r.URL.Path)
+				fmt.Fprintf(conn, "HTTP/1.0 200 OK\r\nno colon\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+			}
+			_ = conn.Close()
+		}
+	}()
+	if err := playOnce(t, httpInput("http://"+server.Addr().String()+"/source.m3u8"), nil, 1); !errors.Is(err, errEnough) {
+		t.Errorf("the source ended early: %v", err)
+	}
+}
+
+func TestBugAPlaylistThatGrowsWhileItIsOpenedIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	began := time.Now()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/a.ts" {
+			<-r.Context().Done()
+		}
+		fmt.Fprint(w, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n", strings.Repeat("#EXTINF:1,\na.ts\n", 3+int(time.Since(began).Seconds())))
+	}))
+	defer server.Close()
+	if err := playOnce(t, httpInput(server.URL+"/live.m3u8"), nil, 1); !errors.Is(err, errOvertaken) {
+		t.Error(err)
+	}
+}
+
+func TestBugAShortRecordingThatStatesNoDurationPlaysAgain(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "mkv", moving+x264+"-t 2 -live 1")
+	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(file))))
+	defer server.Close()
+	in, seen := httpInput(server.URL+"/source.mkv"), new(repeats)
+	rig.Must(t, playOnce(t, in, seen, 9))
+	if err := playOnce(t, in, seen, 2); !errors.Is(err, errEnough) {
+		t.Errorf("the second round ended early: %v", err)
+	}
+}
