@@ -56,9 +56,9 @@ func (o *origin) serveWithdrawReplay(r *http.Request) (int, any, error) {
 	return o.serveWithdraw(r)
 }
 
-func (o *origin) serveEvent(*http.Request) (_ int, event any, _ error) {
-	o.look(func(time.Time) { event = o.catalog.Event() })
-	return http.StatusOK, event, nil
+func (o *origin) serveEvent(*http.Request) (_ int, event any, err error) {
+	o.look(func(time.Time) { event, err = o.catalog.Event(), o.catalog.KnowsEvent() })
+	return http.StatusOK, event, err
 }
 
 func (o *origin) serveNextEvent(*http.Request) (_ int, event any, _ error) {

@@ -27,7 +27,7 @@ const (
 func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, error) {
 	unsynced := o.replays.Sync()
 	o.update(func(time.Time) { o.catalog.Synced(unsynced) })
-	event, damaged, err := o.replays.LoadEvent() // first, since it says which replays fans are offered
+	event, eventFiles, err := o.replays.LoadEvent() // first, since it says which replays fans are offered
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 		})
 		return taken
 	})
-	unread = slices.Concat(unread, damaged, o.replays.Undescribed(orphans))
+	unread = slices.Concat(unread, eventFiles, o.replays.Undescribed(orphans))
 	complete := o.replays.Marked(node.CompleteMark)
 	o.update(func(now time.Time) { o.catalog.Loaded(now, complete, unread) })
 	return orphans, nil

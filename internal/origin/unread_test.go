@@ -104,3 +104,17 @@ func TestBugADescriptionThatVanishesIsWrittenAgain(t *testing.T) {
 		return err
 	})
 }
+
+func TestBugABadSectorUnderTheEventCostsNoReplay(t *testing.T) {
+	t.Parallel()
+	r, _ := withASponsorAndAnEvent(t)
+	o := r.Launch("o0", origin.On(originsDisk{read: func(f *os.File) error {
+		if filepath.Ext(f.Name()) == ".event" {
+			return syscall.EIO
+		}
+		return nil
+	}}))
+	waitUntilUnready(t, o, ".event")
+	wantServed(t, r.StartLink(0, nil), sponsor, 1, r.Rungs(1, 0))
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)))
+}

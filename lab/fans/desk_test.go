@@ -105,7 +105,7 @@ func TestAVenueIsRestoredFromItsBackup(t *testing.T) {
 	text, err := h.venue.Text()
 	rig.Must(t, errors.Join(err, os.WriteFile(h.path("venue.yaml"), text, 0o600)))
 	h.shell(`tar -cf venue.tar venue.yaml authority
-		(cd o0/data && find . -name '*.kestrel' -o -name '*.withdrawn' -o -name '*.event' | tar -c --ignore-failed-read -T -) >replays.tar`)
+		(cd o0/data && find . -name '*.kestrel' -o -name '*.withdrawn' -o -name '*.event' | tar -c --hard-dereference --ignore-failed-read -T -) >replays.tar`)
 
 	all := slices.Concat(h.names('c'), h.names('o'), h.names('L'))
 	h.kill(all...)

@@ -13,6 +13,14 @@ import (
 // Event is the newest that is known.
 func (c *Catalog) Event() media.Event { return c.event }
 
+// KnowsEvent is nil unless the disk has an event that cannot be read, and no other node has told of one.
+func (c *Catalog) KnowsEvent() error {
+	if c.event.Start() == 0 && c.mayHide("") {
+		return refuse(ErrUnread, "this origin has not been able to read which event it is")
+	}
+	return nil
+}
+
 // NextEvent proposes one that starts now, and after every event and replay that is known.
 func (c *Catalog) NextEvent(now time.Time) media.Event {
 	start := max(media.InstantOf(now), c.event.Start()+1)

@@ -286,7 +286,11 @@ func (c *Catalog) behind() error {
 		return fmt.Errorf("cannot write to disk: %w", c.sync.err)
 	}
 	for _, u := range c.unread {
-		return fmt.Errorf("cannot read %s (%w): if it is not soon replaced by a copy, delete it", u.File, u.Err)
+		remedy := "delete it"
+		if u.Take != 0 {
+			remedy = fmt.Sprintf("kestrel withdraw %v will delete it, and the rest of its replay", media.ID{Feed: u.Feed, Take: u.Take})
+		}
+		return fmt.Errorf("cannot read %s (%w): if it is not soon replaced by a copy, %s", u.File, u.Err, remedy)
 	}
 	if !c.informed || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.listing }) {
 		return errAsking

@@ -162,3 +162,12 @@ func TestBugTheTakesOfOneCutCountOnceAndExpireTogether(t *testing.T) {
 	}
 	wantKept(t, c, "xyz")
 }
+
+func TestBugTheSameWordsOnAnotherNightMakeAnotherReplay(t *testing.T) {
+	old, _ := twin(1, now.AddDate(0, 0, -7))
+	tonight, _ := twin(2, now)
+	c := restored(old, tonight)
+	link := linkOf(c)
+	_, _ = c.Withdraw(now, tonight.ID())
+	wantOffered(t, c, link, true, old)
+}

@@ -59,9 +59,17 @@ func (t Try) request() string {
 // open tells whether it is a cut of which an origin may have made another take, unheard. Every origin has saved a settled one.
 func (t Try) open() bool { return t.Key != "" && !t.Settled && t.Hold != Cleared }
 
+// repeatTime is far longer than a caller goes on repeating a cut that runs up to now, since a later try would not have its play.
+const repeatTime = 5 * time.Minute
+
+// near decides only whether two takes are listed as one. No withdrawal that is heard of later depends on it.
+func (t Try) near(other Try) bool {
+	return t.To == 0 || other.To == 0 || t.To.Sub(other.To).Abs() <= repeatTime
+}
+
 // Same tells whether both are of one cut.
 func (t Try) Same(other Try) bool {
-	return t.request() == other.request() && (t.open() && other.open() || t.Exact() && (!t.Settled || !other.Settled))
+	return t.request() == other.request() && (t.open() && other.open() && t.near(other) || t.Exact() && (!t.Settled || !other.Settled))
 }
 
 // MayBeWithdrawn tells whether the take is to be Held, if another of its name has been withdrawn.

@@ -40,9 +40,9 @@ func (s *Store) SaveEvent(e media.Event) error {
 	return nil
 }
 
-// LoadEvent returns the newest that is saved, or the zero event if none is. It fails if a file that cannot be read now may have a newer one.
-// Such a file that is damaged is returned instead, since it will never tell. Once the event is known, the disk is not read again.
-func (s *Store) LoadEvent() (newest media.Event, damaged []catalog.Unread, _ error) {
+// LoadEvent returns the newest that is saved, or the zero event if none is, and the files that cannot be read and may have a newer one.
+// Once there is no such file, the disk is not read again.
+func (s *Store) LoadEvent() (newest media.Event, unread []catalog.Unread, _ error) {
 	if s.event != nil {
 		return *s.event, nil, nil
 	}
@@ -60,18 +60,15 @@ func (s *Store) LoadEvent() (newest media.Event, damaged []catalog.Unread, _ err
 	}
 	for _, name := range names {
 		// An event's own file is written first, so newestEvent has none that is newer than all of those.
-		switch err := failed[name]; {
-		case err == nil, newest.Start() > 0 && (name == newestEvent || name <= eventFile(newest)):
-		case errors.Is(err, errDamaged):
-			damaged = append(damaged, catalog.Unread{File: s.path(name), Err: err})
-		default:
-			return newest, nil, fmt.Errorf("%s: %w", name, err)
+		superseded := newest.Start() > 0 && (name == newestEvent || name <= eventFile(newest))
+		if failed[name] != nil && !superseded {
+			unread = append(unread, catalog.Unread{File: s.path(name), Err: failed[name]})
 		}
 	}
-	if damaged == nil {
+	if unread == nil {
 		s.event = &newest
 	}
-	return newest, damaged, nil
+	return newest, unread, nil
 }
 
 func eventFile(e media.Event) string { return fmt.Sprintf("%016d%s", int64(e.Start()), eventExtension) }

@@ -110,7 +110,7 @@ func (s *Store) Undescribed(orphans []media.Announcement) (all []catalog.Unread)
 	for _, a := range slices.CompactFunc(slices.Clone(orphans), func(a, b media.Announcement) bool { return a.ID == b.ID }) {
 		name := s.fileOf(key{a.ID, a.Seq})
 		if _, err := s.loadLabel(name); !errors.Is(err, fs.ErrNotExist) { // or else the operator has deleted it
-			err = fmt.Errorf("the description of %v is missing: restore it from a backup, or withdraw that name", a.ID)
+			err = fmt.Errorf("the description of %v is missing", a.ID)
 			all = append(all, catalog.Unread{File: s.path(name), Feed: a.Feed, Take: a.Take, Err: err})
 		}
 	}
