@@ -101,7 +101,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [What a cut is of](cut-of-an-interval.md): an interval of the venue's time, spliced from every take, and made once.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Old data](old-data.md): what is migrated, and why old footage is left as it is.
-- [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
+- [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays. Its order of expiry has been replaced.
+- [Only an exact name or a known order deletes](known-order.md): a cut is known by its request, doubt holds a replay, and lineages order expiry.
 - [What a short name may touch](short-names.md): only full names are withdrawn, and an angle's name follows its replay's.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
 - [Angles](angles.md): encoders date their pictures, each angle is a replay of its own, and the origin makes the small picture.

@@ -338,7 +338,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T12-3](T12-3-page-keeps-an-old-address.md) | The page never learned an edge's new address | Mended |
 | [T12-5](T12-5-lengths-of-clips.md) | Whole AVIs were refused, slides were cut short, and a half-zeroed MOV passed | Mended |
 | [T12-6](T12-6-withdrawn-replay-returns.md) | A withdrawn replay came back to an open page | Mended |
-| [N-publish-1](n-publish-1-interrupted-upload-keeps-its-name.md) | An interrupted upload keeps its name | **Open** |
+| [N-publish-1](n-publish-1-interrupted-upload-keeps-its-name.md) | An interrupted upload keeps its name | Mended |
 | [T14-6](n-locator-leases-forgotten.md) | Leases that did not change were forgotten after 12 hours | Mended |
 | [Commands](n-commands-small-faults.md) | Small faults of the commands and the encoder's log | Mended |
 | [T13-1](T13-1-signed-out-cookie-returns.md) | A signed-out cookie worked again at a failover | Mended |
@@ -359,7 +359,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-publish-2](T14-4-zeros-in-a-clip.md#n-publish-2) | Clips with damage other than zeros were published | Mended |
 | [T21-3](T21-3-one-origin-answered-for-the-venue.md) | An origin with an old or empty disk answered for the venue | Mended |
 | [T19-2, T19-3](T19-2-the-last-seconds.md) | Cuts ended early, or lacked an angle, with no word | Mended |
-| [T21-5, T21-6](T21-5-a-restore-lost-newer-replays.md) | A restore lost the replays that were made since | **Open** in part |
+| [T21-5, T21-6](T21-5-a-restore-lost-newer-replays.md) | A restore lost the replays that were made since | [Mended](../known-order.md) |
 | [T19-9](T19-2-the-last-seconds.md) | An encoder's last parts were never copied | Mended |
 | [N-cut-1](n-cut-1-slow-refusal.md) | A cut of footage that had gone took 5 s to be refused | Mended |
 | [N-link-4](../jumps-in-rates.md#what-is-left) | Many phones fade together, unreported | **Open** |
@@ -375,8 +375,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |
 | [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |
 | [T27-1, T27-4](T27-1-one-clip-deleted-every-replay.md) | One clip deleted every replay, and a report kept a wrong number | Mended |
-| [T27-2](T21-5-a-restore-lost-newer-replays.md) | A backup's pending replays outlive newer ones | **Open** |
-| [T27-3](T27-3-a-removed-camera-stays.md) | A camera that has left the venue file stays listed | **Open** |
+| [T27-2](T21-5-a-restore-lost-newer-replays.md) | A backup's pending replays outlive newer ones | [Mended](../known-order.md) |
+| [T27-3](T27-3-a-removed-camera-stays.md) | A camera that has left the venue file stays listed | Mended |
 | [WorseStorms](n-phone-stuck-at-the-camera.md) | A fan who joined a camera at its first picture could never climb | Mended |
 | [Joined files](n-publish-joined-files.md) | Of files that were joined end to end, only the first was published | Mended |
 | [T26-1, T26-2](T26-1-live-cameras-by-http.md) | A camera by HTTP or TCP got wrong dates, and one of JPEG the wrong speed | Mended |
@@ -384,8 +384,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [A test's camera](n-console-test-camera-stops.md) | The console's browser test failed if the browser was slow | The test was wrong |
 | [T25-5 to T25-7, T27-5 to T27-7](T25-5-a-withdrawn-cut-came-back.md) | A withdrawn cut came back, and cuts that were made were refused | Mended |
 | [T30-1](T25-5-a-withdrawn-cut-came-back.md#what-makes-two-takes-twins) | A backup's withdrawal deleted tonight's cut of the same request | Mended |
-| [N-twins-1](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A late repeat of a cut counts as another replay | **Open** |
-| [T30-3](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A withdrawal that only edges know misses a cut's second take | **Open** |
+| [N-twins-1](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A late repeat of a cut counts as another replay | [Mended](../known-order.md) |
+| [T30-3](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A withdrawal that only edges know misses a cut's second take | [Mended](../known-order.md) |
 | [T25-3, T25-4](T25-3-video-beyond-a-partition.md) | One partition between servers stalled fans who could reach an edge with video | Mended |
 | [T31-1 to T31-5](T31-1-passes.md) | In a partition, honest phones got 1.7 times a link, and left the video for an edge that had restarted | Mended; T31-4 only bounded |
 | [T28-3](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) | A camera with no time stamps starts at the wrong speed | **Open** in part |
@@ -445,3 +445,24 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-app-3](n-app-3-gateway-numbers-go-back.md) | A restarted gateway's numbers can go back | Open |
 | [T33-7](T33-7-half-a-last-segment.md) | The gateway passed half a replay's last segment for a whole one | Mended |
 | [T38-1 to T38-6](T38-1-what-the-playlist-mends-broke.md) | What the mends of cameras broke | Mended |
+| [N-replays-5](n-replays-5-heavy-upload.md) | One heavy upload expired every other replay | Mended |
+| [N-replays-6](n-replays-6-repeated-command.md) | A repeated command left a withdrawn cut playing | Mended |
+| [N-replays-7](n-replays-7-twins-counted-twice.md) | A repeated cut expired a replay early | Mended |
+| [N-replays-8](n-replays-8-unread-disk.md) | An origin that had not read its disk answered as if it were empty | Mended |
+| [N-replays-9](n-replays-9-forgotten-event.md) | A passing read error made the origins forget the event | Mended |
+| [N-replays-10](n-replays-10-missing-file.md) | A replay that had lost a file was not reported | Mended |
+| [N-replays-11](n-replays-11-newest-left-the-list.md) | Older replays pushed the newest out of the fans' list | Mended |
+| [N-replays-12](n-replays-12-uploads-refused-or-cut.md) | Uploads were refused, shortened or dropped wrongly | Mended |
+| [N-replays-13](n-replays-13-cutoff-by-clock.md) | A camera's withdrawal went by wall clocks | Mended |
+| [N-replays-14](n-replays-14-wrong-lists.md) | The list showed a withdrawn replay, and an origin that lacked an angle | Mended |
+| [N-replays-15](n-replays-15-restored-event.md) | After a restore, origins and edges were in different events | Mended |
+| [N-replays-16](n-replays-16-full-disk-expiry.md) | A lone origin with a full disk expired replays by limits that might be old | Mended |
+| [N-replays-17](n-replays-17-venue-changes.md) | A change of the venue file cost replays their playback, or kept a camera off | Mended |
+| [N-replays-18](n-replays-18-cuts-misstated.md) | A cut misstated what it lacked | Mended |
+| [N-replays-1](n-replays-1-short-name.md) | A short name can delete another replay than was meant | **Open** |
+| [N-replays-2](n-replays-2-forgotten-withdrawal.md) | A withdrawal is undone if every node that knew it is down or wiped | **Open** |
+| [N-replays-3](n-replays-3-pause-costs-an-angle.md) | A pause between settling and cutting can cost an angle | **Open** |
+| [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restart, the earlier of two encoders can have the feed | **Open** |
+| [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |
+| [T36-3](n-replays-10-missing-file.md) | A replay that expires during a backup keeps a restored origin unready | **Open** |
+| [T36-2, T36-4](../known-order.md) | Two plays were listed as one, and a rollback offers a held take | Narrowed; a step in the changelog |

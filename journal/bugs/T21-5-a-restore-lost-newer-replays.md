@@ -60,3 +60,7 @@ Origins could have ignored the restored event instead, but fans would then be of
 It compares an origin's clock with a controller's. If the origin's is behind by more than fans have so far watched, a venue's very first event takes in that time too.
 
 `TestBugARestoredEventLeavesTonightsReportWhole`, `TestBugARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst`
+
+## Since v0.5.3
+
+[Both sides of a restore are kept](../known-order.md), which mends T21-5 and T27-2.

@@ -36,3 +36,7 @@ A withdrawal keeps the lead's key, dates and end, and that reach. Every descript
 - **T30-3, open.** Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
 
 The tests are in `internal/origin/twins_test.go`, and `TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.
+
+## Since v0.5.3
+
+[A take in doubt is held](../known-order.md), which mends N-twins-1 and T30-3.

@@ -268,6 +268,9 @@ func (c *Catalog) raise(t *take, to media.Description) {
 		c.changed(t)
 		c.redate(t)
 	}
+	if !draft && t.IsDraft() && !isKept(t) {
+		c.releaseFor(t)
+	}
 	if t.Hold != hold || t.IsDraft() != draft {
 		c.retell(t)
 	}

@@ -57,3 +57,16 @@ func TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart(t *testing.T)
 		t.Error("it has the feed, though the later one has not been silent for long")
 	}
 }
+
+// The backup has its description from before it expired, and its seq was gone when its turn came.
+func TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
+	if knownbug.Fails(t, "T36-3") {
+		return
+	}
+	c, d := New(now, alone().config), stamped(goal.Feed, 1, media.Settled)
+	d.WasWhole = true
+	c.Restore(now, d)
+	if c.Loaded(now, true, nil); c.Ready() != nil {
+		t.Error(c.Ready())
+	}
+}

@@ -152,3 +152,12 @@ func TestBugReplaysThatComeBackPushOutNoneThoughNoNodeKnowsTheTime(t *testing.T)
 	l.Probed(0, errors.New("no space left"))
 	wantKept(t, l.Catalog, "xyefg")
 }
+
+func TestBugAReturningOriginsOlderReplaysAreListedAsOlder(t *testing.T) {
+	c := loaded(paired())
+	if err := put(c, "w", 1, now, nil); err != nil {
+		t.Fatal(err)
+	}
+	meet(t, c, stamped("e", uint64(now.Add(-time.Minute).UnixMilli()), media.Pending))
+	wantKept(t, c, "ew")
+}

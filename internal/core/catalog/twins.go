@@ -92,6 +92,15 @@ func (c *Catalog) clearRivals(t *take) {
 	}
 }
 
+// releaseFor follows the news that a withdrawal, which a link passed on with its name alone, was only a draft's.
+func (c *Catalog) releaseFor(draft *take) {
+	for _, t := range c.feeds[draft.Feed] {
+		if t.Hold == media.Held && !slices.ContainsFunc(c.feeds[t.Feed], isWithdrawnReplay) {
+			c.raise(t, media.Description{Hold: media.Cleared})
+		}
+	}
+}
+
 // held tells whether a take is kept from fans, by itself or with its lead.
 func (c *Catalog) held(t *take) bool {
 	lead := c.leadOf(t)

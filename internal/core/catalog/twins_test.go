@@ -171,3 +171,14 @@ func TestBugTheSameWordsOnAnotherNightMakeAnotherReplay(t *testing.T) {
 	_, _ = c.Withdraw(now, tonight.ID())
 	wantOffered(t, c, link, true, old)
 }
+
+func TestBugAnUploadThatWasGivenUpHoldsNoCutOnceTheOriginsMeet(t *testing.T) {
+	cut, _ := twin(1, now)
+	stump := media.Description{Feed: cut.Feed, Take: 2, Kind: media.Replay, Removal: media.Withdrawn}
+	c := restored(cut)
+	link := linkOf(c)
+	c.Recall(now, stump)
+	stump.Stage = media.Draft
+	meet(t, c, stump)
+	wantOffered(t, c, link, true, cut)
+}
