@@ -4,6 +4,7 @@ import "slices"
 
 // queues are lists of viewers, each in the order of their claims.
 type queues struct {
+	holders  []int32 // who had the lowest rung
 	climbers []int32 // who did not hold the rung being filled, or whose turn is over
 	refused  []int32 // for whom no room was found gently
 }
@@ -30,7 +31,7 @@ func (n *sector) fillLowest() {
 	defer n.release()
 	var absent []int32
 	for _, watching := range []bool{true, false} {
-		newcomers := n.queues.climbers[:0]
+		holders, newcomers := n.queues.holders[:0], n.queues.climbers[:0]
 		for i := range n.viewers {
 			switch v := &n.viewers[i]; {
 			case n.lodgers[i]:
@@ -40,9 +41,10 @@ func (n *sector) fillLowest() {
 			case v.kept == none:
 				newcomers = append(newcomers, int32(i))
 			default:
-				n.offer(int32(i))
+				holders = append(holders, int32(i))
 			}
 		}
+		n.offerHolders(holders)
 		if n.insist(0); watching {
 			newcomers = n.readmit(newcomers)
 			n.reserve(absent)
@@ -51,7 +53,7 @@ func (n *sector) fillLowest() {
 			n.offer(i)
 		}
 		n.insist(0)
-		n.queues.climbers = newcomers
+		n.queues.holders, n.queues.climbers = holders, newcomers
 	}
 	if slices.ContainsFunc(n.links, func(l link) bool { return l.drained }) || slices.Contains(n.lodgers, true) {
 		n.evacuate()

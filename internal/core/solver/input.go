@@ -51,6 +51,7 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 		m.pace(v, r, held)
 		s.readWish(v, shares)
 		s.readPlace(v, &m.place, shares)
+		s.tenures[s.places[first+i]] = m.place.tenure
 	}
 }
 

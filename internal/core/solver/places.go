@@ -1,6 +1,8 @@
 package solver
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -14,23 +16,46 @@ import (
 
 // place is what is remembered of a viewer's.
 type place struct {
-	link  plan.LinkID
-	slots uint8 // for which it is still kept
+	link   plan.LinkID
+	slots  uint8 // for which it is still kept
+	tenure uint8 // slots for which it has been held, up to about two minutes
 }
 
 // readPlace is given the viewer's split in the last plan. One that is away and has no path is left with its place's link first.
 func (s *Solver) readPlace(v *viewer, p *place, shares []plan.Share) {
 	if len(shares) > 0 {
-		*p = place{shares[0].Link, plan.AwaySlots}
+		*p = place{shares[0].Link, plan.AwaySlots, min(p.tenure, math.MaxUint8-1) + 1}
 	}
 	if v.kept != none {
 		return
 	}
-	p.slots = max(p.slots, 1) - 1
+	if p.slots = max(p.slots, 1) - 1; p.slots == 0 {
+		p.tenure = 0
+	}
 	if l := s.index[p.link] - 1; p.slots > 0 && l >= 0 && s.links[l].movable {
 		if v.stage = away; v.paths == 0 {
 			v.link[0] = uint16(l)
 		}
+	}
+}
+
+// offerHolders offers the lowest rung to those who had places. If a link has no room for all of its own, the last to come are the
+// first to go. A crowd's arrival itself lowers a link's offer, and must not cost those who were watching their places.
+func (n *sector) offerHolders(holders []int32) {
+	for i := range n.links {
+		n.links[i].heldKbps = 0
+	}
+	for _, i := range holders {
+		v := &n.viewers[i]
+		for p := range v.paths {
+			n.links[v.link[p]].heldKbps += int64(v.wish[p]) * int64(n.rate[v.speed][0]) / int64(max(1, n.rate[v.speed][v.kept]))
+		}
+	}
+	if slices.ContainsFunc(n.links, func(l link) bool { return l.heldKbps > l.roomKbps }) {
+		slices.SortStableFunc(holders, func(a, b int32) int { return cmp.Compare(n.tenures[b], n.tenures[a]) })
+	}
+	for _, i := range holders {
+		n.offer(i)
 	}
 }
 

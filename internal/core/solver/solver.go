@@ -55,6 +55,7 @@ type Solver struct {
 	places  []int32        // by report: the index into viewers
 	viewers []viewer       // sector after sector
 	hopes   []rung         // likewise
+	tenures []uint8        // likewise
 	lodgers []bool         // likewise
 	sectors []sector
 }

@@ -54,6 +54,7 @@ type link struct {
 	roomKbps     int64 // capacity less the viewers' shares; never negative
 	capacityKbps int64
 	reservedKbps int64 // what was taken off its room while the lowest rung was filled
+	heldKbps     int64 // what the lowest rung takes of it, for those who had places
 	climbKbps    int64 // how much more may go to climbing viewers in this plan
 	id           plan.LinkID
 	lowestOnly   bool
@@ -80,6 +81,7 @@ type sector struct {
 	hopes   []rung                   // by viewer: the highest rung that might be fair for it (floor.go)
 	hoped   [][plan.MaxRungs]float64 // by link
 	lodgers []bool                   // by viewer (drains.go)
+	tenures []uint8                  // by viewer (places.go)
 	graph   graph
 	queues  queues
 	changes []change // since the raise in hand began, or the trial
