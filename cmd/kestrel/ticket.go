@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -17,7 +16,7 @@ type ticketCmd struct {
 	Life      time.Duration `default:"12h" help:"How long they are good."`
 	// For keeps the key from the player's first link too, a gain with no figure. It is off because such a ticket opens no page, and its player is offered
 	// no spare until its link drains. Set it for a stock player whose link may be stolen (journal/bugs/n-security-9-stock-player-sent-on.md).
-	For *plan.EdgeID `placeholder:"ID" help:"Write them for stock HLS players, to be good only at the link with this id."`
+	For *plan.EdgeID `placeholder:"ID" help:"Write them for stock HLS players, to be good only at the edge with this id."`
 }
 
 func (c *ticketCmd) Run() error {
@@ -33,13 +32,14 @@ func (c *ticketCmd) Run() error {
 		return err
 	}
 	for _, subject := range subjects {
-		ticket, err := authority.Ticket(subject, c.Life)
+		var ticket string
+		if c.For != nil {
+			ticket, err = authority.StockTicket(subject, c.Life, *c.For)
+		} else {
+			ticket, err = authority.Ticket(subject, c.Life)
+		}
 		if err != nil {
 			return err
-		}
-		if c.For != nil {
-			_, token := proto.SplitTicket(ticket)
-			ticket = proto.Shown(token, *c.For)
 		}
 		fmt.Println(ticket)
 	}

@@ -52,6 +52,8 @@ func (l *link) verify(ctx context.Context, token string) (trust.Pass, error) {
 	}
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
+	} else if pass.Sponsor != nil && l.node.Topology().Link(l.id).Shared {
+		pass = pass.OnSharedLink()
 	}
 	return pass, err
 }

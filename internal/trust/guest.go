@@ -11,6 +11,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // A stock player that has been sent to a link shows it only that link's proof. If that link is drained in its turn, it
@@ -23,8 +24,23 @@ import (
 //   - A link has one guest for each viewer whose JWT it has seen, so it cannot make viewers up.
 //
 // A guest's ticket is written JWT.guest.CERTIFICATE.SIGNATURE.
+//
+// Edges that share a link pass players round all night, and each guest would have a share of that one link. So there an edge vouches
+// only for a ticket that IsStock, and that stays one viewer. A stolen edge gains no fan by this: a stock player that it has
+// served goes wherever it says, and it cannot make a phone's ticket pass for a stock player's.
 
 const voucherPrefix = "guest."
+
+// IsStock tells whether the ticket's signer or its key has said that a stock player holds it.
+func (p Pass) IsStock() bool { return p.madeForStock || proto.MarksStock(p.mark, p.publicHalf) }
+
+// OnSharedLink is the pass as it counts on a link that edges share.
+func (p Pass) OnSharedLink() Pass {
+	if p.Sponsor != nil && p.IsStock() {
+		p.Viewer = p.holder
+	}
+	return p
+}
 
 // Vouch returns a ticket with which a player is this link's guest at another.
 func (k *Keys) Vouch(token string, at plan.EdgeID) (string, error) {

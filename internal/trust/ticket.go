@@ -28,6 +28,8 @@ type ticketClaims struct {
 	PublicHalf string `json:"kestrel_key,omitempty"`
 	// DoorsClosedAt is that of the venue file of the edge that made it.
 	DoorsClosedAt int64 `json:"kestrel_closed,omitempty"`
+	// Stock says that it was made for a stock player, and that nobody has its key.
+	Stock bool `json:"kestrel_stock,omitempty"`
 }
 
 func newClaims(subject, key string, until time.Time) ticketClaims {
@@ -42,13 +44,24 @@ var ErrUnknownSigner = jwt.ErrTokenSignatureInvalid
 
 // Ticket signs a ticket. All tickets of one subject are one viewer.
 func (a *Authority) Ticket(subject string, life time.Duration) (string, error) {
+	return a.ticket(subject, life, false)
+}
+
+// StockTicket signs one with which a stock player can start at a single edge.
+func (a *Authority) StockTicket(subject string, life time.Duration, edge plan.EdgeID) (string, error) {
+	ticket, err := a.ticket(subject, life, true)
+	_, token := proto.SplitTicket(ticket)
+	return proto.Shown(token, edge), err
+}
+
+func (a *Authority) ticket(subject string, life time.Duration, stock bool) (string, error) {
 	if !hasKey(a.ticketKeys, a.ticketKey.Public()) {
 		return "", fmt.Errorf("no link would take the ticket, since the public half of %s is not in %s: run kestrel init --new-ticket-key, and apply it",
 			ticketFile, ticketKeysFolder)
 	}
 	key := rand.Text()
 	claims := newClaims(subject, key, time.Now().Add(life))
-	claims.IssuedAt = jwt.NewNumericDate(time.Now())
+	claims.IssuedAt, claims.Stock = jwt.NewNumericDate(time.Now()), stock
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(a.ticketKey)
 	return proto.JoinTicket(proto.Secret(strings.TrimSpace(string(a.sealKey)), ViewerOf(subject)), token+"."+key), err
 }
@@ -67,6 +80,9 @@ type Pass struct {
 	// Sponsor is the link whose guest the viewer is, or nil if the fan showed the ticket's key or its proof.
 	Sponsor *plan.EdgeID
 	until   time.Time
+	// These tell whether it is a stock player's.
+	madeForStock     bool
+	mark, publicHalf string
 	// Either signer or door, which is an edge's certificate, has signed it.
 	signer        crypto.PublicKey
 	door          string
@@ -82,7 +98,7 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	if len(token) > maxTicketBytes {
 		return pass, fmt.Errorf("bad ticket: longer than %d bytes", maxTicketBytes)
 	}
-	_, token = proto.SplitTicket(token)
+	mark, token := proto.SplitTicket(token)
 	token, ending := proto.SplitToken(token)
 	var claims ticketClaims
 	if pass, err = k.checkJWT(token, now, &claims); err != nil {
@@ -97,6 +113,7 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	// Counted from now, so that setting the machine's clock later ends no pass.
 	pass.Viewer, pass.until = ViewerOf(claims.Subject), now.Add(claims.ExpiresAt.Sub(now))
 	pass.holder, pass.named = pass.Viewer, viewerCalled(trimUnseen(claims.Subject))
+	pass.madeForStock, pass.mark, pass.publicHalf = claims.Stock, strings.Clone(mark), claims.PublicHalf
 	if voucher, isGuest := strings.CutPrefix(ending, voucherPrefix); isGuest {
 		sponsor, err := k.checkVoucher(token, voucher)
 		if err != nil {

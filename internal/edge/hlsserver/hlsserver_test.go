@@ -43,6 +43,7 @@ type model struct {
 	gone, unsure, deaf bool
 
 	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
+	sends     bool // it does so itself, and edge 2 is its backup
 	handovers []stock.Handover
 	change    SenderChange
 }
@@ -51,6 +52,9 @@ func (m *model) Venue() discovery.Venue {
 	v := discovery.Venue{Link: 1, Edge: 1}
 	if m.shared {
 		v.Links, v.Edges = []discovery.Link{{ID: 1, Shared: true}}, []discovery.Edge{{ID: 2, URL: "https://e2"}, {ID: 1, URL: "https://e1"}, {ID: 0, URL: "https://e0"}}
+		if m.sends {
+			slices.Reverse(v.Edges[:2])
+		}
 		return v
 	}
 	for id := range plan.LinkID(4) {
@@ -65,6 +69,8 @@ func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 	}
 	return 7, nil
 }
+
+func (*model) IsStock(string) bool { return true }
 
 func (*model) Vouch(jwt string, at plan.EdgeID) (string, error) {
 	return fmt.Sprint(jwt, ".guest.", at), nil

@@ -69,6 +69,9 @@ func (s *Server) spare(c call, standing stock.Standing, whole bool) *neighbour {
 	if standing.Sender != nil && *standing.Sender == c.player.Home().Edge() && c.URL.Query().Has(steered) {
 		return nil
 	}
+	if s.shared && !c.hasKey() && !s.link.IsStock(c.PathValue("ticket")) { // it would have one more share of the link
+		return nil
+	}
 	for _, n := range s.neighbours() {
 		if standing.Sender != nil && *standing.Sender == n.Edge() || slices.Contains(standing.Spares, plan.LinkID(n.Edge())) {
 			return &n
@@ -84,13 +87,17 @@ func (c call) hasKey() bool {
 }
 
 // ticketAt is what the call's player is to show another link. That may be stolen, so it is good there alone, and has no secret.
-func (s *Server) ticketAt(other *neighbour, c call) (string, error) {
-	_, token := proto.SplitTicket(c.PathValue("ticket"))
-	if c.hasKey() {
-		return proto.Shown(token, other.Edge()), nil
+func (s *Server) ticketAt(other *neighbour, c call) (ticket string, err error) {
+	mark, token := proto.SplitTicket(c.PathValue("ticket"))
+	if jwt, key := proto.SplitToken(token); !c.hasKey() {
+		ticket, err = s.link.Vouch(jwt, other.Edge())
+	} else if ticket = proto.Shown(token, other.Edge()); s.shared {
+		mark = proto.StockMark(key)
 	}
-	jwt, _ := proto.SplitToken(token)
-	return s.link.Vouch(jwt, other.Edge())
+	if s.shared && proto.IsStockMark(mark) {
+		ticket = proto.JoinTicket(mark, ticket)
+	}
+	return ticket, err
 }
 
 // sendOn redirects a request to a neighbour, where the player has the given name.
