@@ -28,9 +28,9 @@ build: ## Build bin/kestrel and bin/kestrel-lab
 dist: bin/nfpm ## Build the program and its Debian package for amd64 and arm64, into dist/
 	tools/dist dist '$(VERSION)' amd64 arm64
 
-up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays your own video
+up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays your own video, and LISTEN=:8080 lets phones in
 	@tools/install ffmpeg
-	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)')
+	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)') $(if $(LISTEN),--listen '$(LISTEN)')
 
 test: deps build bin/golangci-lint bin/promtool ## Run the linters and the tests, or the packages that match ONLY, each on cores of its own; logs go to runs/test
 	tools/test test '$(ONLY)'

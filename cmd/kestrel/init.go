@@ -44,12 +44,13 @@ type initCmd struct {
 	EndTickets    bool `help:"Allow --drop-old-roots while fans may hold tickets that open doors made under those roots."`
 	// Each of the rest is a step in making a stolen key worthless, with no gain to measure. They are off because tickets, cameras or
 	// nodes must then be renewed. Give them after a theft, or to retire a key (journal/bugs/s5-thief-stays.md).
-	NewTicketKey bool `help:"Sign tickets with a new key from now on. Older tickets stay good."`
-	NewSealKey   bool `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
-	NewPassword  bool `help:"Replace the console's password."`
-	NewCameraKey bool `help:"Replace the key that cameras push with."`
-	NewRoots     bool `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
-	DropOldRoots bool `xor:"roots" help:"Stop trusting the old roots, once every node has been restarted under the new."`
+	NewTicketKey    bool `help:"Sign tickets with a new key from now on. Older tickets stay good."`
+	NewSealKey      bool `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
+	NewPassword     bool `help:"Replace the console's password."`
+	NewCameraKey    bool `help:"Replace the key that cameras push with."`
+	NewRadiusSecret bool `help:"Replace the secret with which access points account to the locator, if the venue has radios."`
+	NewRoots        bool `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
+	DropOldRoots    bool `xor:"roots" help:"Stop trusting the old roots, once every node has been restarted under the new."`
 }
 
 func (c *initCmd) Run() error {
@@ -109,7 +110,14 @@ func (c *initCmd) change(v *venue.Venue) error {
 		TicketKey: c.NewTicketKey, SealKey: c.NewSealKey, Password: c.NewPassword, CameraKey: c.NewCameraKey,
 		Roots: c.NewRoots, DropOldRoots: c.DropOldRoots,
 	}
-	return trust.Change(filepath.Join(c.Out, node.AuthorityFolder), changes, node.BrowserHosts(v), func() error { return c.fill(v) })
+	return trust.Change(filepath.Join(c.Out, node.AuthorityFolder), changes, node.BrowserHosts(v), func() error {
+		if c.NewRadiusSecret {
+			if err := node.DropRadiusSecret(c.Out); err != nil {
+				return err
+			}
+		}
+		return c.fill(v)
+	})
 }
 
 // checkLosses refuses the changes that do lasting harm, unless they were asked for. They may come from a slip.

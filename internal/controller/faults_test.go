@@ -276,5 +276,5 @@ func (h *hall) isPeerPort(address unix.Sockaddr) bool {
 	case *unix.SockaddrInet6:
 		port = a.Port
 	}
-	return slices.ContainsFunc(h.venue.Controllers, func(c venue.Controller) bool { return venue.ListenOn(c.Peer) == fmt.Sprint(":", port) })
+	return slices.ContainsFunc(h.venue.Controllers, func(c venue.Controller) bool { return venue.PortOf(c.Peer) == fmt.Sprint(":", port) })
 }

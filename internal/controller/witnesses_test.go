@@ -36,7 +36,7 @@ func (l layout) hall(t testing.TB, links, viewers int, edits ...func(*venue.Venu
 		for i, machine := range l {
 			host := fmt.Sprint("127.0.0.", 10+i)
 			for _, name := range machine {
-				switch address := host + venue.ListenOn(freeport.Address(t)); {
+				switch address := host + venue.PortOf(freeport.Address(t)); {
 				case isController(name):
 					v.Controllers[name[1]-'0'].Address = address
 				case name == venue.EncoderName:

@@ -71,6 +71,7 @@ type edge struct {
 
 	mostFiles uint64
 	open      atomic.Int64 // connections that carry HTTP
+	unasked   atomic.Int64 // those that have brought no request yet
 
 	keySet      *ticketing.KeySet
 	revocations *ticketing.Revocations

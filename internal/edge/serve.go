@@ -10,19 +10,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // helloWithin is how long a connection may take to send a whole request.
 const helloWithin = 10 * time.Second
-
-// lastRequestsWithin is how long an edge that stops waits for the requests of the connections that it has just accepted.
-const lastRequestsWithin = media.PartTime / 2
 
 // idleProbes find a phone that has left the hall while it was not watching, within 40 s. Statuses find one that was watching sooner.
 var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Interval: 5 * time.Second, Count: 4}
@@ -30,7 +25,7 @@ var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Inter
 // serve accepts phones until ctx ends.
 func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) error {
 	me, _ := e.node.Venue().Edge(e.node.Name)
-	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
+	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", e.node.Venue().ListenForFans(me))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}
@@ -46,6 +41,7 @@ func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) err
 func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*link) *http.ServeMux) error {
 	crowded := int64(e.mostFiles / 2)
 	byLink := func(w http.ResponseWriter, r *http.Request) {
+		socketOf(r).asked()
 		l := socketOf(r).link
 		if l.node.Topology().HasRadios() && e.linkOf(socketOf(r).from) != l { // a stock player has roamed
 			w.Header().Set("Connection", "close")
@@ -62,12 +58,7 @@ func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*
 	closed := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
 		defer close(closed)
-		_ = listener.Close()
-		time.Sleep(lastRequestsWithin) // Shutdown would hang up on those who are still in their handshakes
-
-		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), media.PartTime) // ffmpeg stops for good if a playlist is cut off
-		defer cancel()
-		_, _ = server.Shutdown(finishing), server.Close()
+		e.stopServing(server, listener)
 	})()
 	config := e.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled, config.CurvePreferences = true, keyExchanges

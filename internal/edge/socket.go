@@ -39,6 +39,8 @@ func (l sockets) Accept() (net.Conn, error) {
 			s.caller = s.link.admission.enter(from, s.tcp)
 		}
 		if s.caller != nil {
+			l.edge.unasked.Add(1)
+			s.unasked.Store(true)
 			select {
 			case l.edge.handshakes <- struct{}{}:
 			case <-l.stopped:
@@ -65,6 +67,7 @@ type socket struct {
 	// sent, and that Write has yet to be given.
 	written, promised atomic.Int64
 	ticketed          atomic.Pointer[rate.Limiter] // the allowance of the viewer whose ticket it last showed
+	unasked           atomic.Bool                  // it counts in the edge's
 	paid              atomic.Bool                  // the answer that is being written has had its turn in a pageWriter
 
 	// These are for whoever reads the socket.
@@ -82,7 +85,15 @@ func (s *socket) visit() {
 	}
 }
 
+// asked says that the connection's first request has come, or never will.
+func (s *socket) asked() {
+	if s.unasked.Swap(false) {
+		s.link.unasked.Add(-1)
+	}
+}
+
 func (s *socket) Close() error {
+	s.asked()
 	s.leaveLobby()
 	return s.Conn.Close()
 }

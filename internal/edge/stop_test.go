@@ -10,47 +10,46 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// closeNoted is a listener that says when it has been closed.
-type closeNoted struct {
-	net.Listener
-	note context.CancelFunc
+// heldListener leaves connections in the kernel's queue until it is released.
+type heldListener struct {
+	*net.TCPListener
+	released context.Context
 }
 
-func (l closeNoted) Close() error {
-	defer l.note()
-	return l.Listener.Close()
+func (l heldListener) Accept() (net.Conn, error) {
+	<-l.released.Done()
+	return l.TCPListener.Accept()
 }
 
-// ffmpeg ends for good if a new connection brings no answer. The edge waits only briefly, so on busy cores some tries may miss.
-func TestBugAnEdgeThatStopsAnswersAConnectionThatItHasAccepted(t *testing.T) {
-	n := benchNode(t)
-	var err error
-	for range 10 {
-		if err = askAsItStops(t, newOwnLink(n, time.Now(), &oneSegment{heard: time.Now()}).edge); err == nil {
-			return
-		}
-	}
-	t.Error(err)
-}
+// ffmpeg ends for good if a new connection brings no answer.
+func TestBugAnEdgeThatStopsAnswersAConnectionThatItHasAccepted(t *testing.T) { askAsItStops(t, true) }
 
-func askAsItStops(t *testing.T, e *edge) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func TestBugAnEdgeThatStopsAnswersAConnectionInTheKernelsQueue(t *testing.T) { askAsItStops(t, false) }
+
+func askAsItStops(t *testing.T, accepted bool) {
+	e := newOwnLink(benchNode(t), time.Now(), &oneSegment{heard: time.Now()}).edge
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	rig.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
-	closed, note := context.WithCancel(t.Context())
-	go func() { _ = e.serveOn(ctx, closeNoted{listener, note}, always(http.NewServeMux())) }()
-	conn, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true})
-	stop()
+	released, release := context.WithCancel(t.Context())
+	go func() { _ = e.serveOn(ctx, heldListener{listener, released}, always(http.NewServeMux())) }()
+	tcp, err := net.Dial("tcp", listener.Addr().String())
 	rig.Must(t, err)
+	conn := tls.Client(tcp, &tls.Config{InsecureSkipVerify: true})
 	defer conn.Close()
-	<-closed.Done()
+	if accepted {
+		release()
+		rig.Must(t, conn.Handshake())
+	}
+	stop()
+	time.Sleep(media.PartTime)
+	release()
 	_, _ = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: edge\r\n\r\n") // reading fails too
 	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	if err != nil {
-		return err
-	}
-	return answer.Body.Close()
+	rig.Must(t, err)
+	rig.Must(t, answer.Body.Close())
 }

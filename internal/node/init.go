@@ -28,7 +28,7 @@ const (
 	LocatorFolder = venue.LocatorName
 	// RadiusSecretFile is in the locator's folder, and has a copy in the authority's, which is what operators back up.
 	RadiusSecretFile = KeysFolder + "/" + radiusSecret
-	radiusSecret     = "radius-secret"
+	radiusSecret     = trust.RadiusSecretFile
 )
 
 // Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.
@@ -182,6 +182,11 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 		return atomicfile.WriteDurably(filepath.Join(dir, DataFolder, mark), nil)
 	}
 	return nil
+}
+
+// DropRadiusSecret has the next Init make a new one.
+func DropRadiusSecret(out string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(out, LocatorFolder, RadiusSecretFile)), os.RemoveAll(filepath.Join(out, AuthorityFolder, radiusSecret)))
 }
 
 // keepSecret gives all the files the secret of the first that exists, since access points have it, or else a new one.

@@ -2,9 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -44,13 +48,18 @@ func (n *Node) newRegistry() *prometheus.Registry {
 }
 
 // serveOps serves metrics, health and profiles until stop is called. The node is not ready once ctx has ended.
+//
+// It has no sign-in, so it listens only at its host, also if that is a name. The node does not wait for DNS or for an interface.
 func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 	self, _ := n.entryIn(n.Venue())
 	if self.ops == "" {
 		return func() {}, nil
 	}
-	listener, err := inbound.Port{Strangers: maxOpsConnections}.Listen(venue.ListenOn(self.ops))
-	if err != nil {
+	port := inbound.Port{Strangers: maxOpsConnections}
+	listener, err := port.Listen(self.ops)
+	if _, unresolved := errors.AsType[*net.DNSError](err); unresolved || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		slog.Error("ops stays closed until its host is an address of this machine; 0.0.0.0 stands for all", "node", n.Name, "error", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("ops: %w", err)
 	}
 	mux := http.NewServeMux()
@@ -69,8 +78,16 @@ func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 	mux.HandleFunc("GET /debug/pprof/profile", n.whileProfiling(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", n.whileProfiling(pprof.Trace))
 	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, IdleTimeout: time.Minute, WriteTimeout: 30 * time.Second}
-	go func() { _ = inbound.Serve(server, listener) }()
-	return func() { _ = server.Close() }, nil
+	open, shut := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		for listener == nil && sleep.For(open, time.Second) {
+			listener, _ = port.Listen(self.ops)
+		}
+		if listener != nil {
+			_ = inbound.Serve(server, listener)
+		}
+	}()
+	return func() { shut(); _ = server.Close() }, nil
 }
 
 // inTurn serves one request at a time. A request outlasts its connection, so counting those would not bound the work.

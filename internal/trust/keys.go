@@ -53,6 +53,7 @@ type keyring struct {
 	ticketKeys     []crypto.PublicKey
 	signInKey      []byte
 	cameraKey      []byte
+	radiusSecret   []byte // only for Digest
 	sealKey        string
 	doorSealKey    string
 	doors          sync.Map // the certificates that door has checked against these roots
@@ -160,6 +161,10 @@ func readKeyring(dir string) (*keyring, error) {
 		ring.public, err = readCertificate(filepath.Join(dir, publicFile))
 	case Origin:
 		ring.manifestKey, err = readSigningKey(filepath.Join(dir, manifestFile))
+	case Locator:
+		if ring.radiusSecret, err = os.ReadFile(filepath.Join(dir, RadiusSecretFile)); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
 	case Encoder:
 		ring.cameraKey, err = readSecret(filepath.Join(dir, cameraKeyFile))
 	}
@@ -198,6 +203,7 @@ func (k *Keys) Digest() []byte {
 		hash.Write(encodePublic(key))
 	}
 	fmt.Fprintln(hash, r.manifestKey, r.manifestKeys, r.planKey, r.signInKey, r.cameraKey, r.sealKey, r.storeFiles, r.edgeSignatures, r.doorSealKey)
+	hash.Write(r.radiusSecret)
 	return hash.Sum(nil)
 }
 

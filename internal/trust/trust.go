@@ -78,3 +78,6 @@ const (
 	doorSealKeyFile = "door-seal-key"     // edges: gives the secrets of the tickets that this one makes
 	signInFile      = "sign-in-key"       // controllers: the password's hash
 )
+
+// RadiusSecretFile is the locator's: what access points sign their accounting with.
+const RadiusSecretFile = "radius-secret"

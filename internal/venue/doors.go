@@ -88,7 +88,7 @@ func (m *mistakes) checkDoors(d Doors) {
 func (m *mistakes) checkURL(key, text string) {
 	u, err := url.Parse(text)
 	if text == "" || err == nil && u.Host != "" && (strings.HasPrefix(text, "https:") ||
-		strings.HasPrefix(text, "http:") && (u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback())) {
+		strings.HasPrefix(text, "http:") && isLoopback(u.Hostname())) {
 		return
 	}
 	m.add(key, "is %q, want a URL that begins with https://", text)

@@ -144,7 +144,7 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 	checkAddresses := func(key, public, address, ops string) {
 		m.checkAddress(key+"public", public, addresses)
 		m.checkOptionalAddress(key+"address", address, addresses)
-		m.checkOptionalAddress(key+"ops", ops, addresses)
+		m.checkOps(key+"ops", ops, addresses)
 	}
 	for i, e := range v.Edges {
 		key := fmt.Sprintf("edges[%d].", i)

@@ -2,6 +2,7 @@ package venue
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -76,14 +77,19 @@ func LoadSource(path string) (v *Venue, text []byte, err error) {
 
 // checkOneDocument fails if anything but comments follows the first YAML document, which is all that is read.
 func checkOneDocument(text []byte) error {
+	if isOneDocument(text) {
+		return nil
+	}
+	return cmp.Or(misindented(text), errors.New(`what follows a line of "---" or "..." would go unread: take that line out`))
+}
+
+func isOneDocument(text []byte) bool {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	_ = decoder.Decode(&yaml.Node{}) // read reports any mistake in that
 	for {
 		var more any
-		if err := decoder.Decode(&more); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil || more != nil {
-			return errors.New(`what follows a line of "---" or "..." would go unread: take that line out`)
+		if err := decoder.Decode(&more); err != nil || more != nil {
+			return errors.Is(err, io.EOF)
 		}
 	}
 }

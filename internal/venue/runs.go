@@ -47,6 +47,8 @@ func (v *Venue) checkRuns() error {
 		m.checkSource(key+"source", f, waiting)
 		m.checkHost(key+"host", f.Host)
 	}
+	doors, _, _ := net.SplitHostPort(v.Doors.Public())
+	m.checkHost("doors.address", doors)
 	m.checkDoorsPort(v)
 	if (v.Etcd.Cert == "") != (v.Etcd.Key == "") {
 		m.add("etcd", "has only one of cert and key, want both or neither")
@@ -69,16 +71,20 @@ var mistyped = regexp.MustCompile(`^\.|\.\.|(^|\.)\d+$`)
 // machines has the ports that are claimed on each, by its host in lower case.
 type machines map[string]taken
 
-// checkPorts takes one node's keys and addresses in turn. The first that it has names its machine, on all of whose interfaces it listens.
+// checkPorts takes one node's keys and addresses in turn. The first that it has names its machine, on all of whose interfaces it may listen.
 func (m *mistakes) checkPorts(on machines, seen taken, node string, keysAndAddresses ...string) {
 	var machine string
 	for pair := range slices.Chunk(keysAndAddresses, 2) {
 		key, address := node+pair[0], pair[1]
 		host, port, err := net.SplitHostPort(address)
-		if err != nil || seen[address] != "" { // Validate reports it
+		mayRepeat := pair[0] == "ops" && onEveryMachine(address)
+		if err != nil || seen[address] != "" && !mayRepeat { // Validate reports it
 			continue
 		}
-		if machine, seen[address] = cmp.Or(machine, strings.ToLower(host)), key; on[machine] == nil {
+		if !mayRepeat {
+			seen[address] = key
+		}
+		if machine = cmp.Or(machine, strings.ToLower(host)); on[machine] == nil {
 			on[machine] = taken{}
 		}
 		if m.claim(key+"'s port", port, on[machine]); pair[0] != "ops" { // which no node dials

@@ -1,6 +1,7 @@
 package venue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -35,5 +36,5 @@ func explainSyntax(text []byte, err error) error {
 			causes = append(causes, fmt.Errorf("line %d %s", i+1, slip.cause))
 		}
 	}
-	return errors.Join(append(causes, err)...)
+	return errors.Join(append(causes, cmp.Or(misindented(text), err))...)
 }

@@ -81,7 +81,7 @@ func (m *mistakes) checkNodes(v *Venue) {
 		m.checkAddress(key+"address", c.Address, addresses)
 		m.checkOptionalAddress(key+"peer", c.Peer, addresses)
 		m.checkOptionalAddress(key+"console", c.Console, addresses)
-		m.checkOptionalAddress(key+"ops", c.Ops, addresses)
+		m.checkOps(key+"ops", c.Ops, addresses)
 	}
 	if len(v.Origins) == 0 {
 		m.add("origins", "has none, want at least one")
@@ -90,7 +90,7 @@ func (m *mistakes) checkNodes(v *Venue) {
 		key := fmt.Sprintf("origins[%d].", i)
 		m.checkName(key+"name", o.Name, names)
 		m.checkAddress(key+"address", o.Address, addresses)
-		m.checkOptionalAddress(key+"ops", o.Ops, addresses)
+		m.checkOps(key+"ops", o.Ops, addresses)
 	}
 	m.checkEdgesAndLinks(v, names, addresses)
 }

@@ -6,7 +6,6 @@ package venue
 
 import (
 	"cmp"
-	"net"
 	"slices"
 	"time"
 
@@ -14,8 +13,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// Venue is the whole file. Addresses are host:port: others dial the host, and the node listens on the port on all
-// interfaces. An empty Ops turns that node's metrics and health endpoint off.
+// Venue is the whole file. Addresses are host:port: others dial the host, and ListenOn says where the node
+// listens. An empty Ops turns that node's metrics and health endpoint off.
 type Venue struct {
 	Name        string       `yaml:"name,omitempty" venue:"prose"`
 	Brand       Brand        `yaml:"brand,omitempty"`
@@ -175,10 +174,4 @@ func find[T any](all []T, wanted func(T) bool) (found T, ok bool) {
 		return all[i], true
 	}
 	return found, false
-}
-
-// ListenOn is where a node listens for an address in the file: the same port, on all interfaces.
-func ListenOn(address string) string {
-	_, port, _ := net.SplitHostPort(address)
-	return ":" + port
 }

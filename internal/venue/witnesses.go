@@ -71,7 +71,7 @@ func (v *Venue) witnessPortOf(node string) string {
 	e, _ := v.Edge(node)
 	own := []string{c.Address, c.Console, c.Ops, e.Public, e.Address, e.Ops}
 	for number := v.WitnessPort; ; number++ {
-		if port := strconv.Itoa(number); !slices.ContainsFunc(own, func(address string) bool { return ListenOn(address) == ":"+port }) {
+		if port := strconv.Itoa(number); !slices.ContainsFunc(own, func(address string) bool { return PortOf(address) == ":"+port }) {
 			return port
 		}
 	}

@@ -63,7 +63,7 @@ func panelOf(t *testing.T, w *Witness, dir string) *Panel {
 	t.Cleanup(server.Close)
 	v := venue.Default()
 	for name, host := range map[string]string{"c0": "127.0.0.2", "c1": "127.0.0.3", "c2": "127.0.0.4"} {
-		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: host + ":1", Peer: host + venue.ListenOn(freeport.Address(t))})
+		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: host + ":1", Peer: host + venue.PortOf(freeport.Address(t))})
 	}
 	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: server.Listener.Addr().String()}}, []venue.Link{{Name: "L0", Kbps: 100_000, Public: "unused:1"}}
 	must(node.Init(v, dir))

@@ -69,8 +69,12 @@ func (c clips) file(ctx context.Context, path string) (string, error) {
 
 func (c clips) match(ctx context.Context, v view) (string, error) {
 	return c.keep("the match "+strings.ToLower(v.title), v.graph(), func(dir string) error {
-		drawn := filepath.Join(dir, "match.mkv")
-		defer os.Remove(drawn)
+		own, err := os.MkdirTemp(dir, "drawing") // another run may be filling the same folder
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(own)
+		drawn := filepath.Join(own, "match.mkv")
 		said, err := exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-v", "error", "-y", "-filter_complex", v.graph(),
 			"-t", strconv.Itoa(clipSeconds), "-c:v", "libx264", "-preset", "ultrafast", "-crf", "18", drawn).CombinedOutput()
 		if err != nil {

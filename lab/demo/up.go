@@ -171,7 +171,9 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	}
 	edge := here + "/" + d.Venue.Edges[0].Name
 	phone := "use this machine's address and port " + port + ". Anyone who reaches it can."
-	if !strings.HasPrefix(outside, "http://localhost:") {
+	if door.IP.IsLoopback() {
+		phone = "start with  make up LISTEN=:" + port + "  which lets in anyone on your network."
+	} else if !strings.HasPrefix(outside, "http://localhost:") {
 		phone = outside + "  or scan the code. Anyone on your network can."
 		fmt.Fprintln(say)
 		qrterminal.GenerateHalfBlock(outside, qrterminal.L, say)

@@ -85,7 +85,7 @@ func roamOnAir(t *testing.T, pid, keys string, sources venue.Locator) {
 		v.WiFi = venue.WiFi{Subnets: []string{"192.0.2.0/24"}, Locator: sources}
 		for i := range 2 {
 			v.Links[i].Subnets, v.Links[i].Air, v.Links[i].Aliases = nil, 0.8, []string{fmt.Sprintf("02:00:00:00:%02d:00", i)}
-			v.Edges[i].Public = "192.0.2.1" + venue.ListenOn(v.Edges[i].Public)
+			v.Edges[i].Public = "192.0.2.1" + venue.PortOf(v.Edges[i].Public)
 		}
 	}})
 	h.Launch("locator", h.Program(), "locator", "--dir", h.path(node.LocatorFolder))

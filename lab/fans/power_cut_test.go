@@ -18,7 +18,7 @@ import (
 // onThreeServers gives each controller a machine of its own, and the encoder a fourth. The other nodes share the controllers'.
 func onThreeServers(t *testing.T, v *venue.Venue) {
 	for i, c := range v.Controllers {
-		v.Controllers[i].Address = fmt.Sprint("127.0.0.", 10+i) + venue.ListenOn(c.Address)
+		v.Controllers[i].Address = fmt.Sprint("127.0.0.", 10+i) + venue.PortOf(c.Address)
 	}
 	v.Feeds = []venue.Feed{{Name: "main", Host: "127.0.0.13", Source: "pattern"}}
 	v.WitnessPort = int(netip.MustParseAddrPort(freeport.Address(t)).Port())

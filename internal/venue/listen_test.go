@@ -1,0 +1,35 @@
+package venue
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+)
+
+func TestBugANodeListensOnlyAtAnAddressOfItsOwnThatTheFileGives(t *testing.T) {
+	cases := map[string]string{"127.0.0.9:1": "127.0.0.9:1", "localhost:1": "localhost:1", "server0.hall.example:1": ":1", "203.0.113.77:1": ":1"}
+	own, _ := net.InterfaceAddrs()
+	for _, a := range own {
+		address := net.JoinHostPort(a.(*net.IPNet).IP.String(), "1")
+		cases[address] = address
+	}
+	for address, want := range cases {
+		if got, fans := ListenOn(address), new(Venue).ListenForFans(Edge{Public: address}); got != want || fans != want {
+			t.Errorf("for %s it listens on %s, and for fans on %s, want %s", address, got, fans, want)
+		}
+	}
+}
+
+func TestEachMachineMayHaveTheSameOpsAddressOnce(t *testing.T) {
+	for _, host := range []string{"127.0.0.1", "0.0.0.0"} {
+		ops := fmt.Sprintf(`, ops: "%s:9"}]`, host)
+		text := strings.NewReplacer(`"c0:2"}]`, `"c0:2"`+ops, `"o0:1"}]`, `"o0:1"`+ops).Replace(typed)
+		if _, err := loadTyped(t, text); err != nil {
+			t.Error(err)
+		}
+		if _, err := loadTyped(t, strings.Replace(text, "o0:1", "c0:3", 1)); !strings.Contains(fmt.Sprint(err), "origins[0].ops's port") {
+			t.Errorf("for two on one machine it says: %v", err)
+		}
+	}
+}
