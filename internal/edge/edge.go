@@ -35,7 +35,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/locations"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -96,7 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	e := newEdge(n, started, store, workers)
 	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
-	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready(), e.cannotJudge()) })
+	n.ReadyWhen(func() error { return errors.Join(store.Mismatch(), e.ready(), e.cannotJudge(), e.keysOverdue()) })
 	e.checkFiles()
 	e.checkTrains()
 	e.locations.Mount(&store.Mux)
@@ -117,9 +116,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return store.Run(running) })
 	group.Go(func() error { e.keySet.Run(running); return nil })
 	group.Go(func() error { e.revocations.Run(running); return nil })
-	for ok := true; ok && e.keySet.Overdue(); { // or the plan would send it fans whom it would keep waiting
-		ok = sleep.For(ctx, verdictPoll) && running.Err() == nil
-	}
 	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes, &e.briefing) })
 	passes := e.newSavedPasses()
 	group.Go(func() error { passes.run(running); return nil })

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,6 @@ const longestVerdictWait, verdictPoll = 2 * plan.SegmentTime, plan.Slot / 25
 // missingFacts is nil unless the edge has yet to learn something that may end any ticket.
 func (e *edge) missingFacts() error {
 	switch {
-	case e.keySet.Overdue():
-		return errors.New("it has yet to ask for the keys at doors.jwks")
 	case !e.briefing.Done(time.Now(), e.node.Venue().Controllers):
 		return errors.New("it has yet to ask the controllers which tickets are revoked")
 	case !e.revocations.Known():
@@ -32,20 +31,36 @@ func (e *edge) missingFacts() error {
 	return nil
 }
 
+// keysOverdue is missingFacts for the tickets of the venue's own ticketing.
+func (e *edge) keysOverdue() error {
+	if e.keySet.Overdue() {
+		return errors.New("doors.jwks has yet to answer")
+	}
+	return nil
+}
+
+func (e *edge) missingKeys() error { return cmp.Or(e.keysOverdue(), e.keySet.Lacking()) }
+
 // verify fails with hlsserver.ErrNoVerdict if the edge cannot tell whether a ticket is good.
 func (l *link) verify(ctx context.Context, token string) (trust.Pass, error) {
 	if err := awaitFacts(ctx, l.cannotJudge); err != nil {
 		return trust.Pass{}, err
 	}
-	lacksKeys := l.keySet.Lacking() != nil
+	overdue, lacking := l.keysOverdue() != nil, l.missingKeys() != nil // before the check, since the keys may come during it
 	pass, err := l.node.Keys.CheckTicket(token, time.Now())
+	var awaited func() error
 	if errors.Is(err, trust.ErrUnknownSigner) {
-		if l.keySet.Doubt(); lacksKeys {
-			if err := awaitFacts(ctx, l.keySet.Lacking); err != nil {
-				return trust.Pass{}, err
-			}
-			pass, err = l.node.Keys.CheckTicket(token, time.Now())
+		if l.keySet.Doubt(); lacking {
+			awaited = l.missingKeys
 		}
+	} else if err == nil && overdue && l.node.Keys.ByPublishedKey(pass) {
+		awaited = l.keysOverdue
+	}
+	if awaited != nil {
+		if err := awaitFacts(ctx, awaited); err != nil {
+			return trust.Pass{}, err
+		}
+		pass, err = l.node.Keys.CheckTicket(token, time.Now())
 	}
 	if err == nil && pass.Sponsor != nil && !l.hasNeighbour(*pass.Sponsor) {
 		err = fmt.Errorf("bad ticket: link %d, which vouches for it, is no neighbour", *pass.Sponsor)

@@ -124,6 +124,21 @@ func TestBugAnEdgeThatStartsJudgesNoTicketBeforeItHasAskedForTheKeys(t *testing.
 	}
 }
 
+func TestBugASilentKeyServerHoldsUpNoTicketOfKestrelsOwn(t *testing.T) {
+	t.Parallel()
+	var givenUp atomic.Bool
+	ticketing := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		<-r.Context().Done()
+		givenUp.Store(true)
+	}))
+	t.Cleanup(ticketing.Close)
+	h := loneHall(t, func(v *venue.Venue) { v.Doors.JWKS = ticketing.URL })
+	h.Launch("L0", edge.Run)
+	if got := h.verdict(h.ticket(1)); got != admitted || givenUp.Load() {
+		t.Errorf("%s, and the edge had given up on the keys: %v", got, givenUp.Load())
+	}
+}
+
 // The rest of the segment is filmed 2 s after the revocation.
 func TestBugAStockPlayersAnswerEndsWithItsTicket(t *testing.T) {
 	t.Parallel()

@@ -110,6 +110,11 @@ type PublishedKey struct {
 // SetPublishedKeys replaces those that may sign tickets besides the folder's.
 func (k *Keys) SetPublishedKeys(keys []PublishedKey) { k.published.Store(&keys) }
 
+// ByPublishedKey tells whether a pass rests on one of those.
+func (k *Keys) ByPublishedKey(pass Pass) bool {
+	return pass.door == "" && !hasKey(k.current.Load().ticketKeys, pass.signer)
+}
+
 // SetRevocations replaces those of tickets.
 func (k *Keys) SetRevocations(all []proto.Revocation) {
 	byViewer := make(map[plan.ViewerID]int64, len(all))

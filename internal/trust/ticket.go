@@ -32,6 +32,17 @@ type ticketClaims struct {
 	Stock bool `json:"kestrel_stock,omitempty"`
 }
 
+// clockLeeway is how far an edge's clock may be behind that of the venue's ticketing. It does not put off an expiry.
+const clockLeeway = time.Minute
+
+// GetNotBefore implements jwt.Claims.
+func (c ticketClaims) GetNotBefore() (*jwt.NumericDate, error) {
+	if c.NotBefore == nil {
+		return c.RegisteredClaims.GetNotBefore()
+	}
+	return jwt.NewNumericDate(c.NotBefore.Add(-clockLeeway)), nil
+}
+
 func newClaims(subject, key string, until time.Time) ticketClaims {
 	return ticketClaims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: subject, Audience: jwt.ClaimStrings{ticketAudience}, ExpiresAt: jwt.NewNumericDate(until)},

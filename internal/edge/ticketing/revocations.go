@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -59,8 +60,11 @@ func (r *Revocations) restore(text []byte) {
 			slog.Warn("the saved revocations are damaged, so no ticket is judged until a controller has sent them", "error", err)
 			return
 		}
-		if !checked { // it stands only until a controller has a list
+		// Without a checksum it yields to a controller's list of the same version. Versions go by the clock, so one of the future is damaged.
+		if !checked && kept.Version > time.Now().Add(time.Hour).UnixMilli() {
 			kept.Version = 0
+		} else if !checked {
+			kept.Version = max(0, kept.Version-1)
 		}
 	}
 	r.mu.Lock()

@@ -44,8 +44,10 @@ func TestBugNoFlippedBitChangesWhoIsRevoked(t *testing.T) {
 			}
 		}
 	}
-	if restored(file).Take(&proto.Revocations{Version: 5}); !slices.Equal(list, confirmed.List) {
-		t.Error("an older list outranks the disk's")
+	for _, text := range [][]byte{file, []byte(fileOf052)} {
+		if restored(text).Take(&proto.Revocations{Version: 5}); !slices.Equal(list, confirmed.List) {
+			t.Errorf("an older list outranks %s", text)
+		}
 	}
 	first.Take(&proto.Revocations{Version: confirmed.Version + 1})
 	if first.restore(file); len(list) > 0 {
