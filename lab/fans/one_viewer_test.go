@@ -28,7 +28,7 @@ func TestBugOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart(t *testing
 		for _, ticket := range []string{made, proto.JoinTicket(proto.StockMark(key), proto.Shown(token, e.ID)), proto.Shown(token, e.ID)} {
 			rig.Eventually(t, func() error {
 				_, playlist, _ := fansGet(h.ctx, web, e.URL()+"/hls/"+ticket+"/main/0/index.m3u8")
-				segment := newest.FindStringSubmatch(string(playlist))
+				segment := newest.FindStringSubmatch(playlist)
 				if segment == nil {
 					return fmt.Errorf("%s lists no segment: %s", e.Name, playlist)
 				}
