@@ -128,5 +128,5 @@ Its first half alone would close the last row. But it puts every fan on the lowe
 **Proofs now need the witnesses too,** since a snapshot of memory brings a proof back. The first trial asked that of every resumption. Then one crash of a process, while a server and the encoder were down, needed an operator.
 So replicas that all committed within the last 12 s, and of which one still runs, are excused. A snapshot, more plans and the restore would all have to fit in that time, and two replicas that run through a cut of 8 s have the same hole.
 
-**Cost.** If a server stays off after a power cut, or a machine reboots while a controller is away, fans play the lowest rung until somebody acts. The rules that compared disks, and the stamp in etcd's folder, are deleted.
+**Cost.** If a server stays off after a power cut, or a machine reboots while a controller is away, fans play the lowest rung until somebody acts. So they do if the two that remain lose each other for long, while a second witness is down. The rules that compared disks, and the stamp in etcd's folder, are deleted.
 `tools/power-cut` is as it was, so its second step now needs `kestrel resume`.

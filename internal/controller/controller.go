@@ -119,7 +119,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
 	parts.Go(func() error { c.fillGaps(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
-	parts.Go(func() error { c.followRevocations(ctx); return nil })
+	parts.Go(func() error { return c.followRevocations(ctx) })
 	parts.Go(func() error { c.counter.Run(ctx); return nil })
 	return parts.Wait()
 }

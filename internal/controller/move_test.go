@@ -103,3 +103,29 @@ func TestBugAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack(t *testin
 	h.start(h.names()...)
 	h.wantDrainAndRevocation()
 }
+
+func TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	h.open().confirmDrainAndRevocation()
+	h.kill("c2")
+	restart := func() {
+		h.stop("c0", "c1")
+		h.forgetPlans()
+		for _, name := range h.names("c2") {
+			h.SaveVenue(name, h.venue)
+			h.start(name)
+		}
+	}
+	h.venue.Etcd.Endpoints = h.venue.Etcd.Endpoints[1:]
+	restart()
+	h.awaitPlans()
+
+	h.venue.Etcd.Prefix = "/hall/"
+	restart()
+	h.resume("c0")
+	h.awaitReady("c0", "c1")
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names("c2"), "L1")
+}

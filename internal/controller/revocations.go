@@ -166,8 +166,8 @@ func (c *Controller) RevocationsVersionAt(then time.Time) int64 {
 }
 
 // followRevocations needs no witness: whatever the store has was confirmed by them first.
-func (c *Controller) followRevocations(ctx context.Context) {
-	c.mover.Run(ctx, func(records map[string]register.Record) {
+func (c *Controller) followRevocations(ctx context.Context) error {
+	return c.mover.Run(ctx, func(records map[string]register.Record) {
 		if _, err := c.hearRecords(records); err != nil {
 			slog.Error("cannot tell the edges of revocations", "error", err)
 		}

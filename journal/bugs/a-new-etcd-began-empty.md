@@ -14,3 +14,8 @@ Nothing read the old store, and the prefix was not in the fingerprint that asks 
 
 **Tests.** `TestBugAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch`, `TestBugANewPrefixMakesNoSecondLeader`, `TestBugAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack`, `TestBugANewPrefixInAnOutsideEtcdStopsTheWholeVenue`.
 The copy also lets a controller with no majority tell edges of revocations: `TestBugAControllerThatWaitsTellsEdgesOfItsRevocations`.
+
+## What the first mend broke
+
+An independent test of the mend added an endpoint of the same etcd while one controller was dead. That counted as a move, so the others waited, and `kestrel resume` said that no controller was running.
+An outside store now notes each name that it has been used under, and an operator's word ends the wait. `TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord`

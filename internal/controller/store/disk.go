@@ -67,6 +67,14 @@ func Overrule(dataDir string) error {
 	return os.WriteFile(d.overruleFile(), nil, fileutil.PrivateFileMode)
 }
 
+// occupy is the first thing that a controller does with its disk.
+func (d disk) occupy() (lock io.Closer, _ error) {
+	if err := d.forgetOverrule(); err != nil {
+		return nil, err
+	}
+	return d.lock()
+}
+
 // lock is held by the controller that runs on the disk.
 func (d disk) lock() (io.Closer, error) {
 	lock, err := fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)

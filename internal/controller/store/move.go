@@ -12,11 +12,12 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
@@ -29,7 +30,8 @@ import (
 // The venue file may come to name another store: another etcd or prefix, or the embedded one. The old one may be gone by then. So each
 // controller keeps its own copy of what cannot be recomputed, with the name of the store that it is from. These hold:
 //
-//   - After a move, a controller uses the store only once every other controller has moved too. So there are never two leaders.
+//   - After a move, a controller uses the store only once every other controller has moved too, or an operator has switched it off. So there
+//     are never two leaders. Other endpoints of the same etcd are no move: an outside store notes each name that it has been used under.
 //   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands.
 //   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name.
 
@@ -43,8 +45,9 @@ type carried struct {
 
 // whereabouts is a controller's word to the others.
 type whereabouts struct {
-	Uses string
-	Has  carried
+	Uses      string
+	Has       carried
+	Overruled bool
 }
 
 const (
@@ -56,21 +59,23 @@ var errUnsettled = errors.New("this controller has not read the drains and revoc
 
 // Mover keeps a controller's copy, and brings it to a store that lacks it.
 type Mover struct {
-	store      *Store
-	name, path string
-	outside    bool
-	peers      *peer.Peers
-	has        atomic.Pointer[carried] // nil until the disk has been read
+	store     *Store
+	name      string
+	disk      disk
+	outside   bool
+	peers     *peer.Peers
+	has       atomic.Pointer[carried] // nil until the disk has been read
+	overruled atomic.Bool             // an operator has said to go on without the controllers that do not answer
 }
 
 // NewMover closes a store to all other use until Run has opened it. name tells that store from any other. It adds its handler to peers.
 func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
-	m := &Mover{store: s, name: name, path: filepath.Join(dataDir, carriedFile), peers: peers}
+	m := &Mover{store: s, name: name, disk: disk(dataDir), peers: peers}
 	_, m.outside = s.etcd.(*external)
 	s.closeFor(errUnsettled)
 	peer.HandleLarge(peers, whereaboutsPath, func(context.Context) (whereabouts, error) {
 		if has := m.has.Load(); has != nil {
-			return whereabouts{name, *has}, nil
+			return whereabouts{name, *has, m.overruled.Load()}, nil
 		}
 		return whereabouts{}, errReading
 	})
@@ -78,10 +83,19 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 }
 
 // Run gives take the records of this controller's copy, then those of the store before it opens, and again soon after each change, until ctx ends.
-func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) {
+func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) error {
+	if m.outside { // or else the replica does
+		lock, err := m.disk.occupy()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	} else if err := m.disk.forgetOverrule(); err != nil { // it may not have got so far yet
+		return err
+	}
 	for err := m.moveIn(ctx, take); err != nil; err = m.moveIn(ctx, take) {
 		if m.store.closeFor(err); !sleep.For(ctx, askEvery) {
-			return
+			return nil
 		}
 	}
 	saved, onDisk := make(chan struct{}), m.has.Load()
@@ -91,11 +105,12 @@ func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) 
 	case <-saved:
 	case <-time.After(writeTime): // the disk hangs
 	}
+	return nil
 }
 
 func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record)) error {
 	if m.has.Load() == nil {
-		own, err := readCarried(m.path)
+		own, err := readCarried(m.disk.path(carriedFile))
 		if err != nil {
 			return err
 		}
@@ -104,19 +119,31 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 			take(own.Records)
 		}
 	}
-	own, moved := *m.has.Load(), func(c carried) bool { return c.Store != "" && c.Store != m.name }
-	if !m.outside && !moved(own) {
+	own, names := *m.has.Load(), []string{"", m.name}
+	moved := func(c carried) bool { return !slices.Contains(names, c.Store) }
+	if m.disk.overruled() {
+		m.overruled.Store(true)
+	}
+	if m.outside {
+		known, err := m.noteName(ctx)
+		if err != nil {
+			return err
+		}
+		names = append(names, known...)
+	} else if !moved(own) {
 		return nil
 	}
 	others, silence := m.askOthers(ctx)
-	copies := []carried{own}
+	copies, overruled := []carried{own}, m.overruled.Load()
 	for _, name := range slices.Sorted(maps.Keys(others)) {
-		if copies = append(copies, others[name].Has); others[name].Uses != m.name {
+		overruled = overruled || others[name].Overruled
+		if copies = append(copies, others[name].Has); !slices.Contains(names, others[name].Uses) {
 			return fmt.Errorf("%s uses %s, and this controller %s: restart every controller with the same venue file", name, others[name].Uses, m.name)
 		}
 	}
-	if silence != nil && slices.ContainsFunc(copies, moved) {
-		return fmt.Errorf("the move to %s needs every controller's drains and revocations, so start them all: %w", m.name, silence)
+	if silence != nil && !overruled && slices.ContainsFunc(copies, moved) {
+		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
+			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
 	}
 	for _, c := range copies {
 		if err := m.give(ctx, c); err != nil {
@@ -124,6 +151,21 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		}
 	}
 	return nil
+}
+
+// noteName adds this name of the store to those that it has been used under, and returns them all.
+func (m *Mover) noteName(ctx context.Context) (names []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	prefix := m.store.prefix + "names/"
+	answer, err := m.store.transact(ctx, nil, clientv3.OpPut(prefix+m.name, m.name), clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range answer.results[1].GetResponseRange().GetKvs() {
+		names = append(names, string(kv.Value))
+	}
+	return names, nil
 }
 
 // askOthers leaves out the controllers that have no peer address.
@@ -198,7 +240,7 @@ func (m *Mover) keepSaved(ctx context.Context, saved *carried) {
 		ok = sleep.For(ctx, glanceEvery)
 		if has := m.has.Load(); has == saved {
 			continue
-		} else if err := has.write(m.path); err == nil {
+		} else if err := has.write(m.disk.path(carriedFile)); err == nil {
 			saved = has
 		} else {
 			slog.Warn("cannot save this controller's copy of the drains and revocations", "error", err)

@@ -118,10 +118,7 @@ func Embedded(dataDir string, peers *peer.Peers, controller Controller) *Store {
 func (r *replica) path(question string) string { return fmt.Sprintf("%s/%x", question, r.cluster.id()) }
 
 func (r *replica) run(ctx context.Context) error {
-	if err := r.disk.forgetOverrule(); err != nil {
-		return err
-	}
-	lock, err := r.disk.lock()
+	lock, err := r.disk.occupy()
 	if err != nil {
 		return err
 	}

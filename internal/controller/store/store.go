@@ -10,6 +10,7 @@
 //	records/KEY                   a register.Record; state/drain follows those of the drains
 //	wishes/LINK                   until it is read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request; epoch 0 has restatements
+//	names/NAME                    each name that an outside store has been used under (see Mover)
 //	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
 //
 // Every call takes a context with a deadline, since a write sent towards a dead leader hangs for seconds. An error
