@@ -178,7 +178,7 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(cont
 	defer watching.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	// ffmpeg counts back from the end of its own copy. If the playlist grows before the first picture, nothing tells which copy that was.
+	// ffmpeg counts in its own copy. If the playlist moves before the first picture, nothing tells which copy that was.
 	overtaken := sync.OnceValue(func() bool {
 		if w.overtaken++; d.Began() {
 			w.overtaken = 0
@@ -188,11 +188,11 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(cont
 		return w.overtaken > 0
 	})
 	watching.Go(func() {
-		end(w.playlist.Watch(ctx, start.Lag, func(doubted, spliced bool) {
-			d.Facts.Unsure.Store(overtaken() || doubted)
-			d.Facts.Spliced.Store(spliced)
+		end(w.playlist.Watch(ctx, start, func(news playlist.News) {
+			d.Facts.Unsure.Store((news.Moved || d.Began()) && overtaken() || news.Doubted)
+			d.Facts.Spliced.Store(news.Spliced)
 		}))
 	})
-	err = d.Fetch(ctx, append([]string{"-live_start_index", strconv.Itoa(-start.Segments)}, args...))
+	err = d.Fetch(ctx, append([]string{"-live_start_index", strconv.Itoa(start.Index)}, args...))
 	return cmp.Or(context.Cause(ctx), err)
 }

@@ -48,7 +48,7 @@ func TestBugAPlaylistThatGrowsWhileItIsOpenedIsOpenedAgain(t *testing.T) {
 		if r.URL.Path == "/a.ts" {
 			<-r.Context().Done()
 		}
-		fmt.Fprint(w, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n", strings.Repeat("#EXTINF:1,\na.ts\n", 3+int(time.Since(began).Seconds())))
+		fmt.Fprint(w, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:", int(time.Since(began).Seconds()), strings.Repeat("\n#EXTINF:1,\na.ts", 3))
 	}))
 	defer server.Close()
 	if err := playOnce(t, httpInput(server.URL+"/live.m3u8"), nil, 1); !errors.Is(err, errOvertaken) {

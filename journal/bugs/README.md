@@ -466,3 +466,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |
 | [T36-3](n-replays-10-missing-file.md) | A replay that expires during a backup keeps a restored origin unready | **Open** |
 | [T36-2, T36-4](../known-order.md) | Two plays were listed as one, and a rollback offers a held take | Narrowed; a step in the changelog |
+| [T38-1 to T38-7](T38-1-what-the-playlist-mends-broke.md) | What the mends of cameras broke | Mended |

@@ -1,4 +1,4 @@
-# T38-1 to T38-6: what the mends of cameras broke
+# T38-1 to T38-7: what the mends of cameras broke
 
 An independent test of those mends found these.
 
@@ -10,3 +10,4 @@ An independent test of those mends found these.
 | T38-4: a slow opening dated HLS a segment early | ffmpeg counted back from a newer copy. | It is opened again, twice at most, and then doubted. `TestBugAPlaylistThatGrowsWhileItIsOpenedIsOpenedAgain` |
 | T38-5: a short recording played once | It passed for a relay's store. | What has a size, or first comes whole at over twice its speed, is a recording. `TestBugAShortRecordingThatStatesNoDurationPlaysAgain` |
 | T38-6: `delay_ms` cancelled a slow camera's correction | The larger was taken. | They add up. `TestBugWhatHoldsASlowCamerasPicturesBackIsAllowedFor` |
+| T38-7: HLS whose first variant was down never played | Only that one was followed. | The first that answers is. The master playlist of `TestBugAPlaylistHasOneLagWheneverItIsOpened` has a dead one. |

@@ -16,10 +16,10 @@ func Is(start []byte) bool {
 
 // listing is what a playlist says at one time.
 type listing struct {
-	dash    bool
-	variant string // the address of the first, if it lists other playlists
-	closed  bool   // it says that it will not grow
-	wasLive bool   // it shows that it once grew
+	dash     bool
+	variants []string // the addresses of the other playlists that it lists
+	closed   bool     // it says that it will not grow
+	wasLive  bool     // it shows that it once grew
 	// tail changes whenever a segment is added. It is empty for DASH that numbers its segments by the clock, which cannot go stale.
 	tail string
 	// These are of HLS only.
@@ -104,7 +104,7 @@ func parseHLS(text string) (l listing) {
 			next.length = seconds
 		case line == "" || line[0] == '#':
 		case master:
-			return listing{variant: line}
+			l.variants = append(l.variants, line)
 		default:
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
 		}

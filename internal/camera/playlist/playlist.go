@@ -10,6 +10,7 @@
 package playlist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -41,6 +42,7 @@ type Start struct {
 	Live bool
 	// The rest is zero unless the playlist tells.
 	Segments int           // how many of the last to begin with
+	Index    int           // of the first of those, counted from the start, or if negative from the end
 	Due      time.Time     // when to show the first picture
 	Lag      time.Duration // from when a picture is filmed until it is shown
 }
@@ -86,12 +88,23 @@ func (f *Follower) start() Start {
 	for lengthOf(segments) > lag {
 		segments = segments[1:]
 	}
-	return Start{Live: true, Segments: len(segments), Due: f.grew.Add(lag - lengthOf(segments)), Lag: lag}
+	index := -len(segments)
+	if !f.last.slides() {
+		index += len(f.last.segments)
+	}
+	return Start{Live: true, Segments: len(segments), Index: index, Due: f.grew.Add(lag - lengthOf(segments)), Lag: lag}
 }
 
-// Watch follows a playlist that is playing with a lag, and returns once all before a break has been shown. With each new segment
-// it tells whether the lag is in doubt, and whether the playlist has a splice, where the stamps may jump and no time passes.
-func (f *Follower) Watch(ctx context.Context, lag time.Duration, tell func(doubted, spliced bool)) error {
+// News is what a playlist shows with a new segment.
+type News struct {
+	Doubted bool // the lag is in doubt
+	Spliced bool // it has a place where the stamps may jump and no time passes
+	Moved   bool // the Start's Index now means another segment
+}
+
+// Watch follows a playlist that is playing, and returns once all before a break has been shown.
+func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) error {
+	lag, first := start.Lag, f.last.first
 	var offs []time.Duration
 	for due := f.grew; sleep.For(ctx, lookEvery); {
 		end := f.last.end()
@@ -108,7 +121,10 @@ func (f *Follower) Watch(ctx context.Context, lag time.Duration, tell func(doubt
 		}
 		due = due.Add(lengthOf(f.last.from(end)))
 		offs = append(offs[max(0, len(offs)+1-judgedSegments):], f.grew.Sub(due))
-		tell(slices.Min(offs).Abs() > mostOff, slices.ContainsFunc(f.last.from(f.joined+1), func(s segment) bool { return s.breaks }))
+		tell(News{
+			Doubted: slices.Min(offs).Abs() > mostOff, Moved: start.Index < 0 || f.last.first != first,
+			Spliced: slices.ContainsFunc(f.last.from(f.joined+1), func(s segment) bool { return s.breaks }),
+		})
 	}
 	return context.Cause(ctx)
 }
@@ -143,23 +159,28 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 	return l.dash || len(added) > 0, f.joined != joined || len(added) == 0, nil
 }
 
+// read keeps to the first variant that can be fetched, as ffmpeg does.
 func (f *Follower) read(ctx context.Context) (listing, error) {
-	for range 2 {
-		text, at, err := f.Fetch(ctx, f.address)
-		if err != nil {
-			return listing{}, err
-		} else if !Is([]byte(text)) {
+	l, master, err := f.fetch(ctx, f.address)
+	for _, variant := range l.variants {
+		address, bad := master.Parse(variant)
+		if bad != nil {
+			return l, errMalformed
+		}
+		if l, _, err = f.fetch(ctx, address); err == nil {
+			f.address = address
 			break
 		}
-		l := parse(text)
-		if l.variant == "" {
-			return l, nil
-		}
-		variant, err := at.Parse(l.variant)
-		if err != nil {
-			break
-		}
-		f.address = variant
 	}
-	return listing{}, errors.New("its playlist is not well-formed")
+	return l, err
+}
+
+var errMalformed = errors.New("its playlist is not well-formed")
+
+func (f *Follower) fetch(ctx context.Context, address *url.URL) (listing, *url.URL, error) {
+	text, at, err := f.Fetch(ctx, address)
+	if err != nil || !Is([]byte(text)) {
+		return listing{}, nil, cmp.Or(err, errMalformed)
+	}
+	return parse(text), at, nil
 }

@@ -23,7 +23,9 @@ func following(playlist func(since time.Duration) string) (*Follower, time.Time)
 	zero := time.Now()
 	return &Follower{Fetch: func(_ context.Context, at *url.URL) (string, *url.URL, error) {
 		if at.Path == "/master" {
-			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nvariant\n", at, nil
+			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\ndead\n#EXT-X-STREAM-INF:BANDWIDTH=1\nvariant\n", at, nil
+		} else if at.Path == "/dead" {
+			return "", nil, errors.New("not found")
 		}
 		return playlist(time.Since(zero)), at, nil
 	}}, zero
@@ -98,7 +100,7 @@ func TestBugABreakEndsAConnectionOnceAllBeforeItHasPlayed(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			start, _ := f.Await(ctx, master)
-			if err := f.Watch(ctx, start.Lag, func(bool, bool) {}); !errors.Is(err, ErrBreak) || (time.Since(zero)-26*s).Abs() > lookEvery {
+			if err := f.Watch(ctx, start, func(News) {}); !errors.Is(err, ErrBreak) || (time.Since(zero)-26*s).Abs() > lookEvery {
 				t.Errorf("%s: it ends after %v: %v", name, time.Since(zero), err)
 			}
 			if start, err := f.Await(ctx, master); err != nil || start.Due.Sub(zero) < 26*s || name != "restart" && f.last.end()-start.Segments < 10 {
@@ -116,7 +118,7 @@ func TestALagThatHasMovedIsDoubted(t *testing.T) {
 			defer cancel()
 			start, _ := f.Await(ctx, master)
 			var doubted bool
-			if err := f.Watch(ctx, start.Lag, func(d, _ bool) { doubted = d }); errors.Is(err, ErrBreak) || doubted != want {
+			if err := f.Watch(ctx, start, func(n News) { doubted = n.Doubted }); errors.Is(err, ErrBreak) || doubted != want {
 				t.Errorf("with %v lost it is doubted: %v, and ends: %v", lost, doubted, err)
 			}
 		})
@@ -143,7 +145,7 @@ func TestBugASpliceIsNoBreak(t *testing.T) {
 		defer cancel()
 		start, _ := f.Await(ctx, master)
 		var spliced bool
-		if err := f.Watch(ctx, start.Lag, func(_, s bool) { spliced = s }); !errors.Is(err, context.DeadlineExceeded) || !spliced {
+		if err := f.Watch(ctx, start, func(n News) { spliced = n.Spliced }); !errors.Is(err, context.DeadlineExceeded) || !spliced {
 			t.Errorf("it is spliced: %v, and ends: %v", spliced, err)
 		}
 	})
