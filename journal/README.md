@@ -90,6 +90,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
 - [What links say for themselves](links-own-word.md): that a plan omits a viewer, and what each path carries.
 - [Health, locks and certificates](health.md): counting missed checks, what a peer could hold up, and naming what has expired.
+- [The limits of the defences](limits-of-the-defences.md): what a stranger or one ticket can still do, and why.
 - [Trust](trust.md): roles in certificates, three roots, and a password for browsers.
 
 ## From camera to link

@@ -467,3 +467,24 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T36-3](n-replays-10-missing-file.md) | A replay that expires during a backup keeps a restored origin unready | **Open** |
 | [T36-2, T36-4](../known-order.md) | Two plays were listed as one, and a rollback offers a held take | Narrowed; a step in the changelog |
 | [T38-1 to T38-7](T38-1-what-the-playlist-mends-broke.md) | What the mends of cameras broke | Mended |
+
+## Edges and doors
+
+| Id | What happened | State |
+|---|---|---|
+| [N-doors-1](n-doors-1-subject-with-a-line-end.md) | `revoke` said Done, and the ticket played | Mended |
+| [N-doors-2](n-doors-2-video-outlasts-its-ticket.md) | A stock player's video outlasted its ticket | Mended |
+| [N-doors-3](n-doors-3-damaged-or-unread-files.md) | An edge took a damaged or unread file at its word | Mended |
+| [N-doors-4](n-doors-4-following-the-key-set.md) | An edge lost track of `doors.jwks` | Mended |
+| [N-doors-5](n-doors-5-verdict-before-the-facts.md) | A returning edge judged tickets on old facts | Mended |
+| [N-doors-6](n-doors-6-revoked-nodes.md) | An edge's revocation did nothing, or did not last | Mended |
+| [N-doors-7](n-doors-7-long-replay.md) | One long replay kept a restarted edge dark | Mended |
+| [N-doors-8](n-doors-8-hung-disk-slows-the-edge.md) | A replay on a hung disk dropped live fans to the lowest rung | Mended |
+| [N-doors-9](n-doors-9-open-by-default.md) | Ports were open on every interface | Mended |
+| [N-doors-10](n-doors-10-a-viewer-for-each-edge.md) | One ticket was a viewer for each edge | Mended |
+| [N-doors-11](n-doors-11-flood-takes-places.md) | A flood of tickets took a watcher's place | Mended |
+| [N-doors-12](n-doors-12-cut-off-edge-keeps-players.md) | An edge that was cut off kept hls.js frozen | Mended |
+| [N-doors-13](n-doors-13-radius-secret.md) | The steps after a break-in left the access points' secret | Mended |
+| [N-doors-14](n-doors-14-slips-in-the-venue-file.md) | `init` blamed the wrong line, and took a doors' address that nobody could dial | Mended |
+| [N-doors-15](n-doors-15-shared-clip-cache.md) | Two first starts of the demo both failed | Mended |
+| [T34-2](T34-2-one-rung-has-no-steering.md) | hls.js on a single rung ends when its edge is killed | **Open** |
