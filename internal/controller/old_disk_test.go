@@ -328,8 +328,14 @@ func TestBugASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness(t *testing.T) {
 		return
 	}
 	h := ownMachines.hall(t, 3, 30).open()
+	for _, name := range []string{"c0", "c2", "o0", "o1"} { // one that has no plan at all does not count
+		h.await(name+" has witnessed two plans", func() bool { return exists(filepath.Join(h.dataDir(name), "witnessed.0")) })
+	}
 	h.switchOff("o0", "o1")
-	putBackBeforeSomePlans(h, func() { h.switchOn("o0", "o1") })
+	putBackBeforeSomePlans(h, func() {
+		h.pause(oldOne, awayOne) // or their next plan might have witnesses
+		h.switchOn("o0", "o1")
+	})
 }
 
 func putBackBeforeSomePlans(h *hall, afterThem func()) {

@@ -268,6 +268,9 @@ func TestBugPlansResumeSoonAfterAStopOfAnyLength(t *testing.T) {
 		p.RunUntil(p.Now + 30*ms)
 		p.back(p.controllers[1:2])
 		if !p.plansWithin(3 * time.Second) {
+			if stop <= 11500*ms {
+				t.Errorf("a stop of %v needs an operator", stop)
+			}
 			p.order(p.controllers[1])
 		}
 		if p.promises.broken != nil {
