@@ -427,7 +427,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-loop-skips-joined.md) | A loop skipped files that were joined to it | Mended |
 | [Cameras](n-camera-slow-pictures.md) | A camera with 2 pictures a second was dated 2 s late | Mended |
 | [Cameras](n-camera-many-slices.md) | An origin refused pictures of over 50 slices | Mended |
-| [N-camera-1 to N-camera-4](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
+| [N-camera-1 to N-camera-6](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
 | [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |
 | [T34-3](T34-3-hlsjs-skips-a-paused-replay.md) | The library with hls.js left out a minute of a paused replay | Mended |
 | [T34-4](T34-4-element-paused.md) | The library skipped as much as its element had been paused for | Mended |

@@ -1,4 +1,4 @@
-# N-camera-1 to N-camera-4: what a source does not show
+# N-camera-1 to N-camera-6: what a source does not show
 
 A review of the manual and the history listed these. In each, two sources that need different answers send the same bytes at the same instants.
 
@@ -8,6 +8,9 @@ A review of the manual and the history listed these. In each, two sources that n
 | N-camera-2 | Sound whose stamps go wrong by 80 ms, and sound whose stamps were wrong by that and are put right | Any rule leaves one of them 80 ms off. Encoders correct drift by such steps, so ignoring them would add up. |
 | N-camera-3 | A prompt camera that drops, and one whose backlog had not begun to shrink | Tried: keep the date if the parts gained under 0.1 s in a segment. `TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` then had footage dated 2.39 s late. No date is better than that. |
 | N-camera-4 | MPEG-TS that has lost whole packets at its start, and a capture that began there | They are the same file. |
+| N-camera-6 | An ended playlist with no type that lists all from its first segment, and a recording | They are the same files. |
+
+N-camera-5, the lag of [DASH](../camera-playlists.md), could be known by fetching its segments ourselves. That has not been tried.
 
 An encoder that is evenly starved, and a hidden gap of under 0.2 s, are cases of [T8-5 and T14-2](T8-5-gap-longer-than-its-stamps.md).
 

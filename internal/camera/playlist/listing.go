@@ -68,6 +68,7 @@ func lengthOf(segments []segment) (sum time.Duration) {
 
 var (
 	dashIsLive   = regexp.MustCompile(`<MPD[^>]*\stype\s*=\s*["']dynamic`)
+	dashFirst    = regexp.MustCompile(`\sstartNumber\s*=\s*["'](\d+)`)
 	dashSegments = regexp.MustCompile(`<(?:S|SegmentURL)\s[^>]*>`)
 )
 
@@ -75,7 +76,11 @@ func parse(text string) listing {
 	if strings.Contains(text, "#EXTM3U") {
 		return parseHLS(text)
 	}
-	return listing{dash: true, closed: !dashIsLive.MatchString(text), tail: strings.Join(dashSegments.FindAllString(text, -1), "")}
+	l := listing{dash: true, closed: !dashIsLive.MatchString(text), tail: strings.Join(dashSegments.FindAllString(text, -1), "")}
+	if first := dashFirst.FindStringSubmatch(text); first != nil {
+		l.wasLive = first[1] != "0" && first[1] != "1"
+	}
+	return l
 }
 
 // parseHLS skips what it does not know. ffmpeg reads the playlist too, and tells what is wrong with it.

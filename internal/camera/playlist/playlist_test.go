@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const s = time.Second
@@ -36,6 +38,7 @@ var master = &url.URL{Path: "/master"}
 func TestBugADeadCamerasPlaylistIsNotOpened(t *testing.T) {
 	const end = "#EXT-X-ENDLIST\n"
 	for text, want := range map[string]error{
+		`<MPD type="static"><T startNumber="9"/></MPD>`: ErrEnded,
 		sliding(9):       ErrStill,
 		sliding(9) + end: ErrEnded,
 		sliding(3) + end + "#EXT-X-PLAYLIST-TYPE:EVENT": ErrEnded,
@@ -149,4 +152,27 @@ func TestBugASpliceIsNoBreak(t *testing.T) {
 			t.Errorf("it is spliced: %v, and ends: %v", spliced, err)
 		}
 	})
+}
+
+func TestBugLiveDASHHasAKnownLag(t *testing.T) {
+	if knownbug.Fails(t, "N-camera-5") {
+		return
+	}
+	f, _ := following(func(since time.Duration) string {
+		return fmt.Sprintf(`<MPD type="dynamic"><S d="1" r="%d"/></MPD>`, since/s)
+	})
+	if start, err := f.Await(t.Context(), &url.URL{}); err != nil || start.Lag == 0 {
+		t.Errorf("it gets %+v: %v", start, err)
+	}
+}
+
+// Its packager lists every segment, and states no type.
+func TestBugANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
+	if knownbug.Fails(t, "N-camera-6") {
+		return
+	}
+	f, _ := following(func(time.Duration) string { return sliding(3) + "#EXT-X-ENDLIST\n" })
+	if _, err := f.Await(t.Context(), master); !errors.Is(err, ErrEnded) {
+		t.Errorf("got %v", err)
+	}
 }
