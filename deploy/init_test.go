@@ -261,6 +261,7 @@ func TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded(t *testing.T) {
 	h := securityHall(t, nil)
 	v, err := venue.Parse([]byte(before))
 	rig.Must(t, err)
+	v.Links = append(v.Links, venue.Link{Name: "L7", ID: 7, Public: "L7:1"}, venue.Link{Name: "L8", ID: 8, Public: "L8:1"})
 	_, err = node.Init(v, h.path("older"))
 	rig.Must(t, err)
 	edited := before + "revoked:\n  - L7\n  - L8\n" + venue.EndMark

@@ -105,17 +105,9 @@ func (n *Node) loadVenue() error {
 	n.layout.Store(new(sync.OnceValue(v.Topology)))
 	n.addresses.Store(new(sync.OnceValue(v.Addresses)))
 	n.venue.Store(v)
-	n.Keys.SetDoors(doorsOf(v))
+	n.Keys.SetDoors(trust.Doors{Open: v.Doors.Open, ClosedAt: v.Doors.ClosedAt, ReinstatedAt: v.Doors.ReinstatedAt()})
 	n.Keys.Revoke(v.Revoked)
 	return nil
-}
-
-func doorsOf(v *venue.Venue) trust.Doors {
-	doors := trust.Doors{Open: v.Doors.Open, ClosedAt: v.Doors.ClosedAt, ReinstatedAt: map[string]int64{}}
-	for _, r := range v.Doors.Reinstated {
-		doors.ReinstatedAt[r.Name] = max(doors.ReinstatedAt[r.Name], r.At)
-	}
-	return doors
 }
 
 func (n *Node) entryIn(v *venue.Venue) (member, bool) {

@@ -2,9 +2,11 @@ package venue
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -28,10 +30,18 @@ type Doors struct {
 	SignIn string `yaml:"sign_in,omitempty"`
 }
 
-// Reinstatement is ClosedAt for the tickets of one edge.
-type Reinstatement struct {
-	Name string `yaml:"name"`
-	At   int64  `yaml:"at"`
+// Reinstatement is ClosedAt for the tickets of one edge, written NAME@TIME.
+type Reinstatement string
+
+// ReinstatedAt has the latest time of each name.
+func (d Doors) ReinstatedAt() map[string]int64 {
+	times := map[string]int64{}
+	for _, r := range d.Reinstated {
+		name, text, _ := strings.Cut(string(r), "@")
+		at, _ := strconv.ParseInt(text, 10, 64) // only DateClosing writes it
+		times[name] = max(times[name], at)
+	}
+	return times
 }
 
 // DateClosing sets Doors.ClosedAt and Doors.Reinstated. last is the venue as the nodes were last given it. With nil, as after a
@@ -39,8 +49,8 @@ type Reinstatement struct {
 func (v *Venue) DateClosing(now time.Time, last *Venue) {
 	was := cmp.Or(last, &Venue{}).Doors
 	at := max(now.UnixMilli(), was.ClosedAt+1)
-	for _, r := range was.Reinstated {
-		at = max(at, r.At+1)
+	for _, earlier := range was.ReinstatedAt() {
+		at = max(at, earlier+1)
 	}
 	if last == nil || was.Open && !v.Doors.Open {
 		v.Doors.ClosedAt, v.Doors.Reinstated = at, nil
@@ -49,7 +59,7 @@ func (v *Venue) DateClosing(now time.Time, last *Venue) {
 	v.Doors.ClosedAt, v.Doors.Reinstated = was.ClosedAt, slices.Clone(was.Reinstated)
 	for _, name := range last.Revoked {
 		if v.Doors.Open && !slices.Contains(v.Revoked, name) {
-			v.Doors.Reinstated = append(v.Doors.Reinstated, Reinstatement{name, at})
+			v.Doors.Reinstated = append(v.Doors.Reinstated, Reinstatement(fmt.Sprint(name, "@", at)))
 		}
 	}
 }
