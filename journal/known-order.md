@@ -39,6 +39,7 @@ Replays of earlier releases have no lineage, and are ordered among themselves by
 
 - Up to twice `replays_mb` after a restore or a long partition.
 - About 10 bytes in a description for each life that still has replays.
+- A restored withdrawal, however old, holds an unsettled cut of the same name, which fans used to keep. A withdrawal that only edges know has no time to go by.
 - A held take needs an operator's word, and an earlier release offers it after a rollback.
 - A camera's take that began after a withdrawal, at an origin that had not heard of it, loses its window too.
 

@@ -50,13 +50,17 @@ func wantOffered(t *testing.T, c *Catalog, link *recorder, offered bool, takes .
 	}
 }
 
-func TestBugLastWeeksWithdrawalLeavesTonightsCutOfTheSameRequest(t *testing.T) {
+func TestBugLastWeeksWithdrawalOnlyHoldsTonightsCutOfTheSameRequest(t *testing.T) {
 	old, _ := twin(1, now.AddDate(0, 0, -7))
 	tonight, _ := twin(2, now)
 	old.Merge(media.Description{Removal: media.Withdrawn})
 	c := restored(tonight)
+	link := linkOf(c)
 	meet(t, c, old)
 	wantKept(t, c, "g")
+	wantOffered(t, c, link, false, tonight)
+	_, _ = c.Edit(tonight.ID(), media.Description{})
+	wantOffered(t, c, link, true, tonight)
 }
 
 func TestBugAWithdrawalDeletesOnlyExactTwinsAndHoldsAnyOther(t *testing.T) {
