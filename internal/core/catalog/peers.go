@@ -285,7 +285,8 @@ func (c *Catalog) behind() error {
 	if c.sync.err != nil {
 		return fmt.Errorf("cannot write to disk: %w", c.sync.err)
 	}
-	for _, u := range c.unread {
+	if len(c.unread) > 0 {
+		u := c.unread[0]
 		remedy := "delete it"
 		if u.Take != 0 {
 			remedy = fmt.Sprintf("kestrel withdraw %v will delete it, and the rest of its replay", media.ID{Feed: u.Feed, Take: u.Take})
