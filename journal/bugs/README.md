@@ -488,3 +488,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-doors-14](n-doors-14-slips-in-the-venue-file.md) | `init` blamed the wrong line, and took a doors' address that nobody could dial | Mended |
 | [N-doors-15](n-doors-15-shared-clip-cache.md) | Two first starts of the demo both failed | Mended |
 | [T34-2](T34-2-one-rung-has-no-steering.md) | hls.js on a single rung ends when its edge is killed | **Open** |
+| [T36-8](T36-8-dead-pass-in-a-second-tab.md) | A desk kept the pass of a session that another tab had ended | Mended |

@@ -99,7 +99,13 @@ func TestBugAGoalOutlivesTheConsolesController(t *testing.T) {
 		c.awaitWords(t, "#replay", "“Paused” is on fans' screens")
 		c.awaitWords(t, "#verdict", "all is well")
 		c.wantOne(t, "Paused")
-	}}, step{"it is killed", func(t *testing.T) {
+	}}, step{"it is killed, after another tab has signed out and in", func(t *testing.T) {
+		c.do(t, "eval", fmt.Sprintf(`for (const method of ["DELETE", "POST"]) {
+			const unseen = new XMLHttpRequest();
+			unseen.open(method, "api/v1/session", false), unseen.send(JSON.stringify({ password: %q }));
+		}
+		performance.clearResourceTimings(), 0`, c.hall.Authority.Password()))
+		c.await(t, `performance.getEntriesByType("resource").filter(({ name }) => name.endsWith("/session")).length > 3`)
 		rig.Must(t, c.hall.Kill("c0"))
 		c.cut(t, "Killed")
 		c.awaitWords(t, "#replay", "“Killed” was cut")

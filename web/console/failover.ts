@@ -1,6 +1,7 @@
 // The ways to the origins that a cut can take: the page's own controller, and then each of the others.
 // internal/controller/console/failover.go says how those know the page.
 import { CHANGE_MS, type Replay, type Status, answerTo, call, pause } from "./api";
+import { onListing } from "./listing";
 
 /** A cut can rightly take many seconds. So its controller is asked this often whether it still runs, and has this long to say so. */
 const PROBE_EVERY_MS = 500;
@@ -22,12 +23,10 @@ export function followConsoles({ controllers, via }: Status) {
   others = controllers
     .filter((c) => c.name !== via && c.console)
     .map((c) => ({ name: c.name, url: `https://${c.console}/` }));
-  if (pass === undefined)
-    call<{ desk_pass: string }>("GET", "session").then(
-      (session) => (pass = session.desk_pass),
-      () => {},
-    );
 }
+
+// Another tab may have begun a new session meanwhile, so the pass is asked for as often as the replays are.
+onListing(() => call<{ desk_pass: string }>("GET", "session").then((session) => (pass = session.desk_pass), () => {}));
 
 export const forgetPass = () => (pass = undefined);
 
