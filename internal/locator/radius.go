@@ -141,15 +141,17 @@ type session struct {
 	Radio        string
 	Since, Heard time.Time
 	Ended        bool
-	// Shared says that radios account apart under this one ID, since a roam has come with a Start. Otherwise a controller keeps
-	// one session through roams, and tells of them by updates.
-	Shared bool
+	// ByStart says that the association began with a Start. Before is the radio of the one before, if that did too: the two then account
+	// apart under one ID. Otherwise a controller keeps one session through roams, and tells of them by updates.
+	ByStart bool
+	Before  string
 }
 
 // isOfEarlierRadio tells whether a packet speaks of an association before the session's present one. No Stop begins one.
 func (s session) isOfEarlierRadio(e event) bool {
-	beganLater := e.at.Add(-e.age).After(s.Since)
-	return e.radio != s.Radio && (e.status == stop || e.status == interim && s.Shared && !s.Ended && !beganLater)
+	const rounding = 2 * time.Second // of a packet's age and its delay
+	beganEarlier := e.at.Add(rounding - e.age).Before(s.Since)
+	return e.status == stop && e.radio != s.Radio || e.status == interim && e.radio == s.Before && !s.Ended && beganEarlier
 }
 
 func (all sessions) date(e event) locations.Station {
@@ -161,9 +163,11 @@ func (all sessions) date(e event) locations.Station {
 	if overtaken := e.at.Before(s.Heard) || known && s.isOfEarlierRadio(e); !overtaken {
 		switch {
 		case !known:
-			s.Since = e.at.Add(-e.age)
+			s.Since, s.ByStart = e.at.Add(-e.age), e.status == start
+		case e.radio != s.Radio && e.status == start && s.ByStart && !s.Ended:
+			s = session{Since: e.at, ByStart: true, Before: s.Radio}
 		case e.radio != s.Radio, s.Ended && e.status == start: // some use an ID again
-			s = session{Since: e.at, Shared: e.status == start && !s.Ended}
+			s = session{Since: e.at, ByStart: e.status == start}
 		}
 		s.Radio, s.Heard, s.Ended = e.radio, e.at, s.Ended || e.status == stop
 	}
