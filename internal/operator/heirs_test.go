@@ -11,7 +11,13 @@ func TestBugANewOriginThatNobodyUsesYetHoldsUpNoOther(t *testing.T) {
 	misses := func(heir, contact string) Doubt {
 		return Doubt{Nodes: []string{heir, contact}, OfHeir: true, Why: heir + " does not hear " + contact}
 	}
-	h := Handover{Doubts: []Doubt{misses("o2", "e0"), misses("o2", "camera@main")}}
+	h := Handover{Doubts: []Doubt{misses("o1", "camera@main")}}
+	h.Status.Origins = []Origin{{Name: "o0", Healthy: true}, {Name: "o1", Healthy: true}}
+	if h.doubts(v, "o0", nil) == nil {
+		t.Error("o0 is spared for o2, which the controller has not asked")
+	}
+	h.Status.Origins = append(h.Status.Origins, Origin{Name: "o2", Healthy: true})
+	h.Doubts = []Doubt{misses("o2", "e0"), misses("o2", "camera@main")}
 	if err := h.doubts(v, "o0", nil); err != nil {
 		t.Errorf("o1 hears all, but: %v", err)
 	}

@@ -108,7 +108,7 @@ func (h Handover) doubts(v *venue.Venue, name string, away []string) (err error)
 	}
 	standing := slices.DeleteFunc(slices.Clone(h.Doubts), func(d Doubt) bool { return d.concerns(away...) })
 	if _, isOrigin := v.Origin(name); isOrigin {
-		standing = withoutSpareOrigins(standing, v, append(away, name))
+		standing = withoutSpareOrigins(standing, h.Status.Origins, append(away, name))
 	}
 	for _, doubt := range standing {
 		err = errors.Join(err, errors.New(doubt.Why))
@@ -122,9 +122,9 @@ func (d Doubt) concerns(nodes ...string) bool {
 
 // withoutSpareOrigins drops the doubts of heirs if one origin that stays hears every edge and camera. That one does all the work, and
 // edges and cameras learn of a new origin only after the others have restarted.
-func withoutSpareOrigins(doubts []Doubt, v *venue.Venue, gone []string) []Doubt {
-	for _, heir := range v.Origins {
-		if !slices.Contains(gone, heir.Name) && !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.concerns(heir.Name) }) {
+func withoutSpareOrigins(doubts []Doubt, asked []Origin, gone []string) []Doubt {
+	for _, heir := range asked {
+		if heir.Healthy && !slices.Contains(gone, heir.Name) && !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.concerns(heir.Name) }) {
 			return slices.DeleteFunc(doubts, func(d Doubt) bool { return d.OfHeir })
 		}
 	}
