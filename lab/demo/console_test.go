@@ -264,8 +264,8 @@ func TestBugTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow(t *testing.T) {
 		for i := range 2 {
 			c.do(t, "eval", `document.querySelector("#new-event").click()`)
 			c.awaitWords(t, "#library", fmt.Sprintf("Event %d has started", i+1))
+			c.await(t, `earlier.querySelectorAll("a").length === %d`, i+1) // an event that lasts under a slot has no report
 		}
-		c.await(t, `earlier.querySelectorAll("a").length === 2`)
 		if page := eval[string](t, c.browser, `fetch(earlier.querySelectorAll("a")[1].href).then((r) => r.text())`); !strings.Contains(page, "replay-") {
 			t.Errorf("the oldest report lacks the replay:\n%s", page)
 		}
