@@ -17,7 +17,7 @@ func TestBugOnlyARefusalOfTheTicketIsCalledOne(t *testing.T) {
 		want   bool
 	}{
 		"one network is on no link, and the other is silent": {[]*route{unplaced, silent}, false},
-		"the only network is on no link":                     {[]*route{unplaced}, true},
+		"the only network is on no link":                     {[]*route{unplaced}, false},
 		"one network is silent, and the ticket is revoked":   {[]*route{revoked, silent}, true},
 		"a link refuses its own proof":                       {[]*route{at("link")}, true},
 		"what may be an edge refuses a link's proof":         {[]*route{at("unknown")}, false},

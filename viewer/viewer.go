@@ -299,19 +299,18 @@ func (v *Viewer) Status() (s Status) {
 
 // failure says why no path answers. An edge also refuses a network that is on no link, and the proof for a link that it was taken for.
 func (v *Viewer) failure() (refused bool, err error) {
-	unplaced := 0
 	for _, r := range v.routes {
 		_, knowsAddress := v.leadsToEdge[r.Address]
 		switch {
 		case !isRefusal(r.err):
 			err = cmp.Or(r.err, err)
 		case strings.Contains(r.err.Error(), discovery.Unplaced):
-			err, unplaced = cmp.Or(err, r.err), unplaced+1
+			err = cmp.Or(err, r.err)
 		case r.Address == "" || knowsAddress:
 			return true, r.err
 		}
 	}
-	return unplaced > 0 && unplaced == len(v.routes), err
+	return false, err
 }
 
 // Close leaves, and closes the connections. OnPart is not called after it returns.

@@ -200,8 +200,7 @@ func (g *Gateway) describe() {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
 		if _, replay, _ := g.current.state(); replay && status.Refused { // or its player would wait without end
-			g.current.stop()
-			g.current = nil
+			g.leave()
 		}
 	}
 }
@@ -316,10 +315,15 @@ func (g *Gateway) leaveIf(over func(*viewing) bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.current != nil && over(g.current) {
-		g.viewer.Leave()
-		g.current.stop()
-		g.current = nil
+		g.leave()
 	}
+}
+
+// leave needs the lock.
+func (g *Gateway) leave() {
+	g.viewer.Leave()
+	g.current.stop()
+	g.current = nil
 }
 
 func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {

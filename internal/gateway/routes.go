@@ -78,6 +78,10 @@ func (c *Config) enter(ctx context.Context, lookUp func(context.Context, string)
 	if err != nil {
 		return discovery.Venue{}, err
 	}
+	// IPv4 and IPv6 can fail apart, so the other family comes second.
+	if i := slices.IndexFunc(edges, func(e string) bool { return strings.Contains(e, ":") != strings.Contains(edges[0], ":") }); i > 0 {
+		edges[1], edges[i] = edges[i], edges[1]
+	}
 	site := discovery.Client{HTTP: &http.Client{Transport: c.transportTo(edges), Timeout: patience}, URLs: []string{strings.TrimSuffix(c.URL, "/")}}
 	defer site.HTTP.CloseIdleConnections()
 	venue, err := site.Venue(ctx)

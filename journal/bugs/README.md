@@ -489,3 +489,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-doors-15](n-doors-15-shared-clip-cache.md) | Two first starts of the demo both failed | Mended |
 | [T34-2](T34-2-one-rung-has-no-steering.md) | hls.js on a single rung ends when its edge is killed | **Open** |
 | [T36-8](T36-8-dead-pass-in-a-second-tab.md) | A desk kept the pass of a session that another tab had ended | Mended |
+| [T40-1](T40-1-heir-that-was-not-asked.md) | Can-stop counted on an origin that did not run | Mended |
+| [T40-2](T40-2-replay-thrown-away-off-the-wifi.md) | The gateway threw a replay away on a network that is on no link | Mended |
+| [T40-3](T40-3-repeated-start-pins-a-phone.md) | A repeated Start pinned a phone to its first radio | Mended |

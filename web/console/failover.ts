@@ -26,7 +26,12 @@ export function followConsoles({ controllers, via }: Status) {
 }
 
 // Another tab may have begun a new session meanwhile, so the pass is asked for as often as the replays are.
-onListing(() => call<{ desk_pass: string }>("GET", "session").then((session) => (pass = session.desk_pass), () => {}));
+onListing(() =>
+  call<{ desk_pass: string }>("GET", "session").then(
+    (session) => (pass = session.desk_pass),
+    () => {},
+  ),
+);
 
 export const forgetPass = () => (pass = undefined);
 
