@@ -24,9 +24,6 @@ func (c *ticketCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if c.Life <= 0 {
-		return fmt.Errorf("--life is %v, want more than 0", c.Life)
-	}
 	authority, err := trust.OpenAuthority(c.Authority)
 	if err != nil {
 		return err
