@@ -5,7 +5,7 @@ Each limit in the threat model was read against the code. Only the flood of tick
 | Limit | Outcome |
 |---|---|
 | A flood of open doors' tickets pushes watchers off | [Mended](bugs/n-doors-11-flood-takes-places.md). It can still take free places, and a revoked fan can take a new ticket: open doors know nobody, and a phone chooses its own MAC address. |
-| One ticket has several shares of a link | [Mended](bugs/n-doors-10-a-viewer-for-each-edge.md) for shared links. |
+| One ticket has several shares of a link | [Narrowed](bugs/n-doors-10-a-viewer-for-each-edge.md) to two on a shared link. |
 | One ticket runs a screen on each link | Stays. Promise 5 has each link give the lowest rung with no word from the plan, since it may be a phone's last path. It cannot tell that from a second phone. |
 | An edge that missed a revocation admits the ticket | [Narrowed](bugs/n-doors-5-verdict-before-the-facts.md) to one that reaches no controller with the list. It cannot tell a partition from dead controllers, and promise 4 has it serve then. |
 | A controller that is cut off accepts a cookie that was signed out | Stays. Refusing would lock operators out in the outage in which they must resume. |

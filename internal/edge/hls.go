@@ -30,12 +30,6 @@ func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 	return pass.Viewer, err
 }
 
-// IsStock implements hlsserver.Link.
-func (l *link) IsStock(ticket string) bool {
-	pass, err := l.node.Keys.CheckTicket(ticket, time.Now())
-	return err == nil && pass.IsStock()
-}
-
 // Vouch implements hlsserver.Link.
 func (l *link) Vouch(jwt string, at plan.EdgeID) (string, error) {
 	return l.node.Keys.Vouch(jwt, at)

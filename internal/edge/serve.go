@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // helloWithin is how long a connection may take to send a whole request.
@@ -25,7 +26,7 @@ var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Inter
 // serve accepts phones until ctx ends.
 func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) error {
 	me, _ := e.node.Venue().Edge(e.node.Name)
-	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", e.node.Venue().ListenForFans(me))
+	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", venue.ListenForFans(me.Public))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}

@@ -25,19 +25,20 @@ import (
 //
 // A guest's ticket is written JWT.guest.CERTIFICATE.SIGNATURE.
 //
-// Edges that share a link pass players round all night, and each guest would have a share of that one link. So there an edge vouches
-// only for a ticket that IsStock, and that stays one viewer. A stolen edge gains no fan by this: a stock player that it has
-// served goes wherever it says, and it cannot make a phone's ticket pass for a stock player's.
+// Edges that share a link pass players round all night, and each guest would have a share of that one link. So there a ticket that is
+// marked as a stock player's stays its own viewer, and any other has one guest for all edges. A stolen edge gains no fan by this: a
+// stock player that it has served goes wherever it says, and it cannot mark a phone's ticket.
 
 const voucherPrefix = "guest."
 
-// IsStock tells whether the ticket's signer or its key has said that a stock player holds it.
-func (p Pass) IsStock() bool { return p.madeForStock || proto.MarksStock(p.mark, p.publicHalf) }
-
 // OnSharedLink is the pass as it counts on a link that edges share.
 func (p Pass) OnSharedLink() Pass {
-	if p.Sponsor != nil && p.IsStock() {
+	switch {
+	case p.Sponsor == nil:
+	case p.madeForStock || proto.MarksStock(p.mark, p.publicHalf):
 		p.Viewer = p.holder
+	default:
+		p.Viewer = ViewerOf(fmt.Sprintf("%d, guest of the edges", p.holder))
 	}
 	return p
 }

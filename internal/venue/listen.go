@@ -1,6 +1,7 @@
 package venue
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"strings"
@@ -25,13 +26,21 @@ func ListenOn(address string) string {
 	return PortOf(address)
 }
 
-// ListenForFans is ListenOn for an edge's public address. The doors' address may lead to any other interface of an edge that is on a network.
-func (v *Venue) ListenForFans(e Edge) string {
-	host, _, _ := net.SplitHostPort(e.Public)
-	if doors, _, _ := net.SplitHostPort(v.Doors.Public()); doors != "" && doors != host && !isLoopback(host) {
-		return PortOf(e.Public)
+// ListenForFans is ListenOn for an edge's public address. Unless that is on loopback it stands for all interfaces, since the doors'
+// address may lead to any, and a reload may change it.
+func ListenForFans(public string) string {
+	if host, _, _ := net.SplitHostPort(public); isLoopback(host) {
+		return public
 	}
-	return ListenOn(e.Public)
+	return PortOf(public)
+}
+
+// dialled is an address that names the edge's machine to others, or is empty if it has only a public one.
+func (e Edge) dialled() string {
+	if host, _, _ := net.SplitHostPort(e.Ops); e.Address == "" && net.ParseIP(host).IsUnspecified() {
+		return e.Public
+	}
+	return cmp.Or(e.Address, e.Ops)
 }
 
 func isLoopback(host string) bool {

@@ -15,9 +15,21 @@ func TestBugANodeListensOnlyAtAnAddressOfItsOwnThatTheFileGives(t *testing.T) {
 		cases[address] = address
 	}
 	for address, want := range cases {
-		if got, fans := ListenOn(address), new(Venue).ListenForFans(Edge{Public: address}); got != want || fans != want {
-			t.Errorf("for %s it listens on %s, and for fans on %s, want %s", address, got, fans, want)
+		if got := ListenOn(address); got != want {
+			t.Errorf("for %s it listens on %s, want %s", address, got, want)
 		}
+		if host, _, _ := net.SplitHostPort(address); ListenForFans(address) == ":1" == isLoopback(host) {
+			t.Errorf("for %s it listens for fans on %s", address, ListenForFans(address))
+		}
+	}
+}
+
+func TestBugAnEdgeWhoseOpsIsOnAllInterfacesIsAWitnessThatCanBeDialled(t *testing.T) {
+	v := Default()
+	v.Controllers = []Controller{{Name: "c0", Address: "s0:1"}, {Name: "c1", Address: "s1:1"}, {Name: "c2", Address: "s2:1"}}
+	v.Edges = []Edge{{Name: "e0", Public: "e0:443", Ops: "0.0.0.0:9"}}
+	if all := v.Witnesses(); len(all) != 4 || all[3].Address != "e0:7400" {
+		t.Errorf("the witnesses are %v", all)
 	}
 }
 

@@ -1,7 +1,6 @@
 package venue
 
 import (
-	"cmp"
 	"net"
 	"slices"
 	"strconv"
@@ -56,7 +55,7 @@ func (v *Venue) Witnesses() (all []Witness) {
 	for _, e := range v.AllEdges() {
 		// An edge may have a public name of its own on a machine that is already counted.
 		if len(all) < register.LeastWitnesses && !hosts[strings.ToLower(host(e.Public))] {
-			add(e.Name, host(cmp.Or(e.Address, e.Ops)), "")
+			add(e.Name, host(e.dialled()), "")
 		}
 	}
 	if len(all) < register.LeastWitnesses {

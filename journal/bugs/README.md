@@ -481,7 +481,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-doors-7](n-doors-7-long-replay.md) | One long replay kept a restarted edge dark | Mended |
 | [N-doors-8](n-doors-8-hung-disk-slows-the-edge.md) | A replay on a hung disk dropped live fans to the lowest rung | Mended |
 | [N-doors-9](n-doors-9-open-by-default.md) | Ports were open on every interface | Mended |
-| [N-doors-10](n-doors-10-a-viewer-for-each-edge.md) | One ticket was a viewer for each edge | Mended |
+| [N-doors-10](n-doors-10-a-viewer-for-each-edge.md) | One ticket was a viewer for each edge | **Open** in part |
 | [N-doors-11](n-doors-11-flood-takes-places.md) | A flood of tickets took a watcher's place | Mended |
 | [N-doors-12](n-doors-12-cut-off-edge-keeps-players.md) | An edge that was cut off kept hls.js frozen | Mended |
 | [N-doors-13](n-doors-13-radius-secret.md) | The steps after a break-in left the access points' secret | Mended |

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 )
 
-// One subject asks each edge for video with each kind of ticket that lacks its key. The last kind is one that it can make for itself.
+// One subject asks each edge for video with each kind of ticket that lacks its key.
 func TestBugOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1})
 	h.film("main")
@@ -25,7 +25,7 @@ func TestBugOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart(t *testing
 	for _, e := range h.venue.Edges {
 		made, err := h.Authority.StockTicket("55", time.Hour, e.ID)
 		rig.Must(t, err)
-		for _, ticket := range []string{made, proto.JoinTicket(proto.StockMark(key), proto.Shown(token, e.ID)), proto.Shown(token, e.ID)} {
+		for _, ticket := range []string{made, proto.JoinTicket(proto.StockMark(key), proto.Shown(token, e.ID))} {
 			rig.Eventually(t, func() error {
 				_, playlist, _ := fansGet(h.ctx, web, e.URL()+"/hls/"+ticket+"/main/0/index.m3u8")
 				segment := newest.FindStringSubmatch(playlist)

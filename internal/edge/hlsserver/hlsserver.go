@@ -106,8 +106,6 @@ type Link interface {
 	Venue() discovery.Venue
 	// Admit checks the ticket that a request has shown.
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
-	// IsStock tells whether a ticket that lacks its key stays one viewer when another edge of a shared link is sent its player.
-	IsStock(ticket string) bool
 	// Vouch returns a ticket with which a player is this link's guest at another.
 	Vouch(jwt string, at plan.EdgeID) (string, error)
 	Standing(plan.ViewerID) stock.Standing

@@ -70,8 +70,6 @@ func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 	return 7, nil
 }
 
-func (*model) IsStock(string) bool { return true }
-
 func (*model) Vouch(jwt string, at plan.EdgeID) (string, error) {
 	return fmt.Sprint(jwt, ".guest.", at), nil
 }

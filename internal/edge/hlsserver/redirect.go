@@ -69,9 +69,6 @@ func (s *Server) spare(c call, standing stock.Standing, whole bool) *neighbour {
 	if standing.Sender != nil && *standing.Sender == c.player.Home().Edge() && c.URL.Query().Has(steered) {
 		return nil
 	}
-	if s.shared && !c.hasKey() && !s.link.IsStock(c.PathValue("ticket")) { // it would have one more share of the link
-		return nil
-	}
 	for _, n := range s.neighbours() {
 		if standing.Sender != nil && *standing.Sender == n.Edge() || slices.Contains(standing.Spares, plan.LinkID(n.Edge())) {
 			return &n
