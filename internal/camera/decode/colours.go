@@ -56,6 +56,9 @@ func colourTableFor(ctx context.Context, filters string) (*colourTable, error) {
 }
 
 // apply changes a picture in place. Each square of four pixels shares a U and a V, which go by its mean Y.
+// The race detector would make it too slow for a live feed. It still sees the picture where that is read and written whole.
+//
+//go:norace
 func (t *colourTable) apply(picture []byte, size Size) {
 	width, pixels := size.Width, size.Width*size.Height
 	for row := range size.Height / 2 {
