@@ -493,3 +493,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T40-2](T40-2-replay-thrown-away-off-the-wifi.md) | The gateway threw a replay away on a network that is on no link | Mended |
 | [T40-3](T40-3-repeated-start-pins-a-phone.md) | A repeated Start pinned a phone to its first radio | Mended |
 | [Cameras](n-camera-race-detector.md) | Under the race detector, a camera's colours could not keep up | Mended |
+| [N-replays-19](n-replays-19-settled-twin.md) | A withdrawal that only edges know misses a settled twin | **Open** |

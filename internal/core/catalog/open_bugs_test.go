@@ -70,3 +70,15 @@ func TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
 		t.Error(c.Ready())
 	}
 }
+
+func TestBugAWithdrawalThatOnlyEdgesKnowReachesASettledTwin(t *testing.T) {
+	if knownbug.Fails(t, "N-replays-19") {
+		return
+	}
+	first, _ := exactTwin(1, now)
+	first.Claim = media.Settled
+	c := restored(first)
+	link := linkOf(c)
+	c.Recall(now, media.Description{Feed: first.Feed, Take: 2, Kind: media.Replay, Removal: media.Withdrawn})
+	wantOffered(t, c, link, false, first)
+}
