@@ -115,7 +115,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			tests := "(Mixed|Parts)InAnyOrder"
 			if strings.HasPrefix(m.name, "an angle") {
-				tests = "AnglesInAnyOrder"
+				tests = "AnglesInAnyOrder|ALeadThatNoOriginCanRead"
 			} else if strings.HasPrefix(m.name, "a backup") {
 				tests = "BackupsInAnyOrder"
 			} else if strings.HasPrefix(m.name, "a season") {
