@@ -47,3 +47,26 @@ None.
 
 It is still open under [N-meter-10](n-meter-10-sag-under-a-little-loss.md)'s design, with two to eight segments on a network. The trace shows why the estimate is poor at first. In the 0.3 s before so deep a fall is measured, the link writes seconds' worth of the slow wire.
 TCP then times out and sends much of it again, so what arrives says little for some seconds. Only a bound on the bytes in flight of a wire that is thought whole would prevent that, and such a bound is what starved fans in [F-A](f-a-standing-crowd.md).
+
+## `long-faults` is this bug, at least in simulation
+
+Three of twelve simulated `long-faults` evenings broke promise 5. In each, a fan with two weak paths asked for rung 0 where 2 was fair, beside the wire that had fallen to 6 Mbit/s. Seed 845678, whose drill had 44 such segments, holds in simulation, and its drill was not repeated.
+Its examples came 25 s after other faults and just before a change of leader, so that drill may have had a second cause.
+
+The traces show the path rated at 25 to 200 kbit/s in the collapse, and again whenever the wire's estimate rises too far and its queue grows. `explains` does not help then, since a wire that is overrated seems to have room.
+
+| On the marked hall, ten networks | Broken | Segments two rungs under | Steady waits |
+|---|---|---|---|
+| Before | 9 | 35 | 0 |
+| A new connection keeps `known` | 9 | 40 | 0 |
+| That, and neither samples nor silence count while most paths wait | 4 | 27 | 0 |
+| In such a jam, no path is rated under what it had before | 2 | 9 | 2 |
+| It gets that rate back when the jam ends | 8 | 25 | 1 |
+| That, and the plan hears the old rate meanwhile | 3 | 6 | 0 |
+| That, up to a quarter of the wire | 2 | 4 | 0 |
+| **That, only for paths that were slower than the wire still is** (`meter/jam.go`) | 4 | 13 | 0 |
+
+The two rows before the last failed `TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone`. There every path of a link really fades, the wire is taken for slow, and dead paths were given their old rates. On ten networks the quarter doubled the wait, from 0.15 to 0.31 s. The last row gives 0.18 s.
+
+What is left is the wire's estimate. It stays a fifth to a half too high for up to 12 s while round trips grow past a second, which a trial should see.
+`TestBugAWeakPathOutlastsTheJamOfASlowWire` holds the gain.
