@@ -244,6 +244,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-plan-15](n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
 | [N-plan-16](n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | Mended |
 | [N-check-18](n-check-18-judge-misses-short-overlaps.md) | The judge passed a link that was booked twice for a second | Mended |
+| [N-check-19](n-check-19-judge-narrower-than-promise-5.md) | The judge is narrower than promise 5 | **Open** |
 | [N-link-5](n-link-5-gathering.md) | Watchers lost their places when others roamed onto their radio | Mended, but for the fastest crowds |
 | [N-link-6](n-link-6-removed-edge.md) | An edge that had left the venue file sent on a whole link beside its sender | Mended |
 | [N-link-7](n-link-7-places-with-no-plans.md) | With no controllers, watchers lost their places to those who waited | Mended |

@@ -106,4 +106,4 @@ It now keeps them while it is deaf, and saves them in the file `passes` within 2
 ## A one-way cut
 
 An independent test lost only the sender's packets to the other servers, on an overfull link. The edges wrote 1.27 to 1.39 times the link over 2 s, with honest phones, in three runs of four.
-Such a sender gets plans for a second longer, so its phones have not left when the next sender's grants begin. It then also served those with no place, which [N-link-7](n-link-7-places-with-no-plans.md) has ended.
+Such a sender gets plans for a second longer, so its phones have not left when the next sender's grants begin. It then also served those with no place, which [N-link-7](n-link-7-places-with-no-plans.md) has ended. One run since gave 1.24, which shows no mend.

@@ -14,7 +14,7 @@ The record's own stalls did not come back in one run on the same seed, so that t
 ## Fix
 
 Further tries for one of a viewer's last segments have a limit of their own. A seek in slow motion that has waited for a part's time begins again at the lowest rung, which costs one fetch.
-To raise the allowance was rejected, since no link can check a speed.
+To raise the allowance was rejected, since no link can check a speed. `BothOrigins` then passed on that seed, in one run.
 
 ## Cost
 
