@@ -65,3 +65,31 @@ func TestAWireThatHealsWithNoControllersHasItsPlacesAgain(t *testing.T) {
 		t.Errorf("%+v", gaps)
 	}
 }
+
+func TestBugWithNoControllersAPlaceCountsOnlyForWhatItTakes(t *testing.T) {
+	t.Parallel()
+	const late = 20
+	for name, first := range map[string]func(*scenario.Viewer, *scenario.Event){
+		"replays have ended":     func(_ *scenario.Viewer, tap *scenario.Event) { tap.Feed = "goal" },
+		"most comes another way": func(v *scenario.Viewer, _ *scenario.Event) { v.Paths = scenario.Paths{"L0": 1000, "L1": 40_000} },
+	} {
+		s := oneWire(early + late)
+		s.Feeds[1].Segments, s.Links = 6, append(s.Links, scenario.Link{ID: "L1", Kbps: 100_000, DelayMs: 5})
+		for i := range s.Viewers {
+			if s.Events[i].Feed = "main"; i < early {
+				first(&s.Viewers[i], &s.Events[i])
+			} else {
+				s.Events[i].AtS += 22
+			}
+		}
+		s.Events = append(s.Events, noControllersFrom(8)...)
+		slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+		playJudged(t, s, 0.1, func(w *world) {
+			w.at(36, func() {
+				if slices.ContainsFunc(w.fans[early:], func(f *fan) bool { return f.phone.Status(f.clock()).Buffer == 0 }) {
+					t.Errorf("%s, and a newcomer has no video", name)
+				}
+			})
+		})
+	}
+}

@@ -30,6 +30,9 @@ func (p *Path) isPhone() bool { return p.client == nil }
 // wantsVideo tells whether the path has a subscription that stands. A phone ends its own. A client's is its last download, and its connection
 // may stay open long after that, as when all its requests are redirected.
 func (p *Path) wantsVideo(now time.Duration) bool {
+	if p.viewer.seat.idle && p.link.givesPlaces(now) { // its replay has ended
+		return false
+	}
 	return p.wishes.feed != "" && (p.isPhone() || p.next.part != nil || now < p.wishes.heardAt+plan.SegmentTime+plan.Slot)
 }
 

@@ -113,7 +113,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	// A radio that is leaving may have viewers waiting just because it was granted nothing.
 	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now))
 	if granted && !g.Waiting {
-		v.keptUntil, v.seat.until, v.seat.refused = now+plan.SegmentTime, now+placeLife, false
+		v.keptUntil, v.seat.until, v.seat.admittedAt, v.seat.refused = now+plan.SegmentTime, now+placeLife, 0, false
 	} else if granted || l.turnsAway(now, v.id) {
 		v.seat.until, v.seat.refused = 0, true
 	}
@@ -151,7 +151,7 @@ func (v *viewer) mayFetch(now time.Duration, ref media.Ref, bitrate plan.Kbps) b
 // the time since its last.
 func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
-	v.seat.links = 0
+	v.seat.links, v.seat.idle = 0, r.Phase == plan.Idle
 	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
 		if p.State == plan.Up || p.State == plan.Elsewhere {
 			v.seat.links++

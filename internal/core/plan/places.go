@@ -9,6 +9,3 @@ const (
 	// AwaySlots is how long a place is kept: enough for a phone to give up on two edges, and for its report to come from a third.
 	AwaySlots = 10
 )
-
-// ForPlaces is some room without the reserve.
-func ForPlaces[T Kbps | Air](room T) T { return room - room/ReserveShare }
