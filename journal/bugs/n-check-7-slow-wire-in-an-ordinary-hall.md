@@ -69,4 +69,7 @@ The traces show the path rated at 25 to 200 kbit/s in the collapse, and again wh
 The two rows before the last failed `TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone`. There every path of a link really fades, the wire is taken for slow, and dead paths were given their old rates. On ten networks the quarter doubled the wait, from 0.15 to 0.31 s. The last row gives 0.18 s.
 
 What is left is the wire's estimate. It stays a fifth to a half too high for up to 12 s while round trips grow past a second, which a trial should see.
-`TestBugAWeakPathOutlastsTheJamOfASlowWire` holds the gain.
+
+**The last row is not in the tree yet.** It is the commit "meter: let a weak path's rate outlast a jam of its wire", with its test, and the revert of that follows it.
+With it the three `long-faults` evenings had 1 such segment and not 11. But `TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan` fails, and that has not been traced. Its hall breaks on one network in a hundred anyway (N-phone-63).
+Trace that first, then run the rest of `lab/sim/service`, of which a third was not run with it, and wild nights.

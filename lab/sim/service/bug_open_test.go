@@ -44,9 +44,7 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	}
 	s, err := scenario.Load("testdata/slow-wire.json")
 	rig.Must(t, err)
-	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // over half hold
-		hall{s}.holds(t, network)
-	}
+	hall{s}.alwaysHolds(t)
 }
 
 // Each fan has one strong path to an idle link, with a round trip of 1 s or 1.4 s.

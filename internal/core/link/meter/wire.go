@@ -63,8 +63,6 @@ type Wire struct {
 	granted       plan.Kbps // in the last slot
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
-
-	jammedUntil time.Duration // see jam.go
 }
 
 // NewWire returns the meter of a wire that is said to carry told.
@@ -218,7 +216,6 @@ func (w *Wire) arrived(now time.Duration, bytes int, late bool) {
 // End ends a tick. held says that the link had to leave bytes unwritten for which a socket had room. So many viewers may be
 // slow on purpose, and cannot show that the wire is.
 func (w *Wire) End(now time.Duration, held bool, liars int) {
-	w.reviewJam(now)
 	f := &w.flight
 	if f.waiting == 0 {
 		w.flowedAt = now
