@@ -13,7 +13,8 @@ Reading found the same kind of fault for a renamed or moved edge. Two processes 
 The nodes that know say so, and an edge that is not counted sends no video (`core/link/dismissal.go`).
 
 - Orders dismiss an edge that the topology lacks, and name every sender, so that it can send phones on.
-- With no fresh orders, another edge's refusal of its claims dismisses it. That covers a restart with no controllers.
+- With no fresh orders, it is dismissed if most of the edges that it hears refuse its claims. That covers a restart with no controllers.
+  At first one refusal was enough, and an independent test had one edge with an old venue file silence an added one (T39-3). An edge that is silenced by refusals still redirects no stock player, and `/readyz` does not give that cause.
 - A controller gives an id to one process at a time, told by name and host, and to the next only after the last one's grants have expired (`controller/callers.go`).
 
 The same test then gave 7.1 Mbit/s, and all 17 had grants.
@@ -24,7 +25,7 @@ To keep the removed edge as a guest with loans was rejected: the other edges div
 
 - An edge that was removed without a drain has 2 s to finish downloads. A stock player's that takes longer is cut off.
 - A new edge sends nothing until the controllers have read the new file.
-- While there are no plans, a compromised edge can silence the others by refusing their claims. Before, it could cut them to their parts of the fifth slot.
+- While there are no plans, a compromised edge can silence another that hears no third. Before, it could cut that one to its part of the fifth slot.
 
 Two processes with the same name on two hosts can still both hold grants for up to 2 s at a change of leader, if the controllers met them in different orders. That is from reading.
 

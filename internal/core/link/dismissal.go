@@ -13,7 +13,7 @@ import (
 //
 //	An edge that the others do not count sends no video on a shared link. It only sends phones on.
 //
-// The controllers say so in its orders, which stand until the next. With no fresh orders, any edge that refuses its claims says so too.
+// The controllers say so in its orders, which stand until the next. With no fresh orders, the other edges say so too, if most of those that it hears refuse its claims.
 
 // dismissal is what a link knows of that.
 type dismissal struct {

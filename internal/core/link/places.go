@@ -57,6 +57,9 @@ func (l *Link) reviewPlaces(now time.Duration) {
 		return
 	}
 	whole := room{kbps: l.wire.Bookable(100)}
+	if l.Guest() { // it may be seeing only its share of the wire
+		whole.kbps = l.wire.Pace().Payload()
+	}
 	if l.radio != nil {
 		whole.air = l.radio.Usual()
 	}

@@ -61,14 +61,17 @@ func (b Board) Refuse(now time.Duration, by plan.EdgeID) {
 	b[by] = posted{at: now, refusedUntil: now + plan.GrantLife}
 }
 
-// Refused tells whether some edge has lately done so.
+// Refused tells whether more edges have lately done so than have told their claims. One alone may have an old venue file.
 func (b Board) Refused(now time.Duration) bool {
+	lead := 0
 	for _, p := range b {
 		if now < p.refusedUntil {
-			return true
+			lead++
+		} else if now <= p.at+OverdueAfter {
+			lead--
 		}
 	}
-	return false
+	return lead > 0
 }
 
 // Heard counts the edges whose claims are not overdue.

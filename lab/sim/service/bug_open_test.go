@@ -44,7 +44,9 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	}
 	s, err := scenario.Load("testdata/slow-wire.json")
 	rig.Must(t, err)
-	hall{s}.alwaysHolds(t)
+	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // some hold by chance
+		hall{s}.holds(t, network)
+	}
 }
 
 // Each fan has one strong path to an idle link, with a round trip of 1 s or 1.4 s.
