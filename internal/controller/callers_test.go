@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // namesake is a process with the number of L0's edge. It keeps dialling c0, as an edge does.
@@ -22,7 +24,7 @@ type namesake struct {
 	dismissals int
 }
 
-func (h *hall) startNamesake(name string, zero time.Time) *namesake {
+func (h *hall) startNamesake(name, host string, zero time.Time) *namesake {
 	n, config := &namesake{}, h.keysOf(trust.Identity{Role: trust.Link, Name: name}).ClientTLS(trust.Controller)
 	talk := func(conn *tls.Conn) {
 		ctx, cancel := context.WithCancel(h.t.Context())
@@ -38,7 +40,7 @@ func (h *hall) startNamesake(name string, zero time.Time) *namesake {
 	}
 	go func() {
 		for sleep.For(h.t.Context(), plan.Slot) {
-			if conn, err := tls.Dial("tcp", h.venue.Controllers[0].Address, config); err == nil {
+			if conn, err := tls.DialWithDialer(&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(host)}}, "tcp", h.venue.Controllers[0].Address, config); err == nil {
 				talk(conn)
 			}
 		}
@@ -66,9 +68,9 @@ func (n *namesake) heard() (tables []time.Duration, dismissals int) {
 func TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames(t *testing.T) {
 	h, zero := smallHall(t, 1).open(), time.Now()
 	h.links[0].stop()
-	old := h.startNamesake("old-name", zero)
+	old := h.startNamesake("old-name", "127.0.0.1", zero)
 	h.await("the old process serves while it is alone", func() bool { tables, _ := old.heard(); return len(tables) > 0 })
-	renamed := h.startNamesake("L0", zero)
+	renamed := h.startNamesake("L0", "127.0.0.1", zero)
 	h.await("the listed one takes over", func() bool { tables, _ := renamed.heard(); return len(tables) > 3 })
 	before, _ := old.heard()
 	after, _ := renamed.heard()
@@ -76,4 +78,19 @@ func TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames(t *testing.T) {
 		t.Fatalf("the old process has grants from %v, and the new one from %v", last, after[0])
 	}
 	h.await("the old one is dismissed", func() bool { _, dismissals := old.heard(); return dismissals > 0 })
+}
+
+func TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine(t *testing.T) {
+	if knownbug.Fails(t, "T39-5") {
+		return
+	}
+	h, zero := smallHall(t, 1).open(), time.Now()
+	h.links[0].stop()
+	old := h.startNamesake("L0", "127.0.0.2", zero)
+	h.await("the old process serves while it is alone", func() bool { tables, _ := old.heard(); return len(tables) > 0 })
+	moved := h.startNamesake("L0", "127.0.0.1", zero)
+	h.await("the new one has had plans", func() bool { tables, dismissals := moved.heard(); return len(tables)+dismissals > 16 })
+	if tables, _ := moved.heard(); len(tables) == 0 {
+		t.Error("the process on the listed machine is still dismissed")
+	}
 }

@@ -29,6 +29,9 @@ To keep the removed edge as a guest with loans was rejected: the other edges div
 
 Two processes with the same name on two hosts can still both hold grants for up to 2 s at a change of leader, if the controllers met them in different orders. That is from reading.
 
+**Open (T39-5).** An independent test moved a venue's only edge, and left the old process running. That keeps the id, so newcomers are dark, and the status does not mention the rival.
+`reviewRival` should prefer the listed machine as it does the listed name. `TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine` is expected to fail.
+
 ## Tests
 
 `TestBugARemovedEdgeSendsPhonesOnAndNoVideo`, `TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames`.
