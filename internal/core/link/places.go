@@ -57,7 +57,7 @@ func (l *Link) reviewPlaces(now time.Duration) {
 		return
 	}
 	whole := room{kbps: l.wire.Bookable(100)}
-	if l.Guest() { // it may be seeing only its share of the wire
+	if l.Guest() && 2*l.wire.Kbps() < l.wire.Pace() { // it may be seeing only its share of the wire
 		whole.kbps = l.wire.Pace().Payload()
 	}
 	if l.radio != nil {
