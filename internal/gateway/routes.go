@@ -78,11 +78,7 @@ func (c *Config) enter(ctx context.Context, lookUp func(context.Context, string)
 	if err != nil {
 		return discovery.Venue{}, err
 	}
-	// IPv4 and IPv6 can fail apart, so the other family comes second.
-	if i := slices.IndexFunc(edges, func(e string) bool { return strings.Contains(e, ":") != strings.Contains(edges[0], ":") }); i > 0 {
-		edges[1], edges[i] = edges[i], edges[1]
-	}
-	site := discovery.Client{HTTP: &http.Client{Transport: c.transportTo(edges), Timeout: patience}, URLs: []string{strings.TrimSuffix(c.URL, "/")}}
+	site := discovery.Client{HTTP: &http.Client{Transport: c.transportTo(otherFamilySecond(edges)), Timeout: patience}, URLs: []string{strings.TrimSuffix(c.URL, "/")}}
 	defer site.HTTP.CloseIdleConnections()
 	venue, err := site.Venue(ctx)
 	if err == nil && c.Ticket == "" {
@@ -91,6 +87,14 @@ func (c *Config) enter(ctx context.Context, lookUp func(context.Context, string)
 		c.Ticket = entry.Ticket
 	}
 	return venue, err
+}
+
+// otherFamilySecond reorders addresses, since IPv4 and IPv6 can fail apart.
+func otherFamilySecond(all []string) []string {
+	if i := slices.IndexFunc(all, func(a string) bool { return strings.Contains(a, ":") != strings.Contains(all[0], ":") }); i > 0 {
+		all[1], all[i] = all[i], all[1]
+	}
+	return all
 }
 
 // attempt is how a request went over one route. The response has been read whole, since a route can fail halfway too.

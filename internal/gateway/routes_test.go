@@ -58,3 +58,9 @@ func TestBugAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs(t *testing.T) {
 		t.Errorf("it has no ticket: %v", err)
 	}
 }
+
+func TestBugAnAppDoesNotTryEveryAddressOfALostFamilyFirst(t *testing.T) {
+	if got := otherFamilySecond([]string{"::1", "::2", "::3", "127.0.0.1"}); got[0] != "::1" || got[1] != "127.0.0.1" {
+		t.Errorf("the order is %v", got)
+	}
+}

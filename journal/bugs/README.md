@@ -495,3 +495,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T40-3](T40-3-repeated-start-pins-a-phone.md) | A repeated Start pinned a phone to its first radio | Mended |
 | [Cameras](n-camera-race-detector.md) | Under the race detector, a camera's colours could not keep up | Mended |
 | [N-replays-19](n-replays-19-settled-twin.md) | A withdrawal that only edges know misses a settled twin | **Open** |
+| [T40-7](T40-7-slow-start-with-no-ipv6.md) | An app started slowly where IPv6 is lost | Mended |
+| [T40-8](T40-8-gateway-watches-for-nobody.md) | The gateway went on fetching a replay for nobody | Mended |
