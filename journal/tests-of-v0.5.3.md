@@ -1,0 +1,32 @@
+# Testing the mends of v0.5.3
+
+Each pass was made on real processes by an independent tester, a model that had written none of the code. [The review of changed tests](changed-tests-of-v0.5.3.md) is apart.
+
+| Pass | Of | New bugs | Caused by a mend |
+|---|---|---|---|
+| T33 | A record of clients under load and faults, on v0.5.2 | 7 | |
+| T34 | Clients and connectors, on v0.5.2 | 14 | |
+| T35 | The operator's tools, on v0.5.2 | 5 | |
+| T36 | The mends of replays and the desk | 8 | 7 |
+| T37 | The mends of controllers and admission | 4 | 4 |
+| T38 | The mends of cameras and clips | 7 | 6 |
+| T39 | The mends of links and phones | 5 | 4 |
+| T40 | The mends of clients, the locator and listening addresses | 8 | 7 |
+
+Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt.
+
+## What the mends cost
+
+`edge-night`, seed 9101: 9,000 seats on three edges, one of them killed. The two commits took turns on 32 AMD EPYC cores, and a judge that shares no code with Kestrel read the records.
+07436ec9 has most of the mends. It lacks the order of places on overfull links, and the mends of the finds of T39 and T40.
+
+| Commit | Wait p99, s | Quality | Stalls over 1 s | Cores for a Gbit/s | Core-seconds that the host withheld | Promises |
+|---|---|---|---|---|---|---|
+| 216fc1de | 2.748 | 0.868 | 721 | 0.60 | 407 | 5 broke |
+| 07436ec9 | 0.167 | 0.926 | 0 | 0.56 | 64 | Held |
+| 216fc1de | 0.161 | 0.931 | 0 | 0.52 | 6 | Held |
+| 07436ec9 | 0.125 | 0.931 | 0 | 0.50 | 4 | Held |
+| 216fc1de | 0.157 | 0.929 | 0 | 0.53 | 61 | Held |
+| 07436ec9 | 0.111 | 0.931 | 0 | 0.52 | 47 | Held |
+
+No cost shows. In the first run the machine fell behind for 65 s, and its records were not kept. The runs of 07436ec9 also passed the drill's own judge, which sees a link that is booked twice for 0.1 s.
