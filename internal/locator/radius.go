@@ -141,17 +141,6 @@ type session struct {
 	Radio        string
 	Since, Heard time.Time
 	Ended        bool
-	// ByStart says that the association began with a Start. Before is the radio of the one before, if that did too: the two then account
-	// apart under one ID. Otherwise a controller keeps one session through roams, and tells of them by updates.
-	ByStart bool
-	Before  string
-}
-
-// isOfEarlierRadio tells whether a packet speaks of an association before the session's present one. No Stop begins one.
-func (s session) isOfEarlierRadio(e event) bool {
-	const rounding = 2 * time.Second // of a packet's age and its delay
-	beganEarlier := e.at.Add(rounding - e.age).Before(s.Since)
-	return e.status == stop && e.radio != s.Radio || e.status == interim && e.radio == s.Before && !s.Ended && beganEarlier
 }
 
 func (all sessions) date(e event) locations.Station {
@@ -160,14 +149,13 @@ func (all sessions) date(e event) locations.Station {
 	if s.Radio == e.called {
 		s.Radio = e.radio // a new alias is no roam
 	}
-	if overtaken := e.at.Before(s.Heard) || known && s.isOfEarlierRadio(e); !overtaken {
+	ofEarlierRadio := known && e.status == stop && e.radio != s.Radio // no Stop begins an association
+	if overtaken := e.at.Before(s.Heard) || ofEarlierRadio; !overtaken {
 		switch {
 		case !known:
-			s.Since, s.ByStart = e.at.Add(-e.age), e.status == start
-		case e.radio != s.Radio && e.status == start && s.ByStart && !s.Ended:
-			s = session{Since: e.at, ByStart: true, Before: s.Radio}
+			s.Since = e.at.Add(-e.age)
 		case e.radio != s.Radio, s.Ended && e.status == start: // some use an ID again
-			s = session{Since: e.at, ByStart: e.status == start}
+			s = session{Since: e.at}
 		}
 		s.Radio, s.Heard, s.Ended = e.radio, e.at, s.Ended || e.status == stop
 	}

@@ -27,13 +27,13 @@ func TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID(t *testing.T) {
 		return event{status: status, session: "one", radio: radio, at: time.Unix(second, 0), age: age * time.Second}
 	}
 	for name, events := range map[string][]event{
-		"a late Stop":                       {at(10, start, "a", 0), at(20, start, "b", 0), at(21, stop, "a", 12)},
-		"a Start that is repeated late":     {at(10, start, "a", 0), at(20, interim, "b", 11), at(21, start, "a", 0), at(30, interim, "b", 21)},
-		"a Stop elsewhere, and a new Start": {at(10, start, "b", 0), at(15, stop, "a", 6), at(20, start, "c", 0), at(30, interim, "b", 11)},
-		"a late update":                     {at(10, start, "a", 0), at(20, start, "b", 0), at(25, interim, "a", 16)},
-		"a Stop after a roam by an update":  {at(10, start, "a", 0), at(20, interim, "b", 11), at(21, stop, "a", 12)},
-		"a return whose Start is lost":      {at(10, start, "b", 0), at(20, start, "a", 0), at(40, interim, "b", 11)},
-		"a controller that uses an ID anew": {at(10, start, "c", 0), at(15, stop, "c", 6), at(20, start, "a", 0), at(40, interim, "b", 21)},
+		"a late Stop":                            {at(10, start, "a", 0), at(20, start, "b", 0), at(21, stop, "a", 12)},
+		"a Start that is repeated late":          {at(10, start, "a", 0), at(20, interim, "b", 11), at(21, start, "a", 0), at(30, interim, "b", 21)},
+		"a Stop elsewhere, and a new Start":      {at(10, start, "b", 0), at(15, stop, "a", 6), at(20, start, "c", 0), at(30, interim, "b", 11)},
+		"a Start that is repeated after another": {at(10, start, "a", 0), at(20, start, "b", 0), at(23, start, "a", 0), at(30, interim, "b", 11)},
+		"a Stop after a roam by an update":       {at(10, start, "a", 0), at(20, interim, "b", 11), at(21, stop, "a", 12)},
+		"a return whose Start is lost":           {at(10, start, "b", 0), at(20, start, "a", 0), at(40, interim, "b", 11)},
+		"a controller that uses an ID anew":      {at(10, start, "c", 0), at(15, stop, "c", 6), at(20, start, "a", 0), at(40, interim, "b", 21)},
 	} {
 		var got locations.Station
 		all := sessions{}

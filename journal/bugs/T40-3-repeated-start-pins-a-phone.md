@@ -8,7 +8,7 @@ Found by an independent test of the mends to the clients, the locator and `can-s
 
 ## Fix and cost
 
-Only the last radio's updates are ignored, if both associations began with a Start, and the update's age shows that it is of the earlier.
+No update is ignored any more, so the next one puts any mistake right. A narrower rule was tried first, which ignored only the last radio's updates. A repeated Start still pinned a phone by it (T40-9), since that cannot be told from a return.
 
 ## Test
 

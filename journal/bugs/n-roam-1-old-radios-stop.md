@@ -8,7 +8,7 @@ Any packet that named another radio was taken for a roam.
 
 ## Fix and cost
 
-No Stop begins an association. Once a roam has come with a Start, [the last radio's updates](T40-3-repeated-start-pins-a-phone.md) do not either. If a controller tells of a roam only by the session's Stop, the phone that has gone keeps its last place. If two locators each hear only one of the radios, the Stop still counts as the newer sighting, until the next update: that was found by reading.
+No Stop begins an association. A late update from the old radio still does, until the new one's next: [two rules against that](T40-3-repeated-start-pins-a-phone.md) did more harm. If a controller tells of a roam only by the session's Stop, the phone that has gone keeps its last place. If two locators each hear only one of the radios, the Stop still counts as the newer sighting, until the next update: that was found by reading.
 
 ## Test
 
