@@ -11,7 +11,7 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T37 | The mends of controllers and admission | 4 | 4 |
 | T38 | The mends of cameras and clips | 7 | 6 |
 | T39 | The mends of links and phones | 5 | 4 |
-| T40 | The mends of clients, the locator and listening addresses | 8 | 7 |
+| T40 | The mends of clients, the locator and listening addresses | 9 | 8 |
 
 Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt.
 
