@@ -12,6 +12,7 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T38 | The mends of cameras and clips | 7 | 6 |
 | T39 | The mends of links and phones | 5 | 4 |
 | T40 | The mends of clients, the locator and listening addresses | 9 | 8 |
+| T41 | The mends of those finds | 2 | 1 |
 
 Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt.
 
