@@ -56,7 +56,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [A link's lock](link-lock.md): one HLS request froze a link, so a response's own goroutine now writes it.
 - [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
-- [HLS across takes](hls-takes.md): a playlist is renumbered only when a new take's seqs go back.
+- [HLS across takes](hls-takes.md): the origins shift a take whose seqs go back, so all edges number alike.
 - [Airtime](airtime.md): planning and sending on radios, with one window for all of a radio's phones.
 - [Promise 5 on radios](floors-on-radios.md): floors by the usual time, and the other causes of broken evenings.
 - [Promise 5 on radios, a third tracing](runs-on-sparse-radios.md): the causes that are left, and seven rules that lost.

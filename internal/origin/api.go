@@ -73,8 +73,8 @@ func httpStatus(err error) int {
 	for kind, status := range map[error]int{
 		catalog.ErrUnknown: http.StatusNotFound, catalog.ErrRemoved: http.StatusGone, catalog.ErrInvalid: http.StatusBadRequest,
 		catalog.ErrConflict: http.StatusConflict, catalog.ErrNotSaved: http.StatusInsufficientStorage,
-		catalog.ErrUnread: http.StatusServiceUnavailable,
-		context.Canceled:  http.StatusServiceUnavailable, // the origin is stopping
+		catalog.ErrUnread: http.StatusServiceUnavailable, catalog.ErrTooSoon: http.StatusServiceUnavailable,
+		context.Canceled: http.StatusServiceUnavailable, // the origin is stopping
 	} {
 		if errors.Is(err, kind) {
 			return status

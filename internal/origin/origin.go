@@ -105,6 +105,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	work.Go(func() { o.tick(ctx) })
 	work.Go(func() { o.keepDisk(ctx) })
 	work.Go(func() { o.checkDisk(ctx) })
+	work.Go(func() { o.keepSuccessions(ctx) })
 	work.Go(func() { o.attest(ctx, o.challenges) })
 	work.Go(func() { o.attest(ctx, o.inquiries) })
 	n.ReadyWhen(func() (err error) {

@@ -463,7 +463,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-1](n-replays-1-short-name.md) | A short name can delete another replay than was meant | **Open** |
 | [N-replays-2](n-replays-2-forgotten-withdrawal.md) | A withdrawal is undone if every node that knew it is down or wiped | **Open** |
 | [N-replays-3](n-replays-3-pause-costs-an-angle.md) | A pause between settling and cutting can cost an angle | **Open** |
-| [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restart, the earlier of two encoders can have the feed | **Open** |
+| [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restarted, the earlier of two encoders could have the feed | Mended |
+| [T29-2, T34-5](T29-2-edges-number-differently.md) | A restarted edge numbered a camera's segments differently | Mended |
 | [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |
 | [T36-3](n-replays-10-missing-file.md) | A replay that expires during a backup keeps a restored origin unready | **Open** |
 | [T36-2, T36-4](../known-order.md) | Two plays were listed as one, and a rollback offers a held take | Narrowed; a step in the changelog |

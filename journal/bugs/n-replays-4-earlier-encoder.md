@@ -1,5 +1,11 @@
-# N-replays-4: after the origins restart, the earlier of two encoders can have the feed
+# N-replays-4: after the origins restarted, the earlier of two encoders could have the feed
 
-Found by an audit of the code and the journal. **Open.** Origins do not save live takes, so they know only the encoder that has called. Waiting for another would delay every camera's return. Next: save each camera's highest stamp, and wait only if a lower one calls. That was not tried.
+Found by an audit of the code and the journal. If the clocks had gone back, a new encoder also counted as the earlier one.
 
-`TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart`
+**Cause.** Origins saved nothing of live takes, so they knew only the encoder that had called.
+
+**Mend.** Each saves the stamp of the take that has the feed. After a start, a lower one gets 503 until any take has video, or for 3.5 s. New encoders are stamped above it.
+
+**Cost.** If the later encoder died while all origins were down, the camera returns 3 s later.
+
+`TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart`, `TestBugAnEncoderThatStartsAfterTheClocksWentBackIsTheLaterOne`

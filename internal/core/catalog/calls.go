@@ -124,6 +124,8 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", ref, t.front+1)
 	case isLive(t) && len(t.sets)+len(t.begun) > 0 && ref.Seq > t.front+maxLeap && now.Sub(t.active) < media.OffAir:
 		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), t.front, ref.Seq)
+	case isLive(t) && c.awaitsLaterEncoder(now, t):
+		return false, refuse(ErrTooSoon, "a later encoder had %s when this origin stopped, and has %v to return", t.Feed, OffAirAfter)
 	}
 	return false, nil
 }
@@ -167,6 +169,8 @@ func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
 	s.state, s.rungs, s.Cuts, s.used, s.write = inMemory, slices.Clone(rungs), a.Cuts, now, write{}
 	if isReplay(t) {
 		c.warm(s)
+	} else {
+		c.number(t)
 	}
 	c.config.Published(t.Kind, rungs, had)
 	a = s.Announcement

@@ -32,6 +32,8 @@ var (
 	ErrNotSaved = errors.New("not saved")
 	// ErrUnread says that the answer is on a disk that has yet to give it.
 	ErrUnread = errors.New("unread")
+	// ErrTooSoon says that the origin has just started, and will know the answer in a few seconds.
+	ErrTooSoon = errors.New("too soon")
 )
 
 type refusal struct {
@@ -96,6 +98,8 @@ type Catalog struct {
 
 	event      media.Event // the newest
 	eventWrite write
+
+	successions Successions
 }
 
 type take struct {
@@ -174,7 +178,7 @@ func (s *set) held() bool { return s != nil && s.state != absent }
 
 // New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
 func New(now time.Time, config Config) *Catalog {
-	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}}
+	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}, successions: Successions{}}
 	c.time = timeline{max(0, media.InstantOf(now)), now, now}
 	for _, name := range config.Peers {
 		c.peers = append(c.peers, &peer{name: name})

@@ -19,7 +19,8 @@ func (c *Catalog) cutOff(now time.Time, feed string) {
 }
 
 // highestStamp is that of any of a camera's takes and cutoffs.
-func (c *Catalog) highestStamp(feed string) (stamp uint64) {
+func (c *Catalog) highestStamp(feed string) uint64 {
+	stamp := c.successions[feed].Stamp
 	for _, t := range c.feeds[feed] {
 		if stamp = max(stamp, t.Stamps.High); isCutoff(t) {
 			stamp = max(stamp, uint64(t.Take))

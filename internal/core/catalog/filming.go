@@ -85,6 +85,7 @@ func (c *Catalog) extend(now time.Time, t *take, a media.Announcement, rungs []*
 	if t.begun[a.Seq] = (&begunSeq{a, rungs}); len(t.begun) > maxBegun {
 		delete(t.begun, slices.Min(slices.Collect(maps.Keys(t.begun))))
 	}
+	c.number(t)
 	c.config.Published(t.Kind, rungs, had)
 	a.Fingerprints, a.Statement = media.FingerprintsOf(rungs, had), c.statement(t)
 	for _, s := range c.told(t.Feed) {

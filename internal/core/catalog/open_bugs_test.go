@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -40,21 +39,6 @@ func TestBugFootageThatACutWasSettledOnOutlastsAPause(t *testing.T) {
 	c.Tick(now.Add(leavingTime), c.config.Limits)
 	if _, err := c.Footage(c.Cameras()[0].ID(), 0, 4*media.Parts); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart(t *testing.T) {
-	if knownbug.Fails(t, "N-replays-4") {
-		return
-	}
-	before, restarted := alone(), alone()
-	earlier := began(t, before, 1, now, 0)
-	began(t, before, 2, now, 0)
-	if err := errors.Join(restarted.Declare(now, earlier), restarted.Publish(now, onlySeq(earlier.ID()))); err != nil {
-		t.Fatal(err)
-	}
-	if d, _ := restarted.Description(media.ID{Feed: earlier.Feed}); d.ID() == earlier.ID() {
-		t.Error("it has the feed, though the later one has not been silent for long")
 	}
 }
 

@@ -134,12 +134,7 @@ func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 		if newest.IsZero() {
 			continue
 		}
-		var rivals []announced
-		for _, rival := range c.feeds[t.Feed] {
-			rivals = append(rivals, announced{rival})
-		}
-		named, _ := media.Current(rivals)
-		all = append(all, media.Filming{ID: t.ID(), Seq: t.front + int(max(0, now.Sub(newest))/plan.SegmentTime), Named: named.take == t})
+		all = append(all, media.Filming{ID: t.ID(), Seq: t.front + int(max(0, now.Sub(newest))/plan.SegmentTime), Named: c.hasName(t)})
 	}
 	return all
 }
@@ -152,6 +147,16 @@ func (c *Catalog) Expired(replays []media.ID) (all []media.Filming) {
 		}
 	}
 	return all
+}
+
+// hasName tells whether links give a live take its feed's short name.
+func (c *Catalog) hasName(t *take) bool {
+	var rivals []announced
+	for _, rival := range c.feeds[t.Feed] {
+		rivals = append(rivals, announced{rival})
+	}
+	named, _ := media.Current(rivals)
+	return named.take == t
 }
 
 // announced is a take as links know it. They give it the name with its first part, before any seq is whole.

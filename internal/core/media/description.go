@@ -14,7 +14,7 @@ import (
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
 // Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, the Doubts' revision, Retitled,
-// Event, Claim, Removal, Hold, Stage and AfterCutoff only rise. So nodes that Merge what they hear come to agree, in whatever
+// Event, Claim, Removal, Hold, Stage, AfterCutoff and Numbering only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -37,7 +37,8 @@ type Description struct {
 	Stage   Stage   `json:",omitempty"`
 	// AfterCutoff is the Take of the newest Cutoff that was known when a live take began, or 1 if none was. It is 0 if the take's encoder
 	// has brought only its stamp, which then stands in.
-	AfterCutoff uint64 `json:",omitempty"`
+	AfterCutoff uint64    `json:",omitempty"`
+	Numbering   Numbering `json:",omitzero"`
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
@@ -196,6 +197,9 @@ func (d *Description) Merge(other Description) (changed bool) {
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	changed = changed || other.Hold > d.Hold || other.Stage > d.Stage || other.AfterCutoff > d.AfterCutoff
 	d.Hold, d.Stage, d.AfterCutoff = max(d.Hold, other.Hold), max(d.Stage, other.Stage), max(d.AfterCutoff, other.AfterCutoff)
+	if other.Numbering.replaces(d.Numbering) {
+		d.Numbering, changed = other.Numbering, true
+	}
 	if d.Removal != Kept {
 		var left Shot
 		if d.Removal == Withdrawn { // a twin may yet be heard of

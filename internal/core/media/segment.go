@@ -57,7 +57,8 @@ type Listing struct {
 	Take Take
 	Kind Kind
 	// Length is the number of segments that a replay has when all are published, and 0 for a live feed.
-	Length int
+	Length    int
+	Numbering Numbering
 	// Entries is sorted by seq. A live feed's may have gaps.
 	Entries []Entry
 }

@@ -149,7 +149,7 @@ func (m *Described) code(c *coder) {
 }
 
 func hasPlace(d *media.Description) bool {
-	return d.AfterCutoff != 0 || d.Hold != 0 || d.Stage != 0 || d.Lineage.Made.Life != 0
+	return d.AfterCutoff != 0 || d.Hold != 0 || d.Stage != 0 || d.Lineage.Made.Life != 0 || d.Numbering.Breaks != 0
 }
 
 // placeOf codes where a take stands among the other takes, and their withdrawals.
@@ -163,6 +163,11 @@ func placeOf(c *coder, d *media.Description) {
 	}
 	made(c, &d.Lineage.Made)
 	list(c, &d.Lineage.After, media.MaxLives, made)
+	if d.Kind == media.Live {
+		upTo(c, &d.Numbering.Breaks, media.MaxSeq)
+		upTo(c, &d.Numbering.Shift, media.MaxOrder)
+		upTo(c, &d.Numbering.From, media.MaxSeq)
+	}
 }
 
 // Announced carries an announcement, which was made At a reading of the origin's clock.

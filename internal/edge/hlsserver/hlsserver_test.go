@@ -32,6 +32,7 @@ const keyedTicket = "secret~a.b.c.key"
 // model is link 1 of four, which knows two tickets and one feed.
 type model struct {
 	listing            media.Listing
+	origin             media.Sequence
 	refusal            error
 	server             *Server
 	served             []media.Ref
@@ -275,8 +276,8 @@ func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) 
 	}
 }
 
-// The neighbour may be down, and ffmpeg takes one failed reload for the end of the stream. Or it may have started since the encoder's
-// seqs went back, and so have lower numbers.
+// The neighbour may be down, and ffmpeg takes one failed reload for the end of the stream. One that has started since the encoder's
+// seqs went back has the same numbers.
 func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) {
 	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}}
 	get := m.open()
@@ -285,8 +286,12 @@ func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) 
 		t.Errorf("a player that reloads as ffmpeg does is answered with %d", w.Code)
 	}
 	m.publish(2, 0)
-	if w := get("good/camera/2_10000000a/index.m3u8?_HLS_msn=5"); w.Code != http.StatusOK {
-		t.Errorf("after the seqs have gone back a player is answered with %d", w.Code)
+	neighbour := &model{origin: m.origin}
+	getThere := neighbour.open()
+	neighbour.publish(2, 0)
+	const reload = "good/camera/2_10000000a/index.m3u8?_HLS_msn=5"
+	if w, there := get(reload), getThere(reload); w.Code != http.StatusTemporaryRedirect || !strings.Contains(there.Body.String(), "MEDIA-SEQUENCE:6\n") {
+		t.Errorf("after the seqs have gone back a player is answered with %d, and by the neighbour with\n%s", w.Code, there.Body)
 	}
 }
 
@@ -393,7 +398,11 @@ func (m *model) publish(take media.Take, seqs ...int) {
 }
 
 func (m *model) list(take media.Take, entries ...media.Entry) {
-	m.listing = media.Listing{Kind: media.Live, Take: take, Entries: entries}
+	if len(entries) > 0 {
+		newest := entries[len(entries)-1]
+		m.origin.Follow(take, media.Numbering{}, newest.Seq, !newest.Open)
+	}
+	m.listing = media.Listing{Kind: media.Live, Take: take, Numbering: m.origin.Numbering, Entries: entries}
 	m.server.Published("camera")
 }
 

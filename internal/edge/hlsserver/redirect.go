@@ -129,14 +129,14 @@ func redirect(w http.ResponseWriter, c call, address string, query url.Values) {
 // movePlaylist redirects a request for a playlist if that is due, and tells whether it has.
 //
 // Only a low-latency player's playlist is sent on. Shaka then stays with the neighbour, but ffmpeg would come back for each reload, and stop
-// for good if the neighbour failed one. Nor is a playlist sent on whose numbers are shifted, since a neighbour that started later has lower ones.
+// for good if the neighbour failed one.
 // A link that takes a player in has it drop sentOn, or the player would keep that in its address and could not be sent on again.
 func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
 	standing, query := s.link.Standing(c.viewer), c.URL.Query()
 	switch spare := s.spare(c, standing, false); {
 	case !standing.Draining && query.Has(sentOn):
 		redirect(w, c, "index.m3u8", c.named(c.player))
-	case standing.Draining && !standing.Downloading && spare != nil && query.Has("_HLS_msn") && s.media(c).Shift == 0:
+	case standing.Draining && !standing.Downloading && spare != nil && query.Has("_HLS_msn"):
 		s.sendOn(w, c, spare, s.handOver(c, spare, true))
 	default:
 		return false

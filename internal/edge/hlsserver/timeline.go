@@ -10,21 +10,15 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
-// timeline lays a live feed's takes end to end, for the playlist under its short name. A player ignores a media
-// sequence number that it has passed, but a new take may number its seqs from anywhere.
-//
-// While each take has come beyond the last one's whole segments, as the built-in camera's have, the number is the seq. Time stamps
-// follow the seq, so they are not broken either, and all links agree, even one that has just started. If two encoders ran side
-// by side, the seqs that both have filmed are listed only once. A take that goes back
-// is shifted to follow the last, behind a discontinuity. The links that have heard the same seqs agree on that.
+// timeline keeps the playlist under a live feed's short name moving forward from take to take. The numbers are the origins'
+// (media.Numbering), and it decides only which to list: if two encoders ran side by side, those that both have filmed are listed once.
 type timeline struct {
-	take   media.Take
-	shift  int // a segment's number less its seq
-	first  int // the lowest number that the take may use
-	next   int // one more than the highest number so far
-	whole  int // the same for a segment that has ended
-	breaks int // counts the discontinuities
-	broken int // the number after the last of them
+	take  media.Take
+	shift int
+	first int // the lowest number that the take may use
+	next  int // one more than the highest number so far
+	// farBehind is since when the take has been more than shownFor short of first, or zero.
+	farBehind time.Time
 	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
 	shown     hls.Media
 	shownTake media.Take
@@ -38,25 +32,27 @@ const shownFor = 5 * plan.SegmentTime
 
 func (t timeline) stands() bool { return time.Since(t.shownAt) < shownFor }
 
-// follow takes in a listing that has entries.
+// follow takes in a listing that has entries. A take stays far behind only if every origin has lost count. The timeline then begins again,
+// or new players would get no picture either.
 func (t timeline) follow(l media.Listing) timeline {
-	newest := l.Entries[len(l.Entries)-1]
-	if l.Take != t.take {
-		t.take, t.first = l.Take, t.next
-		if newest.Seq+t.shift < t.whole {
-			t.shift, t.breaks, t.broken = t.next-l.Entries[0].Seq, t.breaks+1, t.next
-		}
+	if l.Take != t.take || l.Numbering.Shift != t.shift {
+		t.take, t.shift, t.first = l.Take, l.Numbering.Shift, t.next
 	}
-	end := newest.Seq + t.shift + 1
-	if t.next = max(t.next, end); newest.Open {
-		end--
+	end := l.Entries[len(l.Entries)-1].Seq + t.shift + 1
+	switch {
+	case end+int(shownFor/plan.SegmentTime) >= t.first:
+		t.farBehind = time.Time{}
+	case t.farBehind.IsZero():
+		t.farBehind = time.Now()
+	case time.Since(t.farBehind) >= longestHold:
+		return timeline{}.follow(l)
 	}
-	t.whole = max(t.whole, end)
+	t.next = max(t.next, end)
 	return t
 }
 
-// Published says that a feed's listing has changed. A link follows every live feed, watched or not, so that it numbers
-// like the others when a player is steered to it.
+// Published says that a feed's listing has changed. A link follows every live feed, watched or not, so that it lists the same
+// as the others when a player is steered to it.
 func (s *Server) Published(feed string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -150,13 +146,14 @@ func (s *Server) media(c call) hls.Media {
 
 // show returns the playlist for a listing that it has followed, and the take that this is of. It has no segment if there is none to give.
 func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Take) {
-	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
+	n := l.Numbering
+	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq < max(n.From, t.first-n.Shift) })
 	m := playable(l)
 	m.Dates = dates
-	m.Shift, m.Discontinuities, m.Discontinuous = t.shift, t.breaks, t.breaks > 0 && m.First+t.shift == t.broken
+	m.Shift, m.Discontinuities, m.Discontinuous = n.Shift, n.Breaks, n.Breaks > 0 && m.First == n.From
 	switch {
 	case m.Count > 0 && m.End() >= t.shown.End():
-		t.shown, t.shownTake, t.first = m, l.Take, m.First+t.shift
+		t.shown, t.shownTake, t.first = m, l.Take, m.First+n.Shift
 	case !t.stands():
 		return hls.Media{}, l.Take
 	}

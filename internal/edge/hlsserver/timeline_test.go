@@ -3,9 +3,11 @@ package hlsserver
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Two encoders number by the clock. The standby may begin within the first one's segment, and the first one's listing reaches back into the standby's time.
@@ -31,17 +33,34 @@ func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T)
 
 // Take 2 is paused, and returns five seqs behind take 1, which stood in for it.
 func TestBugARestartedEdgeNumbersATakeThatWentBackLikeTheOthers(t *testing.T) {
-	if knownbug.Fails(t, "T29-2") {
-		return
-	}
 	old, restarted := &model{}, &model{}
 	get, getRestarted := old.open(), restarted.open()
 	old.publish(2, 95, 96, 97)
 	old.publish(1, 100, 101, 102)
 	old.publish(2, 96, 97, 98)
 	old.publish(2, 99)
+	restarted.origin = old.origin
 	restarted.publish(2, 99)
 	if got, want := get("good/camera/0/index.m3u8").Body.String(), getRestarted("good/camera/0/index.m3u8").Body.String(); got != want {
 		t.Errorf("a restart takes a player from\n%s\nto\n%s", got, want)
 	}
+}
+
+func TestAnEdgeFollowsOriginsThatHaveLostCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		m.publish(1, 1800)
+		m.origin = media.Sequence{}
+		for seq := range 4 {
+			if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:1800\n") {
+				t.Errorf("while an origin may yet shift seq %d, players get\n%s", seq, got)
+			}
+			time.Sleep(plan.SegmentTime)
+			m.publish(2, seq)
+		}
+		if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:3\n") {
+			t.Errorf("a new player gets\n%s", got)
+		}
+	})
 }

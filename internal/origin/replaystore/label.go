@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -27,11 +28,13 @@ var (
 	errLabel   = fmt.Errorf("%w: its label does not match its checksum", errDamaged)
 )
 
-// label says what a file holds: one of the three.
+// label says what a file holds: one of the four.
 type label struct {
 	Feed  *media.Description  `json:",omitempty"`
 	Set   *media.Announcement `json:",omitempty"`
 	Event *media.Event        `json:",omitempty"`
+
+	Successions catalog.Successions `json:",omitempty"`
 
 	unsummed bool // the file has yet to be migrated
 }

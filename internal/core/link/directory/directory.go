@@ -154,7 +154,7 @@ func (t *Take) Current() media.Description {
 
 // Listing is the take as phones are told of it, under the name that they asked for.
 func (t *Take) Listing(now time.Time, name string) media.Listing {
-	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]media.Entry, len(t.Entries))}
+	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Numbering: t.Numbering, Entries: make([]media.Entry, len(t.Entries))}
 	for i, a := range t.Entries {
 		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Parts: a.Filled(), Open: a.Parts() < media.Parts}
 	}

@@ -1,0 +1,36 @@
+package origin
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// keepSuccessions reads the cameras' successions, and then saves them as they move on, until ctx ends. A file that stays unreadable is
+// replaced: by then no player is left waiting for its numbers.
+func (o *origin) keepSuccessions(ctx context.Context) {
+	saved, err := o.replays.LoadSuccessions()
+	for began := time.Now(); err != nil && time.Since(began) < media.Abandoned && sleep.For(ctx, tickEvery); {
+		saved, err = o.replays.LoadSuccessions()
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot read how far the cameras' HLS numbers had got", "error", err)
+	}
+	o.look(func(time.Time) { o.catalog.RestoreSuccessions(saved) })
+	for sleep.For(ctx, tickEvery) {
+		var all catalog.Successions
+		var due bool
+		if o.look(func(time.Time) { all, due = o.catalog.UnsavedSuccessions(saved) }); !due {
+			continue
+		}
+		if o.replays.SaveSuccessions(all) == nil { // probeDisk reports a disk that fails
+			saved = all
+		} else {
+			sleep.For(ctx, reloadEvery)
+		}
+	}
+}
