@@ -38,7 +38,7 @@ type hall struct {
 	t           *testing.T
 	venue       *venue.Venue
 	secrets     []string // every ticket that was signed
-	camera      *trust.Keys
+	camera      *node.Node
 	oldOperator *tls.Config // from before the roots were replaced
 
 	mu   sync.Mutex // guards the fans' fields
@@ -129,8 +129,11 @@ func ask(config *tls.Config, method, url, body string, headers ...string) (statu
 
 // film feeds the camera "main" until the test ends. It begins a few segments in the past.
 func (h *hall) film() {
-	h.camera = h.keys(node.EncoderFolder)
-	client := ingest.New(h.venue, h.camera.ClientTLS(trust.Origin))
+	var err error
+	h.camera, err = node.Open(h.Dir(node.EncoderFolder), "")
+	rig.Must(h.t, err)
+	client := ingest.New(h.venue, h.camera.Keys.ClientTLS(trust.Origin))
+	client.Follow(h.camera.Venue)
 	put := func(ctx context.Context, seq int) {
 		if err := client.Put(ctx, ingest.Feed{Name: "main"}, seq, h.Rungs(seq, 0)); err != nil && ctx.Err() == nil {
 			h.t.Errorf("the camera lost seq %d: %v", seq, err)

@@ -123,7 +123,7 @@ func (h *hall) loot() map[string]func() bool {
 		return func() bool { return !closed.Load() }
 	}
 	anyServer, status := &tls.Config{InsecureSkipVerify: true}, v.Controllers[0].Console+"/api/v1/status"
-	ticket, cameraKey, sealKey := h.tickets("thief")[0], h.camera.CameraKey(), h.keys("c0").SealKey()
+	ticket, cameraKey, sealKey := h.tickets("thief")[0], h.camera.Keys.CameraKey(), h.keys("c0").SealKey()
 	cookie, err := h.keys("c0").Session(time.Now().Add(time.Hour))
 	rig.Must(t, err)
 	supply, _, err := securitySupply(v.Origins[0].Address, h.showing("L2"))

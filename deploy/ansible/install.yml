@@ -19,6 +19,13 @@
     - ansible.builtin.import_tasks: tasks/survey.yml
     - ansible.builtin.import_tasks: tasks/decide.yml
 
+- name: Stop the nodes that move to another machine
+  hosts: "{{ groups.moving | default('!all') }}"
+  gather_facts: false
+  any_errors_fatal: true
+  tasks:
+    - ansible.builtin.import_tasks: tasks/leave.yml
+
 # Together, since a new venue's nodes wait for each other. First, since a restart needs every other node in service.
 - name: Start the nodes that are not running
   hosts: nodes
@@ -28,14 +35,19 @@
     - ansible.builtin.import_tasks: tasks/start.yml
       when: step == 'start'
 
-# The controllers say whether a node can be spared, so they must know the new venue first.
+    - name: Note the node's machine
+      ansible.builtin.copy: { content: "{{ machine }}", dest: "{{ machine_note }}", mode: "0600" }
+      delegate_to: localhost
+      when: role in ['controller', 'origin'] and last_machine != machine
+
+# The controllers say whether a node can be spared, so they must know the new venue first. So must all nodes if an address has changed.
 - name: Prepare for the restarts
   hosts: nodes
   gather_facts: false
   any_errors_fatal: true
   tasks:
     - ansible.builtin.import_tasks: tasks/reload.yml
-      when: step == 'keep' and role == 'controller'
+      when: step == 'keep' and role == 'controller' or readdressed
     - ansible.builtin.import_tasks: tasks/undrain.yml
       when: groups.controllers | map('extract', hostvars, 'step') | reject('eq', 'start') | list != []
 
@@ -56,7 +68,7 @@
   any_errors_fatal: true
   tasks:
     - ansible.builtin.import_tasks: tasks/reload.yml
-      when: step == 'keep' and role != 'controller'
+      when: step == 'keep' and role != 'controller' and not readdressed
     - ansible.builtin.import_tasks: tasks/await.yml
     - ansible.builtin.import_tasks: tasks/undrain.yml
 

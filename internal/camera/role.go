@@ -25,6 +25,7 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 			return err
 		}
 		client := ingest.New(v, n.Keys.ClientTLS(trust.Origin))
+		client.Follow(n.Venue)
 		defer client.Close()
 		n.ReadyWhen(func() error { return nil }) // a camera may arrive at any time
 		wanted := func() []venue.Feed {

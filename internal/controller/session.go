@@ -82,13 +82,11 @@ func (p part) change(edge plan.EdgeID, told *parts.Told) *proto.Change {
 }
 
 func (c *Controller) serveEdges(ctx context.Context) error {
-	self, _ := c.node.Venue().Controller(c.node.Name)
 	port := inbound.Port{Strangers: strangers, TLS: c.node.Keys.ServerTLS(trust.Link)}
-	listener, err := port.Listen(venue.ListenOn(self.Address))
+	listener, err := c.node.Listen(port, func(v *venue.Venue) string { self, _ := v.Controller(c.node.Name); return self.Address })
 	if err != nil {
 		return err
 	}
-	listener.Follow(c.node.Keys)
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var sessions sync.WaitGroup
 	defer sessions.Wait()

@@ -25,10 +25,18 @@ var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Inter
 
 // serve accepts phones until ctx ends.
 func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) error {
-	me, _ := e.node.Venue().Edge(e.node.Name)
-	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", venue.ListenForFans(me.Public))
+	public := func(v *venue.Venue) string { me, _ := v.Edge(e.node.Name); return venue.ListenForFans(me.Public) }
+	listener, err := e.node.ListenBy(public, e.listen)
 	if err != nil {
-		return fmt.Errorf("listening for phones: %w", err)
+		return err
+	}
+	return e.serveOn(ctx, listener, siteOf)
+}
+
+func (e *edge) listen(address string) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listening for phones: %w", err)
 	}
 	wanted := e.node.Venue().CongestionControl
 	if err := rawsock.Choose(listener.(*net.TCPListener), wanted); err != nil {
@@ -36,7 +44,7 @@ func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) err
 			"With Cubic, a path that loses 2% of its packets over a round trip of 70 ms carries only about 1.4 Mbit/s",
 			"wanted", wanted, "remedy", "install kestrel-link.sysctl", "error", err)
 	}
-	return e.serveOn(ctx, listener, siteOf)
+	return listener, nil
 }
 
 func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*link) *http.ServeMux) error {

@@ -39,9 +39,10 @@ func ask[T any](ctx context.Context, c *Client, linger time.Duration, call func(
 
 // askFor is ask with all its choices.
 func askFor[T any](ctx context.Context, c *Client, p patience[T], call func(context.Context, venue.Origin) (T, error)) ([]T, error) {
-	answers := make(chan answer[T], len(c.origins))
+	origins := c.origins()
+	answers := make(chan answer[T], len(origins))
 	open := map[string]*atomic.Bool{} // the origins that have yet to answer, and whether each has been reached
-	for _, o := range c.origins {
+	for _, o := range origins {
 		reached := new(atomic.Bool)
 		open[o.Name] = reached
 		c.calls.Go(func() { answers <- persist(c.life, p.limit, o, reached, call) })

@@ -47,7 +47,7 @@ const MaxAnswerBytes = 16 << 20
 // A Client is one run of an encoder: it draws a take for each feed that it sends, and must never be given two contents
 // for one seq. An encoder that starts to number again calls EndTake first.
 type Client struct {
-	origins []venue.Origin
+	venue   func() *venue.Venue // the newest
 	ladder  plan.Ladder
 	cameras []venue.Feed
 	delay   time.Duration // of the venue's slowest camera
@@ -65,7 +65,7 @@ type Client struct {
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, ranks: map[media.ID]rank{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{venue: func() *venue.Venue { return v }, ladder: v.Ladder, cameras: v.Feeds, delay: LongestDelay(v), runs: map[string]run{}, ranks: map[media.ID]rank{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -74,6 +74,11 @@ func New(v *venue.Venue, config *tls.Config) *Client {
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
+
+// Follow has each call go to the origins that the newest venue file lists. It must come before any call.
+func (c *Client) Follow(newest func() *venue.Venue) { c.venue = newest }
+
+func (c *Client) origins() []venue.Origin { return c.venue().Origins }
 
 // DialWith makes the client reach the origins through dial. It must come before any call.
 func (c *Client) DialWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
@@ -229,7 +234,9 @@ func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, se
 	}
 	before, mine := c.takeTurns(f)
 	err := c.send(ctx, f, seq, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
-		defer mine[o.Name].end()
+		if turn, taken := mine[o.Name]; taken { // unless a reload has just added the origin
+			defer turn.end()
+		}
 		if sent > 0 {
 			before[o.Name].await(ctx)
 			err := c.putParts(ctx, o, id, seq, sent, parts[sent:])
@@ -295,7 +302,7 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 
 // Absent names the origins that are not among those that have saved something.
 func (c *Client) Absent(savedOn []string) (absent []string) {
-	for _, o := range c.origins {
+	for _, o := range c.origins() {
 		if !slices.Contains(savedOn, o.Name) {
 			absent = append(absent, o.Name)
 		}

@@ -81,7 +81,7 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) {
 		began := time.Now()
 		views, err := c.views(settling, partial)
-		if everyOrigin = len(views) == len(c.origins); time.Since(began) >= grace { // an origin is away. To wait for it at each look would let the footage leave the window
+		if everyOrigin = len(views) == len(c.origins()); time.Since(began) >= grace { // an origin is away. To wait for it at each look would let the footage leave the window
 			partial = nil
 		}
 		return views, err
@@ -141,7 +141,7 @@ func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
 	replays, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
 		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
 		// one, and has told the others before they are asked. Otherwise both would lose the short name.
-		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins, o))*glance)))
+		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins(), o))*glance)))
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { undecided.Store(o.Name, true) }})
 		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", settled, &r)
 		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.final() {
@@ -158,7 +158,7 @@ func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
 	}
 	err = gravestFirst(err)
 	refusal, ok := errors.AsType[*Refusal](err)
-	if ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusNotFound) && int(refusals.Load()) < len(c.origins) {
+	if ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusNotFound) && int(refusals.Load()) < len(c.origins()) {
 		err = errors.Join(err, errUnreached)
 	}
 	return nil, err

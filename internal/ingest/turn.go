@@ -20,7 +20,7 @@ type turns map[string]turn
 // takeTurns returns those of a feed's last call, and those of a new one.
 func (c *Client) takeTurns(f Feed) (before, mine turns) {
 	mine = turns{}
-	for _, o := range c.origins {
+	for _, o := range c.origins() {
 		over := make(chan struct{})
 		mine[o.Name] = turn{over, sync.OnceFunc(func() { close(over) })}
 	}

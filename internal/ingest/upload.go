@@ -29,10 +29,11 @@ type Upload struct {
 // Upload sends a replay, whose name is a full one, and returns the origins that have all of it on disk. Each is sent all by itself, since
 // origins that had confirmed some seqs each would have no replay once one of them had died.
 func (c *Client) Upload(ctx context.Context, u Upload) (savedOn []string, _ error) {
-	errs := make([]error, len(c.origins))
+	origins := c.origins()
+	errs := make([]error, len(origins))
 	var sending sync.WaitGroup
 	var saved atomic.Bool
-	for i, o := range c.origins {
+	for i, o := range origins {
 		sending.Go(func() {
 			if err := c.uploadTo(ctx, o, u, &saved); err != nil {
 				errs[i] = fmt.Errorf("%s: %w", o.Name, err)
@@ -42,7 +43,7 @@ func (c *Client) Upload(ctx context.Context, u Upload) (savedOn []string, _ erro
 		})
 	}
 	sending.Wait()
-	for i, o := range c.origins {
+	for i, o := range origins {
 		if errs[i] == nil {
 			savedOn = append(savedOn, o.Name)
 		}

@@ -186,7 +186,7 @@ func (c *Client) withdrawEverywhere(ctx context.Context, saves bool, call func(c
 	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: saves}, call)
 	for _, w := range answers {
 		all.FullNames, all.SavedOn = append(all.FullNames, w.FullNames...), append(all.SavedOn, w.SavedOn...)
-		if all.Held = append(all.Held, w.Held...); len(answers) < len(c.origins) {
+		if all.Held = append(all.Held, w.Held...); len(answers) < len(c.origins()) {
 			all.Doubt = cmp.Or(all.Doubt, w.Doubt)
 		}
 	}

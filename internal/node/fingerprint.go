@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -24,42 +25,58 @@ type Fingerprint struct {
 	// Version and Started change only with a restart. Started is a digest of the settings that a reload does not apply.
 	Version string `json:"version"`
 	Started string `json:"started"`
+	// Addresses is a digest of where the nodes listen. When it changes, all nodes must be reloaded together.
+	Addresses string `json:"addresses"`
 	// Loaded is a digest of the venue file and the keys, and changes with a reload.
 	Loaded string `json:"loaded"`
 }
 
 // Fingerprint is the node's as of its last reload.
 func (n *Node) Fingerprint() Fingerprint {
-	f := n.opened
-	f.Loaded = digest(n.Venue(), n.Keys.Digest())
-	return f
+	v := n.Venue()
+	return Fingerprint{
+		Shared:    shared(n.opened, v),
+		Version:   Version,
+		Started:   digest(readAtStart(*n.opened, n.Keys.Identity()), n.firstSigner),
+		Addresses: digest(&venue.Venue{Controllers: v.Controllers, Origins: v.Origins, Edges: v.AllEdges()}, fmt.Append(nil, v.Witnesses())),
+		Loaded:    digest(v, n.Keys.Digest()),
+	}
 }
 
-func (n *Node) fingerprintAtStart() Fingerprint {
-	v := n.Venue()
+// shared has the controllers' peer addresses, each after an equals sign. Those alone a reload can change.
+func shared(opened, newest *venue.Venue) string {
 	var members []string
-	for _, c := range v.Controllers {
-		members = append(members, c.Name+"="+c.Peer)
+	for _, c := range opened.Controllers {
+		listed, _ := newest.Controller(c.Name)
+		members = append(members, c.Name+"="+listed.Peer)
 	}
-	shared := fmt.Sprintf("protocol %d, ladder_kbps %v, controllers %v, etcd %v", proto.Version, v.Ladder, members, v.Etcd.Endpoints)
-	if len(v.Etcd.Endpoints) > 0 && v.Etcd.Prefix != venue.Default().Etcd.Prefix {
-		shared += fmt.Sprintf(" under %q", v.Etcd.Prefix)
+	text := fmt.Sprintf("protocol %d, ladder_kbps %v, controllers %v, etcd %v", proto.Version, opened.Ladder, members, opened.Etcd.Endpoints)
+	if len(opened.Etcd.Endpoints) > 0 && opened.Etcd.Prefix != venue.Default().Etcd.Prefix {
+		text += fmt.Sprintf(" under %q", opened.Etcd.Prefix)
 	}
-	return Fingerprint{
-		Shared:  shared,
-		Version: Version,
-		Started: digest(readAtStart(*v, n.Keys.Identity()), n.Keys.Signer()),
-	}
+	return text
 }
 
 // readAtStart blanks what a reload applies, and what the node does not use. So a key that is added to the venue file
 // takes a restart until it is listed here.
 func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
-	self, _ := v.Edge(id.Name)
-	v.Edges, v.Links = []venue.Edge{self}, nil
+	edge, _ := v.Edge(id.Name)
+	edge.Public, edge.Address = "", ""
+	controller, _ := v.Controller(id.Name)
+	controller.Address, controller.Peer, controller.Console = "", "", ""
+	v.Edges, v.Links, v.Controllers, v.WitnessPort = []venue.Edge{edge}, nil, []venue.Controller{controller}, 0
+	v.Origins = slices.Clone(v.Origins)
+	for i := range v.Origins {
+		if v.Origins[i].Address = ""; v.Origins[i].Name != id.Name {
+			v.Origins[i].Ops = ""
+		}
+	}
 	v.Brand, v.Doors = venue.Brand{}, venue.Doors{}
 	v.Name, v.Revoked, v.LiveDelaySeconds, v.BookPercent, v.Profiling = "", nil, 0, 0, false
 	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB, v.BoundsSetAt = 0, 0, 0, 0, 0
+	if id.Role != trust.Origin {
+		v.Origins = nil
+	}
 	if id.Role != trust.Link {
 		v.CacheMB, v.CongestionControl = 0, ""
 	}

@@ -30,18 +30,23 @@ func TestFingerprintsSayWhatAChangeTakes(t *testing.T) {
 		most   string
 		others map[string]string
 	}{
-		"nothing":          {},
-		"a link's rate":    {edit: func(v *venue.Venue) { v.Links[0].Kbps++ }, most: "reload"},
-		"a new link":       {edit: func(v *venue.Venue) { v.Links = hall(3).Links }, most: "reload"},
-		"a link's host":    {edit: func(v *venue.Venue) { v.Links[0].Public = "moved:1" }, most: "reload", others: map[string]string{"L0": "restart"}},
-		"the links' cache": {edit: func(v *venue.Venue) { v.CacheMB++ }, most: "reload", others: map[string]string{"L0": "restart", "L1": "restart"}},
-		"a new camera":     {edit: func(v *venue.Venue) { v.Feeds = []venue.Feed{{Name: "goal"}} }, most: "reload", others: map[string]string{EncoderFolder: "restart"}},
-		"the ladder":       {edit: func(v *venue.Venue) { v.Ladder = v.Ladder[1:] }, most: "stop all"},
-		"the ticket key":   {rotate: trust.RotateTicketKey, most: "reload"},
-		"the password":     {rotate: trust.RotatePassword, others: map[string]string{"c0": "reload"}},
-		"the seal key":     {rotate: trust.RotateSealKey, others: map[string]string{"c0": "reload", "L0": "reload", "L1": "reload"}},
-		"the cameras' key": {rotate: trust.RotateCameraKey, others: map[string]string{EncoderFolder: "reload"}},
-		"the roots":        {rotate: trust.RotateRoots, most: "restart"},
+		"nothing":             {},
+		"a link's rate":       {edit: func(v *venue.Venue) { v.Links[0].Kbps++ }, most: "reload"},
+		"a new link":          {edit: func(v *venue.Venue) { v.Links = hall(3).Links }, most: "reload"},
+		"a link's host":       {edit: func(v *venue.Venue) { v.Links[0].Public = "moved:1" }, most: "reload"},
+		"a link's ops port":   {edit: func(v *venue.Venue) { v.Links[0].Ops = "moved:2" }, most: "reload", others: map[string]string{"L0": "restart"}},
+		"an origin's port":    {edit: func(v *venue.Venue) { v.Origins[0].Address = "moved:1" }, most: "reload"},
+		"a controller's port": {edit: func(v *venue.Venue) { v.Controllers[0].Address = "moved:1" }, most: "reload"},
+		"the witness's port":  {edit: func(v *venue.Venue) { v.WitnessPort++ }, most: "reload"},
+		"a new origin":        {edit: func(v *venue.Venue) { v.Origins = append(v.Origins, venue.Origin{Name: "o9", Address: "new:1"}) }, most: "reload", others: map[string]string{"o0": "restart"}},
+		"the links' cache":    {edit: func(v *venue.Venue) { v.CacheMB++ }, most: "reload", others: map[string]string{"L0": "restart", "L1": "restart"}},
+		"a new camera":        {edit: func(v *venue.Venue) { v.Feeds = []venue.Feed{{Name: "goal"}} }, most: "reload", others: map[string]string{EncoderFolder: "restart"}},
+		"the ladder":          {edit: func(v *venue.Venue) { v.Ladder = v.Ladder[1:] }, most: "stop all"},
+		"the ticket key":      {rotate: trust.RotateTicketKey, most: "reload"},
+		"the password":        {rotate: trust.RotatePassword, others: map[string]string{"c0": "reload"}},
+		"the seal key":        {rotate: trust.RotateSealKey, others: map[string]string{"c0": "reload", "L0": "reload", "L1": "reload"}},
+		"the cameras' key":    {rotate: trust.RotateCameraKey, others: map[string]string{EncoderFolder: "reload"}},
+		"the roots":           {rotate: trust.RotateRoots, most: "restart"},
 	} {
 		t.Run(what, func(t *testing.T) {
 			out, v, running, want := t.TempDir(), hall(2), map[string]*Node{}, map[string]string{}

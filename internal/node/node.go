@@ -46,12 +46,16 @@ type Node struct {
 	Records *record.Writer // nil outside drills
 	Metrics *prometheus.Registry
 
-	dir       string
-	opened    Fingerprint // of the folder as Open found it
-	venue     atomic.Pointer[venue.Venue]
-	layout    atomic.Pointer[func() *topology.Topology] // of venue
-	addresses atomic.Pointer[func() *venue.Addresses]   // likewise
-	tired     atomic.Bool
+	dir         string
+	opened      *venue.Venue // as Open found it
+	firstSigner []byte       // likewise
+	venue       atomic.Pointer[venue.Venue]
+	layout      atomic.Pointer[func() *topology.Topology] // of venue
+	addresses   atomic.Pointer[func() *venue.Addresses]   // likewise
+	tired       atomic.Bool
+
+	reloading sync.Mutex // guards sockets, and keeps them in step with venue
+	sockets   []socket
 
 	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
 	ready []func() error
@@ -68,7 +72,7 @@ func Open(dir, recordsDir string) (*Node, error) {
 	if err := n.loadVenue(); err != nil {
 		return nil, err
 	}
-	n.opened = n.fingerprintAtStart()
+	n.opened, n.firstSigner = n.Venue(), keys.Signer()
 	if err := atomicfile.MakeFolder(n.DataDir); err != nil {
 		return nil, err
 	}
@@ -92,6 +96,8 @@ func (n *Node) Topology() *topology.Topology { return (*n.layout.Load())() }
 func (n *Node) Reload() error { return errors.Join(n.loadVenue(), n.Keys.Reload()) }
 
 func (n *Node) loadVenue() error {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
 	v, err := venue.Load(filepath.Join(n.dir, VenueFile))
 	if err != nil {
 		return err
@@ -101,6 +107,9 @@ func (n *Node) loadVenue() error {
 	}
 	if old := n.Venue(); old != nil && !slices.Equal(old.Ladder, v.Ladder) {
 		return fmt.Errorf("ladder_kbps: is %v, was %v, and cannot change while the node runs", v.Ladder, old.Ladder)
+	}
+	if err := n.moveSockets(n.Venue(), v); err != nil {
+		return err
 	}
 	n.layout.Store(new(sync.OnceValue(v.Topology)))
 	n.addresses.Store(new(sync.OnceValue(v.Addresses)))

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -16,12 +17,28 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // copyTime bounds the copy of one segment.
 const copyTime = 5 * time.Second
+
+func addressOf(name string) node.Address {
+	return func(v *venue.Venue) string { o, _ := v.Origin(name); return o.Address }
+}
+
+// keepUpWith follows a peer wherever the venue file puts it, until ctx ends. One that has left the file is a peer until this origin restarts.
+func (o *origin) keepUpWith(ctx context.Context, index int, line *relay.Peer) {
+	o.node.Follow(ctx, addressOf(line.Name), func(ctx context.Context, address string) {
+		line.Address = cmp.Or(address, line.Address)
+		var hearing sync.WaitGroup
+		defer hearing.Wait()
+		hearing.Go(func() { line.Run(ctx) })
+		o.copyFrom(ctx, index, venue.Origin{Name: line.Name, Address: line.Address})
+	})
+}
 
 // lineTo is the connection on which a peer's news is heard.
 func (o *origin) lineTo(index int, other venue.Origin) *relay.Peer {

@@ -80,13 +80,11 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 		}
 	}
 	o.catalog = catalog.New(time.Now(), config)
-	self, _ := n.Venue().Origin(n.Name)
 	roles := []trust.Role{trust.Link, trust.Origin, trust.Encoder, trust.Operator, trust.Controller}
-	listener, err := relay.Listen(venue.ListenOn(self.Address), n.Keys.ServerTLS(roles...))
+	listener, err := n.Listen(relay.Port(n.Keys.ServerTLS(roles...)), addressOf(n.Name))
 	if err != nil {
 		return err
 	}
-	listener.Follow(n.Keys)
 	o.server.TakesTurns, o.server.Ladder = true, o.ladder
 	o.server.Accept = func(conn *relay.Conn) (func(proto.Message), func()) { return o.accept(ctx, conn) }
 	o.register(n.Metrics)
@@ -99,8 +97,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	for i, other := range peers {
 		line := o.lineTo(i, other)
 		lines = append(lines, line)
-		work.Go(func() { line.Run(ctx) })
-		work.Go(func() { o.copyFrom(ctx, i, other) })
+		work.Go(func() { o.keepUpWith(ctx, i, line) })
 	}
 	work.Go(func() { o.tick(ctx) })
 	work.Go(func() { o.keepDisk(ctx) })

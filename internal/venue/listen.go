@@ -20,7 +20,7 @@ func ListenOn(address string) string {
 	host, _, _ := net.SplitHostPort(address)
 	own, _ := net.InterfaceAddrs() // without them no address is known to be the machine's
 	isHost := func(a net.Addr) bool { n, ok := a.(*net.IPNet); return ok && n.IP.Equal(net.ParseIP(host)) }
-	if isLoopback(host) || slices.ContainsFunc(own, isHost) {
+	if address == "" || isLoopback(host) || slices.ContainsFunc(own, isHost) {
 		return address
 	}
 	return PortOf(address)

@@ -159,26 +159,30 @@ func Beside(role func(context.Context, *node.Node) error) func(context.Context, 
 		defer serving.Wait()
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		serving.Go(func() {
-			// Of several encoders on one machine only one gets the port, and another takes it when that one ends.
-			var warn sync.Once
-			for ok := true; ok; ok = sleep.For(ctx, time.Second) {
-				if err := serveOwnPort(ctx, n); err != nil && ctx.Err() == nil {
-					warn.Do(func() { slog.Warn("cannot serve as a witness", "error", err) })
-				}
+		ownPort := func(v *venue.Venue) string {
+			all := v.Witnesses()
+			if i := slices.IndexFunc(all, func(w venue.Witness) bool { return w.OwnPort && w.Node == n.Name }); i >= 0 {
+				return all[i].Address
 			}
+			return ""
+		}
+		serving.Go(func() {
+			n.Follow(ctx, ownPort, func(ctx context.Context, address string) {
+				// Of several encoders on one machine only one gets the port, and another takes it when that one ends.
+				var warn sync.Once
+				for ok := address != ""; ok; ok = sleep.For(ctx, time.Second) {
+					if err := serveAt(ctx, n, address); err != nil && ctx.Err() == nil {
+						warn.Do(func() { slog.Warn("cannot serve as a witness", "error", err) })
+					}
+				}
+			})
 		})
 		return role(ctx, n)
 	}
 }
 
-func serveOwnPort(ctx context.Context, n *node.Node) error {
-	all := n.Venue().Witnesses()
-	i := slices.IndexFunc(all, func(w venue.Witness) bool { return w.OwnPort && w.Node == n.Name })
-	if i < 0 {
-		return nil
-	}
-	listener, err := inbound.Port{Strangers: strangers, TLS: n.Keys.ServerTLS(trust.Controller)}.Listen(venue.ListenOn(all[i].Address))
+func serveAt(ctx context.Context, n *node.Node, address string) error {
+	listener, err := inbound.Port{Strangers: strangers, TLS: n.Keys.ServerTLS(trust.Controller)}.Listen(venue.ListenOn(address))
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds(t *testing.T) {
 // one in so long.
 func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
 	address, behind := freeport.Address(h.t), h.hops[[2]string{child, parent}].Behind()
-	listener, err := relay.Listen(address, h.keysOf(parent).ServerTLS(trust.Link))
+	listener, err := relay.Port(h.keysOf(parent).ServerTLS(trust.Link)).Listen(address)
 	rig.Must(h.t, err)
 	asChild := h.keysOf(child).ClientTLS(trust.Link)
 	mux := http.NewServeMux()

@@ -57,7 +57,7 @@ func install(t *testing.T) *hall {
 	v := h.venue
 	for i := range 3 {
 		c := h.add(fmt.Sprint("c", i))
-		v.Controllers = append(v.Controllers, venue.Controller{Name: c.name, Address: c.at(7100), Peer: c.at(7101), Console: c.at(7102), Ops: c.at(opsPort)})
+		v.Controllers = append(v.Controllers, c.controller(c.name))
 		h.addLink()
 	}
 	for i := range 2 {
@@ -76,6 +76,10 @@ func install(t *testing.T) *hall {
 }
 
 const opsPort = 7009
+
+func (h *host) controller(name string) venue.Controller {
+	return venue.Controller{Name: name, Address: h.at(7100), Peer: h.at(7101), Console: h.at(7102), Ops: h.at(opsPort)}
+}
 
 func (h *hall) addLink() {
 	id := plan.LinkID(len(h.venue.Links))

@@ -39,7 +39,7 @@ type Locations struct {
 func (r *Rig) StartLocations(name string) Locations {
 	n := r.open(name)
 	self, _ := r.Venue.Edge(name)
-	listener, err := relay.Listen(self.Address, n.Keys.ServerTLS(trust.Link, trust.Locator))
+	listener, err := relay.Port(n.Keys.ServerTLS(trust.Link, trust.Locator)).Listen(self.Address)
 	Must(r.t, err)
 	server, mux := locations.NewServer(n), http.NewServeMux()
 	server.Mount(mux)

@@ -13,12 +13,15 @@ hall_folder: "{{ hall | realpath }}/{{ role if role in ['encoder', 'locator'] el
 operator: "--dir={{ hall | realpath }}/operator"
 # It exists while a drain of the node is the playbook's own, so that the next run undoes the drain of one that was cut short.
 drain_mark: "{{ hall_folder }}/drained-by-playbook"
+# It names the machine on which the playbook last started the node.
+machine_note: "{{ hall_folder }}/machine"
 
 # tasks/survey.yml sets `survey`, and tasks/decide.yml sets `wanted`, the fingerprint of hall_folder.
 node: "{{ survey.stdout | from_yaml }}"
 stopped: "{{ node.state in ['inactive', 'failed'] }}"
 ready: "{{ node.state == 'active' and node.status == 'ready' }}"
-outdated: "{{ node.running | combine({'loaded': wanted.loaded}) != wanted }}"
+outdated: "{{ node.running.version | default('') != wanted.version or node.running.started != wanted.started }}"
+readdressed: "{{ step != 'start' and node.running.addresses | default(wanted.addresses) != wanted.addresses }}"
 settled: "{{ ready and (node.running == wanted or camera and step == 'keep') }}"
 package: "{{ packages | realpath }}/kestrel_{{ wanted.version }}_{{ node.architecture }}.deb"
 

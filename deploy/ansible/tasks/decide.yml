@@ -13,6 +13,8 @@
     wanted: "{{ wanted }}"
     step: "{{ 'start' if stopped or stop_all | bool else 'restart' if asked or outdated and not on_air else 'keep' }}"
     has_served: "{{ node.state == 'active' }}"
+    machine: "{{ ansible_host }}"
+    last_machine: "{{ lookup('file', machine_note) if machine_note is file else '' }}"
   vars:
     wanted: "{{ fingerprint.stdout | from_json }}"
     on_air: "{{ camera and node.state == 'active' }}"
@@ -29,7 +31,23 @@
       {{ inventory_hostname }} runs with {{ shared }}, and would get {{ wanted.shared }}.
   vars:
     shared: "{{ node.running.shared | default('a release that has no fingerprint' if has_served else wanted.shared) }}"
-  when: step != 'start' and shared != wanted.shared
+    peers: "{{ '=[^ ]*' if node.running.version | default('') == wanted.version else '^' }}" # which a reload changes, outside an upgrade
+  when: step != 'start' and shared | regex_replace(peers) != wanted.shared | regex_replace(peers)
+
+# A node that runs where it is wanted has only been given another address of its machine.
+- name: Queue its move
+  ansible.builtin.group_by: { key: moving }
+  when: stopped and last_machine not in [''] + groups[role ~ 's'] | default([]) | map('extract', hostvars, 'machine') | list
+  changed_when: false
+
+- name: Check that the others of its role stay
+  ansible.builtin.fail:
+    msg: >-
+      {{ together | join(' and ') }} would all leave their disks behind, so no node was touched. Move one {{ role }} in each run.
+      Or carry their folders across yourself, and use -e stop_all=true.
+  vars:
+    together: "{{ groups.moving | intersect(groups[role ~ 's']) }}"
+  when: "'moving' in group_names and together | length > 1 and not stop_all | bool"
 
 - name: Warn that the controllers may wait for one that is skipped
   ansible.builtin.debug:

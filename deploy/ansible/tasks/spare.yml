@@ -25,7 +25,7 @@
 
 - name: Wait until the venue can spare the node
   ansible.builtin.command:
-    argv: [kestrel, can-stop, "{{ inventory_hostname }}", "{{ operator }}", "--without={{ skip }}"]
+    argv: "{{ ['kestrel', 'can-stop', operator, '--without=' ~ skip] + stopping | default([inventory_hostname]) }}"
   delegate_to: localhost
   register: spare
   until: spare.rc == 0

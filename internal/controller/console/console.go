@@ -81,15 +81,11 @@ func (c *console) serve(ctx context.Context, handler http.Handler) error {
 	n := c.node
 	defer c.origins.CloseIdleConnections()
 	n.Metrics.MustRegister(c)
-	self, _ := n.Venue().Controller(n.Name)
-	if self.Console == "" {
-		return nil
-	}
-	listener, err := inbound.Port{Strangers: strangers, TLS: c.tlsConfig()}.Listen(venue.ListenOn(self.Console))
+	port := inbound.Port{Strangers: strangers, TLS: c.tlsConfig()}
+	listener, err := n.Listen(port, func(v *venue.Venue) string { self, _ := v.Controller(n.Name); return self.Console })
 	if err != nil {
 		return fmt.Errorf("console: %w", err)
 	}
-	listener.Follow(n.Keys)
 	server := &http.Server{Handler: handler, ConnContext: withCallersTurn, ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := inbound.Serve(server, listener); ctx.Err() == nil {

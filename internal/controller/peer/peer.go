@@ -56,31 +56,41 @@ func (p *Peers) Names() (names []string) {
 }
 
 // Address is a controller's peer address, or empty.
-func (p *Peers) Address(name string) string {
-	c, _ := p.node.Venue().Controller(name)
-	return c.Peer
+func (p *Peers) Address(name string) string { return addressOf(name)(p.node.Venue()) }
+
+func addressOf(name string) node.Address {
+	return func(v *venue.Venue) string { c, _ := v.Controller(name); return c.Peer }
+}
+
+// Follow is node.Node.Follow for a controller's peer address.
+func (p *Peers) Follow(ctx context.Context, name string, use func(context.Context, string)) {
+	p.node.Follow(ctx, addressOf(name), use)
 }
 
 // Serve answers the others until ctx ends.
 func (p *Peers) Serve(ctx context.Context) error {
 	defer p.client.CloseIdleConnections()
-	address := p.Address(p.Self())
-	if address == "" {
-		<-ctx.Done()
-		return nil
-	}
 	port := inbound.Port{Strangers: strangers, TLS: p.Keys.ServerTLS(trust.Controller), Wrap: func(c net.Conn) net.Conn { return impatientConn{c} }}
-	listener, err := port.Listen(venue.ListenOn(address))
+	listener, err := p.node.Listen(port, addressOf(p.Self()))
 	if err != nil {
 		return err
 	}
-	listener.Follow(p.Keys)
-	server := &http.Server{Handler: p.Mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: http.HandlerFunc(p.serveListed), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := inbound.Serve(server, listener); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// serveListed refuses a process that runs on where a controller has moved away, or that controller could vote twice.
+func (p *Peers) serveListed(w http.ResponseWriter, r *http.Request) {
+	caller, _ := trust.PeerOf(*r.TLS) // the handshake has checked it
+	if host, _, err := net.SplitHostPort(p.Address(caller.Name)); err == nil && r.TLS.PeerCertificates[0].VerifyHostname(host) != nil {
+		http.Error(w, fmt.Sprintf("%s's venue file has %s on another machine, %s", p.Self(), caller.Name, host), http.StatusServiceUnavailable)
+		return
+	}
+	p.Mux.ServeHTTP(w, r)
 }
 
 // strangers is how many handshakes may be under way.

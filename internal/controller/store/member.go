@@ -68,6 +68,9 @@ type member struct {
 	handler http.Handler
 	sums    *summingIndexer
 	fence   *fence
+	// cluster has the addresses that transport was given at the start.
+	cluster   cluster
+	transport rafthttp.Transporter
 	// checkedHead is the Head as of the last checkIn, which alone uses it, and nil before the first.
 	checkedHead *string
 
@@ -106,7 +109,7 @@ func (r *replica) config() (config.ServerConfig, error) {
 	}, err
 }
 
-func startMember(config config.ServerConfig, p *proof) (*member, error) {
+func startMember(config config.ServerConfig, c cluster, p *proof) (*member, error) {
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
@@ -128,7 +131,10 @@ func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	database.Unlock()
 
 	server.Start()
-	return &member{server: server, sums: sums, fence: fence, stopping: make(chan struct{}), client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
+	return &member{
+		server: server, sums: sums, fence: fence, cluster: c, transport: *out, stopping: make(chan struct{}),
+		client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server),
+	}, nil
 }
 
 // private is a field that etcd does not export. It has no other way to learn of a write between the disk and the acknowledgement.

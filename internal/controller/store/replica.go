@@ -321,14 +321,15 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 			return nil, err
 		}
 	}
-	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term, lineage) }); err != nil {
+	listed := r.cluster.asListed(r.peers)
+	if err := r.disk.replace(func(dir string) error { return listed.write(dir, copied, term, lineage) }); err != nil {
 		return nil, fmt.Errorf("writing the store: %w", err)
 	}
 	end := copied.Log.end()
 	if err := r.proof.write(func(s *note) { s.Lineage, s.End, s.Term = lineage, end, max(term, end.Term) }); err != nil {
 		return nil, err
 	}
-	if m, err = startMember(config, r.proof); err != nil {
+	if m, err = startMember(config, listed, r.proof); err != nil {
 		return nil, err
 	}
 	// Not before, since etcd touches the folder as it starts. If this fails so does the next write of the log, which stops the member.
@@ -340,6 +341,7 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 func (r *replica) serve(ctx context.Context, m *member) error {
 	defer r.set(func() { r.member, r.why = nil, errStopped })
 	defer m.stop()
+	defer m.followAddresses(ctx, r.peers)()
 	r.waitFor(errCatchingUp)
 	for failures := 0; failures < mostFailures; {
 		r.set(func() { r.turned = time.Now() })

@@ -105,15 +105,13 @@ func (c *Cache) Run(ctx context.Context) error {
 	c.files.latest.AwaitRead()
 	c.reviewWithdrawals()
 	c.review(ctx) // so that the links that dial have their places
-	if self, _ := c.node.Venue().Edge(c.node.Name); self.Address != "" {
-		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link, trust.Locator))
-		if err != nil {
-			return err
-		}
-		listener.Follow(c.node.Keys)
-		c.Mux.Handle("GET "+relay.URL, trust.Only(&c.server, trust.Link))
-		c.work.Go(func() { failed <- relay.Serve(ctx, listener, &c.Mux) })
+	port := relay.Port(c.node.Keys.ServerTLS(trust.Link, trust.Locator))
+	listener, err := c.node.Listen(port, func(v *venue.Venue) string { self, _ := v.Edge(c.node.Name); return self.Address })
+	if err != nil {
+		return err
 	}
+	c.Mux.Handle("GET "+relay.URL, trust.Only(&c.server, trust.Link))
+	c.work.Go(func() { failed <- relay.Serve(ctx, listener, &c.Mux) })
 	for review, deaf := time.Tick(plan.Slot), true; ; {
 		if deaf != c.Deaf() {
 			deaf = !deaf

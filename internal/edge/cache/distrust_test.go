@@ -52,7 +52,7 @@ func TestBugASlowParentThatAnswersItsProbesIsLeft(t *testing.T) {
 			var asked atomic.Bool
 			r.Launch("L1", func(ctx context.Context, n *node.Node) error {
 				self, _ := n.Venue().Link(n.Name)
-				listener, err := relay.Listen(self.Address, n.Keys.ServerTLS(trust.Link))
+				listener, err := relay.Port(n.Keys.ServerTLS(trust.Link)).Listen(self.Address)
 				if err != nil {
 					return err
 				}

@@ -21,7 +21,7 @@ import (
 func impostor(answer func(*relay.Conn, media.Ref)) func(context.Context, *node.Node) error {
 	return func(ctx context.Context, n *node.Node) error {
 		self, _ := n.Venue().Link(n.Name)
-		listener, err := relay.Listen(self.Address, n.Keys.ServerTLS(trust.Link))
+		listener, err := relay.Port(n.Keys.ServerTLS(trust.Link)).Listen(self.Address)
 		if err != nil {
 			return err
 		}

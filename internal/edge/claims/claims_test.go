@@ -25,7 +25,7 @@ import (
 func listen(t *testing.T, r *rig.Rig) func() loan.Claims {
 	heard := make(chan loan.Claims, 100)
 	r.Launch("e1", func(ctx context.Context, n *node.Node) error {
-		listener, err := relay.Listen(r.Venue.Edges[1].Address, n.Keys.ServerTLS(trust.Link))
+		listener, err := relay.Port(n.Keys.ServerTLS(trust.Link)).Listen(r.Venue.Edges[1].Address)
 		if err != nil {
 			return err
 		}

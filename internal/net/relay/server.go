@@ -107,9 +107,9 @@ func (c *Conn) readRequests(ctx context.Context, in io.Reader, hear func(proto.M
 // strangers allows for every link's dialling at once, after a restart.
 const strangers = 512
 
-// Listen opens the listener that a Server must be served on.
-func Listen(address string, config *tls.Config) (*inbound.Listener, error) {
-	return inbound.Port{Strangers: strangers, TLS: config, Raw: true, Wrap: func(c net.Conn) net.Conn { return newSocket(c) }}.Listen(address)
+// Port is what a Server must be served on.
+func Port(config *tls.Config) inbound.Port {
+	return inbound.Port{Strangers: strangers, TLS: config, Raw: true, Wrap: func(c net.Conn) net.Conn { return newSocket(c) }}
 }
 
 // Serve runs an HTTP server on a listener from Listen until ctx ends, and returns when all its calls and supply
