@@ -16,7 +16,7 @@ brand:
   accent: "#f5a341"
   logo: "" # an SVG, PNG, WebP or JPEG of up to 16 kB, as `base64 -w0 FILE` prints it; it is shown 32 points high
 
-# The bitrates on offer, rising, 1 to 16 of them. Changing them takes a restart of every node.
+# The bitrates on offer, rising, 1 to 16 of them. Changing them takes a stop of the whole venue.
 ladder_kbps: [800, 1400, 2400, 4000, 7000, 12000]
 
 # How far behind the camera screens aim to be, from 0.6 to 6 seconds. A phone can hold no more than this in hand, so a
@@ -133,7 +133,7 @@ doors:
 revoked: []
 
 # An existing etcd cluster to use instead of the one that the controllers embed. Give Kestrel a cluster of its own:
-# the leader compacts its history every few seconds. A change needs a restart of the controllers.
+# the leader compacts its history every few seconds. Other endpoints or another prefix take a stop of the whole venue.
 etcd:
   endpoints: [] # such as https://etcd-1.hall.example:2379; none means the embedded store
   prefix: /kestrel/
