@@ -97,15 +97,14 @@ func freshest[T any](ctx context.Context, c Client, path string, isStale func(T)
 	return fresh, err
 }
 
-// Init asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
-func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) ([]byte, error) {
-	r, err := first(ctx, c, renditionPath(feed, rung), func(r Rendition) error {
+// Rendition asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
+func (c Client) Rendition(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) (Rendition, error) {
+	return first(ctx, c, renditionPath(feed, rung), func(r Rendition) error {
 		if !media.Vouched(keys, r.Signed, media.InitRef(media.ParseID(feed), rung), r.Init) {
 			return errors.New("the init segment is not the one that the origin signed")
 		}
 		return nil
 	})
-	return r.Init, err
 }
 
 // ErrUnknown is among the reasons for a failure if a link that has heard from the origins has no such replay.

@@ -168,6 +168,8 @@ type Rendition struct {
 	Init []byte `json:"init"`
 	// Signed is the origin's manifest of Init, for media.InitRef.
 	Signed []byte `json:"signed"`
+	// Shift is a live segment's HLS number less its seq.
+	Shift int `json:"shift,omitempty"`
 }
 
 // Segments is the answer to GET /v1/feeds/REPLAY/segments.

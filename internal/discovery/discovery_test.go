@@ -131,11 +131,11 @@ func TestOnlyTheOriginsInitSegmentIsTaken(t *testing.T) {
 	swapped.Store("camera", d)
 
 	links := hosts{"altered": mount(altered), "swapped": mount(swapped), "empty": mount(&catalogue{})}
-	if init, err := links.client().Init(t.Context(), "camera", 0, keys); err == nil {
+	if init, err := links.client().Rendition(t.Context(), "camera", 0, keys); err == nil {
 		t.Errorf("took %q", init)
 	}
 	links["honest"] = mount(honest)
-	if init, err := links.client().Init(t.Context(), "camera", 0, keys); string(init) != "camera" {
+	if init, err := links.client().Rendition(t.Context(), "camera", 0, keys); string(init.Init) != "camera" {
 		t.Errorf("got %q, %v", init, err)
 	}
 }
@@ -150,7 +150,7 @@ func FuzzClient(f *testing.F) {
 		if len(venue.Nearby()) > len(venue.Links) {
 			t.Errorf("%v are near among %v", venue.Nearby(), venue.Links)
 		}
-		_, _ = client.Init(t.Context(), "camera", 0, venue.ManifestKeys)
+		_, _ = client.Rendition(t.Context(), "camera", 0, venue.ManifestKeys)
 	})
 }
 

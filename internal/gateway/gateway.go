@@ -172,7 +172,7 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 	if v.inits[rung] == nil {
 		ctx, cancel := context.WithTimeout(ctx, initWithin)
 		defer cancel()
-		init, err := g.servers().Init(ctx, part.Ref.ID().String(), rung, g.keys)
+		rendition, err := g.servers().Rendition(ctx, part.Ref.ID().String(), rung, g.keys)
 		if err != nil {
 			if part.Length > 0 { // a camera goes on with its next segment, but nothing of a replay may be left out
 				v.failed.Store(true)
@@ -180,7 +180,10 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 			}
 			return err
 		}
-		v.inits[rung] = init
+		v.inits[rung], v.shift = rendition.Init, rendition.Shift
+	}
+	if part.Length == 0 {
+		v.join(part.Position())
 	}
 	stream, err := v.remuxer.remux(v.inits[rung], part.video, part.Position())
 	if err != nil {
@@ -283,12 +286,11 @@ func (g *Gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	if g.current != nil && g.current != was && g.current.feed == feed { // another request got here first, and waits on that viewing
 		return g.current, nil
 	}
-	// A player ignores a number that it has passed. So a camera's numbers go by the clock, and on from those of any gateway before this one.
-	v, first := newViewing(g.viewer.Watch(feed), feed), int(time.Now().Unix()/int64(plan.SegmentTime/time.Second))
+	v := newViewing(g.viewer.Watch(feed), feed)
 	if g.last != nil && g.last.feed == feed {
-		first = max(first, g.last.stop())
+		next := g.last.stop()
+		v.startAt(next, int64(next)*media.Parts)
 	}
-	v.startAt(first, int64(first)*media.Parts)
 	g.replace(v)
 	return v, nil
 }

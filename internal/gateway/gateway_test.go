@@ -134,8 +134,8 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 		}}
 		g := &Gateway{viewer: v, links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}}}
-		const count = 20 // more than the clock adds meanwhile
-		for first, round := int(time.Now().Unix()/2), 0; round < 3; first, round = first+count, round+1 {
+		const count = 20
+		for first, round := 0, 0; round < 3; first, round = first+count, round+1 {
 			watched, _ := g.watch(t.Context(), "main")
 			for i := range count * media.Parts {
 				watched.add(i%media.Parts, []byte("video"))

@@ -33,10 +33,11 @@ type viewing struct {
 	// failed says that it was stopped for want of an init segment, and not for another viewing. A new seek can then make up for it.
 	failed atomic.Bool
 
-	// Only the goroutine that receives parts uses these three.
+	// Only the goroutine that receives parts uses these four.
 	remuxer remuxer
 	last    media.Header         // of the last part that was added
 	inits   map[plan.Rung][]byte // of its take
+	shift   int                  // likewise
 
 	mu       sync.Mutex // guards the fields below, and the segments
 	changed  sync.Cond
@@ -68,6 +69,16 @@ func newViewing(id int, feed string) *viewing {
 
 // startAt gives a new viewing its first number, and the time stamp of so many parts.
 func (v *viewing) startAt(number int, parts int64) { v.first, v.remuxer.parts = number, parts }
+
+// join is for a camera's part, before that is added. A player ignores a number that it has passed, so the first segment gets the number
+// that it has on the edges. No two begin in one seq, so a gateway's numbers never run ahead of those, and the next gateway's never go back.
+func (v *viewing) join(at media.Position) {
+	v.change(func() {
+		if number := at.Seq() + v.shift; v.begun == 0 && number >= v.first {
+			v.startAt(number, int64(number)*media.Parts+int64(at.Index()))
+		}
+	})
+}
 
 // change calls edit under the lock, and wakes all who wait.
 func (v *viewing) change(edit func()) {

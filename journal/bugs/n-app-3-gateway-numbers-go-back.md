@@ -6,9 +6,9 @@ Found by an independent test of the clients. In 4 of 24 quick restarts a number 
 
 The first number comes from the gateway's clock, with which the camera's segments are not in step.
 
-## What is left
+## Fix and cost
 
-Nothing was tried. A segment's number should be its seq, which needs the origins to keep seqs rising across takes, as T29-2 does.
+The first segment takes the number that the origins give it, which edges now tell with each init segment. Later ones count on, and never run ahead of those numbers. A gateway that restarts within one segment lists that segment again under its own number, from the part at which it joined.
 
 ## Test
 

@@ -115,7 +115,7 @@ func (h *fansHall) scan(url string, from netip.Addr) error {
 	defer h.work.Go(func() { h.wait(*rushStay); v.Close() })
 	v.Watch("main")
 	site.URLs = []string{told.Edges[0].URL}
-	_, err = site.Init(ctx, media.ID{Feed: "main", Take: programme.Feeds[0].Take}.String(), 0, told.ManifestKeys)
+	_, err = site.Rendition(ctx, media.ID{Feed: "main", Take: programme.Feeds[0].Take}.String(), 0, told.ManifestKeys)
 	select {
 	case <-pictured:
 		return err
