@@ -61,6 +61,15 @@ tests:
           - exp_labels: { feed: main, severity: page }
             exp_annotations: { summary: "The camera main has stopped." }
 
+  # Prometheus is down from 55 s to 80 s, and the camera runs on.
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_origin_published_total{instance="o0",feed="net"}', values: 0+2x11 _x4 32+2x20 }
+    alert_rule_test:
+      - { alertname: KestrelFeedStopped, eval_time: 75s }
+      - { alertname: KestrelFeedStopped, eval_time: 80s }
+      - { alertname: KestrelFeedStopped, eval_time: 85s }
+
   # The origin restarts, and the camera does not come back.
   - interval: 5s
     input_series:
