@@ -132,11 +132,11 @@ func TestOnlyTheOriginsInitSegmentIsTaken(t *testing.T) {
 
 	links := hosts{"altered": mount(altered), "swapped": mount(swapped), "empty": mount(&catalogue{})}
 	if init, err := links.client().Rendition(t.Context(), "camera", 0, keys); err == nil {
-		t.Errorf("took %q", init)
+		t.Errorf("took %q", init.Init)
 	}
 	links["honest"] = mount(honest)
 	if init, err := links.client().Rendition(t.Context(), "camera", 0, keys); string(init.Init) != "camera" {
-		t.Errorf("got %q, %v", init, err)
+		t.Errorf("got %q, %v", init.Init, err)
 	}
 }
 
