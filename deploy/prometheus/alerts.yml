@@ -50,7 +50,8 @@ groups:
         expr: |
           max by (feed) (increase(kestrel_origin_published_total[10m])) > 0
           unless max by (feed) (increase(kestrel_origin_published_total[20s])) > 0
-        for: 15s # by when a Prometheus that has restarted has scraped twice
+          and on () max(count_over_time(up{job="kestrel"}[20s])) > 1
+        for: 5s # by when a Prometheus that has restarted has scraped every node twice
         labels: { severity: page }
         annotations: { summary: "The camera {{ $labels.feed }} has stopped." }
 

@@ -51,6 +51,7 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'up{job="kestrel",instance="o0"}', values: 1+0x64 }
       - { series: 'kestrel_origin_published_total{instance="o0",feed="main"}', values: 0+2x24 48+0x39 }
       - { series: 'kestrel_origin_published_total{instance="o1",feed="main"}', values: 0+2x5 10+0x58 }
     alert_rule_test:
@@ -64,6 +65,7 @@ tests:
   # Prometheus is down from 55 s to 80 s, and the camera runs on.
   - interval: 5s
     input_series:
+      - { series: 'up{job="kestrel",instance="o0"}', values: 1+0x11 _x4 1+0x20 }
       - { series: 'kestrel_origin_published_total{instance="o0",feed="net"}', values: 0+2x11 _x4 32+2x20 }
     alert_rule_test:
       - { alertname: KestrelFeedStopped, eval_time: 75s }
@@ -73,6 +75,7 @@ tests:
   # The origin restarts, and the camera does not come back.
   - interval: 5s
     input_series:
+      - { series: 'up{job="kestrel",instance="o0"}', values: 1+0x64 }
       - { series: 'kestrel_origin_published_total{instance="o0",feed="net"}', values: 0+2x24 stale }
     alert_rule_test:
       - { alertname: KestrelFeedStopped, eval_time: 2m }

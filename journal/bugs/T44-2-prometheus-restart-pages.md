@@ -8,7 +8,7 @@ The rule takes a missing rate for a stop, and a rate needs two scrapes.
 
 ## Fix and cost
 
-The rule waits 15 s, so a stopped camera pages after 35 s, and not 20.
+The rule waits until every node has been scraped twice. A stopped camera pages 5 s later.
 
 ## Test
 
