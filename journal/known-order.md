@@ -21,7 +21,7 @@ Otherwise a withdrawal deletes one take, and any other unsettled cut of the name
 | Delete all takes with equal keys | A button sends the same request on another night. It was our first try for short names, and an old test of rivals showed it deleting both. |
 | List as one all takes with equal keys | Landed in `d89ef6a4`. A tester then hid a backup's goal behind tonight's. Tries that run up to now must since end within 5 minutes. |
 
-That last bound is a guess, but it decides only the list. The same words for two plays within 5 minutes, on origins that are apart, cannot be told from a repeat. `kestrel replays` names the hidden take, and `kestrel offer` shows it.
+That last bound is a guess, but it decides only the list. It still hid [one of two plays within 5 minutes](bugs/T36-2-two-plays-as-one.md), so the caller now says when a cut was confirmed. `kestrel replays` names a hidden take, and `kestrel offer` shows it.
 
 ## The order of expiry
 
@@ -40,7 +40,7 @@ Replays of earlier releases have no lineage, and are ordered among themselves by
 - Up to twice `replays_mb` after a restore or a long partition.
 - About 10 bytes in a description for each life that still has replays.
 - A restored withdrawal, however old, holds an unsettled cut of the same name, which fans used to keep. A withdrawal that only edges know has no time to go by.
-- A held take needs an operator's word, and an earlier release offers it after a rollback.
+- A held take needs an operator's word.
 - A camera's take that began after a withdrawal, at an origin that had not heard of it, loses its window too.
 
 ## The check

@@ -93,10 +93,12 @@ type Status struct {
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
 	// These are of its media.Try, by which the takes are known that origins made of one cut while they were apart.
-	CutKey  string        `json:"cut_key,omitempty"`
-	CutTo   media.Instant `json:"cut_to,omitempty"`
-	Held    bool          `json:"held,omitempty"`
-	Cleared bool          `json:"cleared,omitempty"`
+	CutKey   string        `json:"cut_key,omitempty"`
+	CutFrom  media.Instant `json:"cut_from,omitempty"`
+	CutTo    media.Instant `json:"cut_to,omitempty"`
+	Answered bool          `json:"answered,omitempty"`
+	Held     bool          `json:"held,omitempty"`
+	Cleared  bool          `json:"cleared,omitempty"`
 	// Draft says that it is an upload with when_whole that is not whole, and so has no claim to its short name.
 	Draft bool `json:"draft,omitempty"`
 	// Settled says that every origin saved the replay before any knew of another of its name.

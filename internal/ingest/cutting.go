@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -45,12 +46,22 @@ func (c *Client) Cut(ctx context.Context, request Cut) (Replay, error) {
 			replay.Name = r.Name
 		}
 	}
+	if request.FirstSeq == nil && replay.Name != request.Name && (media.Try{Key: request.Key}).Run() {
+		c.acknowledge(ctx, replay.Name)
+	}
 	if slices.ContainsFunc(replay.Lacks, func(l Lack) bool { return l.Why == cut.Unheard }) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.unheard = c.Absent(replay.SavedOn)
 	}
 	return replay, nil
+}
+
+// acknowledge tells the origins that a cut will not be repeated, so that they take a later one of the same words for another play.
+func (c *Client) acknowledge(ctx context.Context, fullName string) {
+	_, _ = askFor(ctx, c, patience[any]{limit: grace}, func(ctx context.Context, o venue.Origin) (any, error) { // the cut is saved in any case
+		return nil, c.callJSON(ctx, o, http.MethodPut, "/v1/replays/"+url.PathEscape(fullName)+"/answered", nil, nil)
+	})
 }
 
 // errUnreached comes with a refusal that some origin has had no part in.

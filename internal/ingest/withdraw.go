@@ -77,7 +77,8 @@ func (s Status) sameCut(other Status) bool {
 }
 
 func (s Status) try() media.Try {
-	t := media.Try{Key: s.CutKey, Settled: s.Settled, To: s.CutTo, Length: time.Duration(s.LengthMs) * time.Millisecond, Take: media.ParseID(s.FullName).Take}
+	t := media.Try{Key: s.CutKey, Settled: s.Settled, Answered: s.Answered, From: s.CutFrom, To: s.CutTo}
+	t.Length, t.Take = time.Duration(s.LengthMs)*time.Millisecond, media.ParseID(s.FullName).Take
 	if s.Cleared {
 		t.Hold = media.Cleared
 	}

@@ -47,6 +47,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/cameras/{feed}/{seq}", trust.Only(http.HandlerFunc(o.servePreview), operators...))
 	mux.Handle("GET /v1/replays", trust.Only(o.answer(informed, o.serveRecall), anyone...))
 	mux.Handle("POST /v1/replays", trust.Only(o.answer(informed, o.serveCut), anyone...))
+	mux.Handle("PUT /v1/replays/{feed}/answered", trust.Only(o.answer(informed, o.serveAnswered), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveWithdraw), operators...))
 	mux.Handle("DELETE /v1/replays/{feed}", trust.Only(o.answer(informed, o.serveWithdrawReplay), operators...))
 	mux.Handle("PATCH /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveEdit), operators...))
@@ -236,6 +237,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		status.Created, status.LengthMs, status.Retitled, status.Earlier = media.InstantOf(s.Created), s.Duration().Milliseconds(), s.Retitled, s.Earlier
 		status.Settled, status.Removed = s.Claim == media.Settled, s.Removal != media.Kept
 		status.CutKey, status.CutTo, status.Held, status.Cleared = s.Shot.Key, s.Try().To, s.Hold == media.Held, s.Hold == media.Cleared
+		status.CutFrom, status.Answered = s.Try().From, s.Try().Answered
 		status.Withdrawn, status.Draft = s.Removal == media.Withdrawn, s.IsDraft()
 	}
 	if s.IsDraft() {

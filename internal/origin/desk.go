@@ -49,6 +49,14 @@ func (o *origin) serveEdit(r *http.Request) (_ int, _ any, err error) {
 	return o.serveStatus(r)
 }
 
+func (o *origin) serveAnswered(r *http.Request) (_ int, _ any, err error) {
+	var takes []media.ID
+	if o.update(func(time.Time) { takes, err = o.catalog.Answered(media.ParseID(r.PathValue("feed"))) }); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusNoContent, nil, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Recorded(takes) })
+}
+
 func (o *origin) serveWithdrawReplay(r *http.Request) (int, any, error) {
 	if d, _ := o.describe(media.ParseID(r.PathValue("feed"))); d.Kind == media.Live {
 		return 0, nil, ingest.Refuse(http.StatusConflict, "%s is a camera, and not a replay", d.Feed)

@@ -33,6 +33,12 @@ func TestBugARepeatOfAnyKindIsListedOnceAndStaysWithdrawn(t *testing.T) {
 				}
 				asked := request(kickOff + media.Instant(2000*seqs))
 				asked.Name, asked.Feed, asked.ToNow = "goal", "main", true
+				if o == "o0" { // its answer is lost, so all that the origin gets is the settled cut
+					cameras, err := c.Cameras(t.Context())
+					rig.Must(t, err)
+					asked, err = asked.Keyed().Settle(cameras)
+					rig.Must(t, err)
+				}
 				replay, err := c.Cut(t.Context(), asked)
 				rig.Must(t, err)
 				return replay.Name

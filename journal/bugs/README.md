@@ -466,8 +466,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restarted, the earlier of two encoders could have the feed | Mended |
 | [T29-2, T34-5](T29-2-edges-number-differently.md) | A restarted edge numbered a camera's segments differently | Mended |
 | [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |
-| [T36-3](n-replays-10-missing-file.md) | A replay that expires during a backup keeps a restored origin unready | **Open** |
-| [T36-2, T36-4](../known-order.md) | Two plays were listed as one, and a rollback offers a held take | Narrowed; a step in the changelog |
+| [T36-3](T36-3-expiry-during-a-backup.md) | A replay that expired during a backup kept a restored origin unready | Mended |
+| [T36-2](T36-2-two-plays-as-one.md) | Two plays with one name were listed as one | Mended |
+| [T36-4](T36-4-rollback-offers-a-held-take.md) | A rollback offered a held take | Mended |
 | [T38-1 to T38-7](T38-1-what-the-playlist-mends-broke.md) | What the mends of cameras broke | Mended |
 
 ## Edges and doors
@@ -495,7 +496,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T40-2](T40-2-replay-thrown-away-off-the-wifi.md) | The gateway threw a replay away on a network that is on no link | Mended |
 | [T40-3](T40-3-repeated-start-pins-a-phone.md) | A repeated Start pinned a phone to its first radio | Mended |
 | [Cameras](n-camera-race-detector.md) | Under the race detector, a camera's colours could not keep up | Mended |
-| [N-replays-19](n-replays-19-settled-twin.md) | A withdrawal that only edges know misses a settled twin | **Open** |
+| [N-replays-19](n-replays-19-settled-twin.md) | A withdrawal that only edges knew missed a settled twin | Mended |
 | [T40-7](T40-7-slow-start-with-no-ipv6.md) | An app started slowly where IPv6 is lost | Mended |
 | [T40-8](T40-8-gateway-watches-for-nobody.md) | The gateway went on fetching a replay for nobody | Mended |
 | [T41-1](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link can give out too many places (also T41-2) | Open |

@@ -1,10 +1,11 @@
-# N-replays-19: a withdrawal that only edges know misses a settled twin
+# N-replays-19: a withdrawal that only edges knew missed a settled twin
 
-Found by the origins' simulation, in season 1042 and in no other of 350 from seed 1000. **Open.**
+Found by the origins' simulation, in season 1042. An origin lost its disk, and made a settled cut again while it was cut off. That take was withdrawn, and the disk was lost once more.
 
-An origin lost its disk, and made a settled cut again while it was cut off. That take was withdrawn, and the disk was lost once more. Edges pass on only its name, and a settled replay is never held.
-A repeat with no `to` needs only the first loss, since its key does not prove one play. The seasons leave that case out.
+**Cause.** Edges pass on only a withdrawal's name. Holding settled replays by that would let a backup's withdrawal hide tonight's replay of the same name.
 
-Holding settled replays too would let a backup's withdrawal hide tonight's replay of the same name. Next: sign the key with a withdrawal, so that edges pass it on. That was not tried.
+**Mend.** Withdrawing an unsettled cut also makes a cutoff that is named after its key. Edges of any release keep that and pass it on. It deletes a cut with the same exact key, and holds one that a caller's key made within 5 minutes.
+
+**Cost.** One more small file for such a withdrawal. A command that runs up to now has no such key, so a settled first run stays listed, as a replay of its own.
 
 `TestBugAWithdrawalThatOnlyEdgesKnowReachesASettledTwin`

@@ -244,6 +244,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	for _, t := range slices.Concat(takes, c.anglesOf(takes)) {
 		c.raise(t, media.Description{Removal: media.Withdrawn})
+		c.cutOffKey(now, t)
 		removed = append(removed, t.ID())
 	}
 	if name.Take == 0 && slices.ContainsFunc(takes, isLive) {
@@ -299,7 +300,8 @@ func DoubtOfUnsettled(feed string) string {
 // Recorded is Saved for a withdrawal or an edit.
 func (c *Catalog) Recorded(takes []media.ID) (bool, error) {
 	for _, id := range takes {
-		for _, t := range c.feeds[id.Feed] {
+		cutoff, _ := c.find(id).KeyCutoff()
+		for _, t := range slices.Concat(c.feeds[id.Feed], c.feeds[cutoff.Feed]) {
 			if t.write.due && (t.Take == id.Take || isCutoff(t)) {
 				return false, t.write.failure()
 			}

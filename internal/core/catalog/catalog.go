@@ -236,6 +236,7 @@ func ids(takes []*take) (all []media.ID) {
 
 // add takes in a take that was not known.
 func (c *Catalog) add(now time.Time, d media.Description) *take {
+	d.Withheld = false
 	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
@@ -248,6 +249,7 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 	if c.changed(t); t.Hold == media.Held {
 		c.retell(t)
 	}
+	c.applyKeyCutoffs(t)
 	return t
 }
 

@@ -70,7 +70,7 @@ func (c *Catalog) stalled(now time.Time) bool {
 func (c *Catalog) pickWrite(now time.Time) (Write, bool) {
 	for _, t := range c.unwritten() {
 		if !now.Before(t.write.retryAt) {
-			return Write{Description: new(t.Description)}, true
+			return Write{Description: new(c.forOrigins(t))}, true
 		}
 	}
 	if c.eventWrite.due && !now.Before(c.eventWrite.retryAt) {
@@ -151,7 +151,7 @@ func (c *Catalog) Misfiled(id media.ID) {
 
 // found notes that a description is on the disk. The take may have changed since it was written.
 func (c *Catalog) found(t *take, onDisk media.Description) {
-	if t.named, t.write.due, onDisk.Broken = true, false, t.Broken; onDisk.Merge(t.Description) {
+	if t.named, t.write.due, onDisk.Broken = true, false, t.Broken; onDisk.Merge(t.Description) || onDisk.Withheld != c.held(t) {
 		c.rewrite(t)
 	} else {
 		c.vouch(t)
@@ -163,7 +163,7 @@ func (c *Catalog) found(t *take, onDisk media.Description) {
 func (c *Catalog) vouch(t *take) {
 	for _, s := range c.told(t.Feed) {
 		if !s.link {
-			s.Describe(t.Description, c.vouches(t))
+			c.describeTo(s, t, c.vouches(t))
 		}
 	}
 }

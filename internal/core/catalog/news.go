@@ -151,7 +151,7 @@ func (c *Catalog) announce(a media.Announcement) {
 func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 	switch {
 	case !s.link:
-		s.Describe(t.Description, saved)
+		s.Describe(c.forOrigins(t), saved)
 	case !t.IsDraft() || t.Removal == media.Withdrawn: // an origin that is away may have all of it, and must hear of that
 		d := c.forLinks(t)
 		d.Renditions = c.fittedRenditions(d)
@@ -167,6 +167,13 @@ func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 	}
 }
 
+// forOrigins is a take's description as it is saved, and as peers are told it.
+func (c *Catalog) forOrigins(t *take) media.Description {
+	d := t.Description
+	d.Withheld = c.held(t)
+	return d
+}
+
 // forLinks is a take's description as links are told it.
 func (c *Catalog) forLinks(t *take) media.Description {
 	d := t.Description
@@ -179,6 +186,9 @@ func (c *Catalog) forLinks(t *take) media.Description {
 // retell follows a change in whether links may hear of a replay and its angles.
 func (c *Catalog) retell(lead *take) {
 	for _, t := range append(c.anglesOf([]*take{lead}), lead) {
+		if t != lead && lead.Hold != 0 {
+			c.rewrite(t)
+		}
 		if c.held(t) {
 			c.describe(t)
 			continue

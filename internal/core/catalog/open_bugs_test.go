@@ -41,28 +41,3 @@ func TestBugFootageThatACutWasSettledOnOutlastsAPause(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-// The backup has its description from before it expired, and its seq was gone when its turn came.
-func TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
-	if knownbug.Fails(t, "T36-3") {
-		return
-	}
-	c, d := New(now, alone().config), stamped(goal.Feed, 1, media.Settled)
-	d.WasWhole = true
-	c.Restore(now, d)
-	if c.Loaded(now, true, nil); c.Ready() != nil {
-		t.Error(c.Ready())
-	}
-}
-
-func TestBugAWithdrawalThatOnlyEdgesKnowReachesASettledTwin(t *testing.T) {
-	if knownbug.Fails(t, "N-replays-19") {
-		return
-	}
-	first, _ := exactTwin(1, now)
-	first.Claim = media.Settled
-	c := restored(first)
-	link := linkOf(c)
-	c.Recall(now, media.Description{Feed: first.Feed, Take: 2, Kind: media.Replay, Removal: media.Withdrawn})
-	wantOffered(t, c, link, false, first)
-}

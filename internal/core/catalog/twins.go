@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
@@ -15,6 +16,16 @@ func (c *Catalog) CutAs(name, key string) (_ media.Description, found bool) {
 		return t.Description, true
 	}
 	return media.Description{}, false
+}
+
+// Answered notes that a cut's caller has had its answer. It returns the take, for Recorded.
+func (c *Catalog) Answered(id media.ID) ([]media.ID, error) {
+	t, err := c.lookUp(id)
+	if err != nil || !t.Try().Run() {
+		return nil, err
+	}
+	c.raise(t, media.Description{Stage: media.Answered})
+	return []media.ID{t.ID()}, nil
 }
 
 // shownOf picks the one of some twins that fans are shown. It may be nil.
@@ -60,6 +71,30 @@ func (c *Catalog) matchTwins(t *take) {
 	}
 }
 
+// cutOffKey follows an operator's withdrawal of a take.
+func (c *Catalog) cutOffKey(now time.Time, t *take) {
+	if cutoff, ok := t.KeyCutoff(); ok && t.Claim == media.Pending {
+		c.learn(now, cutoff)
+	}
+}
+
+// applyKeyCutoffs follows the addition of a take, or of a cutoff. Unlike a withdrawal's name, a key shows that even a settled cut was meant.
+func (c *Catalog) applyKeyCutoffs(added *take) {
+	cuts := []*take{added}
+	if isCutoff(added) {
+		cuts = slices.Clone(c.kept)
+	}
+	for _, t := range cuts {
+		switch own, ok := t.KeyCutoff(); {
+		case !ok || !slices.ContainsFunc(c.feeds[own.Feed], func(cutoff *take) bool { return cutoff.Reaches(t.Description) }):
+		case t.Try().Exact():
+			c.raise(t, media.Description{Removal: media.Withdrawn})
+		case isKept(t):
+			c.raise(t, media.Description{Hold: media.Held})
+		}
+	}
+}
+
 func isWithdrawnReplay(t *take) bool {
 	return isReplay(t) && t.Removal == media.Withdrawn && !t.IsDraft()
 }
@@ -86,7 +121,8 @@ func (c *Catalog) holdLoaded() {
 // clearRivals comes before a replay is withdrawn. The operator was listed any other cut of its name as a replay of its own, and has not named that.
 func (c *Catalog) clearRivals(t *take) {
 	for _, other := range c.feeds[t.Feed] {
-		if isKept(t) && other != t && isKept(other) && other.Hold == 0 && other.Try().MayBeWithdrawn() && !t.SameCut(other.Description) {
+		atRisk := other.Try().MayBeWithdrawn() || other.Shot.Key != "" && other.Shot.Key == t.Shot.Key
+		if isKept(t) && other != t && isKept(other) && other.Hold == 0 && atRisk && !t.SameCut(other.Description) {
 			c.raise(other, media.Description{Hold: media.Cleared})
 		}
 	}

@@ -42,8 +42,10 @@ type Description struct {
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
-	// WasWhole says that this origin's disk has held all of the replay, so a seq that it lacks has been lost. It is saved, and not passed on.
-	WasWhole bool `json:",omitempty"`
+	// WasWhole says that this origin's disk has held all of the replay, so a seq that it lacks has been lost. It goes to no peer or backup.
+	WasWhole bool `json:"-"`
+	// Withheld is set for the disk and for peers, in a replay that is Held or is an angle of one.
+	Withheld bool `json:"-"`
 	// OffAir says that no video of the camera has come lately. Only a link sets it, in what it lists for fans.
 	OffAir bool `json:"-"`
 	// Proof is the signed Statement of a replay, or of any take that has been removed. With it a link can pass a withdrawal on.
@@ -124,14 +126,16 @@ const (
 	Settled
 )
 
-// Stage is how far an upload has got that is offered only when whole. It is 0 for any other take.
+// Stage is how far the making of a replay has got. It is 0 where that decides nothing.
 type Stage uint8
 
 const (
-	// Draft uploads lack some seq on every origin, as far as is known. One that is given up leaves its name free.
+	// Draft uploads are offered only when whole, and lack some seq on every origin, as far as is known. One that is given up leaves its name free.
 	Draft Stage = iota + 1
 	// Finished uploads are replays like any other.
 	Finished
+	// Answered cuts are known to have been confirmed to their callers, who therefore do not repeat them.
+	Answered
 )
 
 // Removal says whether a take has been removed, and why. Origins remember a removed take for ever, so that an old disk

@@ -37,7 +37,7 @@ const (
 	// Replay feeds have a fixed number of segments, from seq 0.
 	Replay
 	// Cutoff is no feed, but the withdrawal of each take of a camera that was begun without knowing of it. So it covers takes that
-	// the origin which made it did not know. It is saved, signed and passed on as any withdrawn take is.
+	// the origin which made it did not know. It is saved, signed and passed on as any withdrawn take is. See also Description.KeyCutoff.
 	Cutoff
 )
 

@@ -2,6 +2,8 @@ package media
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"strings"
 	"time"
 )
@@ -37,17 +39,20 @@ const (
 
 // Try is what tells the takes of one feed's cuts apart. Its Key is empty if no request for a cut made the take.
 type Try struct {
-	Key     string
-	Settled bool
-	Hold    Hold
-	// To is when its last dated picture ends, and Length for how long it plays.
-	To     Instant
-	Length time.Duration
-	Take   Take
+	Key               string
+	Settled, Answered bool
+	Hold              Hold
+	// From and To bound its dated pictures, and Length is for how long it plays.
+	From, To Instant
+	Length   time.Duration
+	Take     Take
 }
 
 // Exact tells whether the key stands for one play only.
 func (t Try) Exact() bool { return strings.HasPrefix(t.Key, exactKey) }
+
+// Run tells whether the key is a RunKey.
+func (t Try) Run() bool { return t.request() != t.Key }
 
 func (t Try) request() string {
 	if request, _, _ := strings.Cut(t.Key, "."); strings.HasPrefix(request, runKey) {
@@ -64,8 +69,14 @@ const repeatTime = 5 * time.Minute
 
 // near decides only whether two takes are listed as one. No withdrawal that is heard of later depends on it.
 func (t Try) near(other Try) bool {
-	return t.To == 0 || other.To == 0 || t.To.Sub(other.To).Abs() <= repeatTime
+	if t.To == 0 || other.To == 0 {
+		return !t.Answered || !other.Answered
+	}
+	return t.To.Sub(other.To).Abs() <= repeatTime && !t.overBefore(other) && !other.overBefore(t)
 }
+
+// overBefore tells whether another run can be no repeat of this one: that had no reason to be repeated, and none of its play is in the other.
+func (t Try) overBefore(other Try) bool { return t.Answered && t.To <= other.From }
 
 // Same tells whether both are of one cut.
 func (t Try) Same(other Try) bool {
@@ -89,8 +100,8 @@ func (d Description) Try() Try {
 	if d.Shot.Key == "" {
 		return Try{}
 	}
-	_, to := d.Dates.During(0, d.Duration())
-	return Try{d.Shot.Key, d.Claim == Settled, d.Hold, to, d.Duration(), d.Take}
+	from, to := d.Dates.During(0, d.Duration())
+	return Try{d.Shot.Key, d.Claim == Settled, d.Stage == Answered, d.Hold, from, to, d.Duration(), d.Take}
 }
 
 // SameCut tells whether two takes are twins.
@@ -100,3 +111,18 @@ func (d Description) SameCut(other Description) bool {
 
 // Outlasts tells whether fans are shown this take rather than a twin.
 func (d Description) Outlasts(twin Description) bool { return d.Try().Compare(twin.Try()) > 0 }
+
+// KeyCutoff is made when a cut is withdrawn that may have an unheard twin, and its caller has named the cut by its end or by a key. Edges
+// pass on only a withdrawal's name, so the key is in the name of this one. Its Take is when the cut was made.
+func (d Description) KeyCutoff() (_ Description, ok bool) {
+	if d.Shot.Key == "" || d.Try().Run() {
+		return Description{}, false
+	}
+	digest := sha256.Sum256([]byte(d.Feed + "/" + d.Shot.Key))
+	return Description{Feed: fmt.Sprintf("_cut-%x", digest[:16]), Take: Take(max(1, InstantOf(d.Created))), Kind: Cutoff, Removal: Withdrawn}, true
+}
+
+// Reaches tells whether a KeyCutoff means a cut that has its key. Unless that is exact, a button may send it again for another play.
+func (d Description) Reaches(cut Description) bool {
+	return cut.Try().Exact() || Instant(d.Take).Sub(InstantOf(cut.Created)).Abs() <= repeatTime
+}

@@ -20,6 +20,7 @@ func init() {
 	register[Recall]()
 	register[Pulse]()
 	register[Described]()
+	register[Withheld]()
 	register[Announced]()
 	register[CaughtUp]()
 	register[Bounded]()
@@ -156,7 +157,7 @@ func hasPlace(d *media.Description) bool {
 func placeOf(c *coder, d *media.Description) {
 	upTo(c, &d.AfterCutoff, uint64(media.MaxTake))
 	upTo(c, &d.Hold, media.Cleared)
-	upTo(c, &d.Stage, media.Finished)
+	upTo(c, &d.Stage, media.Answered)
 	made := func(c *coder, n *media.Count) {
 		upTo(c, &n.Life, math.MaxInt64)
 		upTo(c, &n.Number, math.MaxInt64)
@@ -169,6 +170,11 @@ func placeOf(c *coder, d *media.Description) {
 		upTo(c, &d.Numbering.From, media.MaxSeq)
 	}
 }
+
+// Withheld tells another origin of a replay that is kept from fans. One of a release before 0.5.3 skips it, and so does not offer the replay.
+type Withheld struct{ Described }
+
+func (*Withheld) kind() byte { return 93 }
 
 // Announced carries an announcement, which was made At a reading of the origin's clock.
 type Announced struct {

@@ -95,7 +95,11 @@ func (c *Conn) queue(add func()) {
 
 // Describe implements media.Subscriber.
 func (c *Conn) Describe(d media.Description, saved bool) {
-	c.Send(&proto.Described{Description: d, Saved: saved})
+	if m := (proto.Described{Description: d, Saved: saved}); d.Withheld {
+		c.Send(&proto.Withheld{Described: m})
+	} else {
+		c.Send(&m)
+	}
 }
 
 // Announce implements media.Subscriber.

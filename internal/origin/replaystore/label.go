@@ -36,6 +36,11 @@ type label struct {
 
 	Successions catalog.Successions `json:",omitempty"`
 
+	// WholeIn is the identity of the folder in which the Feed WasWhole.
+	WholeIn string `json:",omitempty"`
+	// Withheld stands on the disk for a Feed that is. Releases before 0.5.3 then keep its files, and offer nothing.
+	Withheld *media.Description `json:",omitempty"`
+
 	unsummed bool // the file has yet to be migrated
 }
 
@@ -50,6 +55,9 @@ func (l label) key() key {
 }
 
 func (l label) encode() ([]byte, error) {
+	if l.Feed != nil && l.Feed.Withheld {
+		l.Feed, l.Withheld = nil, l.Feed
+	}
 	text, err := json.Marshal(l)
 	head := binary.BigEndian.AppendUint32([]byte(magic), crc32.ChecksumIEEE(text))
 	return append(binary.BigEndian.AppendUint32(head, uint32(len(text))), text...), err
@@ -81,6 +89,9 @@ func readLabel(f File) (l label, end int64, err error) {
 	}
 	if crc32.ChecksumIEEE(text) != binary.BigEndian.Uint32(head[len(magic):]) || !l.parse(text) {
 		return label{}, 0, errLabel
+	}
+	if l.Withheld != nil {
+		l.Feed, l.Withheld.Withheld = l.Withheld, true
 	}
 	return l, int64(len(head) + len(text)), nil
 }

@@ -49,6 +49,8 @@ type Store struct {
 	buried map[media.ID]bool // the takes that have a tombstone
 	event  *media.Event      // the newest that is saved; nil until that is known
 	dated  []datedFile       // those that are still to be migrated
+	// identities has the folder's. There are several if folders have been copied together.
+	identities []string
 
 	mu sync.Mutex // guards files, and is never held across a call to the disk
 	// files has each key's, and first the one that is written to. A backup may bring a second, under another name.
@@ -91,6 +93,7 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 			if strings.HasSuffix(name, removedEnding) {
 				l.Feed.Merge(media.Description{Removal: media.Expired})
 			}
+			l.Feed.WasWhole = slices.Contains(s.identities, l.WholeIn)
 			takes = append(takes, *l.Feed)
 			s.note(*l.Feed)
 		} else if l.Set != nil {
@@ -158,6 +161,8 @@ func (s *Store) list() (map[string]bool, error) {
 			_ = s.disk.Remove(s.path(name)) // it only takes room
 		case extension:
 			files[name] = false
+		case identityExtension:
+			s.identities = append(s.identities, name)
 		case tombstone:
 			if id := media.ParseID(strings.TrimSuffix(name, tombstone)); id.Take != 0 {
 				s.buried[id] = true
@@ -249,11 +254,14 @@ func (s *Store) markRemoved(id media.ID) {
 }
 
 func (s *Store) record(d media.Description) error {
-	if err := s.bury(d); err != nil {
+	l, err := label{Feed: &d}, s.bury(d)
+	if d.WasWhole && d.Removal == media.Kept {
+		l.WholeIn, err = s.identify()
+	}
+	if err != nil {
 		return err
 	}
-	err := s.save(label{Feed: &d}, nil)
-	if err == nil {
+	if err = s.save(l, nil); err == nil {
 		s.note(d)
 	}
 	return err

@@ -1,0 +1,45 @@
+package replaystore
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+func savedFile(t *testing.T, dir string, d media.Description) []byte {
+	t.Helper()
+	saveErr := New(OS{}, dir).SaveTake(d)
+	file, err := os.ReadFile(filepath.Join(dir, d.ID().String()+extension))
+	if err = errors.Join(saveErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+// The backup has its description from before it expired, and its seq was gone when its turn came.
+func TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
+	own, restored, d := t.TempDir(), t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, WasWhole: true}
+	if err := os.WriteFile(filepath.Join(restored, d.ID().String()+extension), savedFile(t, own, d), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for dir, lost := range map[string]bool{own: true, restored: false} {
+		if takes, _, _, err := New(OS{}, dir).Load(); len(takes) != 1 || takes[0].WasWhole != lost {
+			t.Errorf("a folder that has lost the seq (%v) has %+v: %v", lost, takes, err)
+		}
+	}
+}
+
+func TestBugAnEarlierReleaseFindsNoReplayInAWithheldOnesFile(t *testing.T) {
+	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Hold: media.Held, Withheld: true}
+	var earlier struct{ Feed, Set, Event any }
+	if err := json.Unmarshal(savedFile(t, dir, d)[headBytes:], &earlier); err != nil || earlier.Feed != nil {
+		t.Errorf("it reads %+v: %v", earlier, err)
+	}
+	if takes, _, _, err := New(OS{}, dir).Load(); len(takes) != 1 || takes[0].Hold != media.Held {
+		t.Errorf("this one reads %+v: %v", takes, err)
+	}
+}
