@@ -103,7 +103,7 @@ rush: ## Have 9,000 fans scan the QR code within 30 s, half of them behind one r
 mobile: ## Compile viewer/mobile for Android and iOS, test the client as 32-bit code, and play through its Java binding
 	@tools/install go gcc ffmpeg javac
 	tools/mobile
-	GOARCH=386 go test ./viewer ./internal/gateway ./internal/core/media
+	GOARCH=386 go test ./viewer ./internal/gateway ./internal/core/media ./internal/core/phone/...
 	test "$$(go run ./lab/vectors | sha256sum)" = "$$(GOARCH=386 go run ./lab/vectors | sha256sum)"
 	GOARCH=386 go test ./lab/fans -run TestAnAppWalksIn
 	cd lab/fans && go test -run TestTheJavaBinding -java $(CURDIR)/bin/mobile

@@ -40,4 +40,4 @@ and a random link is likely out of reach. Such a venue's `/v1/venue` still lists
 ## 32 bits
 
 The client compiled for 32 bits once `Position` was widened, but cut each take's number short, so no part passed its check. The phone's output over all of `lab/vectors` is now the same in 32 and 64 bits.
-The tests in `core/phone` also run links, and 23 of them fail as 32-bit code. Why was not found. Nodes are built only for 64 bits.
+The tests in `core/phone` also run links, and 23 of them failed as 32-bit code, by [an overflow in the edge](bugs/n-phone-84-32-bit-code.md). Nodes are built only for 64 bits.

@@ -38,6 +38,11 @@ func RateOf(bytes int, d time.Duration) Kbps {
 	return Kbps(int64(bytes) * 8000 / max(d.Microseconds(), 1))
 }
 
+// Scaled is k * part / whole. The product of two rates would overflow an int of 32 bits.
+func (k Kbps) Scaled(part, whole Kbps) Kbps {
+	return Kbps(int64(k) * int64(part) / int64(max(whole, 1)))
+}
+
 // Payload is the part of a rate on the wire that is left for video after the headers of Ethernet, IP, TCP and TLS.
 func (k Kbps) Payload() Kbps { return k * 95 / 100 }
 

@@ -273,7 +273,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	r.work.Grown = append(r.work.Grown, s.ref)
 	most := r.config.MaxBytes
 	if !r.many {
-		most = most * 3 / 5
+		most = most / 5 * 3
 	}
 	for r.bytes > most && len(r.held) > 1 {
 		oldest := slices.MinFunc(r.held, byUse)

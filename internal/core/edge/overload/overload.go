@@ -145,9 +145,9 @@ func (g *Governor) Carry(most plan.Kbps) {
 // Limit is the most that a plan may grant on one of those wires.
 func (g *Governor) Limit(wire plan.Kbps) plan.Kbps {
 	if g.lowestOnly {
-		return wire * g.places / max(1, g.most)
+		return wire.Scaled(g.places, g.most)
 	}
-	return wire * g.allowance / max(1, g.most)
+	return wire.Scaled(g.allowance, g.most)
 }
 
 // woke takes in a run of the pump: the time since the last, and how long after its time it is.
