@@ -252,6 +252,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-link-9](n-link-9-idle-stock-connections.md) | Stock players' idle connections kept half a link unused after a handover | Mended |
 | [N-phone-80](n-phone-80-dials-beside-failed-edges.md) | Phones were slow to find the edge that worked | Mended |
 | [N-phone-81](n-phone-81-healthy-links-called-unreachable.md) | A camera that was gone made healthy links unreachable | Mended |
+| [N-phone-82](n-phone-82-isolated-edge.md) | A fan ran dry at an edge that had lost the other servers | Mended |
+| [N-phone-83](n-phone-83-older-epoch.md) | A phone went back to an older epoch's grant | Mended |
+| [N-phone-84](n-phone-84-32-bit-code.md) | The phone's tests failed as 32-bit code | Mended |
 | [T33-1](T33-1-radio-and-second-link.md) | A phone on a radio is never granted its second link | **Open** |
 | [N-players-1](n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
 | [N-players-2](n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |

@@ -21,8 +21,12 @@ type venue struct {
 }
 
 func newVenue(t *testing.T, links int, takes ...*relaytest.Take) *venue {
+	return newSeededVenue(t, 0, links, takes...)
+}
+
+func newSeededVenue(t *testing.T, seed uint32, links int, takes ...*relaytest.Take) *venue {
 	v := &venue{hall: newHall(t, 0, takes...)}
-	v.phone = phone.New(phone.Config{Checker: countingChecker{opened: &v.opened}, Edges: edges})
+	v.phone = phone.New(phone.Config{Checker: countingChecker{opened: &v.opened}, Edges: edges, Seed: seed})
 	v.watch = func(work phone.Work) { v.dials = append(v.dials, work.Dials...) }
 	var reach []phone.Reach
 	for id := range plan.LinkID(links) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // A paused edge's kernel still accepts connections, so a dial to it neither fails nor ends.
@@ -40,5 +41,22 @@ func TestBugAFarPhoneLetsItsFirstDialToTheBackupEnd(t *testing.T) {
 	v.run(10 * time.Second)
 	if living := slices.DeleteFunc(v.dials, func(r phone.Route) bool { return r.Edge != 11 }); len(living) != 1 || v.links[1].conn == nil {
 		t.Errorf("it dialled the backup %d times, and had %s", len(living), v.story())
+	}
+}
+
+// The edge has lost the other servers, but still answers phones. How soon a phone dials goes by its seed.
+func TestBugAPhoneLeavesAnIsolatedEdgeBeforeItRunsDry(t *testing.T) {
+	t.Parallel()
+	for seed := range uint32(8) {
+		v := newSeededVenue(t, seed<<29, 1, live(1, 0, 0))
+		v.tap("main")
+		v.run(20*time.Second + time.Duration(seed)*270*ms)
+		v.strike(10, func(n *node) { n.unplanned, n.origin.Stopped = true, true })
+		v.run(3 * time.Second)
+		v.senders[0] = plan.Sender{Edge: 11, Backup: 12}
+		v.run(9 * time.Second)
+		if v.wantSettled(); v.longestStall() > 0 {
+			t.Errorf("seed %d: %s", seed, v.story())
+		}
 	}
 }

@@ -143,6 +143,9 @@ func (ps *Set) Steer(c *clock.Clock, watching bool, inHand func(now time.Duratio
 			ps.steerOne(c, a, watching)
 		}
 	}
+	if g := ps.Granted(c.Now); g.Plan.Epoch != 0 {
+		ps.lastGrant = g
+	}
 }
 
 // reviewWait lets a phone with video in hand dial after those whose fans are waiting.
@@ -219,7 +222,7 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	if s == nil {
 		return
 	}
-	if seeks && !failing && s.statusAt != 0 && s.missesPlans() {
+	if seeks && !failing && s.statusAt != 0 && (s.missesPlans() || s.stranded()) {
 		pause := redialPause
 		if a.turn >= len(others) { // most likely there are no controllers, and every phone is looking
 			pause = waryFor
@@ -322,8 +325,12 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 		return a.within(a.canWait), true
 	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
 		return a.within(proto.CallSpread), true
+	case a.stranded() && ps.Best == Good:
+		return a.spread(unhurried), true
+	case a.stranded(): // it has had no video for as long as its edge took to find that out
+		return a.spread(redialPause), true
 	}
-	return a.spread(unhurried), a.missesPlans() && (a.stranded() || slices.ContainsFunc(ps.All, (*Path).hearsPlans) || ps.looks(c, a))
+	return a.spread(unhurried), a.missesPlans() && (slices.ContainsFunc(ps.All, (*Path).hearsPlans) || ps.looks(c, a))
 }
 
 // looks tells whether a path is to look for plans while no path hears any. One is enough. If two edges have lost them, there is most likely an
@@ -337,10 +344,14 @@ func (ps *Set) looks(c *clock.Clock, a *Path) bool {
 func (l *leg) missesPlans() bool { return l.stage == connected && !l.hearsPlans() }
 
 // stranded tells whether the leg's edge asks to be left, as when it has lost the origins, and no plan can see to that.
-func (l *leg) stranded() bool { return l.missesPlans() && l.Status.Draining }
+func (l *leg) stranded() bool {
+	return l.stage == connected && l.Status.Draining && !l.hadPlanWithin(unhurried)
+}
 
-func (l *leg) hearsPlans() bool {
-	return l.Status.Placement != nil && l.statusAt < l.Status.Placement.Born+plan.GrantLife
+func (l *leg) hearsPlans() bool { return l.hadPlanWithin(plan.GrantLife) }
+
+func (l *leg) hadPlanWithin(age time.Duration) bool {
+	return l.Status.Placement != nil && l.statusAt < l.Status.Placement.Born+age
 }
 
 // otherEdges lists those that a standby could go to: first the sender, then the backup, and a shunned one last.

@@ -37,6 +37,8 @@ type Set struct {
 	Best    Grade   // of any of them
 	spares  spares
 	watched media.ID // as it was tapped
+	// lastGrant may be from a connection that has ended.
+	lastGrant proto.Granted
 	// The caller carries these out, and empties them.
 	Hangups, Dials []Route
 }

@@ -26,13 +26,16 @@ func (ps *Set) Ladder() (shortest plan.Ladder) {
 	return shortest
 }
 
-// Granted is the youngest fresh grant, and zero if there is none. It goes by age and not by the plan's number, since epochs
-// start again when a venue is founded again.
+// Granted is the youngest fresh grant of the newest epoch, and zero if no link tells of any. An epoch counts only for as long as its grant
+// is fresh, since epochs start again when a venue is founded again.
 func (ps *Set) Granted(now time.Duration) (best proto.Granted) {
 	for _, a := range ps.All {
-		if g := &a.Status.Granted; g.Plan.Epoch != 0 && now < g.Born+plan.GrantLife && (best.Plan.Epoch == 0 || g.Born > best.Born) {
+		if g := &a.Status.Granted; g.Plan.Epoch != 0 && now < g.Born+plan.GrantLife && cmp.Or(cmp.Compare(g.Plan.Epoch, best.Plan.Epoch), cmp.Compare(g.Born, best.Born)) > 0 {
 			best = *g
 		}
+	}
+	if last := &ps.lastGrant; best.Plan.Epoch != 0 && best.Plan.Epoch < last.Plan.Epoch && now < last.Born+plan.GrantLife {
+		best = *last
 	}
 	for _, a := range ps.All { // a link that has lowered its declaration tells its own share shrunk, which the others cannot know
 		if own := a.Status.Granted.Grant.On(a.Crosses); a.Status.Granted.Plan == best.Plan && own < best.Grant.On(a.Crosses) {

@@ -24,11 +24,12 @@ import type { Paths } from "./set";
 const shuns = (a: Path, now: Duration, edge: EdgeID) => edge === a.shunned && now < a.shunnedUntil;
 const belongsAt = (a: Path, now: Duration, edge: EdgeID) => a.placement?.edge === edge && !shuns(a, now, edge);
 const sends = ({ status, edge }: Leg) => status.placement?.edge === edge;
-const hearsPlans = ({ status: { placement }, statusAt }: Leg) =>
-  placement !== undefined && statusAt < placement.born + GRANT_LIFE;
+const hadPlanWithin = ({ status: { placement }, statusAt }: Leg, age: Duration) =>
+  placement !== undefined && statusAt < placement.born + age;
+const hearsPlans = (leg: Leg) => hadPlanWithin(leg, GRANT_LIFE);
 
 const missesPlans = (leg: Leg) => leg.connected && !hearsPlans(leg);
-const stranded = (leg: Leg) => missesPlans(leg) && leg.status.draining;
+const stranded = (leg: Leg) => leg.connected && leg.status.draining && !hadPlanWithin(leg, UNHURRIED);
 const prefers = (a: Path, now: Duration, s: Leg) =>
   s.statusAt !== 0 && !stranded(s) && ((belongsAt(a, now, s.edge) && sends(s)) || stranded(a));
 
@@ -127,14 +128,13 @@ export class Steerer {
     if (failing || astray || !c.reached(a.waryUntil)) return a.dialer.within(a.canWait);
     if (a.placement?.moving && sender === a.edge && paths.config.edges.includes(a.placement.backup))
       return a.dialer.within((UNHURRIED * 3) / 4);
+    if (stranded(a)) return a.dialer.spread(paths.best === Grade.Good ? UNHURRIED : REDIAL_PAUSE);
     const looks = () =>
       a === paths.all.find(({ connected }) => connected) &&
       (!paths.all.some((other) => other.edge !== a.edge && missesPlans(other)) ||
         !a.placement ||
         c.reached(a.placement.born + 2 * GRANT_LIFE));
-    return missesPlans(a) && (stranded(a) || paths.all.some(hearsPlans) || looks())
-      ? a.dialer.spread(UNHURRIED)
-      : undefined;
+    return missesPlans(a) && (paths.all.some(hearsPlans) || looks()) ? a.dialer.spread(UNHURRIED) : undefined;
   }
 
   private dialStandby(a: Path, failing: boolean, delay: Duration): void {
@@ -146,7 +146,7 @@ export class Steerer {
     const s = a.standby;
     if (!s) return;
     const { dialer } = s;
-    if (seeks && !failing && s.statusAt !== 0 && missesPlans(s)) {
+    if (seeks && !failing && s.statusAt !== 0 && (missesPlans(s) || stranded(s))) {
       dialer.lost(c.now, a.turn >= others.length ? WARY_FOR : REDIAL_PAUSE);
       paths.hangups.push({ link, edge: s.edge });
     }

@@ -63,6 +63,8 @@ export class Connections extends Paths {
   steer(c: Clock, watching: boolean, inHand: Duration): void {
     this.grade(c, watching);
     for (const a of this.all) if (a.shared) new Steerer(c, this).steer(a, watching, inHand);
+    const granted = this.granted(c.now);
+    if (granted.plan.epoch !== 0) this.lastGrant = granted;
   }
 
   accepted({ link, edge }: Route): void {

@@ -36,6 +36,7 @@ export class Paths {
   hangups: Route[] = [];
   dials: Route[] = [];
   watchedID = parseID("");
+  protected lastGrant = NO_GRANT;
 
   constructor(
     readonly config: Dialling,
@@ -202,8 +203,11 @@ export class Paths {
   granted(now: Duration): Granted {
     let best = NO_GRANT;
     for (const { granted: g } of this.all.map((a) => a.status)) {
-      if (g.plan.epoch !== 0 && now < g.born + GRANT_LIFE && (best === NO_GRANT || g.born > best.born)) best = g;
+      if (g.plan.epoch !== 0 && now < g.born + GRANT_LIFE && (g.plan.epoch - best.plan.epoch || g.born - best.born) > 0)
+        best = g;
     }
+    const last = this.lastGrant;
+    if (best !== NO_GRANT && best.plan.epoch < last.plan.epoch && now < last.born + GRANT_LIFE) best = last;
     for (const { crosses: link, status } of this.all) {
       const { plan, grant } = status.granted;
       const own = grant.split.find((share) => share.link === link)?.kbps ?? 0;
