@@ -26,13 +26,15 @@ func ListenOn(address string) string {
 	return PortOf(address)
 }
 
-// ListenForFans is ListenOn for an edge's public address. Unless that is on loopback it stands for all interfaces, since the doors'
-// address may lead to any, and a reload may change it.
-func ListenForFans(public string) string {
-	if host, _, _ := net.SplitHostPort(public); isLoopback(host) {
-		return public
+// ListenForFans is ListenOn for an edge's public address. A doors' address that is no edge's own may lead to any other interface, unless
+// the edge is on loopback.
+func (v *Venue) ListenForFans(e Edge) string {
+	host, _, _ := net.SplitHostPort(e.Public)
+	doors := v.Doors.Public()
+	if doors != "" && !isLoopback(host) && !slices.ContainsFunc(v.AllEdges(), func(e Edge) bool { return e.Public == doors }) {
+		return PortOf(e.Public)
 	}
-	return PortOf(public)
+	return ListenOn(e.Public)
 }
 
 // dialled is an address that names the edge's machine to others, or is empty if it has only a public one.

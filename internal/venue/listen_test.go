@@ -18,8 +18,14 @@ func TestBugANodeListensOnlyAtAnAddressOfItsOwnThatTheFileGives(t *testing.T) {
 		if got := ListenOn(address); got != want {
 			t.Errorf("for %s it listens on %s, want %s", address, got, want)
 		}
-		if host, _, _ := net.SplitHostPort(address); ListenForFans(address) == ":1" == isLoopback(host) {
-			t.Errorf("for %s it listens for fans on %s", address, ListenForFans(address))
+		v := Venue{Edges: []Edge{{Public: address}, {Public: "203.0.113.9:443"}}}
+		for _, v.Doors.Address = range []string{"", "203.0.113.9", "watch.hall.example"} {
+			if host, _, _ := net.SplitHostPort(address); v.Doors.Address == "watch.hall.example" && !isLoopback(host) {
+				want = ":1"
+			}
+			if got := v.ListenForFans(v.Edges[0]); got != want {
+				t.Errorf("for %s, with doors at %q, it listens for fans on %s, want %s", address, v.Doors.Address, got, want)
+			}
 		}
 	}
 }
