@@ -1,13 +1,13 @@
 // Package knownbug is for tests. It marks the test of a bug that is still open as expected to fail:
 //
 //	func TestBugSomethingHolds(t *testing.T) {
-//		if knownbug.Fails(t, "D1") {
+//		if knownbug.Fails(t, "D1", "stalled for") {
 //			return
 //		}
 //		...
 //
 // A marked test is not skipped. Go has no way to take a failure back, so the mark runs the test in a process of its own,
-// where the mark does nothing, and reads the verdict. A crash is not the expected failure.
+// where the mark does nothing, and reads the verdict. A crash is not the expected failure, nor is one that lacks the words that the mark names.
 //
 // The id is the bug's in docs/known-issues.md and in the journal.
 package knownbug
@@ -29,18 +29,18 @@ const Unmarked = "KESTREL_BUGS_FAIL"
 
 // Fails marks a test that fails every time while its bug is open. Once it passes, the mark fails the build, so that the mark
 // goes with the fix. The caller returns at once if the answer is true.
-func Fails(t *testing.T, id string) bool {
+func Fails(t *testing.T, id string, shows ...string) bool {
 	t.Helper()
-	return expect(t, id, t.Errorf, t.Errorf)
+	return expect(t, id, strings.Join(shows, ""), t.Errorf, t.Errorf)
 }
 
 // MayFail is Fails for a test on real clocks, which can miss its bug by chance. That is only logged.
-func MayFail(t *testing.T, id string) bool {
+func MayFail(t *testing.T, id string, shows ...string) bool {
 	t.Helper()
-	return expect(t, id, t.Logf, t.Errorf)
+	return expect(t, id, strings.Join(shows, ""), t.Logf, t.Errorf)
 }
 
-func expect(t *testing.T, id string, surprised, wrong func(format string, args ...any)) bool {
+func expect(t *testing.T, id, shows string, surprised, wrong func(format string, args ...any)) bool {
 	t.Helper()
 	if os.Getenv(Unmarked) != "" {
 		return false
@@ -59,6 +59,8 @@ func expect(t *testing.T, id string, surprised, wrong func(format string, args .
 		surprised("bug %s did not show. If it is mended, take this mark away, and its line out of docs/known-issues.md", id)
 	case says("--- SKIP: " + t.Name() + " "):
 		surprised("the test of bug %s skipped itself:\n%s", id, quote(output))
+	case !says(shows):
+		wrong("the test of bug %s failed, but not with %q:\n%s", id, shows, quote(output))
 	default:
 		t.Logf("failed as expected, since bug %s is open:\n%s", id, quote(output))
 	}
