@@ -11,6 +11,4 @@ ffmpeg opens a live playlist three segments from its end, however old those are.
 
 From ffmpeg's packager on loopback, in one run, dates were 0.12, 0.16 and 0.10 s late with segments of 1, 2 and 6 s. A camera by RTSP has 0.18 s.
 
-DASH is only kept from playing when it is stale. ffmpeg picks its start: in that run it was 9 to 11 s late, and gave one segment twice. So cuts warn of all DASH.
-
-Settings that state whether a URL is live, and dates that carry their own bounds to fans, were proposed and not built. Fans who change angle are still not told of a doubt.
+ffmpeg picks where DASH starts, so that is [scheduled by its stamps](bugs/n-camera-5-dash-lag.md).

@@ -44,17 +44,20 @@ func TestASegmentIsNotPutAgainForItsDateAfterAWithdrawal(t *testing.T) {
 func TestOriginsEndWithTheCamerasDatesWheneverASourceDrops(t *testing.T) {
 	for parts := media.Position(1); parts <= 6*media.Parts; parts++ {
 		s, told, again := shortSource(t, parts), media.Dates(nil), 0
+		var doubts media.Doubts
 		for p := range s.queue {
 			if p.sent() == 0 {
-				told = told.Merge(p.feed.Dates)
+				told, doubts = told.Merge(p.feed.Dates), p.feed.Doubts
 			}
 			if p.again {
 				again++
 			}
 		}
 		want := media.Dates{{Seq: 0, Filmed: 1e12}}
-		if parts <= 4*media.Parts {
+		if parts <= 12+media.Parts { // its backlog has not been over for a segment
 			want[0].Filmed = media.Undated
+		} else if doubted := slices.Equal(doubts.Stretches, []media.Stretch{{To: parts}}); doubted != (parts <= 4*media.Parts) {
+			t.Errorf("a source of %d parts has the doubts %v", parts, doubts)
 		}
 		if !slices.Equal(told, want) || again > 1 {
 			t.Errorf("of a source of %d parts the origins are told %v, with %d segments put again", parts, told, again)

@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,8 +10,10 @@ import (
 const (
 	// mostError is how far a date may be off before a cut must say so.
 	mostError = 100 * time.Millisecond
-	// hiccupParts is how many of a source's newest parts are judged together, so that a hiccup is over before it is doubted.
-	hiccupParts = media.Parts / 2
+	// hiccupParts is how many of the parts with which a source ends may be late for that reason alone, since ffmpeg held them until then.
+	hiccupParts = 4
+	// hiccupTime is for how long parts may keep coming late before they are doubted. Until then they are pending.
+	hiccupTime = hiccupParts * media.PartTime
 	// partDrift is the most that a camera's clock gains in a part. One that stamps 30 pictures a second as 29.97 gains that.
 	partDrift = media.PartTime / 1000
 	// catchUpParts is a minute: twice the default window, so that footage from around a loss is doubted for as long as it can be cut.
@@ -29,6 +30,8 @@ const (
 //
 // A date may also be later than earlier parts and the stamps put it, since the dater takes a lasting delay for lost time. That is doubted for
 // as long as the camera can be expected to catch up. After that it is like any camera on a slow route.
+//
+// A date that has never been sure is moved once it proves late. Any other stays, since viewers and cuts have relied on it.
 type audit struct {
 	arrivals []arrival
 	source   int           // counts them
@@ -43,12 +46,28 @@ type arrival struct {
 	source  int
 	skipped time.Duration
 	unsure  bool
+
+	// As of the last review:
 	date    media.Instant // zero if it has none
+	tooLate time.Duration // by how much that is later than its bound
+	sure    bool
+	wasSure bool // some review has not doubted it
 }
 
-// see takes in that the part at a position had been filmed by an instant.
-func (a *audit) see(at media.Position, by media.Instant) {
-	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{at: at, by: by, source: a.source, skipped: a.skipped, unsure: a.unsure})
+// see takes in that the part at a position had been filmed by an instant. It tells whether that may change the doubts at once.
+func (a *audit) see(at media.Position, by media.Instant, dates media.Dates) (news bool) {
+	news = len(a.arrivals) > 0 && a.arrivals[len(a.arrivals)-1].unsure != a.unsure
+	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{
+		at: at, by: by, source: a.source, skipped: a.skipped, unsure: a.unsure, date: dates.FilmedAt(media.Position(0).Until(at)),
+	})
+	return news || a.doubts.Pending != 0 || a.firstLate() != 0
+}
+
+// doubtFrom doubts for good the parts that have come from a position on.
+func (a *audit) doubtFrom(at media.Position) {
+	for i := len(a.arrivals) - 1; i >= 0 && a.arrivals[i].at >= at; i-- {
+		a.arrivals[i].unsure = true
+	}
 }
 
 // zero is when the stamps would have been at 0, in Unix time, if the part began at some instant.
@@ -56,46 +75,103 @@ func (p arrival) zero(began media.Instant) time.Duration {
 	return began.Sub(0) + p.at.Until(0) - p.skipped
 }
 
+// latest is the zero by which the part had no delay.
+func (p arrival) latest() time.Duration { return p.zero(p.by.Add(-media.PartTime)) }
+
+// firstLate is the position from which all parts have come later than their dates say, or 0.
+func (a *audit) firstLate() (at media.Position) {
+	for _, p := range slices.Backward(a.arrivals) {
+		if p.source != a.source || p.date == 0 || p.by.Sub(p.date) <= media.PartTime+mostError {
+			break
+		}
+		at = p.at
+	}
+	return at
+}
+
 // review brings the doubts up to date.
 func (a *audit) review(dates media.Dates) media.Doubts {
-	var stretches []media.Stretch // the newest first
-	var bound, lately time.Duration
-	var recent int // where the last catchUpParts of a source begin
+	for i := range a.arrivals {
+		if p := &a.arrivals[i]; len(dates) > 0 && p.at.Seq() >= dates[0].Seq { // a take keeps only its newest dates
+			p.date = dates.FilmedAt(media.Position(0).Until(p.at))
+		}
+	}
+	for rest := a.arrivals; len(rest) > 0; {
+		count, _ := slices.BinarySearchFunc(rest, rest[0].source+1, func(p arrival, source int) int { return p.source - source })
+		judge(rest[:count], rest[0].source != a.source)
+		rest = rest[count:]
+	}
+	var doubted []media.Stretch // the newest first
 	for i, p := range slices.Backward(a.arrivals) {
-		if i+1 == len(a.arrivals) || a.arrivals[i+1].source != p.source {
-			recent = max(0, i+1-catchUpParts)
-			bound, lately = promptest(a.arrivals[max(0, i+1-hiccupParts):i+1]), promptest(a.arrivals[recent:i+1])+catchUpParts*partDrift
-		}
-		bound = min(bound+partDrift, promptest(a.arrivals[i:i+1]))
-		if len(dates) > 0 && p.at.Seq() >= dates[0].Seq { // a take keeps only its newest dates
-			a.arrivals[i].date = dates.FilmedAt(media.Position(0).Until(p.at))
-		}
-		date := a.arrivals[i].date
-		if date == 0 || !p.unsure && (p.zero(date)-bound).Abs() <= mostError && (i < recent || p.zero(date) <= lately+mostError) {
-			continue
-		}
-		if n := len(stretches); n == media.MaxDoubts || n > 0 && stretches[n-1].From == a.arrivals[i+1].at {
-			stretches[n-1].From = p.at
-		} else {
-			stretches = append(stretches, media.Stretch{From: p.at, To: p.at + 1})
-		}
-		if i+1 == len(a.arrivals) { // and so is the rest of its seq, which comes before the next review
-			stretches[0].To = media.PositionOf(p.at.Seq()+1, 0)
+		switch n := len(doubted); {
+		case p.sure:
+		case n == media.MaxDoubts, n > 0 && doubted[n-1].From == a.arrivals[i+1].at:
+			doubted[n-1].From = p.at
+		case i+1 == len(a.arrivals) && p.source == a.source:
+			doubted = append(doubted, media.Stretch{From: p.at, To: media.Ongoing})
+		default:
+			doubted = append(doubted, media.Stretch{From: p.at, To: p.at + 1})
 		}
 	}
-	if slices.Reverse(stretches); !slices.Equal(stretches, a.doubts.Stretches) {
-		a.doubts = media.Doubts{Revision: a.doubts.Revision + 1, Stretches: stretches}
-	}
+	slices.Reverse(doubted)
+	a.revise(doubted)
 	return a.doubts
 }
 
-// promptest is the earliest zero by those of some arrivals that are of the last one's source.
-func promptest(arrivals []arrival) time.Duration {
-	least := time.Duration(math.MaxInt64)
-	for _, p := range arrivals {
-		if p.source == arrivals[len(arrivals)-1].source {
-			least = min(least, p.zero(p.by.Add(-media.PartTime)))
+// judge holds the dates of one source's parts against the later parts, and then against the earlier ones.
+func judge(parts []arrival, ended bool) {
+	bound, hiccup := parts[len(parts)-1].latest(), promptestNow(parts, ended)
+	for i := range slices.Backward(parts) {
+		p := &parts[i]
+		bound, hiccup = min(bound+partDrift, p.latest()), hiccup+partDrift
+		p.tooLate = p.zero(p.date) - bound
+		p.sure = !p.unsure && (p.zero(p.date)-min(bound, hiccup)).Abs() <= mostError
+	}
+	for i := range parts {
+		p := &parts[i]
+		if bound = min(bound+partDrift, p.latest()); i <= max(0, len(parts)-catchUpParts) {
+			bound = p.latest()
+		}
+		p.sure = p.date == 0 || p.sure && p.zero(p.date) <= bound+mostError
+		p.wasSure = p.wasSure || p.sure
+	}
+}
+
+// promptestNow is the earliest zero by a source's newest parts. They are judged as one, so that a hiccup is over before it is doubted.
+func promptestNow(parts []arrival, ended bool) time.Duration {
+	newest := parts[len(parts)-1]
+	least := newest.latest()
+	for i, p := range slices.Backward(parts) {
+		if least = min(least, p.latest()); ended && len(parts)-i > hiccupParts || !ended && newest.by.Sub(p.by) >= hiccupTime {
+			break
 		}
 	}
 	return least
+}
+
+// revise keeps a stretch as it is while its start is forgotten, since each change is news for every fan.
+func (a *audit) revise(doubted []media.Stretch) {
+	pending := a.firstLate()
+	if len(doubted) > 0 {
+		oldest := a.arrivals[0].at
+		if was := a.doubts.Stretches; len(was) > 0 && was[0].Has(oldest) && doubted[0].Has(oldest) {
+			doubted[0].From = was[0].From
+		}
+		if doubted[len(doubted)-1].To == media.Ongoing && pending >= doubted[len(doubted)-1].From {
+			pending = 0
+		}
+	}
+	if !slices.Equal(doubted, a.doubts.Stretches) || pending != a.doubts.Pending {
+		a.doubts = media.Doubts{Revision: a.doubts.Revision + 1, Stretches: doubted, Pending: pending}
+	}
+}
+
+// corrections are the dates that the last review has proved late, and that may still move.
+func (a *audit) corrections(dates media.Dates) (moved media.Dates) {
+	for _, p := range a.arrivals {
+		if !p.wasSure && !p.unsure && p.tooLate > mostError && slices.Contains(dates, media.Date{Seq: p.at.Seq(), Filmed: p.date}) {
+			moved = append(moved, media.Date{Seq: p.at.Seq(), Filmed: p.date.Add(-p.tooLate)})
+		}
+	}
+	return moved
 }

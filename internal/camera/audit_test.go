@@ -104,8 +104,12 @@ func TestDriftHiccupsAndDropsBringNoDoubt(t *testing.T) {
 			}
 			s.film(t, 1, 800*time.Millisecond)
 		}
-		if s.feed.Doubts.Revision > 0 {
-			t.Errorf("with a drift of %v a part, its doubts are %v", drift, s.feed.Doubts)
+		close(s.queue)
+		for p := range s.queue {
+			d, at := p.feed.Doubts, media.PositionOf(p.seq, len(p.parts)-1)
+			if len(d.Stretches) > 0 || d.Pending != 0 && at >= d.Pending+hiccupParts {
+				t.Fatalf("with a drift of %v a part, its doubts at %d are %v", drift, at, d)
+			}
 		}
 	}
 }

@@ -50,6 +50,7 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	t := transcoder{
 		ladder: v.Ladder, fps: rate, preset: cmp.Or(feed.Preset, presetFor(1, rate)), log: log,
 		sound: decode.Choice{Track: feed.SoundTrack, Channels: feed.SoundChannels},
+		told:  decode.Told{Live: feed.SourceKind == venue.LiveSource, Recording: feed.SourceKind == venue.RecordedSource, Rate: feed.SourceFPS},
 	}
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()

@@ -18,8 +18,8 @@ const (
 // dater works out when a feed's seqs were filmed, from when its parts come. A part can be late but never early, so the
 // promptest of the last few says the most. That follows a camera whose clock drifts, and ignores a hiccup.
 //
-// A source's first date goes by a single part, which is late. So that date is provisional, and moves as prompter parts come. No other
-// date ever moves, since a replay may have been cut by it. A source that returns late from an outage counts as new: only the next seconds show
+// A source's first date goes by a single part, which is late. So that date is provisional, and moves as prompter parts come. It moves
+// no other, since a replay may have been cut by it. A source that returns late from an outage counts as new: only the next seconds show
 // whether it catches up, or was off the air for longer than its stamps say.
 type dater struct {
 	dates media.Dates
@@ -93,9 +93,10 @@ func (d *dater) date(seq int, fresh bool) {
 }
 
 // drop says that the source has gone, so what its parts showed no longer holds. If its date was still provisional, nothing tells how late
-// they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So it is undated.
+// they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So its date is in doubt.
+// It has none if it was still gaining on a backlog, or left before that could show, since it may then be seconds late.
 func (d *dater) drop() {
-	if d.endDoubt(); d.moving && d.punctual {
+	if d.endDoubt(); d.moving && (d.punctual || len(d.zeros) > 2*media.Parts && d.keepsPace()) {
 		d.date(d.first, false)
 	} else if d.moving {
 		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})

@@ -94,7 +94,7 @@ func TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot(t *testing.T) {
 }
 
 func TestBugABacklogAfterAHiddenGapIsDatedByTheClock(t *testing.T) {
-	if knownbug.Fails(t, "T8-5") {
+	if knownbug.Fails(t, "T8-5", "are misdated") {
 		return
 	}
 	if misdated, _ := (pause{lost: 2 * time.Second, heldUp: time.Second, speed: 20}).outcome(t); misdated > 0 {
@@ -142,26 +142,5 @@ func TestBugACameraThatCatchesUpSlowlyIsDatedByItsStamps(t *testing.T) {
 		if misdated, _ := (pause{lost: lost, shown: lost, heldUp: 900 * time.Millisecond, speed: 1.06}).outcome(t); misdated > 0 {
 			t.Errorf("after a loss of %v, %v are misdated", lost, misdated)
 		}
-	}
-}
-
-func TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps(t *testing.T) {
-	if knownbug.Fails(t, "T14-2") {
-		return
-	}
-	const began = media.Instant(1e12)
-	var d dater
-	for at := range media.PositionOf(12, 0) {
-		came := media.Position(0).Until(at + 1)
-		if at == media.PositionOf(6, 0) {
-			d.doubt()
-		}
-		if at.Seq() >= 6 {
-			came = max(came, min(came+700*time.Millisecond, 21700*time.Millisecond))
-		}
-		d.see(at, began.Add(came))
-	}
-	if off := d.dates.FilmedAt(12 * time.Second).Sub(began.Add(12 * time.Second)); off != 0 {
-		t.Errorf("it is misdated by %v", off)
 	}
 }

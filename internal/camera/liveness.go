@@ -28,7 +28,7 @@ func (f *feeder) takeFacts() {
 	if schedule := f.decoder.Facts.Schedule.Load(); schedule != nil {
 		f.mayBeLive, f.began, f.timeline.Scheduled = false, cmp.Or(schedule.Due, time.Now()), true
 		f.log.Info("playing a live playlist", "behind_ms", schedule.Lag.Milliseconds())
-	} else if played > passed+passed/drift+maxStored {
+	} else if played > passed+passed/drift+maxStored && !f.told.Live {
 		f.mayBeLive, f.began, *f.repeats = false, time.Now().Add(-played), repeats{}
 	}
 	f.timeline.Live = f.mayBeLive && f.decoder.Live()
@@ -36,7 +36,7 @@ func (f *feeder) takeFacts() {
 
 // ended forgets a source that has come whole at over twice its speed, and so is a short recording.
 func (f *feeder) ended() {
-	if f.mayBeLive && !f.repeats.returned && f.timeOf(f.out.frames) > 2*f.shown.Arrived.Sub(f.repeats.first.Arrived) {
+	if f.mayBeLive && !f.told.Live && !f.repeats.returned && f.timeOf(f.out.frames) > 2*f.shown.Arrived.Sub(f.repeats.first.Arrived) {
 		*f.repeats = repeats{}
 	}
 }
@@ -52,5 +52,35 @@ func (f *feeder) awaitTurn(ctx context.Context, frames int) {
 		wait := time.Until(f.began.Add(f.timeOf(f.out.frames + f.skipped + frames)))
 		f.watchdog.Reset(max(0, wait) + f.stallLimit())
 		sleep.For(ctx, wait)
+	}
+}
+
+// maxRewind is how long before its schedule ffmpeg may begin a source.
+const maxRewind = 2 * time.Minute
+
+// unscheduled tells whether a frame of a Stamped source is from before its start, or has come before. reached is its track's highest stamp.
+func (f *feeder) unscheduled(frame decode.Frame, reached *time.Duration) bool {
+	schedule := f.decoder.Facts.Schedule.Load()
+	if schedule == nil || !schedule.Stamped {
+		return false
+	}
+	early, back := schedule.From-frame.Stamp, *reached-frame.Stamp
+	if schedule.Lag > 0 && f.timeOf(1)/2 < early && early < maxRewind || *reached != 0 && 0 <= back && back < maxStored {
+		return true
+	}
+	*reached = frame.Stamp
+	return false
+}
+
+// scheduleFirst makes the first picture of a Stamped source due by its stamp.
+func (f *feeder) scheduleFirst(stamp time.Duration) {
+	schedule := f.decoder.Facts.Schedule.Load()
+	if schedule == nil || !schedule.Stamped || schedule.Lag == 0 {
+		return
+	}
+	if due := schedule.Due.Add(stamp - schedule.From); stamp > schedule.From-maxRewind && time.Until(due) <= schedule.Lag {
+		f.began = due
+	} else {
+		f.decoder.Facts.Unrelated.Store(true)
 	}
 }

@@ -37,7 +37,7 @@ type parcel struct {
 	seq   int
 	parts []ingest.Part
 	began time.Time
-	again bool // it has been posted before, with other dates
+	again bool // it has been posted before, with other dates or doubts
 }
 
 // sent is how many of the parts need not be put again. Dates go with a seq's first part, and the last of a source may have moved one.
@@ -109,9 +109,9 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 				s.began = s.began.Add(-maxBacklog)
 			}
 		}
-		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
-		if s.audit.see(s.next, by); len(s.parts) == 0 {
-			s.feed.Doubts = s.audit.review(s.dater.dates)
+		s.feed.Inits, s.feed.Revised = f.inits, false
+		if news := s.audit.see(s.next, by, s.dater.dates); len(s.parts) == 0 || news && !s.dater.moving {
+			s.review()
 		}
 		if !s.dater.punctual {
 			s.feed.FinalAt = s.dater.finalAt
@@ -119,6 +119,17 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 		s.post(part, s.next+1)
 	}
 	return err
+}
+
+// review brings the feed's dates and doubts up to date.
+func (s *sender) review() {
+	doubts := s.audit.review(s.dater.dates)
+	if moved := s.audit.corrections(s.dater.dates); moved != nil {
+		s.dater.dates = s.dater.dates.Merge(moved)
+		doubts = s.audit.review(s.dater.dates)
+	}
+	s.feed.Revised = doubts.Revision != s.feed.Doubts.Revision || !slices.Equal(s.feed.Dates, s.dater.dates)
+	s.feed.Dates, s.feed.Doubts = s.dater.dates, doubts
 }
 
 // sendLive is send for a source whose newest picture had been filmed by a given time. The part may be older, having waited for its sound.
@@ -129,6 +140,7 @@ func (s *sender) sendLive(f *footage, filmed time.Time) error {
 
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
+	s.doubtProvisional()
 	s.dater.drop()
 	s.audit.source++
 	s.endSegment()
@@ -136,6 +148,7 @@ func (s *sender) endShort() {
 
 // pause is endShort for a source that stays, and whose next seq was filmed so much later than its number says. If it has returned late, that is only the least.
 func (s *sender) pause(later time.Duration, late bool) {
+	s.doubtProvisional()
 	if s.dater.shift(later); late {
 		s.dater.doubt()
 	}
@@ -143,12 +156,17 @@ func (s *sender) pause(later time.Duration, late bool) {
 	s.endSegment()
 }
 
+// doubtProvisional is for a source's first date, if that is about to be cut short. One that follows a late return has its stamps to go by.
+func (s *sender) doubtProvisional() {
+	if s.dater.moving && s.dater.doubted == 0 && !s.dater.punctual {
+		s.audit.doubtFrom(media.PositionOf(s.dater.first, 0))
+	}
+}
+
 func (s *sender) endSegment() {
-	moved := !slices.Equal(s.feed.Dates, s.dater.dates)
-	s.feed.Dates, s.feed.Doubts = s.dater.dates, s.audit.review(s.dater.dates)
-	if len(s.parts) > 0 {
+	if s.review(); len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
-	} else if moved { // no part is left to take the date to the origins
+	} else if s.feed.Revised { // no part is left to take that to the origins
 		s.last.feed, s.last.again = s.feed, true
 		s.enqueue(s.last)
 	}

@@ -28,8 +28,7 @@ const (
 	stallTime = stall.Time
 	// pictureTime is for how long sound alone keeps a source: two of the longest usual intervals between key frames.
 	pictureTime = 20 * time.Second
-	// maxStored is more than a relay keeps of a camera for a new reader, which is from its last key frame on.
-	maxStored = 12 * time.Second
+	maxStored   = decode.MaxStored
 	// warnEvery keeps a lasting fault from filling the log.
 	warnEvery = 10 * time.Second
 )
@@ -39,6 +38,7 @@ type transcoder struct {
 	fps
 	ladder plan.Ladder
 	sound  decode.Choice
+	told   decode.Told
 	preset string
 	log    *slog.Logger
 	// frames, unless 0, is how many to encode, as fast as can be. Otherwise a recording is played at its own pace.
@@ -114,17 +114,20 @@ type feeder struct {
 	news      *rtsp.News
 	spans     []*span // of the files that have not ended
 
-	shown           decode.Frame   // the picture of the last frame
-	field           decode.Field   // of the last picture
-	began           time.Time      // when the source was opened. One that is live after all has been filming since then.
-	skipped         int            // the timeline's frames, less those that were written
-	fileFrom        int            // how many frames were written before the file that is playing
-	ahead           []decode.Frame // the picture that has come, and any that were read after it
-	editor          soundEditor
-	pace            pace
-	heard           bool
-	mayBeLive       bool // its protocol does not tell, and it has not yet proved to be a recording
-	jumps, refusals rate.Sometimes
+	shown     decode.Frame   // the picture of the last frame
+	field     decode.Field   // of the last picture
+	began     time.Time      // when the source was opened. One that is live after all has been filming since then.
+	skipped   int            // the timeline's frames, less those that were written
+	fileFrom  int            // how many frames were written before the file that is playing
+	ahead     []decode.Frame // the picture that has come, and any that were read after it
+	editor    soundEditor
+	pace      pace
+	heard     bool
+	mayBeLive bool                                   // its protocol does not tell, and it has not yet proved to be a recording
+	prompt    time.Time                              // see noteDoubts
+	reached   struct{ picture, sound time.Duration } // see unscheduled
+
+	jumps, refusals, partings rate.Sometimes
 }
 
 func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer) *feeder {
@@ -134,9 +137,10 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 		mayBeLive: !in.live && t.frames == 0,
 		decoder:   decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
 		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Looped: in.looped, Unpaced: t.frames > 0},
-		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
+		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery}, partings: rate.Sometimes{Interval: warnEvery},
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
+	f.decoder.Told = t.told
 	f.news, f.repeats = cmp.Or(in.news, new(rtsp.News)), cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
 	return f
@@ -188,6 +192,9 @@ func (f *feeder) takeSound(sound decode.Frame) {
 	if sound.EndsPiece {
 		f.timeline.EndSound()
 		f.sounds = nil
+		return
+	}
+	if f.unscheduled(sound, &f.reached.sound) {
 		return
 	}
 	if !f.heard && slices.ContainsFunc(f.sound.Channels, func(c int) bool { return c > sound.Channels }) {
@@ -280,13 +287,16 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	if picture.EndsPiece {
 		return f.nextPiece(ctx, picture)
 	}
-	if f.repeated(picture) {
+	if f.unscheduled(picture, &f.reached.picture) || f.repeated(picture) {
 		f.decoder.Recycle(picture.Bytes)
 		return nil
 	}
 	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing
 	first := f.out.frames == 0
+	if first {
+		f.scheduleFirst(picture.Stamp)
+	}
 	if f.out.frames == f.fileFrom && len(f.spans) > 0 {
 		f.timeline.Lead += f.spans[0].lead(picture.Stamp, f.timeline.Indexed)
 		f.timeline.Stated = f.spans[0].slide
@@ -340,6 +350,7 @@ func (f *feeder) show(ctx context.Context) error {
 	}
 	if !f.timeline.Unpaced {
 		f.pace.note(f.log, f.timeOf(f.out.frames+f.skipped), offered)
+		f.noteDoubts(time.Now())
 	}
 	f.hearTheRest()
 	return f.playSound()

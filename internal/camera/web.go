@@ -118,6 +118,7 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 	case playlist.Is(start):
 		hangUp()
 		return w.play(ctx, d, w.document)
+	case d.Told.Live:
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:
 		return d.Stream(ctx, body)
 	case !tracks.Splits(start) && r.answer.ContentLength > 0: // ffmpeg may have to seek in it
@@ -161,14 +162,14 @@ func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error
 }
 
 func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(context.Context, *url.URL) (string, *url.URL, error)) error {
-	w.playlist.Fetch = fetch
+	w.playlist.Fetch, w.playlist.Live, w.playlist.Recording = fetch, w.playlist.Live || d.Told.Live, d.Told.Recording
 	start, err := w.playlist.Await(ctx, w.url)
 	if err != nil {
 		return err
 	}
 	args := fetchArgs(w.url.String())
 	if start.Live {
-		d.Facts.Schedule.Store(&decode.Schedule{Due: start.Due, Lag: start.Lag})
+		d.Facts.Schedule.Store(&decode.Schedule{Due: start.Due, Lag: start.Lag, Stamped: start.Stamped, From: start.From})
 	}
 	if start.Lag == 0 {
 		d.Facts.Unsure.Store(start.Live)
@@ -178,6 +179,11 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(cont
 	defer watching.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	if start.Stamped {
+		watching.Go(func() { end(w.playlist.WatchStamps(ctx, start, d.Facts.Unsure.Store)) })
+		err = d.Fetch(ctx, args)
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	// ffmpeg counts in its own copy. If the playlist moves before the first picture, nothing tells which copy that was.
 	overtaken := sync.OnceValue(func() bool {
 		if w.overtaken++; d.Began() {

@@ -126,6 +126,8 @@ type Feed struct {
 	// Provisional stands in place of Dates for some seconds after a camera has come or returned. The last of them may be seconds late,
 	// so a viewer should wait before it changes to or from those pictures.
 	Provisional media.Dates `json:"provisional,omitempty"`
+	// Doubts are the stretches whose dates may be wrong. A viewer who changes angle to or from one should be told.
+	Doubts []Doubt `json:"doubts,omitempty"`
 	// OffAir says that no video of the camera has reached the link for some seconds. What it filmed before can still be sought.
 	OffAir bool `json:"offAir,omitempty"`
 
@@ -161,6 +163,20 @@ type Angle struct {
 	Length int         `json:"length"`
 	EndMs  int         `json:"endMs"`
 	Dates  media.Dates `json:"dates"`
+	Doubts []Doubt     `json:"doubts,omitempty"`
+}
+
+// Doubt runs from one media time up to another.
+type Doubt struct {
+	FromMs int64 `json:"fromMs"`
+	ToMs   int64 `json:"toMs"`
+}
+
+func doubtsOf(d media.Description) (doubts []Doubt) {
+	for _, s := range d.Doubts.Stretches {
+		doubts = append(doubts, Doubt{media.Position(0).Until(s.From).Milliseconds(), media.Position(0).Until(s.To).Milliseconds()})
+	}
+	return doubts
 }
 
 // Rendition is the answer to GET /v1/feeds/FEED/RUNG. Signed covers the take, so players ask by full name.

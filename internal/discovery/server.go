@@ -197,13 +197,15 @@ func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
 			plays, endMs := len(d.Renditions) > 0 && !d.Broken, int(d.Duration().Milliseconds())
 			if d.IsAngle() {
 				if plays {
-					angles = append(angles, Angle{Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates})
+					angles = append(angles, Angle{
+						Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates, Doubts: doubtsOf(d),
+					})
 				}
 				continue
 			}
 			f := Feed{
 				Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
-				EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles, OffAir: d.OffAir,
+				EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles, OffAir: d.OffAir, Doubts: doubtsOf(d),
 			}
 			if d.FinalAt > 0 {
 				f.Dates, f.Provisional = nil, d.Dates

@@ -40,6 +40,8 @@ type Feed struct {
 	FinalAt int `json:"final_at,omitempty"`
 	// Doubts names footage whose dates may be wrong. A cut of it says so.
 	Doubts media.Doubts `json:"doubts,omitzero"`
+	// Revised says that the dates or the doubts have changed since the last part, so that the next waits for a declaration.
+	Revised bool `json:"-"`
 }
 
 // DatingTime is the longest that a date may be provisional.

@@ -135,7 +135,7 @@ func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	if seq != noSeq && seq < r.first {
 		return r.id, Refuse(http.StatusGone, "%s has been withdrawn, and goes on at seq %d", f.Name, r.first)
 	}
-	if f.Dates, f.FinalAt, f.Doubts, f.Began = nil, 0, (media.Doubts{}), (time.Time{}); !reflect.DeepEqual(r.feed, f) {
+	if f.Dates, f.FinalAt, f.Doubts, f.Began, f.Revised = nil, 0, (media.Doubts{}), (time.Time{}), false; !reflect.DeepEqual(r.feed, f) {
 		r.feed, r.id = f, media.ID{Feed: f.Name, Take: NewTake()}
 		c.ranks[r.id], r.place = rank{place: r.place}, 0
 	}
@@ -238,7 +238,11 @@ func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, se
 			defer turn.end()
 		}
 		if sent > 0 {
-			before[o.Name].await(ctx)
+			if before[o.Name].await(ctx); f.Revised {
+				if err := c.declare(ctx, o, id, f); err != nil {
+					return err
+				}
+			}
 			err := c.putParts(ctx, o, id, seq, sent, parts[sent:])
 			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
 				return err

@@ -228,6 +228,7 @@ func (o *origin) angleOf(name, title string, footage catalog.Splice, lead media.
 		feed.Inits = append(feed.Inits, r.Init)
 	}
 	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, feed)
+	d.Doubts = footage.Doubts()
 	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), End: footage.End(), Lead: lead}
 	return angle{d, footage}, err
 }

@@ -108,6 +108,12 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 		if presets := []string{"ultrafast", "superfast", "veryfast", "faster", "fast", "medium"}; f.Preset != "" && !slices.Contains(presets, f.Preset) {
 			m.add(fmt.Sprintf("feeds[%d].preset", i), "is %q, want one of %v", f.Preset, presets)
 		}
+		if !slices.Contains([]string{"", LiveSource, RecordedSource}, f.SourceKind) {
+			m.add(fmt.Sprintf("feeds[%d].source_kind", i), "is %q, want %s or %s", f.SourceKind, LiveSource, RecordedSource)
+		}
+		if valid := f.SourceFPS == 0 || 1 <= f.SourceFPS && f.SourceFPS <= 240; !valid {
+			m.add(fmt.Sprintf("feeds[%d].source_fps", i), "is %v, want 1 to 240, or 0 to have it measured", f.SourceFPS)
+		}
 		if f.DelayMs < 0 || f.DelayMs > 10_000 {
 			m.add(fmt.Sprintf("feeds[%d].delay_ms", i), "is %d, want 0 to 10000", f.DelayMs)
 		}

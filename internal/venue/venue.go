@@ -141,6 +141,10 @@ type Feed struct {
 	Host   string `yaml:"host,omitempty"`                 // where the playbook installs its encoder
 	Source string `yaml:"source,omitempty" venue:"prose"` // what `kestrel camera` reads
 	Preset string `yaml:"preset,omitempty"`               // x264's; empty picks one by the machine's cores
+	// SourceKind is LiveSource or RecordedSource, for a URL whose protocol carries both. If it is empty, the source must show which it is.
+	SourceKind string `yaml:"source_kind,omitempty"`
+	// SourceFPS is how many pictures a second a source with no time stamps has. If it is 0, that is measured.
+	SourceFPS float64 `yaml:"source_fps,omitempty"`
 	// DelayMs is how long its pictures take to reach the encoder, which dates them that much earlier.
 	DelayMs int `yaml:"delay_ms,omitempty"`
 	// SoundTrack picks one of the source's tracks of sound, counted from 1. Zero is the first.
@@ -148,6 +152,12 @@ type Feed struct {
 	// SoundChannels picks that track's left and right channel, or one for both, counted from 1. With none, all are mixed down.
 	SoundChannels []int `yaml:"sound_channels,omitempty,flow"`
 }
+
+// The values of a Feed's SourceKind.
+const (
+	LiveSource     = "live"
+	RecordedSource = "recording"
+)
 
 // Feed finds a feed by name.
 func (v *Venue) Feed(name string) (Feed, bool) {

@@ -431,7 +431,10 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-loop-skips-joined.md) | A loop skipped files that were joined to it | Mended |
 | [Cameras](n-camera-slow-pictures.md) | A camera with 2 pictures a second was dated 2 s late | Mended |
 | [Cameras](n-camera-many-slices.md) | An origin refused pictures of over 50 slices | Mended |
-| [N-camera-1 to N-camera-6](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
+| [N-camera-2 to N-camera-6](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
+| [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
+| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** for a manifest with no timeline |
+| [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |
 | [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |
 | [T34-3](T34-3-hlsjs-skips-a-paused-replay.md) | The library with hls.js left out a minute of a paused replay | Mended |
 | [T34-4](T34-4-element-paused.md) | The library skipped as much as its element had been paused for | Mended |

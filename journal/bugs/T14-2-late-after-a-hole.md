@@ -10,6 +10,8 @@ The date now goes by the stamps if the parts have gained over 32 ms in each of t
 | Evenly late for 8 s | The stamps hid some of the hole. | They are true, and it catches up later. Up to then it is dated late. |
 | Evenly late, and another hole within 8 s | The stamps are true, and its route is congested. | They hid some of the first. What lies between is dated early. |
 
-To wait longer would hold up cuts, and only move the bound. To leave both undated would take such a camera out of every cut. `TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps`.
+To wait longer would hold up cuts, and only move the bound. To leave both undated would take such a camera out of every cut.
+
+The first row is now [put right when the camera catches up](../capture-times.md), if that is within a minute. `TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps`. Beyond that it is open: `TestBugACameraThatStaysLateForOverAMinuteIsStillDoubted`.
 
 Nothing else that a source sends [tells them apart](T8-5-gap-longer-than-its-stamps.md#other-evidence-does-not-help) for sure. A cut of such footage now [says that it may be out of step](T8-5-gap-longer-than-its-stamps.md#the-cut-says-so).

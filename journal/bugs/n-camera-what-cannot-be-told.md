@@ -1,18 +1,15 @@
-# N-camera-1 to N-camera-6: what a source does not show
+# N-camera-2 to N-camera-6: what a source does not show
 
 A review of the manual and the history listed these. In each, two sources that need different answers send the same bytes at the same instants.
 
 | Bug | The two sources | |
 |---|---|---|
-| N-camera-1 | A recording of no stated length, and a relay with 12 s in store | They differ only after those 12 s. To decode that far before showing anything would hold 1 GB of HD pictures, or decode them twice. Not built. A setting would leave one default wrong. |
-| N-camera-2 | Sound whose stamps go wrong by 80 ms, and sound whose stamps were wrong by that and are put right | Any rule leaves one of them 80 ms off. Encoders correct drift by such steps, so ignoring them would add up. |
-| N-camera-3 | A prompt camera that drops, and one whose backlog had not begun to shrink | Tried: keep the date if the parts gained under 0.1 s in a segment. `TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` then had footage dated 2.39 s late. No date is better than that. |
+| N-camera-2 | Sound whose stamps go wrong by 80 ms, and sound whose stamps were wrong by that and are put right | Any rule leaves one of them 80 ms off. Encoders correct drift by such steps, so ignoring them would add up. The camera is now in doubt from then on. |
+| N-camera-3 | A prompt camera that drops, and one whose backlog had not begun to shrink | Tried: keep the date if the parts gained under 0.1 s in a segment. `TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` then had footage dated 2.39 s late. No date is better than that. One that has lasted two segments and kept pace for the last now keeps its date, in doubt: `TestBugACameraThatDropsAfterSixSecondsIsDated`. |
 | N-camera-4 | MPEG-TS that has lost whole packets at its start, and a capture that began there | They are the same file. |
-| N-camera-6 | An ended playlist with no type that lists all from its first segment, and a recording | They are the same files. |
+| N-camera-6 | An ended playlist with no type that lists all from its first segment, and a recording | They are the same files. `source_kind` tells them apart: `TestBugAnEndedPlaylistIsWhatTheVenueFileSays`. To demand it would stop recordings that play today. |
 
-N-camera-5, the lag of [DASH](../camera-playlists.md), could be known by fetching its segments ourselves. That has not been tried.
-
-An encoder that is evenly starved, and a hidden gap of under 0.2 s, are cases of [T8-5 and T14-2](T8-5-gap-longer-than-its-stamps.md).
+A hidden gap of under 0.2 s is a case of [T8-5 and T14-2](T8-5-gap-longer-than-its-stamps.md).
 
 ## T28-3
 
@@ -25,7 +22,9 @@ Tried: leave counted pictures out until their rate has been measured. These are 
 | 7 | 12 s | 0.29 s | none |
 
 That loses seconds of footage at each connection, and is still not right. So the pictures play, and cuts warn of them until seven rates are known. `TestBugCountedPicturesAreDoubtedUntilTheirRateIsKnown`
+With `source_fps` nothing is measured. `TestBugBarePicturesPlayAtTheRateThatTheVenueFileGives`
 
 ## T19-1
 
 To reconnect when one track steps alone was considered and not built. A new connection believes the stamps, which is the reading that is wrong today.
+So the timeline says when a step has changed how the tracks arrive beside each other, and the camera is in doubt for as long as that lasts. `TestBugSoundAfterAStepOfOneTrackIsInStepOrSaidToBeApart`

@@ -111,6 +111,7 @@ export interface Camera {
   silent_ms?: number;
   dates?: SeqDate[];
   final_at?: number;
+  doubts?: { stretches?: { from: number; to: number }[] };
   other_takes?: Camera[];
   codecs?: string;
   init?: string;

@@ -118,6 +118,11 @@ export class Monitor {
     return Boolean(dates && final_at && end <= positionOf(final_at) && !isBeforeLast(dates, mediaMs));
   }
 
+  private isDoubted(mediaMs: number): boolean {
+    const position = mediaMs / PART_MS;
+    return Boolean(this.camera.doubts?.stretches?.some(({ from, to }) => from <= position && position < to));
+  }
+
   /** Shows the picture of an instant, or the nearest that it has. An undated camera can only show its newest. */
   show(instant: number, playing: boolean): void {
     const { video } = this;
@@ -130,7 +135,8 @@ export class Monitor {
     const missing = ranOut || !(Math.abs(atMs - wantedMs) < JUMP_MS);
     const undated = this.dated && filmedAt(this.camera.dates!, atMs + this.zeroMs) === 0;
     const unsure = this.dated && !undated && this.isUnsure(wantedMs + this.zeroMs);
-    const note = unsure ? " · not yet dated" : missing || undated ? " · no picture" : this.dated ? "" : " · live only";
+    const aside = !this.dated ? " · live only" : this.isDoubted(atMs + this.zeroMs) ? " · may be out of step" : "";
+    const note = unsure ? " · not yet dated" : missing || undated ? " · no picture" : aside;
     say(
       this.caption,
       this.title + (this.outage ? ` · ${this.outage}` : note),

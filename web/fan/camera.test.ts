@@ -90,3 +90,12 @@ test("TestBugACameraThatHasJustComeHasNotStopped", () => {
   const come = { ...off, provisional: [{ seq: 0, filmed: 1000 }] };
   assert.deepEqual([hasStopped(off), hasStopped(come), hasStopped(come, 3000)], [true, false, true]);
 });
+
+test("TestBugAFanIsToldOfADoubtInEitherOfACamerasTakes", () => {
+  const [earlier, main] = [new EarlierTakes(), filming("main", 2, [0, 130_000])];
+  earlier.note([{ ...filming("main", 1, [0, 100_000]), doubts: [{ fromMs: 4000, toMs: 6000 }] }]);
+  earlier.note([main]);
+  const doubted = (take: number) => [3999, 4000, 6000].map((atMs) => earlier.doubts(main, { take, atMs }));
+  assert.deepEqual(doubted(1), [false, true, false]);
+  assert.deepEqual(doubted(2), [false, false, false]);
+});

@@ -2,7 +2,7 @@
 //
 // Nobody signs the list of feeds, and an honest one lacks a camera while its encoder or the origins restart. So the list
 // only suggests where to start. A camera that the fan has picked, or that has played, is left only by a tap.
-import { filmedAt } from "../player/dates";
+import { filmedAt, inDoubt } from "../player/dates";
 import type { Angle, Feed } from "../player/main";
 import { type Point, across } from "../player/playback";
 
@@ -87,6 +87,11 @@ export class EarlierTakes {
     const instant = filmedAt(datesOf(shown), point?.atMs ?? 0);
     const begun = [to, ...this.takes].find((take) => take.name === to.name && datesOf(take)[0]?.filmed <= instant);
     return across(point, shown, live ? to : (begun ?? to));
+  }
+
+  /** Whether a point's date may be wrong. */
+  doubts(camera: Feed | Angle, point: Point): boolean {
+    return inDoubt(this.of(camera, point), point.atMs);
   }
 }
 

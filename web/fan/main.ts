@@ -133,10 +133,13 @@ function showWatched(): void {
   markWatched((awaited?.camera ?? watched)?.name ?? "", angle?.name ?? "");
 }
 
-/** The cue for the instant on the screen, in another angle. */
+/** The cue for the instant on the screen, in another angle. The fan is told if it may show another. */
 function sameInstant(to: Feed | Angle): Cue | undefined {
   const cue = playback?.cue();
-  const point = angle && earlier.across(cue?.point, angle, to, cue?.live);
+  if (!angle || !cue?.point) return undefined;
+  const point = earlier.across(cue.point, angle, to, cue.live);
+  if (point ? earlier.doubts(angle, cue.point) || earlier.doubts(to, point) : !cue.live)
+    remark("These angles may be out of step.");
   return point && { ...cue, point };
 }
 

@@ -11,6 +11,16 @@ export interface SeqDate {
   filmed: number;
 }
 
+/** A stretch of media time whose dates may be wrong. */
+export interface Doubt {
+  fromMs: number;
+  toMs: number;
+}
+
+/** Whether a feed or an angle may be out of step with the others at a media time. */
+export const inDoubt = ({ doubts }: { doubts?: Doubt[] }, mediaMs: number): boolean =>
+  !!doubts?.some(({ fromMs, toMs }) => fromMs <= mediaMs && mediaMs < toMs);
+
 /**
  * Whether a media time is dated rightly though the last date is provisional. The seq before that date may have ended short, and the camera
  * have returned before its time was up.

@@ -1,5 +1,5 @@
 // Asks a link for the venue's links, its feeds, and what a decoder needs for each. See internal/discovery.
-import type { SeqDate } from "./dates";
+import type { Doubt, SeqDate } from "./dates";
 import { type Keys, matches } from "./header";
 import { type Rendition, fullName, parseID, renditionName } from "./media";
 import type { LinkID } from "./plan";
@@ -49,6 +49,8 @@ export interface Feed {
   dates?: SeqDate[];
   /** In place of dates, for some seconds after a camera has come or returned. The last of them may be seconds late. */
   provisional?: SeqDate[];
+  /** Where the dates may be wrong. A fan who changes angle there should be told. */
+  doubts?: Doubt[];
   /** No video of the camera has come for some seconds. */
   offAir?: boolean;
   /** The media time at which a replay ends, which may be inside its last segment. */
@@ -62,7 +64,8 @@ export interface Feed {
 }
 
 /** A replay that is listed only with another. It has a full name, and its camera's title. */
-export type Angle = Required<Pick<Feed, "name" | "take" | "title" | "length" | "endMs" | "dates">>;
+export type Angle = Required<Pick<Feed, "name" | "take" | "title" | "length" | "endMs" | "dates">> &
+  Pick<Feed, "doubts">;
 
 /** A link's feeds: either in full, or as the parts that make them from those of the version that was asked after. */
 export interface Answer {

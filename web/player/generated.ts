@@ -36,6 +36,7 @@ export const ATTESTATION_FEED = "/attestation";
 export enum Stage {
   Draft = 1,
   Finished = 2,
+  Answered = 3,
 }
 export enum Removal {
   Kept = 0,

@@ -3,6 +3,7 @@ export type { Options, Status } from "./kestrel";
 export { Kestrel } from "./library";
 export type { Angle, Edge, Feed, Link, Venue } from "./discovery";
 export { Kind, PARTS, PathState, Speed } from "./generated";
+export { type Doubt, inDoubt } from "./dates";
 export { type Cue, type Playback, type Point, across } from "./playback";
 export { hasMediaSource } from "./mediasource";
 export type { Part } from "./phone/phone";

@@ -155,6 +155,12 @@ test("a camera is provisional only if both links say so", async () => {
   }
 });
 
+test("TestBugACameraIsInDoubtIfEitherLinkSaysSo", async () => {
+  const [sure, doubts] = [{ ...feed("main"), length: 0 }, [{ fromMs: 200, toMs: 800 }]];
+  assert.deepEqual((await shownOf([[sure], [{ ...sure, doubts }]]))[0].doubts, doubts);
+  assert.deepEqual((await shownOf([[{ ...sure, doubts }], [sure]]))[0].doubts, doubts);
+});
+
 test("TestBugTheFirstCameraIsOneThatIsOnTheAir", async () => {
   const camera = (name: string, offAir: boolean) => ({ name, take: 1, title: name, length: 0, created: "", offAir });
   const links = [0, 1].map((id) => ({ id, name: "", url: "" }));

@@ -123,13 +123,14 @@ const checked = (feeds: Feed[]): Feed[] =>
     angles: (feed.angles ?? []).slice(0, MOST_ITEMS).map(checkedAngle),
   }));
 
-const checkedAngle = ({ name, take, title, length, endMs = 0, dates = [] }: Feed | Angle): Angle => ({
+const checkedAngle = ({ name, take, title, length, endMs = 0, dates = [], doubts }: Feed | Angle): Angle => ({
   name: short(name),
   take: Number(take),
   title: short(title),
   length: Number(length),
   endMs: Number(endMs),
   dates: checkedDates(dates),
+  ...(doubts && { doubts: doubts.slice(0, MOST_ITEMS).map(({ fromMs, toMs }) => ({ fromMs: +fromMs, toMs: +toMs })) }),
 });
 
 const checkedDates = (dates: SeqDate[]) =>
@@ -146,6 +147,7 @@ function join({ provisional, offAir, ...first }: Feed, second: Feed): Feed {
     ...first,
     dates: agreed(first.dates, second.dates),
     ...(provisional && second.provisional && { provisional: agreed(provisional, second.provisional) }),
+    ...(second.doubts && first.take === second.take && !first.doubts?.length && { doubts: second.doubts }),
     ...(offAir && second.offAir && { offAir }),
     picture: first.picture || second.picture,
     angles: merge([first.angles ?? [], second.angles ?? []], (angle) => angle),

@@ -61,8 +61,9 @@ type Choice struct {
 // Decoder decodes one source. Its user must take from both channels.
 type Decoder struct {
 	Pictures, Sound chan Frame
-	// Choice may be set before the first use.
+	// Choice and Told may be set before the first use.
 	Choice Choice
+	Told   Told
 	// NeedsSound may be too. It makes an error of a track of sound that cannot be decoded at all.
 	NeedsSound bool
 	// Facts may be replaced before the first use.
@@ -191,7 +192,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(F
 		args = append(args, "-threads", fetchThreads)
 	}
 	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
-	var clock *restamper
+	var clock clock
 	var steps stepWatch
 	var log frameLog
 	log = frameLog{picture: func(e entry) {

@@ -12,6 +12,10 @@ type Facts struct {
 	Schedule atomic.Pointer[Schedule]
 	// Unsure says that nothing tells just when the pictures that now come were filmed.
 	Unsure atomic.Bool
+	// Starved says that the pictures have long been waiting for the encoder, and Apart that the sound may be out of step with them.
+	Starved, Apart atomic.Bool
+	// Unrelated says that the stamps are not those of which a Schedule speaks.
+	Unrelated atomic.Bool
 	// Spliced says that a step of the stamps may be where pieces were joined.
 	Spliced atomic.Bool
 
@@ -31,8 +35,10 @@ func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
 	return delay + max(0, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
 }
 
-// InDoubt tells whether Lag may be off by over 0.1 s.
-func (f *Facts) InDoubt() bool { return f.Unsure.Load() || time.Duration(f.step.Load()) > sureStep }
+// InDoubt tells whether Lag may be off by over 0.1 s, or may not hold for the sound.
+func (f *Facts) InDoubt() bool {
+	return f.Unsure.Load() || f.Starved.Load() || f.Apart.Load() || f.Unrelated.Load() || time.Duration(f.step.Load()) > sureStep
+}
 
 // heldPictures counts one for the deinterlacer, and one since only the next picture tells how long this one lasts. Where pictures come with no
 // length, so does only the next tell where one ends. MPEG-TS has that twice.
@@ -63,4 +69,7 @@ func (w *stepWatch) next(stamp time.Duration) time.Duration {
 type Schedule struct {
 	Due time.Time
 	Lag time.Duration
+	// Stamped says that the source may begin too early, and give pictures twice. Due is then for the picture with the stamp From.
+	Stamped bool
+	From    time.Duration
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -16,13 +15,15 @@ import (
 // HTTP and TCP carry cameras and recordings alike. A camera must be read as fast as it sends, and held against the clock. A recording
 // comes as fast as it is read, and must be paced (journal/bugs/T26-1-live-cameras-by-http.md).
 
-const (
-	// A stream is a recording if it ends, or gives more than a camera has in store, within trialTime of its first byte.
-	trialTime  = time.Second
-	trialBytes = 32 << 20
-	// fetchThreads is enough for an HD recording, and holds a camera's pictures back by only two.
-	fetchThreads = "3"
-)
+// fetchThreads is enough for an HD recording, and holds a camera's pictures back by only two.
+const fetchThreads = "3"
+
+// Told is what the venue file says of a source, which holds whatever the source seems to be. The zero value says nothing.
+type Told struct {
+	Live, Recording bool
+	// Rate is its pictures a second, if it has no stamps.
+	Rate float64
+}
 
 // These are ffmpeg's names for formats.
 var (
@@ -39,20 +40,29 @@ func (d *Decoder) Live() bool { return d.live.Load() }
 
 // Fetch is Input for a source that may be live. It is taken to be, unless it states its length.
 func (d *Decoder) Fetch(ctx context.Context, input []string) error {
-	d.fetched = true
+	d.fetched = !d.Told.Recording
 	return d.Input(ctx, input)
 }
 
-// FetchBody is Fetch for an answer by HTTP that has no known end. A format that cannot state its length is judged as by FetchStream.
+// FetchBody is Fetch for an answer by HTTP that has no known end, and is first tried as by FetchStream.
 func (d *Decoder) FetchBody(ctx context.Context, body *bufio.Reader, contentType string) error {
 	start, _ := body.Peek(tracks.SniffBytes) // an error comes again
-	if tracks.Splits(start) || slices.ContainsFunc(bareStarts, func(s string) bool { return bytes.HasPrefix(start, []byte(s)) }) {
+	if tracks.Splits(start) || isBare(start) {
 		return d.FetchStream(ctx, body)
 	}
-	if d.fetched = true; strings.HasPrefix(strings.ToLower(contentType), "multipart/x-mixed-replace") {
+	if strings.HasPrefix(strings.ToLower(contentType), "multipart/x-mixed-replace") {
+		d.fetched = !d.Told.Recording
 		return d.piped(ctx, body, "-f", multipartJPEG)
 	}
-	return d.piped(ctx, body)
+	stream, live, err := d.try(ctx, body)
+	if d.fetched = live; err != nil {
+		return err
+	}
+	return d.piped(ctx, stream)
+}
+
+func isBare(start []byte) bool {
+	return slices.ContainsFunc(bareStarts, func(s string) bool { return bytes.HasPrefix(start, []byte(s)) })
 }
 
 // bareStarts are how H.264, HEVC, MPEG and JPEG begin.
@@ -62,18 +72,11 @@ const jpegStart = "\xff\xd8\xff"
 
 // FetchStream is Stream for a source that may be live.
 func (d *Decoder) FetchStream(ctx context.Context, stream io.Reader) error {
-	var start bytes.Buffer
-	_, err := io.CopyN(&start, stream, 1)
-	for began, block := time.Now(), make([]byte, 64<<10); err == nil && start.Len() < trialBytes && !d.Live(); {
-		var n int
-		n, err = stream.Read(block)
-		start.Write(block[:n])
-		d.live.Store(err == nil && time.Since(began) > trialTime)
-	}
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	stream, live, err := d.try(ctx, stream)
+	if d.live.Store(live); err != nil {
 		return err
 	}
-	return d.Stream(ctx, io.MultiReader(&start, stream))
+	return d.Stream(ctx, stream)
 }
 
 // judgeEnd takes a fetched MP4 for live once it has a picture beyond its stated end. ffmpeg gives a camera's the length of its
@@ -85,13 +88,23 @@ func (d *Decoder) judgeEnd(statedEnd, stamp time.Duration) {
 	}
 }
 
-// opened takes in what ffmpeg has found a source to be, and gives a restamper if it needs one. What Fetch takes for live may be a file
+// A clock gives counted pictures their stamps.
+type clock interface {
+	next(counted time.Duration, arrived time.Time) time.Duration
+	settled() bool
+}
+
+// opened takes in what ffmpeg has found a source to be, and gives a clock if it needs one. What Fetch takes for live may be a file
 // that states no length, and only its stamps show that. So those are kept, unless it is in a format that only cameras use.
-func (d *Decoder) opened(log frameLog) *restamper {
+func (d *Decoder) opened(log frameLog) clock {
 	if d.fetched {
-		d.live.Store(log.endless && !slices.Contains(playlists, log.container))
+		d.live.Store((log.endless || d.Told.Live) && !slices.Contains(playlists, log.container))
 	}
-	if d.Live() && slices.Contains(unstamped, log.container) && (!d.fetched || log.container == multipartJPEG) {
+	switch {
+	case !slices.Contains(unstamped, log.container):
+	case d.Told.Rate > 0:
+		return &counter{rate: d.Told.Rate}
+	case d.Live() && (!d.fetched || d.Told.Live || log.container == multipartJPEG):
 		return new(restamper)
 	}
 	return nil

@@ -85,3 +85,13 @@ func (r *restamper) setRate(rate float64) {
 		r.rate = 1
 	}
 }
+
+// counter stamps pictures by a rate that is known.
+type counter struct{ rate, pictures float64 }
+
+func (c *counter) next(time.Duration, time.Time) time.Duration {
+	c.pictures++
+	return time.Duration((c.pictures - 1) / c.rate * float64(time.Second))
+}
+
+func (*counter) settled() bool { return true }

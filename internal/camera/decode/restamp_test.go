@@ -65,7 +65,7 @@ func TestCountedPicturesKeepToTheClock(t *testing.T) {
 
 // What was stored before the first picture came has no time to go by.
 func TestBugCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
-	if knownbug.Fails(t, "T28-3") {
+	if knownbug.Fails(t, "T28-3", "it drifts by") {
 		return
 	}
 	for _, c := range restampAll(t) {

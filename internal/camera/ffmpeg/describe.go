@@ -74,17 +74,39 @@ const described = "-of json -show_entries format=format_name,start_time,duration
 	"stream=index,codec_type,start_time,duration,avg_frame_rate,r_frame_rate,has_b_frames,field_order,color_range,color_space,color_primaries,color_transfer"
 
 // Describe has ffprobe open a source with some options. It gets stdin as In.
-func Describe(ctx context.Context, input []string, stdin []byte) (d Description, _ error) {
-	p, err := Probe(ctx, slices.Concat(strings.Fields(described), input), nil)
+func Describe(ctx context.Context, input []string, stdin []byte) (d Description, err error) {
+	err = ask(ctx, slices.Concat(strings.Fields(described), input), stdin, &d)
+	return d, err
+}
+
+// PlayTime is for how long the pictures at the start of a stream play, without gaps and jumps. It is 0 if that cannot be told.
+func PlayTime(ctx context.Context, start []byte) (sum time.Duration) {
+	const longestStep = time.Second
+	type packet struct {
+		Stamp Seconds `json:"pts_time"`
+	}
+	var found struct{ Packets []packet }
+	_ = ask(ctx, strings.Fields("-of json -show_entries packet=pts_time -select_streams V:0 "+In), start, &found) // it ends anywhere
+	slices.SortFunc(found.Packets, func(a, b packet) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	for i := 1; i < len(found.Packets); i++ {
+		if step := time.Duration(found.Packets[i].Stamp - found.Packets[i-1].Stamp); step <= longestStep {
+			sum += step
+		}
+	}
+	return sum
+}
+
+func ask(ctx context.Context, args []string, stdin []byte, answer any) error {
+	p, err := Probe(ctx, args, nil)
 	if err != nil {
-		return d, err
+		return err
 	}
 	defer p.Close()
 	go func() {
-		_, _ = p.In.Write(stdin) // it stops reading when it has the header
+		_, _ = p.In.Write(stdin) // it stops reading when it has enough
 		_ = p.In.Close()
 	}()
-	err = json.NewDecoder(p.Out).Decode(&d)
+	err = json.NewDecoder(p.Out).Decode(answer)
 	_, _ = io.Copy(io.Discard, p.Out) // so that it never waits to write
-	return d, cmp.Or(p.Wait(), err)
+	return cmp.Or(p.Wait(), err)
 }

@@ -21,9 +21,11 @@ type listing struct {
 	closed   bool     // it says that it will not grow
 	wasLive  bool     // it shows that it once grew
 	// tail changes whenever a segment is added. It is empty for DASH that numbers its segments by the clock, which cannot go stale.
-	tail string
+	tail   string
+	target time.Duration
+	// newest is the length of the last segment of a DASH timeline, and edge the stamp at which that ends.
+	newest, edge time.Duration
 	// These are of HLS only.
-	target   time.Duration
 	first    int // the number of the first segment
 	segments []segment
 }
@@ -80,6 +82,7 @@ func parse(text string) listing {
 	if first := dashFirst.FindStringSubmatch(text); first != nil {
 		l.wasLive = first[1] != "0" && first[1] != "1"
 	}
+	l.readTimeline(text)
 	return l
 }
 

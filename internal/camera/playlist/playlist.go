@@ -3,7 +3,7 @@
 // A web server goes on serving a dead camera's last playlist, and nothing in one copy of it says how old that is. Only its growth does:
 //
 //   - A live playlist is opened only just after a segment was seen to be added. That segment ended at about that time.
-//   - HLS plays a fixed lag after it was filmed, whenever it is opened. So no connection gives footage that an earlier one has given,
+//   - It plays a fixed lag after it was filmed, whenever it is opened. So no connection gives footage that an earlier one has given,
 //     even in another process, and the capture times are known.
 //   - A connection ends where the segments do not follow on each other in time, since the playlist does not say how much time passed there.
 //   - A playlist that was live and has been closed is no recording.
@@ -40,9 +40,12 @@ var (
 // Start says how to play a playlist. The zero value is for a recording.
 type Start struct {
 	Live bool
+	// Stamped says that the pictures' stamps tell where to begin, and that the reader may give a segment twice.
+	Stamped bool
 	// The rest is zero unless the playlist tells.
 	Segments int           // how many of the last to begin with
 	Index    int           // of the first of those, counted from the start, or if negative from the end
+	From     time.Duration // the stamp to begin at, if it is Stamped
 	Due      time.Time     // when to show the first picture
 	Lag      time.Duration // from when a picture is filmed until it is shown
 }
@@ -51,9 +54,10 @@ type Start struct {
 type Follower struct {
 	// Fetch gives a document, and its address after any redirects.
 	Fetch func(context.Context, *url.URL) (string, *url.URL, error)
+	// Live says that the playlist is known to be a camera's, and Recording that it is known to be none.
+	Live, Recording bool
 
 	address *url.URL
-	live    bool // it has been seen to be
 	last    listing
 	grew    time.Time // when that was first seen
 	joined  int       // the number from which the segments are known to follow on each other
@@ -67,12 +71,12 @@ func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
 		switch l := f.last; {
 		case err != nil:
 			return Start{}, err
-		case l.closed && (f.live || l.wasLive):
+		case l.closed && (f.Live || l.wasLive) && !f.Recording:
 			return Start{}, ErrEnded
 		case l.closed:
 			return Start{}, nil
 		case l.dash && (l.tail == "" || grown && !first):
-			return Start{Live: true}, nil
+			return f.startByStamps(), nil
 		case grown && !first:
 			return f.start(), nil
 		case time.Since(began) > lagSegments*l.target+stall.Time:
@@ -139,7 +143,7 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 	if behind := was.end() - l.end(); !l.closed && !was.closed && 0 < behind && behind < lagSegments { // a cache's older copy
 		return false, false, nil
 	}
-	if f.last, f.live = l, f.live || !l.closed; l.tail == was.tail {
+	if f.last, f.Live = l, f.Live || !l.closed; l.tail == was.tail {
 		return false, false, nil
 	}
 	joined, added := f.joined, l.from(was.end())

@@ -155,11 +155,31 @@ func TestBugASpliceIsNoBreak(t *testing.T) {
 }
 
 func TestBugLiveDASHHasAKnownLag(t *testing.T) {
-	if knownbug.Fails(t, "N-camera-5") {
+	const timeline = `<SegmentTemplate timescale="90000"><SegmentTimeline><S t="9000000" d="180000" r="%d"/></SegmentTimeline></SegmentTemplate>`
+	for _, set := range []string{`contentType="video">` + timeline, `><Representation mimeType="video/mp4">` + timeline + `</Representation>`} {
+		synctest.Test(t, func(t *testing.T) {
+			f, zero := following(func(since time.Duration) string { // the camera is away from 21 s to 31 s
+				return fmt.Sprintf(`<MPD type="dynamic"><Period><AdaptationSet `+set+`</AdaptationSet></Period></MPD>`, max(min(since, 21*s), since-10*s)/s/2-1)
+			})
+			time.Sleep(5 * s)
+			start, err := f.Await(t.Context(), &url.URL{})
+			if filmed := zero.Add(start.From - 100*s); err != nil || start.Lag != 6*s || (start.Due.Sub(filmed)-start.Lag).Abs() > lookEvery {
+				t.Fatalf("it gets %+v: %v", start, err)
+			}
+			var doubted bool
+			if err := f.WatchStamps(t.Context(), start, func(d bool) { doubted = doubted || d }); !errors.Is(err, ErrBreak) || doubted || time.Since(zero) < 26*s {
+				t.Errorf("it is doubted: %v, and ends after %v: %v", doubted, time.Since(zero), err)
+			}
+		})
+	}
+}
+
+func TestBugDASHWithNoTimelineHasAKnownLag(t *testing.T) {
+	if knownbug.Fails(t, "N-camera-5", "Lag:0s") {
 		return
 	}
-	f, _ := following(func(since time.Duration) string {
-		return fmt.Sprintf(`<MPD type="dynamic"><S d="1" r="%d"/></MPD>`, since/s)
+	f, _ := following(func(time.Duration) string {
+		return `<MPD type="dynamic"><Period><AdaptationSet contentType="video"><SegmentTemplate duration="2"/></AdaptationSet></Period></MPD>`
 	})
 	if start, err := f.Await(t.Context(), &url.URL{}); err != nil || start.Lag == 0 {
 		t.Errorf("it gets %+v: %v", start, err)
@@ -168,7 +188,7 @@ func TestBugLiveDASHHasAKnownLag(t *testing.T) {
 
 // Its packager lists every segment, and states no type.
 func TestBugANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
-	if knownbug.Fails(t, "N-camera-6") {
+	if knownbug.Fails(t, "N-camera-6", "got <nil>") {
 		return
 	}
 	f, _ := following(func(time.Duration) string { return sliding(3) + "#EXT-X-ENDLIST\n" })

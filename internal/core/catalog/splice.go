@@ -64,6 +64,15 @@ func (s Splice) Source(seq int) (Footage, int) {
 // Dates dates the replay.
 func (s Splice) Dates() media.Dates { return s.allDates().Cut(0, s.Length()) }
 
+// Doubts are the replay's.
+func (s Splice) Doubts() media.Doubts {
+	var all []media.Stretch
+	for i, f := range s {
+		all = append(all, f.From.Doubts.Placed(f.First, len(f.Seqs), s[:i].Length())...)
+	}
+	return media.DoubtsOf(all)
+}
+
 // allDates may be more than a replay has room for.
 func (s Splice) allDates() (all media.Dates) {
 	if !slices.ContainsFunc(s, func(f Footage) bool { return len(f.From.Dates) > 0 }) {
@@ -109,25 +118,29 @@ type follower struct {
 	first, length, at int
 }
 
-// Follow is for a replay that has just been declared. If its footage has a provisional date, it is dated anew whenever that moves.
+// Follow is for a replay that has just been declared. It is dated anew whenever a date of its footage moves, and gains each doubt of that.
 func (c *Catalog) Follow(replay media.ID, s Splice) {
 	for i, f := range s {
 		camera, run := c.find(f.From.ID()), follower{replay, f.First, len(f.Seqs), s[:i].Length()}
-		if camera != nil && f.From.FinalAt > 0 && f.First <= f.From.FinalAt && !slices.Contains(camera.followers, run) {
+		if camera != nil && !slices.Contains(camera.followers, run) {
 			camera.followers = append(camera.followers, run)
 			c.redate(camera)
 		}
 	}
 }
 
-// redate passes a camera's dates on to its followers, for as long as it has the date of their first seq.
+// redate passes a camera's dates and doubts on to its followers, for as long as it has the date of their first seq.
 func (c *Catalog) redate(camera *take) {
 	camera.followers = slices.DeleteFunc(camera.followers, func(f follower) bool {
 		t := c.find(f.replay)
 		if t == nil || !isKept(t) || len(camera.Dates) == 0 || f.first < camera.Dates[0].Seq {
 			return true
 		}
-		c.raise(t, media.Description{Dates: placed(camera.Dates, f.first, f.length, f.at)})
+		news := media.Description{Doubts: media.DoubtsOf(t.Doubts.Stretches, camera.Doubts.Placed(f.first, f.length, f.at))}
+		if camera.FinalAt > 0 { // or else its encoder moves no date
+			news.Dates = placed(camera.Dates, f.first, f.length, f.at)
+		}
+		c.raise(t, news)
 		return false
 	})
 }

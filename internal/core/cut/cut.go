@@ -10,7 +10,7 @@
 //     to the camera that has the most (decide.go).
 //   - Every instant of the play is, for every camera, either in its angle or in a Lack, which says why. Footage that is kept by a
 //     provisional or a doubted date is in both (lack.go).
-//   - The cut waits, for a bounded time, while that can give it more of the play or a better date, and costs it none of the play.
+//   - The cut waits, for a bounded time, while that can give it more of the play, a better date or the outcome of a pending doubt, and costs it none of the play.
 package cut
 
 import (
@@ -33,6 +33,8 @@ const (
 	// arrivalTime is the longest that pictures are waited for, beyond a request's Delay. An encoder that sends whole segments to one
 	// origin needs a segment's time, and so may the copy to the other.
 	arrivalTime = 2*plan.SegmentTime + copyTime
+	// pendingTime is the longest that an encoder's word on late parts is waited for, once they have come.
+	pendingTime = 2 * time.Second
 	// copyTime is how long origins that are in touch take to copy what only one of them has.
 	copyTime = time.Second
 )
@@ -105,6 +107,8 @@ type Cutter struct {
 	last     choice
 	lastAt   time.Duration
 	answered int
+	// arrivingAt is the last look at which some of the play was still on its way.
+	arrivingAt time.Duration
 }
 
 // Look decides by what each origin that has answered holds, so long after the request was made.
@@ -131,7 +135,11 @@ func (c *Cutter) Look(origins []Origin, waited time.Duration) Decision {
 	copying := waited < copyTime && slices.ContainsFunc(chosen.lacks, func(lack Lack) bool { return lack.Why == Apart })
 	dating := waited < DatingTime && l.dating(chosen)
 	d := chosen.decision()
-	d.Err, d.Wait = err, copying || dating || slices.ContainsFunc(l.cameras, arriving)
+	if d.Wait = slices.ContainsFunc(l.cameras, arriving); d.Wait {
+		c.arrivingAt = waited
+	}
+	pending := waited < c.arrivingAt+pendingTime && slices.ContainsFunc(l.all, chosen.hasPending)
+	d.Err, d.Wait = err, d.Wait || copying || dating || pending
 	return d
 }
 
@@ -166,6 +174,12 @@ func (l look) dating(c choice) bool {
 		replaced := !t.onAir() && l.all.of(t.Camera).filming().FullName != t.FullName
 		return slices.Contains(l.cameras, t.Camera) && t.Silence < DatingTime && !replaced && c.dependsOnGuess(t)
 	})
+}
+
+// hasPending tells whether the play has parts of a take that its encoder is about to doubt, or to vouch for.
+func (c choice) hasPending(t Take) bool {
+	pending := media.Doubts{Pending: t.Doubts.Pending}
+	return t.onAir() && doubtsOf(t, pending.All(), c.angles[t.Camera], c.play) != nil
 }
 
 // leaving tells whether some of the play that an earlier choice has is no longer in the window. An origin keeps it for a moment more.

@@ -210,7 +210,7 @@ func (l look) complete(c choice) choice {
 			c.lacks = append(c.lacks, lacksOf(takes, c.angles[camera], c.play, leftOut)...)
 		}
 		for _, t := range takes {
-			c.lacks = append(c.lacks, doubtsOf(t, c.angles[camera], c.play)...)
+			c.lacks = append(c.lacks, doubtsOf(t, t.Doubts.All(), c.angles[camera], c.play)...)
 		}
 		for _, t := range filter(takes, c.dependsOnGuess) {
 			doubt := t.doubtful().within(c.play)

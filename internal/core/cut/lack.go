@@ -29,7 +29,7 @@ const (
 	Undated     Reason = "its footage has no capture time"
 	LeadUndated Reason = "the first camera's footage has no capture time"
 	Provisional Reason = "its capture time is a first guess, which is usually late"
-	Doubted     Reason = "it came late, so its capture time is not certain"
+	Doubted     Reason = "the capture time of its pictures or its sound is not certain"
 	Apart       Reason = "only an origin that could not save it has that video"
 	Unknown     Reason = "no origin has dated video of such a camera"
 	TooMany     Reason = "a replay has no room for more angles"
@@ -128,9 +128,9 @@ func (t Take) doubtful() interval {
 	return interval{guess.Add(-DatingTime), t.footage().extent().to} // a date moves by less than the video that it is judged by
 }
 
-// doubtsOf lists what an angle shows of a play by dates that a take's encoder doubts.
-func doubtsOf(t Take, angle footage, play interval) (lacks []Lack) {
-	for _, s := range t.Doubts.Stretches {
+// doubtsOf lists what an angle shows of a play from some stretches of a take.
+func doubtsOf(t Take, stretches []media.Stretch, angle footage, play interval) (lacks []Lack) {
+	for _, s := range stretches {
 		var shown interval
 		for _, c := range filter(angle, func(c clip) bool { return c.take == t.FullName && c.dated() }) {
 			start := media.PositionOf(c.seq, 0)

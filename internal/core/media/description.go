@@ -53,7 +53,8 @@ type Description struct {
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
 	Dates      Dates `json:",omitempty"`
-	// FinalAt is a seq of a live take. Until that has begun, the newest date is provisional: it may yet be moved earlier. No other ever moves.
+	// FinalAt is a seq of a live take. Until that has begun, the newest date is provisional: it may yet be moved earlier. So may one that has
+	// been in doubt ever since it was given. No other ever moves.
 	FinalAt int    `json:",omitempty"`
 	Doubts  Doubts `json:",omitzero"`
 	Shot    Shot   `json:",omitzero"`

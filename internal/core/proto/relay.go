@@ -138,15 +138,27 @@ func (m *Described) code(c *coder) {
 		return
 	}
 	if d.Kind == media.Live {
-		upTo(c, &d.Doubts.Revision, media.MaxSeq)
-		list(c, &d.Doubts.Stretches, media.MaxDoubts, func(c *coder, s *media.Stretch) {
-			upTo(c, &s.From, media.PositionOf(media.MaxSeq, 0))
-			upTo(c, &s.To, media.PositionOf(media.MaxSeq, 0))
-		})
+		doubts(c, &d.Doubts)
 	}
-	if c.reading && len(c.b) > 0 || !c.reading && hasPlace(d) {
+	moreDoubts := d.Doubts.Pending != 0 || d.Kind != media.Live && d.Doubts.Revision != 0
+	if c.reading && len(c.b) > 0 || !c.reading && (hasPlace(d) || moreDoubts) {
 		placeOf(c, d)
 	}
+	switch {
+	case c.reading && len(c.b) == 0 || !c.reading && !moreDoubts:
+	case d.Kind == media.Live:
+		upTo(c, &d.Doubts.Pending, media.Ongoing)
+	default:
+		doubts(c, &d.Doubts)
+	}
+}
+
+func doubts(c *coder, d *media.Doubts) {
+	upTo(c, &d.Revision, media.MaxSeq)
+	list(c, &d.Stretches, media.MaxDoubts, func(c *coder, s *media.Stretch) {
+		upTo(c, &s.From, media.Ongoing)
+		upTo(c, &s.To, media.Ongoing)
+	})
 }
 
 func hasPlace(d *media.Description) bool {

@@ -12,7 +12,7 @@ func (t *Timeline) soundLag() time.Duration {
 	if len(t.sound.prompts) == 0 {
 		return 0
 	}
-	return t.sound.prompts[0].zero.Sub(t.prompts[0].zero) + t.usual
+	return t.trackLag() + t.usual
 }
 
 func (t *Timeline) soundCatchesUp(gap time.Duration) bool { return 0 < gap && gap < 2*t.soundLag() }

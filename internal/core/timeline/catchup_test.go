@@ -43,7 +43,7 @@ func TestAJumpThatReachesTheLaggingTrackFirstEndsInStep(t *testing.T) {
 }
 
 func TestBugALaggingTrackWhoseStampsAloneJumpByItsLagStaysInStep(t *testing.T) {
-	if knownbug.Fails(t, "T19-1") {
+	if knownbug.Fails(t, "T19-1", "the sound of") {
 		return
 	}
 	source{picture: track{delay: 500 * ms, jumps: []jump{{16 * s, 500 * ms}}}}.play(t).wantInStepFrom(t, 20*s)

@@ -15,7 +15,7 @@ const (
 
 // Relate says that the source has only now told how the stamps of its tracks relate. A step of one track alone in the next seconds
 // is that correction, and no jump.
-func (t *Timeline) Relate() { t.relatedUntil = t.timeOf(t.frames) + clockMemory }
+func (t *Timeline) Relate() { t.relatedUntil, t.parting = t.timeOf(t.frames)+clockMemory, parting{} }
 
 // match finds the run whose offset a chunk takes. The chunk must be the next after the last that was placed.
 func (t *Timeline) match(c chunk) (run, verdict) {

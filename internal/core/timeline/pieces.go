@@ -18,6 +18,6 @@ func (t *Timeline) NextPiece() {
 		s.pad(end - s.placed())
 		s.ready = s.ready[:(end-s.given)*SampleBytes]
 	}
-	t.runs, t.step, t.stuck = nil, 0, 0
+	t.runs, t.step, t.stuck, t.parting = nil, 0, 0, parting{}
 	*s = sound{given: s.given, ready: s.ready, heard: s.heard, trail: s.firstTrail, lost: s.lost}
 }

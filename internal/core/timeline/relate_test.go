@@ -17,7 +17,7 @@ func TestBugTracksThatAreRelatedLateComeIntoStep(t *testing.T) {
 }
 
 func TestBugAStepOfUnderATenthOfASecondInOnlyTheSoundsStampsLeavesItInStep(t *testing.T) {
-	if knownbug.Fails(t, "N-camera-2") {
+	if knownbug.Fails(t, "N-camera-2", "the sound of") {
 		return
 	}
 	source{sound: track{jumps: []jump{{10 * s, 80 * ms}}}}.play(t).wantInStepFrom(t, 12*s)

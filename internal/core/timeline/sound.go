@@ -154,6 +154,7 @@ func (t *Timeline) placeUntil(until time.Duration) {
 			t.gained = -step
 		}
 		if s.pop(); verdict == matched {
+			t.noteSound(c, r)
 			s.place(c, r)
 		}
 	}

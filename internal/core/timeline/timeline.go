@@ -10,6 +10,7 @@
 //     live source's long gap is marked as an outage, since nothing in it was filmed.
 //   - Sound takes the offset of its picture's run. Only where its stamps have lost all relation to the pictures' does it go
 //     on by the clock instead.
+//   - Where a step of one track alone leaves it open whether the two are in step, the timeline says so (apart.go).
 //   - Sound is given out once and in order, never ahead of the pictures, and never more than MaxWait behind them.
 package timeline
 
@@ -88,6 +89,7 @@ type Timeline struct {
 	gained  time.Duration    // by the last track that caught up: positive if that was the pictures
 
 	sound        sound
+	parting      parting
 	relatedUntil time.Duration // see Relate
 	jumpsUntil   time.Duration // see ExpectJump
 }
@@ -177,6 +179,9 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 	step, before := stamp-t.stamp, t.step
 	if t.step, t.resumed = step, max(0, t.resumed-1); t.pause(t.arrived, arrived) > 0 {
 		t.resumed = maxHeld
+	}
+	if step < 0 || step > t.usual+t.timeOf(1) {
+		t.noteStep()
 	}
 	regular, passed := (step-before).Abs() <= rounding, t.usual
 	switch {

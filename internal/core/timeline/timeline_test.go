@@ -133,6 +133,7 @@ type feed struct {
 	pictures []time.Duration // when each frame's was made
 	samples  []byte
 	refused  bool
+	apart    []bool // for each frame
 }
 
 func (c source) play(t *testing.T) feed {
@@ -164,6 +165,7 @@ func (c source) play(t *testing.T) feed {
 		if behind := f.end() - lengthOf(int64(len(f.samples)/SampleBytes)); behind < -ms || behind > MaxWait+ms {
 			t.Fatalf("at %v the sound is given out %v behind the pictures", e.arrives, behind)
 		}
+		f.apart = append(f.apart, slices.Repeat([]bool{line.Apart()}, len(f.pictures)-len(f.apart))...)
 		f.refused = f.refused || line.SoundRefused()
 	}
 	f.samples = append(f.samples, line.Finish()...)

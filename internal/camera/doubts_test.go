@@ -1,0 +1,141 @@
+package camera
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// Each part is judged as soon as it is sent, by what the origins have been told until then.
+func TestBugADoubtReachesTheOriginsBeforeItsPart(t *testing.T) {
+	t.Parallel()
+	var misdated int
+	for seed := range uint64(300) {
+		s, random := newShoot(), rand.New(rand.NewPCG(seed, 2))
+		sometimes := func() time.Duration { return time.Duration(random.IntN(2)*(300+random.IntN(2000))) * time.Millisecond }
+		s.film(t, 60, 0)
+		for range 1 + random.IntN(3) {
+			if random.IntN(3) > 0 {
+				s.hole(time.Second, sometimes())
+			} else {
+				s.now = s.now.Add(sometimes())
+			}
+			s.film(t, 5+random.IntN(70), sometimes())
+		}
+		close(s.queue)
+		var told media.Description
+		sure := map[media.Position]media.Instant{}
+		for p := range s.queue {
+			if p.sent() == 0 || p.feed.Revised {
+				told.Merge(media.Description{Dates: p.feed.Dates, Doubts: p.feed.Doubts, FinalAt: p.feed.FinalAt})
+			}
+			at := media.PositionOf(p.seq, len(p.parts)-1)
+			date := told.Dates.FilmedAt(media.Position(0).Until(at))
+			wrong := date.Sub(media.InstantOf(s.truth[at])).Abs() > mostError
+			switch {
+			case s.truth[at].IsZero(), date == 0, p.again:
+			case p.seq < told.FinalAt, slices.ContainsFunc(told.Doubts.All(), func(s media.Stretch) bool { return s.Has(at) }):
+				if wrong {
+					misdated++
+				}
+			case wrong:
+				t.Fatalf("seed %d: part %d is misdated, with the doubts %v", seed, at, told.Doubts)
+			default:
+				sure[at] = date
+			}
+		}
+		for at, date := range sure {
+			if now := told.Dates.FilmedAt(media.Position(0).Until(at)); now != date {
+				t.Fatalf("seed %d: the sure date of part %d has moved by %v", seed, at, now.Sub(date))
+			}
+		}
+	}
+	if misdated == 0 {
+		t.Error("no part was misdated")
+	}
+}
+
+func TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps(t *testing.T) {
+	t.Parallel()
+	for _, parts := range []int{45, 75, 250} {
+		for _, hole := range []bool{false, true} {
+			s := newShoot()
+			if s.film(t, 60, 0); hole {
+				s.hole(time.Second, 0)
+			}
+			s.film(t, parts, 700*time.Millisecond)
+			s.film(t, 2*media.Parts, 0)
+			if misdated, _, doubted := judgeDates(s.feed, s.truth); misdated+doubted > 0 {
+				t.Errorf("late for %d parts, after a hole: %v: %v are misdated, and %v doubted", parts, hole, misdated, doubted)
+			}
+			if off := s.feed.Dates.FilmedAt(12 * time.Second).Sub(media.InstantOf(s.truth[60])); off < 0 || off > time.Duration(parts+hiccupParts)*partDrift+time.Millisecond {
+				t.Errorf("late for %d parts, after a hole: %v: it is misdated by %v", parts, hole, off)
+			}
+		}
+	}
+}
+
+func TestBugACameraThatDropsAfterSixSecondsIsDated(t *testing.T) {
+	s := newShoot()
+	s.film(t, 3*media.Parts, 0)
+	s.endShort()
+	if _, _, doubted := judgeDates(s.last.feed, s.truth); s.last.feed.Dates.FilmedAt(0) != media.InstantOf(seqZero) || doubted != 6*time.Second {
+		t.Errorf("its dates are %v, and %v are doubted", s.feed.Dates, doubted)
+	}
+}
+
+func TestALastingDoubtIsNewsOnlyOnce(t *testing.T) {
+	s := newShoot()
+	s.audit.unsure = true
+	if s.film(t, auditedParts+100, 0); s.feed.Doubts.Revision != 1 {
+		t.Errorf("its doubts are %v", s.feed.Doubts)
+	}
+}
+
+func TestACameraThatSendsWholeFragmentsIsNeverDoubted(t *testing.T) {
+	for _, fragment := range []int{3, 7, 10, 20} {
+		s := newShoot()
+		for part := range 300 {
+			if s.film(t, 1, time.Duration(fragment-1-part%fragment)*media.PartTime); part > datingParts && len(s.feed.Doubts.Stretches) > 0 {
+				t.Fatalf("with %d parts in each, its doubts at %d are %v", fragment, part, s.feed.Doubts)
+			}
+		}
+	}
+}
+
+func TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := transcoder{fps: frameRate, ladder: oneRung, log: slog.Default()}
+		f := tr.newFeeder(input{live: true}, slowEncoder(time.Second/frameRate), time.NewTimer(startTime))
+		f.shown.Bytes = make([]byte, topSize(oneRung).Bytes())
+		f.decoder.Pictures <- decode.Frame{}
+		for frame := range 8 * frameRate {
+			if rig.Must(t, f.show(t.Context())); frame < 5*frameRate && f.decoder.Facts.InDoubt() {
+				t.Fatal("a short backlog is doubted")
+			}
+		}
+		starved := f.decoder.Facts.InDoubt()
+		<-f.decoder.Pictures
+		if rig.Must(t, f.show(t.Context())); !starved || f.decoder.Facts.InDoubt() {
+			t.Errorf("it is doubted while they wait: %v, and afterwards: %v", starved, f.decoder.Facts.InDoubt())
+		}
+	})
+}
+
+func TestBugFansAreToldOfDoubtsButNotOfHiccups(t *testing.T) {
+	l := link{directory.New(1)}
+	doubts := media.Doubts{Revision: 1, Stretches: []media.Stretch{{From: 3, To: 12}}, Pending: 20}
+	l.Directory.Describe(time.Time{}, "o0", media.Description{Feed: "main", Take: 1, Kind: media.Live, Renditions: make([]media.Rendition, 1), Doubts: doubts})
+	if got := l.listed(t, new(dater), 20).Doubts; !slices.Equal(got, []discovery.Doubt{{FromMs: 600, ToMs: 2400}}) {
+		t.Errorf("the link lists the doubts %v", got)
+	}
+}

@@ -1,0 +1,85 @@
+package camera
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/playlist"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+func TestBugARecordingOfUnknownLengthIsPacedFromItsStart(t *testing.T) {
+	for _, format := range []string{"nut", "mp4" + fragments + "+delay_moov"} {
+		t.Run(strings.Fields(format)[0], func(t *testing.T) {
+			t.Parallel()
+			clip := fileOf(t, "bin", flashes+x264+"-t 40 -f "+format)
+			if _, live, took := served(t, "/clip", "-f data -i "+clip+" -map 0 -c copy -f data", 8); live || took < 7*time.Second {
+				t.Errorf("8 s took %v, and live is %v", took, live)
+			}
+		})
+	}
+}
+
+func servedFile(t *testing.T, file string) input {
+	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(file))))
+	t.Cleanup(server.Close)
+	return httpInput(server.URL + "/" + filepath.Base(file))
+}
+
+func toldCoder(told decode.Told) transcoder {
+	return transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), told: told, facts: new(decode.Facts)}
+}
+
+func TestBugAnEndedPlaylistIsWhatTheVenueFileSays(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"0", "7"} {
+		file := fileOf(t, "m3u8", flashes+x264+"-t 2 -start_number "+first)
+		for told, want := range map[decode.Told]error{{Live: true}: playlist.ErrEnded, {Recording: true}: errEnough} {
+			if err := toldCoder(told).run(t.Context(), servedFile(t, file), new(movie).record(1)); !errors.Is(err, want) {
+				t.Errorf("numbered from %s, with %+v: %v", first, told, err)
+			}
+		}
+	}
+}
+
+func TestBugBarePicturesPlayAtTheRateThatTheVenueFileGives(t *testing.T) {
+	t.Parallel()
+	var m movie
+	coder := toldCoder(decode.Told{Rate: 60})
+	if err := coder.run(t.Context(), servedFile(t, fileOf(t, "mjpeg", flashes+"-t 5 -vf fps=60 -pix_fmt yuvj420p")), m.record(4)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	m.wantInStep(t, 4, 2)
+}
+
+// The camera has been on for 4 s. ffmpeg begins with its first segment, which is then too old.
+func TestBugLiveDASHBeginsAtItsNewestSegment(t *testing.T) {
+	t.Parallel()
+	manifest := filepath.Join(t.TempDir(), "live.mpd")
+	camera := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(flashes+beeps+"-t 60 -vf realtime,drawbox=c=black:t=fill:enable='lt(t,4)'"+x264+
+		"-tune zerolatency -c:a aac -f dash -seg_duration 2 "+manifest)...)
+	rig.Must(t, camera.Start())
+	t.Cleanup(func() { _ = camera.Wait() }) // it is killed
+	rig.Eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(filepath.Dir(manifest), "chunk-stream0-00002.m4s"))
+		return err
+	})
+	time.Sleep(time.Second)
+	var m movie
+	coder := toldCoder(decode.Told{})
+	if err := coder.run(t.Context(), servedFile(t, manifest), m.record(4)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	if m.wantInStep(t, 4, 0); coder.facts.Lag(0, 0) != 6*time.Second || coder.facts.Unrelated.Load() {
+		t.Errorf("its lag is %v, and its stamps are unrelated: %v", coder.facts.Lag(0, 0), coder.facts.Unrelated.Load())
+	}
+}

@@ -1,0 +1,34 @@
+# Capture times: right, or in doubt
+
+The encoder gave each picture one final date. Its doubts followed up to 3 s later, and reached only cuts. A date that proved wrong stayed wrong.
+[Some cases cannot be decided](bugs/n-camera-what-cannot-be-told.md) from stamps and arrivals, so each new rule had only moved the error to the opposite case.
+
+## The invariant
+
+A date is within 0.1 s of the truth, or is provisional, or its part is in the take's doubts from the moment that it is published. A date that anybody has seen as sure never moves.
+
+- **The doubt goes first.** The audit looks at every part. One that is late is `pending`, and the take is declared again before it is put. Within about a second it has caught up, or is doubted. A cut waits for that, and fans hear only of what lasts.
+- **Doubts reach everybody.** A replay has those of its footage, and gains later ones. Edges list them, and the desk and the fan's page say so.
+- **Hindsight corrects.** A date that was never sure moves once later parts prove it late. Dates merge by their minimum, so that needed no new message.
+- **Each owner states its own doubt:** the playlist, the rate's meter, the feeder whose pictures wait, and the timeline after a step in one track.
+- **The venue file can state** what no source shows: `source_kind` and `source_fps`.
+
+## What lost
+
+| Option | |
+|---|---|
+| An earliest and a latest time in each date | A take has 16 dates, of whole seqs, and old origins would refuse the field. Stretches already existed. Not built. |
+| Every cut waits 3 s for doubts | Slows every goal for a rare fault. Not built. |
+| Every late part is a doubt for fans too | Each hiccup would send a new list to every page. Not built. |
+| Refuse a source that does not say what it is | Venue files that work today would stop. Not built. |
+| Delete the rules that choose: `camera/gap.go`, the dater's `doubt` and `catchesUp`, and `timeline/catchup.go` | Tried, by turning each off. After a hidden gap, 11.4 s were misdated where none had been. A slow catching up misdated 2 to 3.4 s, and all 12 cameras that drop frames to catch up went 0.3 to 1.5 s out of step. These are the commoner halves of the pairs that look alike, and a warning is worse than a right date. So the rules stay, but only to pick the likelier time. None of them makes a date sure. |
+| Correct a date by the same bound that excuses a hiccup | Our first try. That bound looks at earlier parts, so it undid the right date after a hidden gap, and 10 s were misdated. Only later parts prove anything. |
+| A whole minute's drift as the allowance against earlier parts | As it was. A date that had been corrected only in part then passed for sure, in 1 of 300 random cameras. The allowance now grows with the time between the two parts. |
+
+## What it costs
+
+A hiccup of over 0.1 s costs two more declarations, and a cut that ends in one waits about a second. An origin of v0.5.2 refuses `pending`, logs that, and gets that declaration again with no doubts.
+A replay's doubts never shrink, so it may warn of footage that was put right later. A corrected date changes that segment's `EXT-X-PROGRAM-DATE-TIME`.
+
+Three things stay silent. A camera that is late from its first picture is one on a slow route. So is one that stays evenly late for over a minute, since otherwise one lost moment would put a warning on the whole night.
+And since a camera's clock may drift by a millisecond a second, a lasting delay of up to 0.16 s can pass for that.
