@@ -127,7 +127,7 @@ doors:
   closed_at: 0
   reinstated: []
   # The most that an edge then makes for one link, at once and in each minute. Addresses that take many, such as routers', share as many
-  # again. 0 is as many fans as the link carries at the lowest rung.
+  # again. 0 is as many fans as the link carries at the lowest rung, and at least 60.
   tickets_per_minute: 0
   # The venue's own ticketing: the URL of its keys, and the page to which a fan with no ticket is sent.
   jwks: ""
