@@ -60,7 +60,6 @@ type Controller struct {
 	deserted []plan.EdgeID // as of slot
 	others   []Replica     // what the other controllers last said of themselves
 	askedAt  time.Time     // when they were asked for that
-	gapSize  int           // see Replica
 }
 
 // New makes a controller that does nothing until Run.
@@ -75,7 +74,7 @@ func New(n *node.Node) (*Controller, error) {
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
 	peer.HandleLarge(c.peers, contactsPath, c.contacts)
 	peer.HandleLarge(c.peers, missedWitnessesPath, c.missedWitnesses)
-	peer.HandleLarge(c.peers, outagesPath, c.outages)
+	peer.HandleLargeQuery(c.peers, silencesPath, c.tellSilences)
 	var err error
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err
@@ -117,7 +116,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { return c.serveEdges(ctx) })
 	parts.Go(func() error { c.store.Compact(ctx, c.isLeading); return nil })
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
-	parts.Go(func() error { c.fillGaps(ctx); return nil })
+	parts.Go(func() error { c.mergeSilences(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
 	parts.Go(func() error { return c.followRevocations(ctx) })
 	parts.Go(func() error { c.counter.Run(ctx); return nil })
@@ -178,10 +177,6 @@ func (c *Controller) askOthers(ctx context.Context) []Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if asked.After(c.askedAt) && ctx.Err() == nil {
-		if size := c.gapShown(others, len(heard)); size > 0 {
-			c.gapSize += size
-			c.intake.NoteGap(c.now())
-		}
 		c.others, c.askedAt = others, asked
 	}
 	return others

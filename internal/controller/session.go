@@ -120,6 +120,7 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 	pace := c.admit(s)
 	defer c.leave(s)
 	joined := false
+	var goodbyes []proto.Goodbye // which the batch that follows them dates
 	err = proto.ReadControl(s.conn, func(m proto.Message) error {
 		if err := pace.Wait(ctx); err != nil {
 			return err
@@ -141,12 +142,13 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 		case *proto.Rosters:
 			c.takeRosters(s, m)
 		case *proto.Goodbyes:
-			c.post(func(arrived time.Duration) { c.intake.TakeGoodbyes(arrived, s.peer.Edge, m) })
+			goodbyes = m.List
 		case *proto.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")
 			}
-			c.take(s, m)
+			c.take(s, m, goodbyes)
+			goodbyes = nil
 		}
 		return s.conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
 	})
@@ -175,7 +177,7 @@ func (c *Controller) takeRosters(s *session, m *proto.Rosters) {
 	})
 }
 
-func (c *Controller) take(s *session, b *proto.Batch) {
+func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) {
 	select {
 	case s.answers <- &proto.Heard{}:
 	default:
@@ -194,7 +196,9 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 			slog.Warn("an edge names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "edge", s.peer.Name, "plan", newest.String())
 		}
 		if c.sessions[s.peer.Edge] == s {
-			c.intake.TakeBatch(arrived, s.clock.Observe(arrived, b.Clock), s.peer.Edge, b, venue)
+			sent := s.clock.Observe(arrived, b.Clock)
+			c.intake.TakeBatch(arrived, sent, s.peer.Edge, b, venue)
+			c.intake.TakeGoodbyes(arrived, sent, goodbyes)
 			c.noteTraffic(s.peer.Edge, b, len(reports) > 0)
 		} else if s.rival {
 			c.reviewRival(s)

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
@@ -34,11 +35,10 @@ type Snapshot struct {
 	Edges []Edge
 	// Reports is sorted by viewer, with one for each viewer that is watching.
 	Reports []plan.Report
-	// CutOff counts the viewers that were watching when they lost their last link. They have no report.
-	CutOff int
-	// CutOffFrom counts those that this controller knows of, by each link that they were using.
-	CutOffFrom map[plan.LinkID]int
-	Plan       plan.Plan
+	// Silent counts the viewers that fell silent while they watched, and SilentOn does by each link that they were using. They have no report.
+	Silent   silence.Count
+	SilentOn map[plan.LinkID]silence.Count
+	Plan     plan.Plan
 	// Planned says that most of the links that it hears are getting plans, from whomever.
 	Planned bool
 	// Deaf is as in its own Replica.
@@ -67,11 +67,6 @@ type Replica struct {
 	Deaf bool
 	// Hears names the edges that it hears. Missed are those of them that the asker did not hear when it asked.
 	Hears, Missed []string
-	// CutOff is its own count of the viewers that are. HasGap says that it has been away, and has yet to put that count right.
-	CutOff int
-	HasGap bool
-	// GapSize is for how many seconds it has missed an edge in that time, summed over the edges.
-	GapSize int
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
@@ -116,8 +111,8 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 		s.Reports = c.intake.Reports(now)
 	}
 	s.Edges = c.edges(now, phonesSince, state.DrainedEdges)
-	s.CutOffFrom, s.Planned = c.intake.CutOffFrom(), mostArePlanned(now, c.intake.Links())
-	s.Deaf, s.Returning = self.Deaf, c.returning()
+	s.Silent, s.SilentOn = c.intake.Silent(now)
+	s.Planned, s.Deaf, s.Returning = mostArePlanned(now, c.intake.Links()), self.Deaf, time.Since(c.askedAt) > othersLife
 	for _, l := range c.intake.Links() {
 		if _, named := links[l.Link]; !named { // it has left the venue file
 			continue
@@ -135,7 +130,6 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 			s.Epoch, s.Leader = r.Slot.Plan.Epoch, r.Name
 		}
 	}
-	s.CutOff = bestOnOutages(answers).CutOff
 	s.Links = slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.Status.Link, b.Status.Link) })
 	for _, name := range c.peers.Names() {
 		r := Replica{Name: name}
@@ -196,11 +190,7 @@ func (c *Controller) replica() Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot, Deserted: c.deserted}
-	r.Deaf, r.CutOff = !c.intake.Summary(c.now(), 0).Settled, c.intake.CutOff()
-	r.Hears, r.HasGap = c.hears(), c.intake.HasGap() || c.returning()
-	if r.GapSize = c.gapSize; c.returning() {
-		r.GapSize += c.gapShown(nil, 0)
-	}
+	r.Deaf, r.Hears = !c.intake.Summary(c.now(), 0).Settled, c.hears()
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if c.stopping.Load() {

@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
-	"syscall"
+	"slices"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -69,6 +68,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 			fd.Abort()
 			return
 		}
+		phone.noteReports(rest)
 		phone.path = l.core.Open(now, pass.Viewer, hello, phone, rest...)
 		phone.rate(at)
 	}))
@@ -121,6 +121,9 @@ type webSocket struct {
 	frames frameReader
 	from   netip.Addr
 	rating uint64 // of the last solo rate that its path was told
+	// These are as of its last report. Until leavesUntil the end of the connection is a goodbye.
+	idle        bool
+	leavesUntil time.Duration
 }
 
 // read gives the core all that the phone has sent. The time is read after each frame, or a stop of this process in between would
@@ -142,13 +145,28 @@ func (w *webSocket) read() error {
 		if err != nil {
 			return err
 		}
+		w.noteReports(messages)
 		return w.core.Receive(w.link.now(), w.path, messages...)
 	})
 }
 
-// isGoodbye tells whether an error of read is the phone's own end of the connection.
-func isGoodbye(err error) bool {
-	return errors.Is(err, errClosedByPhone) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+// leavesWithin is more than a phone leaves between two reports, and less than it waits before it gives up a path that it has reported up.
+// So a connection that ends this soon after such a report has not been given up: the app was closed, or the edge has put it out.
+const leavesWithin = 3 * plan.Slot
+
+// noteReports looks for the phone's goodbye, which is a report that it wants nothing.
+func (w *webSocket) noteReports(messages []proto.Message) {
+	for _, m := range messages {
+		if m, is := m.(*proto.Report); is {
+			idle := m.Report.Phase == plan.Idle
+			if idle && !w.idle {
+				w.link.worker.Load().goodbyes.Note(w.pass.Viewer)
+			}
+			if w.idle, w.leavesUntil = idle, 0; !idle && slices.ContainsFunc(m.Report.Paths, func(p plan.Path) bool { return p.State != plan.Down }) {
+				w.leavesUntil = w.link.now() + leavesWithin
+			}
+		}
+	}
 }
 
 // recordBytes is the most that one TLS record holds.
@@ -193,6 +211,10 @@ func (w *webSocket) write(b []byte) {
 
 // close drops the video that is still in the kernel, as it would take wire time that no budget covers.
 func (w *webSocket) close() {
-	w.link.worker.Load().unwatch(w.fd)
+	worker := w.link.worker.Load()
+	if w.link.now() < w.leavesUntil {
+		worker.goodbyes.Note(w.pass.Viewer)
+	}
+	worker.unwatch(w.fd)
 	w.fd.Abort()
 }

@@ -26,7 +26,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // hall is a running link that has one segment.
@@ -255,34 +254,4 @@ func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
 			t.Errorf("a plan of time 0 was passed on as %+v", granted)
 		}
 	})
-}
-
-func TestOnlyAPhoneThatItselfHangsUpSaysGoodbye(t *testing.T) {
-	t.Parallel()
-	h := newHall(t)
-	for viewer, end := range []func(*websocket.Conn) error{
-		func(ws *websocket.Conn) error {
-			for _, w := range h.workers {
-				w.tell(func(time.Duration) { w.endPaths(true) })
-			}
-			_, _ = readVideo(ws, 1) // until the edge has hung up
-			return ws.Close()
-		},
-		(*websocket.Conn).Close,
-		func(ws *websocket.Conn) error { return ws.WriteMessage(websocket.CloseMessage, nil) },
-		func(ws *websocket.Conn) error { return ws.NetConn().(*tls.Conn).NetConn().Close() },
-	} {
-		ws, _, err := dialer(proto.Subprotocols(h.hello(viewer))).Dial(h.url, nil)
-		rig.Must(t, err)
-		defer ws.Close()
-		_, _, err = ws.ReadMessage()
-		rig.Must(t, err)
-		_ = end(ws)
-		rig.Eventually(t, func() error {
-			if m, count := h.goodbyes.Since(0); count != viewer || count > 0 && m.List[count-1].Viewer != plan.ViewerID(viewer) {
-				return fmt.Errorf("after viewer %d the goodbyes are %+v", viewer, m)
-			}
-			return nil
-		})
-	}
 }

@@ -156,6 +156,9 @@ func (w *worker) settle() {
 func (w *worker) endPaths(all bool) {
 	now := time.Now()
 	for _, phone := range w.phones {
+		if all {
+			phone.leavesUntil = 0 // the fan has not left
+		}
 		if all || !w.node.Keys.Honours(phone.pass, now) {
 			phone.core.Closed(phone.path)
 		}
@@ -171,8 +174,6 @@ func (w *worker) tick() (slots []endedSlot) {
 			phone.core.Closed(phone.path)
 			if errors.Is(err, core.ErrFlood) {
 				w.metrics.floods.Inc()
-			} else if isGoodbye(err) {
-				w.goodbyes.Note(phone.pass.Viewer)
 			}
 		}
 	}

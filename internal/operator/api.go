@@ -53,8 +53,10 @@ type Slot struct {
 type Viewers struct {
 	Total  int   `json:"total"`
 	ByRung []int `json:"by_rung"`
-	// CutOff fell silent while watching, and have not returned. Some may have left since. No other figure counts them.
-	CutOff int `json:"cut_off"`
+	// These fell silent while watching, and have neither returned nor said goodbye. No other figure counts them.
+	// A fault shows for those who are CutOff. Of the Unheard nothing is known.
+	CutOff  int `json:"cut_off"`
+	Unheard int `json:"unheard"`
 	// The plan has no room for these, even at the lowest rung. NoCapacity are without video. Ungranted play that rung all the
 	// same, on what a link can spare, and are in ByRung.
 	NoCapacity int `json:"no_capacity"`

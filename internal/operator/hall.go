@@ -52,8 +52,9 @@ type Link struct {
 	WireKbps     plan.Kbps `json:"wire_kbps"`
 	DeclaredKbps plan.Kbps `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps `json:"granted_kbps"`
-	// CutOff counts those of Viewers.CutOff that were using it.
-	CutOff int `json:"cut_off,omitempty"`
+	// These count those of the same names in Viewers that were using it.
+	CutOff  int `json:"cut_off,omitempty"`
+	Unheard int `json:"unheard,omitempty"`
 	// Unsupplied says that it hears no origin, or gets video too slowly. LowestOnly says that it has the supply or the
 	// processor time for no more than the lowest rung.
 	Unsupplied bool  `json:"unsupplied,omitempty"`

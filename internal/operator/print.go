@@ -67,6 +67,9 @@ func (s Status) printViewers(w io.Writer) {
 	if v.CutOff > 0 {
 		fmt.Fprintf(w, "%d more are cut off or gone: they fell silent while watching, and have not returned.\n", v.CutOff)
 	}
+	if v.Unheard > 0 {
+		fmt.Fprintf(w, "%d more fell silent on links that seem to work. It is not known whether they have left.\n", v.Unheard)
+	}
 	if v.Unlocated > 0 {
 		fmt.Fprintf(w, "%d are on the Wi-Fi, but on no known radio.\n", v.Unlocated)
 	}

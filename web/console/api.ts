@@ -65,6 +65,7 @@ export interface Status {
     total: number;
     by_rung: number[];
     cut_off: number;
+    unheard: number;
     no_capacity: number;
     ungranted: number;
     unlocated?: number;

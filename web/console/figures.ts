@@ -62,7 +62,9 @@ const FIGURES: Figure[] = [
     value: (s) => s.viewers.stalled + s.viewers.cut_off,
     format: count,
     scale: 10,
-    note: (s) => `${count(s.viewers.cut_off)} cut off or gone, ${count(s.viewers.no_capacity)} wait for capacity`,
+    note: ({ viewers }) =>
+      `${count(viewers.cut_off)} cut off or gone, ${count(viewers.no_capacity)} wait for capacity` +
+      (viewers.unheard ? `, ${count(viewers.unheard)} more unheard` : ""),
   },
   {
     title: "Slot time",

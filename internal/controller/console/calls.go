@@ -38,8 +38,8 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if id, err := strconv.ParseUint(r.PathValue("subject"), 10, 64); !ok && err == nil { // the status lists IDs, of which some are hashes
 		viewer, ok = s.explain(plan.ViewerID(id), cameras)
 	}
-	if !ok && s.CutOff > 0 {
-		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off or gone", r.PathValue("subject"), s.CutOff)
+	if silent := s.Silent.CutOff + s.Silent.Unheard; !ok && silent > 0 {
+		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off or gone", r.PathValue("subject"), silent)
 	} else if !ok {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching", r.PathValue("subject"))
 	}

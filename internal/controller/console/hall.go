@@ -1,11 +1,10 @@
 package console
 
 import (
-	"maps"
 	"math"
 	"slices"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -22,8 +21,7 @@ func (s snapshot) dependents() map[plan.LinkID]int {
 		grant, _ := s.Plan.Grant(viewer)
 		return len(grant.Split) > 0 && !slices.ContainsFunc(grant.Split, func(share plan.Share) bool { return !inService[share.Link] })
 	}
-	counts := map[plan.LinkID]int{}
-	maps.Copy(counts, s.CutOffFrom)
+	counts := s.cutOffFrom()
 	for _, r := range s.Reports {
 		for _, p := range r.Paths {
 			if draining[p.Link] && (p.State == plan.Up || p.State == plan.Elsewhere) && !moved(r.Viewer) {
@@ -34,10 +32,17 @@ func (s snapshot) dependents() map[plan.LinkID]int {
 	return counts
 }
 
+func (s snapshot) cutOffFrom() map[plan.LinkID]int {
+	counts := make(map[plan.LinkID]int, len(s.SilentOn))
+	for link, silent := range s.SilentOn {
+		counts[link] = silent.CutOff
+	}
+	return counts
+}
+
 // unreachable finds the links that several phones try, and none reaches. A phone that has no other link cannot say so, and is cut off.
 func (s snapshot) unreachable() map[plan.LinkID]bool {
-	failed, found := map[plan.LinkID]int{}, map[plan.LinkID]bool{}
-	maps.Copy(failed, s.CutOffFrom)
+	failed, found := s.cutOffFrom(), map[plan.LinkID]bool{}
 	var reached [1 << 16]bool // by link; a map would cost more than all the rest of a stadium's status
 	for _, r := range s.Reports {
 		for _, p := range r.Paths {
@@ -49,7 +54,7 @@ func (s snapshot) unreachable() map[plan.LinkID]bool {
 		}
 	}
 	for link, phones := range failed {
-		found[link] = phones >= intake.LeastCrowd && !reached[link]
+		found[link] = phones >= silence.LeastCrowd && !reached[link]
 	}
 	return found
 }
@@ -69,7 +74,7 @@ func (s snapshot) links() []operator.Link {
 	links := make([]operator.Link, len(s.Links))
 	for i, l := range s.Links {
 		id, link := l.Status.Link, operator.Link{Service: operator.Service{Name: l.Name, State: operator.Up}}
-		link.CutOff = s.CutOffFrom[id]
+		link.CutOff, link.Unheard = s.SilentOn[id].CutOff, s.SilentOn[id].Unheard
 		sender, placed := s.Plan.Senders.Of(id)
 		if entry := listed[id]; entry != nil {
 			if link.WireKbps = entry.Kbps; entry.Shared() && placed {

@@ -85,7 +85,7 @@ const listedViewers = 10
 // viewers counts the rungs that phones say they hold, which is the truth with or without a leader.
 func (s snapshot) viewers() operator.Viewers {
 	ladder := s.venue.Ladder
-	all := operator.Viewers{Total: len(s.Reports), CutOff: s.CutOff, ByRung: make([]int, len(ladder))}
+	all := operator.Viewers{Total: len(s.Reports), CutOff: s.Silent.CutOff, Unheard: s.Silent.Unheard, ByRung: make([]int, len(ladder))}
 	for _, r := range s.Reports {
 		if r.WaitedMs > 0 {
 			all.Waited++

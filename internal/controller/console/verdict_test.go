@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -29,7 +30,7 @@ func wellHall() snapshot {
 }
 
 func (s *snapshot) hearsNoLink() {
-	s.Deaf, s.Planned, s.Replicas[1].Deaf, s.Reports, s.CutOff = true, false, true, nil, 2
+	s.Deaf, s.Planned, s.Replicas[1].Deaf, s.Reports, s.Silent.CutOff = true, false, true, nil, 2
 	s.Links[0].Alive, s.Links[1].Alive = false, false
 }
 
@@ -61,7 +62,7 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 		want  string
 	}{
 		{func(*snapshot) {}, "good; c0 leads epoch 3"},
-		{func(s *snapshot) { s.Links[1].Alive, s.Reports, s.CutOff = false, s.Reports[:1], 1 }, "bad; c0 leads epoch 3; 1 cut off or gone; down: L1"},
+		{func(s *snapshot) { s.Links[1].Alive, s.Reports, s.Silent.CutOff = false, s.Reports[:1], 1 }, "bad; c0 leads epoch 3; 1 cut off or gone; down: L1"},
 		{func(s *snapshot) { s.Links[0].Status.Draining = true }, "warn; c0 leads epoch 3; draining: L0"},
 		{func(s *snapshot) { s.Links[0].Status.Draining, s.Plan.Grants[0].Split[0].Link = true, 1 }, "warn; c0 leads epoch 3; drained, safe to stop: L0"},
 		{
@@ -71,8 +72,10 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 			"warn; c0 leads epoch 3; down: L1; draining: L0",
 		},
 		{func(s *snapshot) { s.Links[1].Status.Draining, s.Reports[1].Paths[0].State = true, plan.Elsewhere }, "warn; c0 leads epoch 3; draining: L1"},
-		{func(s *snapshot) { s.Reports, s.CutOff, s.CutOffFrom = s.Reports[1:], 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off or gone; unreachable: L0"},
-		{func(s *snapshot) { s.CutOff, s.CutOffFrom = 3, map[plan.LinkID]int{0: 3} }, "bad; c0 leads epoch 3; 3 cut off or gone; up, but some fans have not returned: L0"},
+		{func(s *snapshot) {
+			s.Reports, s.Silent.CutOff, s.SilentOn = s.Reports[1:], 3, map[plan.LinkID]silence.Count{0: {CutOff: 3}}
+		}, "bad; c0 leads epoch 3; 3 cut off or gone; unreachable: L0"},
+		{func(s *snapshot) { s.Silent.CutOff, s.SilentOn = 3, map[plan.LinkID]silence.Count{0: {CutOff: 3}} }, "bad; c0 leads epoch 3; 3 cut off or gone; up, but some fans have not returned: L0"},
 		{(*snapshot).drainAll, "warn; c0 leads epoch 3; 2 playing without a grant; draining: L0, L1"},
 		{
 			func(s *snapshot) { s.drainAll(); s.Reports[0].BufferMs = 0 },

@@ -169,7 +169,7 @@ func (m *LinkBatch) code(c *coder) {
 // MaxGoodbyes is the most that an edge keeps.
 const MaxGoodbyes = 1 << 14
 
-// Goodbyes names the phones that have themselves hung up at an edge. A roster does not tell those from the ones that the edge has given up.
+// Goodbyes names the phones that have stopped watching at an edge. A roster does not tell those from the ones that have lost their way to it.
 // A new connection is sent all that the edge has kept.
 type Goodbyes struct{ List []Goodbye }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// Goodbyes has the last phones to have hung up at an edge. They are kept, since no controller may be in reach at the time. It is safe for concurrent use.
+// Goodbyes has the last phones to have said goodbye at an edge. They are kept, since no controller may be in reach at the time. It is safe for concurrent use.
 type Goodbyes struct {
 	mu    sync.Mutex // guards the rest
 	last  []goodbye
@@ -20,7 +20,7 @@ type goodbye struct {
 	at     time.Time
 }
 
-// Note says that a phone has itself ended a connection.
+// Note says that a phone has stopped watching.
 func (g *Goodbyes) Note(viewer plan.ViewerID) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

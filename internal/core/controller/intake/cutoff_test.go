@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // evening has viewer 7 watching over links 0 and 1. Link 2 is elsewhere.
@@ -27,6 +27,24 @@ func newEvening() *evening {
 func (e *evening) report(viewer plan.ViewerID, phase plan.Phase) {
 	r := plan.Report{Viewer: viewer, Phase: phase, Paths: []plan.Path{{Link: 0}, {Link: 1}}, Seal: plan.Seal{DateMs: e.now.Milliseconds()}}
 	e.take(e.now, Link{Contact: Contact{Sent: e.now}}, []plan.Report{r})
+}
+
+const returnsWithin, givesUpAfter = silence.ReturnsWithin, silence.KeptFor
+
+func (e *evening) CutOff() int {
+	all, _ := e.Silent(e.now)
+	return all.CutOff
+}
+
+func (e *evening) CutOffFrom(link plan.LinkID) int {
+	_, byLink := e.Silent(e.now)
+	return byLink[link].CutOff
+}
+
+func (e *evening) goodbye(ago time.Duration, viewers ...plan.ViewerID) {
+	for _, viewer := range viewers {
+		e.TakeGoodbyes(e.now, e.now, []proto.Goodbye{{Viewer: viewer, Ago: ago}})
+	}
 }
 
 // pass lets time go by, in which only some links speak.
@@ -50,8 +68,8 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 		"its links' radios die":   {func(e *evening) { e.pass(time.Minute, 0, 1, 2) }, 1},
 		"it gives up in the end":  {func(e *evening) { e.pass(givesUpAfter+time.Minute, 2) }, 0},
 		"it had stopped watching": {func(e *evening) { e.report(7, plan.Idle); e.pass(5*time.Second, 2) }, 0},
-		"it closes the page":      {func(e *evening) { e.ForgetRosters(0); e.ForgetRosters(1); e.pass(5*time.Second, 0, 1, 2) }, 0},
-		"it leaves as one dies":   {func(e *evening) { e.ForgetRosters(1); e.pass(5*time.Second, 1, 2) }, 0},
+		"it closes the page":      {func(e *evening) { e.goodbye(0, 7); e.pass(5*time.Second, 0, 1, 2) }, 0},
+		"it leaves as one dies":   {func(e *evening) { e.goodbye(0, 7); e.pass(5*time.Second, 1, 2) }, 0},
 		"it returns":              {func(e *evening) { e.pass(time.Minute, 2); e.report(7, plan.Playing); e.pass(plan.Slot, 0) }, 0},
 		"its link has just come":  {func(e *evening) { e.pass(time.Minute, 2); e.pass(time.Second, 0, 2) }, 1},
 		"it does not return":      {func(e *evening) { e.pass(time.Minute, 2); e.pass(returnsWithin+time.Second, 0, 2) }, 0},
@@ -87,8 +105,8 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 
 func TestBugAFanWhoIsCutOffStillCountsForItsLinks(t *testing.T) {
 	e := newEvening()
-	if e.pass(5*time.Second, 2); e.CutOffFrom()[0] != 1 || e.CutOffFrom()[1] != 1 || e.CutOffFrom()[2] != 0 {
-		t.Errorf("it is cut off from %v", e.CutOffFrom())
+	if e.pass(5*time.Second, 2); e.CutOffFrom(0) != 1 || e.CutOffFrom(1) != 1 || e.CutOffFrom(2) != 0 {
+		t.Error(e.Silent(e.now))
 	}
 }
 
@@ -150,15 +168,14 @@ func TestBugFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
 
 func TestBugACrowdThatHangsUpIsNotCutOff(t *testing.T) {
 	const e0, e1, soon = 100, 101, 5 * time.Second
-	hangUp := func(e *evening) {
-		e.takeRoster(e0, proto.Roster{Left: []plan.ViewerID{0, 1, 2, 3, 4, 5}}, leastQuota)
-	}
+	hangUp := func(e *evening) { e.goodbye(0, 0, 1, 2, 3, 4, 5) }
 	for name, then := range map[string]func(*evening){
 		"just before its link moves":     func(e *evening) { hangUp(e); e.watch(soon, e1, 0) },
 		"just before its edge stops":     func(e *evening) { hangUp(e); e.pass(soon, 2) },
-		"while the controller is paused": func(e *evening) { e.pass(soon); e.watch(returnsWithin+soon, e0, 0) },
+		"while the controller is paused": func(e *evening) { e.pass(soon); hangUp(e); e.watch(time.Second, e0, 0) },
 		"and that moves its link": func(e *evening) {
 			e.pass(soon)
+			hangUp(e)
 			for range 3 * returnsWithin / time.Second {
 				e.watch(plan.Slot, e1, 0)
 				e.pass(plan.Slot, e0)
@@ -180,25 +197,18 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 	join := func(e *evening, edge plan.EdgeID, link plan.LinkID) {
 		e.takeRoster(edge, proto.Roster{Link: link, Joined: four}, leastQuota)
 	}
-	goodbye := func(edge plan.EdgeID, ago time.Duration) func(*evening) {
-		return func(e *evening) {
-			for _, viewer := range four {
-				e.TakeGoodbyes(e.now, edge, &proto.Goodbyes{List: []proto.Goodbye{{Viewer: viewer, Ago: ago}}})
-			}
-		}
-	}
+	goodbye := func(ago time.Duration) func(*evening) { return func(e *evening) { e.goodbye(ago, four...) } }
 	leave := func(e *evening) { e.takeRoster(e0, proto.Roster{Left: four}, leastQuota) }
 	for name, c := range map[string]struct {
 		after time.Duration
 		then  func(*evening)
 		want  int
 	}{
-		"its goodbye comes late":                           {long, goodbye(e0, 0), 6},
-		"or is passed on late":                             {long, goodbye(e0, long), 6},
-		"or comes before its report expires":               {time.Second, func(e *evening) { goodbye(e0, 0)(e); e.watch(soon, e0, 0) }, 6},
-		"its goodbye is from an earlier visit":             {soon, goodbye(e0, long), 10},
-		"or to an edge that it had left":                   {soon, goodbye(e2, 0), 10},
-		"it connects to another edge, and watches nothing": {long, func(e *evening) { join(e, e1, 0); e.watch(long+time.Second, e1, 0) }, 6},
+		"its goodbye comes late":                                      {long, goodbye(0), 6},
+		"or is passed on late":                                        {long, goodbye(long), 6},
+		"or comes before its report expires":                          {time.Second, func(e *evening) { goodbye(0)(e); e.watch(soon, e0, 0) }, 6},
+		"its goodbye is from an earlier visit":                        {soon, goodbye(long), 10},
+		"it connects to another edge, and says that it wants nothing": {long, func(e *evening) { join(e, e1, 0); goodbye(0)(e) }, 6},
 		"it connects, and the link fails again": {long, func(e *evening) {
 			leave(e)
 			e.watch(soon, e0, 0)
@@ -206,14 +216,7 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 			e.watch(proto.GiveUpAfter, e0, 0)
 			leave(e)
 		}, 10},
-		"it connects to an edge that then dies": {long, func(e *evening) { join(e, e1, 0) }, 10},
-		"or to its own, in another stand":       {long, func(e *evening) { leave(e); e.watch(time.Second, e0, 0); join(e, e0, 1); e.watch(long, e0, 0) }, 6},
-		"or to one that has restarted": {long, func(e *evening) {
-			e.ForgetRosters(e0)
-			e.watch(time.Second, e0, 0)
-			join(e, e0, 0)
-			e.watch(long, e0, 0)
-		}, 6},
+		"it connects to an edge that then dies":    {long, func(e *evening) { join(e, e1, 0) }, 10},
 		"the edge gives it up":                     {proto.GiveUpAfter, leave, 10},
 		"the edge lists its dead connection anew":  {soon, func(e *evening) { e.ForgetRosters(e0); join(e, e0, 0) }, 10},
 		"the locator moves its dead connection":    {soon, func(e *evening) { join(e, e0, 1); leave(e) }, 10},
@@ -253,21 +256,30 @@ func TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo(t *testing.T) {
 	}
 }
 
-// The link works for a moment, in which four phones hang up and dial again.
+// The link works for a moment now and then, in which some phones get a report through, and others only a new connection.
 func TestBugPhonesThatDialAgainOverALinkThatFlapsStayCutOff(t *testing.T) {
-	if knownbug.Fails(t, "T29-3") {
-		return
-	}
-	e, four := new(evening), []plan.ViewerID{0, 1, 2, 3}
+	e, four := new(evening), []plan.ViewerID{6, 7, 8, 9}
 	e.watch(time.Minute, 100, 10)
-	e.watch(2*reportLife, 100, 0)
-	for _, viewer := range four {
-		e.TakeGoodbyes(e.now, 100, &proto.Goodbyes{List: []proto.Goodbye{{Viewer: viewer}}})
+	for through := range plan.ViewerID(10) {
+		e.watch(2*reportLife, 100, 0)
+		if e.takeRoster(100, proto.Roster{Left: four}, leastQuota); e.CutOff() != 10 {
+			t.Errorf("after %d flaps %d are cut off", through, e.CutOff())
+		}
+		e.takeRoster(100, proto.Roster{Joined: four}, leastQuota)
+		e.watch(plan.Slot, 100, 9-through)
 	}
-	e.takeRoster(100, proto.Roster{Joined: four}, leastQuota)
-	e.watch(proto.GiveUpAfter, 100, 0)
-	e.takeRoster(100, proto.Roster{Left: four}, leastQuota)
-	if e.watch(time.Second, 100, 0); e.CutOff() != 10 {
-		t.Errorf("%d are cut off", e.CutOff())
+}
+
+func TestBugNoSilentFanLeavesTheStatusUnheard(t *testing.T) {
+	e := new(evening)
+	e.watch(time.Minute, 100, 300)
+	for _, step := range []struct {
+		after time.Duration
+		want  silence.Count
+	}{{2 * reportLife, silence.Count{CutOff: 5}}, {time.Minute, silence.Count{Unheard: 5}}, {givesUpAfter, silence.Count{}}} {
+		e.watch(step.after, 100, 295)
+		if all, byLink := e.Silent(e.now); all != step.want || byLink[0] != step.want {
+			t.Errorf("at %v it has %+v and %+v, want %+v", e.now, all, byLink, step.want)
+		}
 	}
 }

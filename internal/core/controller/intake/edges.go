@@ -22,6 +22,8 @@ type Edge struct {
 	reported time.Duration
 	// backAt is when it was first heard, or last ended a silence.
 	backAt time.Duration
+	// clock is its own, as of Sent.
+	clock time.Duration
 }
 
 // Contact is how things stand between an edge and this controller.
@@ -48,10 +50,15 @@ type Venue struct {
 // serves is how many viewers a link's wire can serve at the lowest rung.
 func (v Venue) serves(link plan.LinkID) int { return int(v.Topology.Link(link).Kbps / v.Ladder[0]) }
 
+// Quota is a link's.
+func (v Venue) Quota(link plan.LinkID) int { return Quota(v.serves(link)) }
+
 // LinkReports are those that came over one link.
 type LinkReports struct {
 	Link    plan.LinkID
 	Reports []plan.Report
+	// Clock is their batch's. Newer batches may be taken in before they are.
+	Clock time.Duration
 }
 
 // Vet takes from a batch the links that its edge may not serve. It also takes out the reports, which are most of its cost, and
@@ -61,7 +68,7 @@ func (v Venue) Vet(edge plan.EdgeID, b *proto.Batch) (reports []LinkReports) {
 	b.Links = once(b.Links, func(l proto.LinkBatch) plan.LinkID { return l.Status.Link })
 	for i, l := range b.Links {
 		if b.Links[i].Reports = nil; len(l.Reports) > 0 {
-			reports = append(reports, LinkReports{l.Status.Link, l.Reports[:min(len(l.Reports), Quota(v.serves(l.Status.Link)))]})
+			reports = append(reports, LinkReports{l.Status.Link, l.Reports[:min(len(l.Reports), v.Quota(l.Status.Link))], b.Clock})
 		}
 	}
 	return reports
@@ -70,7 +77,7 @@ func (v Venue) Vet(edge plan.EdgeID, b *proto.Batch) (reports []LinkReports) {
 // Tallies is each link's quota of those in a batch that has been through Vet.
 func (v Venue) Tallies(b *proto.Batch) (all []plan.Tally) {
 	for _, l := range b.Links {
-		all = append(all, l.Tallies[:min(len(l.Tallies), Quota(v.serves(l.Status.Link)))]...)
+		all = append(all, l.Tallies[:min(len(l.Tallies), v.Quota(l.Status.Link))]...)
 	}
 	return all
 }
@@ -87,7 +94,7 @@ func once[T any](words []T, linkOf func(T) plan.LinkID) []T {
 // TakeBatch takes in a batch that has been through Vet. It was sent at some time and arrived at now.
 func (in *Intake) TakeBatch(now, sent time.Duration, edge plan.EdgeID, b *proto.Batch, v Venue) {
 	contact := Contact{Sent: sent, Starved: b.Starved, Lapsed: b.Lapsed}
-	in.hear(now, edge, Edge{EdgeStatus: b.Status, Contact: contact, reported: in.edges[edge].reported})
+	in.hear(now, edge, Edge{EdgeStatus: b.Status, Contact: contact, reported: in.edges[edge].reported, clock: b.Clock})
 	for _, l := range b.Links {
 		l.Status.Movable = len(v.Topology.Link(l.Status.Link).Edges) > 1
 		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link), placeKbps: v.Ladder[0]})
@@ -100,7 +107,6 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 		in.viewers, in.edges, in.settledAt = map[plan.ViewerID]*entry{}, map[plan.EdgeID]Edge{}, now+longSettling
 	case silence > longSilence:
 		in.settledAt, in.enough = now+longSettling, 0
-		in.noteGap(in.lastBatch-reportLife, now)
 	case silence > shortSilence:
 		if in.enough = 0; in.lastBatch < in.settledAt && in.settledAt <= now {
 			in.enough = in.aliveAt(in.lastBatch)
@@ -112,7 +118,8 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 	if edge.backAt = last.backAt; !known || !last.Alive(now) {
 		edge.backAt = now
 	}
-	in.edges[id], in.counted, in.callersOf(id).anew = edge, false, false
+	in.edges[id], in.counted = edge, false
+	in.silences.HearEdge(edge.Sent, id)
 }
 
 func (in *Intake) aliveAt(at time.Duration) (edges int) {

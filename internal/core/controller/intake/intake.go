@@ -11,6 +11,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -54,7 +55,6 @@ type Intake struct {
 	SealKey func() string
 	edges   map[plan.EdgeID]Edge
 	rosters map[plan.LinkID]map[plan.EdgeID]roster
-	callers map[plan.EdgeID]*callers
 	senders []sender // by link
 	// Until placedUntil the senders are those of this controller's own plan.
 	placedUntil time.Duration
@@ -67,8 +67,7 @@ type Intake struct {
 	viewers           map[plan.ViewerID]*entry
 	sorted, newcomers []*entry
 	taken             int
-	outages           []*Outage
-	gap               gap
+	silences          silence.Book
 	shards            []shard // TakeReports's
 
 	lastBatch, settledAt time.Duration

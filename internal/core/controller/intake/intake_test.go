@@ -128,7 +128,7 @@ func (in *Intake) take(now time.Duration, link Link, reports []plan.Report) {
 	link.Edge = plan.EdgeID(link.Link)
 	in.hear(now, link.Edge, Edge{Contact: link.Contact})
 	in.takeLink(now, link)
-	in.TakeReports(link.Edge, []LinkReports{{link.Link, reports}})
+	in.TakeReports(link.Edge, []LinkReports{{Link: link.Link, Reports: reports}})
 }
 
 func (in *Intake) list(link plan.LinkID, changes *proto.Roster, quota int) {

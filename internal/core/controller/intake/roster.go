@@ -28,22 +28,13 @@ func (in *Intake) takeRoster(edge plan.EdgeID, changes proto.Roster, quota int) 
 	if in.sender(changes.Link).Edge != edge {
 		remeasure = func(plan.LinkID, plan.ViewerID, plan.Rates) {}
 	}
-	callers := in.callersOf(edge)
-	remove := func(viewer plan.ViewerID) {
-		if _, listed := roster[viewer]; listed {
-			delete(roster, viewer)
-			callers.add(viewer, -1)
-		}
-	}
 	for _, viewer := range changes.Left[:min(len(changes.Left), quota)] {
-		remove(viewer)
-		in.noteHangUp(viewer, route{changes.Link, edge})
+		delete(roster, viewer)
 		remeasure(changes.Link, viewer, plan.Rates{})
 	}
 	for _, viewer := range changes.Joined[:min(len(changes.Joined), quota)] {
-		if remove(viewer); len(roster) < quota {
+		if delete(roster, viewer); len(roster) < quota {
 			roster[viewer] = plan.Rates{}
-			callers.add(viewer, 1)
 		}
 		remeasure(changes.Link, viewer, plan.Rates{})
 	}
@@ -74,8 +65,6 @@ func (in *Intake) ForgetRosters(edge plan.EdgeID) {
 	for _, byEdge := range in.rosters {
 		delete(byEdge, edge)
 	}
-	delete(in.callers, edge)
-	in.callersOf(edge).anew = true
 }
 
 // connected tells whether a link's sender has a viewer on it.

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -24,6 +25,7 @@ type arrival struct {
 	report *plan.Report
 	via    *Link
 	held   *entry
+	heard  time.Duration
 }
 
 // TakeReports takes in those of an edge's newest batch, after CheckSeals and TakeBatch. It may change their paths.
@@ -40,9 +42,13 @@ func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
 	in.shards, in.taken = shards, in.taken+count
 	for _, link := range all {
 		via := in.word(route{link.Link, edge})
+		heard := in.edges[edge].Sent - max(0, in.edges[edge].clock-link.Clock)
+		if len(link.Reports) > 0 {
+			in.silences.HearLink(heard, link.Link)
+		}
 		for i := range link.Reports {
 			s := &shards[link.Reports[i].Viewer%plan.ViewerID(len(shards))]
-			s.arrivals = append(s.arrivals, arrival{report: &link.Reports[i], via: via})
+			s.arrivals = append(s.arrivals, arrival{report: &link.Reports[i], via: via, heard: heard})
 		}
 	}
 	parallel.Do(len(shards), func(i int) {
@@ -50,14 +56,14 @@ func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
 		s.prefetch(in.viewers)
 		s.arrivals = slices.DeleteFunc(s.arrivals, func(a arrival) (taken bool) {
 			if taken = a.held != nil && sealed(a.held.report) && sealed(*a.report); taken {
-				in.takeReport(*a.report, a.via, a.held)
+				in.takeReport(*a.report, a.via, a.heard, a.held)
 			}
 			return taken
 		})
 	})
 	for i := range shards {
 		for _, a := range shards[i].arrivals {
-			in.takeReport(*a.report, a.via, in.viewers[a.report.Viewer])
+			in.takeReport(*a.report, a.via, a.heard, in.viewers[a.report.Viewer])
 		}
 		shards[i].arrivals = slices.Delete(shards[i].arrivals, 0, len(shards[i].arrivals))
 	}

@@ -21,7 +21,7 @@ func TestALargeBatchComesToTheSameAsItsReportsOneByOne(t *testing.T) {
 				r = sealedAt(now-time.Duration(random.IntN(900))*ms, r)
 			}
 			batch[i], r.Paths = r, slices.Clone(r.Paths)
-			inTurn.TakeReports(plan.EdgeID(via.Link), []LinkReports{{via.Link, []plan.Report{r}}})
+			inTurn.TakeReports(plan.EdgeID(via.Link), []LinkReports{{Link: via.Link, Reports: []plan.Report{r}}})
 		}
 		together.take(now, via, batch)
 		if got := together.Reports(now); len(got) < shardSize || !reflect.DeepEqual(got, inTurn.Reports(now)) || !reflect.DeepEqual(together.links, inTurn.links) {

@@ -35,10 +35,10 @@ func (s *Sieve) Sift(all []LinkReports) (news, repeats []LinkReports) {
 			}
 		}
 		if n > 0 {
-			news = append(news, LinkReports{link.Link, reports[:n]})
+			news = append(news, LinkReports{link.Link, reports[:n], link.Clock})
 		}
 		if n < len(reports) {
-			repeats = append(repeats, LinkReports{link.Link, reports[n:]})
+			repeats = append(repeats, LinkReports{link.Link, reports[n:], link.Clock})
 		}
 	}
 	return news, repeats

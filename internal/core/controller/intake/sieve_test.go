@@ -31,7 +31,7 @@ func TestOnlyAReportThatCannotChangeAPlanIsARepeat(t *testing.T) {
 		repeats := func(change func(*plan.Report)) bool {
 			r := plan.Report{Viewer: 7, Phase: plan.Playing, Held: 2, BufferMs: 2000, Paths: []plan.Path{{Link: 3}, {Link: 5}}, Seal: plan.Seal{DateMs: 1}}
 			change(&r)
-			news, repeats := s.Sift([]LinkReports{{3, []plan.Report{r, {Viewer: 99}}}})
+			news, repeats := s.Sift([]LinkReports{{Link: 3, Reports: []plan.Report{r, {Viewer: 99}}}})
 			return len(news[0].Reports) == 1 && repeats[0].Reports[0].Viewer == r.Viewer
 		}
 		usual := func(*plan.Report) {}

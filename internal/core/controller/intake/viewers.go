@@ -45,7 +45,8 @@ type entry struct {
 	via     route
 	sent    time.Duration
 	downAt  time.Duration            // when the paths that are still taken to be up were first reported down; 0 if there are none
-	leftAt  time.Duration            // when the edge that brought the report saw it hang up; 0 if it has not
+	heard   time.Duration            // when that edge passed it on, however late it was taken in
+	since   time.Duration            // the same for the first of its unbroken run of reports
 	namedAt time.Duration            // when it was new, or last named a link that its report before did not
 	paths   [plan.MaxPaths]plan.Path // the memory of the report's
 }
@@ -65,10 +66,10 @@ func (in *Intake) CheckSeals(reports []plan.Report) {
 }
 
 // takeReport is given the viewer's entry, or nil.
-func (in *Intake) takeReport(r plan.Report, via *Link, e *entry) {
+func (in *Intake) takeReport(r plan.Report, via *Link, heard time.Duration, e *entry) {
 	switch {
 	case e == nil && int(via.reporting) < Quota(via.Serves):
-		e = &entry{viewer: r.Viewer, namedAt: in.lastBatch}
+		e = &entry{viewer: r.Viewer, since: heard, namedAt: in.lastBatch}
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 	case e != nil && in.givesWay(e, r, via):
 		holder := via
@@ -102,7 +103,7 @@ func (in *Intake) takeReport(r plan.Report, via *Link, e *entry) {
 		}
 	}
 	r.Paths = keepIn(e.paths[:0], r.Paths)
-	e.report, e.via, e.sent = r, via.route(), sent
+	e.report, e.via, e.sent, e.heard = r, via.route(), sent, heard
 }
 
 // givesWay tells whether a viewer's report is replaced by another.
@@ -197,13 +198,13 @@ func (in *Intake) Sweep(now time.Duration) {
 		}
 	})
 	gone := slices.Concat(expired...)
+	in.noteSilences(now, gone)
 	for _, e := range gone {
 		in.word(e.via).reporting--
 		delete(in.viewers, e.viewer)
 	}
 	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool { return e == nil })
-	in.noteAbsences(now, gone)
-	in.releaseCallers(now)
+	in.noteReturns(now)
 }
 
 // sortNewcomers merges from the back, in place, so that a slot with few newcomers sorts few.
