@@ -40,12 +40,4 @@ A feed is told as a hash of its name. The controller asks the origins for names 
 
 For 100,000 fans, counting takes 0.04 cores. Encoding the state takes 170 ms every 15 s, off the plans' path. With 2,500 links and 1,440 periods, JSON takes 4 ms, CSV 7 and the page 75.
 
-## The exact limits
-
-- The death of any one node, with its disk, loses nothing. Every controller counts, saves to `data/reports` every 15 s, and catches up with the others before it answers.
-  One that reaches no majority says so in `doubts`. If all are down at once, viewings that end meanwhile, or in the 15 s before, may be missing, and a fan who arrives meanwhile counts for at most a minute of that time.
-- While the controllers are split, a report lacks the fans of the other side. They are added once the controllers meet again, even if up to four new events have begun. Only `peak` is not added up: it is the higher side's.
-  If a majority is cut off from a new event, its fans count in the old one until it hears. `brief` and the gauges can take 15 s longer to have everything.
-- A phone that vanishes without a word leaves out its last second, on average.
-- One ticket counts for at most two screens and one viewing in 2 s, after a burst of 120. Across a split, its last 32 players and 512 viewings are kept. An event counts at most 500,000 tickets.
-- A stock player that changes edges keeps its viewing. One that runs on into a new event counts there too, but among the waits only if it stalls.
+Sums that grew as tallies came were later [replaced by facts](report-from-facts.md).

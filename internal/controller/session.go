@@ -187,7 +187,7 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 	for _, link := range reports {
 		c.metrics.take(link.Reports)
 	}
-	c.counter.Take(b.Event, venue.Tallies(b))
+	c.counter.Take(venue.Tallies(b))
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
 
 	c.post(func(arrived time.Duration) {

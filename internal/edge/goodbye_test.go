@@ -50,6 +50,12 @@ func TestBugOnlyAPhoneThatStopsWatchingSaysGoodbye(t *testing.T) {
 		rig.Must(t, err)
 		report := &proto.Report{Report: plan.Report{Phase: c.phase, Paths: []plan.Path{{State: c.path}}}}
 		rig.Must(t, ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, report)))
+		for _, w := range h.workers {
+			w.tell(func(time.Duration) { w.tick() })
+		}
+		time.Sleep(plan.Slot)
+		report.Stamp = time.Hour // so that it never seems held up
+		rig.Must(t, ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, report)))
 		_ = c.end(ws)
 		rig.Eventually(t, func() (err error) {
 			for _, w := range h.workers {
@@ -66,5 +72,16 @@ func TestBugOnlyAPhoneThatStopsWatchingSaysGoodbye(t *testing.T) {
 			t.Errorf("%s: the goodbyes are %+v", c.name, m)
 		}
 		told = count
+	}
+}
+
+func TestBugReportsThatAFlapLetsThroughShowNoPathThatWorks(t *testing.T) {
+	var p parting
+	report := func(stamp, arrival time.Duration) bool {
+		p.take(arrival, &proto.Report{Stamp: stamp, Report: plan.Report{Phase: plan.Playing, Paths: []plan.Path{{State: plan.Up}}}})
+		return arrival < p.until
+	}
+	if report(plan.Slot, plan.Slot) || !report(time.Second, time.Second) || report(2*time.Second, 5*time.Second) || report(3*time.Second, 5*time.Second) || !report(8*time.Second, 8*time.Second) {
+		t.Errorf("it has %+v", p)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -68,6 +67,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 			fd.Abort()
 			return
 		}
+		phone.parting.offset = now - hello.Stamp
 		phone.noteReports(rest)
 		phone.path = l.core.Open(now, pass.Viewer, hello, phone, rest...)
 		phone.rate(at)
@@ -113,17 +113,15 @@ func (l *link) greet(ctx context.Context, greeting []byte) (pass trust.Pass, hel
 // the frames are made and read in frames.go.
 type webSocket struct {
 	detachedSocket
-	link   *link
-	core   *core.Link // which stays for as long as it has a path
-	tls    net.Conn
-	pass   trust.Pass
-	path   *core.Path
-	frames frameReader
-	from   netip.Addr
-	rating uint64 // of the last solo rate that its path was told
-	// These are as of its last report. Until leavesUntil the end of the connection is a goodbye.
-	idle        bool
-	leavesUntil time.Duration
+	link    *link
+	core    *core.Link // which stays for as long as it has a path
+	tls     net.Conn
+	pass    trust.Pass
+	path    *core.Path
+	frames  frameReader
+	from    netip.Addr
+	rating  uint64 // of the last solo rate that its path was told
+	parting parting
 }
 
 // read gives the core all that the phone has sent. The time is read after each frame, or a stop of this process in between would
@@ -148,25 +146,6 @@ func (w *webSocket) read() error {
 		w.noteReports(messages)
 		return w.core.Receive(w.link.now(), w.path, messages...)
 	})
-}
-
-// leavesWithin is more than a phone leaves between two reports, and less than it waits before it gives up a path that it has reported up.
-// So a connection that ends this soon after such a report has not been given up: the app was closed, or the edge has put it out.
-const leavesWithin = 3 * plan.Slot
-
-// noteReports looks for the phone's goodbye, which is a report that it wants nothing.
-func (w *webSocket) noteReports(messages []proto.Message) {
-	for _, m := range messages {
-		if m, is := m.(*proto.Report); is {
-			idle := m.Report.Phase == plan.Idle
-			if idle && !w.idle {
-				w.link.worker.Load().goodbyes.Note(w.pass.Viewer)
-			}
-			if w.idle, w.leavesUntil = idle, 0; !idle && slices.ContainsFunc(m.Report.Paths, func(p plan.Path) bool { return p.State != plan.Down }) {
-				w.leavesUntil = w.link.now() + leavesWithin
-			}
-		}
-	}
 }
 
 // recordBytes is the most that one TLS record holds.
@@ -212,7 +191,7 @@ func (w *webSocket) write(b []byte) {
 // close drops the video that is still in the kernel, as it would take wire time that no budget covers.
 func (w *webSocket) close() {
 	worker := w.link.worker.Load()
-	if w.link.now() < w.leavesUntil {
+	if w.link.now() < w.parting.until {
 		worker.goodbyes.Note(w.pass.Viewer)
 	}
 	worker.unwatch(w.fd)

@@ -157,7 +157,7 @@ func (w *worker) endPaths(all bool) {
 	now := time.Now()
 	for _, phone := range w.phones {
 		if all {
-			phone.leavesUntil = 0 // the fan has not left
+			phone.parting.until = 0 // the fan has not left
 		}
 		if all || !w.node.Keys.Honours(phone.pass, now) {
 			phone.core.Closed(phone.path)

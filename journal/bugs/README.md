@@ -374,7 +374,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T20-1, T20-2, T20-6](T20-tallies.md) | The report counted slow motion as a wait, and lost a replay's end | Mended |
 | [T21-1, T21-2](T21-1-a-cut-off-server-answers.md) | A server that was cut off called the venue dead, and denied a report | Mended |
 | [T21-4](T21-4-fans-with-no-picture-vanish.md) | Fans with no picture vanished from the status of a venue with edges | Mended |
-| [T29-3](../fans-who-leave-in-a-fault.md) | Fans on a link that flaps drop out of the count of those cut off | Open |
+| [T29-3](T29-3-link-that-flaps.md) | Fans on a link that flaps dropped out of the count of those cut off (also K22) | Mended |
+| [K23](K23-report-across-a-split.md) | The report's peaks and events were wrong after a split | Mended |
+| [N-report-1](n-report-1-minutes-missing.md) | A kill soon after the last fan lost minutes of the report | Mended |
 | [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | Superseded: they now wait for an operator |
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |
 | [T23-6](T21-5-a-restore-lost-newer-replays.md#t23-6) | A restored event split the night's report | Mended |

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
@@ -113,12 +112,12 @@ func (s *stadium) MissedWitnesses(_ context.Context, controller string) ([]strin
 }
 
 func (s *stadium) Summary() audience.Report {
-	count, main := audience.New(media.Event{}), plan.KeyOf("main")
+	count, main := audience.New(), plan.KeyOf("main")
 	names := audience.Venue{Ladder: plan.Ladder{800}, Feeds: map[plan.FeedKey]audience.Label{main: {Name: "main", Title: "<b>Pitch</b>"}}}
 	for viewer := range plan.ViewerID(1200) {
 		count.Take(time.Now(), plan.Tally{Viewer: viewer, Viewings: []plan.Viewing{{Feed: main, PlayedMs: []int{30_000}}}}, names)
 	}
-	return count.Report(time.Now())
+	return count.Counts(time.Now())[0].Report()
 }
 
 func (s *stadium) Report(context.Context, int, bool) (audience.Report, error) {

@@ -30,13 +30,12 @@ func (tr *trio) catchUp(t *testing.T, maxAge time.Duration) {
 		for j, other := range tr.counters {
 			if i != j && tr.sides[i] == tr.sides[j] {
 				all = append(all, other.marks())
-				if err := c.fetch(string(rune('a'+j)), other.marks(), time.Now().Add(-maxAge), hall.Ladder, other.encode); err != nil {
+				if err := c.fetch(string(rune('a'+j)), other.marks(), time.Now().Add(-maxAge), other.encode); err != nil {
 					t.Fatal(err)
 				}
 			}
 		}
-		c.compared(time.Now(), len(all) > 0)
-		c.closeEvents(len(all) == 2, all)
+		c.compared(time.Now(), len(all) > 0, len(all) == 2)
 	}
 }
 
@@ -88,7 +87,6 @@ func splitEvening(t *testing.T, seed uint64) {
 	}
 	var ms [2]int64
 	var taps int64
-	unaware := false // a majority has gone on with the first event, which therefore ends later for its fans
 	for step := range steps {
 		if time.Sleep(time.Second); step == endsAt {
 			known[0] = media.Event{Started: time.Now()}
@@ -113,24 +111,26 @@ func splitEvening(t *testing.T, seed uint64) {
 					known[i] = known[i].Newer(known[j])
 				}
 			}
-			unaware = unaware || known[i] != known[0] && tr.sides[1] == tr.sides[2]
-			c.take([]arrival{{time.Now(), known[i].Start(), bySide[tr.sides[i]]}}, known[i], true, hall)
+			c.hear([]arrival{{time.Now(), bySide[tr.sides[i]]}}, known[i])
 		}
 		tr.catchUp(t, mergeEvery)
 	}
-	tr.heal(t)
+	for range 10 {
+		tr.heal(t)
+		time.Sleep(roundTime)
+	}
 	for i, c := range tr.counters {
 		var got [2]int64
-		for event, count := range c.counts {
-			got[event] = markOf(count, false).Ms
+		for event, count := range c.events() {
+			got[event] = count.Ms()
 		}
-		if all := c.counts[0].All; len(c.counts) == 1 && (all.Viewings != taps || all.Views != taps || all.StartMs != 100*taps || all.Fans != 12) {
+		if all := c.events()[0].All; len(c.events()) == 1 && (all.Viewings != taps || all.Views != taps || all.StartMs != 100*taps || all.Fans != 12) {
 			t.Errorf("seed %d: controller %d has %+v, want %d views", seed, i, all, taps)
 		}
-		if got[0]+got[1] != ms[0]+ms[1] || !unaware && math.Abs(float64(got[0]-ms[0])) > 2000*float64(len(fans)) {
+		if got[0]+got[1] != ms[0]+ms[1] || math.Abs(float64(got[0]-ms[0])) > 2000*float64(len(fans)) {
 			t.Errorf("seed %d: controller %d has counted %v ms in the two events, want %v", seed, i, got, ms)
 		}
-		if len(c.counts) == 2 && len(c.counts[0].Fans) > 0 {
+		if len(c.events()) == 2 && c.ledger.Covers(first) {
 			t.Errorf("seed %d: controller %d keeps the fans of an event that is over", seed, i)
 		}
 	}
@@ -138,47 +138,46 @@ func splitEvening(t *testing.T, seed uint64) {
 
 func TestBugAnEventThatEndsInASplitGetsTheFansOfBothSides(t *testing.T) {
 	tr := newTrio(match)
-	tr.counters[0].take(sent(0, 61), match, true, hall)
-	tr.counters[2].take(played(60, 2, 0, 60), match, true, hall)
+	tr.counters[0].hear(sent(0, 61), match)
+	tr.counters[2].hear(played(60, 2, 0, 60), match)
 	for _, c := range tr.counters {
-		c.take(nil, concert, true, hall)
+		c.hear(nil, concert)
 	}
 	tr.sides[2] = 1
 	tr.catchUp(t, 0)
 	tr.sides[2] = 0
 	tr.catchUp(t, 0)
 	for i, c := range tr.counters {
-		r := c.counts[0].Report(kickOff)
+		r := c.events()[0].Report()
 		if r.All.Fans != 2 || r.All.Minutes != 2 || slices.ContainsFunc(r.Periods, func(p audience.Row) bool { return p.Minutes > 0.6 }) {
 			t.Errorf("controller %d has %+v", i, r)
 		}
 	}
 }
 
-func TestACountStaysSmallWhileOneControllerIsAway(t *testing.T) {
+func TestALedgerStaysSmallWhileOneControllerIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		event, rng, z := media.Event{Started: time.Now()}, rand.New(rand.NewPCG(1, 0)), zapper{Tally: plan.Tally{Viewer: 1}}
 		tr := newTrio(event)
 		tr.sides[2] = 1
 		for step := range 900 {
-			if time.Sleep(2 * time.Second); step > 890 {
+			if time.Sleep(2 * time.Second); step > 790 && step < 800 {
 				event.Started = time.Now()
 			}
 			z.play(rng)
-			tr.counters[0].take([]arrival{{time.Now(), event.Start(), []plan.Tally{z.Tally}}}, event, true, hall)
+			tr.counters[0].hear([]arrival{{time.Now(), []plan.Tally{z.Tally}}}, event)
 			tr.catchUp(t, mergeEvery)
 		}
-		c := tr.counters[1]
-		open := slices.DeleteFunc(slices.Clone(c.counts), func(count *audience.Count) bool { return len(count.Fans) == 0 })
-		if kept := len(c.current().Fans[1].Sessions[0].Past); kept > z.First/4 || len(open) != 1+maxOpen {
-			t.Errorf("it keeps %d of %d viewings, and the fans of %d events", kept, z.First, len(open))
+		stored := tr.counters[1].ledger.Stored()
+		if kept := len(stored.Fans[1].Sessions[0].Past); kept > z.First/4 || len(stored.Earlier) != 4 {
+			t.Errorf("it keeps %d of %d viewings, and the fans of %d earlier events", kept, z.First, len(stored.Earlier))
 		}
 	})
 }
 
 func TestBugFansOfAnUnnamedFeedAreCopiedToo(t *testing.T) {
 	tr := newTrio(match)
-	tr.counters[0].take(sent(0, 61), match, true, audience.Venue{Ladder: hall.Ladder})
+	tr.counters[0].take(sent(0, 61), datedEvent{}, audience.Venue{Ladder: hall.Ladder})
 	tr.catchUp(t, 0)
 	wantAll(t, 1, 1, tr.counters[:]...)
 }

@@ -1,15 +1,14 @@
 // Package counter keeps a controller's report of the night: it gives package core/audience the phones' tallies, the origins' names for
 // feeds and events (origins.go), a disk (disk.go) and the other controllers (peers.go).
 //
-// Every controller is sent every tally, and counts by itself. Nothing here is in the way of a plan. A tally belongs to the event that its
-// edge names, and so to the same one on every controller, however late that reads it or hears of the event.
+// Every controller is sent every tally, and counts by itself. Nothing here is in the way of a plan.
 package counter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -27,11 +26,10 @@ import (
 const (
 	// maxQueued is the tallies of a stadium in 10 s. A controller that falls further behind drops the rest, and later ones make up for them.
 	maxQueued = 500_000
-	// Every catchUpEvery a controller compares its counts with the others', and every saveEvery it writes those that have changed.
-	catchUpEvery, saveEvery = 2 * time.Second, 15 * time.Second
-	// lateWithin is how long after it hears of an event a controller may still be reading what was sent before. An edge that names the
-	// last event for longer has not heard of the new one, and its tallies are as good as any.
-	lateWithin = 3 * time.Second
+	// Every catchUpEvery a controller compares its counts with the others'.
+	catchUpEvery = 2 * time.Second
+	// Reading and saving the ledger are each followed by a rest of restFactor times as long, so a stadium's are done less often than a hall's.
+	restFactor = 50
 )
 
 // ErrNoEvent means that no report is kept of an event so far back.
@@ -51,39 +49,25 @@ type Counter struct {
 	queue   []arrival
 	queued  int
 
-	mu sync.Mutex // guards counts, and all that is in them
-	// counts has one for each event, in order. The last is the current one's.
-	counts []*audience.Count
-	alone  solitude
-	begun  time.Time // when it heard of the current event
-	round  time.Time // when the round began, or zero while it cannot compare with a majority
-}
-
-// solitude is what a controller has counted since it last compared its counts with a majority's.
-type solitude struct {
-	is          bool
-	from, until time.Time // the arrivals of the first tally and of the last
-	tallies     int64
-}
-
-// after is about how many of the tallies came after a time. That may be by another machine's clock, which is why only these are judged so.
-func (s solitude) after(t time.Time) int64 {
-	if s.until.Sub(t) < inStepWithin {
-		return 0
-	}
-	return int64(float64(s.tallies) * min(1, float64(s.until.Sub(t))/float64(s.until.Sub(s.from))))
+	mu     sync.Mutex // guards the rest, and all that is in them
+	ledger *audience.Ledger
+	// over has the events that have left the ledger, by their starts.
+	over map[media.Instant]*audience.Count
+	// read has the ledger's events as they were last read, which serves brief reports until readUntil.
+	read      []*audience.Count
+	readUntil time.Time
+	round     time.Time // when the round began
 }
 
 type arrival struct {
 	at      time.Time
-	event   media.Instant
 	tallies []plan.Tally
 }
 
 // New does nothing until Run, but adds its calls to the peer port.
 func New(n *node.Node, peers *peer.Peers) *Counter {
 	c := &Counter{node: n, peers: peers, origins: newOrigins(n), loaded: make(chan struct{}), merged: map[source]merge{}}
-	c.counts = []*audience.Count{audience.New(media.Event{})}
+	c.ledger, c.over = audience.New(), map[media.Instant]*audience.Count{}
 	peer.HandleLarge(peers, marksPath, func(context.Context) (marks, error) {
 		if !c.awaitDisk() {
 			return nil, errors.New("its disk does not answer")
@@ -94,12 +78,12 @@ func New(n *node.Node, peers *peer.Peers) *Counter {
 	return c
 }
 
-// Take keeps the tallies that an edge has sent in an event, and never waits.
-func (c *Counter) Take(event media.Instant, tallies []plan.Tally) {
+// Take keeps the tallies that an edge has sent, and never waits.
+func (c *Counter) Take(tallies []plan.Tally) {
 	c.queueMu.Lock()
 	defer c.queueMu.Unlock()
 	if len(tallies) > 0 && c.queued < maxQueued {
-		c.queue, c.queued = append(c.queue, arrival{time.Now(), event, tallies}), c.queued+len(tallies)
+		c.queue, c.queued = append(c.queue, arrival{time.Now(), tallies}), c.queued+len(tallies)
 	}
 }
 
@@ -118,7 +102,6 @@ func (c *Counter) Run(ctx context.Context) {
 	for ok := true; ok; {
 		ok = sleep.For(ctx, plan.Slot)
 		c.count(ctx, listEvery)
-		c.retitle()
 	}
 	comparing.Wait()
 	stopKeeping()
@@ -138,7 +121,7 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	c.queueMu.Unlock()
 	event, everyOrigin := c.origins.ask(ctx, queue, titlesAge)
 	c.mu.Lock()
-	counted := c.current().Event
+	counted := c.ledger.Event()
 	c.mu.Unlock()
 	if everyOrigin && counted.Start() > event.Start() {
 		c.origins.remind(ctx, counted)
@@ -152,45 +135,31 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	for _, l := range file.Links {
 		v.Links[l.ID] = l.Name
 	}
-	c.take(queue, event, everyOrigin, v)
+	c.take(queue, event, v)
 }
 
-// retitle gives the replays in every count the titles that the origins last gave.
+// retitle gives the replays of the events that are over the titles that the origins last gave.
 func (c *Counter) retitle() {
 	c.counting.Lock()
 	defer c.counting.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, count := range c.counts {
+	for _, count := range c.over {
 		count.Retitle(c.origins.feeds)
 	}
 }
 
-// take is given the newest event that the origins have named, and whether all have answered. An edge's word begins no event. Tallies
-// that name an unknown one are left out while it may be true, and later ones make up for them.
-func (c *Counter) take(queue []arrival, event media.Event, everyOrigin bool, v audience.Venue) {
+// take is given the newest event that the origins have named.
+func (c *Counter) take(queue []arrival, event datedEvent, v audience.Venue) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	slices.SortStableFunc(queue, func(a, b arrival) int { return cmp.Compare(min(a.event, event.Start()), min(b.event, event.Start())) })
+	c.ledger.Name(v)
+	c.ledger.Begin(event.Event, event.began, time.Now())
 	for _, a := range queue {
-		if a.event >= event.Start() {
-			c.begin(event, v.Ladder)
-		}
-		count := c.current()
-		take, had := count.Take, count.Taken
-		if a.event > count.Event.Start() && !everyOrigin {
-			continue
-		} else if a.event < count.Event.Start() && a.at.Sub(c.begun) < lateWithin {
-			take = count.TakeLate
-		}
 		for _, t := range a.tallies {
-			take(a.at, t, v)
-		}
-		if c.alone.is {
-			c.alone.from, c.alone.until, c.alone.tallies = cmp.Or(c.alone.from, a.at), a.at, c.alone.tallies+count.Taken-had
+			c.ledger.Take(a.at, t, v)
 		}
 	}
-	c.begin(event, v.Ladder)
 }
 
 // unlocated stands for all the links that are no radio's.
@@ -206,30 +175,25 @@ func joinUnlocated(queue []arrival) {
 	}
 }
 
-// current needs mu.
-func (c *Counter) current() *audience.Count { return c.counts[len(c.counts)-1] }
-
-// begin starts the count of a new event. A known one only takes its number, which origins that were apart may have raised. It needs mu.
-func (c *Counter) begin(event media.Event, ladder plan.Ladder) {
-	if i, known := c.find(event.Started); known {
-		c.counts[i].Event = c.counts[i].Event.Newer(event)
-	} else if liesWithin(c.current(), event) {
-		c.current().Event = event
-		c.counts = slices.Insert(c.counts, 0, audience.New(media.Event{})) // as every controller has
-	} else if event.Started.After(c.current().Event.Started) {
-		next := c.current().Next(time.Now(), event)
-		if strays := c.alone.after(event.Started); strays > 0 { // it was cut off together with an edge
-			c.current().Overrun(next, slices.MaxFunc([]time.Time{event.Started, c.alone.from}, time.Time.Compare), strays, ladder)
-		}
-		c.counts, c.alone, c.begun = append(c.counts, next), solitude{is: c.alone.is}, time.Now()
+// counts has every event's, in order. If stale, they may be some seconds old. It needs mu.
+func (c *Counter) counts(stale bool) []*audience.Count {
+	if now := time.Now(); !stale || !now.Before(c.readUntil) || c.read[len(c.read)-1].Event != c.ledger.Event() {
+		c.read = c.ledger.Counts(now)
+		c.readUntil = now.Add(min(restFactor*time.Since(now), mergeEvery/2))
 	}
+	all := maps.Clone(c.over)
+	for _, count := range c.read {
+		if over := all[count.Event.Start()]; over == nil || !over.Beats(count) {
+			all[count.Event.Start()] = count
+		}
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b *audience.Count) int { return a.Event.Started.Compare(b.Event.Started) })
 }
 
 // Summary is this controller's own of the current event, and so may be incomplete.
 func (c *Counter) Summary() audience.Report {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.current().Summary(time.Now())
+	r, _ := c.render(0, true, nil) // there is always a current one
+	return r
 }
 
 // Report is that of the current event, or of one so many back. It first catches up with the origins and the other controllers.
@@ -259,7 +223,7 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 func (c *Counter) render(back int, brief bool, unheard []string) (audience.Report, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	kept := c.counts
+	kept := c.counts(brief)
 	if len(kept) > 1 && len(kept[0].Periods) == 0 { // nobody watched before the first event
 		kept = kept[1:]
 	}
@@ -273,7 +237,7 @@ func (c *Counter) render(back int, brief bool, unheard []string) (audience.Repor
 	if brief {
 		render = kept[earlier].Summary
 	}
-	r := render(time.Now())
+	r := render()
 	r.Earlier = earlier
 	return r, nil
 }

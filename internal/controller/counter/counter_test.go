@@ -2,6 +2,7 @@ package counter
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,32 +13,44 @@ import (
 
 var (
 	kickOff        = time.Now().Truncate(time.Second).Add(-time.Minute)
-	match, concert = media.Event{Title: "match", Started: kickOff}, media.Event{Title: "concert", Started: kickOff.Add(61 * time.Second)}
+	match, concert = media.Event{Title: "match", Started: kickOff}, media.Event{Title: "concert", Started: kickOff.Add(time.Minute)}
 	hall           = audience.Venue{Ladder: plan.Ladder{800}, Feeds: map[plan.FeedKey]audience.Label{1: {Name: "main"}}}
 )
 
 // sent is what an edge sends from one second to before another, of a fan who watches throughout and tallies every 6 s.
 func sent(from, to int) (queue []arrival) {
 	for second := from; second < to; second++ {
-		if a := (arrival{at: kickOff.Add(time.Duration(second) * time.Second), event: match.Start()}); second%6 == 0 {
-			if a.tallies = []plan.Tally{{Viewings: []plan.Viewing{{Feed: 1, PlayedMs: []int{1000 * second}}}}}; a.at.After(concert.Started) {
-				a.event = concert.Start()
-			}
-			queue = append(queue, a)
+		if second%6 == 0 {
+			queue = append(queue, played(second, 0, 0, second)...)
 		}
 	}
 	return queue
 }
 
+// hear takes tallies, and an event from an origin whose clock is right.
+func (c *Counter) hear(queue []arrival, event media.Event) {
+	c.take(queue, datedEvent{event, event.Started}, hall)
+}
+
+// events leaves out the time before the first.
+func (c *Counter) events() []*audience.Count {
+	return slices.DeleteFunc(c.counts(false), func(count *audience.Count) bool { return count.Event.Started.IsZero() })
+}
+
+func (c *Counter) current() *audience.Count {
+	all := c.counts(false)
+	return all[len(all)-1]
+}
+
 func (c *Counter) copyFrom(t *testing.T, other *Counter) {
 	for _, m := range other.marks() {
-		if c.lacks(m) {
+		if !c.has(m) {
 			encoded, _ := other.encode(m.Started)
 			count, err := decode(encoded)
 			if err != nil {
 				t.Fatal(err)
 			}
-			c.adopt(count, hall.Ladder)
+			c.adopt(count)
 		}
 	}
 }
@@ -45,81 +58,70 @@ func (c *Counter) copyFrom(t *testing.T, other *Counter) {
 func TestBugAFaultAcrossANewEventChangesNeitherReport(t *testing.T) {
 	for name, fault := range map[string]func(c *Counter){
 		"paused": func(c *Counter) {
-			c.take(sent(40, 80), concert, true, hall)
+			c.hear(sent(40, 80), concert)
 		},
 		"paused, and the event is heard first": func(c *Counter) {
-			c.take(nil, concert, true, hall)
-			c.take(sent(40, 80), concert, true, hall)
+			c.hear(nil, concert)
+			c.hear(sent(40, 80), concert)
 		},
 		"cut off from the edges": func(c *Counter) {
-			c.take(sent(62, 80), concert, true, hall)
+			c.hear(sent(62, 80), concert)
 		},
 		"cut off from the origins": func(c *Counter) {
-			c.take(sent(40, 80), media.Event{}, false, hall)
+			c.hear(sent(40, 80), media.Event{})
 		},
 		"cut off together with an edge and an origin": func(c *Counter) {
-			queue := sent(40, 80)
-			for i := range queue {
-				queue[i].event = match.Start()
-			}
-			c.alone.is = true
-			c.take(queue, match, false, hall)
+			c.hear(sent(40, 80), match)
 		},
 	} {
-		well, faulty := &Counter{counts: []*audience.Count{audience.New(match)}}, &Counter{counts: []*audience.Count{audience.New(match)}}
-		well.take(sent(0, 61), match, true, hall)
-		well.take(sent(61, 121), concert, true, hall)
-		faulty.take(sent(0, 40), match, true, hall)
+		well, faulty := counting(match), counting(match)
+		well.hear(sent(0, 61), match)
+		well.hear(sent(61, 121), concert)
+		faulty.hear(sent(0, 40), match)
 		fault(faulty)
-		faulty.take(sent(80, 121), concert, true, hall)
+		faulty.hear(sent(80, 121), concert)
 		well.copyFrom(t, faulty)
 		faulty.copyFrom(t, well)
-		for _, count := range append(well.counts, faulty.counts...) {
-			if r := count.Report(kickOff); r.All.Minutes != 1 || r.Doubts != nil {
+		for _, count := range append(well.events(), faulty.events()...) {
+			if r := count.Report(); r.All.Minutes != 1 || r.Doubts != nil {
 				t.Errorf("%s: the %s has %v minutes, want 1, and the doubts %q", name, r.Event.Title, r.All.Minutes, r.Doubts)
 			}
 		}
 	}
 }
 
-func TestAnEventThatNoOriginKnowsHoldsUpNoTally(t *testing.T) {
-	c := &Counter{counts: []*audience.Count{audience.New(match)}}
-	if c.take(sent(0, 121), match, true, hall); len(c.counts) != 1 || c.Summary().All.Minutes != 2 {
-		t.Errorf("%d events, and the last has %+v", len(c.counts), c.Summary().All)
-	}
-}
-
 // The venue has been installed anew, and so is in no event, when a backup brings last week's.
 func TestBugARestoredEventLeavesTonightsReportWhole(t *testing.T) {
 	c := counting(media.Event{})
-	c.take(sent(0, 61), media.Event{}, true, hall)
-	before := c.Summary().All.Minutes
-	c.begin(media.Event{Title: "last week", Started: kickOff.AddDate(0, 0, -7)}, hall.Ladder)
-	if after := c.Summary().All.Minutes; after != before {
+	c.hear(sent(0, 61), media.Event{})
+	before := c.current().Summary().All.Minutes
+	c.hear(nil, lastWeek)
+	if after := c.current().Summary().All.Minutes; after != before {
 		t.Errorf("the report had %v minutes, and has %v", before, after)
 	}
 }
 
 func counting(event media.Event) *Counter {
-	return &Counter{counts: []*audience.Count{audience.New(event)}, merged: map[source]merge{}}
+	c := &Counter{ledger: audience.New(), over: map[media.Instant]*audience.Count{}, merged: map[source]merge{}}
+	c.hear(nil, event)
+	return c
 }
 
-// played is a fan's tally of one viewing, from an edge that names the match.
+// played is a fan's tally of one viewing.
 func played(second int, fan plan.ViewerID, viewing, seconds int) []arrival {
 	tally := plan.Tally{Viewer: fan, First: viewing, Viewings: []plan.Viewing{{Feed: 1, PlayedMs: []int{1000 * seconds}}}}
-	return []arrival{{kickOff.Add(time.Duration(second) * time.Second), match.Start(), []plan.Tally{tally}}}
+	return []arrival{{kickOff.Add(time.Duration(second) * time.Second), []plan.Tally{tally}}}
 }
 
 func TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin(t *testing.T) {
 	whole, deaf := counting(concert), counting(concert)
 	for second := 6; second <= 60; second += 6 {
-		whole.take(played(61+second, 1, 0, second), concert, true, hall)
-		deaf.take(played(61+second, 1, 0, second), match, false, hall)
+		whole.hear(played(61+second, 1, 0, second), concert)
+		deaf.hear(played(61+second, 1, 0, second), match)
 	}
 	for viewing := range 2 {
 		other := played(100, 2, viewing, 30)
-		other[0].event = concert.Start()
-		whole.take(other, concert, true, hall)
+		whole.hear(other, concert)
 	}
 	whole.copyFrom(t, deaf)
 	deaf.copyFrom(t, whole)
@@ -128,26 +130,27 @@ func TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin(t *testing.T) {
 
 func TestBugTalliesThatAnAdoptedCountHasAlreadyAreNoProgress(t *testing.T) {
 	whole, deaf := counting(match), counting(match)
-	whole.take(sent(0, 61), match, true, hall)
+	whole.hear(sent(0, 61), match)
 	deaf.copyFrom(t, whole)
-	if deaf.take(sent(40, 61), match, true, hall); whole.lacks(deaf.marks()[0]) {
-		t.Errorf("%+v beats %+v", deaf.marks(), whole.marks())
+	had := deaf.marks()[0]
+	if deaf.hear(sent(40, 61), match); !had.sameCount(deaf.marks()[0]) {
+		t.Errorf("%+v has become %+v", had, deaf.marks())
 	}
 }
 
 func TestBugControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
 	one, other := counting(match), counting(match)
 	for second := 6; second <= 300; second += 6 {
-		one.take(played(second, 1, 0, second), match, true, hall)
+		one.hear(played(second, 1, 0, second), match)
 		if second <= 180 { // which is more than a new ticket's allowance
-			other.take(played(second, 2, 0, second), match, true, hall)
+			other.hear(played(second, 2, 0, second), match)
 		}
 		if second <= 60 {
-			one.take(played(second, 2, 0, second), match, true, hall)
-			other.take(played(second, 3, 0, second), match, true, hall)
+			one.hear(played(second, 2, 0, second), match)
+			other.hear(played(second, 3, 0, second), match)
 		}
 	}
-	other.take(played(200, 4, 0, 1_000_000), match, true, hall) // a liar, who is allowed a minute
+	other.hear(played(200, 4, 0, 1_000_000), match) // a liar, who is allowed a minute
 	for range 2 {
 		other.copyFrom(t, one)
 		one.copyFrom(t, other)
@@ -157,8 +160,8 @@ func TestBugControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
 
 func TestBugControllersThatWereApartKeepAFansEarlierViewings(t *testing.T) {
 	one, other := counting(match), counting(match)
-	one.take(sent(0, 61), match, true, hall)
-	other.take(append(played(30, 2, 0, 30), played(60, 2, 1, 30)...), match, true, hall)
+	one.hear(sent(0, 61), match)
+	other.hear(append(played(30, 2, 0, 30), played(60, 2, 1, 30)...), match)
 	other.copyFrom(t, one)
 	one.copyFrom(t, other)
 	wantAll(t, 2, 2, one, other)
@@ -167,7 +170,7 @@ func TestBugControllersThatWereApartKeepAFansEarlierViewings(t *testing.T) {
 func wantAll(t *testing.T, fans int64, minutes float64, counters ...*Counter) {
 	t.Helper()
 	for i, c := range counters {
-		if all := c.Summary().All; all.Fans != fans || all.Minutes != minutes {
+		if all := c.current().Summary().All; all.Fans != fans || all.Minutes != minutes {
 			t.Errorf("controller %d has %d fans and %v minutes, want %d and %v", i, all.Fans, all.Minutes, fans, minutes)
 		}
 	}

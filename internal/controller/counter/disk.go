@@ -16,20 +16,28 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// folder, in the data folder, has a file for each event. It is the audience.Count as a gob, in gzip, whose checksum finds damage.
+// folder, in the data folder, has a file for each event that is over, and the ledger under the newest event's name.
+// Each is an audience.Count as a gob, in gzip, whose checksum finds damage.
 const folder = "reports"
 
-const rereadEvery = 2 * time.Second
+const (
+	rereadEvery = 2 * time.Second
+	// What has changed is saved after saveAfter, or after at most saveEvery where saving takes long.
+	saveAfter, saveEvery = time.Second, 15 * time.Second
+)
 
 func (c *Counter) encode(started time.Time) ([]byte, error) {
 	var plain, packed bytes.Buffer
 	c.mu.Lock()
 	err := ErrNoEvent
-	if i, found := c.find(started); found {
-		err = gob.NewEncoder(&plain).Encode(c.counts[i])
+	if started.Equal(c.ledger.Event().Started) {
+		err = gob.NewEncoder(&plain).Encode(c.ledger.Stored())
+	} else if count := c.over[media.Event{Started: started}.Start()]; count != nil {
+		err = gob.NewEncoder(&plain).Encode(count)
 	}
 	c.mu.Unlock()
 	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
@@ -60,20 +68,25 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 		}
 	}
 	close(c.loaded)
-	for ok := true; ok; {
-		ok = sleep.For(ctx, saveEvery)
-		for _, m := range c.marks() {
-			name := m.Started.UTC().Format("20060102-150405.000") + ".gob.gz"
-			if was, has := saved[name]; m.Started.IsZero() && m.Taken+m.Ms == 0 || has && was.sameCount(m) && was.Rounds == m.Rounds {
+	for ok, rest := true, saveAfter; ok; {
+		ok = sleep.For(ctx, rest)
+		began := time.Now()
+		for _, m := range slices.Backward(c.marks()) { // the ledger last, which may have had the others until now
+			name := fileOf(m)
+			if was, has := saved[name]; !has && m.Started.IsZero() && m.Changes+m.Ms == 0 || has && was.sameCount(m) && was.Rounds == m.Rounds {
 				continue
 			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
 				slog.Warn("cannot save the report of the night", "error", err)
-			} else {
-				saved[name] = m
+				began = began.Add(-saveEvery)
+				break
 			}
+			saved[name] = m
 		}
+		rest = min(max(saveAfter, restFactor*time.Since(began)), saveEvery)
 	}
 }
+
+func fileOf(m mark) string { return m.Started.UTC().Format("20060102-150405.000") + ".gob.gz" }
 
 // load takes in all of the files or none. It skips only those that are damaged.
 func (c *Counter) load(dir string, saved map[string]mark) error {
@@ -94,8 +107,10 @@ func (c *Counter) load(dir string, saved map[string]mark) error {
 			slog.Warn("a report is damaged, so it is taken from the other controllers", "file", file.Name(), "error", err)
 			continue
 		}
-		saved[file.Name()] = markOf(count, false)
-		c.adopt(count, c.node.Venue().Ladder)
+		if saved[file.Name()] = (mark{Changes: -1}); len(count.Fans) == 0 {
+			saved[file.Name()] = markOf(count)
+		}
+		c.adopt(count)
 	}
 	return nil
 }

@@ -37,24 +37,23 @@ func TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted(t *testing.T)
 				tr.catchUp(t, 0)
 			}
 		}
-		tr.counters[0].take(played(1, 1, 0, 1), match, true, hall)
+		tr.counters[0].hear(played(1, 1, 0, 1), match)
 		tr.heal(t)
 		tr.counters[0] = restarted(t, n, tr.counters[0], quiet)
 		tr.counters[1], tr.sides[2] = counting(match), 1
 		for viewing := range 4 {
 			told := played(10*(viewing+1), 2, viewing, 5)
 			told[0].tallies[0].Viewings[0].Ended = true
-			tr.counters[0].take(told, match, true, hall)
+			tr.counters[0].hear(told, match)
 		}
-		want := tr.counters[0].marks()[0].Ms
+		want := tr.counters[0].current().Ms()
 		for range 7 {
 			time.Sleep(roundTime)
 			tr.catchUp(t, 0)
 		}
-		tr.counters[2].counts[0].Taken += 100 // it has heard more tallies
 		tr.heal(t)
 		for i, c := range tr.counters {
-			if got := c.marks()[0].Ms; got != want {
+			if got := c.current().Ms(); got != want {
 				t.Errorf("controller %d has counted %d ms of %d", i, got, want)
 			}
 		}

@@ -40,22 +40,62 @@ func newOrigins(n *node.Node) origins {
 	return origins{node: n, http: &http.Client{Transport: transport}, feeds: map[plan.FeedKey]audience.Label{}, retitled: map[string]media.Instant{}}
 }
 
+// datedEvent has an event's start by this controller's clock.
+type datedEvent struct {
+	media.Event
+	began time.Time
+}
+
+// datedWithin is how well an answer's Date gives an origin's clock: it has whole seconds, and the call takes up to originTime.
+const datedWithin = time.Second + originTime
+
+// askEvent is nil if the origin does not answer.
+func (o *origins) askEvent(ctx context.Context, address string) *datedEvent {
+	var e datedEvent
+	answer, err := httpcall.Do(ctx, o.http, http.MethodGet, "https://"+address+"/v1/event", nil, ingest.MaxAnswerBytes)
+	if err != nil || answer.Err() != nil || answer.Decode(&e.Event) != nil {
+		return nil
+	}
+	e.began = e.Started
+	deadline, timed := ctx.Deadline() // a controller that was paused has read the answer later
+	if date, err := http.ParseTime(answer.Header.Get("Date")); err == nil && time.Since(date).Abs() > datedWithin && (!timed || time.Now().Before(deadline)) {
+		e.began = e.Started.Add(time.Since(date) - time.Second/2)
+	}
+	return &e
+}
+
+// newestOf picks the newest event. It was started by one origin's clock, which is taken to be the one by which it is youngest.
+func newestOf(now time.Time, answers []*datedEvent) (newest datedEvent) {
+	answers = slices.DeleteFunc(slices.Clone(answers), func(e *datedEvent) bool { return e == nil })
+	for _, e := range answers {
+		newest.Event = newest.Newer(e.Event)
+	}
+	for _, e := range answers {
+		if e.Start() == newest.Start() && e.began.After(newest.began) && e.began.Sub(now) < datedWithin {
+			newest.began = e.began
+		}
+	}
+	if newest.began.IsZero() || newest.began.After(now) {
+		newest.began = now
+	}
+	return newest
+}
+
 // ask gives the newest event that any origin knows of, and whether all have said. It also learns names for the feeds in some tallies,
 // and all titles anew if they are older than maxAge.
-func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration) (event media.Event, everyOrigin bool) {
+func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration) (event datedEvent, everyOrigin bool) {
 	ctx, cancel := context.WithTimeout(ctx, originTime)
 	defer cancel()
 	list := time.Since(o.listedAt) >= maxAge || slices.ContainsFunc(queue, o.hasNewFeed)
 	all := o.node.Venue().Origins
-	events, lists := make([]*media.Event, len(all)), make([][]ingest.Status, len(all))
+	events, lists := make([]*datedEvent, len(all)), make([][]ingest.Status, len(all))
 	var asking sync.WaitGroup
 	for i, origin := range all {
-		get := func(path string, answer any) { // one that fails adds nothing
-			asking.Go(func() { _ = httpcall.Get(ctx, o.http, "https://"+origin.Address+path, ingest.MaxAnswerBytes, answer) })
-		}
-		if get("/v1/event", &events[i]); list {
+		if asking.Go(func() { events[i] = o.askEvent(ctx, origin.Address) }); list {
 			o.listedAt = time.Now()
-			get("/v1/feeds", &lists[i])
+			asking.Go(func() {
+				_ = httpcall.Get(ctx, o.http, "https://"+origin.Address+"/v1/feeds", ingest.MaxAnswerBytes, &lists[i])
+			}) // one that fails adds nothing
 		}
 	}
 	asking.Wait()
@@ -71,12 +111,7 @@ func (o *origins) ask(ctx context.Context, queue []arrival, maxAge time.Duration
 		}
 		o.feeds[plan.KeyOf(label.Name)] = label
 	}
-	for _, e := range events {
-		if e != nil {
-			event = event.Newer(*e)
-		}
-	}
-	return event, !slices.Contains(events, nil)
+	return newestOf(time.Now(), events), !slices.Contains(events, nil)
 }
 
 // remind gives the origins an event that all have lost, as by a restore. If that fails, the next round tries again.

@@ -13,42 +13,35 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
 	marksPath, countPath = "/kestrel/audience/marks", "/kestrel/audience/count"
 	// askTime is how long another controller has to say how far it has counted, and fetchTime to begin sending a stadium's count.
-	askTime, fetchTime = time.Second, 3 * time.Second
-	// inStepWithin is how much later than another a controller that misses nothing may count a tally.
-	inStepWithin = plan.Slot + originTime + plan.Slot/5
-	// Every mergeEvery it absorbs each other controller's count, since even a smaller one may have what no other has heard.
+	askTime, fetchTime = time.Second, 8 * time.Second
+	// Every mergeEvery it merges each other controller's ledger, since even a smaller one may have what no other has heard.
 	// So in a round, as package audience has them, it has done that at least once.
 	mergeEvery = 15 * time.Second
 	roundTime  = 2 * mergeEvery
-	// maxOpen is how many events that are over keep their fans for a controller that is away.
-	maxOpen = 4
 )
 
-// mark is how far one event has been counted.
+// mark says whether a count has changed.
 type mark struct {
 	Started time.Time
-	audience.Progress
-	// Over says that a later event has begun.
-	Over bool
-	// Ms is all the time that it has counted.
-	Ms int64
+	// Over says that its event has left the ledger. Otherwise it is the ledger itself.
+	Over, Closed bool
+	// Ms is all the time that it has folded. Changes and Rounds are the ledger's.
+	Ms, Changes, Rounds int64
 }
 
-func markOf(count *audience.Count, over bool) mark {
-	return mark{count.Event.Started, count.Progress(), over, count.All.PlayedMs + count.All.WaitedMs}
+func markOf(over *audience.Count) mark {
+	return mark{Started: over.Event.Started, Over: true, Closed: over.Closed, Ms: over.Ms()}
 }
 
 // sameCount tells whether nothing has been counted between two marks of one controller.
 func (m mark) sameCount(later mark) bool {
-	m.Rounds = later.Rounds
-	return m.Progress == later.Progress && m.Ms == later.Ms
+	m.Started, m.Rounds = later.Started, later.Rounds
+	return m == later
 }
 
 // source is one controller's count of one event.
@@ -69,72 +62,55 @@ type marks []mark
 func (c *Counter) marks() (all marks) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, count := range slices.Backward(c.counts) {
-		all = append(all, markOf(count, count != c.current()))
+	for _, count := range c.over {
+		all = append(all, markOf(count))
 	}
-	return all
+	slices.SortFunc(all, func(a, b mark) int { return b.Started.Compare(a.Started) })
+	l := c.ledger
+	return slices.Insert(all, 0, mark{Started: l.Event().Started, Ms: l.Stored().Ms(), Changes: l.Changes(), Rounds: l.Rounds()})
 }
 
-// find needs mu.
-func (c *Counter) find(started time.Time) (int, bool) {
-	return slices.BinarySearchFunc(c.counts, started, func(count *audience.Count, started time.Time) int { return count.Event.Started.Compare(started) })
-}
-
-// lacks tells whether another controller's count is the better. One that has missed the event's end is not, since it has some of the next.
-func (c *Counter) lacks(theirs mark) bool {
+// has tells whether another controller's count is of an event that is over, and adds nothing to this one's.
+func (c *Counter) has(theirs mark) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i, found := c.find(theirs.Started)
-	return !found || theirs.Beats(c.counts[i].Progress()) && (theirs.Over || c.counts[i] == c.current())
+	own := c.over[media.Event{Started: theirs.Started}.Start()]
+	return theirs.Over && own != nil && own.Ms() == theirs.Ms
 }
 
-// mayAbsorb tells whether it still has the fans of another controller's event, and that one has not missed its end.
-func (c *Counter) mayAbsorb(theirs mark) bool {
+// adopt takes in a ledger, or the count of an event that is over, from the disk or from another controller.
+func (c *Counter) adopt(count *audience.Count) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i, found := c.find(theirs.Started)
-	return found && (c.counts[i] == c.current() || theirs.Over && len(c.counts[i].Fans) > 0)
-}
-
-// adopt takes a count from the disk or from another controller, in place of this one's of the same event if it is the better.
-// The one that is kept gains the viewings of the other.
-func (c *Counter) adopt(count *audience.Count, ladder plan.Ladder) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.place(count, ladder)
-	if own := c.counts[0]; c.eventOf(own) != own.Event { // it had gone on to a later event, and never heard of this one
-		c.counts[0] = audience.New(media.Event{})
-		c.place(own, ladder)
+	if isLedger := len(count.Fans) > 0 || count.Ms() == 0 && !count.Closed || !count.Event.Started.Before(c.ledger.Event().Started); !isLedger {
+		c.keep(count)
+		return
 	}
+	rounds := c.ledger.Rounds()
+	if c.keep(c.ledger.Merge(audience.Open(count))...); c.ledger.Rounds() > rounds {
+		c.round = time.Time{} // another has ended it
+	}
+	c.readUntil = time.Time{}
 }
 
-// place is adopt, and needs mu.
-func (c *Counter) place(count *audience.Count, ladder plan.Ladder) {
-	count.Event = c.eventOf(count)
-	c.begin(count.Event, ladder)
-	i, found := c.find(count.Event.Started)
-	if !found {
-		c.counts = slices.Insert(c.counts, i, count)
-	} else {
-		if count.Event = c.counts[i].Event; count.Progress().Beats(c.counts[i].Progress()) {
-			c.counts[i], count = count, c.counts[i]
+// keep takes the counts of events that are over, in place of its own if they are better. It needs mu.
+func (c *Counter) keep(over ...*audience.Count) {
+	for _, count := range over {
+		if own := c.over[count.Event.Start()]; own == nil || count.Beats(own) {
+			c.over[count.Event.Start()] = count
 		}
-		c.counts[i].Absorb(count, ladder)
-	}
-	for ; i+1 < len(c.counts); i++ {
-		c.counts[i+1].Follow(time.Now(), c.counts[i], ladder)
 	}
 }
 
-// catchUp takes over every count of which another controller had more at the call, and absorbs each other one that it has not for maxAge.
+// catchUp merges each other controller's counts, unless it has within maxAge.
 // It names the controllers that it could not compare with.
 func (c *Counter) catchUp(ctx context.Context, maxAge time.Duration) (unheard []string) {
 	others := slices.DeleteFunc(c.peers.Names(), func(name string) bool { return name == c.node.Name })
 	since, whole := time.Now().Add(-maxAge), c.hasReadDisk()
-	all, failures := make([]marks, len(others)), make([]error, len(others))
+	failures := make([]error, len(others))
 	var asking sync.WaitGroup
 	for i, name := range others {
-		asking.Go(func() { all[i], failures[i] = c.catchUpWith(ctx, name, since) })
+		asking.Go(func() { failures[i] = c.catchUpWith(ctx, name, since) })
 	}
 	asking.Wait()
 	for i, name := range others {
@@ -142,65 +118,40 @@ func (c *Counter) catchUp(ctx context.Context, maxAge time.Duration) (unheard []
 			unheard = append(unheard, name)
 		}
 	}
-	c.compared(time.Now(), !c.isMinority(unheard))
-	c.closeEvents(whole && len(unheard) == 0, all)
+	c.compared(time.Now(), !c.isMinority(unheard), whole && len(unheard) == 0)
 	return unheard
 }
 
-// compared takes in whether it has caught up with a majority.
-func (c *Counter) compared(now time.Time, majority bool) {
+// compared takes in whether it has caught up with a majority, and with all.
+func (c *Counter) compared(now time.Time, majority, all bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !majority {
-		c.alone.is, c.round = true, time.Time{}
-		return
-	}
-	if c.alone, c.round = (solitude{}), cmp.Or(c.round, now); now.Sub(c.round) < roundTime {
-		return
-	}
-	c.round = now
-	for i, count := range c.counts {
-		if len(count.Fans) > 0 {
-			count.EndRound(i > 0 && len(c.counts[i-1].Fans) > 0)
-		}
-	}
-}
-
-// closeEvents forgets the fans of events that are over. whole says that it has just caught up with all other controllers, at those marks.
-func (c *Counter) closeEvents(whole bool, all []marks) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, count := range c.counts[:len(c.counts)-1] {
-		goesOn := func(theirs marks) bool { return len(theirs) == 0 || !theirs[0].Started.After(count.Event.Started) }
-		if whole := whole && !slices.ContainsFunc(all, goesOn); len(count.Fans) > 0 && (whole || i+1+maxOpen < len(c.counts)) {
-			count.Close(whole)
-		}
+	if c.round = cmp.Or(c.round, now); majority && now.Sub(c.round) >= roundTime {
+		c.round = now
+		c.keep(c.ledger.EndRound(now, all)...)
 	}
 }
 
 func (c *Counter) isMinority(unheard []string) bool { return 2*len(unheard) >= len(c.peers.Names()) }
 
-func (c *Counter) catchUpWith(ctx context.Context, name string, since time.Time) (marks, error) {
+func (c *Counter) catchUpWith(ctx context.Context, name string, since time.Time) error {
 	theirs, err := peer.AskLarge[marks](ctx, c.peers, name, marksPath, askTime)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for until := time.Now().Add(inStepWithin); slices.ContainsFunc(theirs, c.lacks) && time.Now().Before(until) && sleep.For(ctx, plan.Slot/20); {
-	}
-	return theirs, c.fetch(name, theirs, since, c.node.Venue().Ladder, func(started time.Time) ([]byte, error) {
+	return c.fetch(name, theirs, since, func(started time.Time) ([]byte, error) {
 		return peer.AskLarge[[]byte](ctx, c.peers, name, fmt.Sprint(countPath, "?started=", started.UnixMilli()), fetchTime)
 	})
 }
 
-// fetch gets those of another controller's counts that are better, and those that have changed since it last had them.
+// fetch gets those of another controller's counts that have changed since it last had them.
 // For an event that goes on, a copy from after some time will do.
-func (c *Counter) fetch(from string, theirs marks, since time.Time, ladder plan.Ladder, get func(started time.Time) ([]byte, error)) error {
+func (c *Counter) fetch(from string, theirs marks, since time.Time, get func(started time.Time) ([]byte, error)) error {
 	c.catching.Lock()
 	defer c.catching.Unlock()
 	for _, m := range theirs {
 		key, now := source{from, media.InstantOf(m.Started)}, time.Now()
-		last := c.merged[key]
-		if due := !last.sameCount(m) && (m.Over || last.at.Before(since)); !c.lacks(m) && (!due || !c.mayAbsorb(m)) {
+		if last, had := c.merged[key]; had && (last.sameCount(m) || !m.Over && !last.at.Before(since)) || c.has(m) {
 			continue
 		}
 		encoded, err := get(m.Started)
@@ -211,8 +162,8 @@ func (c *Counter) fetch(from string, theirs marks, since time.Time, ladder plan.
 		if err != nil {
 			return err
 		}
-		c.merged[key] = merge{markOf(count, m.Over), now}
-		c.adopt(count, ladder)
+		c.merged[key] = merge{m, now}
+		c.adopt(count)
 	}
 	return nil
 }

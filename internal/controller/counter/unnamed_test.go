@@ -11,18 +11,18 @@ var lastWeek = media.Event{Title: "last week", Started: kickOff.AddDate(0, 0, -7
 // inNoEvent has counted one fan's minute.
 func inNoEvent() *Counter {
 	c := counting(media.Event{})
-	c.take(sent(0, 61), media.Event{}, true, hall)
+	c.hear(sent(0, 61), media.Event{})
 	return c
 }
 
 func TestBugARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst(t *testing.T) {
 	heard, away, restarted := inNoEvent(), inNoEvent(), counting(media.Event{})
-	heard.take(sent(61, 121), lastWeek, true, hall)
+	heard.hear(sent(61, 121), lastWeek)
 	away.copyFrom(t, heard)
-	restarted.take(nil, lastWeek, true, hall)
-	restarted.adopt(inNoEvent().current(), hall.Ladder) // from its disk
+	restarted.hear(nil, lastWeek)
+	restarted.adopt(inNoEvent().ledger.Stored()) // from its disk
 	wantAll(t, 1, 1, restarted)
-	heard.adopt(inNoEvent().current(), hall.Ladder)
+	heard.adopt(inNoEvent().ledger.Stored())
 	restarted.copyFrom(t, heard)
 	heard.copyFrom(t, restarted)
 	wantAll(t, 1, 2, heard, away, restarted)
@@ -35,16 +35,15 @@ func TestBugARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst(t *tes
 
 func TestAFirstEventStillEndsTheReportBeforeIt(t *testing.T) {
 	c := inNoEvent()
-	c.take(sent(61, 121), concert, true, hall)
+	c.hear(sent(61, 121), concert)
 	wantAll(t, 1, 1, c)
 }
 
 // v0.5.1 has saved such reports.
 func TestReportsThatARestoreHasSplitStayAsTheyAre(t *testing.T) {
 	first, c := inNoEvent().current(), counting(media.Event{})
-	c.adopt(first.Next(kickOff, lastWeek), hall.Ladder)
-	c.take(sent(61, 121), lastWeek, true, hall)
-	c.adopt(first, hall.Ladder)
+	c.hear(played(120, 0, 0, 60), lastWeek)
+	c.adopt(first)
 	for back := range 2 {
 		if r, err := c.render(back, true, nil); r.All.Minutes != 1 {
 			t.Errorf("%d back has %v minutes: %v", back, r.All.Minutes, err)
@@ -55,18 +54,18 @@ func TestReportsThatARestoreHasSplitStayAsTheyAre(t *testing.T) {
 func TestBugAReportFollowsItsEventsNumber(t *testing.T) {
 	c, better, raised := counting(match), counting(match), match
 	raised.Number = 4
-	better.take(sent(0, 61), match, true, hall)
-	c.take(nil, raised, true, hall)
-	if c.copyFrom(t, better); c.Summary().Event.Number != raised.Number {
-		t.Errorf("it is of %+v", c.Summary().Event)
+	better.hear(sent(0, 61), match)
+	c.hear(nil, raised)
+	if c.copyFrom(t, better); c.current().Summary().Event.Number != raised.Number {
+		t.Errorf("it is of %+v", c.current().Summary().Event)
 	}
 }
 
 func TestBugAControllerThatMissesARestoredEventDoesNotCountItsNightTwice(t *testing.T) {
 	heard, away := inNoEvent(), inNoEvent()
-	heard.take(nil, lastWeek, true, hall)
-	heard.take(nil, concert, true, hall)
-	away.take(nil, concert, true, hall)
+	heard.hear(nil, lastWeek)
+	heard.hear(nil, concert)
+	away.hear(nil, concert)
 	away.copyFrom(t, heard)
 	if r, err := away.render(1, true, nil); err != nil || r.Earlier != 0 || r.All.Minutes != 1 {
 		t.Errorf("the night has %v minutes, and %d reports before it: %v", r.All.Minutes, r.Earlier, err)

@@ -16,9 +16,9 @@ func TestBugAReportThatCannotBeReadIsNotOverwritten(t *testing.T) {
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		first, second := counting(match), counting(match)
-		first.take(played(1, 1, 0, 5), match, true, hall)
-		second.take(played(20, 2, 0, 1), match, true, hall)
-		want := restarted(t, n, first, func() {}).marks()[0].Ms + second.marks()[0].Ms
+		first.hear(played(1, 1, 0, 5), match)
+		second.hear(played(20, 2, 0, 1), match)
+		want := restarted(t, n, first, func() {}).current().Ms() + second.current().Ms()
 		files, err := filepath.Glob(filepath.Join(n.DataDir, folder, "*"))
 		rig.Must(t, err)
 		mend := rig.MakeUnreadable(t, files[0])
@@ -31,7 +31,7 @@ func TestBugAReportThatCannotBeReadIsNotOverwritten(t *testing.T) {
 		time.Sleep(2 * saveEvery)
 		stop()
 		synctest.Wait()
-		if got := restarted(t, n, counting(match), func() {}).marks()[0].Ms; got != want {
+		if got := restarted(t, n, counting(match), func() {}).current().Ms(); got != want {
 			t.Errorf("the report has %d ms of %d", got, want)
 		}
 	})

@@ -27,16 +27,34 @@ var (
 
 func at(seconds int) time.Time { return kickOff.Add(time.Duration(seconds) * time.Second) }
 
-func copyOf(t testing.TB, c *Count) (copied *Count) {
+func copyOf(t testing.TB, c *Ledger) *Ledger {
+	var copied *Count
 	var file bytes.Buffer
-	if err := errors.Join(gob.NewEncoder(&file).Encode(c), gob.NewDecoder(&file).Decode(&copied)); err != nil {
+	if err := errors.Join(gob.NewEncoder(&file).Encode(c.Stored()), gob.NewDecoder(&file).Decode(&copied)); err != nil {
 		t.Fatal(err)
 	}
-	return copied
+	return Open(copied)
+}
+
+// report is the newest event's.
+func (l *Ledger) report(now time.Time) Report { return l.read(now).Report() }
+
+func (l *Ledger) read(now time.Time) *Count { return l.Counts(now)[len(l.counts)-1] }
+
+func (l *Ledger) begin(seconds int) {
+	l.Begin(media.Event{Started: at(seconds)}, at(seconds), at(seconds))
+}
+
+// settle folds all that is over a minute old.
+func (l *Ledger) settle(now time.Time) (over []*Count) {
+	for range keepRounds {
+		over = append(over, l.EndRound(now, true)...)
+	}
+	return over
 }
 
 func TestOneFansEvening(t *testing.T) {
-	c := New(media.Event{})
+	c := New()
 	take := func(seconds int, session uint32, link plan.LinkID, viewings ...plan.Viewing) {
 		c.Take(at(seconds), plan.Tally{Viewer: 7, Session: session, Links: []plan.LinkID{link, link, 99}, Viewings: viewings}, hall)
 	}
@@ -48,7 +66,7 @@ func TestOneFansEvening(t *testing.T) {
 	take(31, 2, 2, plan.Viewing{Feed: goal, WaitedMs: 10, StartMs: 10, PlayedMs: []int{0, 6000}}) // after a reload
 	take(32, 2, 2)
 
-	r := c.Report(at(60))
+	r := c.report(at(60))
 	want := Row{
 		Fans: 1, Peak: 1, Views: 2, Viewings: 3, Minutes: 0.5, MeanKbps: 2800,
 		StartS: 0.09, StalledS: 0.2, WaitP50S: 0.03, WaitP95S: 0.25, WaitP99S: 0.25, WaitMaxS: 0.25,
@@ -60,7 +78,7 @@ func TestOneFansEvening(t *testing.T) {
 	for _, row := range slices.Concat(r.Feeds, r.Links, r.Periods) {
 		rows = append(rows, fmt.Sprint(row.Name, " ", row.Views, row.Minutes, row.WaitMaxS))
 	}
-	if got, want := strings.Join(rows, ","), "main 1 0.4 0.25,goal 1 0.1 0.01,north 1 0.1 0.25,south 1 0.4 0.03, 1 0.1 0.25, 0 0.3 0.03, 1 0.1 0.01"; got != want {
+	if got, want := strings.Join(rows, ","), "main 1 0.4 0.25,goal 1 0.1 0.01,north 1 0.1 0.25,south 1 0.4 0.03, 1 0.001 0.25, 0 0.135 0, 1 0.347 0.03, 0 0.017 0"; got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
@@ -100,7 +118,7 @@ func TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal(t *testing.T) {
 	for seed := range uint64(10) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		tallies, truth := evening(rng, 50, 300)
-		c, older := New(media.Event{}), New(media.Event{})
+		c, older := New(), New()
 		for i, s := range tallies {
 			if rng.IntN(4) > 0 {
 				c.Take(s.at, s.tally, hall)
@@ -120,7 +138,7 @@ func TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal(t *testing.T) {
 			playedMs, stalledMs, waits = playedMs+int64(v.PlayedMs[0]+v.PlayedMs[1]), stalledMs+int64(v.WaitedMs-v.StartMs), append(waits, v.WaitedMs)
 		}
 		slices.Sort(waits)
-		got, p99 := c.Report(at(400)).All, float64(waits[len(waits)*99/100])/1000
+		got, p99 := c.report(at(400)).All, float64(waits[len(waits)*99/100])/1000
 		if got.Fans != 50 || got.Peak != 50 || int(got.Views) != len(truth) || got.Minutes != minutes(playedMs) ||
 			got.StalledS != float64(stalledMs)/1000 || math.Abs(got.WaitP99S/p99-1) > 0.004 {
 			t.Errorf("seed %d: got %+v, want %d views, %d ms played, %d stalled and a wait of %v s", seed, got, len(truth), playedMs, stalledMs, p99)
@@ -132,21 +150,21 @@ func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
 	tally := func(ms int) plan.Tally {
 		return plan.Tally{Viewings: []plan.Viewing{{Feed: goal, Ended: true, PlayedMs: []int{6000}}, {Feed: camera, WaitedMs: 900, PlayedMs: []int{ms}}}}
 	}
-	first := New(media.Event{})
-	first.Take(at(0), tally(30_000), hall)
-	second := first.Next(at(1), media.Event{Started: at(1)})
-	second.Take(at(6), tally(36_000), hall)
-	first.Close(true)
-	if got := first.Report(at(7)).All; got.Minutes != 0.6 || got.Views != 2 || len(first.Fans) > 0 {
+	c := New()
+	c.Take(at(0), tally(30_000), hall)
+	c.begin(0)
+	c.Take(at(6), tally(36_000), hall)
+	first := c.settle(at(300))[0]
+	if got := first.Report().All; got.Minutes != 0.6 || got.Views != 2 || len(first.Fans) > 0 {
 		t.Errorf("the first has %+v, and the fans %v", got, first.Fans)
 	}
-	if got := second.Report(at(7)); got.All != (Row{Fans: 1, Views: 1, Viewings: 1, Minutes: 0.1, MeanKbps: 1000}) || len(got.Feeds) != 1 {
+	if got := c.report(at(300)); got.All != (Row{Fans: 1, Peak: 1, Views: 1, Viewings: 1, Minutes: 0.1, MeanKbps: 1000}) || len(got.Feeds) != 1 {
 		t.Errorf("the second has %+v", got)
 	}
 }
 
 func TestBugAViewingThatGoesOnAddsNoWaitOfZero(t *testing.T) {
-	c := New(media.Event{})
+	c := New()
 	take := func(seconds int, session uint32, v plan.Viewing) {
 		v.Feed = camera
 		c.Take(at(seconds), plan.Tally{Session: session, Viewings: []plan.Viewing{v}}, hall)
@@ -155,39 +173,39 @@ func TestBugAViewingThatGoesOnAddsNoWaitOfZero(t *testing.T) {
 	take(12, 2, plan.Viewing{Sought: true, PlayedMs: []int{6000}}) // at another edge
 	take(13, 1, plan.Viewing{Ended: true, WaitedMs: 200, StartMs: 200, PlayedMs: []int{12_000}})
 	take(18, 3, plan.Viewing{Sought: true, WaitedMs: 50, PlayedMs: []int{6000}})
-	if got := c.Report(at(19)).All; got.Views != 1 || got.Viewings != 1 || got.Minutes != 0.4 || got.WaitP50S != 0.25 {
+	if got := c.report(at(19)).All; got.Views != 1 || got.Viewings != 1 || got.Minutes != 0.4 || got.WaitP50S != 0.25 {
 		t.Errorf("after two handovers it has %+v", got)
 	}
 
-	c = c.Next(at(19), media.Event{Started: at(19)})
+	c.begin(18)
 	take(24, 3, plan.Viewing{Sought: true, WaitedMs: 50, PlayedMs: []int{12_000}})
-	if len(c.All.Waits) > 0 {
-		t.Errorf("a new event has the waits %v", c.All.Waits)
+	if waits := c.read(at(24)).All.Waits; len(waits) > 0 {
+		t.Errorf("a new event has the waits %v", waits)
 	}
 	take(30, 3, plan.Viewing{Sought: true, WaitedMs: 150, PlayedMs: []int{18_000}})
-	if got := c.Report(at(31)).All; got.Viewings != 1 || got.WaitP50S != 0.1 || len(c.All.Waits) != 1 {
-		t.Errorf("after a stall it has %+v, and the waits %v", got, c.All.Waits)
+	if got, waits := c.report(at(31)).All, c.read(at(31)).All.Waits; got.Viewings != 1 || got.WaitP50S != 0.1 || len(waits) != 1 {
+		t.Errorf("after a stall it has %+v, and the waits %v", got, waits)
 	}
 }
 
 func TestALiarWeighsLittleAndFillsNothing(t *testing.T) {
-	c := New(media.Event{})
+	c := New()
 	for i := range 7200 {
 		lie := plan.Viewing{Feed: plan.FeedKey(i), WaitedMs: math.MaxInt32, PlayedMs: slices.Repeat([]int{math.MaxInt32}, plan.MaxRungs)}
 		c.Take(at(i/2), plan.Tally{Session: uint32(i), First: i << 10, Links: []plan.LinkID{plan.LinkID(i)}, Viewings: slices.Repeat([]plan.Viewing{lie}, 8)}, hall)
 	}
-	r := c.Report(at(3600))
-	if r.All.Minutes+r.All.StalledS/60 > 121 || r.All.Viewings > 1920 || len(r.Feeds) != 1 || len(r.Links) != 2 || len(c.Fans[0].Sessions) > maxSessions {
+	r := c.report(at(3600))
+	if r.All.Minutes+r.All.StalledS/60 > 121 || r.All.Viewings > 1920 || len(r.Feeds) != 1 || len(r.Links) != 2 || len(c.newest().Fans[0].Sessions) > maxSessions {
 		t.Errorf("in an hour it has made %+v, %d feeds and %d links", r.All, len(r.Feeds), len(r.Links))
 	}
 }
 
 func TestAnEventOfAWeekKeepsFewPeriods(t *testing.T) {
-	c := New(media.Event{})
+	c := New()
 	for minute := range 7 * 24 * 60 {
 		c.Take(at(60*minute), plan.Tally{Viewings: []plan.Viewing{{Feed: camera, WaitedMs: minute, PlayedMs: []int{60_000 * minute}}}}, hall)
 	}
-	r, sum := c.Report(at(0)), 0.0
+	r, sum := c.report(at(0)), 0.0
 	for _, row := range r.Periods {
 		sum += row.Minutes
 	}
@@ -198,10 +216,10 @@ func TestAnEventOfAWeekKeepsFewPeriods(t *testing.T) {
 
 func BenchmarkAStadium(b *testing.B) {
 	tallies, _ := evening(rand.New(rand.NewPCG(1, 0)), 100_000, 10)
-	var c *Count
+	var c *Ledger
 	b.Run("take", func(b *testing.B) {
 		for b.Loop() {
-			c = New(media.Event{})
+			c = New()
 			for _, s := range tallies[:500_000] {
 				c.Take(s.at, s.tally, hall)
 			}
@@ -210,48 +228,54 @@ func BenchmarkAStadium(b *testing.B) {
 	})
 	b.Run("exchange", func(b *testing.B) {
 		for b.Loop() {
-			c.Absorb(copyOf(b, c), hall.Ladder)
+			c.Merge(copyOf(b, c))
+		}
+	})
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			c.Counts(at(10))
 		}
 	})
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
 			var file bytes.Buffer
-			_ = gob.NewEncoder(&file).Encode(c)
+			_ = gob.NewEncoder(&file).Encode(c.Stored())
 			b.ReportMetric(float64(file.Len()), "bytes")
 		}
 	})
 }
 
-func TestAbsorbingAddsNothingOfAnotherEventOrToOneThatIsOver(t *testing.T) {
-	take := func(c *Count, seconds int) {
+func TestMergingAddsNothingOfAnotherEventOrToOneThatIsOver(t *testing.T) {
+	take := func(c *Ledger, seconds int) {
 		c.Take(at(seconds), plan.Tally{Links: []plan.LinkID{1}, Viewings: []plan.Viewing{{Feed: camera, PlayedMs: []int{1000 * seconds}}}}, hall)
 	}
-	first := New(media.Event{})
+	first := New()
 	take(first, 30)
 	open := copyOf(t, first)
-	second := first.Next(at(30), media.Event{Started: at(30)})
-	take(second, 36)
-	if first.Absorb(open, hall.Ladder); first.All.PlayedMs != 30_000 {
-		t.Errorf("the event that is over has %+v", first.All)
+	first.begin(30)
+	take(first, 36)
+	over := append(first.settle(at(300)), first.Merge(open)...)
+	if over[0].Ms() != 30_000 || over[1].Ms() != 30_000 {
+		t.Errorf("the event that is over has %+v and %+v", over[0].All, over[1].All)
 	}
-	deaf := New(second.Event)
-	deaf.Absorb(second, hall.Ladder)
+	deaf := New()
+	deaf.Merge(copyOf(t, first))
 	take(deaf, 42)
-	if r := deaf.Report(at(42)); r.All.Minutes != 0.2 || r.All.Fans != 1 || r.All.Viewings != 1 || r.Links[0].Minutes != 0.2 {
+	if r := deaf.report(at(42)); r.All.Minutes != 0.2 || r.All.Fans != 1 || r.All.Viewings != 1 || r.Links[0].Minutes != 0.2 {
 		t.Errorf("the next has %+v", r)
 	}
 }
 
-func TestALiarGainsNothingFromAbsorbing(t *testing.T) {
-	one, other := New(media.Event{}), New(media.Event{})
+func TestALiarGainsNothingFromMerging(t *testing.T) {
+	one, other := New(), New()
 	for second := range 300 {
 		lie := plan.Tally{First: second / 10, Viewings: []plan.Viewing{{Feed: camera, PlayedMs: []int{second % 10 * 1e8}}}}
 		one.Take(at(second), lie, hall)
-		other.Absorb(copyOf(t, one), hall.Ladder)
+		other.Merge(copyOf(t, one))
 		other.Take(at(second), lie, hall)
 		one, other = other, one
 	}
-	if got := one.Report(at(300)).All.Minutes; got > 11 {
+	if got := one.report(at(300)).All.Minutes; got > 11 {
 		t.Errorf("in 5 minutes it has made %v", got)
 	}
 }
@@ -259,7 +283,7 @@ func TestALiarGainsNothingFromAbsorbing(t *testing.T) {
 func TestBugAViewingGetsItsFeedsNameHoweverLate(t *testing.T) {
 	var reports []string
 	for namedFrom := range 3 {
-		c := New(media.Event{})
+		c := New()
 		for i := range 4 {
 			v := hall
 			if i < namedFrom {
@@ -267,20 +291,20 @@ func TestBugAViewingGetsItsFeedsNameHoweverLate(t *testing.T) {
 			}
 			c.Take(at(2*i), plan.Tally{Viewings: []plan.Viewing{{Feed: camera, WaitedMs: 900, StartMs: 900, PlayedMs: []int{1000 * i, 1000 * i}}}}, v)
 		}
-		if reports = append(reports, fmt.Sprintf("%+v", c.Report(at(60)))); reports[namedFrom] != reports[0] {
+		if reports = append(reports, fmt.Sprintf("%+v", c.report(at(60)))); reports[namedFrom] != reports[0] {
 			t.Errorf("got  %s\nwant %s", reports[namedFrom], reports[0])
 		}
 	}
 }
 
 func TestAFanWhoseSecondScreenHasGoneStillWatches(t *testing.T) {
-	c := New(media.Event{})
+	c := New()
 	for second := range 3 {
 		c.Take(at(second), plan.Tally{Viewer: 7, Viewings: []plan.Viewing{
 			{Feed: camera, PlayedMs: []int{1000 * (1 + second)}}, {Feed: goal, Ended: true, PlayedMs: []int{1000}},
 		}}, hall)
 	}
-	if got := c.Report(at(3)).All; got.Peak != 1 {
+	if got := c.report(at(3)).All; got.Peak != 1 {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -308,19 +332,19 @@ func TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
 			viewing := plan.Viewing{Feed: camera, WaitedMs: 50, StartMs: 50, PlayedMs: []int{6000}}
 			return plan.Tally{Viewer: 7, Session: session, Links: []plan.LinkID{1}, Nameless: true, Viewings: []plan.Viewing{viewing}}
 		}
-		heard, first, second := New(media.Event{}), tally(1), tally(2)
+		heard, first, second := New(), tally(1), tally(2)
 		c.change(&first, &second)
 		heard.Take(at(6), first, hall)
-		apart, late := copyOf(t, heard), New(media.Event{})
-		late.Absorb(heard, hall.Ladder)
+		apart, late := copyOf(t, heard), New()
+		late.Merge(copyOf(t, heard))
 		for i := range 2 {
 			second.Viewings[0].PlayedMs[0] = 3000 * (i + 1)
 			heard.Take(at(6+c.after+3*i), second, hall)
 			late.Take(at(6+c.after+3*i), second, hall)
 		}
-		apart.Absorb(heard, hall.Ladder)
-		for i, count := range []*Count{heard, apart, late} {
-			if got := count.All; got.Viewings != c.want || got.Views != c.want || got.PlayedMs != 12_000 || got.WaitedMs != 50*c.want {
+		apart.Merge(copyOf(t, heard))
+		for i, count := range []*Ledger{heard, apart, late} {
+			if got := count.read(at(400)).All; got.Viewings != c.want || got.Views != c.want || got.PlayedMs != 12_000 || got.WaitedMs != 50*c.want {
 				t.Errorf("%s: controller %d has %d viewings, %d views, %d ms played and %d waited", name, i, got.Viewings, got.Views, got.PlayedMs, got.WaitedMs)
 			}
 		}

@@ -60,13 +60,16 @@ type Row struct {
 }
 
 // Summary is the Report without its links and periods, which are most of its cost.
-func (c *Count) Summary(now time.Time) Report {
+func (c *Count) Summary() Report {
 	r := Report{
-		Event: c.Event, All: c.All.row(now), PeakAt: c.PeakAt, PeriodS: int(c.Period / time.Second),
+		Event: c.Event, All: c.All.row(), PeakAt: c.PeakAt, PeriodS: int(c.Period / time.Second),
 		Bitrates: []Bitrate{}, Feeds: []Row{}, Links: []Row{}, Periods: []Row{},
 	}
-	if c.Full {
+	if r.All.Watching = 0; c.Full {
 		r.Doubts = []string{fmt.Sprintf("an event counts %d tickets at most, and more have come: start a new event", MaxFans)}
+	}
+	if c.Late {
+		r.Doubts = append(r.Doubts, "its peaks may be too low, since the controllers were apart for long")
 	}
 	if c.Overran {
 		r.Doubts = append(r.Doubts, "it has some of the next event, of which the controller that counted it heard late")
@@ -75,7 +78,7 @@ func (c *Count) Summary(now time.Time) Report {
 		r.Bitrates = append(r.Bitrates, Bitrate{kbps, minutes(c.MsByKbps[kbps])})
 	}
 	for _, s := range c.Feeds {
-		row := s.row(now)
+		row := s.row()
 		row.Name = cmp.Or(row.Name, "(other)") // which no feed can be called
 		r.Feeds = append(r.Feeds, row)
 	}
@@ -83,33 +86,30 @@ func (c *Count) Summary(now time.Time) Report {
 	return r
 }
 
-// Report has all that has been counted by now.
-func (c *Count) Report(now time.Time) Report {
-	r := c.Summary(now)
+// Report has all that has been counted.
+func (c *Count) Report() Report {
+	r := c.Summary()
 	for _, s := range c.Links {
-		r.Links = append(r.Links, s.row(now))
+		r.Links = append(r.Links, s.row())
 	}
 	slices.SortFunc(r.Links, func(a, b Row) int { return cmp.Or(cmp.Compare(b.WaitP99S, a.WaitP99S), cmp.Compare(a.Name, b.Name)) })
 	for _, began := range slices.Sorted(maps.Keys(c.Periods)) {
-		row := c.Periods[began].row(now)
+		row := c.Periods[began].row()
 		row.From = time.Unix(began, 0)
 		r.Periods = append(r.Periods, row)
 	}
 	return r
 }
 
-func (s *sums) row(now time.Time) Row {
+func (s *sums) row() Row {
 	waits := s.Waits.seconds(0.5, 0.95, 0.99, 1)
-	row := Row{
-		Label: s.Label, Fans: s.Fans, Peak: s.Peak, Views: s.Views, Viewings: s.Viewings,
+	return Row{
+		Label: s.Label, Fans: s.Fans, Peak: s.Peak, Watching: s.watching, Views: s.Views, Viewings: s.Viewings,
 		Minutes: minutes(s.PlayedMs), MeanKbps: plan.Kbps((s.Bits + s.PlayedMs/2) / max(s.PlayedMs, 1)),
 		StartS: float64(s.StartMs) / 1000, StalledS: float64(s.WaitedMs-s.StartMs) / 1000,
 		WaitP50S: waits[0], WaitP95S: waits[1], WaitP99S: waits[2], WaitMaxS: waits[3],
 	}
-	if now.Sub(s.seenAt) < goneAfter {
-		row.Watching = s.watching
-	}
-	return row
+
 }
 
 func minutes(ms int64) float64 { return math.Round(float64(ms)/60) / 1000 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// maxMissed bounds the gaps in a session that another Count may yet fill.
+// maxMissed bounds the gaps in a session that another Ledger may yet fill.
 const maxMissed = 32
 
 // session is one life of a player. Its phone still tells the Viewings, which are numbered from First on.
@@ -17,17 +17,13 @@ type session struct {
 	Viewings []viewing
 	Past     []past // by number
 	Missed   []numbers
-	// Heard says that a tally has come in this event.
-	Heard bool
 	// Nameless is as in its tallies.
 	Nameless bool
 }
 
-// past is a viewing that its phone no longer tells, so that only a Count can tell it to another.
+// past is a viewing that its phone no longer tells, so that only a Ledger can tell it to another.
 type past struct {
-	Number int
-	// Rounds is for how many it has been kept.
-	Rounds  int
+	Number  int
 	Viewing viewing
 }
 
@@ -84,28 +80,10 @@ func (s *session) findPast(number int) *viewing {
 	return &s.Past[at].Viewing
 }
 
-// endRound forgets the viewings that have been kept for keepRounds, unless another Count may know better: how one ended or whether to believe it,
-// or, if the last event is still open, how much of one belongs there.
-func (s *session) endRound(lastIsOpen bool) {
-	for i := range s.Past {
-		s.Past[i].Rounds++
-	}
-	s.Past = slices.DeleteFunc(s.Past, func(p past) bool {
-		v := &p.Viewing
-		return p.Rounds >= keepRounds && v.Ended && v.Refused == nil && (!lastIsOpen || !v.Opens)
-	})
+// forget drops the viewings that have been folded, unless another Ledger may know better: how one ended, or whether to believe it.
+func (s *session) forget() {
+	s.Past = slices.DeleteFunc(s.Past, func(p past) bool { return p.Viewing.Ended && p.Viewing.Marks == nil && p.Viewing.Refused == nil })
 	if len(s.Past) == 0 {
 		s.Past = nil
 	}
-}
-
-// next is the session as a new event takes it over: with only the totals.
-func (s session) next() session {
-	s.Viewings, s.Past, s.Missed, s.Heard = slices.Clone(s.Viewings), slices.Clone(s.Past), slices.Clone(s.Missed), false
-	for _, v := range s.all() {
-		before := v.totals()
-		*v = viewing{Before: &before, Ended: v.Ended, Sought: v.Sought, RunsOn: true, HandedOver: v.HandedOver}
-		v.set(before, before)
-	}
-	return s
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"time"
 )
 
 // sums are those of the whole event, or of one feed, link or period.
@@ -15,41 +14,15 @@ type sums struct {
 	PlayedMs, WaitedMs, StartMs, Bits int64
 	Waits                             waits
 
-	// watching counts the fans of the sample that was taken at seenAt.
-	watching int64
-	seenAt   time.Time
+	watching int64 // when the report was read
 }
 
 func (s *sums) add(more *sums) {
-	s.Peak, s.Views, s.Viewings = max(s.Peak, more.Peak), s.Views+more.Views, s.Viewings+more.Viewings
+	s.Fans, s.Peak, s.Views, s.Viewings = s.Fans+more.Fans, max(s.Peak, more.Peak), s.Views+more.Views, s.Viewings+more.Viewings
 	s.PlayedMs, s.WaitedMs, s.StartMs, s.Bits = s.PlayedMs+more.PlayedMs, s.WaitedMs+more.WaitedMs, s.StartMs+more.StartMs, s.Bits+more.Bits
 	for ms, viewings := range more.Waits {
 		s.Waits.add(ms, viewings)
 	}
-}
-
-// remove undoes add, but for peaks and waits.
-func (s *sums) remove(less *sums) {
-	s.Views, s.Viewings = s.Views-less.Views, s.Viewings-less.Viewings
-	s.PlayedMs, s.Bits = max(0, s.PlayedMs-less.PlayedMs), max(0, s.Bits-less.Bits)
-	s.WaitedMs = max(0, s.WaitedMs-less.WaitedMs)
-	s.StartMs = min(max(0, s.StartMs-less.StartMs), s.WaitedMs)
-}
-
-// raise takes the higher peak of two Counts' sums, and the later sample.
-func (s *sums) raise(other *sums) {
-	if s.Peak = max(s.Peak, other.Peak); other.seenAt.After(s.seenAt) {
-		s.watching, s.seenAt = other.watching, other.seenAt
-	}
-}
-
-// see counts one more fan in the sample that is being taken.
-func (s *sums) see(now time.Time) {
-	if !s.seenAt.Equal(now) {
-		s.watching, s.seenAt = 0, now
-	}
-	s.watching++
-	s.Peak = max(s.Peak, s.watching)
 }
 
 // waits counts viewings by their wait in ms, which is rounded to waitBits and so by under 0.4%. Unlike a histogram's, its counts can fall:

@@ -20,12 +20,15 @@ const restingReport = 2 * reportWithin
 type reporter struct {
 	sentAt   time.Duration
 	turn     int        // the place of the path that took the last one
-	inPlan   bool       // the last one was not Idle
+	inPlan   bool       // the controller may take the fan to be watching
 	speed    plan.Speed // in the last one
 	admitted bool       // the fan counts as already watching
 	// waited adds up all the stalls that are over, and told is how much waiting has been reported.
 	waited, told time.Duration
 }
+
+// welcomed has an Idle report sent again. That is the phone's goodbye, and may have gone into a dead connection.
+func (r *reporter) welcomed() { r.inPlan = r.turn > 0 }
 
 // carrier is the path that is to take a report now, or nil. A change in what the fan needs is told at once, since another may be waiting for the room.
 func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool, speed plan.Speed) *paths.Path {

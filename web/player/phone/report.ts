@@ -22,6 +22,11 @@ export class Reporter {
     private readonly zeroMs: number,
   ) {}
 
+  /** Has an idle report sent again, since the last may have gone into a dead connection. */
+  welcomed(): void {
+    this.inPlan = this.turn > 0;
+  }
+
   /** The path that is to take a report now, if any. */
   carrier(c: Clock, paths: Paths, wants: boolean, speed: Speed): Path | undefined {
     if (!wants && !this.inPlan) return undefined;

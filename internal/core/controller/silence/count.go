@@ -69,7 +69,7 @@ func (b *Book) groups(now time.Duration) (groups [][]*noted) {
 		slices.SortFunc(rest, func(a, b *noted) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(b.Among, a.Among)) })
 		for len(rest) > 0 {
 			n := 1
-			for n < len(rest) && rest[n].At-rest[0].At <= longestPause {
+			for n < len(rest) && rest[n].At-rest[0].At < longestPause+plan.Slot/2 {
 				n++
 			}
 			groups, rest = append(groups, rest[:n]), rest[n:]

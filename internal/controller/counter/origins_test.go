@@ -1,0 +1,29 @@
+package counter
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+func TestBugAnEventBeginsByTheControllersClock(t *testing.T) {
+	for _, skews := range [][]time.Duration{{0, 0}, {-time.Hour, 0}, {0, -time.Hour}, {time.Hour, 0}, {0, time.Hour}, {-time.Hour, -time.Hour}} {
+		began := time.Now().Add(-time.Minute)
+		var answers []*datedEvent
+		for _, skew := range skews {
+			origin := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
+				_ = json.NewEncoder(w).Encode(media.Event{Started: began.Add(skews[0])})
+			}))
+			answers = append(answers, (&origins{http: origin.Client()}).askEvent(t.Context(), origin.Listener.Addr().String()))
+			origin.Close()
+		}
+		if off := newestOf(time.Now(), answers).began.Sub(began); off.Abs() > 30*time.Second {
+			t.Errorf("with clocks that are off by %v, its start is off by %v", skews, off)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package counter
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// Of its three events, one is closed, one waits for a controller, and one goes on.
+func TestTheReportsOfAnEarlierReleaseOpenWhole(t *testing.T) {
+	want, err := os.ReadFile("testdata/v0.5.2.json")
+	rig.Must(t, err)
+	c := counting(media.Event{})
+	rig.Must(t, c.load("testdata/v0.5.2", map[string]mark{}))
+	other := counting(media.Event{})
+	other.copyFrom(t, c)
+	c.copyFrom(t, other)
+	for _, c := range []*Counter{c, other} {
+		var reports []audience.Report
+		for _, count := range c.events() {
+			r := count.Report()
+			for i := range r.Periods {
+				r.Periods[i].From = r.Periods[i].From.UTC()
+			}
+			reports = append(reports, r)
+		}
+		if got, _ := json.Marshal(reports); string(got) != string(want) {
+			t.Errorf("got  %s\nwant %s", got, want)
+		}
+	}
+}
+
+func TestBugAPowerCutSoonAfterTheLastFanLosesNothing(t *testing.T) {
+	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
+	rig.Must(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		c, next := counting(match), counting(match)
+		c.node, c.loaded = n, make(chan struct{})
+		go c.keepOnDisk(ctx)
+		c.hear(sent(0, 61), match)
+		time.Sleep(2500 * time.Millisecond)
+		rig.Must(t, next.load(filepath.Join(n.DataDir, folder), map[string]mark{}))
+		wantAll(t, 1, 1, next)
+	})
+}

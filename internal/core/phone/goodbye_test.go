@@ -1,0 +1,35 @@
+package phone_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+func TestBugAGoodbyeThatWentIntoADeadConnectionIsSaidAgain(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 30))
+	h.tap("main")
+	h.run(3 * time.Second)
+	h.links[0].paused = true
+	h.tap("")
+	h.run(time.Second)
+	goodbyes := 0
+	h.watch = func(work phone.Work) {
+		for _, send := range work.Sends {
+			for _, m := range send.Messages {
+				if m, is := m.(*proto.Report); is && m.Report.Phase == plan.Idle {
+					goodbyes++
+				}
+			}
+		}
+	}
+	h.disconnect(h.links[0])
+	h.links[0].paused = false
+	if h.run(time.Minute); goodbyes != 1 {
+		t.Errorf("it said goodbye %d more times", goodbyes)
+	}
+}
