@@ -48,7 +48,7 @@ func TestATitleStaysText(t *testing.T) {
 }
 
 func TestEveryFormatTellsOfADoubtInAnEmptyReport(t *testing.T) {
-	r := audience.New(media.Event{}).Report(time.Now())
+	r := audience.New().Counts(time.Now())[0].Report()
 	r.Doubts = []string{"c0 is alone"}
 	for format := range Formats {
 		if out := render(t, format, r); !strings.Contains(out, "c0 is alone") || strings.Contains(out, "NaN") {

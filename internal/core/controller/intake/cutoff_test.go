@@ -154,9 +154,15 @@ func TestBugFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
 		"and that had only one fan":                  {1, func(e *evening) { e.watch(long, e0, 0); restart(e) }, 1},
 		"one of the link's subnets dies":             {10, func(e *evening) { e.watch(long, e0, 5) }, 5},
 		"it is mended, and one has gone home":        {10, func(e *evening) { e.watch(long, e0, 5); e.watch(long, e0, 9) }, 0},
-		"a few of many find a way":                   {10, func(e *evening) { e.watch(long, e0, 0); e.watch(long, e0, 2) }, 8},
-		"it is never mended":                         {10, func(e *evening) { e.watch(givesUpAfter+long, e0, 5) }, 0},
-		"a family walks out of a full stand":         {300, func(e *evening) { e.watch(long, e0, 295) }, 0},
+		"and the rest lose the link again for a moment": {10, func(e *evening) {
+			e.watch(long, e0, 0)
+			e.watch(long, e0, 7)
+			e.watch(2*reportLife, e0, 0)
+			e.watch(time.Second, e0, 7)
+		}, 0},
+		"a few of many find a way":           {10, func(e *evening) { e.watch(long, e0, 0); e.watch(long, e0, 2) }, 8},
+		"it is never mended":                 {10, func(e *evening) { e.watch(givesUpAfter+long, e0, 5) }, 0},
+		"a family walks out of a full stand": {300, func(e *evening) { e.watch(long, e0, 295) }, 0},
 	} {
 		e := new(evening)
 		e.watch(long, e0, c.fans)

@@ -36,7 +36,7 @@ func (c Count) add(cutOff bool) Count {
 func (b *Book) Count(now time.Duration) (all Count, byLink map[plan.LinkID]Count) {
 	byLink = map[plan.LinkID]Count{}
 	for _, group := range b.groups(now) {
-		away := slices.DeleteFunc(slices.Clone(group), func(s *noted) bool { return s.over })
+		away := slices.DeleteFunc(slices.Clone(group), func(s *noted) bool { return b.standing[s.Viewer] != s })
 		crowd := len(group) >= LeastCrowd && len(group)*crowdShare >= group[0].Among && 2*len(away) >= len(group)
 		for _, s := range away {
 			reached := spellOf(b.links, s.Link).workedFrom > s.At
@@ -56,13 +56,18 @@ func (b *Book) Count(now time.Duration) (all Count, byLink map[plan.LinkID]Count
 
 // groups has those that began together on one link, for the links on which any stands.
 func (b *Book) groups(now time.Duration) (groups [][]*noted) {
-	onLink := map[plan.LinkID][]*noted{}
-	for viewer := range b.Silent {
-		onLink[b.silences[viewer].Link] = nil
+	if len(b.standing) == 0 {
+		return nil
 	}
-	for _, s := range b.silences {
-		if others, stands := onLink[s.Link]; stands && now-s.At <= KeptFor && (!s.over || !s.Mistaken) {
-			onLink[s.Link] = append(others, s)
+	onLink := map[plan.LinkID][]*noted{}
+	for _, s := range b.standing {
+		onLink[s.Link] = nil
+	}
+	for viewer, all := range b.silences {
+		for _, s := range all {
+			if others, stands := onLink[s.Link]; stands && now-s.At <= KeptFor && (!s.Mistaken || b.standing[viewer] == s) {
+				onLink[s.Link] = append(others, s)
+			}
 		}
 	}
 	for _, rest := range onLink {

@@ -11,6 +11,7 @@ package silence
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -23,8 +24,8 @@ const (
 	ReturnsWithin = 15 * time.Second
 	// longestPause is more than a phone with four paths leaves between two reports over one of them.
 	longestPause = 3 * time.Second
-	// maxAccounts bounds a Book's memory, since a stolen edge may make viewers up.
-	maxAccounts = 500_000
+	// maxKept bounds the accounts, and the silences that are over, since a stolen edge may make viewers up.
+	maxKept = 500_000
 )
 
 // Silence is the end of a fan's reports.
@@ -46,9 +47,11 @@ type Silence struct {
 
 // Book is ready to use.
 type Book struct {
-	silences map[plan.ViewerID]*noted
+	silences map[plan.ViewerID][]*noted // also those that are over, which show how many of a crowd have returned
+	standing map[plan.ViewerID]*noted
+	kept     int // counts silences
 	accounts map[plan.ViewerID]account
-	perLink  map[plan.LinkID]int // counts silences
+	perLink  map[plan.LinkID]int // counts those that stand
 	links    map[plan.LinkID]spell
 	edges    map[plan.EdgeID]spell
 	prunedAt time.Duration
@@ -57,7 +60,6 @@ type Book struct {
 type noted struct {
 	Silence
 	changedAt time.Duration
-	over      bool // an account covers it
 }
 
 // account says that no silence of a fan stands that began by some time.
@@ -90,7 +92,8 @@ func spellOf[K comparable](all map[K]spell, key K) spell {
 
 func (b *Book) open() {
 	if b.silences == nil {
-		b.silences, b.accounts, b.perLink = map[plan.ViewerID]*noted{}, map[plan.ViewerID]account{}, map[plan.LinkID]int{}
+		b.silences, b.standing = map[plan.ViewerID][]*noted{}, map[plan.ViewerID]*noted{}
+		b.accounts, b.perLink = map[plan.ViewerID]account{}, map[plan.LinkID]int{}
 		b.links, b.edges = map[plan.LinkID]spell{}, map[plan.EdgeID]spell{}
 	}
 }
@@ -110,53 +113,76 @@ func (b *Book) HearEdge(at time.Duration, edge plan.EdgeID) {
 // Note takes in a silence, unless its link has had its quota.
 func (b *Book) Note(now time.Duration, s Silence, quota int) {
 	b.open()
-	a, accounted := b.accounts[s.Viewer]
-	if last := b.silences[s.Viewer]; last != nil {
-		if s = later(last.Silence, s); s.At == last.At && s.EdgeSpoke == last.EdgeSpoke && s.Mistaken == last.Mistaken && s.Among == last.Among {
+	for _, n := range b.silences[s.Viewer] {
+		if (n.At - s.At).Abs() < longestPause { // controllers can differ by a report or two on when it began
+			b.merge(now, n, s, quota)
 			return
 		}
-		b.perLink[last.Link]--
-	} else if b.perLink[s.Link] >= quota {
-		return
-	} else if accounted && a.until >= s.At {
-		s.Mistaken = true
 	}
-	b.silences[s.Viewer] = &noted{s, now, accounted && a.until >= s.At}
-	b.perLink[s.Link]++
+	n := &noted{s, now}
+	if b.stand(n, quota) || b.kept < maxKept {
+		n.Mistaken = s.Mistaken || b.isAccounted(n)
+		b.silences[s.Viewer], b.kept = append(b.silences[s.Viewer], n), b.kept+1
+	}
 }
 
-// later merges two of one fan. Controllers can differ by a report or two on when one began.
-func later(a, b Silence) Silence {
-	if b.At > a.At {
-		a, b = b, a
+func (b *Book) merge(now time.Duration, n *noted, s Silence, quota int) {
+	if s.At <= n.At && s.Among <= n.Among && (n.EdgeSpoke || !s.EdgeSpoke) && (n.Mistaken || !s.Mistaken) {
+		return
 	}
-	if a.At-b.At < longestPause {
-		a.Among, a.EdgeSpoke, a.Mistaken = max(a.Among, b.Among), a.EdgeSpoke || b.EdgeSpoke, a.Mistaken || b.Mistaken
+	if b.standing[n.Viewer] == n {
+		b.end(n)
 	}
-	return a
+	if s.At > n.At {
+		n.At, n.Link, n.Edge, n.Links = s.At, s.Link, s.Edge, s.Links
+	}
+	n.Among, n.EdgeSpoke, n.Mistaken, n.changedAt = max(n.Among, s.Among), n.EdgeSpoke || s.EdgeSpoke, n.Mistaken || s.Mistaken, now
+	b.stand(n, quota)
+}
+
+func (b *Book) isAccounted(n *noted) bool {
+	a, known := b.accounts[n.Viewer]
+	return known && a.until >= n.At
+}
+
+// stand makes a silence its fan's standing one, unless something later is known.
+func (b *Book) stand(n *noted, quota int) bool {
+	last := b.standing[n.Viewer]
+	if b.isAccounted(n) || last != nil && last.At > n.At || b.perLink[n.Link] >= quota {
+		return false
+	} else if last != nil {
+		b.end(last)
+	}
+	b.standing[n.Viewer] = n
+	b.perLink[n.Link]++
+	return true
+}
+
+func (b *Book) end(n *noted) {
+	delete(b.standing, n.Viewer)
+	b.perLink[n.Link]--
 }
 
 // Account takes in that a fan has left, or has been heard, after any silence that began by some time.
 func (b *Book) Account(now time.Duration, viewer plan.ViewerID, until time.Duration) {
 	b.open()
-	if last, known := b.accounts[viewer]; known && until > last.until || !known && len(b.accounts) < maxAccounts {
+	if last, known := b.accounts[viewer]; known && until > last.until || !known && len(b.accounts) < maxKept {
 		b.accounts[viewer] = account{until, now}
 	}
-	if s := b.silences[viewer]; s != nil && s.At <= until {
-		s.over = true
+	if s := b.standing[viewer]; s != nil && s.At <= until {
+		b.end(s)
 	}
 }
 
 // IsSilent tells whether a fan's silence stands.
 func (b *Book) IsSilent(viewer plan.ViewerID) bool {
-	s := b.silences[viewer]
-	return s != nil && !s.over
+	return b.standing[viewer] != nil
 }
 
 // Silent yields the fans whose silences stand.
 func (b *Book) Silent(yield func(plan.ViewerID) bool) {
-	for viewer, s := range b.silences {
-		if !s.over && !yield(viewer) {
+	for viewer := range b.standing {
+		if !yield(viewer) {
 			return
 		}
 	}
@@ -169,9 +195,13 @@ func (b *Book) Prune(now time.Duration) {
 	}
 	b.prunedAt = now
 	maps.DeleteFunc(b.accounts, func(_ plan.ViewerID, a account) bool { return now-a.until > KeptFor })
-	for viewer, s := range b.silences {
-		if now-s.At > KeptFor {
-			b.perLink[s.Link]--
+	aged := func(n *noted) bool { return n != nil && now-n.At > KeptFor }
+	for viewer, all := range b.silences {
+		if aged(b.standing[viewer]) {
+			b.end(b.standing[viewer])
+		}
+		rest := slices.DeleteFunc(all, aged)
+		if b.silences[viewer], b.kept = rest, b.kept-len(all)+len(rest); len(rest) == 0 {
 			delete(b.silences, viewer)
 		}
 	}
@@ -188,10 +218,12 @@ type Facts struct {
 // Tell has all that has changed within some time.
 func (b *Book) Tell(now, within time.Duration) Facts {
 	f := Facts{Accounts: map[plan.ViewerID]time.Duration{}, LinksWorked: worked(now, b.links), EdgesWorked: worked(now, b.edges)}
-	for _, s := range b.silences {
-		if told := s.Silence; now-s.changedAt <= within {
-			told.At -= now
-			f.Silences = append(f.Silences, told)
+	for _, all := range b.silences {
+		for _, n := range all {
+			if told := n.Silence; now-n.changedAt <= within {
+				told.At -= now
+				f.Silences = append(f.Silences, told)
+			}
 		}
 	}
 	for viewer, a := range b.accounts {
