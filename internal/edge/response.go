@@ -58,10 +58,15 @@ func (c *stockConn) send(send core.Send) {
 
 func (c *stockConn) poll() (meter.Reading, error) { return c.socket.poll() }
 
-// close keeps the connection for the player's next request, unless a body is unfinished.
+// close keeps the connection for the player's next request, unless a body is unfinished. A reset would also drop what the player has yet
+// to read, and ffmpeg never recovers from half a part. So there is one only if video is still waiting for the wire.
 func (c *stockConn) close() {
 	if !c.closed && c.unfinished {
-		c.socket.abort()
+		if r, err := c.socket.poll(); err == nil && r.Unsent == 0 {
+			_ = c.socket.Close()
+		} else {
+			c.socket.abort()
+		}
 	}
 	c.closed = true
 	c.signal()
@@ -80,7 +85,7 @@ func (l *link) closeStock(s *socket) {
 func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn, parts int) error {
 	gap := time.NewTimer(longestGap)
 	defer gap.Stop()
-	wrote := false
+	wrote, fedAt := false, time.Now()
 	for left := parts * media.SlicesPerPart; left > 0; {
 		var pieces []*proto.Piece
 		var over, begun bool
@@ -88,7 +93,9 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		select {
 		case <-c.wake:
 		case <-gap.C:
-			over = true
+			r, _ := c.poll()
+			over = !r.Choked || time.Since(fedAt) >= core.LongestUnread
+			gap.Reset(longestGap)
 		case <-ctx.Done():
 			over = true
 		}
@@ -109,7 +116,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 				_, _ = w.Write(piece.Video) // a failure ends ctx
 				wrote = true
 			}
-			left -= piece.Slices.Len()
+			left, fedAt = left-piece.Slices.Len(), time.Now()
 			gap.Reset(longestGap)
 		}
 		if wrote && len(pieces) > 0 && left > 0 {

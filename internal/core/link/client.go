@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Client runs on the edge, and subscribes and reports for a viewer that does not speak the protocol. Its path is in the same queue
@@ -26,6 +27,18 @@ func (l *Link) Attach(now time.Duration, id plan.ViewerID, conn any, client Clie
 }
 
 func (p *Path) isPhone() bool { return p.client == nil }
+
+// LongestUnread is how long a client's viewer may leave its video unread. ffmpeg asks for a segment ahead, and reads none of it while it
+// waits out a gap in the video.
+const LongestUnread = time.Minute
+
+// patience is how long the path may deliver nothing of what it has been given.
+func (p *Path) patience() time.Duration {
+	if !p.isPhone() && p.meter.Choked() {
+		return LongestUnread
+	}
+	return proto.GiveUpAfter
+}
 
 // wantsVideo tells whether the path has a subscription that stands. A phone ends its own. A client's is its last download, and its connection
 // may stay open long after that, as when all its requests are redirected.

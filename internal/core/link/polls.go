@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // inFlight stands for a path that has bytes that have not arrived. Every tick counts them all, and to read a Path costs several cache misses.
@@ -81,7 +80,7 @@ func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
 			l.radio.Drop(&p.flow)
 		}
 	}
-	if p.track(); p.meter.Quiet() > proto.GiveUpAfter {
+	if p.track(); p.meter.Quiet() > p.patience() {
 		l.Closed(p)
 	}
 }

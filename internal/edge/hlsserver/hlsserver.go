@@ -144,6 +144,7 @@ type feeds struct {
 	mu        sync.Mutex               // guards the rest
 	timelines map[string]timeline      // of live feeds, by short name
 	awaited   map[string]chan struct{} // the same, for those whose next change a request has waited for
+	listed    map[media.ID]listedTake
 }
 
 // call is a request with a good ticket, for a feed and rung that exist.
@@ -159,7 +160,7 @@ type call struct {
 // New returns a server, which must then hear of all that is Published.
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	s := &Server{catalogue: catalogue, ladder: ladder, feeds: &feeds{timelines: map[string]timeline{}, awaited: map[string]chan struct{}{}}}
-	s.joins.players = map[joiner]*join{}
+	s.joins.players, s.listed = map[joiner]*join{}, map[media.ID]listedTake{}
 	return s.For(link)
 }
 
@@ -170,7 +171,7 @@ func (s *Server) For(link Link) *Server {
 	return &other
 }
 
-const mediaRoute, steeringRoute = "{rung}/index.m3u8", "steering.json"
+const mediaRoute, initRoute, steeringRoute = "{rung}/index.m3u8", "{rung}/init.mp4", "steering.json"
 
 // Mount adds the routes under /hls/ to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
@@ -178,8 +179,8 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		"index.m3u8":       s.serveIndex,
 		"ladder.m3u8":      s.serveLadder,
 		steeringRoute:      s.serveSteering,
-		mediaRoute:         s.serveMedia,
-		"{rung}/init.mp4":  s.serveInit,
+		mediaRoute:         s.serveRung,
+		initRoute:          s.serveInit,
 		"{rung}/{segment}": s.serveSegment,
 	} {
 		mux.HandleFunc("GET /hls/{ticket}/{feed}/"+route, s.admit(serve))
@@ -207,6 +208,8 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		feed, known := s.catalogue.Describe(r.PathValue("feed"))
 		if !known && strings.HasSuffix(r.Pattern, mediaRoute) {
 			feed = s.standIn(r.PathValue("feed"))
+		} else if !known && strings.HasSuffix(r.Pattern, initRoute) {
+			feed = s.lastListed(media.ParseID(r.PathValue("feed")))
 		}
 		variant, player := parseFolder(r.PathValue("rung"))
 		player = cmp.Or(parsePlayer(r.URL.Query().Get(renamed)), player)
@@ -263,17 +266,32 @@ func (s *Server) serveIndex(w http.ResponseWriter, c call) {
 		top.ID, top.Folder, top.Codecs = granted, folderOf(granted, player), cmaf.CodecsForAnyRung(top.Codecs)
 		variants = []hls.Variant{top}
 	}
-	s.serveVariants(w, variants)
+	s.serveVariants(w, "", variants)
 }
 
 func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 	s.advise(w, c.viewer)
-	s.serveVariants(w, s.variants(c.feed, newPlayer(s.id)))
+	s.serveVariants(w, "", s.variants(c.feed, newPlayer(s.id)))
 }
 
-func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
+// serveRung gives a player in a browser one rung as a top playlist, since only that can name a steering manifest. Any other caller may read
+// the address as a media playlist, and follows no steering.
+func (s *Server) serveRung(w http.ResponseWriter, c call) {
+	if c.player != 0 || c.led || c.Header.Get("Sec-Fetch-Site") == "" || c.URL.Query().Has("_HLS_msn") {
+		s.serveMedia(w, c)
+	} else {
+		s.serveVariants(w, "../", s.variants(c.feed, newPlayer(s.id))[c.rung:][:1])
+	}
+}
+
+// serveVariants writes a top playlist, from whose address root leads to the feed's folder.
+func (s *Server) serveVariants(w http.ResponseWriter, root string, variants []hls.Variant) {
+	steering := root + "steering.json?folder=" + variants[0].Folder
+	for i := range variants {
+		variants[i].Folder = root + variants[i].Folder
+	}
 	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder})
+	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: steering})
 }
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.

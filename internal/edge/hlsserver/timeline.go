@@ -2,6 +2,7 @@ package hlsserver
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -95,6 +96,30 @@ func (s *Server) standIn(name string) media.Description {
 	return media.Description{}
 }
 
+// listedTake is a camera's take that a playlist has named.
+type listedTake struct {
+	media.Description
+	at time.Time
+}
+
+// list notes that a playlist names a take, which the link may have ceased to know. It needs the lock.
+func (s *Server) list(id media.ID) {
+	d, known := s.catalogue.Describe(id.String())
+	if last, again := s.listed[id]; !again {
+		maps.DeleteFunc(s.listed, func(_ media.ID, t listedTake) bool { return time.Since(t.at) > media.Abandoned })
+	} else if !known {
+		d = last.Description
+	}
+	s.listed[id] = listedTake{d, time.Now()}
+}
+
+// lastListed describes a take that has gone, for its init segments. They have no footage, and ffmpeg outlives any missing file but those.
+func (s *Server) lastListed(id media.ID) media.Description {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listed[id].Description
+}
+
 // media is a variant's playlist. It gives every address by the take's full name, so that none ever has two contents.
 //
 // Under a camera's short name it only ever moves on. A listing need not: it has no whole segment at the start of a take or after a hole,
@@ -114,6 +139,7 @@ func (s *Server) media(c call) hls.Media {
 	if t, followed := s.timelines[name]; followed && l.Kind != media.Replay {
 		m, take = t.show(l, dates)
 		t.described = c.feed
+		s.list(media.ID{Feed: name, Take: take})
 		s.timelines[name] = t
 	}
 	if m.Count > 0 && l.Kind != media.Replay {

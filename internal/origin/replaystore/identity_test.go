@@ -43,3 +43,20 @@ func TestBugAnEarlierReleaseFindsNoReplayInAWithheldOnesFile(t *testing.T) {
 		t.Errorf("this one reads %+v: %v", takes, err)
 	}
 }
+
+func TestBugSeqsAreNotReportedOnceTheirDamagedDescriptionIsDeleted(t *testing.T) {
+	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1}
+	s, file := New(OS{}, dir), filepath.Join(dir, d.ID().String()+extension)
+	if err := errors.Join(os.WriteFile(file, savedFile(t, dir, d)[:10], 0o600), s.SaveSet(media.Announcement{ID: d.ID()}, nil)); err != nil {
+		t.Fatal(err)
+	}
+	_, orphans, _, _ := s.Load()
+	if len(s.Undescribed(orphans)) != 1 || os.Remove(file) != nil {
+		t.Fatalf("it has not reported %v", orphans)
+	}
+	for _, life := range []*Store{s, New(OS{}, dir)} {
+		if _, _, unread, _ := life.Load(); len(unread)+len(life.Undescribed(orphans)) > 0 {
+			t.Errorf("it reports %v and %v", unread, life.Undescribed(orphans))
+		}
+	}
+}

@@ -27,6 +27,8 @@ const (
 	tombstone = ".withdrawn"
 	// removedEnding is that of a description which could not be written again when its take was removed.
 	removedEnding = "@removed" + extension
+	// givenUp ends the name of an empty file, which says that the operator has deleted a description that could not be read.
+	givenUp = ".given-up"
 	// described is the seq under which a take's description is filed.
 	described = -1
 )
@@ -74,6 +76,9 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 	for _, name := range slices.Sorted(maps.Keys(s.unread)) {
 		l, err := s.loadLabel(name)
 		if errors.Is(err, fs.ErrNotExist) { // the operator has deleted it
+			if hint := hintOf(name); s.unread[name] && hint.seq == described {
+				_ = s.Mark(hint.id.String() + givenUp) // or else the seqs are reported
+			}
 			delete(s.unread, name)
 			delete(s.taken, name)
 			continue
@@ -108,11 +113,12 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 	return takes, sets, slices.DeleteFunc(unread, func(u catalog.Unread) bool { return s.superseded(filepath.Base(u.File)) }), nil
 }
 
-// Undescribed gives one file of each take that some seqs are of, for which no description has been found.
+// Undescribed gives one file of each take that some seqs are of, for which no description has been found. It leaves out
+// what the operator has deleted or given up.
 func (s *Store) Undescribed(orphans []media.Announcement) (all []catalog.Unread) {
 	for _, a := range slices.CompactFunc(slices.Clone(orphans), func(a, b media.Announcement) bool { return a.ID == b.ID }) {
 		name := s.fileOf(key{a.ID, a.Seq})
-		if _, err := s.loadLabel(name); !errors.Is(err, fs.ErrNotExist) { // or else the operator has deleted it
+		if _, err := s.loadLabel(name); !errors.Is(err, fs.ErrNotExist) && !s.Marked(a.ID.String()+givenUp) && !s.Marked(a.Feed+givenUp) {
 			err = fmt.Errorf("the description of %v is missing", a.ID)
 			all = append(all, catalog.Unread{File: s.path(name), Feed: a.Feed, Take: a.Take, Err: err})
 		}
