@@ -182,3 +182,7 @@ func TestASourceThatDropsKeepsItsDateOnlyIfThatIsSure(t *testing.T) {
 		}
 	}
 }
+
+func (link) Before(string) iter.Seq2[media.Description, *media.Statement] {
+	return func(func(media.Description, *media.Statement) bool) {}
+}

@@ -130,6 +130,10 @@ type Feed struct {
 	Doubts []Doubt `json:"doubts,omitempty"`
 	// OffAir says that no video of the camera has reached the link for some seconds. What it filmed before can still be sought.
 	OffAir bool `json:"offAir,omitempty"`
+	// Before has the camera's earlier takes that can still be sought, the newest first, each with its EndMs. WindowMs comes with them, and is
+	// how far back the origins keep footage.
+	Before   []Feed `json:"before,omitempty"`
+	WindowMs int    `json:"windowMs,omitempty"`
 
 	// The rest is only a replay's.
 

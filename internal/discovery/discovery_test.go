@@ -350,3 +350,11 @@ func TestBugALinkThatHearsNoOriginDoesNotBringBackAWithdrawnReplay(t *testing.T)
 		t.Error("its word overrules one that knows of the withdrawal")
 	}
 }
+
+func (oneEvent) Before(string) iter.Seq2[media.Description, *media.Statement] {
+	return func(func(media.Description, *media.Statement) bool) {}
+}
+
+func (*plays) Before(string) iter.Seq2[media.Description, *media.Statement] {
+	return oneEvent{}.Before("")
+}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 const (
@@ -36,6 +37,8 @@ type Catalogue interface {
 	Feeds() iter.Seq2[string, media.Description]
 	// Earlier yields the replays of earlier events in the same way.
 	Earlier() iter.Seq2[string, media.Description]
+	// Before yields the takes that a camera has left, the newest first.
+	Before(camera string) iter.Seq2[media.Description, *media.Statement]
 	Describe(feed string) (media.Description, bool)
 	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
 	Unsure(feed string) bool
@@ -75,7 +78,7 @@ type archiveCopy struct {
 // NewServer returns a server, which must then hear whenever the catalogue has Changed.
 func NewServer(venue func(asker *http.Request) Venue, catalogue Catalogue) *Server {
 	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[string]reply{}}
-	s.past = []Programme{programmeOf(playable(catalogue.Feeds()), catalogue.Deaf())}
+	s.past = []Programme{s.programmeOf(playable(catalogue.Feeds()))}
 	return s
 }
 
@@ -101,7 +104,7 @@ func (s *Server) refresh() {
 	s.read = time.Now()
 	s.due.Store(false) // before the reading, so that no change is missed
 	s.archive.fresh.Store(false)
-	if p := programmeOf(playable(s.catalogue.Feeds()), s.catalogue.Deaf()); p.Version != s.past[len(s.past)-1].Version {
+	if p := s.programmeOf(playable(s.catalogue.Feeds())); p.Version != s.past[len(s.past)-1].Version {
 		s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
 		clear(s.replies)
 		close(s.outdated)
@@ -159,7 +162,8 @@ func (s *Server) all() []byte {
 	defer a.mu.Unlock()
 	if !a.fresh.Swap(true) {
 		feeds, earlier := slices.AppendSeq([]Feed{}, playable(s.catalogue.Feeds())), slices.Collect(playable(s.catalogue.Earlier()))
-		all := programmeOf(slices.Values(feeds), s.catalogue.Deaf())
+		all := s.programmeOf(slices.Values(feeds))
+		copy(feeds, all.Feeds)
 		if all.Feeds, all.Earlier = feeds, earlier; !reflect.DeepEqual(all, a.all) {
 			a.all, a.text = all, encode(all)
 		}
@@ -218,8 +222,21 @@ func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
 	}
 }
 
+// mostBefore bounds what an encoder that restarts without end adds to the list.
+const mostBefore = 16
+
+func (s *Server) addBefore(camera *Feed) {
+	const segmentMs = int(plan.SegmentTime / time.Millisecond)
+	for d, stated := range s.catalogue.Before(camera.Name) {
+		if len(camera.Before) < mostBefore && len(d.Dates) > 0 {
+			camera.Before = append(camera.Before, Feed{Name: camera.Name, Take: d.Take, Title: camera.Title, Dates: d.Dates, EndMs: stated.Front * segmentMs})
+			camera.WindowMs = stated.Window * segmentMs
+		}
+	}
+}
+
 // programmeOf takes the cameras and the newest replays, and looks no further.
-func programmeOf(all iter.Seq[Feed], stale bool) Programme {
+func (s *Server) programmeOf(all iter.Seq[Feed]) Programme {
 	feeds, replays := []Feed{}, 0
 	for f := range all {
 		if feeds = append(feeds, f); f.Length > 0 {
@@ -228,6 +245,12 @@ func programmeOf(all iter.Seq[Feed], stale bool) Programme {
 			}
 		}
 	}
+	for i := range feeds {
+		if feeds[i].Length == 0 {
+			s.addBefore(&feeds[i])
+		}
+	}
+	stale := s.catalogue.Deaf()
 	version := sha256.Sum256(strconv.AppendBool(encode(feeds), stale))
 	return Programme{Version: hex.EncodeToString(version[:8]), Feeds: feeds, Stale: stale}
 }

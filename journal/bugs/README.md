@@ -450,7 +450,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-first-rtsp-picture.md) | An RTSP camera's first picture was shown before its time | Mended |
 | [T35-5](T35-5-no-plans-at-a-start-of-prometheus.md) | Each start of Prometheus paged that there were no plans | Mended |
 | [N-desk-8](n-desk-8-changes-of-addresses.md) | The playbook cannot add an origin, or move a node that others dial | Mended |
-| [N-fan-3](n-fan-3-rewind-past-a-restart.md) | A fan cannot rewind past an encoder's restart | Open |
+| [N-fan-3](n-fan-3-rewind-past-a-restart.md) | A fan cannot rewind past an encoder's restart | Mended |
 | [N-app-3](n-app-3-gateway-numbers-go-back.md) | A restarted gateway's numbers can go back | Mended |
 | [T33-7](T33-7-half-a-last-segment.md) | The gateway passed half a replay's last segment for a whole one | Mended |
 | [T38-1 to T38-6](T38-1-what-the-playlist-mends-broke.md) | What the mends of cameras broke | Mended |

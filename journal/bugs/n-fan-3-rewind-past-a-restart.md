@@ -6,9 +6,9 @@ Found by an independent test of the fan page. The scrubber goes back only to the
 
 The scrubber stands for one take's media time, and the list of feeds has only a camera's present take.
 
-## What is left
+## Fix and cost
 
-Nothing was tried. The list must name the earlier takes with their dates and windows, and the scrubber stand for capture times.
+The list names each camera's earlier takes, with their dates and ends, and the page takes a time outside the take on the screen to the same instant in another. Edges forgot a replaced take after 30 s, whatever the window, and now keep it as long as the origins do. A take with no capture times cannot be placed, and is not reached.
 
 ## Test
 

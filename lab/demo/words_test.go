@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -96,9 +95,6 @@ func TestBugTheLibraryFollowsAPauseOfItsElement(t *testing.T) {
 }
 
 func TestBugAFanCanRewindPastAnEncodersRestart(t *testing.T) {
-	if knownbug.Fails(t, "N-fan-3") {
-		return
-	}
 	e := phonesOpen(t)
 	e.enter(t)
 	e.stop()
@@ -106,10 +102,15 @@ func TestBugAFanCanRewindPastAnEncodersRestart(t *testing.T) {
 	e.awaitNotice(t, "This camera is off the air")
 	e.film(t)
 	e.await(t, `notice.hidden && time.innerText === "Live"`)
-	e.awaitPlay(t, 3)
+	e.enter(t) // as a fan who never saw the first take
 	since := time.Since(stopped)
 	reach := eval[float64](t, e.browser, `scrubber.value = 0, scrubber.dispatchEvent(new Event("input")), Number(time.innerText.match(/\d+/))`)
 	if reach <= since.Seconds() {
 		t.Errorf("the scrubber goes back %.0f s, and the last take ended %.0f s ago", reach, since.Seconds())
+	}
+	e.do(t, "eval", `scrubber.dispatchEvent(new Event("change"))`)
+	e.awaitPlay(t, 1)
+	if behind := eval[float64](t, e.browser, `Number(time.innerText.match(/\d+/))`); behind <= since.Seconds() {
+		t.Errorf("it plays %.0f s behind, and the last take ended %.0f s before the scrub", behind, since.Seconds())
 	}
 }

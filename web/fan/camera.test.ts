@@ -1,6 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CameraChoice, EarlierTakes, offAirSinceMs, awaitsDate, hasStopped, withdrawn } from "./camera";
+import {
+  CameraChoice,
+  EarlierTakes,
+  amongTakes,
+  reachMs,
+  offAirSinceMs,
+  awaitsDate,
+  hasStopped,
+  withdrawn,
+} from "./camera";
 import { across } from "../player/playback";
 
 const cameras = (...names: string[]) => names.map((name) => ({ name, take: 1, title: name, length: 0, created: "" }));
@@ -98,4 +107,23 @@ test("TestBugAFanIsToldOfADoubtInEitherOfACamerasTakes", () => {
   const doubted = (take: number) => [3999, 4000, 6000].map((atMs) => earlier.doubts(main, { take, atMs }));
   assert.deepEqual(doubted(1), [false, true, false]);
   assert.deepEqual(doubted(2), [false, false, false]);
+});
+
+test("TestBugTheScrubberReachesAcrossAnEncodersRestarts", () => {
+  const before = [
+    { ...filming("main", 2, [10, 112_000]), endMs: 24_000 },
+    { ...filming("main", 1, [0, 100_000]), endMs: 8000 },
+  ];
+  const main = { ...filming("main", 3, [0, 120_000]), before, windowMs: 30_000 };
+  const reach = (toMs: number) => reachMs(main, { take: 3, fromMs: 2000, toMs });
+  assert.deepEqual([4000, 20_000, 29_000].map(reach), [-20_000, -6000, 2000]);
+  const from = (take: number) => (atMs: number) => Object.values(amongTakes(main, { take, atMs })).join("@");
+  assert.deepEqual([500, -2000, -5000, -10_000, -17_000].map(from(3)), [
+    "3@500",
+    "3@0",
+    "2@22000",
+    "2@20000",
+    "1@2000",
+  ]);
+  assert.deepEqual([4500, 25_000].map(from(1)), ["1@4500", "3@4000"]);
 });

@@ -2,9 +2,10 @@
 //
 // Nobody signs the list of feeds, and an honest one lacks a camera while its encoder or the origins restart. So the list
 // only suggests where to start. A camera that the fan has picked, or that has played, is left only by a tap.
-import { filmedAt, inDoubt } from "../player/dates";
+import { mediaTimeAt, filmedAt, inDoubt } from "../player/dates";
 import type { Angle, Feed } from "../player/main";
-import { type Point, across } from "../player/playback";
+import { type Point, SEGMENT_MS, across } from "../player/playback";
+import type { Span } from "./timeline";
 
 /** How long a suggestion has to play. A start takes 1.5 s at most, even beside a link that holds it up. */
 const TRIAL_MS = 2000;
@@ -63,13 +64,13 @@ export function awaitsDate(point: Point | undefined, from: Feed, to: Feed, waite
 export const hasStopped = (camera: Feed, waitedMs = 0): boolean | undefined =>
   camera.offAir && (!camera.provisional || waitedMs > TRIAL_MS);
 
-/** The list has only each camera's present take, but the origins' window may still hold the one before. */
+/** The cameras' takes, also those that have left the list, as a paused one may. */
 export class EarlierTakes {
   private takes: Feed[] = [];
 
   /** A camera has no dates while links differ on its take, as they do just when that changes. */
   note(listed: Feed[]): void {
-    const dated = listed.filter((feed) => feed.length === 0 && datesOf(feed).length > 0);
+    const dated = listed.filter((feed) => feed.length === 0).flatMap(datedTakes);
     const others = this.takes.filter(
       ({ name, take }) => !dated.some((feed) => feed.name === name && feed.take === take),
     );
@@ -96,6 +97,30 @@ export class EarlierTakes {
 }
 
 const datesOf = ({ provisional, dates }: Partial<Feed>) => provisional ?? dates ?? [];
+
+const datedTakes = (camera: Feed) => [camera, ...(camera.before ?? [])].filter((take) => datesOf(take).length > 0);
+
+/** How far back a camera can be sought, with its earlier takes, in the media time of one take's window. */
+export function reachMs(camera: Feed, { take, fromMs, toMs }: Omit<Span, "camera">): number {
+  const takes = datedTakes(camera);
+  const shown = takes.find((other) => other.take === take);
+  if (!shown || !camera.windowMs) return fromMs;
+  const firstMs = mediaTimeAt(datesOf(shown), datesOf(takes.at(-1)!)[0].filmed);
+  return Math.min(fromMs, Math.max(firstMs, toMs - camera.windowMs + 2 * SEGMENT_MS));
+}
+
+/** Takes a time before or after its take to the key frame of that instant in another, or to where the camera returned. */
+export function amongTakes(camera: Feed, point: Point): Point {
+  const takes = datedTakes(camera).reverse();
+  const shown = takes.find(({ take }) => take === point.take);
+  const instant = shown && filmedAt(datesOf(shown), point.atMs);
+  if (!instant || !camera.before) return point;
+  const unended = takes.filter((take) => !take.endMs || instant < filmedAt(datesOf(take), take.endMs - 1));
+  const startMs = (take: Feed) => datesOf(take)[0].seq * SEGMENT_MS;
+  if (unended.length === 0 || (unended.includes(shown) && point.atMs >= startMs(shown))) return point;
+  const atMs = Math.max(startMs(unended[0]), mediaTimeAt(datesOf(unended[0]), instant));
+  return { take: unended[0].take, atMs: atMs - (atMs % SEGMENT_MS) };
+}
 
 /** For how long a camera has been off the air since a picture. Its media time leaves that out. */
 export function offAirSinceMs(camera: Feed, point: Point | undefined): number {

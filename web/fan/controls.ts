@@ -1,5 +1,6 @@
 // The scrubber, and the buttons for pause, steps, speed and live.
 import { type Playback, Speed } from "../player/main";
+import type { Point } from "../player/playback";
 import { byID, setText } from "./dom";
 import { type Span, inside, isLive, keyFrameFor, shareOf, timeOf, words } from "./timeline";
 
@@ -14,6 +15,8 @@ export interface Viewing {
   /** Undefined if the browser cannot seek. */
   playback(): Playback | undefined;
   span(): Span | undefined;
+  /** Takes a point of the span, which may reach beyond the take on the screen. */
+  seek(point: Point): void;
   /** Whether the picture is, by measure, that of now. */
   live(): boolean;
   paused(): boolean;
@@ -59,11 +62,11 @@ function letGo(viewing: Viewing): void {
   if (!playback || !point || !span || wantedMs === undefined) return;
   if (viewing.live()) {
     if (wantedMs > span.toMs - 100) return;
-    return playback.seek({ ...point, atMs: keyFrameFor(span, point.atMs, Math.min(wantedMs, point.atMs - 1)) });
+    return viewing.seek({ ...point, atMs: keyFrameFor(span, point.atMs, Math.min(wantedMs, point.atMs - 1)) });
   }
   if (wantedMs > point.atMs && isLive(span, wantedMs)) return viewing.goLive();
   const atMs = playback.paused ? inside(span, wantedMs) : keyFrameFor(span, point.atMs, wantedMs);
-  playback.seek({ ...point, atMs });
+  viewing.seek({ ...point, atMs });
 }
 
 function step(viewing: Viewing, frames: number): void {

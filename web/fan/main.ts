@@ -2,7 +2,17 @@
 import { type Angle, type Cue, type Feed, type Playback } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
-import { CameraChoice, EarlierTakes, awaitsDate, hasStopped, offAirSinceMs, unlisted, withdrawn } from "./camera";
+import {
+  CameraChoice,
+  EarlierTakes,
+  amongTakes,
+  awaitsDate,
+  hasStopped,
+  offAirSinceMs,
+  reachMs,
+  unlisted,
+  withdrawn,
+} from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
 import { askAtDoor, seemsExpired } from "./door";
@@ -51,6 +61,7 @@ let wake: (() => void) | undefined;
 const viewing: Viewing = {
   playback: () => playback,
   span: () => (watched?.length ? spanOf(watched, angle!) : windowOf(playback)),
+  seek: (point) => playback!.seek(amongTakes(watched!, point)),
   live: isLive,
   paused: () => playback?.paused ?? video.paused,
   toggle: () => (viewing.paused() ? resume() : pause()),
@@ -115,7 +126,7 @@ async function arrive(): Promise<void> {
 function windowOf(playback: Playback | undefined): Span | undefined {
   const window = playback?.window() ?? informed?.window();
   return window && window.take === (playback!.showing() ?? window).take
-    ? { ...window, camera: true, liveMs: playback!.liveWithinMs() }
+    ? { ...window, fromMs: reachMs(watched!, window), camera: true, liveMs: playback!.liveWithinMs() }
     : undefined;
 }
 

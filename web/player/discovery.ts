@@ -53,6 +53,9 @@ export interface Feed {
   doubts?: Doubt[];
   /** No video of the camera has come for some seconds. */
   offAir?: boolean;
+  /** A camera's earlier takes that can still be sought, the newest first, each with its endMs; and how far back footage is kept. */
+  before?: Feed[];
+  windowMs?: number;
   /** The media time at which a replay ends, which may be inside its last segment. */
   endMs?: number;
   /** The title of the camera that a replay was cut from. */

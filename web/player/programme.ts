@@ -117,6 +117,12 @@ const checked = (feeds: Feed[]): Feed[] =>
     ...checkedAngle(feed),
     ...(feed.provisional && { provisional: checkedDates(feed.provisional) }),
     ...(feed.offAir && { offAir: true }),
+    ...(feed.before && {
+      before: feed.before
+        .slice(0, MOST_ITEMS)
+        .map((take) => ({ ...checkedAngle(take), name: short(feed.name), created: "" })),
+      windowMs: Number(feed.windowMs),
+    }),
     created: short(feed.created),
     camera: short(feed.camera ?? ""),
     picture: Boolean(feed.picture),

@@ -370,6 +370,18 @@ func (c *Cache) Feeds() iter.Seq2[string, media.Description] { return c.feeds(c.
 // Earlier yields the replays of earlier events in the same way.
 func (c *Cache) Earlier() iter.Seq2[string, media.Description] { return c.feeds(c.core.Earlier) }
 
+// Before yields the takes that a camera has left, the newest first.
+func (c *Cache) Before(camera string) iter.Seq2[media.Description, *media.Statement] {
+	return func(yield func(media.Description, *media.Statement) bool) {
+		defer c.lock()()
+		for _, t := range c.core.Before(camera) {
+			if !yield(t.Description, t.Stated) {
+				return
+			}
+		}
+	}
+}
+
 func (c *Cache) feeds(list func() []*directory.Take) iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {
 		defer c.lock()()

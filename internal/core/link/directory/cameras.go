@@ -1,10 +1,13 @@
 package directory
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // OrderCameras sets the order in which cameras are Shown, which is at first that of their names.
@@ -29,4 +32,22 @@ func (d *Directory) checkAir(now time.Time, t *Take) {
 	if off := t.Kind == media.Live && !catalog.OnAir(now.Sub(t.published)); off != t.offAir {
 		t.offAir, d.unlisted[t.Feed] = off, true
 	}
+}
+
+// Before lists the takes that a camera has left, and that can still be sought, the newest first.
+func (d *Directory) Before(camera string) []*Take {
+	current := d.Find(camera)
+	takes := slices.DeleteFunc(slices.Clone(d.feeds[camera]), func(t *Take) bool {
+		return t == current || !t.offAir || t.Stated == nil || t.Removal != media.Kept
+	})
+	slices.SortFunc(takes, func(a, b *Take) int { return cmp.Compare(b.Stated.AsOf, a.Stated.AsOf) })
+	return takes
+}
+
+// lasts is for how long the origins keep a live take that has been replaced and is silent.
+func (t *Take) lasts() time.Duration {
+	if t.Stated == nil {
+		return media.Abandoned
+	}
+	return max(media.Abandoned, time.Duration(t.Stated.Window)*plan.SegmentTime)
 }

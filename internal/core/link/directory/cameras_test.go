@@ -43,3 +43,16 @@ func TestBugCamerasAreShownInTheOrderGiven(t *testing.T) {
 		t.Errorf("the first was %s, and is %s", before, first)
 	}
 }
+
+func TestBugAReplacedTakeIsKeptForAsLongAsTheOriginsWindow(t *testing.T) {
+	d, now := New(1), time.Unix(1e9, 0)
+	for take := range media.Take(2) {
+		d.Describe(now, "o0", media.Description{Feed: "main", Take: take + 1, Kind: media.Live, Stamps: media.Stamps{High: uint64(take + 1)}})
+	}
+	d.Take(media.ID{Feed: "main", Take: 1}).Stated = &media.Statement{Window: 60}
+	for i, want := range []int{1, 1, 0} {
+		if d.Tidy(now.Add(time.Duration(i+1) * time.Minute)); len(d.Before("main")) != want {
+			t.Errorf("after %d minutes of a window of two it has %d earlier takes", i+1, len(d.Before("main")))
+		}
+	}
+}

@@ -419,7 +419,7 @@ func (d *Directory) Tidy(now time.Time) (gone []media.ID) {
 		}
 	}
 	return d.forget(func(t *Take) bool {
-		return t.Kind == media.Live && now.Sub(t.heard) > media.Abandoned && d.Find(t.Feed) != t
+		return t.Kind == media.Live && now.Sub(t.heard) > t.lasts() && d.Find(t.Feed) != t
 	})
 }
 
