@@ -136,13 +136,13 @@ var jwtWords, ticketWords = regexp.MustCompile(`eyJ[\w-]*\.eyJ[\w-]*\.`), regexp
 
 var errNoTicket = errors.New("that holds no ticket, or one that is cut short: give all of it, or its subject")
 
-// HolderOf is the viewer of the ticket in some text, such as a page's or a playlist's address.
+// HolderOf is the viewer that is named by the subject of the ticket in some text, such as a page's or a playlist's address.
 func HolderOf(text string) (plan.ViewerID, error) {
 	var claims ticketClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(jwtWords.FindString(text), &claims); err != nil {
 		return 0, errNoTicket
 	}
-	return ViewerOf(claims.Subject), nil
+	return viewerCalled(claims.Subject), nil
 }
 
 // ViewerNamed is the one that an operator means by a whole ticket, by a ticket's subject, or by a number from the status.

@@ -99,6 +99,10 @@ func TestATicketIsRevokedByAnyOfItsNamesAlsoAsAGuest(t *testing.T) {
 				}
 			}
 		}
+		byTicket, _ := ViewerNamed(ticket)
+		if bySubject, _ := ViewerNamed(subject); bySubject != byTicket {
+			t.Errorf("a revocation of the ticket of %q is not undone by that subject", subject)
+		}
 		for _, cut := range []string{ticket[:60], token[5:]} {
 			if _, err := ViewerNamed(cut); err == nil {
 				t.Error("a ticket that is cut short passes for a subject")

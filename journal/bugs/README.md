@@ -511,3 +511,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T40-8](T40-8-gateway-watches-for-nobody.md) | The gateway went on fetching a replay for nobody | Mended |
 | [T41-1](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link can give out too many places (also T41-2) | Open |
 | [T44-2](T44-2-prometheus-restart-pages.md) | A restart of Prometheus pages that every camera has stopped | Mended |
+| [T44-5](T44-5-undo-by-barcode.md) | A long barcode does not undo its ticket's revocation | Mended |
