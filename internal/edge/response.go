@@ -62,7 +62,7 @@ func (c *stockConn) poll() (meter.Reading, error) { return c.socket.poll() }
 // to read, and ffmpeg never recovers from half a part. So there is one only if video is still waiting for the wire.
 func (c *stockConn) close() {
 	if !c.closed && c.unfinished {
-		if r, err := c.socket.poll(); err == nil && r.Unsent == 0 {
+		if c.socket.sentAll() {
 			_ = c.socket.Close()
 		} else {
 			c.socket.abort()
@@ -85,7 +85,7 @@ func (l *link) closeStock(s *socket) {
 func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn, parts int) error {
 	gap := time.NewTimer(longestGap)
 	defer gap.Stop()
-	wrote, fedAt := false, time.Now()
+	wrote := false
 	for left := parts * media.SlicesPerPart; left > 0; {
 		var pieces []*proto.Piece
 		var over, begun bool
@@ -93,8 +93,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		select {
 		case <-c.wake:
 		case <-gap.C:
-			r, _ := c.poll()
-			over = !r.Choked || time.Since(fedAt) >= core.LongestUnread
+			over = !ask(l, func(time.Duration) bool { return c.path.Unread() }) // or else the core closes it in the end
 			gap.Reset(longestGap)
 		case <-ctx.Done():
 			over = true
@@ -116,7 +115,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 				_, _ = w.Write(piece.Video) // a failure ends ctx
 				wrote = true
 			}
-			left, fedAt = left-piece.Slices.Len(), time.Now()
+			left -= piece.Slices.Len()
 			gap.Reset(longestGap)
 		}
 		if wrote && len(pieces) > 0 && left > 0 {

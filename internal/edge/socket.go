@@ -137,6 +137,15 @@ func (s *socket) poll() (r meter.Reading, err error) {
 	return r, err
 }
 
+// sentAll tells whether nothing is waiting for the wire.
+func (s *socket) sentAll() bool {
+	if s.promised.Load() > 0 {
+		return false
+	}
+	r, err := s.poll()
+	return err == nil && r.Unsent == 0
+}
+
 // abort closes the connection. Video still in the kernel is dropped, as it would take wire time that no budget covers.
 func (s *socket) abort() {
 	_ = s.tcp.SetLinger(0)

@@ -28,14 +28,17 @@ func (l *Link) Attach(now time.Duration, id plan.ViewerID, conn any, client Clie
 
 func (p *Path) isPhone() bool { return p.client == nil }
 
-// LongestUnread is how long a client's viewer may leave its video unread. ffmpeg asks for a segment ahead, and reads none of it while it
+// longestUnread is how long a client's viewer may leave its video unread. ffmpeg asks for a segment ahead, and reads none of it while it
 // waits out a gap in the video.
-const LongestUnread = time.Minute
+const longestUnread = time.Minute
+
+// Unread tells whether the path is a client's, whose viewer has stopped reading.
+func (p *Path) Unread() bool { return !p.isPhone() && p.meter.Choked() }
 
 // patience is how long the path may deliver nothing of what it has been given.
 func (p *Path) patience() time.Duration {
-	if !p.isPhone() && p.meter.Choked() {
-		return LongestUnread
+	if p.Unread() {
+		return longestUnread
 	}
 	return proto.GiveUpAfter
 }
