@@ -8,7 +8,7 @@ Every refusal by an edge was taken to be of the ticket, and so was having no pat
 
 ## Fix and cost
 
-A network's refusal [never counts](T40-2-replay-thrown-away-off-the-wifi.md). That of a link's proof counts once the address is known to be no edge's. `Missing` is still never said of a camera.
+A network's refusal [never counts](T40-2-replay-thrown-away-off-the-wifi.md). That of a link's proof counts once the address is known to be no edge's.
 
 ## Test
 

@@ -123,7 +123,7 @@ func (a *Path) hearStandby(now time.Duration, message proto.Message) {
 	case *proto.Welcome:
 		a.welcome(now, s, m)
 	case *proto.Cameras:
-		s.Cameras = m
+		s.Cameras, s.camerasAt = m, now
 	case *proto.Latest:
 		s.Latest = slices.Clone(m.Statement)
 	case *proto.Status:

@@ -75,6 +75,7 @@ type connection struct {
 	Heard          time.Duration // when anything last came, or the greeting left
 	hadAt          time.Duration // since when, at most, the link has lacked the viewing's take
 	blankSince     time.Duration // since when, unless it is 0, the link has heard the tap, named no take for it, and sent no new Cameras
+	camerasAt      time.Duration // when Cameras came
 	MissedAt       time.Duration // since when, unless it is 0, its edge has been both late with a part and silent
 	leastRoundTrip time.Duration
 	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
@@ -112,7 +113,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 			a.time(now, len(m.Video))
 		}
 	case *proto.Cameras:
-		a.Cameras, a.blankSince = m, 0
+		a.Cameras, a.camerasAt, a.blankSince = m, now, 0
 	case *proto.Latest:
 		if !a.greeted {
 			a.Latest, a.greeted = slices.Clone(m.Statement), true

@@ -65,6 +65,13 @@ func (ps *Set) AllBlank(now time.Duration) bool {
 	})
 }
 
+// AllOmit is AllLack for a camera. Every link in reach has left it out of its list for missingAfter.
+func (ps *Set) AllOmit(now time.Duration) bool {
+	return len(ps.All) > 0 && !slices.ContainsFunc(ps.Used(), func(a *Path) bool {
+		return a.Cameras == nil || now < a.camerasAt+missingAfter || ps.listedAt(&a.leg) != nil || ps.saysCutOff(&a.leg)
+	})
+}
+
 // Filming tells whether any link says that a take is still being filmed.
 func (ps *Set) Filming(now time.Duration, take media.Take) bool {
 	return slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Status.Feed.Take == take && now < a.Status.Feed.EndAt+proto.SilentAfter })
