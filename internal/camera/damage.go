@@ -60,7 +60,7 @@ func checkWhole(ctx context.Context, file piece, said container, progress func(t
 		err = c.checkDecoded()
 	}
 	if err == nil && said.format == "mpegts" {
-		err = checkEnds(file.bytes, c)
+		err = cmp.Or(checkEnds(file.bytes, c), checkCounters(file.bytes, c))
 	}
 	return cmp.Or(err, c.checkHoles(said.indexed), checkFragments(file.bytes, file.bytes.Size(), c.complaint != ""))
 }

@@ -4,19 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 )
 
 // MPEG-TS states no length, and may begin or end at any packet. So only bytes that are no whole packets can show that it has lost an end.
 
+const plainBytes = 188
+
 // packetSizes are those of plain MPEG-TS, of M2TS, and with error correction.
-var packetSizes = []int64{188, 192, 204}
+var packetSizes = []int64{plainBytes, 192, 204}
 
 const mendHint = "to publish what is left, copy it with `ffmpeg -i FILE -c copy NEW.ts`"
 
 // checkEnds refuses MPEG-TS that begins with anything else, or that breaks off within a packet or a picture.
 func checkEnds(file *io.SectionReader, c contents) error {
 	const (
-		plainBytes    = 188
 		hasAdaptation = 0x20
 		// maxHeadBytes is more than a recorder's own header.
 		maxHeadBytes = 4 << 10
@@ -52,4 +55,42 @@ func checkEnds(file *io.SectionReader, c contents) error {
 		return errors.New("it is damaged, and breaks off within a packet: " + mendHint)
 	}
 	return nil
+}
+
+// checkCounters refuses MPEG-TS that has lost whole packets. Its stamps then step ahead where its track's counter does not run on. So they do
+// where files were joined, but there a key frame follows, or the step is longer than an outage that a capture survives.
+func checkCounters(file *io.SectionReader, c contents) error {
+	const longestLoss = 10 * time.Second
+	pictures := slices.DeleteFunc(slices.Clone(c.packets), func(p packet) bool { return !p.picture })
+	var reached, usual time.Duration
+	for i, p := range pictures {
+		step := p.stamp - reached
+		if i > 1 && step > usual+leastLoss && step <= longestLoss && !p.key && !countsOn(file, pictures[i-1].at, p.at) {
+			return fmt.Errorf("%w: %s", c.lost(reached-pictures[0].stamp), mendHint)
+		}
+		if step > 0 || step < -sureLoss {
+			reached, usual = p.stamp, min(step.Abs(), leastLoss)
+		}
+	}
+	return nil
+}
+
+// countsOn is false if the packets of a track, from one of them up to another, skip a number.
+func countsOn(file io.ReaderAt, from, to int64) bool {
+	const hasPayload, counter = 0x10, 0x0f
+	for _, size := range packetSizes {
+		var first, h [4]byte
+		at, skips := from+(size-plainBytes)%16, false
+		_, _ = file.ReadAt(first[:], at) // what cannot be read is no packet
+		for h = first; h[0] == 'G' && at < to; {
+			at += size
+			if _, _ = file.ReadAt(h[:], at); h[1]&0x1f == first[1]&0x1f && h[2] == first[2] && h[3]&hasPayload != 0 {
+				skips, first = skips || (h[3]-first[3])&counter > 1, h
+			}
+		}
+		if h[0] == 'G' {
+			return !skips
+		}
+	}
+	return true
 }

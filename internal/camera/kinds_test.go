@@ -179,7 +179,11 @@ func TestBugALoopSkipsNoFileThatIsJoinedToIt(t *testing.T) {
 	m.wantInStep(t, 4, 1)
 }
 
-// Each source has a red square on black, beside its flashes and beeps.
+// redSquare is on black, beside flashes.
+func redSquare(size, rate string) string {
+	return fmt.Sprintf(" -f lavfi -i color=black:%s:r=%s,drawbox=(iw-ih/3)/2:ih/3:ih/3:ih/3:0xc81e1e:fill,drawbox=c=white:t=fill:enable='%s' ", size, rate, pulse)
+}
+
 func TestAnySourceKeepsItsLengthSyncShapeAndColour(t *testing.T) {
 	const reordered = "libx264 -preset veryfast -bf 2"
 	formats := []struct {
@@ -204,8 +208,8 @@ func TestAnySourceKeepsItsLengthSyncShapeAndColour(t *testing.T) {
 		if picture == reordered {
 			picture += pick("", " -flags +ildct -vf setfield=tff", " -flags +ildct -vf setfield=bff")
 		}
-		args := fmt.Sprintf("-f lavfi -i color=black:%s:r=%s,drawbox=(iw-ih/3)/2:ih/3:ih/3:ih/3:0xc81e1e:fill,drawbox=c=white:t=fill:enable='%s' %s -t 4 -c:v %s -c:a %s -f %s",
-			pick("320x180", "384x288", "480x204", "216x384"), pick("25", "30", "50", "60"), pulse, channels(counts[r.IntN(len(counts))]), picture, sound, format.name)
+		args := fmt.Sprintf("%s %s -t 4 -c:v %s -c:a %s -f %s",
+			redSquare(pick("320x180", "384x288", "480x204", "216x384"), pick("25", "30", "50", "60")), channels(counts[r.IntN(len(counts))]), picture, sound, format.name)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			t.Log(args)

@@ -435,6 +435,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-many-slices.md) | An origin refused pictures of over 50 slices | Mended |
 | [N-camera-2 to N-camera-6](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
 | [Cameras](n-camera-never-missing.md) | A camera that no edge had was never `Missing` | Mended |
+| [Cameras](n-camera-lost-middle.md) | MPEG-TS that had lost packets from its middle was published | Mended |
+| [Cameras](n-camera-zero-tags.md) | Colour tags of all zeros cost a camera its picture | Mended |
+| [Cameras](n-camera-rtsp-forms.md) | Two forms of RTSP were misread | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
 | [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** for a manifest with no timeline |
 | [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |

@@ -70,7 +70,7 @@ func (f Format) assumed() Format {
 	switch {
 	case rgbLayout.MatchString(f.Layout): // as the decoder's scaler has made it
 		f.Matrix, f.FullRange = "smpte170m", true
-	case f.Matrix != "":
+	case f.Matrix != "" && f.Matrix != "gbr": // which a camera states that leaves its tags at 0
 	case f.hdr() || f.Primaries == "bt2020":
 		f.Matrix = "bt2020nc"
 	case min(f.Width, f.Height) > sdHeight || max(f.Width, f.Height) > sdWidth:

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,10 +17,18 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// greetRTSP needs only the first line, such as OPTIONS rtsp://host/KEY RTSP/1.0.
+var aboutServer = regexp.MustCompile(`^OPTIONS (\*|rtsp://[^/ ]*/?) `)
+
+// greetRTSP needs only the first line that has a path, such as OPTIONS rtsp://host/KEY RTSP/1.0.
 func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 	in := bufio.NewReader(camera)
 	line, err := in.ReadString('\n')
+	var asked string
+	if err == nil && aboutServer.MatchString(line) {
+		if asked, err = rtsp.AnswerOptions(camera, in); err == nil {
+			line, err = in.ReadString('\n')
+		}
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,6 +51,9 @@ func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
 			return err
 		}
 		defer func() { _ = ffmpeg.conn.Close() }()
+		if asked != "" {
+			line = pushed.Answered(asked, words[1]) + line
+		}
 		return pushed.Requests(ffmpeg, io.MultiReader(strings.NewReader(line), in))
 	}, err
 }

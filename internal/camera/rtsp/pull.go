@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/icholy/digest"
@@ -45,7 +46,8 @@ func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, news *News,
 			}
 			if err == nil {
 				said := stalls.Guard(camera, func() { hangUp(stall.Err) })
-				join(ctx, ffmpeg, camera, readdress("rtsp://"+local.Host, source.Scheme+"://"+source.Host, source.User), func() { _ = Pass(ffmpeg, said, news) })
+				n := &naming{ffmpeg: ffmpeg, local: "rtsp://" + local.Host, own: source.Scheme + "://" + source.Host, user: source.User}
+				join(ctx, ffmpeg, camera, n.request, func() { _ = Pass(n, said, news) })
 			}
 			camera, _ = nil, ffmpeg.Close() // ffmpeg tells how it ended
 		}
@@ -80,6 +82,33 @@ func dial(ctx context.Context, source *url.URL) (net.Conn, error) {
 	}
 	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}} // cameras sign their own certificates, and ffmpeg checks none either
 	return dialer.DialContext(ctx, "tcp", net.JoinHostPort(source.Hostname(), cmp.Or(source.Port(), "322")))
+}
+
+// naming translates between the camera's own name and the one on loopback. ffmpeg knows the tracks by the latter unless the camera has named
+// a base for them. It relates them by RTP-Info until their first reports, but only if that has the same names.
+type naming struct {
+	ffmpeg      io.Writer
+	local, own  string
+	user        *url.Userinfo
+	localTracks atomic.Bool
+}
+
+func (n *naming) request(m []byte) []byte {
+	if bytes.HasPrefix(m, []byte("SETUP "+n.local)) {
+		n.localTracks.Store(true)
+	}
+	return readdress(n.local, n.own, n.user)(m)
+}
+
+// Write passes on whole messages of the camera's.
+func (n *naming) Write(m []byte) (int, error) {
+	size := len(m)
+	if bytes.HasPrefix(m, []byte("RTSP/")) && n.localTracks.Load() {
+		info := header(m, "RTP-Info")
+		m = bytes.Replace(m, []byte(info), []byte(strings.ReplaceAll(info, n.own, n.local)), 1)
+	}
+	_, err := n.ffmpeg.Write(m)
+	return size, err
 }
 
 // readdress gives a request the camera's own name. A digest of the password covers that name, and so is made anew.

@@ -28,6 +28,21 @@ type Pushed struct {
 	answered sync.Map // those of all that have had an answer, which a second ffmpeg would repeat
 }
 
+// AnswerOptions reads the headers of an OPTIONS request, answers it in ffmpeg's place, and gives its number.
+func AnswerOptions(camera io.Writer, in *bufio.Reader) (number string, _ error) {
+	headers, err := textproto.NewReader(in).ReadMIMEHeader()
+	if number = headers.Get("CSeq"); err == nil {
+		_, err = fmt.Fprintf(camera, "RTSP/1.0 200 OK\r\nCSeq: %s\r\nPublic: OPTIONS, ANNOUNCE, PAUSE, SETUP, TEARDOWN, RECORD\r\n\r\n", number)
+	}
+	return number, err
+}
+
+// Answered gives a request that stands in for the one of AnswerOptions. The camera is spared its answer.
+func (p *Pushed) Answered(number, url string) string {
+	p.answered.Store(number, true)
+	return fmt.Sprintf("OPTIONS %s RTSP/1.0\r\nCSeq: %s\r\n\r\n", url, number)
+}
+
 // Requests is Pass.
 func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
 	var udp bool

@@ -1,0 +1,9 @@
+# MPEG-TS that had lost packets from its middle was published
+
+An attempt at [N-camera-4](n-camera-what-cannot-be-told.md) found it. With 2 s of whole packets gone, a clip was confirmed at its full length, with a frozen picture and then a garbled one.
+
+**Cause.** A loss was known by bytes that give no picture, and here the bytes were gone too.
+
+**Mend.** A step of the stamps of up to 10 s is a loss if the track's continuity counter skips there, and no key frame follows. So joined files, stills and splices still pass. So does one loss in eight, since the counter has four bits and may repeat. A capture with such an outage is now refused, with the command that makes it pass.
+
+`TestBugMPEGTSThatHasLostPacketsFromItsMiddleIsRefused`
