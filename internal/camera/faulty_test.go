@@ -1,9 +1,12 @@
 package camera
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestBugMPEGTSThatHasLostPacketsFromItsMiddleIsRefused(t *testing.T) {
@@ -28,4 +31,31 @@ func TestBugColourTagsOfAllZerosCostNoPicture(t *testing.T) {
 	t.Parallel()
 	const zeros = "-pix_fmt yuv420p -bsf:v h264_metadata=colour_primaries=0:transfer_characteristics=0:matrix_coefficients=0"
 	movieOf(t, fileOf(t, "ts", redSquare("320x180", "30")+"-t 2"+x264+zeros), 2).wantRedSquare(t)
+}
+
+// The third channel has a tone throughout.
+func TestBugOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
+	clips := map[string]string{}
+	for _, count := range []int{4, 8, 16} {
+		sound := strings.Replace(beeps, "':s=", "|0|0.9*sin(2*PI*400*t)"+strings.Repeat("|0", count-3)+"':s=", 1)
+		clips[fmt.Sprint(count, ".mkv")] = flashes + sound + "-t 4 -c:a pcm_s16le" + x264
+	}
+	eachClip(t, 4, clips, func(t *testing.T, m movie) { m.wantInStep(t, 4, 0) })
+}
+
+func TestBugAnFLVCommandFrameCostsNoPicture(t *testing.T) {
+	t.Parallel()
+	const command = "\x09\x00\x00\x02\x00\x00\x00\x00\x00\x00\x00\x57\x00\x00\x00\x00\x0d"
+	file := edited(t, fileOf(t, "flv", flashes+beeps+"-t 4 -c:a aac"+x264), func(b []byte) []byte {
+		at := 13
+		for range 3 { // the tags that describe it
+			at += 15 + int(binary.BigEndian.Uint32(b[at:])&0xffffff)
+		}
+		return slices.Insert(b, at, []byte(command)...)
+	})
+	m, length, err := published(t, file)
+	if err != nil || length < 4*time.Second {
+		t.Fatalf("%v are published: %v", length, err)
+	}
+	m.wantInStep(t, 4, 0)
 }

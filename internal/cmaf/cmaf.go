@@ -233,7 +233,7 @@ func Chunk(at media.Position, tracks ...*fmp4.PartTrack) ([]byte, error) {
 // Move returns a copy of a part that plays the given number of seqs later, or earlier. Only its times differ.
 func (h *Header) Move(segment []byte, seqs int) ([]byte, error) {
 	moved := slices.Clone(segment)
-	var scale int64
+	var track int
 	_, err := mp4.ReadBoxStructure(bytes.NewReader(segment), func(box *mp4.ReadHandle) (any, error) {
 		info := box.BoxInfo
 		body := moved[min(info.Offset+info.HeaderSize, uint64(len(moved))):]
@@ -246,9 +246,9 @@ func (h *Header) Move(segment []byte, seqs int) ([]byte, error) {
 			if len(body) < 8 {
 				return nil, errors.New("short tfhd")
 			}
-			scale = h.scales[int(binary.BigEndian.Uint32(body[4:]))]
+			track = int(binary.BigEndian.Uint32(body[4:]))
 		case mp4.BoxTypeTfdt():
-			return nil, moveTime(body, int64(seqs)*int64(plan.SegmentTime/time.Second)*scale)
+			return nil, moveTime(body, h.ticks(track, seqs))
 		}
 		return nil, nil
 	})
@@ -256,6 +256,11 @@ func (h *Header) Move(segment []byte, seqs int) ([]byte, error) {
 		return nil, fmt.Errorf("%w segment: %w", ErrMalformed, err)
 	}
 	return moved, nil
+}
+
+// ticks is how long so many seqs are, in a track's own unit.
+func (h *Header) ticks(track, seqs int) int64 {
+	return int64(seqs) * int64(plan.SegmentTime/time.Second) * h.scales[track]
 }
 
 // moveTime adds to the time in a tfdt box. A track that would start just before 0, as audio may, starts at 0.

@@ -227,10 +227,27 @@ func (o *origin) angleOf(name, title string, footage catalog.Splice, lead media.
 	for _, r := range camera.Renditions {
 		feed.Inits = append(feed.Inits, r.Init)
 	}
-	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, feed)
+	d, err := o.description(media.ID{Feed: name, Take: takeOf(footage, lead)}, feed)
 	d.Doubts = footage.Doubts()
 	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), End: footage.End(), Lead: lead}
 	return angle{d, footage}, err
+}
+
+// takeOf gives a replay whose start is trimmed another take. Earlier releases trim nothing, and two origins must never give one take two contents.
+func takeOf(footage catalog.Splice, lead media.ID) media.Take {
+	if first := footage[0]; first.From.Renditions != nil {
+		for rung, segment := range first.Seqs[0] {
+			header, err := cmaf.ParseHeader(first.From.Renditions[rung].Init)
+			if err != nil { // the cut reports it
+				break
+			}
+			if _, trimmed, _ := header.TrimStart(segment.Parts[0].Video, first.First); trimmed {
+				lead.Feed += "/trimmed"
+				break
+			}
+		}
+	}
+	return footage.Take(lead)
 }
 
 // picture is made from a key frame in the second half of a replay, where its play mostly is. A replay does without one
@@ -261,7 +278,12 @@ func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, p
 			case header == nil:
 				videos[i] = part.Video
 			default:
-				videos[i], err = header.Move(part.Video, seq-part.Ref.Seq)
+				if videos[i] = part.Video; seq == 0 && i == 0 {
+					videos[i], _, err = header.TrimStart(part.Video, part.Ref.Seq)
+				}
+				if err == nil {
+					videos[i], err = header.Move(videos[i], seq-part.Ref.Seq)
+				}
 			}
 		}
 		return o.sign(a, seq, rung, nil, videos), err

@@ -48,10 +48,11 @@ func (t treatment) with(opened frameLog, first Format, said stated, cheap bool) 
 }
 
 func (t treatment) inputArgs() []string {
-	if t.decoder == "" {
-		return nil
+	args := []string{"-guess_layout_max", "2"}
+	if t.decoder != "" {
+		args = append(args, "-c:V:0", t.decoder)
 	}
-	return []string{"-c:V:0", t.decoder}
+	return args
 }
 
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes

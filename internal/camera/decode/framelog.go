@@ -17,7 +17,9 @@ var (
 	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
 	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
 	trackWords   = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Audio: `)
-	lengthWords  = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
+	// Six channels are all but always 5.1, whose centre has the commentary.
+	unorderedWords = regexp.MustCompile(` Hz, (?:[3-57-9]|\d\d+) channels,`)
+	lengthWords    = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	// ffmpeg has no bitrate for an MP4 whose size it does not know.
 	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
 	codecWords    = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
@@ -41,6 +43,7 @@ type frameLog struct {
 
 	container, codec       string        // of the first input and output, which are told before any frame
 	soundTracks            int           // of the first input
+	unordered              []bool        // for each of those, whether it has over two channels in no known order
 	endless                bool          // the first input states no length
 	statedEnd              time.Duration // the stamp at which it says that it ends, if it is an MP4 of unknown size, and else 0
 	lastPicture, lastSound entry
@@ -76,6 +79,7 @@ func (l *frameLog) read(line string) {
 			l.container, l.endless = m[1], true
 		} else if trackWords.MatchString(line) {
 			l.soundTracks++
+			l.unordered = append(l.unordered, unorderedWords.MatchString(line))
 		} else if lengthWords.MatchString(line) {
 			l.endless = false
 			l.readEnd(line)

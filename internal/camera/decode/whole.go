@@ -108,6 +108,17 @@ func (a *attempt) hear(ctx context.Context, sound Frame) {
 	}
 }
 
+// stopsMixing turns to the first two channels if ffmpeg would mix the sound down by a guess at their order.
+func (a *attempt) stopsMixing(opened frameLog) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	stops := a.hasSound && a.mixing == mixDown && len(a.Choice.Channels) == 0 && opened.unordered[max(0, a.Choice.Track-1)]
+	if stops {
+		a.mixing = firstTwo
+	}
+	return stops
+}
+
 // release passes on the sound that is held, and tells whether any has come.
 func (a *attempt) release(ctx context.Context) bool {
 	a.mu.Lock()
@@ -132,6 +143,9 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 			said = a.stated(opened, discarded)
 			if needed := a.with(opened, e.format, said, rereadable(a.url) || a.url == ffmpeg.In); needed != a.treatment {
 				a.treatment = needed
+				startAgain()
+			}
+			if a.stopsMixing(opened) {
 				startAgain()
 			}
 		}

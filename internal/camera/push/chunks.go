@@ -145,6 +145,11 @@ func (r *chunkReader) messageHeader(s *chunkStream, form byte) error {
 	if !s.long {
 		return nil
 	}
+	if form == 3 { // older senders do not repeat it
+		if next, err := r.in.Peek(4); err != nil || !slices.Contains([]uint32{s.step, s.stamp, s.stamp + s.step}, bigEndian(next)) {
+			return err
+		}
+	}
 	_, err := io.ReadFull(r.in, h[:4])
 	if form <= 2 {
 		s.step = bigEndian(h[:4])

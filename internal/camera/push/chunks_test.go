@@ -35,6 +35,9 @@ var chunkForms = map[string]struct{ chunks, want string }{
 	},
 	"interleaved":  {chunksOf1 + "\x04" + videoAt5 + "a\x05" + videoAt5 + "c\xc5d\xc4b", tag(9, 5, "cd") + tag(9, 5, "ab")},
 	"a long stamp": {chunksOf1 + "\x04\xff\xff\xff" + videoAt5[3:] + "\x81\x00\x00\x00a\xc4\x81\x00\x00\x00b", tag(9, 0x81000000, "ab")},
+	"a long stamp that is not repeated": {
+		chunksOf1 + "\x04\xff\xff\xff" + videoAt5[3:] + "\x81\x00\x00\x00a\xc4b\x04" + videoAt5 + "c\xc4d", tag(9, 0x81000000, "ab") + tag(9, 5, "cd"),
+	},
 	"an abort": {
 		chunksOf1 + "\x04" + videoAt5 + "a\x42\x00\x00\x00\x00\x00\x04\x02\x00\xc2\x00\xc2\x00\xc2\x04\x04" + videoAt5 + "c\xc4d", tag(9, 5, "cd"),
 	},

@@ -23,7 +23,9 @@ func TestBugRTPInfoNamesTracksAsFfmpegKnowsThem(t *testing.T) {
 	info := func(base string) string { return fmt.Sprintf("url=%s/0;rtptime=5,url=%[1]s/1;rtptime=9", base) }
 	go func() {
 		for conn, err := server.Accept(); err == nil; conn, err = server.Accept() {
-			_ = copyMessages(conn, conn, func([]byte) []byte { return []byte("RTSP/1.0 200 OK\r\nRTP-Info: " + info(source.String()) + "\r\n\r\n") })
+			_ = copyMessages(conn, conn, func([]byte) []byte {
+				return []byte("RTSP/1.0 200 OK\r\nRTP-Info: " + info(source.String()) + "\r\n\r\n")
+			})
 			_ = conn.Close()
 		}
 	}()
@@ -46,6 +48,17 @@ func TestBugRTPInfoNamesTracksAsFfmpegKnowsThem(t *testing.T) {
 		})
 		if err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestBugAModeMayBeInCapitalsOrQuotes(t *testing.T) {
+	const setUp = "SETUP rtsp://hall/key RTSP/1.0\r\nTransport: RTP/AVP/TCP;unicast;interleaved=0-1;%s\r\n\r\n"
+	for _, mode := range []string{"mode=RECORD", `mode="RECORD"`, "mode=record"} {
+		var got strings.Builder
+		_ = new(Pushed).Requests(&got, strings.NewReader(fmt.Sprintf(setUp, mode))) // it ends with its input
+		if got.String() != fmt.Sprintf(setUp, "mode=record") {
+			t.Errorf("ffmpeg gets %q", &got)
 		}
 	}
 }

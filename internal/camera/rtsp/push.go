@@ -43,6 +43,9 @@ func (p *Pushed) Answered(number, url string) string {
 	return fmt.Sprintf("OPTIONS %s RTSP/1.0\r\nCSeq: %s\r\n\r\n", url, number)
 }
 
+// recordMode has spellings of which ffmpeg knows only one.
+var recordMode = regexp.MustCompile(`(?i); *mode="?record"?`)
+
 // Requests is Pass.
 func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
 	var udp bool
@@ -53,7 +56,7 @@ func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
 			return pass(m)
 		}
 		if udp = !strings.HasPrefix(strings.ToUpper(header(m, "Transport")), "RTP/AVP/TCP"); !udp {
-			return m
+			return recordMode.ReplaceAllLiteral(m, []byte(";mode=record"))
 		}
 		p.refused.Store(header(m, "CSeq"), true)
 		return append([]byte("OPTIONS "), rest...)

@@ -103,14 +103,16 @@ func kindOfTag(tag byte) (Kind, bool) {
 // FLVCodecBytes is how much of a tag's body FLVCodec needs.
 const FLVCodecBytes = 5
 
-// FLVCodec names the codec of a tag by the start of its body. It is empty for a tag of Enhanced RTMP that does not begin with one.
+// FLVCodec names the codec of a tag by the start of its body. It is empty for a command, and for a tag of Enhanced RTMP that does not begin with one.
 func FLVCodec(kind Kind, body []byte) string {
 	id, enhanced := body[0]&0x0f, body[0]&0x80 != 0
 	if kind == Sound {
 		id, enhanced = body[0]>>4, body[0]>>4 == 9
 	}
+	const commandFrame = 5
 	const lastPlainPacket = 4 // those above it wrap further tracks
 	switch fourCC := string(body[1:FLVCodecBytes]); {
+	case kind == Picture && body[0]>>4&7 == commandFrame:
 	case !enhanced:
 		return cmp.Or(flvCodecs[kind][id], fmt.Sprint("FLV codec ", id))
 	case body[0]&0x0f <= lastPlainPacket:
