@@ -1,15 +1,43 @@
-# T41-1: with no plans, an overfull link can give out too many places (also T41-2)
+# T41-1: with no plans, an overfull link gave out too many places (also T41-2)
 
-Found by an independent test of the mends to places. With 40 fans on 17 places, a camera went off for 8 s, and all 14 watchers stalled for about 30 s after its return (2 runs of 2). When 40 newcomers joined 10 watchers on 23 places within a second, each watcher lost 0.6 to 1.8 s, and once one lost 12 s (3 of 3). v0.5.2 keeps no places, and is worse in both.
+Found by an independent test of [the mends to places](n-link-7-places-with-no-plans.md). With 40 fans on 17 places, a camera went off for 8 s, and all 14 watchers stalled for about 30 s after its return (2 runs of 2). When 40 newcomers joined 10 watchers on 23 places within a second, each watcher lost 0.6 to 1.8 s, and once one lost 12 s (3 of 3).
 
 ## Cause
 
-By reading: `link/places.go` charges a viewer for what it is sent. That falls to 0 in an outage, and stays under a place in the jam that follows. A newcomer counts as a quarter until its first report.
+`link/places.go` made four guesses, each in favour of admitting. The simulation showed the last two.
 
-## What is left
+- A viewer was charged for what it was sent. That falls to 0 in an outage, and stays under a place in the jam that follows.
+- A newcomer was served until the slot ended, and then counted as a quarter until its first report.
+- A phone that roamed took its place along to the next radio, and one that said that it was playing was never turned away.
+- A phone that a link had admitted did not say that it was playing. So when its edge died, those who waited took its place.
 
-Nothing was tried. A viewer who wants video and gets too little should keep its charge.
+## Fix
 
-## Test
+One invariant: a viewer is served only while the link has room for it beside all who had their places before it.
 
-None yet.
+- A place counts whole, but for what its viewer could have had and has left. That is not measured while its camera is off, or while it is about to run dry.
+- The link decides before it sends a newcomer anything.
+- Of the pieces that are about to play, the oldest place's goes first. So a wrong count costs only the last to come.
+- A phone that plays with no plan says so. One that has moved is believed for 2 s, and then ranks as if it had come 5 s earlier.
+- A link tells a phone that it refuses that the path carries nothing, so the phone deals to its other links.
+
+| Simulated: watchers' stalls of over 0.3 s | Before | After |
+|---|---|---|
+| A rush on two links | 356 | 0 |
+| 20 fans roam onto a radio of 20 | 59 | 0 |
+
+A first try let only the last fifth of the places give way, all alike. It spread one missing place's stalls over five fans.
+
+## Cost
+
+With no plans, a newcomer needs a whole free place on some link, though it may then take a third. So the last of a rush on nearly full links start a few seconds later.
+
+## Open (N-link-10)
+
+With no controllers, the phones of a dead edge scatter over the other two. Those divide the link by the number of their phones, and know nothing of each other's order.
+If the fans' other link is overfull too, 4 to 16 of 48 watchers stalled or waited, in four evenings. Before, nearly all stalled for the rest of the evening.
+Counting a guest's phones in its claims only for what they take ended a swing between the edges, but not this.
+
+## Tests
+
+`lab/sim/seniority_test.go`. It also has the death of an edge on an overfull link with plans, in which no watcher lost its place.

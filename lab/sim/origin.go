@@ -103,7 +103,11 @@ func (w *world) window(cameras int) int {
 }
 
 func (w *world) make(f film) {
-	w.After(f.at, func() {
+	at := f.at
+	if w.heldUp[0] <= at && at < w.heldUp[1] {
+		at = w.heldUp[1]
+	}
+	w.After(at, func() {
 		w.films = append(w.films, f)
 		for _, o := range w.origins {
 			o.publish()

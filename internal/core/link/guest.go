@@ -87,20 +87,22 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 		return 0, 0
 	}
 	const refill = 1.5
-	var phones, fresh float64
+	var phones, fresh, elsewhere float64
 	for _, p := range l.paths {
 		if p.counts() && p.wantsVideo(now) && p.viewer.account.share > 0 && p.meter.Quiet() < proto.MostQuiet {
 			if phones++; now < p.wishes.tappedAt+plan.SegmentTime {
 				fresh++
 			}
-			if !l.Guest() {
-				phones -= p.viewer.elsewhere
+			if l.givesPlaces(now) && l.overdue(now) {
+				elsewhere += p.viewer.seat.unused.Seconds() / plan.Slot.Seconds()
+			} else if !l.Guest() {
+				elsewhere += p.viewer.elsewhere
 			}
 		}
 	}
-	lowest = plan.Kbps(phones * float64(l.Ladder[0]))
+	lowest = plan.Kbps((phones - elsewhere) * float64(l.Ladder[0]))
 	if !l.Guest() {
-		return lowest, plan.Kbps(refill * phones * float64(l.Ladder[0]))
+		return lowest, plan.Kbps(refill * (phones - elsewhere) * float64(l.Ladder[0]))
 	}
 	if at := l.control.placement; at == nil || at.Backup == l.Edge {
 		phones += fresh

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,35 +11,76 @@ import (
 
 // Plans say who has a place. A link that served all alike whenever it had none would let those who wait stall everybody. The invariant is:
 //
-//	With no plan, a viewer who has a place keeps it, and any other gets one only if the link has room for it beside them.
+//	With no plan, a viewer is served only while the link has room for it beside all who had their places before it.
 //
-// A viewer has one if the last plan gave it one, or if it has come from another edge and says that it was playing. A place counts for what its
-// viewer is really sent, since a phone may take most from another link, or have nothing left to play. If that grows again, those whom the link
-// admitted last wait again.
+// Those whom the last plan placed come first. A place counts as the whole lowest rung, but for what its viewer could have had and has left,
+// as when a phone takes most from another link. So a viewer who gets too little, for whatever reason, makes no room for another.
 
-// takesSlots is the memory of that mean: two segments.
-const takesSlots = 2 * plan.SegmentTime / plan.Slot
-
-// placeLife is how long a viewer who is not watching keeps a place, as while its phone dials again.
-const placeLife = plan.AwaySlots * plan.Slot
+const (
+	// unusedSlots is the memory of what a viewer leaves: two segments.
+	unusedSlots = 2 * plan.SegmentTime / plan.Slot
+	// placeLife is how long a viewer who is not watching keeps a place, as while its phone dials again.
+	placeLife = plan.AwaySlots * plan.Slot
+	reserve   = 1.0 / plan.ReserveShare
+)
 
 // seat is what a link knows of a viewer's place.
 type seat struct {
-	until time.Duration // it has one
+	until   time.Duration // it has one
+	planned bool          // and a plan gave it
+	// since is when it got its last, or else began to wait for one. It is 0 while the viewer wants none.
+	since time.Duration
 	// refused says that the last plan had it waiting, or that the link has since found no room for it.
 	refused bool
+	// tapped says that it has been seen to start here, and movedAt when it was found to be playing without that, or 0.
+	tapped  bool
+	movedAt time.Duration
 	links   int  // that it uses, by its last report; 0 before any
 	idle    bool // likewise
-	// admittedAt is when the link gave it its place, and 0 if a plan did.
-	admittedAt time.Duration
-	// sent is the playing time that it has been sent in this slot, and takes the mean of that.
-	sent, takes time.Duration
+	// sent is playing time that it has been sent, and that no slot has counted yet. unused is the mean of what it leaves of a slot.
+	sent, unused time.Duration
+}
+
+// keep gives a place, or renews it.
+func (s *seat) keep(now time.Duration, planned bool) {
+	if now >= s.until {
+		s.since, s.planned = now, false
+	}
+	s.until, s.planned, s.refused = now+placeLife, s.planned || planned, false
+}
+
+func (s *seat) refuse(now time.Duration) { s.until, s.since, s.refused = 0, cmp.Or(s.since, now), true }
+
+// bring is for a viewer who comes from another edge or link, and is playing. When an edge dies, those who waited there dial the next one
+// before those who have video in hand. So these count as having come earlier.
+func (s *seat) bring(now time.Duration) {
+	s.keep(now, false)
+	s.since, s.movedAt, s.unused = now-placeLife, now, plan.Slot-plan.Slot/time.Duration(max(1, s.links))
+}
+
+// mustLeave is the part of the link that has to be free beside the place. It is less for one that is held, so that a dip in the link's estimate ousts
+// nobody. Any room will do for a viewer who has just moved, since the claims of its last edge may still count it.
+func (s *seat) mustLeave(now time.Duration) float64 {
+	switch {
+	case now >= s.until:
+		return reserve
+	case s.planned, s.movedAt > 0 && now < s.movedAt+plan.GrantLife:
+		return -math.MaxFloat32
+	case now < s.since+placeLife:
+		return reserve * 3 / 4
+	}
+	return -reserve
 }
 
 // room is a part of a link: of its wire, and of its time if it is a radio.
 type room struct {
 	kbps plan.Kbps
 	air  plan.Air
+}
+
+// has tells whether it is at least some part of a whole link.
+func (r room) has(part float64, whole room) bool {
+	return float64(r.kbps) >= part*float64(whole.kbps) && float64(r.air) >= part*float64(whole.air)
 }
 
 // givesPlaces tells whether no plan does.
@@ -48,60 +90,66 @@ func (l *Link) refusesPlace(now time.Duration, v *viewer) bool {
 	return v.seat.refused && l.givesPlaces(now)
 }
 
-// reviewPlaces ends a slot, and gives those that are free to the viewers who came first.
+// reviewPlaces serves those who have places, as far as they fit, and gives any that are free to those who have waited longest.
 func (l *Link) reviewPlaces(now time.Duration) {
-	for _, v := range l.viewers {
-		v.seat.takes, v.seat.sent = v.seat.takes+(v.seat.sent-v.seat.takes)/takesSlots, 0
-	}
 	if !l.givesPlaces(now) {
 		return
 	}
-	whole := room{kbps: l.wire.Bookable(100)}
-	if l.Guest() && 2*l.wire.Kbps() < l.wire.Pace() { // it may be seeing only its share of the wire
-		whole.kbps = l.wire.Pace().Payload()
-	}
-	if l.radio != nil {
-		whole.air = l.radio.Usual()
-	}
-	free := room{whole.kbps - l.guest.others.LowestKbps - l.passes.awayKbps, whole.air}
-	var others []*viewer
+	whole, free := l.rooms()
+	var holders, ousted, others []*viewer
 	for _, v := range l.viewers {
 		switch s := &v.seat; {
 		case !v.watches(now):
-		case now < s.until && s.admittedAt > 0:
-			others = append(others, v)
+		case v.playing && !s.tapped && !s.planned && s.movedAt == 0:
+			s.bring(now)
+			l.entitle(now, v)
+			fallthrough
 		case now < s.until:
-			s.until, free = now+placeLife, l.without(free, v, s.takes)
-		case v.playing && !s.refused:
-			s.until, s.admittedAt, s.takes = now+placeLife, 0, v.wouldTake(now)
-			free = l.without(free, v, s.takes)
+			holders = append(holders, v)
+		case v.playing: // it has lost one
+			s.unused, ousted = 0, append(ousted, v)
 		default:
-			s.admittedAt, others = now, append(others, v)
+			s.unused, s.since, others = 0, cmp.Or(s.since, now), append(others, v)
 		}
 	}
-	slices.SortFunc(others, func(a, b *viewer) int {
-		return cmp.Or(cmp.Compare(a.seat.admittedAt, b.seat.admittedAt), cmp.Compare(a.cameAt, b.cameAt), cmp.Compare(a.id, b.id))
-	})
-	for _, v := range others {
-		s, reserve := &v.seat, room{}
-		if now >= s.until {
-			s.takes, reserve = v.wouldTake(now), room{whole.kbps / plan.ReserveShare, whole.air / plan.ReserveShare}
+	for _, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
+		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
+		if left.has(s.mustLeave(now), whole) {
+			s.keep(now, false)
+			free = left
+		} else {
+			s.refuse(now)
 		}
-		left := l.without(free, v, s.takes)
-		if s.until, s.refused = 0, left.kbps < reserve.kbps || left.air < reserve.air; s.refused {
-			continue
-		}
-		if free = left; !v.mayHaveMoreLinks(now) {
-			s.until = now + placeLife
+		if s.refused != refused {
+			l.entitle(now, v)
 		}
 	}
 }
 
-// without takes off some room the place of a viewer who takes so much of a slot's playing time. Replays come in bursts, so most of it counts as all.
-func (l *Link) without(r room, v *viewer, takes time.Duration) room {
+func inOrder(viewers []*viewer) []*viewer {
+	slices.SortFunc(viewers, func(a, b *viewer) int {
+		return cmp.Or(cmp.Compare(a.seat.since, b.seat.since), cmp.Compare(a.id, b.id))
+	})
+	return viewers
+}
+
+// rooms are all of the link, and what the other edges leave of it. An edge may see only its own share of the wire.
+func (l *Link) rooms() (whole, free room) {
+	if whole.kbps = l.wire.Bookable(100); l.radio != nil {
+		whole.air = l.radio.Usual()
+	}
+	unseen := max(0, l.wire.Pace()-l.wire.Kbps()).Payload()
+	if l.Guest() && unseen > l.wire.Kbps().Payload() {
+		whole.kbps, unseen = l.wire.Pace().Payload(), 0
+	}
+	return whole, room{whole.kbps - max(0, l.guest.others.LowestKbps-unseen) - l.passes.awayKbps, whole.air}
+}
+
+// without takes a viewer's place off some room. Replays come in bursts, so most of a place counts as all of it.
+func (l *Link) without(r room, v *viewer) room {
 	kbps := l.Ladder[0]
-	if takes < plan.Slot*3/4 {
-		kbps = kbps * plan.Kbps(takes.Milliseconds()) / plan.Kbps(plan.Slot.Milliseconds())
+	if unused := v.seat.unused; unused > plan.Slot/4 {
+		kbps -= kbps * plan.Kbps(unused.Milliseconds()) / plan.Kbps(plan.Slot.Milliseconds())
 	}
 	if r.kbps -= kbps; l.radio != nil {
 		r.air -= plan.AirOf(kbps, l.soloOf(v.id))
@@ -109,19 +157,46 @@ func (l *Link) without(r room, v *viewer, takes time.Duration) room {
 	return r
 }
 
-// wouldTake is the first guess for a viewer: an even part from each of its links.
-func (v *viewer) wouldTake(now time.Duration) time.Duration {
-	if v.mayHaveMoreLinks(now) {
-		return plan.Slot / plan.MaxPaths
+// measurePlace ends a slot.
+func (v *viewer) measurePlace(now time.Duration) {
+	s := &v.seat
+	used := min(s.sent, plan.Slot)
+	s.sent = min(s.sent-used, plan.SegmentTime)
+	switch watches := v.watches(now); {
+	case !watches && now >= s.until:
+		*s = seat{refused: s.refused, tapped: s.tapped && !v.playing, links: s.links, idle: s.idle}
+	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) }):
+	case s.links == 1, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):
+		s.unused /= 2
+	default:
+		s.unused += (plan.Slot - used - s.unused) / unusedSlots
 	}
-	return plan.Slot / time.Duration(max(1, v.seat.links))
 }
 
-// mayHaveMoreLinks tells whether the viewer's first report here is still to come. A phone gives each of its links one in turn.
-func (v *viewer) mayHaveMoreLinks(now time.Duration) bool {
-	return v.seat.links == 0 && now <= v.cameAt+plan.MaxPaths*plan.Slot
+func (p *Path) awaitsCamera(now time.Duration) bool {
+	return p.wishes.feed != "" && !startable(now, p.link.Store.Feed(p.wishes.feed))
+}
+
+// runsDry tells whether the link has yet to send a piece that is about to play, and no tap explains that.
+func (p *Path) runsDry(now time.Duration) bool {
+	return p.next.part != nil && p.next.due <= now+mostDoubt && now > p.wishes.tappedAt+plan.Slot
 }
 
 func (v *viewer) watches(now time.Duration) bool {
 	return now < v.expectedUntil || slices.ContainsFunc(v.paths, func(p *Path) bool { return p.wantsVideo(now) && !p.isScout() })
+}
+
+// seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil. So it is the last to come who pay
+// for a burst on a full link, or for a place that was counted too low.
+func (l *Link) seniorInNeed(now time.Duration) (senior *Path) {
+	for _, p := range l.queue {
+		if p.next.due > now+plan.Slot {
+			break
+		}
+		v := p.viewer
+		if (senior == nil || v.seat.since < senior.viewer.seat.since) && p.meter.Room() > 0 && v.account.within(now, p.next.urgent(now)) && !l.defers(v) {
+			senior = p
+		}
+	}
+	return senior
 }

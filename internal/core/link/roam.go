@@ -37,10 +37,10 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 		v, l.viewers[p.viewer.id] = p.viewer, p.viewer
 	}
 	v.account.join(now, p.viewer.account)
-	l.entitle(now, v)
 	if !p.link.settings.Unlocated && !l.settings.Unlocated { // otherwise only the news has changed
-		p.solo, v.roamerUntil = solo.Rate{}, now+roamerLife
+		p.solo, v.roamerUntil, v.seat = solo.Rate{}, now+roamerLife, seat{links: p.viewer.seat.links, idle: p.viewer.seat.idle}
 	}
+	l.entitle(now, v)
 	p.meter.Join(l.wire)
 	p.meter.LeastFeed = 0
 	l.attach(p, v, plan.MaxPaths)

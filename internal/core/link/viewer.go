@@ -113,11 +113,15 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	// A radio that is leaving may have viewers waiting just because it was granted nothing.
 	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now))
 	if granted && !g.Waiting {
-		v.keptUntil, v.seat.until, v.seat.admittedAt, v.seat.refused = now+plan.SegmentTime, now+placeLife, 0, false
+		v.keptUntil = now + plan.SegmentTime
+		v.seat.keep(now, true)
 	} else if granted || l.turnsAway(now, v.id) {
-		v.seat.until, v.seat.refused = 0, true
+		v.seat.refuse(now)
+		v.seat.tapped = true
 	}
-	full = full || l.refusesPlace(now, v)
+	if l.refusesPlace(now, v) {
+		full, v.level = true, -1
+	}
 	if now < v.keptUntil || !full && !v.waits && !l.turnsAway(now, v.id) {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
@@ -151,7 +155,7 @@ func (v *viewer) mayFetch(now time.Duration, ref media.Ref, bitrate plan.Kbps) b
 // the time since its last.
 func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
-	v.seat.links, v.seat.idle = 0, r.Phase == plan.Idle
+	v.seat.links, v.seat.idle, v.seat.tapped = 0, r.Phase == plan.Idle, v.seat.tapped || r.Phase == plan.Starting
 	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
 		if p.State == plan.Up || p.State == plan.Elsewhere {
 			v.seat.links++

@@ -56,13 +56,13 @@ func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool, speed plan
 	return nil
 }
 
-// report makes and seals one. stalled is for how long the fan has now been waiting.
-func (r *reporter) report(c *clock.Clock, config Config, wants bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
+// report makes and seals one. seated says that a link with no plan has given the fan a place, and stalled is for how long the fan has now been waiting.
+func (r *reporter) report(c *clock.Clock, config Config, wants, seated bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
 	report := plan.Report{
 		MaxRung: top, Speed: s.Speed, Held: s.Grant.Rung, Paths: s.Paths,
 		BufferMs: int(s.Buffer.Milliseconds()), WaitedMs: int(max(0, r.waited+stalled-r.told).Milliseconds()),
 	}
-	r.admitted = wants && (r.admitted || s.Plan.Epoch != 0 && !s.Grant.Waiting)
+	r.admitted = wants && (r.admitted || seated || s.Plan.Epoch != 0 && !s.Grant.Waiting)
 	if r.admitted {
 		report.Phase = plan.Playing
 	} else if wants {

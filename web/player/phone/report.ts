@@ -44,7 +44,8 @@ export class Reporter {
 
   report(c: Clock, wants: boolean, paths: Paths, v: Viewing, top: Rung): Report {
     const [{ plan, grant }, waited] = [paths.granted(c.now), this.waited + v.stalled(c.now)];
-    this.admitted = wants && (this.admitted || (plan.epoch !== 0 && !grant.waiting));
+    const seated = v.inHand(c.now) >= SLOT && !paths.planned();
+    this.admitted = wants && (this.admitted || seated || (plan.epoch !== 0 && !grant.waiting));
     const report = {
       phase: this.admitted ? Phase.Playing : wants ? Phase.Starting : Phase.Idle,
       maxRung: top,

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// crowded has some watchers of the camera, who all reach so many wires of 6.6 Mbit/s. The other fans come within a second, from some time on.
+func crowded(links, watchers, others int, comeS float64) *scenario.Scenario {
+	s := ring(links, watchers+others, 6600, 60)
+	for i := range s.Viewers {
+		for _, l := range s.Links {
+			s.Viewers[i].Paths[l.ID] = 9000
+		}
+		if s.Events[i].Feed, s.Events[i].AtS = "main", 1+4*float64(i)/float64(watchers); i >= watchers {
+			s.Events[i].AtS = comeS + float64(i-watchers)/float64(others)
+		}
+	}
+	return s
+}
+
+// watched is what is asked of an evening's first fans: no stall of over some length after some time.
+type watched struct {
+	watchers     int
+	overS, fromS float64
+	heldUp       [2]time.Duration
+}
+
+func (want watched) play(t *testing.T, s *scenario.Scenario, events ...scenario.Event) {
+	t.Helper()
+	s.Events = append(s.Events, events...)
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	_, gaps := playJudged(t, s, want.overS, func(w *world) { w.heldUp = want.heldUp })
+	lostS := map[plan.ViewerID]float64{}
+	for _, g := range gaps {
+		if g.ToS > want.fromS && int(g.Viewer) < want.watchers {
+			lostS[g.Viewer] += math.Ceil(g.ToS - g.FromS)
+		}
+	}
+	if len(lostS) > 0 {
+		t.Errorf("on %d links these watchers stall for so many seconds: %v", len(s.Links), lostS)
+	}
+}
+
+func TestBugARushWithNoControllersStallsNoWatcher(t *testing.T) {
+	t.Parallel()
+	for _, links := range []int{1, 2} {
+		watched{watchers: 12 * links, overS: 0.3, fromS: 15}.play(t, crowded(links, 12*links, 50*links, 20), noControllersFrom(12)...)
+	}
+}
+
+func TestBugAnOutageOfTheVideoFreesNoPlace(t *testing.T) {
+	t.Parallel()
+	heldUp := [2]time.Duration{zero + 22*time.Second, zero + 30*time.Second}
+	for links, overS := range map[int]float64{1: 0.3, 2: 1} {
+		watched{watchers: 20 * links, overS: overS, fromS: 36, heldUp: heldUp}.play(t, crowded(links, 20*links, 40*links, 9), noControllersFrom(15)...)
+	}
+}
+
+func TestBugFansWhoRoamOntoARadioWithNoControllersStallNoWatcher(t *testing.T) {
+	t.Parallel()
+	const each = 20
+	s, events := crowded(2, 2*each, 0, 0), noControllersFrom(12)
+	s.Edges, s.Locator = 1, scenario.Locator{AfterS: 0.5, RateEveryS: 1}
+	for i := range s.Links {
+		s.Links[i].Kbps, s.Links[i].Air = 1_000_000, 0.88
+	}
+	for i := range s.Viewers {
+		if s.Viewers[i].Paths = (scenario.Paths{s.Links[i/each].ID: 7000}); i >= each {
+			events = append(events, scenario.Event{AtS: float64(i), Do: scenario.Move, Viewer: i, Paths: scenario.Paths{"L0": 7000}})
+		}
+	}
+	watched{watchers: each, overS: 0.3, fromS: 15}.play(t, s, events...)
+}
+
+// failEdge has the edge of the first of some overfull links fail.
+func failEdge(t *testing.T, links int, how scenario.Action, faults []scenario.Event) {
+	t.Helper()
+	watched{watchers: 24 * links, overS: 1, fromS: 33}.play(t, crowded(links, 24*links, 24*links, 9), append(faults, scenario.Event{AtS: 25, Do: how, Node: "e0"})...)
+}
+
+func TestBugWatchersKeepTheirPlacesWhenTheEdgeOfAnOverfullLinkDies(t *testing.T) {
+	t.Parallel()
+	for _, how := range []scenario.Action{scenario.Kill, scenario.Pause} {
+		failEdge(t, 1, how, nil)
+		failEdge(t, 2, how, nil)
+		failEdge(t, 1, how, noControllersFrom(15))
+		failEdge(t, 1, how, noControllersFrom(0))
+	}
+}
+
+func TestBugWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControllers(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-10") {
+		return
+	}
+	failEdge(t, 2, scenario.Pause, noControllersFrom(15))
+	failEdge(t, 2, scenario.Pause, noControllersFrom(0))
+}
