@@ -519,3 +519,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T41-1](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link can give out too many places (also T41-2) | Open |
 | [T44-2](T44-2-prometheus-restart-pages.md) | A restart of Prometheus pages that every camera has stopped | Mended |
 | [T44-5](T44-5-undo-by-barcode.md) | A long barcode does not undo its ticket's revocation | Mended |
+| [T41-1, N-link-10](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link gave out too many places (also T41-2) | Mended, but for an edge that dies beside two overfull links |

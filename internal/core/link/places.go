@@ -90,6 +90,13 @@ func (l *Link) refusesPlace(now time.Duration, v *viewer) bool {
 	return v.seat.refused && l.givesPlaces(now)
 }
 
+// askForPlace follows a subscription, so that a newcomer is sent nothing before the link has decided.
+func (l *Link) askForPlace(now time.Duration, p *Path) {
+	if s := &p.viewer.seat; s.since == 0 && p.wishes.feed != "" && l.givesPlaces(now) {
+		l.placeWanted, s.tapped = true, s.tapped || p.wishes.take == 0 && !p.isScout()
+	}
+}
+
 // reviewPlaces serves those who have places, as far as they fit, and gives any that are free to those who have waited longest.
 func (l *Link) reviewPlaces(now time.Duration) {
 	if !l.givesPlaces(now) {
