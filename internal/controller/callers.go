@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,7 +18,7 @@ import (
 //
 //	One process holds a number at a time, and the next gets it only once the last one's grants have expired.
 //
-// Any other is a rival: it is not heard, and its orders dismiss it. The holder stays while it is connected, unless only a rival has the name
+// Any other is a rival: it is not heard, and its orders dismiss it. The holder stays while it is connected, unless a rival is more like the edge
 // that the venue file lists.
 
 // process tells apart those that could run at the same time. One that restarts is the same, since its ports show that the last life is over.
@@ -78,17 +80,35 @@ func (c *Controller) join(s *session, m *proto.Join) {
 	}
 }
 
+// listedHosts are the IP addresses that the venue file gives an edge, as far as they can be looked up at once.
+func (c *Controller) listedHosts(name string) (all []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), plan.Slot)
+	defer cancel()
+	e, _ := c.node.Venue().Edge(name)
+	for _, address := range []string{e.Address, e.Public} {
+		host, _, _ := net.SplitHostPort(address)
+		found, _ := net.DefaultResolver.LookupHost(ctx, host)
+		all = append(all, found...)
+	}
+	return all
+}
+
 // reviewRival follows each of its batches. It gets the number by dialling again. The caller holds mu.
-func (c *Controller) reviewRival(s *session) {
+func (c *Controller) reviewRival(s *session, listedHosts []string) {
 	id := s.peer.Edge
-	listed := func(name string) bool {
-		e, is := c.node.Venue().Edge(name)
-		return is && e.ID == id
+	likeness := func(p process) int {
+		switch e, is := c.node.Venue().Edge(p.name); {
+		case !is || e.ID != id:
+			return 0
+		case !slices.Contains(listedHosts, p.host):
+			return 1
+		}
+		return 2
 	}
 	switch edge := c.callers[id]; {
 	case !c.isHeld(id):
 		s.end()
-	case listed(s.peer.Name) && !listed(edge.name):
+	case likeness(s.process()) > likeness(edge.process):
 		edge.newest.end()
 		edge.ousted = true
 		c.callers[id] = edge

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // namesake is a process with the number of L0's edge. It keeps dialling c0, as an edge does.
@@ -81,9 +80,6 @@ func TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames(t *testing.T) {
 }
 
 func TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine(t *testing.T) {
-	if knownbug.Fails(t, "T39-5") {
-		return
-	}
 	h, zero := smallHall(t, 1).open(), time.Now()
 	h.links[0].stop()
 	old := h.startNamesake("L0", "127.0.0.2", zero)

@@ -23,6 +23,8 @@ type Edge struct {
 	Alive, Lapsed bool
 	// Deserted is the leader's word that most of its phones have left it for other edges.
 	Deserted bool
+	// RunsTwice says that a second process has its id.
+	RunsTwice bool
 	// Drain is as in Link.
 	Drain bool
 	// Phones and SentKbps are of all its links, those that have another sender included.
@@ -67,7 +69,7 @@ func (c *Controller) edges(now, phonesSince time.Duration, drained []plan.EdgeID
 	}
 	for id, e := range byID {
 		heard, known := c.intake.Edges()[id]
-		e.ID, e.Drain = id, slices.Contains(drained, id)
+		e.ID, e.Drain, e.RunsTwice = id, slices.Contains(drained, id), c.rivals[id] != nil
 		if t := c.callers[id].traffic; known && heard.Alive(now) {
 			e.Alive, e.Status, e.Lapsed = true, heard.EdgeStatus, heard.Lapsed
 			e.Phones, e.SentKbps, e.HearsPhones = t.phones, t.sentKbps, t.phoneAfter > max(phonesSince, 0)

@@ -87,7 +87,7 @@ func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue
 			venue.Controller{Name: fmt.Sprint("c", i), Address: freeport.Address(t), Peer: freeport.Address(t), Ops: freeport.Address(t)})
 	}
 	for i := range links {
-		h.venue.Links = append(h.venue.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: h.crowd.kbps, Public: fmt.Sprint("unused:", 2+i)})
+		h.venue.Links = append(h.venue.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: h.crowd.kbps, Public: fmt.Sprint("127.0.0.1:", 2+i)})
 	}
 	for _, edit := range edits {
 		edit(h.venue)

@@ -189,6 +189,10 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 	}
 	c.counter.Take(venue.Tallies(b))
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
+	var listedHosts []string
+	if s.rival {
+		listedHosts = c.listedHosts(s.peer.Name)
+	}
 
 	c.post(func(arrived time.Duration) {
 		if genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) }); !genuine && !s.forged {
@@ -201,7 +205,7 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 			c.intake.TakeGoodbyes(arrived, sent, goodbyes)
 			c.noteTraffic(s.peer.Edge, b, len(reports) > 0)
 		} else if s.rival {
-			c.reviewRival(s)
+			c.reviewRival(s, listedHosts)
 		}
 	})
 	s.offerReports(reports)

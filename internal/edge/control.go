@@ -64,17 +64,16 @@ func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
 // Revoke implements uplink.Workers.
 func (e *edge) Revoke(m *proto.Revocations) { e.revocations.Take(m) }
 
-// claim is what the other edges are told.
+// claim is what the other edges are told. A dismissed process has none, since they would take it for the one that has its id.
 func (e *edge) claim() loan.Claims {
+	if last := e.orders.Load(); last != nil && last.Dismissed {
+		return nil
+	}
 	claims := loan.Claims{}
 	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Claim(now, claims) })
 	return claims
 }
 
-func (e *edge) hearClaims(from plan.EdgeID, claims loan.Claims) {
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Hear(now, from, claims) })
-}
-
-func (e *edge) hearRefusal(by plan.EdgeID) {
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Refuse(now, by) })
+func (e *edge) hearClaims(from plan.EdgeID, relation loan.Relation, claims loan.Claims) {
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Hear(now, from, relation, claims) })
 }

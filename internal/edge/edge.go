@@ -99,7 +99,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	e.checkFiles()
 	e.checkTrains()
 	e.locations.Mount(&store.Mux)
-	claims.Mount(&store.Mux, n, e.hearClaims)
+	claims.Mount(&store.Mux, n, e.claim, e.hearClaims)
 	mountLists := func(mux *http.ServeMux) {
 		programme.Mount(mux)
 		discovery.MountSegments(mux, store)
@@ -122,7 +122,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { return e.serve(running, siteOf) })
 	group.Go(func() error { e.run(running); return nil })
 	group.Go(func() error { e.locations.Run(running); return nil })
-	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim, e.hearRefusal); return nil })
+	group.Go(func() error { claims.Tell(running, n, e.obeyed, e.claim, e.hearClaims); return nil })
 	go paceCollector(running, e.phones)
 	if _, own := e.ownLink(); !own { // for one link the gain is small, and it takes half as much memory again
 		go keepHugePages(running, e)
@@ -219,10 +219,11 @@ func (e *edge) drain() {
 func (e *edge) ready() error {
 	var planned, informed error
 	states := e.states() // which also finds a worker that is stuck
-	if last := e.orders.Load(); last == nil || e.now() >= last.Born+plan.GrantLife {
-		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", cmp.Or(last, &proto.Orders{}).ID)
-	} else if _, own := e.ownLink(); last.Dismissed && !own {
+	last := cmp.Or(e.orders.Load(), &proto.Orders{Born: -plan.GrantLife})
+	if _, own := e.ownLink(); last.Dismissed && !own {
 		planned = errors.New("the controllers' venue file does not list it, or another process has its id: sending phones to the other edges")
+	} else if e.now() >= last.Born+plan.GrantLife {
+		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", last.ID)
 	}
 	if heard := e.store.Heard(); heard.IsZero() {
 		informed = errors.New("it has not caught up with any origin: offering nothing")

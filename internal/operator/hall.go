@@ -86,6 +86,8 @@ type Edge struct {
 	Service
 	// Links counts those that the plan has it send on.
 	Links int `json:"links"`
+	// RunsTwice says that two processes have its id, as when it has been moved and the old one was not stopped.
+	RunsTwice bool `json:"runs_twice,omitempty"`
 }
 
 const drained = "drained, safe to stop"

@@ -97,8 +97,12 @@ func (v *Verdict) judgeViewers(viewers Viewers) {
 }
 
 func (v *Verdict) judgeEdges(edges []Edge) {
+	const twice = "edge runs twice, stop the old process"
 	level, names := Bad, map[string][]string{}
 	for _, e := range edges {
+		if e.RunsTwice {
+			names[twice] = append(names[twice], e.Name)
+		}
 		if names[e.Condition()] = append(names[e.Condition()], e.Name); e.State != Down {
 			level = Warn
 		}
@@ -107,6 +111,7 @@ func (v *Verdict) judgeEdges(edges []Edge) {
 		v.addAll(level, "edge "+string(state), "edges", names[string(state)])
 	}
 	v.addAll(level, "edge "+drained, "edges", names[drained])
+	v.addAll(Warn, twice, "edges", names[twice])
 }
 
 func (v *Verdict) judgeLinks(links []Link) {

@@ -13,25 +13,26 @@ Reading found the same kind of fault for a renamed or moved edge. Two processes 
 The nodes that know say so, and an edge that is not counted sends no video (`core/link/dismissal.go`).
 
 - Orders dismiss an edge that the topology lacks, and name every sender, so that it can send phones on.
-- With no fresh orders, it is dismissed if most of the edges that it hears refuse its claims. That covers a restart with no controllers.
-  At first one refusal was enough, and an independent test had one edge with an old venue file silence an added one (T39-3). An edge that is silenced by refusals still redirects no stock player, and `/readyz` does not give that cause.
+- With no orders, it shares the link by claims. An edge that does not list it hears those all the same, and answers with its own. It then has no part of the fifth slot.
+  At first a refusal of its claims silenced it. An independent test had one edge with an old venue file silence an added one (T39-3). A vote mended that for three edges, but not for two, since no edge can tell whose file is newer.
 - A controller gives an id to one process at a time, told by name and host, and to the next only after the last one's grants have expired (`controller/callers.go`).
 
 The same test then gave 7.1 Mbit/s, and all 17 had grants.
 
-To keep the removed edge as a guest with loans was rejected: the other edges divide the fifth slot by their own venue files, and would not hear it once plans stopped. To have it exit would strand those who come by its address.
+To have a removed edge exit would strand those who come by its address.
 
 ## Cost
 
 - An edge that was removed without a drain has 2 s to finish downloads. A stock player's that takes longer is cut off.
 - A new edge sends nothing until the controllers have read the new file.
-- While there are no plans, a compromised edge can silence another that hears no third. Before, it could cut that one to its part of the fifth slot.
 
 Two processes with the same name on two hosts can still both hold grants for up to 2 s at a change of leader, if the controllers met them in different orders. That is from reading.
 
-**Open (T39-5).** An independent test moved a venue's only edge, and left the old process running. That keeps the id, so newcomers are dark, and the status does not mention the rival.
-`reviewRival` should prefer the listed machine as it does the listed name. `TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine` is expected to fail.
+## T39-5: a moved edge was dark
+
+An independent test moved a venue's only edge, and left the old process running. That kept the id, so newcomers were dark, and the status was good.
+A rival that calls from the listed host now displaces one that does not, and the status warns of any rival. With no other edge, the dismissed process may use the fifth slot, so that its fans do not go dark instead.
 
 ## Tests
 
-`TestBugARemovedEdgeSendsPhonesOnAndNoVideo`, `TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames`.
+`TestBugARemovedEdgeSendsPhonesOnAndNoVideo`, `TestBugEdgesWhoseVenueFilesDifferShareALinkWithNoControllers`, `TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames`, `TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine`.

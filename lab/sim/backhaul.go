@@ -147,7 +147,7 @@ func (l *edgeNode) claim(planned bool) {
 	l.worker.Claim(l.clock(), claims)
 	for _, to := range l.edges {
 		if to != l && !l.alone && !to.alone && together(&l.process, &to.process) {
-			to.later(backhaulTime, func() { to.worker.Hear(to.clock(), l.id, claims) })
+			to.later(backhaulTime, func() { to.worker.Hear(to.clock(), l.id, loan.Listed, claims) })
 		}
 	}
 }

@@ -125,7 +125,7 @@ func (s snapshot) edges() []operator.Edge {
 		links[sender.Edge]++
 	}
 	for _, e := range s.Edges {
-		edge := operator.Edge{Service: operator.Service{Name: e.Name, State: operator.Up, Phones: e.Phones, SentKbps: e.SentKbps}, Links: links[e.ID]}
+		edge := operator.Edge{Service: operator.Service{Name: e.Name, State: operator.Up, Phones: e.Phones, SentKbps: e.SentKbps}, Links: links[e.ID], RunsTwice: e.RunsTwice}
 		switch {
 		case e.Own:
 			continue

@@ -163,10 +163,7 @@ func (w *Worker) Claim(now time.Duration, claims loan.Claims) {
 	}
 }
 
-// Refuse takes in another edge's refusal of this one's claims.
-func (w *Worker) Refuse(now time.Duration, by plan.EdgeID) { w.claims.Refuse(now, by) }
-
 // Hear takes in another edge's claims.
-func (w *Worker) Hear(now time.Duration, from plan.EdgeID, claims loan.Claims) {
-	w.claims.Post(now, from, claims)
+func (w *Worker) Hear(now time.Duration, from plan.EdgeID, relation loan.Relation, claims loan.Claims) {
+	w.claims.Post(now, from, relation, claims)
 }

@@ -8,34 +8,34 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// An edge that has been taken out of the venue file still has its old one, and its keys. But no plan lends it anything, and no other edge
-// hears its claims or leaves it a part of the fifth slot. The invariant is:
+// An edge that has been taken out of the venue file still has its old one, and its keys. So has the old process of one that was renamed or moved.
+// But no plan lends it anything, or leaves it a part of the fifth slot. The invariant is:
 //
-//	An edge that the others do not count sends no video on a shared link. It only sends phones on.
+//	An edge that the plans do not count sends no video on a link that another edge could serve. It only sends phones on.
 //
-// The controllers say so in its orders, which stand until the next. With no fresh orders, the other edges say so too, if most of those that it hears refuse its claims.
+// The controllers say so in its orders, which stand until the next. If a venue's only edge runs twice, nobody else has a use for the fifth slot,
+// and the phones have nowhere to go. That process is a guest.
 
 // dismissal is what a link knows of that.
 type dismissal struct {
-	ordered, is bool
+	is bool
 	// countedUntil is when the last orders that counted the edge expire. Until then it is a guest, so that its phones have time to leave.
 	countedUntil time.Duration
 }
 
 func (l *Link) followDismissal(now time.Duration, orders *proto.Orders) {
-	if l.dismissal.ordered = orders.Dismissed; !orders.Dismissed {
+	if is := l.settings.Shared && orders.Dismissed; is != l.dismissal.is {
+		l.dismissal.is = is
+		l.control.changes++
+	}
+	if !orders.Dismissed {
 		l.dismissal.countedUntil = orders.Born + plan.GrantLife
 	}
 	l.reviewDismissal(now)
 }
 
-// reviewDismissal also ends the downloads of stock players, which would otherwise wait for ever.
+// reviewDismissal ends the downloads of stock players, which would otherwise wait for ever.
 func (l *Link) reviewDismissal(now time.Duration) {
-	d := &l.dismissal
-	if is := l.settings.Shared && (d.ordered || now >= d.countedUntil && l.Claims.Refused(now)); is != d.is {
-		d.is = is
-		l.control.changes++
-	}
 	if !l.silenced(now) {
 		return
 	}
@@ -47,5 +47,17 @@ func (l *Link) reviewDismissal(now time.Duration) {
 }
 
 func (l *Link) silenced(now time.Duration) bool {
-	return l.dismissal.is && now >= l.dismissal.countedUntil
+	return l.dismissal.is && now >= l.dismissal.countedUntil && (l.control.placement == nil || l.successor() != nil)
+}
+
+// successor is the other edge to which a dismissed one sends stock players, or nil.
+func (l *Link) successor() *plan.EdgeID {
+	switch at := l.control.placement; {
+	case !l.dismissal.is || at == nil:
+	case at.Edge != l.Edge:
+		return &at.Edge
+	case at.Backup != l.Edge:
+		return &at.Backup
+	}
+	return nil
 }

@@ -36,6 +36,8 @@ type guest struct {
 	// others is what those claim, as of the last review. yields says that a sender with no plan is held to a loan for their sake.
 	others loan.Others
 	yields bool
+	// uncounted says that one of them leaves this edge nothing of the fifth slot, so that it has only its loan.
+	uncounted bool
 	// unplanned is a sender's proto.Estimates.UnplannedKbps.
 	unplanned plan.Kbps
 	// lends is what a sender leaves to the edges that ask it directly.
@@ -57,7 +59,7 @@ func (g *guest) repay(bytes int) {
 
 // Guest tells whether the link is shared, and no plan or the newest has another edge send on it.
 func (l *Link) Guest() bool {
-	return l.settings.Shared && (l.control.placement == nil || l.control.placement.Edge != l.Edge)
+	return l.settings.Shared && (l.control.placement == nil || l.control.placement.Edge != l.Edge || l.dismissal.is)
 }
 
 // sentElsewhere tells whether a fresh plan has another edge send. With none, any edge is as good as another.
@@ -71,6 +73,8 @@ func (l *Link) sentElsewhere(now time.Duration) bool {
 func (l *Link) guestBytes() int {
 	all, others := l.wire.MostDeclarable().Bytes(plan.Slot)*15/16, l.settings.Edges-2
 	switch at := l.control.placement; {
+	case l.guest.uncounted:
+		return min(all/4/max(1, others), l.guest.lent.Bytes(loan.SharedSlots*plan.Slot))
 	case others <= 0:
 		return all
 	case at != nil && at.Backup == l.Edge && !l.guest.others.OtherBackup && l.tickedAt >= l.guest.backupFrom:

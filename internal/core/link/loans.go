@@ -40,6 +40,7 @@ func (l *Link) reviewLoan(now time.Duration) {
 	}
 	g, capacity, away := &l.guest, l.wire.MostDeclarable(), l.passes.awayKbps
 	g.others, g.lends = l.Claims.On(now, l.ID, capacity, l.Edge), 0
+	g.uncounted = l.Claims.Heard(now, loan.Unaware) > 0
 	g.yields = l.asks(now) && !l.ledger.Fresh(now) && (g.others.AskedKbps > 0 || l.overdue(now) && g.others.KeptKbps > 0)
 	switch {
 	case l.borrows() && l.asks(now):

@@ -2,11 +2,11 @@ package link
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Plans say who has a place. A link that served all alike whenever it had none would let those who wait stall everybody. The invariant is:
@@ -21,7 +21,12 @@ const (
 	unusedSlots = 2 * plan.SegmentTime / plan.Slot
 	// placeLife is how long a viewer who is not watching keeps a place, as while its phone dials again.
 	placeLife = plan.AwaySlots * plan.Slot
-	reserve   = 1.0 / plan.ReserveShare
+	// shortFor is how long a place outlasts a lack of room. The link's estimate may have dipped, or another edge's claims still count a phone that has left it.
+	shortFor = plan.GrantLife
+	// needyWithin is the deadline under which seniority counts. It is earlier than a phone turns to another link, which costs both the bytes.
+	needyWithin = 4 * proto.RepairTime
+	// reserve is the part of the link that a new place must leave free. It has to leave most of that for placeLife, and is then settled.
+	reserve = 1.0 / plan.ReserveShare
 )
 
 // seat is what a link knows of a viewer's place.
@@ -32,44 +37,42 @@ type seat struct {
 	since time.Duration
 	// refused says that the last plan had it waiting, or that the link has since found no room for it.
 	refused bool
-	// tapped says that it has been seen to start here, and movedAt when it was found to be playing without that, or 0.
-	tapped  bool
-	movedAt time.Duration
-	links   int  // that it uses, by its last report; 0 before any
-	idle    bool // likewise
+	// known says that it brings no place from elsewhere: it has been seen to start here, a plan has named it, or it has brought one already.
+	known      bool
+	links      int  // that it uses, by its last report; 0 before any
+	idle, slow bool // likewise
 	// sent is playing time that it has been sent, and that no slot has counted yet. unused is the mean of what it leaves of a slot.
 	sent, unused time.Duration
 }
 
-// keep gives a place, or renews it.
-func (s *seat) keep(now time.Duration, planned bool) {
-	if now >= s.until {
-		s.since, s.planned = now, false
+// keep gives a place, or renews it. One that was lost a moment ago keeps its age.
+func (s *seat) keep(now time.Duration) {
+	if s.until == 0 || now >= s.until+placeLife {
+		s.since = now
 	}
-	s.until, s.planned, s.refused = now+placeLife, s.planned || planned, false
+	s.until, s.planned, s.refused = now+placeLife, s.planned && now < s.until, false
 }
 
-func (s *seat) refuse(now time.Duration) { s.until, s.since, s.refused = 0, cmp.Or(s.since, now), true }
+func (s *seat) refuse(now time.Duration) {
+	s.until, s.since, s.planned, s.refused = min(s.until, now), cmp.Or(s.since, now), false, true
+}
 
 // bring is for a viewer who comes from another edge or link, and is playing. When an edge dies, those who waited there dial the next one
 // before those who have video in hand. So these count as having come earlier.
 func (s *seat) bring(now time.Duration) {
-	s.keep(now, false)
-	s.since, s.movedAt, s.unused = now-placeLife, now, plan.Slot-plan.Slot/time.Duration(max(1, s.links))
+	s.keep(now)
+	s.known, s.since, s.unused = true, now-placeLife, plan.Slot-plan.Slot/time.Duration(max(1, s.links))
 }
 
-// mustLeave is the part of the link that has to be free beside the place. It is less for one that is held, so that a dip in the link's estimate ousts
-// nobody. Any room will do for a viewer who has just moved, since the claims of its last edge may still count it.
-func (s *seat) mustLeave(now time.Duration) float64 {
+// compare puts the senior first.
+func (s *seat) compare(other *seat) int {
 	switch {
-	case now >= s.until:
-		return reserve
-	case s.planned, s.movedAt > 0 && now < s.movedAt+plan.GrantLife:
-		return -math.MaxFloat32
-	case now < s.since+placeLife:
-		return reserve * 3 / 4
+	case s.planned == other.planned:
+		return cmp.Compare(s.since, other.since)
+	case s.planned:
+		return -1
 	}
-	return -reserve
+	return 1
 }
 
 // room is a part of a link: of its wire, and of its time if it is a radio.
@@ -93,7 +96,7 @@ func (l *Link) refusesPlace(now time.Duration, v *viewer) bool {
 // askForPlace follows a subscription, so that a newcomer is sent nothing before the link has decided.
 func (l *Link) askForPlace(now time.Duration, p *Path) {
 	if s := &p.viewer.seat; s.since == 0 && p.wishes.feed != "" && l.givesPlaces(now) {
-		l.placeWanted, s.tapped = true, s.tapped || p.wishes.take == 0 && !p.isScout()
+		l.placeWanted, s.known = true, s.known || p.wishes.take == 0 && !p.isScout()
 	}
 }
 
@@ -107,7 +110,7 @@ func (l *Link) reviewPlaces(now time.Duration) {
 	for _, v := range l.viewers {
 		switch s := &v.seat; {
 		case !v.watches(now):
-		case v.playing && !s.tapped && !s.planned && s.movedAt == 0:
+		case v.playing && !s.known:
 			s.bring(now)
 			l.entitle(now, v)
 			fallthrough
@@ -121,10 +124,14 @@ func (l *Link) reviewPlaces(now time.Duration) {
 	}
 	for _, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
 		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
-		if left.has(s.mustLeave(now), whole) {
-			s.keep(now, false)
+		holds := now < s.until
+		switch settled := holds && (s.planned || now >= s.since+placeLife); {
+		case left.has(reserve, whole), holds && left.has(reserve*3/4, whole), settled && left.has(0, whole):
+			s.keep(now)
 			free = left
-		} else {
+		case settled && now < s.until-placeLife+shortFor:
+			free = left
+		default:
 			s.refuse(now)
 		}
 		if s.refused != refused {
@@ -135,7 +142,7 @@ func (l *Link) reviewPlaces(now time.Duration) {
 
 func inOrder(viewers []*viewer) []*viewer {
 	slices.SortFunc(viewers, func(a, b *viewer) int {
-		return cmp.Or(cmp.Compare(a.seat.since, b.seat.since), cmp.Compare(a.id, b.id))
+		return cmp.Or(a.seat.compare(&b.seat), cmp.Compare(a.id, b.id))
 	})
 	return viewers
 }
@@ -171,9 +178,9 @@ func (v *viewer) measurePlace(now time.Duration) {
 	s.sent = min(s.sent-used, plan.SegmentTime)
 	switch watches := v.watches(now); {
 	case !watches && now >= s.until:
-		*s = seat{refused: s.refused, tapped: s.tapped && !v.playing, links: s.links, idle: s.idle}
+		*s = seat{refused: s.refused, known: s.known && !v.playing, links: s.links, idle: s.idle}
 	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) }):
-	case s.links == 1, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):
+	case s.links == 1 && !s.slow, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):
 		s.unused /= 2
 	default:
 		s.unused += (plan.Slot - used - s.unused) / unusedSlots
@@ -197,11 +204,11 @@ func (v *viewer) watches(now time.Duration) bool {
 // for a burst on a full link, or for a place that was counted too low.
 func (l *Link) seniorInNeed(now time.Duration) (senior *Path) {
 	for _, p := range l.queue {
-		if p.next.due > now+plan.Slot {
+		if p.next.due > now+needyWithin {
 			break
 		}
 		v := p.viewer
-		if (senior == nil || v.seat.since < senior.viewer.seat.since) && p.meter.Room() > 0 && v.account.within(now, p.next.urgent(now)) && !l.defers(v) {
+		if (senior == nil || v.seat.compare(&senior.viewer.seat) < 0) && p.meter.Room() > 0 && v.account.within(now, p.next.urgent(now)) && !l.defers(v) {
 			senior = p
 		}
 	}

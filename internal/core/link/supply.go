@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/hold"
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -101,5 +102,5 @@ func (l *Link) cutOff(now time.Duration, cameras []proto.Camera) *proto.CutOff {
 }
 
 func (l *Link) hearsEveryEdge(now time.Duration) bool {
-	return l.Claims.Heard(now) >= l.settings.Edges-1
+	return l.Claims.Heard(now, loan.Listed)+l.Claims.Heard(now, loan.Unaware) >= l.settings.Edges-1
 }

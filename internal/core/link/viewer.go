@@ -114,10 +114,11 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now))
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
-		v.seat.keep(now, true)
+		v.seat.keep(now)
+		v.seat.planned, v.seat.known = true, true
 	} else if granted || l.turnsAway(now, v.id) {
 		v.seat.refuse(now)
-		v.seat.tapped = true
+		v.seat.known = true
 	}
 	if l.refusesPlace(now, v) {
 		full, v.level = true, -1
@@ -155,7 +156,8 @@ func (v *viewer) mayFetch(now time.Duration, ref media.Ref, bitrate plan.Kbps) b
 // the time since its last.
 func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
-	v.seat.links, v.seat.idle, v.seat.tapped = 0, r.Phase == plan.Idle, v.seat.tapped || r.Phase == plan.Starting
+	v.seat.links, v.seat.idle, v.seat.known = 0, r.Phase == plan.Idle, v.seat.known || r.Phase == plan.Starting
+	v.seat.slow = r.Speed != plan.FullSpeed
 	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
 		if p.State == plan.Up || p.State == plan.Elsewhere {
 			v.seat.links++

@@ -47,37 +47,31 @@ type Board map[plan.EdgeID]posted
 type posted struct {
 	claims, before Claims
 	at             time.Duration
-	// refusedUntil is how long the edge's last refusal of the reader's own claims counts.
-	refusedUntil time.Duration
+	relation       Relation
 }
+
+// Relation is how two edges' venue files agree. While one has been added or removed, they may not, and neither can tell whose is newer.
+// They share the link all the same.
+type Relation int
+
+const (
+	// Listed edges each list the other.
+	Listed Relation = iota
+	// Unlisted is an edge that the reader does not list.
+	Unlisted
+	// Unaware is one that does not list the reader, and so leaves it no part of the fifth slot.
+	Unaware
+)
 
 // Post replaces an edge's claims.
-func (b Board) Post(now time.Duration, from plan.EdgeID, claims Claims) {
-	b[from] = posted{claims, b[from].claims, now, b[from].refusedUntil}
+func (b Board) Post(now time.Duration, from plan.EdgeID, relation Relation, claims Claims) {
+	b[from] = posted{claims, b[from].claims, now, relation}
 }
 
-// Refuse notes that an edge does not list the reader, and so leaves it nothing of any link.
-func (b Board) Refuse(now time.Duration, by plan.EdgeID) {
-	b[by] = posted{at: now, refusedUntil: now + plan.GrantLife}
-}
-
-// Refused tells whether more edges have lately done so than have told their claims. One alone may have an old venue file.
-func (b Board) Refused(now time.Duration) bool {
-	lead := 0
+// Heard counts the edges of one relation whose claims are not overdue.
+func (b Board) Heard(now time.Duration, relation Relation) (edges int) {
 	for _, p := range b {
-		if now < p.refusedUntil {
-			lead++
-		} else if now <= p.at+OverdueAfter {
-			lead--
-		}
-	}
-	return lead > 0
-}
-
-// Heard counts the edges whose claims are not overdue.
-func (b Board) Heard(now time.Duration) (edges int) {
-	for _, p := range b {
-		if now <= p.at+OverdueAfter {
+		if now <= p.at+OverdueAfter && p.relation == relation {
 			edges++
 		}
 	}

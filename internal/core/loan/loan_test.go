@@ -23,7 +23,7 @@ func TestWhatTheOthersLeaveAnEdgeWithNoPlan(t *testing.T) {
 	} {
 		b := Board{}
 		for _, claim := range c.told {
-			b.Post(0, 1, Claims{7: claim})
+			b.Post(0, 1, Listed, Claims{7: claim})
 		}
 		if got := b.On(OverdueAfter, 7, capacity, 0).Leave(capacity, lowest); got != c.want {
 			t.Errorf("if %s it may take %d, want %d", name, got, c.want)

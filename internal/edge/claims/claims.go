@@ -24,26 +24,36 @@ const (
 	claimBytes = 256
 )
 
-// Mount has hear called with the claims of any edge that shares links.
-func Mount(mux *http.ServeMux, n *node.Node, hear func(plan.EdgeID, loan.Claims)) {
+// Hear takes in another edge's claims.
+type Hear func(plan.EdgeID, loan.Relation, loan.Claims)
+
+// mostBytes bounds all of an edge's claims.
+func mostBytes(n *node.Node) int64 {
+	return int64(1+len(n.Topology().SharedBy(n.Keys.Identity().Edge))) * claimBytes
+}
+
+// Mount has hear called with the claims of any edge. One that the venue file lacks is never called, so it gets the node's own in the answer, with
+// status 403. own is nil while the node is to tell none.
+func Mount(mux *http.ServeMux, n *node.Node, own func() loan.Claims, hear Hear) {
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		peer, _ := trust.PeerOf(*r.TLS)
-		links := len(n.Topology().SharedBy(peer.Edge))
 		var claims loan.Claims
-		if links == 0 {
-			http.Error(w, peer.Name+" shares no link", http.StatusForbidden)
-		} else if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, int64(links)*claimBytes)).Decode(&claims); err != nil {
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, mostBytes(n))).Decode(&claims); err != nil {
 			http.Error(w, "want at most one claim for each link: "+err.Error(), http.StatusBadRequest)
+		} else if len(n.Topology().SharedBy(peer.Edge)) > 0 {
+			hear(peer.Edge, loan.Listed, claims)
 		} else {
-			hear(peer.Edge, claims)
+			hear(peer.Edge, loan.Unlisted, claims)
+			w.WriteHeader(http.StatusForbidden)
+			_ = json.NewEncoder(w).Encode(own()) // fails only if the caller has gone
 		}
 	}
 	mux.Handle("POST "+URL, trust.Only(http.HandlerFunc(serve), trust.Link))
 }
 
 // Tell sends every other edge the node's own claims after each plan, or else once a slot, until ctx ends. An edge that is slow misses some, and holds up no other.
-// refused is called with each edge that does not list this one.
-func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() loan.Claims, refused func(by plan.EdgeID)) {
+// hear is called with the answer of each edge that does not list this one.
+func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() loan.Claims, hear Hear) {
 	client := &http.Client{Timeout: plan.GrantLife, Transport: &http.Transport{
 		TLSClientConfig: n.Keys.ClientTLS(trust.Link), TLSHandshakeTimeout: plan.GrantLife, DialContext: dial,
 	}}
@@ -63,17 +73,19 @@ func Tell(ctx context.Context, n *node.Node, plans <-chan struct{}, own func() l
 		if len(n.Topology().SharedBy(n.Keys.Identity().Edge)) == 0 {
 			continue
 		}
-		body, _ := json.Marshal(own())
+		claims := own()
+		body, _ := json.Marshal(claims)
 		for _, e := range n.Venue().Edges {
-			if e.Name == n.Name {
+			if e.Name == n.Name || claims == nil {
 				continue
 			}
 			if _, is := busy.LoadOrStore(e.Address, true); !is {
 				calls.Go(func() {
 					defer busy.Delete(e.Address)
-					answer, err := httpcall.Do(ctx, client, http.MethodPost, "https://"+e.Address+URL, body, claimBytes)
-					if err == nil && answer.StatusCode == http.StatusForbidden {
-						refused(e.ID)
+					answer, err := httpcall.Do(ctx, client, http.MethodPost, "https://"+e.Address+URL, body, mostBytes(n))
+					var theirs loan.Claims
+					if err == nil && answer.StatusCode == http.StatusForbidden && json.Unmarshal(answer.Bytes, &theirs) == nil && theirs != nil {
+						hear(e.ID, loan.Unaware, theirs)
 					}
 				})
 			}

@@ -30,7 +30,7 @@ func listen(t *testing.T, r *rig.Rig) func() loan.Claims {
 			return err
 		}
 		mux := http.NewServeMux()
-		claims.Mount(mux, n, func(from plan.EdgeID, c loan.Claims) {
+		claims.Mount(mux, n, nil, func(from plan.EdgeID, _ loan.Relation, c loan.Claims) {
 			if from == r.Venue.Edges[0].ID {
 				heard <- c
 			}
@@ -51,7 +51,7 @@ func TestClaimsReachAnEdgeAlsoAfterItsRestart(t *testing.T) {
 	r := rig.NewWiFi(t, venue.Locator{})
 	own := loan.Claims{0: {Backup: 1, KeepsKbps: 7}, 2: {Asks: true, KeepsKbps: 1, LowestKbps: 2, NeedKbps: 3}}
 	r.Launch("e0", func(ctx context.Context, n *node.Node) error {
-		claims.Tell(ctx, n, nil, func() loan.Claims { return own }, func(plan.EdgeID) { t.Error("it was refused") })
+		claims.Tell(ctx, n, nil, func() loan.Claims { return own }, func(plan.EdgeID, loan.Relation, loan.Claims) { t.Error("it was refused") })
 		return nil
 	})
 	for range 2 {

@@ -271,7 +271,9 @@ export class Phone {
     const [{ viewing: v, paths, aim }, { now }] = [this, c];
     const rescuer = new Rescuer(c, v, paths);
     this.chooser.reconsider(now, v, rescuer.rescue() || v.undealt);
-    const [informed, n] = [paths.best < Grade.Down && paths.granted(now).plan.epoch !== 0, v.segments.length];
+    const n = v.segments.length;
+    const planless = v.segments.at(-1)?.rung === 0 && !paths.planned();
+    const informed = paths.best < Grade.Down && (paths.granted(now).plan.epoch !== 0 || planless);
     if (v.goesOn && v.wantsAnother(c) && (informed || c.reached(v.plays(now, v.start(n)) - div(aim.at(now), 2)))) {
       v.set(n, this.chooser.choose(now, v, n, false));
       v.trim(now, aim, v.takes.surest(v.feed, paths), v.start(n + 1));
