@@ -23,6 +23,8 @@ type reporter struct {
 	inPlan   bool       // the controller may take the fan to be watching
 	speed    plan.Speed // in the last one
 	admitted bool       // the fan counts as already watching
+	// seated counts the last ones on end in which it played with no plan. It is admitted only once each link has heard it start.
+	seated int
 	// waited adds up all the stalls that are over, and told is how much waiting has been reported.
 	waited, told time.Duration
 }
@@ -56,13 +58,16 @@ func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool, speed plan
 	return nil
 }
 
-// report makes and seals one. seated says that a link with no plan has given the fan a place, and stalled is for how long the fan has now been waiting.
+// report makes and seals one. seated says that the fan plays with no plan, and stalled is for how long the fan has now been waiting.
 func (r *reporter) report(c *clock.Clock, config Config, wants, seated bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
 	report := plan.Report{
 		MaxRung: top, Speed: s.Speed, Held: s.Grant.Rung, Paths: s.Paths,
 		BufferMs: int(s.Buffer.Milliseconds()), WaitedMs: int(max(0, r.waited+stalled-r.told).Milliseconds()),
 	}
-	r.admitted = wants && (r.admitted || seated || s.Plan.Epoch != 0 && !s.Grant.Waiting)
+	if r.seated++; !seated {
+		r.seated = 0
+	}
+	r.admitted = wants && (r.admitted || r.seated > plan.MaxPaths || s.Plan.Epoch != 0 && !s.Grant.Waiting)
 	if r.admitted {
 		report.Phase = plan.Playing
 	} else if wants {

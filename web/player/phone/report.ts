@@ -1,5 +1,5 @@
 // Reports to the controller, through each link in turn, as in report.go.
-import { Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT, Speed } from "../generated";
+import { MAX_PATHS, Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT, Speed } from "../generated";
 import { type Duration, MILLISECOND, type Rung, div } from "../plan";
 import { sealed } from "../seal";
 import type { Clock } from "./clock";
@@ -16,6 +16,7 @@ export class Reporter {
   private inPlan = false;
   private speed = Speed.FullSpeed;
   private admitted = false;
+  private seated = 0;
 
   constructor(
     private readonly ticket: string,
@@ -44,8 +45,8 @@ export class Reporter {
 
   report(c: Clock, wants: boolean, paths: Paths, v: Viewing, top: Rung): Report {
     const [{ plan, grant }, waited] = [paths.granted(c.now), this.waited + v.stalled(c.now)];
-    const seated = v.inHand(c.now) >= SLOT && !paths.planned();
-    this.admitted = wants && (this.admitted || seated || (plan.epoch !== 0 && !grant.waiting));
+    this.seated = v.inHand(c.now) > 0 && !paths.planned() ? this.seated + 1 : 0;
+    this.admitted = wants && (this.admitted || this.seated > MAX_PATHS || (plan.epoch !== 0 && !grant.waiting));
     const report = {
       phase: this.admitted ? Phase.Playing : wants ? Phase.Starting : Phase.Idle,
       maxRung: top,
