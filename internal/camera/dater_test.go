@@ -89,6 +89,8 @@ func (l link) Feeds() iter.Seq2[string, media.Description] {
 }
 
 func (l link) Earlier() iter.Seq2[string, media.Description]   { return l.Feeds() }
+func (link) Partial() bool                                     { return false }
+func (link) Withdrawals() []media.Description                  { return nil }
 func (link) Deaf() bool                                        { return false }
 func (link) Unsure(string) bool                                { return false }
 func (link) Describe(string) (_ media.Description, found bool) { return }

@@ -44,11 +44,6 @@ func (c Client) Venue(ctx context.Context) (Venue, error) {
 	})
 }
 
-// Programme asks for all the feeds. It is stale only if every link that answers says so of its own.
-func (c Client) Programme(ctx context.Context) (Programme, error) {
-	return freshest(ctx, c, "/v1/feeds?all", func(p Programme) bool { return p.Stale })
-}
-
 // ErrUnsure means that a feed is not known to an edge which does not hear every origin.
 var ErrUnsure = errors.New("that feed is not known yet, since an origin is not heard")
 

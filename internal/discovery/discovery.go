@@ -93,6 +93,7 @@ type Programme struct {
 	Feeds   []Feed `json:"feeds"`
 	// Stale says that the link hears no origin. Any other link's list is to be preferred.
 	Stale bool `json:"stale,omitempty"`
+	Apart
 	// Earlier has, with ?all, the replays of earlier events. They play, but are not offered.
 	Earlier []Feed `json:"earlier,omitempty"`
 }
@@ -102,6 +103,15 @@ type Change struct {
 	Version string `json:"version"`
 	Parts   []Part `json:"parts"`
 	Stale   bool   `json:"stale,omitempty"`
+	Apart
+}
+
+// Apart is what a link adds to its list while it does not hear every origin.
+type Apart struct {
+	// Partial says so. Other links may then list more.
+	Partial bool `json:"partial,omitempty"`
+	// Withdrawn has the origins' signed statements of the newest withdrawn replays, which those links may still list. A Change has them only if they differ.
+	Withdrawn [][]byte `json:"withdrawn,omitempty"`
 }
 
 // Part is a new feed, or else a run of the old ones.

@@ -33,6 +33,10 @@ func (oneEvent) Earlier() iter.Seq2[string, media.Description] { return new(cata
 
 func (oneEvent) Deaf() bool { return false }
 
+func (oneEvent) Partial() bool { return false }
+
+func (oneEvent) Withdrawals() []media.Description { return nil }
+
 type catalogue struct {
 	oneEvent
 	sync.Map
@@ -255,6 +259,10 @@ type plays []media.Description
 func (*plays) Earlier() iter.Seq2[string, media.Description] { return oneEvent{}.Earlier() }
 
 func (*plays) Deaf() bool { return false }
+
+func (*plays) Partial() bool { return false }
+
+func (*plays) Withdrawals() []media.Description { return nil }
 
 func (p *plays) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {

@@ -44,6 +44,10 @@ type Catalogue interface {
 	Unsure(feed string) bool
 	// Deaf tells whether it hears no origin.
 	Deaf() bool
+	// Partial tells whether it is Unsure of any feed.
+	Partial() bool
+	// Withdrawals lists the takes that operators have withdrawn, the oldest first.
+	Withdrawals() []media.Description
 }
 
 // Server serves one link's descriptions of the venue and its feeds. It reads the catalogue only after a change, and then only as far as a programme
@@ -182,7 +186,11 @@ func (s *Server) replyTo(version string) reply {
 	if _, made := s.replies[version]; !made {
 		var document any = current
 		if old >= 0 {
-			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, s.past[old].Feeds), Stale: current.Stale}
+			apart := current.Apart
+			if slices.EqualFunc(apart.Withdrawn, s.past[old].Withdrawn, bytes.Equal) {
+				apart.Withdrawn = nil
+			}
+			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, s.past[old].Feeds), Stale: current.Stale, Apart: apart}
 		}
 		var zipped bytes.Buffer
 		plain, zipper := encode(document), gzip.NewWriter(&zipped)
@@ -250,9 +258,22 @@ func (s *Server) programmeOf(all iter.Seq[Feed]) Programme {
 			s.addBefore(&feeds[i])
 		}
 	}
-	stale := s.catalogue.Deaf()
-	version := sha256.Sum256(strconv.AppendBool(encode(feeds), stale))
-	return Programme{Version: hex.EncodeToString(version[:8]), Feeds: feeds, Stale: stale}
+	p := Programme{Feeds: feeds, Stale: s.catalogue.Deaf(), Apart: s.apart()}
+	version := sha256.Sum256(encode(p))
+	p.Version = hex.EncodeToString(version[:8])
+	return p
+}
+
+func (s *Server) apart() (a Apart) {
+	if a.Partial = s.catalogue.Partial(); !a.Partial {
+		return a
+	}
+	for _, take := range slices.Backward(s.catalogue.Withdrawals()) {
+		if take.Kind == media.Replay && !take.IsAngle() && len(a.Withdrawn) < NewestReplays {
+			a.Withdrawn = append(a.Withdrawn, take.Proof)
+		}
+	}
+	return a
 }
 
 // partsOf spells out feeds, with runs of the old ones wherever it can.

@@ -49,6 +49,7 @@ func (*oneSegment) Latest() []byte { return nil }
 
 func (*oneSegment) Cameras() []proto.Camera { return nil }
 
+func (*oneSegment) HeardOf(media.ID) bool           { return true }
 func (*oneSegment) MissesOrigins() (some, all bool) { return false, false }
 
 func (*oneSegment) Challenge(time.Duration, plan.LinkID, proto.Inquiry) {}

@@ -46,6 +46,5 @@ A camera that returns beyond a partition is found only by the next of those roun
 
 ## Open
 
-- A camera that first comes on during the partition is unknown on the other side, and phones there do not look for it ([T9-9](T9-9-edge-misses-an-origin.md)).
 - Stock players do not move.
 - A full hall's move to one edge was not measured. Servers are sized for the loss of one in three, so that edge may turn fans away.

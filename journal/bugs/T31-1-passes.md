@@ -39,7 +39,6 @@ A phone stops watching just before it hangs up, and no review came between the t
 
 ## Open
 
-- A phone that comes to a restarted edge does not look for a camera which that does not list ([T9-9](T9-9-edge-misses-an-origin.md)).
 - Hostile phones and stock players need no pass. That is N-link-1, as is a sender that loses its disk while there are no plans.
 - A phone that vanishes while watching looks like one that has moved. Its place stays set aside for 32 s, or with no plans until the edge has every camera or hears every edge.
 - A phone with two links takes a whole place on each, so fewer may go than would fit.

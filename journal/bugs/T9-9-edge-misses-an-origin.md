@@ -3,5 +3,28 @@
 Found by a tester. An edge was sure of what exists once it had heard each origin once. It now is only while it hears them all. Until then it answers 503 for a name that it does not know,
 or redirects a stock player to the link's sender. One that hears no origin at all marks its list as stale, and leaves playlists to the sender.
 
-**Open.** It still cannot play that replay. Edges pass each other parts, but take descriptions and announcements only from origins, since those are not all signed.
-Moving its links to an edge that hears both origins would, with three servers, put the whole hall on one. Neither was built.
+That left it unable to list or play the replay, or a camera that first came on meanwhile.
+
+## Fix
+
+There are two cases, and an edge can tell them apart by trying.
+
+- **Another edge reaches both.** It carries the connection to the origin, with TLS from end to end (`net/relay/tunnel.go`). So nothing else changes, and no edge's word is believed. The direct way is still tried, and takes over once it works.
+  Passing on descriptions was rejected, since those are not all signed. So was moving the links, which would put the whole hall on one server.
+- **No server does.** Only fans reach both sides. The edge tells a phone that it is cut off from a name of which it has never heard (`link/beyond.go`), and the phone looks as it does for [a camera that has stopped](T25-3-video-beyond-a-partition.md).
+  A stock player is redirected. Both need [a pass](T31-1-passes.md). Lists say that they are partial, and clients then join them.
+
+A joined list would show what one side has withdrawn. So a partial list has the origins' signed withdrawals. That also ends the last case of [T12-6](T12-6-withdrawn-replay-returns.md), in which a dead edge's list outlasted a restarted one's.
+
+## Cost
+
+- While an origin is dead, each edge costs another two handshakes a second. Each page follows every edge and not two, and its first list is up to 7 kB longer.
+- While a whole server is dead, a stock player that asks for a wrong name is redirected to it, where it used to get 503.
+
+## What cannot be done
+
+A stock player whose camera stops stays where it is. Its edge cannot tell a partition from a dead server and a camera that is restarting. A redirect to a dead server ends ffmpeg for good, where waiting plays on.
+
+## Tests
+
+`TestBugALinkThatMissesAnOriginPlaysThatOnesReplay`, `TestBugAPartitionHidesNoReplay`, `TestBugAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne`, and three in `core/phone/partition_test.go`.

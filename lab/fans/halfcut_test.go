@@ -3,8 +3,6 @@ package fans
 import (
 	"net/http"
 	"testing"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // openHalfCut has a replay that only o1 holds, which L0 cannot reach. L1 reaches both origins, and L0.
@@ -29,9 +27,6 @@ func TestBugALinkThatMissesAnOriginDoesNotDenyThatOnesReplay(t *testing.T) {
 }
 
 func TestBugALinkThatMissesAnOriginPlaysThatOnesReplay(t *testing.T) {
-	if knownbug.Fails(t, "T9-9") {
-		return
-	}
 	if openHalfCut(t).fetchReplay("L0", "goal") == "" {
 		t.Error("it does not play, though a neighbour has it")
 	}

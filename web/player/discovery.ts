@@ -76,6 +76,9 @@ export interface Answer {
   feeds?: Feed[];
   parts?: Part[];
   stale?: boolean;
+  /** The link misses an origin. Others may list more, and some of the replays that these signed statements withdraw. */
+  partial?: boolean;
+  withdrawn?: string[];
 }
 
 /** A new feed, or else a run of the old ones. */

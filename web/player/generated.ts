@@ -62,6 +62,7 @@ export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
 
 export const PHONE_VERSION = 11;
+export const SIGNATURE_BYTES = 64;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;

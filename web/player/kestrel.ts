@@ -60,11 +60,7 @@ export class Client {
   private playback?: Pacer;
   private following?: AbortController;
   private feeds: Feed[] = [];
-  private readonly programme = new Programme((feeds, firstCameras) => {
-    this.feeds = feeds;
-    this.onFeeds(feeds, firstCameras);
-    this.dial();
-  });
+  private readonly programme: Programme;
   private closed = false;
 
   /** Fails if that link cannot be reached. From then on, links may come and go. */
@@ -80,6 +76,12 @@ export class Client {
     options: Options,
   ) {
     const keys = new Keys(venue.manifestKeys.map(fromBase64));
+    const show = (feeds: Feed[], firstCameras: Feed[]) => {
+      this.feeds = feeds;
+      this.onFeeds(feeds, firstCameras);
+      this.dial();
+    };
+    this.programme = new Programme(show, undefined, (statement) => keys.open(statement));
     this.inits = new Inits(
       keys,
       () => this.servers.fittestFirst(),
@@ -122,7 +124,7 @@ export class Client {
 
   /** Where a replay's small picture is, if it has one. */
   picture(feed: Feed): string | undefined {
-    const link = this.programme.link();
+    const link = this.programme.link(feed);
     return link && feed.picture ? pictureURL(link, feed) : undefined;
   }
 

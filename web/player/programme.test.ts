@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import type { Answer, Feed } from "./discovery";
+import { HASH_BYTES, HEADER_FORMAT, Kind, SIGNATURE_BYTES } from "./generated";
 import { Programme } from "./programme";
 
 const links = [0, 1, 2].map((id) => ({ id, name: `L${id}`, url: "" }));
@@ -15,6 +16,7 @@ function open(t: TestContext) {
   const programme = new Programme(
     (feeds) => (titles = feeds.map(({ title }) => title).join(" ")),
     ({ id }, version) => new Promise((answer) => (asked[id] = { version, answer })),
+    (statement) => statement.at(-1) === 1,
   );
   programme.follow(links);
   const say = async (id: number, answer: Answer) => {
@@ -200,4 +202,21 @@ test("TestBugASilentEdgesListIsAsOldAsItsLastAnswer", async (t) => {
   }
   assert.deepEqual(shown, ["goal"]);
   programme.follow([]);
+});
+
+test("TestBugAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne", async (t) => {
+  const { programme, asked, say } = open(t);
+  const statement = (name: string, signature: number) => {
+    const numbers = [HEADER_FORMAT, 1, Kind.Replay, 0, 0, 0, 0, 0, ...Array(2 * HASH_BYTES).fill(0)];
+    return btoa(
+      String.fromCharCode(...numbers) + `${name}/withdrawn` + String.fromCharCode(signature).repeat(SIGNATURE_BYTES),
+    );
+  };
+  const withdrawn = [statement("foul", 1), statement("north", 0)];
+  await say(0, { version: "1", feeds: [feed("north")], partial: true });
+  programme.follow(links);
+  assert.equal(asked.length, 2);
+  await say(1, { version: "2", feeds: [], partial: true, stale: true, withdrawn });
+  programme.follow(links);
+  assert.equal(await say(2, { version: "3", feeds: [feed("south"), feed("foul")], partial: true }), "south north");
 });

@@ -1,10 +1,16 @@
 // Keeps the list of feeds up to date. Nobody signs it, so it is asked of more than one link, and has whatever any of
 // them lists. A link that lies can then add feeds for as long as it is followed, but can hide or change none.
 import type { SeqDate } from "./dates";
-import { type Angle, type Feed, type Link, type Part, getProgramme } from "./discovery";
+import { type Angle, type Feed, type Link, type Part, fromBase64, getProgramme } from "./discovery";
+import { Removal } from "./generated";
+import { parseID } from "./media";
+import { readStatement } from "./statement";
 
 /** Two are enough against one bad link, and each holds a connection open on a link that has room for only so many. */
 const FOLLOWED = 2;
+/** While each of them misses an origin, so many are followed. Most likely those others are dead, and are then asked seldom. */
+const FOLLOWED_APART = 5;
+const SELDOM_MS = 2000;
 /** Far more than a venue's cameras and its newest replays. */
 const MOST_FEEDS = 500;
 /** The most angles of a replay, and the most dates of a take. */
@@ -18,6 +24,7 @@ interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
   failing: boolean;
+  partial?: boolean;
   /** When the link was first asked in vain, or began to say that it hears no origin. Infinity while its list is current. */
   currentUntil: number;
 }
@@ -34,25 +41,33 @@ export function identity(feed: Feed | Angle): string {
 export class Programme {
   private sources = new Map<Link, Source>();
   private shown = "";
+  /** The takes whose withdrawal an origin has signed. */
+  private readonly withdrawn = new Set<string>();
 
   constructor(
     private readonly changed: (feeds: Feed[], firstCameras: Feed[]) => void,
     private readonly ask = getProgramme,
+    private readonly signed?: (statement: Uint8Array) => unknown,
   ) {}
 
   /** Follows the first few of these links, and forgets all that any other has said. */
   follow(links: Link[]): void {
     const old = this.sources;
+    const first = [...old.values()].slice(0, FOLLOWED);
+    const apart = first.some((source) => source.partial) && first.every((source) => source.partial || source.failing);
     this.sources = new Map(
-      links.slice(0, FOLLOWED).map((link) => [link, old.get(link) ?? { failing: false, currentUntil: 0 }]),
+      links
+        .slice(0, apart ? FOLLOWED_APART : FOLLOWED)
+        .map((link) => [link, old.get(link) ?? { failing: false, currentUntil: 0 }]),
     );
     for (const [link, source] of this.sources) if (!old.has(link)) void this.listen(link, source);
     this.show();
   }
 
-  /** A link that answers, and so has a connection open. */
-  link(): Link | undefined {
-    return [...this.sources].find(([, source]) => source.feeds && !source.failing)?.[0];
+  /** A link that answers, and so has a connection open. It is one that lists the feed, if any does. */
+  link(feed?: Feed): Link | undefined {
+    const open = [...this.sources].filter(([, source]) => source.feeds && !source.failing);
+    return (open.find(([, source]) => source.feeds!.some(({ name }) => name === feed?.name)) ?? open[0])?.[0];
   }
 
   online(): boolean {
@@ -69,6 +84,8 @@ export class Programme {
           throw error;
         });
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
+        source.partial = answer.partial;
+        this.withdraw(answer.withdrawn ?? []);
         [version, source.failing, source.currentUntil] = [
           short(answer.version),
           false,
@@ -78,7 +95,18 @@ export class Programme {
         source.failing = true; // the version stays, so that a break in the network costs no whole list
       }
       this.show();
-      await new Promise((wake) => setTimeout(wake, PAUSE_MS));
+      const spare = source.failing && [...this.sources.keys()].indexOf(link) >= FOLLOWED;
+      await new Promise((wake) => setTimeout(wake, spare ? SELDOM_MS : PAUSE_MS));
+    }
+  }
+
+  /** It stops at the first that no origin has signed, so a liar costs one check for each answer. */
+  private withdraw(statements: string[]): void {
+    for (const bytes of statements.slice(0, MOST_FEEDS).map(fromBase64)) {
+      const s = readStatement(bytes);
+      if (s && this.withdrawn.has(`${s.feed}~${s.take}`)) continue;
+      if (s?.removal !== Removal.Withdrawn || !this.signed?.(bytes)) return;
+      this.withdrawn.add(`${s.feed}~${s.take}`);
     }
   }
 
@@ -93,7 +121,7 @@ export class Programme {
 
   private show(): void {
     const lists = this.lists();
-    const feeds = merge(lists, join);
+    const feeds = merge(lists, join).filter(({ name, take }) => !this.withdrawn.has(`${parseID(name).feed}~${take}`));
     const firstCameras = onAirFirst(
       lists.flatMap((list) => onAirFirst(list.filter((feed) => feed.length === 0))[0] ?? []),
     );

@@ -115,14 +115,14 @@ func (l *Link) reviewCameras(now time.Duration) {
 		return
 	}
 	told := l.cameras
-	l.cameras = &proto.Cameras{Takes: l.Store.Cameras()}
+	l.cameras, l.missesOrigin = &proto.Cameras{Takes: l.Store.Cameras()}, l.missesAnOrigin(now)
 	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
-	l.reviewPasses(now)
+	l.reviewPasses(now, l.reviewUnknown())
 	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool {
 		return a.ID == b.ID && told.CutOff.Has(a.Feed) == l.cameras.CutOff.Has(b.Feed)
 	})
 	for _, p := range l.paths {
-		if changed || p.roamed || p.told.cutOff != p.hearsCutOff(now) {
+		if changed || p.roamed || p.told.cutOff != (p.cutOff(now) != nil) || p.told.cutOff && p.told.unknown != p.viewer.unknown {
 			p.tellCameras(now)
 		}
 		p.roamed = false
@@ -131,14 +131,8 @@ func (l *Link) reviewCameras(now time.Duration) {
 
 func (p *Path) tellCameras(now time.Duration) {
 	if l := p.link; l.cameras != nil && p.isPhone() {
-		m := l.cameras
-		if p.told.cutOff = p.hearsCutOff(now); m.CutOff != nil && !p.told.cutOff {
-			m = &proto.Cameras{Takes: m.Takes}
-		}
+		m := &proto.Cameras{Takes: l.cameras.Takes, CutOff: p.cutOff(now)}
+		p.told.cutOff, p.told.unknown = m.CutOff != nil, p.viewer.unknown
 		l.Overhead(p.write(now, m))
 	}
-}
-
-func (p *Path) hearsCutOff(now time.Duration) bool {
-	return p.link.cameras.CutOff != nil && p.isPhone() && p.takePass(now)
 }

@@ -17,10 +17,15 @@ import (
 // The two sides need agree on nothing. A phone with no pass waits here (journal/bugs/T31-1-passes.md).
 // With no plans, one that has left does not call again. So the edge keeps its passes across a restart, and while it hears no origin.
 
+// longReplay is for how much longer the place of a viewer who cannot call again is set aside, if it has left for a feed that is not known.
+const longReplay = 2 * time.Minute
+
 // passes are those that a link has given.
 type passes struct {
 	// seenAt is when each holder last had a connection here.
 	seenAt map[plan.ViewerID]time.Duration
+	// forUnknown has the holders who want a feed that the edge has never heard of. Most likely that is a replay, or nothing at all.
+	forUnknown map[plan.ViewerID]bool
 	// restoredUntil is how long an earlier life's passes outlast cameras that seem well, as they may at first.
 	restoredUntil time.Duration
 	// These are as of the last review. free is how many more may be given, and awayKbps the lowest rung of the holders who have left.
@@ -30,10 +35,11 @@ type passes struct {
 }
 
 // reviewPasses follows a review of the cameras. A guest needs none while there are plans, since its phones then go by the sender's word.
-func (l *Link) reviewPasses(now time.Duration) {
+func (l *Link) reviewPasses(now time.Duration, someUnknown bool) {
 	ps := &l.passes
 	_, deaf := l.Store.MissesOrigins()
 	mayBeAway := len(ps.seenAt) > 0 && (deaf || now < ps.restoredUntil)
+	mayBeAway = mayBeAway || someUnknown || l.missesOrigin && len(ps.forUnknown) > 0
 	if l.cameras.CutOff == nil && !mayBeAway || !l.settings.Shared || l.hearsEveryEdge(now) || l.sentElsewhere(now) {
 		*ps = passes{}
 		return
@@ -47,7 +53,9 @@ func (l *Link) reviewPasses(now time.Duration) {
 		}
 		switch {
 		case p != nil && !p.wantsPass(), p == nil && l.planned(now) && now > seenAt+returnsWithin: // with no plans, phones keep no standby
-			delete(ps.seenAt, id)
+			ps.end(id)
+		case p == nil && ps.forUnknown[id] && now > seenAt+returnsWithin+longReplay:
+			ps.end(id)
 		case p == nil || p.isStandby() || p.isScout():
 			ps.awayKbps += l.Ladder[0]
 		}
@@ -61,7 +69,7 @@ func (l *Link) reviewPasses(now time.Duration) {
 	}
 	for _, p := range l.paths {
 		if now < p.viewer.keptUntil { // those who have places come first
-			p.takePass(now)
+			p.cutOff(now)
 		}
 	}
 }
@@ -81,8 +89,27 @@ func (l *Link) RestorePasses(now time.Duration, holders []plan.ViewerID) {
 
 func (ps *passes) begin() {
 	if !ps.needed {
-		*ps = passes{needed: true, seenAt: map[plan.ViewerID]time.Duration{}}
+		*ps = passes{needed: true, seenAt: map[plan.ViewerID]time.Duration{}, forUnknown: map[plan.ViewerID]bool{}}
 	}
+}
+
+func (ps *passes) end(id plan.ViewerID) {
+	delete(ps.seenAt, id)
+	delete(ps.forUnknown, id)
+}
+
+// PassPlayer tells whether a stock player may be sent to an edge, for a feed that this one has never heard of. It then sets its place aside.
+func (l *Link) PassPlayer(now time.Duration, id plan.ViewerID, to plan.EdgeID) bool {
+	ps := &l.passes
+	if l.reviewCameras(now); !l.missesOrigin || !l.settings.Shared || to == l.Edge || l.Claims.Hears(now, to) {
+		return false
+	}
+	l.reviewPasses(now, true)
+	if _, holds := ps.seenAt[id]; !holds && ps.free <= 0 { // as at a guest, which gives none
+		return false
+	}
+	ps.seenAt[id], ps.forUnknown[id] = now+longReplay, true
+	return true
 }
 
 // isStandby tells whether the path has never subscribed.
@@ -93,7 +120,7 @@ func (p *Path) isScout() bool { return p.wishes.feed != "" && p.wishes.viewing =
 
 func (p *Path) watchesCutOff() bool {
 	feed, all := p.wishes.id().Feed, p.link.cameras
-	return all.CutOff.Has(feed) && slices.ContainsFunc(all.Takes, func(c proto.Camera) bool { return c.Feed == feed })
+	return p.viewer.unknown != "" || all.CutOff.Has(feed) && slices.ContainsFunc(all.Takes, func(c proto.Camera) bool { return c.Feed == feed })
 }
 
 func (p *Path) wantsPass() bool { return p.isPhone() && (p.isStandby() || p.watchesCutOff()) }
@@ -107,13 +134,16 @@ func (p *Path) takePass(now time.Duration) bool {
 	if ps.free <= 0 || !p.wantsPass() {
 		return false
 	}
-	ps.seenAt[p.viewer.id], ps.free = now, ps.free-1
+	if ps.seenAt[p.viewer.id], ps.free = now, ps.free-1; p.viewer.unknown != "" {
+		ps.forUnknown[p.viewer.id] = true
+	}
 	return true
 }
 
 // returnPass is for a path that ends. A fan who closes the app stops watching just before, which no review may have seen.
+// And a phone that changes edge hangs up, where one that has left the hall falls silent.
 func (p *Path) returnPass() {
-	if ps := &p.link.passes; ps.needed && len(p.viewer.paths) == 1 && !p.wantsPass() {
-		delete(ps.seenAt, p.viewer.id)
+	if ps := &p.link.passes; ps.needed && len(p.viewer.paths) == 1 && (!p.wantsPass() || !p.isStandby() && p.meter.Quiet() > proto.HangUpAfter) {
+		ps.end(p.viewer.id)
 	}
 }

@@ -4,10 +4,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/hold"
-	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // A link can send only what it is supplied with, and gives way in two steps.
@@ -24,8 +22,6 @@ const (
 	catchUpFor = 2 * plan.SegmentTime
 	// parentTime is how long a link that hears no origin waits for the next part of a higher rung.
 	parentTime = 2 * media.PartTime
-	// stoppedAfter is the age of its newest part at which a camera has stopped. An origin's silence takes as long to show.
-	stoppedAfter = 3 * plan.Slot
 )
 
 // supply is how far the link has given way.
@@ -71,36 +67,4 @@ func (p *Path) reviewCache(now time.Duration) {
 func (p *Path) plans(now time.Duration) bool {
 	p.reviewCache(now)
 	return p.link.isSound(now) && !p.wishes.uncached
-}
-
-// In a partition the cameras may reach only origins that this edge does not hear. No server on its side can tell that from cameras that have stopped, but
-// phones reach both sides. So it tells them which cameras to look for elsewhere (phone/paths/scout.go). An edge that hears every origin has all
-// the video that there is, so a camera that merely stops costs no dial.
-
-// cutOff lists those cameras, or is nil. An edge that hears no origin at all is left anyway, unless the leader too may be cut off from the edges that have video.
-func (l *Link) cutOff(now time.Duration, cameras []proto.Camera) *proto.CutOff {
-	some, all := l.Store.MissesOrigins()
-	if len(cameras) == 0 && !l.hearsEveryEdge(now) && (some || now < l.startedAt+stoppedAfter+plan.Slot) {
-		return &proto.CutOff{All: true} // it may have started during the partition, and cannot know what it lacks
-	}
-	if !some || all && (l.hearsEveryEdge(now) || l.overdue(now)) {
-		return nil
-	}
-	var stopped []string
-	for _, camera := range cameras {
-		if now > l.Store.Feed(camera.Feed).EndAt+stoppedAfter {
-			stopped = append(stopped, camera.Feed)
-		}
-	}
-	switch len(stopped) {
-	case len(cameras):
-		return &proto.CutOff{All: true}
-	case 0:
-		return nil
-	}
-	return &proto.CutOff{Feeds: stopped}
-}
-
-func (l *Link) hearsEveryEdge(now time.Duration) bool {
-	return l.Claims.Heard(now, loan.Listed)+l.Claims.Heard(now, loan.Unaware) >= l.settings.Edges-1
 }

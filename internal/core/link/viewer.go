@@ -59,6 +59,8 @@ type viewer struct {
 	// overloaded link may read too late.
 	waits bool
 	seat  seat
+	// unknown is the name that its phone last tapped, if that may be beyond a partition (beyond.go).
+	unknown string
 }
 
 // recentHigh is the highest of some rates in the time that a wish can last.

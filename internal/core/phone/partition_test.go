@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // partsAt is when the partitions of these tests begin, or within a segment after.
@@ -111,12 +110,21 @@ func TestBugAPhoneFindsAnEncoderThatRestartsBeyondAPartition(t *testing.T) {
 
 func TestBugAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T9-9") {
-		return
-	}
 	eachPartition(t, edges[:2], []*relaytest.Take{live(1, partsAt+6*time.Second, 0)}, func(v *venue) {
 		v.run(15 * time.Second)
 		v.wantPlaysOn(5 * time.Second)
+	})
+}
+
+func TestBugAPhonePlaysAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
+	t.Parallel()
+	eachPartition(t, edges[:2], []*relaytest.Take{replay(1, 40)}, func(v *venue) {
+		v.tap("")
+		v.restartApart(true)
+		v.run(10 * time.Second)
+		v.tap("main")
+		v.run(10 * time.Second)
+		v.wantPlaysOn(30 * time.Second)
 	})
 }
 
@@ -157,9 +165,6 @@ func TestBugAPhoneStaysWithTheVideoWhenItsSenderRestartsInAPartition(t *testing.
 
 func TestBugANewcomerFindsTheCameraThatARestartedSenderDoesNotList(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T9-9") {
-		return
-	}
 	eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
 		v.tap("")
 		v.restartApart(true)

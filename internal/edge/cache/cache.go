@@ -71,7 +71,7 @@ const liveFingerprints, replayFingerprints = 4096, 49152
 const advanceEvery = 2 * time.Millisecond
 
 // New makes an empty cache, for so many workers, whose clock counts from started. It calls changed with a feed's short name, and no
-// lock held, whenever there is news of that feed. For a new event, or a change of Deaf, the name is empty.
+// lock held, whenever there is news of that feed. For a new event, or a change of Deaf or Partial, the name is empty.
 func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
 	c := &Cache{node: n, started: started, changed: changed, children: map[int]*relay.Conn{}}
 	c.grown = make([][]media.Ref, workers)
@@ -111,10 +111,11 @@ func (c *Cache) Run(ctx context.Context) error {
 		return err
 	}
 	c.Mux.Handle("GET "+relay.URL, trust.Only(&c.server, trust.Link))
+	c.Mux.Handle(relay.TunnelPattern, trust.Only(&relay.Tunnels{AddressOf: c.addressOf}, trust.Link))
 	c.work.Go(func() { failed <- relay.Serve(ctx, listener, &c.Mux) })
-	for review, deaf := time.Tick(plan.Slot), true; ; {
-		if deaf != c.Deaf() {
-			deaf = !deaf
+	for review, deaf, partial := time.Tick(plan.Slot), true, true; ; {
+		if isDeaf, isPartial := c.Deaf(), c.Partial(); deaf != isDeaf || partial != isPartial {
+			deaf, partial = isDeaf, isPartial
 			c.changed("")
 		}
 		for _, feed := range c.unlisted() {

@@ -126,8 +126,31 @@ func (c *Cache) dial(ctx context.Context, t target) *source {
 			})
 		},
 	}
+	if t.role == trust.Origin {
+		s.peer.Carriers = c.carriers
+	}
 	c.work.Go(func() { s.peer.Run(ctx) })
 	return s
+}
+
+// carriers are the other edges. There are none while this one hears no origin at all: its links are then moved, which serves fans better.
+func (c *Cache) carriers() (all []relay.Carrier) {
+	if c.Deaf() {
+		return nil
+	}
+	config := c.node.Keys.ClientTLS(trust.Link)
+	for _, e := range c.node.Venue().Tree() {
+		if e.Name != c.node.Name {
+			all = append(all, relay.Carrier{Address: e.Address, TLS: config})
+		}
+	}
+	return all
+}
+
+// addressOf is that of an origin.
+func (c *Cache) addressOf(name string) (string, bool) {
+	origin, listed := c.node.Venue().Origin(name)
+	return origin.Address, listed
 }
 
 // Mismatch is nil unless the link has no origin, and one refuses it for its ladder.
@@ -144,12 +167,23 @@ func (c *Cache) Mismatch() (err error) {
 // Unsure tells whether a name that the link does not know may be that of a feed all the same, since some origin has yet to tell what it holds,
 // or is not heard now.
 func (c *Cache) Unsure(name string) bool {
+	return c.Partial() && !c.HeardOf(media.ParseID(name))
+}
+
+// HeardOf implements link.Store.
+func (c *Cache) HeardOf(name media.ID) bool {
+	defer c.lock()()
+	return c.core.HeardOf(name)
+}
+
+// Partial tells whether the link is Unsure of any name.
+func (c *Cache) Partial() bool {
 	defer c.lock()()
 	unheard := len(c.sources) == 0 || !c.knowsWithdrawals
 	for place, s := range c.sources {
 		unheard = unheard || place.Origin && (!s.listed || !c.core.Hears(time.Since(c.started), place))
 	}
-	return unheard && !c.core.HeardOf(media.ParseID(name))
+	return unheard
 }
 
 // updateFor is update, unless the source has left the venue.
@@ -179,7 +213,7 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 	c.update(func(time.Duration) { s.conn, s.owed = conn, map[media.Ref]int{} }) // first, so that no withdrawal falls between the list and the connection
 	var news *relay.News
 	if s.role == trust.Origin {
-		for _, d := range c.withdrawals() {
+		for _, d := range c.Withdrawals() {
 			conn.Send(&proto.Recall{Withdrawn: d})
 		}
 		conn.Send(&proto.Latest{Statement: c.Latest()})

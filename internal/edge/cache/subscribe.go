@@ -65,9 +65,8 @@ func (s *subscription) CaughtUp(whole bool) {
 			gone, s.source.listed = c.core.Sweep(s.source.name, s.fits), true
 		}
 	})
-	if c.heard.Swap(new(time.Now())) == nil {
-		c.changed("")
-	}
+	c.heard.Store(new(time.Now()))
+	c.changed("")
 	for _, id := range gone {
 		c.changed(id.Feed)
 	}
@@ -77,7 +76,8 @@ func (s *subscription) CaughtUp(whole bool) {
 // replay again after a power cut, for as long as the origin that knows better stays down.
 const withdrawalsFile = "withdrawals"
 
-func (c *Cache) withdrawals() []media.Description {
+// Withdrawals lists the takes that operators have withdrawn, the oldest first.
+func (c *Cache) Withdrawals() []media.Description {
 	defer c.lock()()
 	return c.core.Withdrawals()
 }
@@ -113,7 +113,7 @@ func (c *Cache) restoreWithdrawals(file []byte) {
 
 func (c *Cache) saveWithdrawals(path string) error {
 	var file []byte
-	for _, d := range c.withdrawals() {
+	for _, d := range c.Withdrawals() {
 		file = proto.AppendFramed(file, &proto.Recall{Withdrawn: d})
 	}
 	return atomicfile.WriteDurably(path, file)

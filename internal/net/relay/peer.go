@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	dialTime, answerTime = 2 * time.Second, 250 * time.Millisecond
 	// redial is the mean time from the start of one attempt to the start of the next, if it fails sooner.
 	redial = 200 * time.Millisecond
+	// carriedPause is the mean time between two attempts through other edges, each of which costs one a handshake. Most likely the node is dead.
+	carriedPause = 500 * time.Millisecond
 	// framingBytes is more than a frame adds to the one part in it.
 	framingBytes = 16
 )
@@ -41,6 +44,8 @@ type Peer struct {
 	Connected func(*Conn) (hear func(proto.Message) error)
 	// Lost is called when a connection, or an attempt at one, has ended.
 	Lost func()
+	// Carriers, unless it is nil, lists the edges through which the node may be tried for now.
+	Carriers func() []Carrier
 
 	mismatch atomic.Pointer[error]
 }
@@ -55,6 +60,8 @@ func (p *Peer) Mismatch() error {
 
 // Run keeps the peer connected until ctx ends.
 func (p *Peer) Run(ctx context.Context) {
+	var carried task
+	defer carried.stop()
 	for logged := false; ; {
 		began := time.Now()
 		conn, in, err := p.connect(ctx)
@@ -63,16 +70,56 @@ func (p *Peer) Run(ctx context.Context) {
 			slog.Error("a peer has another ladder: give both the same venue file, and restart the one that was wrong", "peer", p.Name, "error", err)
 		}
 		if err == nil {
+			carried.stop()
 			logged, err = false, p.use(ctx, conn, in)
 		}
 		if !logged && ctx.Err() == nil {
 			slog.Info("no connection to a peer", "peer", p.Name, "error", err)
 			logged = true
 		}
-		p.Lost()
+		if carried.end == nil {
+			if p.Lost(); p.Carriers != nil {
+				carried.start(ctx, p.runCarried)
+			}
+		}
 		if !sleep.For(ctx, redial/2+rand.N(redial)-time.Since(began)) {
 			return
 		}
+	}
+}
+
+// runCarried keeps the peer connected through any other edge, until ctx ends.
+func (p *Peer) runCarried(ctx context.Context) {
+	for turn := rand.N(1 << 16); sleep.For(ctx, carriedPause/2+rand.N(carriedPause)); turn++ {
+		carriers := p.Carriers()
+		if len(carriers) == 0 {
+			continue
+		}
+		via := carriers[turn%len(carriers)]
+		if conn, in, err := p.connectBy(ctx, func(ctx context.Context) (net.Conn, error) { return via.dial(ctx, p.Name) }); err == nil {
+			slog.Warn("a peer is out of reach, and another edge carries the connection", "peer", p.Name, "via", via.Address)
+			_ = p.use(ctx, conn, in) // the direct attempts are logged
+			p.Lost()
+		}
+	}
+}
+
+// task is a goroutine that can be started again once it has been stopped.
+type task struct {
+	end     context.CancelFunc // nil unless it runs
+	running sync.WaitGroup
+}
+
+func (t *task) start(ctx context.Context, run func(context.Context)) {
+	ctx, t.end = context.WithCancel(ctx)
+	t.running.Go(func() { run(ctx) })
+}
+
+func (t *task) stop() {
+	if t.end != nil {
+		t.end()
+		t.running.Wait()
+		t.end = nil
 	}
 }
 
@@ -108,9 +155,13 @@ func (c *Conn) readFrame(in io.Reader, hear func(proto.Message) error) error {
 }
 
 func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
+	return p.connectBy(ctx, func(ctx context.Context) (net.Conn, error) { return dial(ctx, p.Address) })
+}
+
+func (p *Peer) connectBy(ctx context.Context, open func(context.Context) (net.Conn, error)) (*tls.Conn, *bufio.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
-	tcp, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", p.Address)
+	tcp, err := open(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -23,6 +23,7 @@ func (OneCamera) Fetch(time.Duration, media.Ref) bool                 { return t
 func (OneCamera) Dissent(media.ID) []byte                             { return nil }
 func (OneCamera) Latest() []byte                                      { return nil }
 func (OneCamera) Cameras() []proto.Camera                             { return nil }
+func (OneCamera) HeardOf(media.ID) bool                               { return true }
 func (OneCamera) MissesOrigins() (some, all bool)                     { return false, false }
 func (OneCamera) Challenge(time.Duration, plan.LinkID, proto.Inquiry) {}
 func (OneCamera) Attestations(plan.LinkID) []*proto.Attestation       { return nil }

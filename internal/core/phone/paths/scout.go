@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// In a partition between servers, a camera may reach only edges that the plan does not name. An edge says when it may be cut off from one, and
+// In a partition between servers, a camera or a replay may reach only edges that the plan does not name. An edge says when it may be cut off from one, and
 // a path there then asks each other edge in turn. Its standby is a scout: it names the feed and wishes for nothing, and so is sent the statements.
 //
 // An edge's word counts only against itself. A path leaves for one that shows newer video, as an origin has signed it. It then keeps an ordinary
@@ -24,12 +25,17 @@ const (
 	mostSearchPause = time.Minute
 )
 
-// cutOffAt is as far as a leg's edge has the watched camera, if it says that it is cut off from that, and otherwise nil.
+// cutOffAt is as far as a leg's edge has the watched camera, if it says that it is cut off from that, and otherwise nil. It has no take if the
+// edge names a feed that it does not list, and so has never heard of. That may be a replay.
 func (ps *Set) cutOffAt(l *leg) *proto.Camera {
 	if !ps.saysCutOff(l) {
 		return nil
 	}
-	return ps.listedAt(l)
+	has := ps.listedAt(l)
+	if has == nil && slices.Contains(l.Cameras.CutOff.Feeds, ps.watched.Feed) {
+		return &proto.Camera{ID: media.ID{Feed: ps.watched.Feed}}
+	}
+	return has
 }
 
 func (ps *Set) saysCutOff(l *leg) bool {

@@ -76,7 +76,7 @@ func (p *Programme) Offer(now time.Duration, w Viewing, to *paths.Path) *proto.L
 }
 
 // ShowsNewer tells whether one of some statements has the camera on the air, and further on than a path's edge has it, and whether an origin signed that one.
-// A take that has stopped with the edge's own, or before it, shows nothing.
+// A take that has stopped with the edge's own, or before it, shows nothing. If the edge has no take at all, a replay will do.
 func (p *Programme) ShowsNewer(now time.Duration, a *paths.Path, has proto.Camera, shown [][]byte) (newer, genuine bool) {
 	if a.Latest != nil { // there may be no first picture for it to wait for
 		p.ReadLatest(now, Viewing{}, a)
@@ -84,7 +84,7 @@ func (p *Programme) ShowsNewer(now time.Duration, a *paths.Path, has proto.Camer
 	own := p.Stated[has.Take]
 	for _, signed := range shown {
 		s := media.ReadStatement(signed)
-		if s == nil || s.Feed != has.Feed || s.Kind != media.Live || s.AsOf.Add(media.OffAir) <= p.latest.reckon(now) {
+		if s == nil || s.Feed != has.Feed || s.Removal != media.Kept || s.Kind == media.Live && s.AsOf.Add(media.OffAir) <= p.latest.reckon(now) || s.Kind != media.Live && has.Take != 0 {
 			continue
 		}
 		if s.Take == has.Take && s.Front > has.Front || s.Take != has.Take && p.Name.Take == 0 && (own == nil || s.AsOf > own.AsOf.Add(plan.SegmentTime)) {

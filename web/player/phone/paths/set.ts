@@ -56,8 +56,10 @@ export class Paths {
   /** The camera is as the second leg's edge lists it. */
   cutOffAt(leg: Leg, { cameras } = leg) {
     const { feed, take } = this.watchedID;
-    if (!leg.cameras?.cutOff?.all && !leg.cameras?.cutOff?.feeds.includes(feed)) return;
-    return cameras?.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
+    const named = leg.cameras?.cutOff?.feeds.includes(feed);
+    if (!leg.cameras?.cutOff?.all && !named) return;
+    const listed = cameras?.takes.find((camera) => camera.feed === feed && (take === 0 || camera.take === take));
+    return listed ?? (named ? { feed, take: 0, front: 0 } : undefined);
   }
 
   lagsBehind(leg: Leg, other: Leg) {

@@ -1,5 +1,5 @@
 // The latest statement that a phone has seen, by which it knows an old one, as in latest.go.
-import { type Cameras, Kind, OFF_AIR, SEGMENT_TIME, SLOT } from "../../generated";
+import { type Cameras, Kind, Removal, OFF_AIR, SEGMENT_TIME, SLOT } from "../../generated";
 import type { Keys } from "../../header";
 import { type Duration, div } from "../../plan";
 import type { FromPhone } from "../../proto";

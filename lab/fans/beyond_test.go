@@ -1,0 +1,38 @@
+package fans
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
+)
+
+// Each side of a partition gets a replay that the other has never heard of, and one side withdraws a third.
+func TestBugAPartitionHidesNoReplay(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 8000})
+	h.filmGoal()
+	h.partition()
+	for away, name := range map[string]string{"o0": "north", "o1": "south"} {
+		h.kill(away)
+		if rig.Must(t, h.cutReplay("main", name, 4)); away == "o0" {
+			rig.Must(t, h.withdraw("goal"))
+		}
+		h.start(away)
+		h.wait(8)
+	}
+	h.within(30, "P150", "the edges' lists together have both, and not the third", func() bool {
+		feeds, _ := h.feeds(h.web(cluster.PhoneAddress(0, 199).AsSlice()), h.names('e')...)
+		lists := func(name string) bool {
+			return slices.ContainsFunc(feeds, func(f discovery.Feed) bool { return f.Has(name) })
+		}
+		return lists("north") && lists("south") && !lists("goal")
+	})
+	for _, name := range []string{"north", "south"} {
+		p := h.phone("L0")
+		p.tap(name)
+		h.within(40, "P150", "a phone plays "+name, func() bool { return p.Status().Ended && len(p.history()[0].parts) > 0 })
+		h.within(40, "P150", "a stock player gets "+name, func() bool { return h.fetchReplayOnL0("e0", name) != "" && h.fetchReplayOnL0("e1", name) != "" })
+	}
+}
