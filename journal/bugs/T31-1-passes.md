@@ -40,5 +40,5 @@ A phone stops watching just before it hangs up, and no review came between the t
 ## Open
 
 - Hostile phones and stock players need no pass. That is N-link-1, as is a sender that loses its disk while there are no plans.
-- A phone that vanishes while watching looks like one that has moved. Its place stays set aside for 32 s, or with no plans until the edge has every camera or hears every edge.
+- N-link-11: an app that is killed hangs up, as one that moves does. Its place stays set aside for 32 s, or with no plans until the edge has every camera or hears every edge. A phone that falls silent now gives up its pass. The rest needs phones to keep a standby at the edge that gave the pass, also with no plans. Apps built earlier would then overfill the link.
 - A phone with two links takes a whole place on each, so fewer may go than would fit.

@@ -37,7 +37,7 @@ With no plans, a newcomer needs a whole free place on some link, though it may t
 ## Open (N-link-10)
 
 With no controllers, the phones of a dead edge scatter over the other two. Those divide the link by the number of their phones, and know nothing of each other's order.
-If the fans' other link is overfull too, 4 to 16 of 48 watchers stalled or waited, in four evenings. Before, nearly all stalled for the rest of the evening.
+If the fans' other link is overfull too, 3 of 48 watchers stalled or waited, in each of two evenings. Before, nearly all stalled for the rest of the evening.
 Counting a guest's phones in its claims only for what they take ended a swing between the edges, but not this.
 
 ## Tests

@@ -31,6 +31,7 @@ func TestBugAPartitionHidesNoReplay(t *testing.T) {
 	})
 	for _, name := range []string{"north", "south"} {
 		p := h.phone("L0")
+		h.wait(4) // for it to find the sender
 		p.tap(name)
 		h.within(40, "P150", "a phone plays "+name, func() bool { return p.Status().Ended && len(p.history()[0].parts) > 0 })
 		h.within(40, "P150", "a stock player gets "+name, func() bool { return h.fetchReplayOnL0("e0", name) != "" && h.fetchReplayOnL0("e1", name) != "" })

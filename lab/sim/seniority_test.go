@@ -98,7 +98,7 @@ func TestBugWatchersKeepTheirPlacesWhenTheEdgeOfAnOverfullLinkDies(t *testing.T)
 
 func TestBugWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControllers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-10") {
+	if knownbug.Fails(t, "N-link-10", "these watchers stall") {
 		return
 	}
 	failEdge(t, 2, scenario.Pause, noControllersFrom(15))

@@ -8,7 +8,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // partedBench is a sender that hears no other edge, and has just lost the camera "live" with an origin. Ten of its fans watch a replay, and of the
@@ -114,5 +116,37 @@ func TestBugAFanWhoStopsWatchingAndHangsUpGivesUpThePass(t *testing.T) {
 		if b.wait(2 * time.Second); b.Batch(b.now).Status.BookableKbps < before*9/10 {
 			t.Errorf("planned %v: it offers %v, and offered %v", planned, b.Batch(b.now).Status.BookableKbps, before)
 		}
+	}
+}
+
+// offersAgain tells whether the link offers all of itself, a minute after the fans of the camera have gone in some way, while there are no plans.
+func offersAgain(t *testing.T, leave func(*bench, []*ear)) bool {
+	b, _, camera := partedBench(t, false)
+	before := b.Batch(b.now).Status.BookableKbps
+	leave(b, camera)
+	for _, e := range camera {
+		e.leave()
+	}
+	b.wait(time.Minute)
+	return b.Batch(b.now).Status.BookableKbps >= before*9/10
+}
+
+func TestBugAPhoneThatFallsSilentGivesUpItsPass(t *testing.T) {
+	t.Parallel()
+	silence := func(b *bench, ears []*ear) {
+		for _, e := range ears {
+			e.deaf = true
+		}
+		b.wait(proto.GiveUpAfter)
+	}
+	if !offersAgain(t, silence) {
+		t.Error("their places are still set aside")
+	}
+}
+
+func TestBugAnAppThatIsKilledWithNoPlansGivesUpItsPass(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Fails(t, "N-link-11", "still set aside") && !offersAgain(t, func(*bench, []*ear) {}) {
+		t.Error("their places are still set aside")
 	}
 }

@@ -118,14 +118,17 @@ func TestBugAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
 
 func TestBugAPhonePlaysAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
 	t.Parallel()
-	eachPartition(t, edges[:2], []*relaytest.Take{replay(1, 40)}, func(v *venue) {
-		v.tap("")
-		v.restartApart(true)
-		v.run(10 * time.Second)
-		v.tap("main")
-		v.run(10 * time.Second)
-		v.wantPlaysOn(30 * time.Second)
-	})
+	goal := replay(1, 40)
+	for _, name := range []string{goal.Feed, goal.ID.String()} {
+		eachPartition(t, edges[:2], []*relaytest.Take{goal}, func(v *venue) {
+			v.tap("")
+			v.restartApart(true)
+			v.run(10 * time.Second)
+			v.tap(name)
+			v.run(10 * time.Second)
+			v.wantPlaysOn(20 * time.Second)
+		})
+	}
 }
 
 // restartApart restarts the edges that are apart, which then know of no camera. Unless they are informed, they have not caught up with their own origin either.

@@ -59,7 +59,7 @@ func (ps *Set) watches(c proto.Camera) bool {
 
 // lagsBehind tells whether one leg's edge is cut off from the camera, and another's is not. One that has restarted meanwhile does not even list it.
 func (ps *Set) lagsBehind(l, other *leg) bool {
-	return ps.saysCutOff(l) && (ps.listedAt(l) != nil || ps.listedAt(other) != nil) && ps.cutOffAt(other) == nil
+	return ps.saysCutOff(l) && (ps.cutOffAt(l) != nil || ps.listedAt(other) != nil) && ps.cutOffAt(other) == nil
 }
 
 // wouldLoseVideo tells whether a path's standby lags behind it, or has sent no list of cameras, as an edge that has yet to hear an origin does not.

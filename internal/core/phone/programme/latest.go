@@ -87,7 +87,7 @@ func (p *Programme) ShowsNewer(now time.Duration, a *paths.Path, has proto.Camer
 		if s == nil || s.Feed != has.Feed || s.Removal != media.Kept || s.Kind == media.Live && s.AsOf.Add(media.OffAir) <= p.latest.reckon(now) || s.Kind != media.Live && has.Take != 0 {
 			continue
 		}
-		if s.Take == has.Take && s.Front > has.Front || s.Take != has.Take && p.Name.Take == 0 && (own == nil || s.AsOf > own.AsOf.Add(plan.SegmentTime)) {
+		if s.Take == has.Take && s.Front > has.Front || s.Take != has.Take && (p.Name.Take == 0 || p.Name.Take == s.Take) && (own == nil || s.AsOf > own.AsOf.Add(plan.SegmentTime)) {
 			_, err := p.checker.Open(signed)
 			return true, err == nil
 		}

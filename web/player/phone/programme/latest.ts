@@ -49,7 +49,7 @@ export class Latest {
       if (s?.feed !== has.feed || s.kind !== Kind.Live || later(s.asOf, OFF_AIR) <= this.reckon(now)) return false;
       return s.take === has.take
         ? s.front > has.front
-        : v.takes.name.take === 0 && (!own || s.asOf > later(own.asOf, SEGMENT_TIME));
+        : [0, s.take].includes(v.takes.name.take) && (!own || s.asOf > later(own.asOf, SEGMENT_TIME));
     });
     return newer && !!keys.open(newer);
   }
