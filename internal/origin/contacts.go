@@ -73,7 +73,7 @@ func (o *origin) pollContacts(asked time.Time) (heard []string, awaited bool) {
 	}
 	o.look(func(now time.Time) {
 		for _, c := range o.clients {
-			if c.conn.Peer.Role == trust.Link && !hasSpoken(c.conn.Peer.Name) {
+			if c.conn.Peer.Role == trust.Link && !c.conn.Carried && !hasSpoken(c.conn.Peer.Name) {
 				c.conn.Send(&proto.AskReceipt{})
 			}
 		}

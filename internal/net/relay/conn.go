@@ -43,6 +43,8 @@ const (
 type Conn struct {
 	// Peer is the node at the other end, if that one dialled.
 	Peer trust.Identity
+	// Carried says that it comes through another edge. It could not dial that way again without another origin.
+	Carried bool
 
 	tls   *tls.Conn
 	start time.Time

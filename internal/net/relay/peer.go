@@ -96,7 +96,7 @@ func (p *Peer) runCarried(ctx context.Context) {
 			continue
 		}
 		via := carriers[turn%len(carriers)]
-		if conn, in, err := p.connectBy(ctx, func(ctx context.Context) (net.Conn, error) { return via.dial(ctx, p.Name) }); err == nil {
+		if conn, in, err := p.connectBy(ctx, URL+"?"+carriedQuery, func(ctx context.Context) (net.Conn, error) { return via.dial(ctx, p.Name) }); err == nil {
 			slog.Warn("a peer is out of reach, and another edge carries the connection", "peer", p.Name, "via", via.Address)
 			_ = p.use(ctx, conn, in) // the direct attempts are logged
 			p.Lost()
@@ -155,10 +155,10 @@ func (c *Conn) readFrame(in io.Reader, hear func(proto.Message) error) error {
 }
 
 func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
-	return p.connectBy(ctx, func(ctx context.Context) (net.Conn, error) { return dial(ctx, p.Address) })
+	return p.connectBy(ctx, URL, func(ctx context.Context) (net.Conn, error) { return dial(ctx, p.Address) })
 }
 
-func (p *Peer) connectBy(ctx context.Context, open func(context.Context) (net.Conn, error)) (*tls.Conn, *bufio.Reader, error) {
+func (p *Peer) connectBy(ctx context.Context, url string, open func(context.Context) (net.Conn, error)) (*tls.Conn, *bufio.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
 	tcp, err := open(ctx)
@@ -171,7 +171,7 @@ func (p *Peer) connectBy(ctx context.Context, open func(context.Context) (net.Co
 	conn := tls.Client(socket, p.TLS)
 	answer := &greeting.Conn{Conn: conn}
 	in := bufio.NewReaderSize(answer, 1024)
-	if err := upgrade(conn, in, p.Ladder); err != nil {
+	if err := upgrade(conn, in, url, p.Ladder); err != nil {
 		tcp.Close()
 		return nil, nil, err
 	}
@@ -179,9 +179,9 @@ func (p *Peer) connectBy(ctx context.Context, open func(context.Context) (net.Co
 	return conn, in, nil
 }
 
-func upgrade(w io.Writer, in *bufio.Reader, ladder plan.Ladder) error {
+func upgrade(w io.Writer, in *bufio.Reader, url string, ladder plan.Ladder) error {
 	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n"
-	if _, err := fmt.Fprintf(w, request, URL, protocol, ladderHeader, ladderText(ladder)); err != nil {
+	if _, err := fmt.Fprintf(w, request, url, protocol, ladderHeader, ladderText(ladder)); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(in, nil)

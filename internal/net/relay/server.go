@@ -60,6 +60,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn.SetDeadline(time.Time{})
 	c, ctx := newConn(r.Context(), inbound.Accepted(conn).(*tls.Conn))
 	c.Peer, _ = trust.PeerOf(*r.TLS)
+	c.Carried = r.URL.RawQuery == carriedQuery
 	c.frames = fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
 	if older, ok := s.newest.Swap(c.Peer.Name, c); ok {
 		older.(*Conn).end()

@@ -23,6 +23,8 @@ const TunnelPattern = "GET " + tunnelURL + "{node}"
 
 const (
 	tunnelURL = "/v1/tunnel/"
+	// carriedQuery marks the request of a connection that is carried.
+	carriedQuery = "carried"
 	// tunnelOpen is the whole answer of an edge that has reached the node.
 	tunnelOpen = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: kestrel-tunnel\r\n\r\n"
 )
