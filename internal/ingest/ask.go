@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
@@ -49,16 +50,24 @@ func askFor[T any](ctx context.Context, c *Client, p patience[T], call func(cont
 	}
 	var values []T
 	var errs []error
-	var enough, doubt <-chan time.Time
+	var enough, doubt, cutOff <-chan time.Time
+	if c.unreachedFor > 0 && !p.saves {
+		cutOff = time.After(c.unreachedFor)
+	}
+	reachesAny := func() bool { return slices.ContainsFunc(slices.Collect(maps.Values(open)), (*atomic.Bool).Load) }
 	for len(open) > 0 {
 		select {
 		case <-ctx.Done():
 			errs, open = append(errs, ctx.Err()), nil
 		case <-enough:
 			open = nil
+		case <-cutOff:
+			if !reachesAny() {
+				errs, open = append(errs, Refuse(http.StatusServiceUnavailable, "no origin can be reached from here")), nil
+			}
 		case <-doubt:
 			doubt = time.After(retry)
-			if !p.saves || !slices.ContainsFunc(slices.Collect(maps.Values(open)), (*atomic.Bool).Load) {
+			if !p.saves || !reachesAny() {
 				open = nil
 			}
 		case a := <-answers:

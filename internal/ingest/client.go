@@ -47,14 +47,15 @@ const MaxAnswerBytes = 16 << 20
 // A Client is one run of an encoder: it draws a take for each feed that it sends, and must never be given two contents
 // for one seq. An encoder that starts to number again calls EndTake first.
 type Client struct {
-	venue   func() *venue.Venue // the newest
-	ladder  plan.Ladder
-	cameras []venue.Feed
-	delay   time.Duration // of the venue's slowest camera
-	http    *http.Client
-	life    context.Context // bounds the calls that go on after their caller has its answer
-	end     context.CancelFunc
-	calls   sync.WaitGroup
+	venue        func() *venue.Venue // the newest
+	ladder       plan.Ladder
+	cameras      []venue.Feed
+	delay        time.Duration // of the venue's slowest camera
+	http         *http.Client
+	life         context.Context // bounds the calls that go on after their caller has its answer
+	end          context.CancelFunc
+	unreachedFor time.Duration // see GiveUpUnreached
+	calls        sync.WaitGroup
 
 	mu      sync.Mutex
 	runs    map[string]run    // by short name
@@ -84,6 +85,10 @@ func (c *Client) origins() []venue.Origin { return c.venue().Origins }
 func (c *Client) DialWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
 	c.http.Transport.(*http.Transport).DialContext = dial
 }
+
+// GiveUpUnreached makes a call that changes nothing fail soon if it reaches no origin, for a caller that has another way to them. It must
+// come before any call.
+func (c *Client) GiveUpUnreached() { c.unreachedFor = 2 * grace } // which allows for one lost SYN
 
 // Close ends the calls that are still under way.
 func (c *Client) Close() {

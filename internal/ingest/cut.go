@@ -57,6 +57,10 @@ type Cut struct {
 	ToNow bool `json:"-"`
 	// Relative says that a mark was given as how long ago, so that the same words give other marks at a repeat.
 	Relative bool `json:"-"`
+	// Fresh says that the caller would rather settle it again than lose an angle whose start has left the window. It goes in the query.
+	Fresh bool `json:"-"`
+
+	playFrom, playTo media.Instant // what it has just been settled for
 }
 
 // ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.

@@ -67,13 +67,26 @@ func (c *Client) acknowledge(ctx context.Context, fullName string) {
 // errUnreached comes with a refusal that some origin has had no part in.
 var errUnreached = errors.New("another origin has not answered")
 
-func (c *Client) settleAndPost(ctx context.Context, request Cut) (_ []Replay, err error) {
-	if request.FirstSeq == nil {
-		if request, err = c.settleOnce(ctx, request); err != nil {
-			return nil, err
-		}
+// errStale says that some of a Fresh cut's footage has left the window since it was settled, as after a pause.
+var errStale = errors.New("the cut must be settled again")
+
+func (c *Client) settleAndPost(ctx context.Context, request Cut) ([]Replay, error) {
+	if request.FirstSeq != nil {
+		return c.post(ctx, request)
 	}
-	return c.post(ctx, request)
+	settled, err := c.settleOnce(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	settled.Fresh = settled.playFrom < settled.playTo
+	if replays, err := c.post(ctx, settled); !errors.Is(err, errStale) {
+		return replays, err
+	}
+	request.From, request.To, request.Seconds, settled.Fresh = settled.playFrom, settled.playTo, 0, false
+	if again, err := c.settleOnce(ctx, request); err == nil {
+		settled = again
+	}
+	return c.post(ctx, settled)
 }
 
 // settleOnce settles a request, unless an origin knows how it was settled before. It asks that meanwhile, since fans are waiting.
@@ -148,21 +161,32 @@ func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
 	}
 	var undecided sync.Map // the origins that have been sent the cut, and have not refused it
 	var refusals atomic.Int32
-	began := time.Now()
+	var stale atomic.Bool
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	began, path := time.Now(), "/v1/replays"
+	if settled.Fresh {
+		path += "?fresh"
+	}
 	replays, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
 		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
 		// one, and has told the others before they are asked. Otherwise both would lose the short name.
 		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins(), o))*glance)))
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { undecided.Store(o.Name, true) }})
-		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", settled, &r)
+		err = c.callJSON(ctx, o, http.MethodPost, path, settled, &r)
 		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.final() {
 			undecided.Delete(o.Name)
 			refusals.Add(1)
+			if refusal.Status == http.StatusPreconditionFailed && !stale.Swap(true) { // more footage leaves while another origin is waited for
+				time.AfterFunc(grace, giveUp)
+			}
 		}
 		return r, err
 	})
 	if err == nil {
 		return replays, nil
+	} else if stale.Load() {
+		return nil, errStale
 	}
 	for origin := range undecided.Range {
 		return nil, Refuse(http.StatusGatewayTimeout, "%v has not answered, and may have cut %s. Ask again under that name, which cannot make a second replay (%v)", origin, settled.Name, err)

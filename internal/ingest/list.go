@@ -79,9 +79,10 @@ func mergeLists(lists []said[takes], removed takes) []Listed {
 		}
 	}
 	isAngle, claims := map[*merged]bool{}, map[string]int{}
-	for _, angles := range anglesOf {
+	for name, angles := range anglesOf {
 		for _, angle := range angles {
-			isAngle[angle] = true
+			lead := byName[name]
+			isAngle[angle] = lead == nil || lead.Held || !angle.Held || angle.try.Hold == media.Cleared // or else it is held alone, and needs an operator's word
 		}
 	}
 	leads = slices.DeleteFunc(leads, func(m *merged) bool { return isAngle[m] })

@@ -17,3 +17,13 @@ func TestBugAReplayIsSavedOnlyWhereAllItsAnglesAre(t *testing.T) {
 		t.Errorf("with the angle withdrawn, it is listed as %+v", all)
 	}
 }
+
+func TestBugAnAngleThatIsHeldAloneIsListed(t *testing.T) {
+	const lead, angle = "goal~000000000001", "goal.net~000000000002"
+	for leadHeld, want := range map[bool]int{false: 2, true: 1} {
+		list := takes{{FullName: lead, Length: 1, Held: leadHeld}, {FullName: angle, Length: 1, AngleOf: lead, Held: true}}
+		if all := mergeLists([]said[takes]{{"o0", list}}, nil); len(all) != want {
+			t.Errorf("with its lead held (%v) the list is %+v", leadHeld, all)
+		}
+	}
+}

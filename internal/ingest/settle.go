@@ -94,6 +94,7 @@ func (c Cut) settledBy(d cut.Decision) (Cut, error) {
 	return Cut{
 		Name: c.Name, Title: c.Title, Key: c.Key,
 		Feed: lead.Feed, FirstSeq: &lead.FirstSeq, Parts: lead.Parts, Also: newest[1:], Earlier: earlier, Lacks: d.Lacks,
+		playFrom: d.From, playTo: d.To,
 	}, nil
 }
 

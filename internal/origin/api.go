@@ -329,7 +329,7 @@ func (o *origin) serveRecall(r *http.Request) (int, any, error) {
 }
 
 func (o *origin) serveCut(r *http.Request) (int, any, error) {
-	var cut ingest.Cut
+	cut := ingest.Cut{Fresh: r.URL.Query().Has("fresh")}
 	if err := decode(r, &cut); err != nil {
 		return 0, nil, err
 	}

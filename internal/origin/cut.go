@@ -56,6 +56,7 @@ func (o *origin) settleAndMake(ctx context.Context, c ingest.Cut) (settled inges
 			return c, lead, err
 		}
 	}
+	c.Fresh = c.Fresh && ctx.Err() == nil // or else nobody is left to settle it again
 	lead, err = o.makeReplays(ctx, c)
 	return c, lead, err
 }
@@ -151,6 +152,7 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 		}
 		if a.IsAngle() {
 			replay.Angles = append(replay.Angles, strings.TrimPrefix(a.Feed, lead.Feed+"."))
+			replay.Lacks = append(replay.Lacks, splitOff(settled, a.Description)...)
 		}
 	}
 	for _, span := range settled.Also {
@@ -161,6 +163,19 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 	name, err := o.settledName(ctx, lead)
 	replay.Name, replay.Short = name.String(), ingest.CamerasOf(replay.Lacks)
 	return replay, err
+}
+
+// splitOff says what a camera's first angle lacks, if some angle is a further splice of that camera.
+func splitOff(settled ingest.Cut, a media.Description) []ingest.Lack {
+	for _, spans := range settled.Footage() {
+		for i := 1; i < len(spans); i++ {
+			if camera := spans[0].Camera(); a.Feed == angleName(settled.Name, camera, i, a.Shot.Lead) {
+				from, to := a.Dates.During(0, a.Duration())
+				return []ingest.Lack{{Camera: camera, From: from, To: to, Why: cut.Split}}
+			}
+		}
+	}
+	return nil
 }
 
 // anglesOf describes the replays of a settled cut, the lead first. It leaves out any other whose footage is not here,
@@ -176,7 +191,9 @@ func (o *origin) anglesOf(settled ingest.Cut) (angles []angle, _ error) {
 	var lead media.ID
 	for _, spans := range settled.Footage() {
 		splices, err := o.splicesOf(spans)
-		if err != nil && angles == nil {
+		if errors.Is(err, catalog.ErrLeft) && settled.Fresh {
+			return nil, ingest.Refuse(http.StatusPreconditionFailed, "%v: settle the cut again", err)
+		} else if err != nil && angles == nil {
 			return nil, err
 		} else if err != nil {
 			slog.Warn("leaving out an angle", "replay", settled.Name, "camera", spans[0].Camera(), "error", err)

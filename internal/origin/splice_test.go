@@ -65,6 +65,9 @@ func TestFootageWithOtherHeadersBecomesAFurtherAngle(t *testing.T) {
 	if err != nil || replay.To != kickOff+4000 || !slices.Equal(replay.Angles, []string{"main.2"}) {
 		t.Fatalf("cut %+v: %v", replay, err)
 	}
+	if len(replay.Lacks) != 1 || replay.Lacks[0].Camera != "main" || replay.Lacks[0].From != kickOff+4000 || replay.Lacks[0].To != kickOff+6000 {
+		t.Errorf("the lead is said to lack %v", replay.Lacks)
+	}
 	waitForSeqs(t, r, "o0", "goal.main.2", 0)
 }
 

@@ -61,6 +61,8 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			if m.Proven(o.node.Keys.ManifestKeys(), m.Proof) {
 				o.update(func(time.Time) { o.catalog.StartEvent(m.Event) })
 			}
+		case *proto.Rival:
+			o.rival(m.Statement)
 		case *proto.Latest:
 			o.shown(m.Statement)
 		case *proto.Challenge:
@@ -186,6 +188,14 @@ func (o *origin) shown(signed []byte) {
 	}
 	if _, err := media.OpenHeader(signed, o.node.Keys.ManifestKeys()); err == nil {
 		o.look(func(now time.Time) { o.catalog.Shown(now, s) })
+	}
+}
+
+// rival takes a link's word for a replay, if an origin has signed it.
+func (o *origin) rival(signed []byte) {
+	s := media.ReadStatement(signed)
+	if _, err := media.OpenHeader(signed, o.node.Keys.ManifestKeys()); err == nil && s != nil {
+		o.look(func(time.Time) { o.catalog.Rival(s) })
 	}
 }
 

@@ -475,9 +475,12 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-16](n-replays-16-full-disk-expiry.md) | A lone origin with a full disk expired replays by limits that might be old | Mended |
 | [N-replays-17](n-replays-17-venue-changes.md) | A change of the venue file cost replays their playback, or kept a camera off | Mended |
 | [N-replays-18](n-replays-18-cuts-misstated.md) | A cut misstated what it lacked | Mended |
-| [N-replays-1](n-replays-1-short-name.md) | A short name can delete another replay than was meant | **Open** |
+| [N-replays-1](n-replays-1-short-name.md) | A short name could delete another replay than was meant | Mended |
 | [N-replays-2](n-replays-2-forgotten-withdrawal.md) | A withdrawal is undone if every node that knew it is down or wiped | **Open** |
-| [N-replays-3](n-replays-3-pause-costs-an-angle.md) | A pause between settling and cutting can cost an angle | **Open** |
+| [N-replays-3](n-replays-3-pause-costs-an-angle.md) | A pause between settling and cutting could cost an angle | Mended |
+| [N-replays-20](n-replays-20-held-angle.md) | An angle that was held alone could not be offered | Mended |
+| [N-replays-21](n-replays-21-cut-off-controller.md) | A controller that was cut off held up a cut | Mended |
+| [T43-4](T43-4-cut-across-new-settings.md) | A cut across new settings did not say where its end was | Mended |
 | [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restarted, the earlier of two encoders could have the feed | Mended |
 | [T29-2, T34-5](T29-2-edges-number-differently.md) | A restarted edge numbered a camera's segments differently | Mended |
 | [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |

@@ -1,7 +1,13 @@
-# N-replays-1: a short name can delete another replay than was meant
+# N-replays-1: a short name could delete another replay than was meant
 
-Found by an audit of the code and the journal. **Open.** With one origin away, the name means the other's replay. The absent one's is now held when it returns, and a repeat deletes no held take. But the first is gone.
+Found by an audit of the code and the journal. With one origin away, the name meant the other's replay, though fans were shown both.
 
-Next: a short name that is not settled could hold every take, and delete none, by withdrawing a take that does not exist. That would change what each withdrawal beside a dead origin answers, so it was not built yet.
+**Cause.** Only the edges had heard both origins, and nobody asked them.
+
+**Mend.** An edge that has two plays of one name gives each origin their signed statements. The short name is then refused, with both full names. A replay that no running node knows of is in no list, so the name then means the one that is.
+
+Holding every unsettled replay in place of deleting it was not built. Each ordinary withdrawal beside a dead origin would then keep its footage, and lose its signed proof.
+
+**Cost.** One more kind of message. Such a withdrawal needs a second call.
 
 `TestBugAShortNameDeletesNothingWhileItMayMeanAnAbsentOriginsReplay`

@@ -19,6 +19,9 @@ func (c *console) atOrigins(do func(http.ResponseWriter, *http.Request, *ingest.
 	return func(w http.ResponseWriter, r *http.Request) (any, error) {
 		origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
 		defer origins.Close()
+		if len(c.node.Venue().Controllers) > 1 && r.Method == http.MethodPost { // a cut's footage leaves the window meanwhile
+			origins.GiveUpUnreached()
+		}
 		answer, err := do(w, r, origins)
 		if unheard := origins.Unheard(); len(unheard) > 0 {
 			w.Header().Set("Kestrel-Unheard", strings.Join(unheard, ", "))

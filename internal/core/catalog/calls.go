@@ -223,10 +223,14 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 // has, and that links still show.
 func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
 	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && (!c.inTouch() || c.mayHide(name.Feed)) {
+		c.clearForAbsent(name)
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
 	if owners := c.settledAs(name.Feed); name.Take == 0 && len(owners) > 1 {
 		return nil, refuse(ErrConflict, "nothing was withdrawn: several replays were confirmed as %v: use a full name, one of %v", name, owners)
+	}
+	if rivals := c.absentRivals(name.Feed); name.Take == 0 && len(rivals) > 0 {
+		return nil, refuse(ErrConflict, "nothing was withdrawn: an origin that is away has %v: use that full name, or one of %v", rivals[0].ID(), ids(c.feeds[name.Feed]))
 	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
@@ -367,6 +371,9 @@ func (c *Catalog) Claimants(feed string) (all []Status) {
 		if t == meant || isReplay(t) && (isKept(t) && !t.IsDraft() || meant == nil) {
 			all = append(all, c.status(t))
 		}
+	}
+	for _, d := range c.absentRivals(feed) {
+		all = append(all, Status{Description: d})
 	}
 	return all
 }

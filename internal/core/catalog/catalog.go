@@ -32,6 +32,8 @@ var (
 	ErrNotSaved = errors.New("not saved")
 	// ErrUnread says that the answer is on a disk that has yet to give it.
 	ErrUnread = errors.New("unread")
+	// ErrLeft is the ErrConflict for footage that has left the window.
+	ErrLeft = fmt.Errorf("%w: too old", ErrConflict)
 	// ErrTooSoon says that the origin has just started, and will know the answer in a few seconds.
 	ErrTooSoon = errors.New("too soon")
 )
@@ -100,6 +102,7 @@ type Catalog struct {
 	eventWrite write
 
 	successions Successions
+	rivals      map[string][]media.Description // by feed
 }
 
 type take struct {
@@ -179,6 +182,7 @@ func (s *set) held() bool { return s != nil && s.state != absent }
 // New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
 func New(now time.Time, config Config) *Catalog {
 	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}, successions: Successions{}}
+	c.rivals = map[string][]media.Description{}
 	c.time = timeline{max(0, media.InstantOf(now)), now, now}
 	for _, name := range config.Peers {
 		c.peers = append(c.peers, &peer{name: name})

@@ -59,6 +59,9 @@ func (c *Catalog) Edit(name media.ID, edit media.Description) ([]media.ID, error
 		return nil, err
 	case isLive(t):
 		return nil, refuse(ErrConflict, "%v is a camera, whose title is in the venue file", name)
+	case t.IsAngle() && t.Hold != 0 && edit.Retitled == 0:
+		c.raise(t, media.Description{Hold: media.Cleared})
+		return []media.ID{t.ID()}, nil
 	case t.IsAngle():
 		return nil, refuse(ErrConflict, "%v is an angle, and is shown as its lead %v is", name, t.Shot.Lead)
 	}

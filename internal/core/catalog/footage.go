@@ -95,6 +95,8 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 			a, f.Seqs = s.Announcement, append(f.Seqs, s.rungs)
 		} else if begun.parts() >= parts {
 			a, f.Seqs = begun.Announcement, append(f.Seqs, begun.rungs)
+		} else if seq < t.floor {
+			return Footage{}, refuse(ErrLeft, "%v/%d is not in the window", name, seq)
 		} else {
 			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, seq)
 		}

@@ -146,6 +146,9 @@ func (c *Catalog) CaughtUp(now time.Time, from int, whole bool) {
 		}
 		c.settle(t)
 	}
+	if c.knowsEveryDisk() {
+		clear(c.rivals)
+	}
 	c.inform(now)
 }
 

@@ -139,6 +139,9 @@ func TestAnAngleThatIsWithdrawnFromOneTryIsHeldInAnother(t *testing.T) {
 	c.expire()
 	wantOffered(t, c, link, false, lateAngle)
 	wantOffered(t, c, link, true, lead, late)
+	_, _ = c.Edit(lateAngle.ID(), media.Description{})
+	c.expire()
+	wantOffered(t, c, link, true, lateAngle)
 }
 
 func TestARivalThatTheOperatorWasListedOutlastsAWithdrawal(t *testing.T) {

@@ -93,6 +93,8 @@ type Decision struct {
 	// Angles has each camera's footage in the order in which it plays. The lead's is first.
 	Angles [][]Span
 	Lacks  []Lack
+	// From and To are the play's, or zero if it has no dates.
+	From, To media.Instant
 	// Err says why there are no Angles.
 	Err error
 	// Wait says that a later look may do better.
@@ -144,7 +146,7 @@ func (c *Cutter) Look(origins []Origin, waited time.Duration) Decision {
 }
 
 func (c choice) decision() Decision {
-	d := Decision{Lacks: c.lacks}
+	d := Decision{Lacks: c.lacks, From: c.play.from, To: c.play.to}
 	for _, camera := range c.cameras {
 		if spans := c.angles[camera].spans(); camera == c.lead {
 			d.Angles = slices.Insert(d.Angles, 0, spans)

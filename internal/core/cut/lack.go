@@ -33,6 +33,7 @@ const (
 	Apart       Reason = "only an origin that could not save it has that video"
 	Unknown     Reason = "no origin has dated video of such a camera"
 	TooMany     Reason = "a replay has no room for more angles"
+	Split       Reason = "its encoder came back with other settings, so that video is in a further angle"
 	NotSaved    Reason = "no origin that answered has saved it"
 	Unheard     Reason = "no origin that answered has that video, but another may: if it can be reached, cut again there"
 )

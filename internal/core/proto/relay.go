@@ -18,6 +18,7 @@ func init() {
 	register[Subscribe]()
 	register[Fetch]()
 	register[Recall]()
+	register[Rival]()
 	register[Pulse]()
 	register[Described]()
 	register[Withheld]()
@@ -75,6 +76,12 @@ func (m *Recall) code(c *coder) {
 		d.Removal = media.Withdrawn
 	}
 }
+
+// Rival is a link's word to an origin of a replay that shares its short name with another play.
+type Rival struct{ Statement []byte }
+
+func (*Rival) kind() byte      { return 71 }
+func (m *Rival) code(c *coder) { blob(c, &m.Statement, media.MaxSignedBytes) }
 
 // Pulse shows that the serving side is alive, and what its clock reads.
 type Pulse struct{ Now time.Duration }

@@ -216,6 +216,9 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 		for _, d := range c.Withdrawals() {
 			conn.Send(&proto.Recall{Withdrawn: d})
 		}
+		for _, statement := range c.rivals() {
+			conn.Send(&proto.Rival{Statement: statement})
+		}
 		conn.Send(&proto.Latest{Statement: c.Latest()})
 		if event := c.event.Load(); event != nil { // the origins may have been restored from before it
 			conn.Send(event)

@@ -28,7 +28,7 @@ func (s *subscription) Describe(d media.Description, _ bool) {
 	}
 }
 
-// describe passes a new withdrawal on to the disk and to every origin, since one may be cut off from the others.
+// describe passes a new withdrawal on to the disk and to every origin, since one may be cut off from the others. So it does with rivals.
 func (c *Cache) describe(origin string, d media.Description) (changed, fits bool) {
 	defer c.lock()()
 	changed, fits = c.core.Describe(time.Since(c.started), origin, d)
@@ -37,8 +37,19 @@ func (c *Cache) describe(origin string, d media.Description) (changed, fits bool
 			origin.Send(&proto.Recall{Withdrawn: d})
 		}
 		c.files.withdrawals.Changed()
+	} else if changed {
+		for _, statement := range c.core.Rivals(d.Feed) {
+			for _, origin := range c.origins() {
+				origin.Send(&proto.Rival{Statement: statement})
+			}
+		}
 	}
 	return changed, fits
+}
+
+func (c *Cache) rivals() [][]byte {
+	defer c.lock()()
+	return c.core.AllRivals()
 }
 
 func (s *subscription) Announce(a media.Announcement) {
