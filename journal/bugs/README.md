@@ -475,7 +475,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-16](n-replays-16-full-disk-expiry.md) | A lone origin with a full disk expired replays by limits that might be old | Mended |
 | [N-replays-17](n-replays-17-venue-changes.md) | A change of the venue file cost replays their playback, or kept a camera off | Mended |
 | [N-replays-18](n-replays-18-cuts-misstated.md) | A cut misstated what it lacked | Mended |
-| [N-replays-1](n-replays-1-short-name.md) | A short name could delete another replay than was meant | Mended |
+| [N-replays-1](n-replays-1-short-name.md) | A short name could delete another replay than was meant | Mended, unless no running node knows the other |
 | [N-replays-2](n-replays-2-forgotten-withdrawal.md) | A withdrawal is undone if every node that knew it is down or wiped | **Open** |
 | [N-replays-3](n-replays-3-pause-costs-an-angle.md) | A pause between settling and cutting could cost an angle | Mended |
 | [N-replays-20](n-replays-20-held-angle.md) | An angle that was held alone could not be offered | Mended |
