@@ -431,6 +431,9 @@ func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error)
 		Running: m != nil, InTouch: readClocks().since(noted.Committed) <= rejoin.LongStop,
 		New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
 	}
+	if apart := sinceBoot() - noted.Committed.Running; apart < time.Since(r.started) {
+		self.Apart = apart
+	}
 	switch {
 	case m != nil:
 		err = m.use(ctx, func(context.Context) (err error) {

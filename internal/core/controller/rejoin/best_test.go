@@ -20,3 +20,16 @@ func TestBugAnOldDiskDoesNotOutrankAPlanThatAMajorityHasApplied(t *testing.T) {
 		t.Errorf("%+v", d)
 	}
 }
+
+// The same, but only c and a witness know of the newest plan.
+func TestBugAnOldDiskDoesNotOutrankAPlanThatAWitnessKnows(t *testing.T) {
+	old := holding("a", 5)
+	old.Log.End.Term, old.Log.Term = 9000, 9000
+	s := survey("abc", Links{}, old, holding("b", 4), holding("c", 90))
+	if s.NeedsTestimony() {
+		s.Testimony = Testimony{4, map[string]plan.ID{"e": {Epoch: 1, Slot: 90}}}
+	}
+	if d := Decide(s); d.Action != Resume || !slices.Equal(d.From, []string{"c"}) {
+		t.Errorf("%+v", d)
+	}
+}

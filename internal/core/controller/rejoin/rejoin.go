@@ -82,6 +82,8 @@ type Replica struct {
 	Proven bool
 	// Running says that it takes part in Raft, and InTouch that it has committed an entry of its own within LongStop.
 	Running, InTouch bool
+	// Apart is the time since that entry by its machine's own count, if one process has run throughout. Otherwise it is 0.
+	Apart time.Duration
 	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led.
 	Incarnations Incarnations
 	// FirstStart says that its own has never taken part in Raft.
@@ -210,10 +212,10 @@ func (s Survey) advice(why string) string {
 }
 
 // best is the log that Raft would elect. That one has every acknowledged plan, unless it is from before a loss and the clocks have
-// since gone back. So a log never wins if it lacks the links' signed plan, or one that a majority has applied, and another log has that.
+// since gone back. So a log never wins if it lacks the links' or the witnesses' signed plan, or one that a majority has applied, and another log has that.
 func (s Survey) best() Log {
 	logs := s.Present
-	for _, known := range []plan.ID{s.applied(), s.links().Newest} {
+	for _, known := range []plan.ID{s.applied(), s.links().Newest, s.Testimony.newest()} {
 		if having := slices.DeleteFunc(slices.Clone(logs), func(r Replica) bool { return r.Log.Plan.Before(known) }); len(having) > 0 {
 			logs = having
 		}
@@ -267,7 +269,7 @@ func (s Survey) doubt() string {
 		return doubt
 	case !slices.Contains(proven, s.Self):
 		return "this disk may be old, and the others have no leader yet"
-	case s.unbroken(proven):
+	case s.unbroken(proven), s.partedTogether(proven):
 		return ""
 	}
 	return s.unheard()

@@ -26,6 +26,15 @@ type Testimony struct {
 	Newest map[string]plan.ID
 }
 
+func (t Testimony) newest() (newest plan.ID) {
+	for _, id := range t.Newest {
+		if newest.Before(id) {
+			newest = id
+		}
+	}
+	return newest
+}
+
 const (
 	// fenceTerms is more than elections ever add while a replica is away. Terms start at the date, so it is also 10 s.
 	fenceTerms = 10_000
@@ -48,7 +57,7 @@ func (d Decision) fencing() Decision {
 
 // NeedsTestimony tells whether the witnesses' word could change the decision.
 func (s Survey) NeedsTestimony() bool {
-	return len(s.missing()) > 0 && !slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Led })
+	return !slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Led }) && (len(s.missing()) > 0 || s.disputed())
 }
 
 // lacking is empty unless a link or a witness knows of a plan that the best log lacks.
@@ -81,4 +90,17 @@ func (s Survey) unbroken(proven []string) bool {
 	inTouch := func(r Replica) bool { return r.InTouch && slices.Contains(proven, r.Name) }
 	names := s.names(inTouch)
 	return s.majority(names) && slices.Contains(names, s.Self) && slices.ContainsFunc(s.Present, func(r Replica) bool { return inTouch(r) && r.Running })
+}
+
+// partedTogether tells whether Self and others have been a majority, and have all run since they lost each other, for the same time. A machine
+// that was put back meanwhile has either lost the time since its snapshot, or has had a long stop. So they too need no witness.
+func (s Survey) partedTogether(proven []string) bool {
+	const within = LongStop / 3 // they commit about once a second
+	self := s.Present[slices.IndexFunc(s.Present, func(r Replica) bool { return r.Name == s.Self })]
+	names := s.names(func(r Replica) bool {
+		own, theirs := self.Log.Committed, r.Log.Committed
+		lastMet := own.Epoch == theirs.Epoch && max(own.Slot, theirs.Slot)-min(own.Slot, theirs.Slot) <= uint64(within/plan.Slot)
+		return r.Apart > 0 && !r.LongStopped && slices.Contains(proven, r.Name) && lastMet && (r.Apart-self.Apart).Abs() <= within
+	})
+	return s.majority(names) && slices.Contains(names, s.Self)
 }

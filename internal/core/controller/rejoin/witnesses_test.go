@@ -87,3 +87,25 @@ func TestGoingOnWithoutAReplicaFencesItWhateverTheClockSays(t *testing.T) {
 		t.Errorf("a resumption in term %d must fence a replica in term %d, and 100 elections none", Decide(s).Term, absent)
 	}
 }
+
+func TestBugReplicasThatHaveOnlyBeenApartNeedNoWitness(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(b *Replica)
+		resumes bool
+	}{
+		"both have run":               {func(*Replica) {}, true},
+		"one has lost time":           {func(b *Replica) { b.Apart -= 10 * time.Second }, false},
+		"one has leapt over time":     {func(b *Replica) { b.LongStopped = true }, false},
+		"one has restarted":           {func(b *Replica) { b.Apart = 0 }, false},
+		"one went on with the absent": {func(b *Replica) { b.Log.Committed.Slot += 100 }, false},
+	} {
+		a, b := kept("a", 9), kept("b", 9)
+		a.Apart, b.Apart = time.Minute, time.Minute+time.Second
+		c.change(&b)
+		s := survey("abc", Links{}, a, b)
+		s.Testimony = Testimony{Witnesses: 4}
+		if d := Decide(s); (d.Action == Resume) != c.resumes {
+			t.Errorf("%s: %+v", name, d)
+		}
+	}
+}
