@@ -89,6 +89,9 @@ func (c *Client) canStopAmong(ctx context.Context, name string, stopping, lost [
 	if err := h.Status.canStop(c.node.Venue(), name, away); err != nil {
 		return err
 	}
+	if _, isOrigin := c.node.Venue().Origin(name); isOrigin && h.Status.misses(name) && !slices.Contains(lost, name) {
+		return fmt.Errorf("no controller hears %s, which may have the only copy of a replay: bring it back, or accept that with --without=%[1]s", name)
+	}
 	err = h.Status.witnessesRemain(c.node.Venue(), stopping, lost)
 	for _, node := range lost {
 		if witness := witnessOf(c.node.Venue(), node); witness != node {

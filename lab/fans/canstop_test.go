@@ -138,3 +138,14 @@ func TestBugCanStopAsksAControllerThatHearsTheOrigin(t *testing.T) {
 	h.wait(3)
 	h.wantRefusal("o1", "o1 has the only copy of 1")
 }
+
+func TestBugCanStopSparesNoOriginThatNobodyHears(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.awaitLeave("o1")
+	h.kill("o1")
+	h.wantRefusal("o1", "may have the only copy")
+	rig.Eventually(t, func() error {
+		_, err := h.command(node.OperatorFolder, "can-stop", "--without=", "--without=o1", "o1")
+		return err
+	})
+}
