@@ -54,6 +54,7 @@ type Controller struct {
 	rivals   map[plan.EdgeID]*session // see callers.go
 	callers  map[plan.EdgeID]caller   // all edges that ever connected
 	leading  bool
+	climbed  bool // see climbOver
 	gathered gathered
 	slot     Slot          // the last that this controller led
 	plan     plan.Plan     // the newest that it made or read
@@ -119,6 +120,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { c.mergeSilences(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
 	parts.Go(func() error { return c.followRevocations(ctx) })
+	go c.restoreRecords(ctx) // which a disk that hangs would keep from ending
 	parts.Go(func() error { c.counter.Run(ctx); return nil })
 	return parts.Wait()
 }

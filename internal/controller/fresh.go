@@ -63,14 +63,18 @@ func (c *Controller) MissedWitnesses(ctx context.Context, controller string) ([]
 	return peer.AskLarge[[]string](ctx, c.peers, controller, missedWitnessesPath, 2*proto.ControlSilence)
 }
 
-func (c *Controller) missedWitnesses(ctx context.Context) (names []string, _ error) {
+func (c *Controller) missedWitnesses(ctx context.Context) ([]string, error) {
 	c.store.Witnesses.Poll(ctx)
+	return c.failingWitnesses(), nil
+}
+
+func (c *Controller) failingWitnesses() (names []string) {
 	for name, failure := range c.store.Witnesses.Failures() {
 		if failure != nil {
 			names = append(names, name)
 		}
 	}
-	return names, nil
+	return names
 }
 
 // awaitEdges waits until each edge has shown something, or is no longer alive.

@@ -178,7 +178,7 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.placer = placement.New(l.now(), reign.Unreadable != nil || found.ID.Before(acknowledged))
 	if reign.Unreadable != nil {
 		l.loss.write(reign.Unreadable.Error())
-	} else if found.ID.Before(acknowledged) {
+	} else if found.ID.Before(acknowledged) && !l.mover.LeftBehind(acknowledged) {
 		l.loss.write(fmt.Sprintf("a link or a witness knows of plan %v, but the store ended at plan %v", acknowledged, found.ID))
 	}
 	if l.node.Records != nil { // the digest is a pass over every grant

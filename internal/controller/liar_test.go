@@ -122,3 +122,11 @@ func TestALinkHasOneConnectionAndIsReadAtAPace(t *testing.T) {
 		t.Errorf("%v reports were taken in %v", taken, time.Since(began))
 	}
 }
+
+// The edge's plan was signed under roots that have since been dropped, and the store is new.
+func TestBugTheLeaderPassesAnEpochThatAnEdgeCannotProve(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30).open()
+	h.lie(proto.Batch{Epoch: 5000, Slot: 9, Signature: string(make([]byte, 64)), Starved: true})
+	h.await("the epoch is above the edge's", func() bool { return h.links[0].state().table.ID.Epoch > 5000 })
+}

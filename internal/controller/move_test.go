@@ -129,3 +129,43 @@ func TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord(t *te
 	h.awaitPlans()
 	newConsoleAPI(h).wantDrains(h.names("c2"), "L1")
 }
+
+func TestBugACleanMoveReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.open().confirmDrainAndRevocation()
+	h.stop(h.names()...)
+	h.forgetPlans()
+	h.useExternalEtcd()
+	for _, name := range h.names() {
+		h.SaveVenue(name, h.venue)
+	}
+	if h.open().wantDrainAndRevocation(); h.logged(lossLine) > 0 {
+		t.Error("a loss was reported")
+	}
+}
+
+func TestBugAMoveReplacesTheRecordsOfAnEarlierUse(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	outside, client := h.venue.Etcd, newOperator(h.open())
+	for _, on := range []bool{true, false} {
+		confirmDrain(h, "L1", on)
+		h.await("the call is confirmed", func() bool { return client.Revoke(t.Context(), 7, on) == nil })
+	}
+	confirmDrain(h, "L2", true)
+	use := func(etcd venue.Etcd) *hall {
+		h.venue.Etcd = etcd
+		h.forgetPlans()
+		for _, name := range h.names() {
+			h.SaveVenue(name, h.venue)
+		}
+		return h.open()
+	}
+	h.stop(h.names()...)
+	h.wipe(h.names()...)
+	use(venue.Default().Etcd).confirmDrainAndRevocation()
+	h.stop(h.names()...)
+	use(outside).wantDrainAndRevocation()
+}

@@ -195,9 +195,9 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 	}
 
 	c.post(func(arrived time.Duration) {
-		if genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) }); !genuine && !s.forged {
+		if genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) }); !genuine && !c.climbOver(newest.Epoch, b.Starved) && !s.forged {
 			s.forged = true
-			slog.Warn("an edge names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "edge", s.peer.Name, "plan", newest.String())
+			slog.Warn("an edge names a plan that no trusted key has signed: revoke it if this goes on", "edge", s.peer.Name, "plan", newest.String())
 		}
 		if c.sessions[s.peer.Edge] == s {
 			sent := s.clock.Observe(arrived, b.Clock)
@@ -209,6 +209,17 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 		}
 	})
 	s.offerReports(reports)
+}
+
+// climbOver has the leader pass an epoch that an edge holds and cannot prove, as after its roots were dropped and the store was lost.
+// It goes to the date, which no true epoch has passed, and only once, so that a liar gains nothing. The caller holds mu.
+func (c *Controller) climbOver(held plan.Epoch, starved bool) bool {
+	date := leadership.EpochOfDate(uint64(time.Now().UnixMilli()))
+	if c.climbed || !starved || !c.leading || c.slot.Plan.Epoch == 0 || held < c.slot.Plan.Epoch || held > date {
+		return false
+	}
+	c.climbed = true
+	return c.intake.Repeat(plan.ID{Epoch: date}, func() bool { return true })
 }
 
 // fence tells an edge that has just started the epoch, as soon as there is one and a majority confirms it.

@@ -45,6 +45,8 @@ type Snapshot struct {
 	Deaf bool
 	// Witnesses has each by its node's name, with why the last call to it failed, or nil.
 	Witnesses map[string]error
+	// Twins has the witnesses that are on another's machine, each with that one.
+	Twins map[string]string
 	// Returning says that it has just started or woken, and has yet to ask the others. They are listed as not answering.
 	Returning bool
 }
@@ -67,6 +69,8 @@ type Replica struct {
 	Deaf bool
 	// Hears names the edges that it hears. Missed are those of them that the asker did not hear when it asked.
 	Hears, Missed []string
+	// Unwitnessed names the witnesses to which its last call failed.
+	Unwitnessed []string
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
@@ -98,7 +102,7 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	state, _ := c.store.State()
 	self := c.replica()
 	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Plan: c.newestPlan(ctx, state.Head.Plan)}
-	s.Witnesses = c.store.Witnesses.Failures()
+	s.Witnesses, s.Twins = c.store.Witnesses.Failures(), c.store.Witnesses.Twins()
 	links := map[plan.LinkID]Link{}
 	for id, name := range c.linkNames() {
 		links[id] = Link{Name: name, Status: plan.Status{Link: id}, Drain: state.Draining[id]}
@@ -186,11 +190,11 @@ func (c *Controller) StoreWish(ctx context.Context, target store.Target, wish st
 }
 
 func (c *Controller) replica() Replica {
-	err := c.waiting()
+	err, unwitnessed := c.waiting(), c.failingWitnesses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot, Deserted: c.deserted}
-	r.Deaf, r.Hears = !c.intake.Summary(c.now(), 0).Settled, c.hears()
+	r.Deaf, r.Hears, r.Unwitnessed = !c.intake.Summary(c.now(), 0).Settled, c.hears(), unwitnessed
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if c.stopping.Load() {

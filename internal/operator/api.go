@@ -109,6 +109,10 @@ type Witness struct {
 	Name string `json:"name"`
 	// Fault is why it does not answer or cannot write, and is empty while it is well.
 	Fault string `json:"fault,omitempty"`
+	// MissedBy names the controllers whose last call to it failed.
+	MissedBy []string `json:"missed_by,omitempty"`
+	// Twin names another witness on the same machine, which has two host names.
+	Twin string `json:"twin,omitempty"`
 }
 
 // Camera is one that the venue file names, or an origin holds.

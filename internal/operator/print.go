@@ -43,7 +43,7 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 		fmt.Fprintf(w, "origin\t%s\t%s\n", o.Name, o.State)
 	}
 	for _, witness := range s.ailingWitnesses() {
-		fmt.Fprintf(w, "witness\t%s\t%s\n", witness.Name, witness.Fault)
+		fmt.Fprintf(w, "witness\t%s\t%s\n", witness.Name, witness.trouble())
 	}
 	for _, c := range s.Cameras {
 		fmt.Fprintf(w, "camera\t%s\t%s\n", c.Name, c.State)

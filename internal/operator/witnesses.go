@@ -10,10 +10,23 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
+// trouble is empty while it is well for every controller.
+func (w Witness) trouble() string {
+	switch {
+	case w.Fault != "":
+		return w.Fault
+	case len(w.MissedBy) > 0:
+		return "is not reached by " + strings.Join(w.MissedBy, " or ")
+	case w.Twin != "":
+		return fmt.Sprintf("is on %s's machine, which counts twice: give both the same host name", w.Twin)
+	}
+	return ""
+}
+
 // ailingWitnesses leaves out those whose whole node is already shown to be out of service.
 func (s Status) ailingWitnesses() []Witness {
 	return slices.DeleteFunc(slices.Clone(s.Witnesses), func(w Witness) bool {
-		return w.Fault == "" || s.misses(w.Name) || slices.ContainsFunc(s.Controllers, func(c Replica) bool { return c.Name == w.Name && !c.Healthy })
+		return w.trouble() == "" || s.misses(w.Name) || slices.ContainsFunc(s.Controllers, func(c Replica) bool { return c.Name == w.Name && !c.Healthy })
 	})
 }
 

@@ -46,6 +46,7 @@ type remote struct {
 	last    state  // with only its genuine votes
 	keys    []byte // the digest of those by which they were judged
 	failure error  // of the last call
+	host    string // the address at which it was last reached
 
 	// The plan that it last named, if that is genuine, and the last that had no trusted signature.
 	named, untrusted plan.ID
@@ -79,6 +80,34 @@ func (p *Panel) Failures() map[string]error {
 	return failures
 }
 
+// Twins finds the witnesses whose host names lead to the same address as an earlier one's, and names that one.
+func (p *Panel) Twins() map[string]string {
+	twins, first, remotes := map[string]string{}, map[string]*remote{}, p.current()
+	name := func(r *remote) string { host, _, _ := net.SplitHostPort(r.Address); return host }
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range remotes {
+		if other := first[r.host]; other != nil && name(other) != name(r) {
+			twins[r.Node] = other.Node
+		} else if other == nil && r.host != "" {
+			first[r.host] = r
+		}
+	}
+	return twins
+}
+
+func (p *Panel) dialer(w venue.Witness) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := (&net.Dialer{Timeout: askTime}).DialContext(ctx, network, address)
+		if err == nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.remotes[w].host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
+		}
+		return conn, err
+	}
+}
+
 // Poll has every witness write, and waits for all, so that Failures is no older than the call.
 func (p *Panel) Poll(ctx context.Context) {
 	for range p.askAll(ctx, p.current(), "&"+tryQuery, nil) {
@@ -99,7 +128,7 @@ func (p *Panel) current() (remotes []*remote) {
 	for _, w := range v.Witnesses() {
 		if p.remotes[w] == nil {
 			transport := &http.Transport{
-				TLSClientConfig: p.node.Keys.ClientTLS(roleOf(v, w.Node)), DialContext: (&net.Dialer{Timeout: askTime}).DialContext,
+				TLSClientConfig: p.node.Keys.ClientTLS(roleOf(v, w.Node)), DialContext: p.dialer(w),
 				TLSHandshakeTimeout: askTime, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
 			}
 			p.remotes[w] = &remote{Witness: w, http: &http.Client{Transport: transport, Timeout: askTime}, checks: rate.NewLimiter(checksPerSecond, checksAtOnce)}

@@ -376,6 +376,17 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T21-4](T21-4-fans-with-no-picture-vanish.md) | Fans with no picture vanished from the status of a venue with edges | Mended |
 | [T29-3](T29-3-link-that-flaps.md) | Fans on a link that flaps dropped out of the count of those cut off (also K22) | Mended |
 | [K23](K23-report-across-a-split.md) | The report's peaks and events were wrong after a split | Mended |
+| [K10](K10-can-stop-and-a-silent-origin.md) | `can-stop` spared an origin that might have the only copy of a replay | Mended |
+| [K11](K11-restore-loses-drains.md) | A restore lost drains, revocations and the last report (also T44-1) | Mended |
+| [K24](K24-witnesses-in-the-status.md) | The status hid faults of witnesses (also K4) | Mended in part |
+| [T37-4](T37-4-cut-stops-two-controllers.md) | Two controllers that were cut apart did not resume | Mended |
+| [K6](K6-old-disk-and-clocks-that-went-back.md) | An old disk won if the clocks had gone back and no edge called | Mended |
+| [K31](K31-plan-under-dropped-roots.md) | An edge whose plan was signed under dropped roots had to be restarted | Mended |
+| [K44](K44-metrics-hang.md) | `/metrics` did not answer with a million viewers | Mended |
+| [N-desk-9](n-desk-9-pass-with-no-majority.md) | The last controller refused a desk's pass | Mended |
+| [N-desk-10](n-desk-10-loss-after-a-clean-move.md) | A clean move of etcd said that drains may have been lost | Mended |
+| [T44-3](T44-3-move-to-a-used-store.md) | A move to a store that had been used before lost drains and revocations | Mended |
+| [T44-4](T44-4-etcd-certificate.md) | A refused certificate of etcd was named nowhere | Mended |
 | [N-report-1](n-report-1-minutes-missing.md) | A kill soon after the last fan lost minutes of the report | Mended |
 | [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | Superseded: they now wait for an operator |
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |

@@ -29,7 +29,7 @@ func (c *console) deskPass(_ http.ResponseWriter, r *http.Request) (_ any, err e
 
 func (c *console) hasDeskPass(r *http.Request) bool {
 	session := c.node.Keys.CheckDeskPass(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), time.Now())
-	return session != nil && c.sessions.stands(r.Context(), c.controller.Register(), *session)
+	return session != nil && c.sessions.passStands(r.Context(), c.controller.Register(), *session)
 }
 
 // fromAnyPage lets a page of any host POST to next, and read the answer.

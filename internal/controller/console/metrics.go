@@ -61,14 +61,29 @@ func (c *console) Describe(out chan<- *prometheus.Desc) {
 	}
 }
 
-// Collect implements prometheus.Collector.
+// gatherTime is well under the time that Prometheus gives a scrape.
+const gatherTime = 3 * time.Second
+
+// Collect implements prometheus.Collector. These figures wait for the controller's and the report's locks, and take a pass over every viewer.
+// An overloaded controller leaves them out, since its other metrics are needed most then.
 func (c *console) Collect(out chan<- prometheus.Metric) {
-	gauge := func(desc *prometheus.Desc, value int, labels ...string) {
-		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+	select {
+	case gathered := <-c.flights.DoChan("metrics", func() (any, error) { return c.gather(), nil }):
+		for _, metric := range gathered.Val.([]prometheus.Metric) {
+			out <- metric
+		}
+	case <-time.After(gatherTime):
 	}
+}
+
+func (c *console) gather() (all []prometheus.Metric) {
+	add := func(desc *prometheus.Desc, value float64, labels ...string) {
+		all = append(all, prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...))
+	}
+	gauge := func(desc *prometheus.Desc, value int, labels ...string) { add(desc, float64(value), labels...) }
 	s := c.snapshot(context.Background())
 	if s.leader() != c.node.Name {
-		return
+		return nil
 	}
 	viewers := s.viewers()
 	gauge(unlocatedDesc, viewers.Unlocated)
@@ -77,9 +92,9 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 	}
 	event := c.counter.Summary()
 	for _, figure := range eventFigures {
-		out <- prometheus.MustNewConstMetric(figure.all, prometheus.GaugeValue, figure.value(event.All))
+		add(figure.all, figure.value(event.All))
 		for _, feed := range event.Feeds {
-			out <- prometheus.MustNewConstMetric(figure.byFeed, prometheus.GaugeValue, figure.value(feed), feed.Name)
+			add(figure.byFeed, figure.value(feed), feed.Name)
 		}
 	}
 	for _, feed := range event.Feeds {
@@ -101,12 +116,13 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 		gauge(ratesDesc, l.SentKbps.Bytes(time.Second), l.Name, "sent")
 		if gauge(phonesDesc, l.Phones, l.Name); l.Radio.Declared > 0 {
 			for air, share := range map[string]float64{"bookable": l.Radio.Bookable, "granted": l.Radio.Granted, "used": l.Radio.Used, "other": l.Radio.Other} {
-				out <- prometheus.MustNewConstMetric(airDesc, prometheus.GaugeValue, share, l.Name, air)
+				add(airDesc, share, l.Name, air)
 			}
-			out <- prometheus.MustNewConstMetric(queueDesc, prometheus.GaugeValue, float64(l.Radio.QueueMs)/1000, l.Name)
+			add(queueDesc, float64(l.Radio.QueueMs)/1000, l.Name)
 		}
 	}
 	for _, state := range operator.LinkStates {
 		gauge(linksDesc, states[state], string(state))
 	}
+	return all
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +32,8 @@ type sessions struct {
 	known map[string]knownSession
 	// Until unconfirmedUntil the majority is taken to be away, so that the desk's video does not wait for it at every part.
 	unconfirmedUntil time.Time
+	// followed says that it has read the ends from a majority, and so has heard of all until it lost that.
+	followed bool
 }
 
 type knownSession struct {
@@ -78,20 +79,27 @@ func (s *sessions) stands(ctx context.Context, records register.Client, session 
 	return known
 }
 
-// refresh learns which of the known sessions have been ended on other controllers.
+// refresh learns which sessions have been ended on other controllers.
 func (s *sessions) refresh(ctx context.Context, records register.Client) {
-	s.mu.Lock()
-	open := slices.ContainsFunc(slices.Collect(maps.Values(s.known)), func(k knownSession) bool { return !k.ended && time.Now().Before(k.until) })
-	s.mu.Unlock()
-	if !open {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, signOutTime)
 	defer cancel()
-	ended, _, _ := signedOut(ctx, records) // with no majority there are none
+	ended, _, err := signedOut(ctx, records)
 	for id, until := range ended {
 		s.note(trust.SignIn{ID: id, Until: until}, true)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.followed = s.followed || err == nil
+}
+
+// passStands is stands for a desk's pass, which is first shown here when other controllers fail. There is no time then to ask for the password.
+func (s *sessions) passStands(ctx context.Context, records register.Client, session trust.SignIn) bool {
+	if s.stands(ctx, records, session) {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.followed && !s.known[session.ID].ended
 }
 
 func (s *sessions) end(ctx context.Context, records register.Client, session trust.SignIn) error {

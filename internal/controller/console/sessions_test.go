@@ -1,36 +1,25 @@
 package console
 
 import (
-	"crypto/tls"
 	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
-	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 func TestBugACookieIsWorthNothingAfterSignOut(t *testing.T) {
-	r := rig.New(t, 1, nil)
-	n, err := node.Open(r.Dir("c0"), "")
-	rig.Must(t, err)
-	store := &stadium{records: map[string]register.Record{}}
-	start := func() http.Handler { return (&console{node: n, controller: store}).handler() }
-	ask := func(console http.Handler, method, path string, cookies ...*http.Cookie) *http.Response {
-		request := httptest.NewRequest(method, "/api/v1/"+path, strings.NewReader(`{"password": "`+r.Authority.Password()+`"}`))
-		request.TLS = &tls.ConnectionState{}
-		for _, cookie := range cookies {
-			request.AddCookie(cookie)
+	store := newConsoles(t)
+	start := store.start
+	ask := func(at *console, method, path string, cookies ...*http.Cookie) *http.Response {
+		if len(cookies) == 0 {
+			return store.ask(at, method, path)
 		}
-		answer := httptest.NewRecorder()
-		console.ServeHTTP(answer, request)
-		return answer.Result()
+		return store.ask(at, method, path, "Cookie: "+cookieName+"="+cookies[0].Value)
 	}
-	want := func(what string, admitted bool, console http.Handler, cookie *http.Cookie) {
+	want := func(what string, admitted bool, console *console, cookie *http.Cookie) {
 		t.Helper()
 		if status := ask(console, http.MethodGet, "links/none/drain", cookie).StatusCode; (status != http.StatusUnauthorized) != admitted {
 			t.Errorf("%s is answered with %d", what, status)

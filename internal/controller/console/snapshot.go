@@ -70,7 +70,12 @@ func (s snapshot) replicas() (all []operator.Replica) {
 
 func (s snapshot) witnesses() (all []operator.Witness) {
 	for _, name := range slices.Sorted(maps.Keys(s.Witnesses)) {
-		w := operator.Witness{Name: name}
+		w := operator.Witness{Name: name, Twin: s.Twins[name]}
+		for _, r := range s.Replicas {
+			if slices.Contains(r.Unwitnessed, name) {
+				w.MissedBy = append(w.MissedBy, r.Name)
+			}
+		}
 		if err := s.Witnesses[name]; err != nil {
 			w.Fault = err.Error()
 		}

@@ -183,9 +183,7 @@ func (c *Counter) counts(stale bool) []*audience.Count {
 	}
 	all := maps.Clone(c.over)
 	for _, count := range c.read {
-		if over := all[count.Event.Start()]; over == nil || !over.Beats(count) {
-			all[count.Event.Start()] = count
-		}
+		all[count.Event.Start()] = audience.Join(all[count.Event.Start()], count)
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b *audience.Count) int { return a.Event.Started.Compare(b.Event.Started) })
 }

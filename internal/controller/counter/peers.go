@@ -93,12 +93,10 @@ func (c *Counter) adopt(count *audience.Count) {
 	c.readUntil = time.Time{}
 }
 
-// keep takes the counts of events that are over, in place of its own if they are better. It needs mu.
+// keep takes the counts of events that are over. It needs mu.
 func (c *Counter) keep(over ...*audience.Count) {
 	for _, count := range over {
-		if own := c.over[count.Event.Start()]; own == nil || count.Beats(own) {
-			c.over[count.Event.Start()] = count
-		}
+		c.over[count.Event.Start()] = audience.Join(count, c.over[count.Event.Start()])
 	}
 }
 

@@ -54,3 +54,18 @@ func TestBugAPowerCutSoonAfterTheLastFanLosesNothing(t *testing.T) {
 		wantAll(t, 1, 1, next)
 	})
 }
+
+func TestBugABackupAddsToAnEventThatHasEndedSince(t *testing.T) {
+	backup, c := counting(lastWeek), counting(lastWeek)
+	backup.hear(played(-3600, 1, 0, 60), lastWeek)
+	c.hear(played(30, 2, 0, 60), concert)
+	for range 5 {
+		c.keep(c.ledger.EndRound(kickOff.Add(time.Hour), true)...)
+	}
+	for range 2 {
+		c.copyFrom(t, backup)
+		if r, err := c.render(1, false, nil); r.All.Fans != 2 || r.All.Minutes != 2 {
+			t.Errorf("it has %+v: %v", r.All, err)
+		}
+	}
+}

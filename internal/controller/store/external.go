@@ -12,6 +12,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/status"
 
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -25,6 +26,8 @@ type external struct {
 	turn    atomic.Uint64
 	// failures counts the calls that have failed since the last that did not.
 	failures atomic.Int64
+	// cause is gRPC's word on the last of those. etcd's client gives only "deadline exceeded" for a certificate that is refused.
+	cause atomic.Pointer[error]
 }
 
 // External uses an existing etcd cluster.
@@ -44,6 +47,7 @@ func External(config venue.Etcd) (*Store, error) {
 		}
 	}
 	e := &external{}
+	shared.DialOptions = append(shared.DialOptions, grpc.WithChainUnaryInterceptor(e.noteCause))
 	for _, endpoint := range config.Endpoints {
 		shared.Endpoints = []string{endpoint}
 		client, err := clientv3.New(shared)
@@ -54,6 +58,14 @@ func External(config venue.Etcd) (*Store, error) {
 		e.clients = append(e.clients, client)
 	}
 	return newStore(e, config.Prefix), nil
+}
+
+func (e *external) noteCause(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := call(ctx, method, request, reply, conn, options...)
+	if err != nil {
+		e.cause.Store(&err)
+	}
+	return err
 }
 
 func (e *external) run(ctx context.Context) error {
@@ -81,7 +93,11 @@ func (e *external) call(ctx context.Context, f func(context.Context, clientv3.KV
 
 func (e *external) waiting() error {
 	if e.failures.Load() >= int64(len(e.clients)) {
-		return errors.New("no endpoint of etcd answers, or etcd has no leader")
+		err := errors.New("no endpoint of etcd answers, or etcd has no leader")
+		if cause := e.cause.Load(); cause != nil {
+			err = fmt.Errorf("%w: %s", err, status.Convert(*cause).Message())
+		}
+		return err
 	}
 	return nil
 }

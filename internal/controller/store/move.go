@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -13,6 +14,8 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +35,7 @@ import (
 //
 //   - After a move, a controller uses the store only once every other controller has moved too, or an operator has switched it off. So there
 //     are never two leaders. Other endpoints of the same etcd are no move: an outside store notes each name that it has been used under.
-//   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands.
+//   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands. They replace what the store held before.
 //   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name.
 
 // carried is a controller's copy. It never changes.
@@ -52,6 +55,7 @@ type whereabouts struct {
 
 const (
 	carriedFile     = "records.json.gz"
+	moveKeys        = "move/"
 	whereaboutsPath = "/kestrel/whereabouts"
 )
 
@@ -65,6 +69,7 @@ type Mover struct {
 	outside   bool
 	peers     *peer.Peers
 	has       atomic.Pointer[carried] // nil until the disk has been read
+	movedAt   atomic.Uint64           // the last epoch of the old store, if this process has seen every controller move from there
 	overruled atomic.Bool             // an operator has said to go on without the controllers that do not answer
 }
 
@@ -145,12 +150,79 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
 	}
+	lift, err := m.lift(ctx, copies, moved)
+	if err != nil {
+		return fmt.Errorf("clearing what %s held before: %w", m.name, err)
+	}
 	for _, c := range copies {
+		if moved(c) {
+			c = c.lifted(lift)
+		}
 		if err := m.give(ctx, c); err != nil {
 			return fmt.Errorf("bringing the drains and revocations to %s: %w", m.name, err)
 		}
+		if silence == nil && moved(c) {
+			m.movedAt.Store(max(m.movedAt.Load(), uint64(c.Epoch)))
+		}
 	}
 	return nil
+}
+
+// LeftBehind tells whether a plan has only stayed in the old store, from which all else has been brought.
+func (m *Mover) LeftBehind(id plan.ID) bool { return uint64(id.Epoch) <= m.movedAt.Load() }
+
+// Restored gives apply the records of a backup, if an operator has put one in the data folder, and then removes it.
+func (m *Mover) Restored(apply func(map[string]register.Record) error) error {
+	path := m.disk.path(carriedFile + ".restored")
+	backup, err := readCarried(path)
+	if err != nil || backup.Store == "" {
+		return err
+	} else if err := apply(backup.Records); err != nil {
+		return err
+	}
+	slog.Info("restored the drains and revocations of a backup", "file", path)
+	return remove(path)
+}
+
+// lift is what to add to the versions of the copies that have moved. The store may have records of an earlier use, whose versions
+// count other writes. It empties those. The first controller to come stores the lift, so that a slow one undoes nothing.
+func (m *Mover) lift(ctx context.Context, copies []carried, moved func(carried) bool) (int64, error) {
+	newest := slices.MaxFunc(copies, func(a, b carried) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	if slices.ContainsFunc(copies, func(c carried) bool { return c.Epoch == newest.Epoch && !moved(c) }) { // any move is over
+		return 0, nil
+	}
+	reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	stored, err := records{m.store}.Records(reading)
+	if err != nil {
+		return 0, err
+	}
+	var lift int64
+	for _, r := range stored {
+		lift = max(lift, r.Version+1)
+	}
+	noted, err := records{m.store}.Advance(reading, fmt.Sprint(moveKeys, newest.Epoch, " from ", newest.Store), register.Record{Version: 1, Value: fmt.Sprint(lift)})
+	if err == nil {
+		lift, err = strconv.ParseInt(noted.Value, 10, 64)
+	}
+	if err != nil {
+		return 0, err
+	}
+	emptied := carried{Records: map[string]register.Record{}}
+	for key := range stored {
+		if !strings.HasPrefix(key, moveKeys) {
+			emptied.Records[key] = register.Record{Version: lift}
+		}
+	}
+	return lift, m.give(ctx, emptied)
+}
+
+func (c carried) lifted(by int64) carried {
+	c.Records = maps.Clone(c.Records)
+	for key, r := range c.Records {
+		c.Records[key] = register.Record{Version: r.Version + by, Value: r.Value}
+	}
+	return c
 }
 
 // noteName adds this name of the store to those that it has been used under, and returns them all.
@@ -272,7 +344,7 @@ func readCarried(path string) (c carried, _ error) {
 		text, err = io.ReadAll(unpacker)
 	}
 	if err != nil || json.Unmarshal(text, &c) != nil {
-		slog.Warn("this controller's copy of the drains and revocations is damaged, so it is made again", "file", path)
+		slog.Warn("a copy of the drains and revocations is damaged, so it is not used", "file", path)
 		return carried{}, nil
 	}
 	return c, nil

@@ -62,12 +62,26 @@ func (c *Count) key() int64 { return c.Event.Started.UnixMilli() }
 // Ms is all the time that it has counted.
 func (c *Count) Ms() int64 { return c.All.PlayedMs + c.All.WaitedMs }
 
-// Beats chooses between two Counts of an event that have left their Ledgers.
-func (c *Count) Beats(other *Count) bool {
-	if c.Closed != other.Closed && min(c.Ms(), other.Ms()) > max(c.Ms(), other.Ms())/2 {
-		return c.Closed
+// Join gives one Count for two of an event, of which either may be nil. It adds them if they are of different times, as a backup and
+// what was counted since the loss are. Otherwise it chooses.
+func Join(a, b *Count) *Count {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	} else if b.Ms() >= a.Ms() {
+		a, b = b, a
 	}
-	return c.Ms() > other.Ms()
+	fromMs, untilMs, _ := a.extent()
+	if otherFromMs, otherUntilMs, some := b.extent(); some && (otherUntilMs <= fromMs || untilMs <= otherFromMs) {
+		sum := newCount(a.Event.Newer(b.Event))
+		sum.Closed = a.Closed || b.Closed
+		sum.addSums(a)
+		sum.addSums(b)
+		return sum
+	}
+	if a.Overran && !b.Overran && b.Ms() > a.Ms()/2 {
+		return b
+	}
+	return a
 }
 
 // Retitle brings the replays' titles up to date. A camera keeps the one under which it was watched.

@@ -42,6 +42,9 @@ const (
 	termsPerEpoch = 10
 )
 
+// EpochOfDate is above every epoch that was claimed before a Unix time, unless the clocks have gone back.
+func EpochOfDate(ms uint64) plan.Epoch { return plan.Epoch(ms / termsPerEpoch) }
+
 // Head is the one value in the store that says who leads and which plan is the newest.
 type Head struct {
 	Epoch  plan.Epoch
@@ -229,7 +232,7 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 	used := max(m.seen.Epoch, v.Links.Newest.Epoch)
 	if v.ResumedIn > 0 && used > 0 {
 		// The store may have forgotten earlier leaps too. Its term is the date, which keeps ahead of them unless the clocks have gone back.
-		used = max(used+forgottenEpochs, plan.Epoch(v.ResumedIn/termsPerEpoch))
+		used = max(used+forgottenEpochs, EpochOfDate(v.ResumedIn))
 	}
 	m.mine = Head{Epoch: m.epochAfter(used), Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard, Tired: v.Tired}
 	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why, ResumedIn: v.ResumedIn}

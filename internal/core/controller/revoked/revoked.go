@@ -82,6 +82,17 @@ func (r Record) listWith(call Call, at int64) []proto.Revocation {
 	return list
 }
 
+// WithRestored adds a backup's revocations, but for viewers that have had a call since.
+func (r Record) WithRestored(backup Record, now time.Time) Record {
+	for _, old := range backup.List {
+		if len(r.List) < proto.MaxRevocations && !slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Viewer == old.Viewer }) {
+			r.List = r.listWith(Call{Viewer: old.Viewer, Revoked: true}, old.At)
+		}
+	}
+	r.Version = max(r.Version+1, backup.Version+1, now.UnixMilli())
+	return r
+}
+
 // WithoutWalkIns drops the revocations of open doors' tickets that were made by a time. Only With gives that a version.
 func (r Record) WithoutWalkIns(by time.Time) Record {
 	r.List = slices.DeleteFunc(slices.Clone(r.List), func(r proto.Revocation) bool {
