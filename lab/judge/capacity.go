@@ -49,7 +49,7 @@ func (l slotList) byEdge() (lists []slotList) {
 	return lists
 }
 
-func (v *Verdict) checkCapacity() {
+func (v *Verdict) readSlots() {
 	v.slots = map[string]slotList{}
 	for _, s := range v.run.slots {
 		_, known := v.s.LinkID(s.Link)
@@ -61,6 +61,9 @@ func (v *Verdict) checkCapacity() {
 		}
 		v.slots[s.Link] = append(v.slots[s.Link], s)
 	}
+}
+
+func (v *Verdict) checkCapacity() {
 	for _, link := range v.s.Links {
 		senders := v.slots[link.ID].byEdge()
 		for _, own := range senders {

@@ -79,7 +79,7 @@ func TestEachBreachByEdgesIsCaught(t *testing.T) {
 	}
 }
 
-func TestAnEdgesFaultStrikesEveryViewer(t *testing.T) {
+func TestAnEdgesFaultStrikesItsViewers(t *testing.T) {
 	r := onEdges(t)
 	r.stallBefore(11, 1.5)
 	r.usage = []record.Usage{{T: 40, Role: "edge", CPUSeconds: 10}}
@@ -98,5 +98,26 @@ func TestTheOptimumNeedsOneEdge(t *testing.T) {
 		if got := solve(s, 25, []int{0}, nil, []float64{0, math.Ln2, 2 * math.Ln2}).fair; !slices.Equal(got, want) {
 			t.Errorf("with one of %s edges cut, the fair rungs are %v, want %v", edges, got, want)
 		}
+	}
+}
+
+func TestBugAFaultOfAnotherEdgeExcusesNoStall(t *testing.T) {
+	r := onEdges(t, `"edges": 2`, `"edges": 3`, `"node": "e0"`, `"node": "e2"`)
+	r.faults[1].Node = "e2"
+	r.stallBefore(11, 1.5)
+	wantBreach(t, r.Judge(), service, "steady wait")
+}
+
+func TestAnEdgesReturnExcusesOnlyTheViewersThatItTakesBack(t *testing.T) {
+	r := onEdges(t)
+	r.stallBefore(17, 1.5)
+	wantBreach(t, r.Judge(), service, "steady wait")
+	for i := range r.slots {
+		if r.slots[i].T > 33 {
+			r.slots[i].Edge = "e0"
+		}
+	}
+	if v := r.Judge(); !v.Held() {
+		t.Errorf("%+v", v.Promises)
 	}
 }

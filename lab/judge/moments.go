@@ -2,8 +2,10 @@ package judge
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -24,7 +26,30 @@ func (v *Verdict) concerns(node string, viewer int, t float64) bool {
 	return v.s.PathsAt(viewer, t)[node] > 0 || v.s.IsEdge(node)
 }
 
-// steady tells whether the viewer, its own links and the edges have been left alone for a while.
+// strikes tells whether a fault, which began or ended at some time, has touched the viewer by t. An edge's has only if that edge has
+// sent on one of the viewer's links, from a segment before.
+func (v *Verdict) strikes(node string, viewer int, at, t float64) bool {
+	if at > t || at <= t-settleS {
+		return false
+	}
+	paths := v.s.PathsAt(viewer, t)
+	if !v.s.IsEdge(node) {
+		return paths[node] > 0
+	}
+	sentOn := func(link string) bool {
+		return slices.ContainsFunc(v.slots[link].after(at-segmentS).until(t+slotS+skewS), func(s record.Slot) bool {
+			return s.Edge == node && (s.GrantedKbps > 0 || float64(s.SentBytes) >= bytesAt(v.s.Ladder[0], slotS))
+		})
+	}
+	for link := range paths {
+		if sentOn(link) {
+			return true
+		}
+	}
+	return v.s.Viewers[viewer].Unlocated && sentOn(unlocated) || everyEdgeIsDown(v.s, at-skewS)
+}
+
+// steady tells whether the viewer, its own links and their senders have been left alone for a while.
 func (v *Verdict) steady(viewer int, t float64) bool {
 	for _, i := range v.s.EventsOf(viewer) {
 		if disturbs(&v.s.Events[i], t) {
@@ -32,7 +57,7 @@ func (v *Verdict) steady(viewer int, t float64) bool {
 		}
 	}
 	for _, i := range v.s.Faults() {
-		if e := &v.s.Events[i]; disturbs(e, t) && v.concerns(e.Node, viewer, t) {
+		if e := &v.s.Events[i]; v.strikes(e.Node, viewer, e.AtS, t) || v.strikes(e.Node, viewer, e.EndS(), t) {
 			return false
 		}
 	}

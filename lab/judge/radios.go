@@ -114,12 +114,6 @@ func (v *Verdict) isRadio(name string) bool {
 	return ok && v.s.Links[link].IsRadio()
 }
 
-// informed tells whether the system was told enough to know the viewer's fair rung.
-func (v *Verdict) informed(viewer int) bool {
-	const mostError = 0.1
-	return !v.s.OnWiFi(viewer) || !v.s.Viewers[viewer].Unlocated && v.s.Locator.RateEveryS > 0 && v.s.Locator.RateError <= mostError
-}
-
 // checkAirtime catches a radio that gave each of its phones its own ceiling.
 func (v *Verdict) checkAirtime() {
 	usedS := map[string]float64{}

@@ -93,18 +93,19 @@ func TestEachBreachOnARadioIsCaught(t *testing.T) {
 	}
 }
 
-func TestTheFairRungIsPromisedOnlyWithAGoodRate(t *testing.T) {
+func TestBugRoughRatesExcuseNoUnfairRung(t *testing.T) {
 	for name, blind := range map[string]func(*scenario.Scenario){
 		"no rate":      func(s *scenario.Scenario) { s.Locator.RateEveryS = 0 },
 		"a rough rate": func(s *scenario.Scenario) { s.Locator.RateError = 0.3 },
-		"no radio":     func(s *scenario.Scenario) { s.Viewers[0].Unlocated = true },
 	} {
-		r := onARadio(t, `"for_s": 4`, `"for_s": 1`)
-		r.dropToLowest(8)
-		blind(r.Scenario)
-		if v := r.Judge(); !v.Held() || v.Measures["two_under_fair"] != 1 {
-			t.Errorf("%s: %+v, with %v", name, v.Promises, v.Measures)
-		}
+		t.Run(name, func(t *testing.T) {
+			r := onARadio(t, `"for_s": 4`, `"for_s": 1`)
+			if blind(r.Scenario); !r.Judge().Held() {
+				t.Fatalf("%+v", r.Judge().Promises)
+			}
+			r.dropToLowest(8)
+			wantBreach(t, r.Judge(), service, "two rungs under")
+		})
 	}
 }
 

@@ -137,7 +137,7 @@ func (v *Verdict) measureQuality() {
 		}
 		twoUnder.add(g.Rung < fair-1)
 		needless.add(g.Rung < least)
-		v.require(g.Rung >= least || !v.informed(w.Viewer), service, "no steady viewer is two rungs under its fair one",
+		v.require(g.Rung >= least || v.s.Viewers[w.Viewer].Unlocated, service, "no steady viewer is two rungs under its fair one",
 			func() string { return fmt.Sprintf("%v; its fair rung is %d, and rung %d fits", g, fair, least) })
 		fans[w.Viewer].surplus += v.utility[g.Rung] - v.utility[max(fair, 0)]
 		fans[w.Viewer].segments++

@@ -100,6 +100,9 @@ func (r *Run) Judge() *Verdict {
 	v.dateFilming()
 	v.checkFilming()
 	v.readViewings()
+	if coordinated {
+		v.readSlots()
+	}
 	v.solveOptima()
 	v.leaveOutHostile()
 	v.checkBytes()

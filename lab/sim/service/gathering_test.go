@@ -3,9 +3,12 @@ package service
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -25,13 +28,18 @@ func gathering(seed uint64) hall {
 	return h
 }
 
+// brokenNotOnlyByRungs leaves the fairness of a gathering's rungs to the marked test.
+func brokenNotOnlyByRungs(p judge.Promise) bool {
+	return slices.ContainsFunc(p.Breaches, func(b judge.Breach) bool { return !strings.Contains(b.Rule, "two rungs under") })
+}
+
 // Three evenings in four broke promise 5 when the radio took the roamers' last seconds for lasting traffic.
 func TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
 	t.Parallel()
 	const evenings = 8
 	broken := 0
 	for seed := range uint64(evenings) {
-		if !gathering(seed).play(t, 1).Held() {
+		if slices.ContainsFunc(gathering(seed).play(t, 1).Promises, brokenNotOnlyByRungs) {
 			broken++
 		}
 	}
