@@ -4,7 +4,16 @@
 
 One such wait was traced, on network 10 of a phone without [N-phone-73](n-phone-73-heavy-scene-on-full-links.md)'s forecast, which breaks on 4 of 200. A spare's trial timed it rightly, at 125 kbit/s.
 A second later the phone believed its link again, whose status still told the first guess of 20 Mbit/s. So it preferred that spare to a path of 270 kbit/s.
-Ignoring a status that tells exactly the guess left 2 of 200, one of them new. That is no mend, and it was not taken.
+Ignoring a status that tells exactly the guess left 2 of 200, one of them new. That alone is no mend.
+
+With [N-check-7](n-check-7-slow-wire-in-an-ordinary-hall.md)'s mend the hall broke on 7 networks of 100, one of them pinned. Four causes were traced and mended:
+
+- That status. The phone now ignores the guess from a link whose path it has timed.
+- A trial's last round was topped up, so the spare's first real parts waited behind a second of bytes.
+- A shaper lets a train pass at once. The link took the silence that pays for it for a rate of 20 to 50 kbit/s (`TestBugTheSilenceAfterATrainIsNotTakenForACrawl`).
+- A path kept the guess of 20 Mbit/s for 6 s while its wire was in doubt. Any sample now replaces it.
+
+That leaves 3 of 200. In the one that was traced, a fan whom its first seconds had put far behind gave up a segment that had begun to play.
 
 The rest is from while spares were swapped.
 

@@ -63,13 +63,14 @@ func (p *Phone) choose(now time.Duration, i int, late bool) Choice {
 			g.Rung = min(g.Rung, told.Grant.Rung)
 		}
 	}
+	lead := v.Plays(now, v.Start(i)) - now
 	s := abr.Situation{
 		Ladder: ladder, Weight: v.Weight, Speed: v.Speed, Settled: now >= c.settledAt, Late: late,
 		InHand: v.InHand(now), Aim: p.aim.At(now), Extra: p.aim.Extra(now), Stalled: v.Stalls + v.stalled(now),
-		Lead: v.Plays(now, v.Start(i)) - now, Skip: v.Lead, Parts: int(v.Kept(i)),
+		Lead: lead, Skip: v.Lead, Parts: int(v.Kept(i)),
 		Rates: abr.Rates{
 			Paths: ps.Reach(), Peak: ps.Peak(), Burst: ps.Bring(abr.StartWithin),
-			Granted: v.Speed.Of(ladder[g.Rung]), Sure: ps.Dependable(g, v.Weight.Of), Most: ps.Most(v.Needs), Left: ps.Left(g, v.Weight.Of),
+			Granted: v.Speed.Of(ladder[g.Rung]), Sure: ps.Dependable(g, v.Weight.Of), Most: ps.Most(v.Needs), Left: ps.Left(now, lead > abr.InGoodTime, g, v.Weight.Of),
 		},
 	}
 	s.Pressed = !ps.Planned() || slices.ContainsFunc(ps.All, func(a *paths.Path) bool { return s.InHand <= proto.RepairTime+10*a.Status.RoundTrip })

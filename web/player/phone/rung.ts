@@ -2,6 +2,7 @@
 import {
   GRANT_LIFE,
   Grade,
+  IN_GOOD_TIME,
   MAX_RUNGS,
   MOST_BUFFER,
   NO_CEILING,
@@ -72,7 +73,7 @@ export class Chooser {
       granted: Math.ceil(ladder[grant.rung] / 2 ** v.speed),
       sure: paths.dependable(grant, (rate) => v.weight.of(rate)),
       most: paths.most((bitrate) => v.needs(bitrate)),
-      left: paths.left(grant, (rate) => v.weight.of(rate)),
+      left: paths.left(now, v.plays(now, v.start(i)) - now > IN_GOOD_TIME, grant, (rate) => v.weight.of(rate)),
       burst: paths.bring(START_WITHIN),
       inHand: v.inHand(now),
       aim: this.aim.at(now),

@@ -24,8 +24,8 @@ const (
 	StartWithin = 45 * time.Millisecond
 	// bearable is the stall after which a live viewing gives a segment up.
 	bearable = plan.Slot
-	// inGoodTime leaves a segment that begins again the time for a rescue.
-	inGoodTime = 3 * proto.RepairTime
+	// InGoodTime leaves a segment that begins again the time for a rescue.
+	InGoodTime = 3 * proto.RepairTime
 )
 
 // Situation is all that a choice is made from.
@@ -145,10 +145,10 @@ func (s *Situation) worthBeginning(fresh *Begun) bool {
 	}
 	goingOn, afresh := s.forecast(s.Begun, s.Paths/2), s.forecast(fresh, s.Paths/2)
 	saved, thrown := goingOn.bytes-afresh.bytes, s.forecast(&Begun{Rung: s.Begun.Rung}, s.Paths).bytes-goingOn.bytes
-	if s.Begun.Have[0] == media.AllSlices && afresh.lead > s.Lead-inGoodTime && s.forecast(s.Begun, s.Paths*3/4).lead <= s.Lead {
+	if s.Begun.Have[0] == media.AllSlices && afresh.lead > s.Lead-InGoodTime && s.forecast(s.Begun, s.Paths*3/4).lead <= s.Lead {
 		return false // it would give a key frame in hand for one that may be late, and the rest looks like coming in time
 	}
-	return s.Late && saved > 0 && (thrown == 0 || s.Pressed && thrown <= saved || s.InHand == 0) && afresh.lead <= max(s.Lead-inGoodTime, goingOn.lead)
+	return s.Late && saved > 0 && (thrown == 0 || s.Pressed && thrown <= saved || s.InHand == 0) && afresh.lead <= max(s.Lead-InGoodTime, goingOn.lead)
 }
 
 // forecast is how a segment would go. So many bytes are yet to come. They must begin to by lead before it plays, and leave so much in hand.

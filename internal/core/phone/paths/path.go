@@ -119,7 +119,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 			a.Latest, a.greeted = slices.Clone(m.Statement), true
 		}
 	case *proto.Status:
-		if a.hearStatus(now, m); a.timed > 0 && now < a.began+peakTime { // it may be from before its link heard of the trial
+		if a.hearStatus(now, m); a.timed > 0 && (now < a.began+peakTime || m.PathKbps == plan.Guess) { // it may be from before its link heard of the trial
 			a.Status.PathKbps = 0
 		}
 		a.hearPlacement(&a.leg)

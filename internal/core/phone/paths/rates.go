@@ -62,13 +62,16 @@ func (ps *Set) Dependable(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps p
 
 // Left is what remains of a grant if most of it, and most of the last segments' bytes, were on paths that are now down. Otherwise it is 0. A link that fails sends all its
 // phones to its neighbours at once, before any ceiling can tell of it. So unless a link has room to spare, it counts only for the phone's share.
-func (ps *Set) Left(g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
+//
+// If the phone can wait, a path that has only just fallen silent gets the time for one more repair by TCP.
+func (ps *Set) Left(now time.Duration, canWait bool, g plan.Grant, weigh func(plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
 	var lost, all plan.Kbps
 	var missed, brought int
 	for _, a := range ps.All {
 		share := g.On(a.Crosses)
+		justSilent := a.IsConnected() && a.silentAt() <= now && now < a.silentAt()+proto.RepairTime*3/2
 		switch all, brought = all+share, brought+a.lately; {
-		case a.Grade == Down && a.stops && !a.OnProbation(): // most likely it has lost packets again, and its link is well
+		case a.Grade == Down && !a.OnProbation() && (a.stops || canWait && justSilent): // most likely it has lost packets, and its link is well
 		case a.Grade == Down:
 			lost, missed = lost+share, missed+a.lately
 		case a.Status.Ceiling == proto.NoCeiling:

@@ -1,5 +1,5 @@
 // All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
-import { GRANT_LIFE, Grade, NO_CEILING, PathState, SILENT_AFTER, Stage } from "../../generated";
+import { GRANT_LIFE, Grade, NO_CEILING, PathState, REPAIR_TIME, SILENT_AFTER, Stage } from "../../generated";
 import { type Position, parseID } from "../../media";
 import {
   type Duration,
@@ -164,12 +164,13 @@ export class Paths {
     return Math.max(1, kbps);
   }
 
-  left(grant: Grant, weigh: (rate: Kbps) => Kbps): Kbps {
+  left(now: Duration, canWait: boolean, grant: Grant, weigh: (rate: Kbps) => Kbps): Kbps {
     let [kbps, lost, all, missed, brought] = [0, 0, 0, 0, 0];
     for (const a of this.all) {
       const share = shareOn(grant, a.crosses);
       [all, brought] = [all + share, brought + a.lately];
-      if (a.grade === Grade.Down && a.stops && !a.probe) continue;
+      const justSilent = a.connected && a.silentAt <= now && now < a.silentAt + (REPAIR_TIME * 3) / 2;
+      if (a.grade === Grade.Down && !a.probe && (a.stops || (canWait && justSilent))) continue;
       if (a.grade === Grade.Down) [lost, missed] = [lost + share, missed + a.lately];
       else if (a.status.ceiling === NO_CEILING) kbps += a.kbps;
       else kbps += Math.min(a.kbps, weigh(Math.max(div(3 * share, 2), this.ladder()[0])));
