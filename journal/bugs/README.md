@@ -180,6 +180,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-meter-16](n-meter-16-weak-paths-hide-a-sag.md) | Where most paths are weak, a link misses a sag of its wire | Mended |
 | [N-meter-17](n-meter-17-a-liar-beside-weak-paths.md) | Beside many weak paths, one lying phone can hide a sag | **Open** |
 | [N-meter-18](n-meter-18-a-twelfth-sways-a-trial.md) | Where every path has faded, a twelfth of the phones can make a whole wire seem slow | **Open** |
+| [N-meter-19](n-meter-19-standing-queue.md) | A fan asked for the lowest rung beside a slow wire, where 2 or 3 was fair | Mended |
 | [N-origins-1](n-origins-1-late-file-forgotten.md) | A confirmed replay whose file was read late did not play until the next restart | Mended |
 | [N-origins-1](n-origins-1-tombstones-at-the-start.md) | An origin's start waited for its disk to take tombstones | Mended |
 | [N-origins-2](n-origins-2-first-answer.md) | A stolen link that answers a tap first can start it with footage that no statement yet shows to be wrong | Mended |
@@ -244,7 +245,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-plan-15](n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
 | [N-plan-16](n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | Mended |
 | [N-check-18](n-check-18-judge-misses-short-overlaps.md) | The judge passed a link that was booked twice for a second | Mended |
-| [N-check-19](n-check-19-judge-narrower-than-promise-5.md) | The judge is narrower than promise 5 | **Open** |
+| [N-check-19](n-check-19-judge-narrower-than-promise-5.md) | The judge was narrower than promise 5 | Mended |
+| [N-check-20](n-check-19-judge-narrower-than-promise-5.md) | Unlocated phones stay two rungs under fair | **Open** |
 | [N-link-5](n-link-5-gathering.md) | Watchers lost their places when others roamed onto their radio | Mended, but for the fastest crowds |
 | [N-link-6](n-link-6-removed-edge.md) | An edge that had left the venue file sent on a whole link beside its sender | Mended |
 | [N-link-7](n-link-7-places-with-no-plans.md) | With no controllers, watchers lost their places to those who waited | Mended |

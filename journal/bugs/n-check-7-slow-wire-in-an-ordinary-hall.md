@@ -70,6 +70,5 @@ The two rows before the last failed `TestBugAPathThatFadedLongAgoDoesNotUnsettle
 
 What is left is the wire's estimate. It stays a fifth to a half too high for up to 12 s while round trips grow past a second, which a trial should see.
 
-**The last row is not in the tree yet.** It is the commit "meter: let a weak path's rate outlast a jam of its wire", with its test, and the revert of that follows it.
-With it the three `long-faults` evenings had 1 such segment and not 11. But `TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan` fails, and that has not been traced. Its hall breaks on one network in a hundred anyway (N-phone-63).
-Trace that first, then run the rest of `lab/sim/service`, of which a third was not run with it, and wild nights.
+The last row is in the tree, with [N-meter-19](n-meter-19-standing-queue.md)'s mends. A jammed wire that is written to above its estimate is also tried after one measurement, since its busy spells are too short for two.
+`TestBugAWeakPathOutlastsTheJamOfASlowWire` holds the gain. The hall now breaks on about one network in twenty, and not nine in ten.

@@ -41,6 +41,7 @@ type capacity struct {
 	running   spell // the measurement, which leaves out what arrives before countFrom
 	countFrom time.Duration
 	last      plan.Kbps // the one before it, in this busy spell
+	starving  bool      // that one was starved
 	// So many measurements in a row were pressed, and near their mean, which is level.
 	levels int
 	level  plan.Kbps
@@ -102,7 +103,7 @@ func (w *Wire) count(now time.Duration, tick spell) {
 		w.running.add(tick)
 		return
 	}
-	w.levels, w.last, w.announcedAt = 0, w.carried, now
+	w.levels, w.last, w.starving, w.announcedAt = 0, w.carried, false, now
 	if !w.slow() || w.rate <= w.carried || w.ticks.Thrifty { // a slow wire is spared, so it may be full only in short bursts, which add up
 		w.running = spell{}
 	}
@@ -177,12 +178,15 @@ func (w *Wire) measure(now time.Duration) {
 		kbps = min(max(m.kbps(), 1), w.pace)
 	}
 	w.compare(kbps)
+	w.starving = m.starved()
 	var suspected plan.Kbps
 	switch proven := now < w.verdict.provenUntil; {
 	case kbps > w.pace*keepUpPercent/100:
 		w.forget()
 	case w.ticks.Thrifty && w.slow() && alike(kbps, w.carried):
 		w.carried, w.settledAt = (3*w.carried+kbps)/4, now
+	case kbps > w.carried*3/2 && !w.ticks.Thrifty && !m.pressed() && w.flight.isClear(): // bursts that a low plan keeps short show only a part of it
+		w.rise(now, 3*kbps)
 	case kbps > w.carried && (w.ticks.Thrifty || kbps > 2*w.last):
 		w.rise(now, kbps*3/2)
 	case kbps > w.carried && !alike(kbps, w.carried):
@@ -246,6 +250,8 @@ func (w *Wire) suspect(now time.Duration, kbps plan.Kbps) plan.Kbps {
 	case !w.slow() && 16*kbps < w.pace && !starved: // a wire that slow would have starved its paths
 	case w.levels >= leastLevels, w.levels >= 2 && w.slow() && (starved || alike(kbps, w.found)):
 		return w.level
+	case now < w.jammedUntil && w.rate > w.carried: // so slow a wire is busy in spells too short for two measurements
+		return kbps
 	case w.slow() && alike(kbps, w.carried):
 		w.settledAt, w.spent = now, 0
 	}

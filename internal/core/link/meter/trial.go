@@ -46,6 +46,7 @@ type verdict struct {
 	// The wire was last cleared at clearedAt, of delivering no more than cleared. That holds for clearFor.
 	cleared             plan.Kbps
 	clearedAt, clearFor time.Duration
+	starved             bool // its paths were, before that trial
 }
 
 // stint is what one path has delivered while it had a backlog, in the measurement that began at from.
@@ -118,9 +119,20 @@ func (w *Wire) drains() bool {
 	return t.drains < mostDrains && full
 }
 
+// prior is what the last trial counts for in this one. That the wire was full at one rate says nothing of a far lower one at which no path starves.
+func (w *Wire) prior() float64 {
+	if t := &w.trial; 8*t.kbps < 7*w.found && !t.before.starved() {
+		return 1
+	}
+	return max(1, w.verdict.prior)
+}
+
 // mayTry tells whether a trial at so many kbit/s could bring news.
 func (w *Wire) mayTry(now time.Duration, kbps plan.Kbps) bool {
 	v := &w.verdict
+	if w.slow() && w.starving && !v.starved { // holding back relieves a wire that was only just full too little to show
+		return true
+	}
 	return now >= v.clearedAt+v.clearFor || 10*kbps < 7*v.cleared || 4*kbps > 5*v.cleared && now >= v.clearedAt+v.clearFor/3
 }
 
@@ -155,7 +167,7 @@ func (w *Wire) observe(now time.Duration, tick spell) {
 	case !w.slow() && 4*t.during.kbps() < 3*w.rate: // it had too little to send, which would have relieved any path
 		w.forget()
 		w.running, w.levels = spell{}, 0
-	case t.relief()*max(1, w.verdict.prior) > convicts:
+	case t.relief()*w.prior() > convicts:
 		w.convict(now)
 	case w.drains():
 		t.during, t.stints, t.drains, t.from = spell{}, nil, t.drains+1, now+w.drain()+w.flight.roundTrip()
@@ -178,9 +190,9 @@ func (w *Wire) convict(now time.Duration) {
 
 // acquit ends a trial that has not. A trial can err, so a wire that the last one convicted is only given a little more, and tried again.
 func (w *Wire) acquit(now time.Duration) {
-	relief, kbps, last := w.trial.relief(), w.trial.kbps, w.verdict
+	relief, kbps, starved, last := w.trial.relief(), w.trial.kbps, w.trial.before.starved(), w.verdict
 	w.release(now)
-	w.verdict = verdict{prior: min(relief, (unsure+mostPrior)/2), cleared: kbps, clearedAt: now}
+	w.verdict = verdict{prior: min(relief, (unsure+mostPrior)/2), cleared: kbps, clearedAt: now, starved: starved}
 	if last.prior == mostPrior {
 		return
 	}

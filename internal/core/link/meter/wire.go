@@ -12,6 +12,8 @@ const (
 	burstTime = 10 * time.Millisecond
 	// While a fall is being measured, a path is fed as if so many shared what the wire delivers.
 	fallShares = 32
+	// A slow wire is written to and booked at slowPercent of its estimate, which can be 3% too high. A queue that stands there halves what a weak path brings.
+	slowPercent = 95
 	// LeastWitnesses is how many phones may well be slow at once, however few a link has.
 	LeastWitnesses = 3
 )
@@ -25,7 +27,7 @@ const AckCost = headerBytes
 // Wire paces a link's writes, and estimates how much the link carries (capacity.go). Its rates include headers.
 //
 // The link writes at the rate that it was told. A slow wire would draw in every path: a tap would get only an equal share of it, and
-// that share would pass for the path's rate. So once a wire has been found slow, the link writes just under what it carries. Every few
+// that share would pass for the path's rate. So once a wire has been found slow, the link writes a little under what it carries. Every few
 // seconds it writes more, to see whether more arrives.
 type Wire struct {
 	ticks Ticks
@@ -63,6 +65,8 @@ type Wire struct {
 	granted       plan.Kbps // in the last slot
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
+
+	jammedUntil time.Duration // see jam.go
 }
 
 // NewWire returns the meter of a wire that is said to carry told.
@@ -161,7 +165,7 @@ func (w *Wire) Begin(now time.Duration, ticks Ticks) {
 	w.recent, w.tickedAt = int(time.Duration(w.recent)*(measureTime/2)/(measureTime/2+now-w.tickedAt)), now
 	rate := w.rate
 	if now < w.verdict.provenUntil && w.flight.pending > w.mostPending { // writing more has only built a queue
-		rate = min(rate, w.carried*99/100)
+		rate = min(rate, w.carried*slowPercent/100)
 	}
 	if more := rate.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
 		w.tokens, w.filledAt = min(w.tokens+more, w.rate.Bytes(burstTime+w.ticks.Late)+packetBytes), now
@@ -216,6 +220,7 @@ func (w *Wire) arrived(now time.Duration, bytes int, late bool) {
 // End ends a tick. held says that the link had to leave bytes unwritten for which a socket had room. So many viewers may be
 // slow on purpose, and cannot show that the wire is.
 func (w *Wire) End(now time.Duration, held bool, liars int) {
+	w.reviewJam(now)
 	f := &w.flight
 	if f.waiting == 0 {
 		w.flowedAt = now
@@ -250,7 +255,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 
 // hold keeps the link under its estimate for a while. That is short at first, since the first measurement is rough and many sags are soon over.
 func (w *Wire) hold(now time.Duration) {
-	w.rate, w.raiseAt = w.carried*99/100, now+min(holdTime, (now-w.wholeAt)/8)
+	w.rate, w.raiseAt = w.carried*slowPercent/100, now+min(holdTime, (now-w.wholeAt)/8)
 	w.levels, w.found = 0, w.carried
 	w.settle(now)
 }
@@ -273,5 +278,9 @@ func (w *Wire) Pace() plan.Kbps { return w.pace }
 
 // Bookable is so many percent of what a plan could grant, allowing for what else the wire carries.
 func (w *Wire) Bookable(percent int) plan.Kbps {
-	return min(max(0, w.Kbps()-w.overheadKbps).Payload()*plan.Kbps(percent)/100, w.Declarable())
+	kbps := w.Kbps()
+	if kbps < w.pace && !w.ticks.Thrifty {
+		kbps = kbps * slowPercent / 100
+	}
+	return min(max(0, kbps-w.overheadKbps).Payload()*plan.Kbps(percent)/100, w.Declarable())
 }
