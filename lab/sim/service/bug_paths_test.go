@@ -59,7 +59,7 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 
 func TestBugAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-63") {
+	if knownbug.MayFail(t, "N-phone-63") {
 		return
 	}
 	h := weakSpares()
