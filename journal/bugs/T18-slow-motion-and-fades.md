@@ -10,3 +10,8 @@ The simulation has 44, with or without that, and 43 to 58 with no lead, no narro
 
 **T16-3, open on radios.** With 36 fans, and a sender that cannot reach some, 30 played on 27 places, and stalled for up to 0.6 s. Real processes had no stall without the cut. The simulated test has them without it too,
 so it may show a second cause. `TestBugGuestsOnAnOverfullRadioStallNoWatcher`
+
+That second cause is mended: a radio gave places up to 99% of its time, and now keeps a wire's reserve from newcomers whom promise 5 does not cover. `TestBugARadioCarriesAllThePlacesThatItGives`
+
+The first is that loans go by a radio's wire. So a guest takes an equal half of the time, and the sender takes that for other traffic, which the plan then counts twice. Two tries failed, at 396 stalls before.
+Adding the guests' time to the usual time kept every place, but gave 556. Also reckoning loans and the fifth slot in airtime gave 383: the guest then sent in bursts, and its loan swung to nothing.

@@ -1,10 +1,12 @@
 # T33-1: a phone on a radio is never granted its second link
 
-**This is open, and nothing has been tried.** Found by an independent record of clients. Apps on a radio that also reached an idle wire played rung 1 where 3 was fair.
+Found by an independent record of clients. Apps on a radio that also reached an idle wire played rung 1 where 3 was fair.
 
 **Cause.** Radios and wires are solved apart. `overWiFi` passes a viewer on only if its radio gives it no rung, or is drained. The judge's optimum makes the same assumption (`cellsAt`), so no simulation shows it.
 
-**A design.** Make every such viewer a lodger (`drains.go`), so that it takes nobody's place on a wire. Keep it there once its base on the wires exceeds its rung on the radio, and leave it out of the radio's next plan.
-One that loses on the wires must also be left out there, or it lowers the others for nothing. That needs a memory of each viewer's side, and a rule for trying the other again.
+**Fix.** Such a viewer is planned on one side, which the last plan shows. It changes only if an equal share of the other side, or all that is unbooked there, carries a higher rung (`solver/sides.go`).
+A trial on both sides was rejected, since the side that loses would have lowered others for nothing.
 
-**Test.** `TestBugAPhoneOnARadioIsGrantedItsIdleSecondLink` is expected to fail.
+**Cost.** One more pass over the reports, in venues with both radios and wires. No grant is split between a radio and a wire, so such a viewer gets at least half of what both together could give it.
+
+**Tests.** `TestBugAPhoneOnARadioIsGrantedItsIdleSecondLink`, `TestPhonesThatAllReachARadioAndAWireSettleOnBoth`.

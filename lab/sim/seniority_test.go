@@ -104,3 +104,13 @@ func TestBugWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControl
 	failEdge(t, 2, scenario.Pause, noControllersFrom(15))
 	failEdge(t, 2, scenario.Pause, noControllersFrom(0))
 }
+
+func TestBugARadioCarriesAllThePlacesThatItGives(t *testing.T) {
+	t.Parallel()
+	s := oneWire(36)
+	s.Links[0].Kbps, s.Links[0].Air, s.Locator = 1_000_000, 0.88, scenario.Locator{AfterS: 1, RateEveryS: 1}
+	for i := range s.Viewers {
+		s.Viewers[i].Paths = scenario.Paths{"L0": 7000}
+	}
+	watched{watchers: 24, overS: 0.05, fromS: 20}.play(t, s)
+}

@@ -2,6 +2,7 @@ package solver
 
 import (
 	"sort"
+	"sync/atomic"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -25,6 +26,9 @@ type history struct {
 	links   map[plan.LinkID]gauge
 	viewers []memory // sorted by viewer
 	before  []memory // the list of the plan before; the two swap their memory
+	absent  map[plan.ViewerID]absence
+	// turnedAway says that the last plan had a viewer waiting whose paths would have carried the lowest rung.
+	turnedAway atomic.Bool
 }
 
 // memory is what is remembered of one viewer.

@@ -34,6 +34,7 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 func (s *Solver) readViewers(slot uint64, reports []plan.Report, last []plan.Grant) {
 	s.history.viewers, s.history.before = resize(s.history.before, len(reports)), s.history.viewers
 	s.inParts(len(reports), func(first, end int) { s.readPart(slot, reports[first:end], first, last) })
+	s.noteAbsences(slot, reports, last)
 }
 
 // readPart walks the reports from first on, the last plan and the history side by side. All are sorted by viewer.
@@ -50,7 +51,7 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 		s.hopes[s.places[first+i]] = s.readPaths(v, r, m)
 		m.pace(v, r, held)
 		s.readWish(v, shares)
-		s.readPlace(v, &m.place, shares)
+		s.readPlace(slot, v, m, shares)
 		s.tenures[s.places[first+i]] = m.place.tenure
 	}
 }

@@ -2,6 +2,7 @@ package solver
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -13,16 +14,51 @@ import (
 //   - The reserve. A change of edge costs the wire handshakes and a short gap. At the lowest rung there is nothing to shed, so buffers pay for
 //     that, and only room on the wire refills them. Those who have places may use it, so a small dip in the link's offer costs none.
 //   - The places of viewers who have only just lost them, as while a phone looks for an edge that it can reach.
+//
+// A viewer who is away for longer, as at an edge that is cut off from the controllers, loses its place but not its tenure. If it returns
+// still playing, it is the last to come who give way.
+
+// recallSlots is for how long: a minute.
+const recallSlots = 120
 
 // place is what is remembered of a viewer's.
 type place struct {
 	link   plan.LinkID
 	slots  uint8 // for which it is still kept
-	tenure uint8 // slots for which it has been held, up to about two minutes
+	tenure uint8 // slots since it was given, up to about two minutes
+}
+
+// absence is the place of a viewer who lost it for want of a path or a report, and the slot in which that was.
+type absence struct {
+	tenure uint8
+	slot   uint64
+}
+
+// noteAbsences follows the reading of the viewers. It does nothing while no link turns anybody away.
+func (s *Solver) noteAbsences(slot uint64, reports []plan.Report, last []plan.Grant) {
+	h := &s.history
+	maps.DeleteFunc(h.absent, func(_ plan.ViewerID, a absence) bool { return slot-a.slot > recallSlots })
+	if !h.turnedAway.Swap(false) && len(h.before) > 0 {
+		return
+	}
+	before, i := past{remembered: h.before}, 0
+	for _, g := range last {
+		for i < len(reports) && reports[i].Viewer < g.Viewer {
+			i++
+		}
+		if g.Waiting || i < len(reports) && reports[i].Viewer == g.Viewer && s.viewers[s.places[i]].top != none {
+			continue
+		}
+		var m memory
+		if before.of(g.Viewer, &m, s.ladder); m.paths > 0 || len(h.before) == 0 && len(reports) > 0 { // or else it is on a radio
+			h.absent[g.Viewer] = absence{m.place.tenure, slot}
+		}
+	}
 }
 
 // readPlace is given the viewer's split in the last plan. One that is away and has no path is left with its place's link first.
-func (s *Solver) readPlace(v *viewer, p *place, shares []plan.Share) {
+func (s *Solver) readPlace(slot uint64, v *viewer, m *memory, shares []plan.Share) {
+	p := &m.place
 	if len(shares) > 0 {
 		*p = place{shares[0].Link, plan.AwaySlots, min(p.tenure, math.MaxUint8-1) + 1}
 	}
@@ -32,7 +68,10 @@ func (s *Solver) readPlace(v *viewer, p *place, shares []plan.Share) {
 	if p.slots = max(p.slots, 1) - 1; p.slots == 0 {
 		p.tenure = 0
 	}
-	if l := s.index[p.link] - 1; p.slots > 0 && l >= 0 && s.links[l].movable {
+	if a, was := s.history.absent[m.viewer]; was && v.top != none && v.stage != starting {
+		p.tenure, v.kept = uint8(min(uint64(a.tenure)+1+slot-a.slot, math.MaxUint8)), 0
+		s.readWish(v, nil)
+	} else if l := s.index[p.link] - 1; p.slots > 0 && l >= 0 && s.links[l].movable {
 		if v.stage = away; v.paths == 0 {
 			v.link[0] = uint16(l)
 		}

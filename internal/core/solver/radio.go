@@ -57,7 +57,7 @@ type radio struct {
 	room                  load
 	usual                 plan.Air
 	lowestOnly, unlocated bool
-	drained               bool
+	drained, turnsAway    bool
 	stations              []*station
 	// climbs is how much more may go to climbing viewers in this plan.
 	climbs plan.Air
@@ -103,6 +103,7 @@ func (r *radio) giveFloors(room load) {
 // need no more than an equal share of the time, then those who are playing, and then the cheapest.
 func (r *radio) admit() (all bool) {
 	r.stations = slices.DeleteFunc(r.stations, func(v *station) bool { return !v.at(0).within(r.room) })
+	r.keepReserve()
 	var lowest load
 	for _, v := range r.stations {
 		lowest = lowest.plus(v.at(0))
@@ -125,7 +126,30 @@ func (r *radio) admit() (all bool) {
 	for _, v := range r.stations {
 		r.raise(v)
 	}
-	return all
+	return all && !r.turnsAway
+}
+
+// keepReserve turns away the newcomers who would take the radio's reserve, as on a wire (places.go). Promise 5 covers those who need clearly less than an equal share.
+func (r *radio) keepReserve() {
+	room := r.room.air - r.room.air/plan.ReserveShare
+	equal := room / plan.Air(max(1, len(r.stations)))
+	mayWait := func(v *station) bool { return v.stage == starting && v.kept == none && v.at(0).air > equal }
+	for _, v := range r.stations {
+		if !mayWait(v) {
+			room -= v.at(0).air
+		}
+	}
+	r.stations = slices.DeleteFunc(r.stations, func(v *station) bool {
+		if !mayWait(v) {
+			return false
+		}
+		if v.at(0).air > room {
+			r.turnsAway = true
+			return true
+		}
+		room -= v.at(0).air
+		return false
+	})
 }
 
 // level is the equal time that fills some room, if nobody has less than its lowest rung or more than its top.

@@ -63,6 +63,7 @@ type Solver struct {
 // New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.
 func New(ladder plan.Ladder) *Solver {
 	s := &Solver{ladder: ladder, sectorSize: sectorSize}
+	s.history.absent = map[plan.ViewerID]absence{}
 	for speed := range s.rate {
 		for r, rate := range ladder {
 			s.rate[speed][r] = kbps(plan.Speed(speed).Of(min(rate, math.MaxInt32)))
@@ -127,7 +128,9 @@ func (s *Solver) writeGrants(grants []plan.Grant, first int) {
 		g, v := &grants[i], &s.viewers[place]
 		g.Viewer = memories[i].viewer
 		if v.rung == none {
-			g.Waiting = true
+			if g.Waiting = true; v.top != none {
+				s.history.turnedAway.Store(true)
+			}
 			continue
 		}
 		own := len(shares)

@@ -8,7 +8,8 @@ import (
 )
 
 // A phone is on one radio, so radios are independent of each other, and each is solved by itself (radio.go). No grant is split
-// between a radio and another link. A viewer whom its radio cannot serve is planned over its other links, if it has any.
+// between a radio and another link. A viewer whom its radio cannot serve is planned over its other links, if it has any. So is one that
+// is better off there (sides.go).
 //
 // A viewer whose radio is not known takes time from some radio, which sees that as other traffic. It is given no more than
 // three quarters of the usual viewer's time, since neither its solo rate nor its radio's crowd is known.
@@ -35,6 +36,9 @@ func (s *Solver) overWiFi(reports []plan.Report, links []plan.Status, last []pla
 			w.stations[i] = s.readStation(&reports[i], &w.memories[i], held)
 		}
 	})
+	for _, i := range s.preferWires(reports, links, last) {
+		w.stations[i] = station{radio: -1, rung: none}
+	}
 	w.associate()
 	s.inParts(len(reports), func(first, end int) {
 		for i := first * len(w.radios) / len(reports); i < end*len(w.radios)/len(reports); i++ {
