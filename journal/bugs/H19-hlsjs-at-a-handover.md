@@ -45,10 +45,14 @@ So the edges now keep the two apart in time (`hlsserver/switchover.go`). Four or
 - The plan has a stock player wait until the new sender lists it, so its first request there got 503, and hls.js paused for 1 s.
 - If an old part ends while the new playlist has a later segment, hls.js takes that one first, goes back, and loses it. That was three of the seven stills.
 
+## Begun segments
+
+At least three of the others were whole segments that the old sender had begun. As a guest it has a few hundredths of the link, and one took 4.7 s. The last row met none by chance.
+**A wrong guess:** that a guest need only lend its idle capacity. The marked test fails with that too, and passes without it on a link of 1 Gbit/s, so the limit is the guest's budget.
+A guest now borrows twice the bitrate of each such download. `TestBugTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays`
+
 ## Still open
 
-- At least three of the others were whole segments that the old sender had begun. As a guest it has a few hundredths of the link, and one took 4.7 s. The last row met none by chance.
-  **A wrong guess:** that a guest need only lend its idle capacity. The marked test fails with that too, and passes without it on a link of 1 Gbit/s, so the limit is the guest's budget.
 - With `live_delay_s: 1` there were 16 stills in 72 handovers before, and 18 with the first design. hls.js fetches again the segment that it is playing. The last design was not measured there.
 - Joining a segment's sound to its key frame was not tried.
 

@@ -23,8 +23,18 @@ Twenty evenings for each, the same ones.
 
 The last made the strong phones of a full radio wait (`TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio`), and was taken out again.
 
+That left 9 of 80 new evenings. In each, several roamers came within a second, each took a turn of every round, and the sender's window held only seven. On 60 of those evenings:
+
+| | Broke promise 5 | Covered wait p99, s |
+|---|---|---|
+| Before | 9 | 2.1 |
+| Beside roamers, a window of up to 3.4 times, and ceilings that leave their time free | 3 | 2.5 |
+| **A window of up to four times, reached sooner** | 1 | 3.2 |
+| That, and no narrowing for weak phones, or floors given up sooner too | 1 | 3.1 |
+
 ## Cost
 
+The roamers themselves wait about a second longer.
 When roamers really overfill a radio, its fans share the shortage for up to 6 s before the weakest wait alone.
 
 ## What is left

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import type { Answer, Feed } from "./discovery";
-import { HASH_BYTES, HEADER_FORMAT, Kind, SIGNATURE_BYTES } from "./generated";
+import { HEADER_FORMAT, Kind, SIGNATURE_BYTES } from "./generated";
 import { Programme } from "./programme";
 
 const links = [0, 1, 2].map((id) => ({ id, name: `L${id}`, url: "" }));
@@ -207,7 +207,7 @@ test("TestBugASilentEdgesListIsAsOldAsItsLastAnswer", async (t) => {
 test("TestBugAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne", async (t) => {
   const { programme, asked, say } = open(t);
   const statement = (name: string, signature: number) => {
-    const numbers = [HEADER_FORMAT, 1, Kind.Replay, 0, 0, 0, 0, 0, ...Array(2 * HASH_BYTES).fill(0)];
+    const numbers = [HEADER_FORMAT, 1, Kind.Replay, 0, 0, 0, 0, 0, ...Array(64).fill(0)];
     return btoa(
       String.fromCharCode(...numbers) + `${name}/withdrawn` + String.fromCharCode(signature).repeat(SIGNATURE_BYTES),
     );

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/loan"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -111,7 +112,28 @@ func (l *Link) need(now time.Duration) (lowest, wanted plan.Kbps) {
 	if at := l.control.placement; at == nil || at.Backup == l.Edge {
 		phones += fresh
 	}
-	return lowest, plan.Kbps(headroom * phones * float64(l.Ladder[0]))
+	return lowest, plan.Kbps(headroom*phones*float64(l.Ladder[0])) + l.begunKbps(now)
+}
+
+// begunKbps finishes the segments that stock players began at higher rungs while the edge was the sender. They cannot ask the next one for the rest.
+// The loan comes up to half a segment's time late, so it is twice their bitrate.
+func (l *Link) begunKbps(now time.Duration) (kbps plan.Kbps) {
+	for _, p := range l.paths {
+		if !p.isPhone() && p.Rung() > 0 && p.wishes.list[0].firstPart() < media.Parts && now < p.wishes.heardAt+proto.MostBuffer {
+			kbps += 2 * min(l.Ladder[p.Rung()], p.viewer.bitrate.kbps) / plan.Kbps(p.viewer.downloads())
+		}
+	}
+	return kbps
+}
+
+// downloads counts the viewer's paths that are owed something.
+func (v *viewer) downloads() (count int) {
+	for _, p := range v.paths {
+		if len(p.wishes.list) > 0 && p.wishes.list[0].firstPart() < media.Parts {
+			count++
+		}
+	}
+	return count
 }
 
 // borrows tells whether the edge may send only a guest's own part of the link, or what it is lent.

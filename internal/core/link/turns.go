@@ -23,6 +23,8 @@ const (
 	leadPerPercent, mostLead = 100 * time.Millisecond, 3 * plan.Slot
 	// The window is narrower by mostNarrowed once a path is narrowedBehind the others, or behind gatheredLack if they have more in hand.
 	mostNarrowed, narrowedBehind = 0.5, 400 * time.Millisecond
+	// Each roamer that has not been located takes a turn of every round. Beside several, the window widens from roamedLack on, by up to mostWidened.
+	roamedLack, mostWidened = 0.45, 3
 	// A path is lagging once it lacks so much of the live delay.
 	laggingLack = 0.5
 )
@@ -64,7 +66,11 @@ func (l *Link) pressure(now time.Duration) float64 {
 	}
 	behind := min(others, time.Duration((1-gatheredLack)*float64(l.settings.LiveDelay))) - starved
 	narrowing := min(max(float64(behind)/float64(narrowedBehind), 0), 1)
-	return (1-narrowing)*max(0, 2*l.lacking(others)-1) - narrowing*mostNarrowed
+	widening := max(0, 2*l.lacking(others)-1)
+	if l.roamersAir(now) > 2*roamersShare {
+		widening = mostWidened * min(max((l.lacking(others)-roamedLack)/gatheredLack, 0), 1)
+	}
+	return (1-narrowing)*widening - narrowing*mostNarrowed
 }
 
 // awaitsTurns tells whether the path's socket is full, with over so many turns on their way. One that has less is held up by TCP.

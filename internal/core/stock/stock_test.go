@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // stockBench is a link with one stock player, which is viewer 0.
@@ -514,26 +513,31 @@ func (c heavyCamera) Parts(now time.Duration, ref media.Ref) ([]*media.Part, boo
 }
 
 func TestBugTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays(t *testing.T) {
-	if knownbug.Fails(t, "H19") {
-		return
-	}
 	b := newStockBench(t)
 	b.Store = heavyCamera{}
 	b.Link = link.New(0, b.Config, link.Settings{Kbps: 25_000, BookPercent: 98, Shared: true, Edges: 3})
 	hear := func(sender plan.EdgeID, grants ...plan.Grant) {
-		b.now += plan.Slot
+		var loans []plan.Share
+		if s := b.Batch(b.now).Status; s.Guest && sender != 0 { // as the leader lends on a link with room
+			loans = []plan.Share{{Kbps: s.NeedKbps}}
+		}
 		b.Follow(b.now, &proto.Orders{
-			ID: plan.ID{Epoch: 1, Slot: uint64(b.now / plan.Slot)}, Born: b.now,
+			ID: plan.ID{Epoch: 1, Slot: uint64(b.now / plan.Slot)}, Born: b.now, Loans: loans,
 			Senders: plan.Senders{{Edge: sender, Backup: 2}}, Tables: []proto.Table{{Grants: grants}},
 		})
 	}
+	b.now += plan.Slot
 	hear(0, plan.Grant{Rung: 3, Split: []plan.Share{{Kbps: 4000}}})
 	if _, err := b.connect().Download(b.now, wholeSegment(0, 3, Hints{})); err != nil {
 		t.Fatal(err)
 	}
-	hear(1)
+	b.now += plan.Slot
 	video := 0
-	for end := b.now + plan.SegmentTime; b.now < end; b.now += link.TickEvery {
+	for end, planAt := b.now+plan.SegmentTime, b.now; b.now < end; b.now += link.TickEvery {
+		if b.now >= planAt {
+			planAt += plan.Slot
+			hear(1)
+		}
 		for _, p := range b.Polls(b.now) {
 			b.Polled(b.now, p, meter.Reading{})
 		}

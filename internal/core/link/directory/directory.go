@@ -199,9 +199,12 @@ func (d *Directory) Removed(id media.ID) bool {
 	return d.kept[id] == nil && slices.ContainsFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
 }
 
-// HeardOf tells whether a short or a full name is that of any take, removed or not, that it does not hide.
+// HeardOf tells whether a short or a full name is that of any take, removed or not, that it does not hide. A camera's removed take does not
+// count for its short name, since another may have followed.
 func (d *Directory) HeardOf(name media.ID) bool {
-	return slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool { return (name.Take == 0 || t.Take == name.Take) && !d.Hides(t) })
+	return slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool {
+		return (t.Take == name.Take || name.Take == 0 && (t.Kind == media.Replay || t.Removal == media.Kept)) && !d.Hides(t)
+	})
 }
 
 // Name is a take's short name if that stands for it, and otherwise its full name.

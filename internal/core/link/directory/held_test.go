@@ -20,3 +20,11 @@ func TestBugACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing
 		t.Error("it is not shown though an operator has offered it")
 	}
 }
+
+func TestBugAWithdrawnTakeOfACameraSaysNothingOfItsNext(t *testing.T) {
+	d := New(1)
+	d.Describe(time.Unix(1e9, 0), "", media.Description{Feed: "main", Take: 1, Kind: media.Live, Removal: media.Withdrawn})
+	if d.HeardOf(media.ID{Feed: "main"}) || !d.HeardOf(media.ID{Feed: "main", Take: 1}) {
+		t.Error("only the full name should be known")
+	}
+}

@@ -84,7 +84,7 @@ func (p *Programme) ShowsNewer(now time.Duration, a *paths.Path, has proto.Camer
 	own := p.Stated[has.Take]
 	for _, signed := range shown {
 		s := media.ReadStatement(signed)
-		if s == nil || s.Feed != has.Feed || s.Removal != media.Kept || s.Kind == media.Live && s.AsOf.Add(media.OffAir) <= p.latest.reckon(now) || s.Kind != media.Live && has.Take != 0 {
+		if s == nil || s.Feed != has.Feed || s.Removal != media.Kept || p.Removed(s.Take) || s.Kind == media.Live && s.AsOf.Add(media.OffAir) <= p.latest.reckon(now) || s.Kind != media.Live && has.Take != 0 {
 			continue
 		}
 		if s.Take == has.Take && s.Front > has.Front || s.Take != has.Take && (p.Name.Take == 0 || p.Name.Take == s.Take) && (own == nil || s.AsOf > own.AsOf.Add(plan.SegmentTime)) {

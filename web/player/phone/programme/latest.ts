@@ -46,7 +46,8 @@ export class Latest {
     const own = v.takes.stated.get(has.take);
     const newer = shown.find((signed) => {
       const s = readStatement(signed);
-      if (s?.feed !== has.feed || s.kind !== Kind.Live || later(s.asOf, OFF_AIR) <= this.reckon(now)) return false;
+      if (s?.feed !== has.feed || s.removal !== Removal.Kept || v.takes.removed(s.take)) return false;
+      if (s.kind === Kind.Live ? later(s.asOf, OFF_AIR) <= this.reckon(now) : has.take !== 0) return false;
       return s.take === has.take
         ? s.front > has.front
         : [0, s.take].includes(v.takes.name.take) && (!own || s.asOf > later(own.asOf, SEGMENT_TIME));
