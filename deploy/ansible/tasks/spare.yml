@@ -25,11 +25,10 @@
 
 - name: Wait until the venue can spare the node
   ansible.builtin.command:
-    argv: "{{ ['kestrel', 'can-stop', operator, '--without=' ~ skip] + asked_origins | map('regex_replace', '^', '--without=') | list + asked }}"
+    argv: "{{ ['kestrel', 'can-stop', operator, '--without=' ~ skip] + stopping | default(restarting) }}"
   vars:
-    asked: "{{ stopping | default([inventory_hostname]) }}"
-    # An origin keeps its disk, so one that does not answer may be restarted.
-    asked_origins: "{{ asked | map('extract', hostvars) | selectattr('role', 'eq', 'origin') | map(attribute='inventory_hostname') | list }}"
+    # An origin that restarts keeps its disk, so it need not answer.
+    restarting: "{{ [inventory_hostname] + (['--without=' ~ inventory_hostname] if role == 'origin' else []) }}"
   delegate_to: localhost
   register: spare
   until: spare.rc == 0
