@@ -46,7 +46,7 @@ const ALSO_THE_PHONES =
   grade connected removal grant slot plays probe front lead choice heard liveDelay asOf pieces stamp endAt epoch askedAt advance
   waitedMs draining oldest paths header config programme admitted kbps edge rung viewer phone player venue speed sought held whole
   have wanted failed turn lost until current atMs accepted another answered answers attested backup behindMs catchUp currentUntil
-  delayMs describe dials entropy feeder finder fittestFirst follow fromMs givesUp goLive greeting hangUp inits lacks ladder
+  delayMs describe dials entropy feeder finder fittestFirst follow givesUp goLive greeting hangUp inits lacks ladder
   playback receive refusal rests sends servers setEdges showing unanswered unknownEdge zeroMs`.split(/\s+/);
 
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.

@@ -55,7 +55,7 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
-		s.audit.unsure = t.facts.InDoubt()
+		s.audit.unsure, s.flushing = t.facts.InDoubt(), t.facts.Ended.Load()
 		return s.sendLive(f, time.Now().Add(-t.facts.Lag(time.Duration(feed.DelayMs)*time.Millisecond, rate.timeOf(1))))
 	}
 	for logged := ""; ; {

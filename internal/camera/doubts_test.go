@@ -139,3 +139,17 @@ func TestBugFansAreToldOfDoubtsButNotOfHiccups(t *testing.T) {
 		t.Errorf("the link lists the doubts %v", got)
 	}
 }
+
+// ffmpeg holds 0.3 s of a camera, and gives that up at once when the camera hangs up.
+func TestBugTheFlushAtAHangUpPutsNoDateInDoubt(t *testing.T) {
+	for parts := 60; parts < 60+media.Parts; parts++ {
+		s := newShoot()
+		s.film(t, parts, 300*time.Millisecond)
+		s.flushing = true
+		s.film(t, 1, 200*time.Millisecond)
+		s.film(t, 1, 0)
+		if s.endShort(); s.feed.Doubts.Revision > 0 || len(s.feed.Dates) > 1 {
+			t.Errorf("after %d parts it has the doubts %v and the dates %v", parts, s.feed.Doubts, s.feed.Dates)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type sender struct {
 	began time.Time     // the earliest at which the first picture of those parts can have been filmed
 	last  parcel        // the newest that was posted
 	ahead time.Duration // see outages.later
+	// flushing says that the source has ended. What ffmpeg held of it then comes early, which proves nothing of its dates.
+	flushing bool
 }
 
 // parcel is a segment up to its newest part.
@@ -103,6 +105,9 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 	part, err := f.take(s.next)
 	if err == nil {
 		by := media.InstantOf(filmed)
+		if s.flushing {
+			by = min(max(by, s.dater.dates.FilmedAt(media.Position(0).Until(s.next)).Add(media.PartTime)), by.Add(transitTime))
+		}
 		if s.dater.see(s.next, by); len(s.parts) == 0 {
 			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(by) - transitTime)
 			if !s.dater.steady {

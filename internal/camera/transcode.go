@@ -81,6 +81,7 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	decoded, encoded := make(chan error, 1), make(chan error, 1)
 	stages.Go(func() {
 		decoded <- in.decode(ctx, f.decoder)
+		f.decoder.Facts.Ended.Store(true)
 		close(f.decoder.Pictures)
 	})
 	stages.Go(func() {

@@ -237,7 +237,9 @@ func (s *Server) addBefore(camera *Feed) {
 	const segmentMs = int(plan.SegmentTime / time.Millisecond)
 	for d, stated := range s.catalogue.Before(camera.Name) {
 		if len(camera.Before) < mostBefore && len(d.Dates) > 0 {
-			camera.Before = append(camera.Before, Feed{Name: camera.Name, Take: d.Take, Title: camera.Title, Dates: d.Dates, EndMs: stated.Front * segmentMs})
+			camera.Before = append(camera.Before, Feed{
+				Name: camera.Name, Take: d.Take, Title: camera.Title, Dates: d.Dates, Doubts: doubtsOf(d), EndMs: stated.Front * segmentMs,
+			})
 			camera.WindowMs = stated.Window * segmentMs
 		}
 	}

@@ -16,6 +16,8 @@ type Facts struct {
 	Starved, Apart atomic.Bool
 	// Unrelated says that the stamps are not those of which a Schedule speaks.
 	Unrelated atomic.Bool
+	// Ended says that all of the source has been decoded.
+	Ended atomic.Bool
 	// Spliced says that a step of the stamps may be where pieces were joined.
 	Spliced atomic.Bool
 
