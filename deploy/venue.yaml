@@ -85,7 +85,7 @@ feeds:
     # for an HLS camera, whose ended playlist can look just like a recording.
     source_kind: ""
     source_fps: 0 # pictures a second of bare H.264, HEVC or JPEG, which has no time stamps; 0 has a live one's measured
- # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores
+    preset: veryfast # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores
     # How long its pictures take to reach the encoder. Only the differences between cameras matter: they keep the angles of
     # a play on the same instant. The console shows all cameras at one instant, so a wrong value can be seen there.
     delay_ms: 0

@@ -20,8 +20,9 @@ func TestBugThePageSaysThatADoubtedAngleMayBeOutOfStep(t *testing.T) {
 	doubts, err := json.Marshal([]discovery.Doubt{{FromMs: 1, ToMs: 1 << 50}})
 	rig.Must(t, err)
 	e.mu.Lock()
-	e.prelude = fmt.Sprintf(`if (sessionStorage.doubted) Response.prototype.json = async function () {
-		return JSON.parse(await this.text(), (_, v) => v?.name === "camera2" ? { ...v, doubts: %s } : v)
+	e.prelude = fmt.Sprintf(`if (sessionStorage.doubted) {
+		const parse = JSON.parse
+		JSON.parse = (text) => parse(text, (_, v) => v?.name === "camera2" ? { ...v, doubts: %s } : v)
 	}`, doubts)
 	e.mu.Unlock()
 	if change(); eval[bool](t, e.browser, said) {
