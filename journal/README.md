@@ -27,6 +27,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Spares](spares.md): a phone holds more paths than a plan can use, and gives none up to try another.
 - [One proof of what is current](one-proof.md): smaller, but slower for cold phones and dearer on the air. It lost.
 - [How near the camera](near-the-camera.md): why the default is still 2.5 s, and why phones report as often as before.
+- [Bytes beyond a partition](bytes-beyond-a-partition.md): why no rule bounds what two edges send while they cannot hear each other.
+- [Limits of the defences](limits-of-the-defences.md): what a stranger, a ticket or a stolen edge can still do, and which of that has a mend.
 - [Edges and links](edges-and-links.md): a server is not a bottleneck, and what each of them keeps.
 - [Placement](placement.md): which edge sends on a link, judged by what its phones get; overload; roaming.
 - [A drained link as the last resort](drained-links.md): places are given out first, and fans are moved afterwards.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
 
 // catchUpEvery is how often a quiet path is asked whether it has bytes waiting.
@@ -194,8 +195,16 @@ func (c *conn) serve(ctx context.Context) error {
 	for err == nil {
 		err = c.read(ws)
 	}
+	if response.Header.Get(discovery.RefusalHeader) == discovery.Unplaced {
+		return unplacedError{err}
+	}
 	return err
 }
+
+// unplacedError ends a connection from a network that is on none of the edge's links.
+type unplacedError struct{ error }
+
+func (e unplacedError) Unwrap() error { return e.error }
 
 func (p Path) url() string {
 	if scheme, rest, isURL := strings.Cut(p.Address, "://"); isURL {

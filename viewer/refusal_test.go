@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"github.com/gorilla/websocket"
-
-	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
 
 func TestBugOnlyARefusalOfTheTicketIsCalledOne(t *testing.T) {
 	refusal := func(why string) error { return &websocket.CloseError{Code: websocket.ClosePolicyViolation, Text: why} }
-	silent, unplaced, revoked := &route{err: errHungUp}, &route{err: refusal(discovery.Unplaced)}, &route{err: refusal("bad ticket")}
+	silent, unplaced, revoked := &route{err: errHungUp}, &route{err: unplacedError{refusal("any words")}}, &route{err: refusal("bad ticket")}
 	at := func(address string) *route { return &route{Path: Path{Address: address}, err: revoked.err} }
 	for name, c := range map[string]struct {
 		routes []*route

@@ -23,14 +23,12 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
 
 // The fabric's vocabulary.
@@ -304,7 +302,7 @@ func (v *Viewer) failure() (refused bool, err error) {
 		switch {
 		case !isRefusal(r.err):
 			err = cmp.Or(r.err, err)
-		case strings.Contains(r.err.Error(), discovery.Unplaced):
+		case errors.As(r.err, new(unplacedError)):
 			err = cmp.Or(err, r.err)
 		case r.Address == "" || knowsAddress:
 			return true, r.err

@@ -22,8 +22,8 @@ import (
 const (
 	// MaxDocumentBytes bounds an edge's answer.
 	MaxDocumentBytes = 4 << 20
-	// Unplaced opens an edge's refusal of an address that is on none of its links. That says nothing of the ticket, or of the phone's other networks.
-	Unplaced = "join the venue's network to watch"
+	// RefusalHeader is Unplaced in each answer to an address that is on none of an edge's links. That says nothing of the ticket, or of the phone's other networks.
+	RefusalHeader, Unplaced = "Kestrel-Refusal", "network"
 )
 
 // Client reads the venue and its feeds from whichever of some links first gives a good answer, so a dead link costs no time.

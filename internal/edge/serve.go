@@ -89,6 +89,7 @@ func (l *link) mount(siteOf func(*link) *http.ServeMux) {
 		mux = siteOf(l)
 	} else {
 		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(discovery.RefusalHeader, discovery.Unplaced)
 			http.Error(w, l.refuseUnplaced(r).Error(), http.StatusForbidden)
 		})
 	}
@@ -100,7 +101,7 @@ func (l *link) mount(siteOf func(*link) *http.ServeMux) {
 func (l *link) refuseUnplaced(r *http.Request) error {
 	l.refusals.refuse(refusedAddress)
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return fmt.Errorf("%s: %s is in no link's subnets", discovery.Unplaced, host)
+	return fmt.Errorf("join the venue's network to watch: %s is in no link's subnets", host)
 }
 
 // connChanged ends a stock player's path once its connection carries HTTP no more.

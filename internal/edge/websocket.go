@@ -14,6 +14,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -30,7 +31,11 @@ var upgrader = websocket.Upgrader{
 // servePath opens the WebSocket even for a bad ticket: a browser shows its page the reason for a close, and nothing of an
 // HTTP error.
 func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
-	ws, err := upgrader.Upgrade(w, r, nil)
+	var header http.Header
+	if !l.placed() {
+		header = http.Header{discovery.RefusalHeader: {discovery.Unplaced}}
+	}
+	ws, err := upgrader.Upgrade(w, r, header)
 	if err != nil {
 		return // Upgrade has answered
 	}

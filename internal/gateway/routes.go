@@ -142,7 +142,7 @@ func (a *anyRoute) try(route int, request *http.Request) attempt {
 		return attempt{err: err}
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
-	return attempt{route, response, nil, strings.HasPrefix(string(body), discovery.Unplaced)}
+	return attempt{route, response, nil, response.Header.Get(discovery.RefusalHeader) == discovery.Unplaced}
 }
 
 // CloseIdleConnections is for http.Client's method of that name.

@@ -22,7 +22,8 @@ func TestBugEachRequestTakesARadioThatWorks(t *testing.T) {
 			_ = http.NewResponseController(w).Flush()
 			<-r.Context().Done()
 		case unserved.Load():
-			http.Error(w, discovery.Unplaced, http.StatusForbidden)
+			w.Header().Set(discovery.RefusalHeader, discovery.Unplaced)
+			http.Error(w, "any words", http.StatusForbidden)
 		default:
 			fmt.Fprint(w, "{}")
 		}

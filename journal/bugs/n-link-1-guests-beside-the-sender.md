@@ -63,17 +63,7 @@ Now two runs have stalls, as before the claims. But the longest is 0.69 s, where
 
 ## What cannot be mended
 
-Take an edge E that hears no controller and no other edge, but has video and a crowd of phones whose lowest rung takes over a quarter of a link. Compare three evenings:
-
-1. All other servers are dead, and the phones are honest. Promise 4 has E send them the lowest rung.
-2. E is dead, and other fans fill the link. The hall must regain its full quality, so their sender uses all of the link.
-3. Both are alive, and cut off from each other. E's phones behave as on the first evening, and the sender's as on the second.
-
-E receives the same on the third evening as on the first, and the other servers the same as on the second. So each does the same, and the sum is over five quarters. No rule of the servers avoids that.
-Honest phones end it, since they look for the edge that has plans. So it takes hostile ones, or ones that reach only E. And only a wire that is faster than its `kbps` would carry the excess.
-
-There are three ways out, and none was taken. E could keep to its own part, so that the last server alive stalls the hall. The sender could leave room for as long as any edge is silent, which costs most of the quality while one is dead.
-Or word could cross the cut on the fans' network, between the edges' public addresses or in honest phones. That would narrow the case further, to a cut of that network too.
+An edge that hears no other server cannot tell that from their death. [The argument](../bytes-beyond-a-partition.md) has a page of its own.
 
 Tests: those in `lab/sim/guest_test.go` that name the budget, of which `TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget` is open. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is the first evening.
 

@@ -37,6 +37,8 @@ type seat struct {
 	since time.Duration
 	// refused says that the last plan had it waiting, or that the link has since found no room for it.
 	refused bool
+	// away says that it has hung up while it played. It may be trying another edge, and is as senior if it returns.
+	away bool
 	// known says that it brings no place from elsewhere: it has been seen to start here, a plan has named it, or it has brought one already.
 	known      bool
 	links      int  // that it uses, by its last report; 0 before any
@@ -50,11 +52,11 @@ func (s *seat) keep(now time.Duration) {
 	if s.until == 0 || now >= s.until+placeLife {
 		s.since = now
 	}
-	s.until, s.planned, s.refused = now+placeLife, s.planned && now < s.until, false
+	s.until, s.planned, s.refused, s.away = now+placeLife, s.planned && now < s.until, false, false
 }
 
 func (s *seat) refuse(now time.Duration) {
-	s.until, s.since, s.planned, s.refused = min(s.until, now), cmp.Or(s.since, now), false, true
+	s.until, s.since, s.planned, s.refused, s.away = min(s.until, now), cmp.Or(s.since, now), false, true, false
 }
 
 // bring is for a viewer who comes from another edge or link, and is playing. When an edge dies, those who waited there dial the next one
@@ -110,6 +112,8 @@ func (l *Link) reviewPlaces(now time.Duration) {
 	for _, v := range l.viewers {
 		switch s := &v.seat; {
 		case !v.watches(now):
+		case s.away && v.playing:
+			s.away, s.until, holders = false, now+placeLife, append(holders, v)
 		case v.playing && !s.known:
 			s.bring(now)
 			l.entitle(now, v)
@@ -177,7 +181,9 @@ func (v *viewer) measurePlace(now time.Duration) {
 	used := min(s.sent, plan.Slot)
 	s.sent = min(s.sent-used, plan.SegmentTime)
 	switch watches := v.watches(now); {
-	case !watches && now >= s.until:
+	case !watches && len(v.paths) == 0 && v.playing && (now < s.until || s.away):
+		s.away = true
+	case !watches && now >= s.until && !s.away:
 		*s = seat{refused: s.refused, known: s.known && !v.playing, links: s.links, idle: s.idle}
 	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) }):
 	case s.links == 1 && !s.slow, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):

@@ -29,6 +29,7 @@ type history struct {
 	absent  map[plan.ViewerID]absence
 	// turnedAway says that the last plan had a viewer waiting whose paths would have carried the lowest rung.
 	turnedAway atomic.Bool
+	fullUntil  uint64 // the slot until which that counts
 }
 
 // memory is what is remembered of one viewer.

@@ -34,11 +34,14 @@ type absence struct {
 	slot   uint64
 }
 
-// noteAbsences follows the reading of the viewers. It does nothing while no link turns anybody away.
+// noteAbsences follows the reading of the viewers. It does nothing unless a link has lately turned somebody away.
 func (s *Solver) noteAbsences(slot uint64, reports []plan.Report, last []plan.Grant) {
 	h := &s.history
 	maps.DeleteFunc(h.absent, func(_ plan.ViewerID, a absence) bool { return slot-a.slot > recallSlots })
-	if !h.turnedAway.Swap(false) && len(h.before) > 0 {
+	if h.turnedAway.Swap(false) {
+		h.fullUntil = slot + recallSlots
+	}
+	if slot >= h.fullUntil && len(h.before) > 0 {
 		return
 	}
 	before, i := past{remembered: h.before}, 0
