@@ -48,11 +48,6 @@ func (l *link) HandOver(id plan.ViewerID, h stock.Handover) stock.Player {
 	return ask(l, func(now time.Duration) stock.Player { return l.players.HandOver(now, id, h) })
 }
 
-// Pass implements hlsserver.Link.
-func (l *link) Pass(id plan.ViewerID, to plan.EdgeID) bool {
-	return ask(l, func(now time.Duration) bool { return l.core.PassPlayer(now, id, to) })
-}
-
 // SenderChange implements hlsserver.Link.
 func (l *link) SenderChange() hlsserver.SenderChange {
 	return *cmp.Or(l.change.Load(), &hlsserver.SenderChange{})

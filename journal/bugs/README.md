@@ -331,7 +331,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T7-9](T7-9-status-of-fans-in-passing.md) | The status misjudged fans who were cut off, or had just arrived | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
 | [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | **Open** in part |
-| [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | Mended |
+| [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | Mended, but for stock players |
+| [T47-3](T47-3-stock-players-in-an-outage.md) | A camera's outage gave stock players' places away | Mended |
 | [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changed a listed segment's duration | Mended |
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
 | [T11-4](T11-5-report-in-a-half-cut.md) | A cut between two servers, with a new event in it, made the report lose half of the fans | Mended |

@@ -19,6 +19,7 @@ One invariant: a viewer is served only while the link has room for it beside all
 - The link decides before it sends a newcomer anything.
 - Of the pieces that are about to play, the oldest place's goes first. So a wrong count costs only the last to come.
 - A phone that plays with no plan says so. One that has moved ranks as if it had come 5 s earlier, but after those whom a plan placed. At first it could pass those too, and on real processes a rush that came by other edges then stalled them.
+- A phone that tries another edge and returns is as senior as it was. One that waited at another edge yields for 32 s to those who played there. An independent test (T47-4) had those come too late, after a restart or a cut.
 - A place is taken back after 2 s without room, even one that a plan gave. Without its splits, two links that a plan has filled can collapse: phones ask both for a third of the parts, and all 56 fans lost a quarter of the time.
 - A phone with no plan no longer waits for a grant before each segment. That had halved the time in which a full link must bring the key frames.
 - A link tells a phone that it refuses that the path carries nothing, so the phone deals to its other links.

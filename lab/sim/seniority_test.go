@@ -80,15 +80,6 @@ func TestBugFansWhoRoamOntoARadioWithNoControllersStallNoWatcher(t *testing.T) {
 	watched{watchers: each, overS: 0.3, fromS: 15}.play(t, s, events...)
 }
 
-// The watchers' phones leave the edge meanwhile, and return over the next 10 s.
-func TestBugWatchersKeepTheirPlacesWhenTheirEdgePausesInARush(t *testing.T) {
-	t.Parallel()
-	for _, atS := range []float64{20.5, 22, 27} {
-		pause := scenario.Event{AtS: atS, Do: scenario.Pause, Node: "e0", ForS: 1.2}
-		watched{watchers: 12, overS: 1, fromS: 48}.play(t, crowded(1, 12, 50, 20), append(noControllersFrom(12), pause)...)
-	}
-}
-
 // failEdge has the edge of the first of some overfull links fail.
 func failEdge(t *testing.T, links int, how scenario.Action, faults []scenario.Event) {
 	t.Helper()

@@ -97,7 +97,7 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	if l.ledger.Fresh(now) {
 		standing.Spares = l.control.spares
 	}
-	if standing.Sender = l.successor(); l.sentElsewhere(now) && !l.dismissal.is {
+	if l.sentElsewhere(now) || l.dismissal.is && l.control.placement != nil {
 		standing.Sender = &l.control.placement.Edge
 	}
 	return standing

@@ -47,17 +47,5 @@ func (l *Link) reviewDismissal(now time.Duration) {
 }
 
 func (l *Link) silenced(now time.Duration) bool {
-	return l.dismissal.is && now >= l.dismissal.countedUntil && (l.control.placement == nil || l.successor() != nil)
-}
-
-// successor is the other edge to which a dismissed one sends stock players, or nil.
-func (l *Link) successor() *plan.EdgeID {
-	switch at := l.control.placement; {
-	case !l.dismissal.is || at == nil:
-	case at.Edge != l.Edge:
-		return &at.Edge
-	case at.Backup != l.Edge:
-		return &at.Backup
-	}
-	return nil
+	return l.dismissal.is && now >= l.dismissal.countedUntil && (l.control.placement != nil || l.settings.Edges > 1)
 }

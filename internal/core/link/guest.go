@@ -60,7 +60,7 @@ func (g *guest) repay(bytes int) {
 
 // Guest tells whether the link is shared, and no plan or the newest has another edge send on it.
 func (l *Link) Guest() bool {
-	return l.settings.Shared && (l.control.placement == nil || l.control.placement.Edge != l.Edge || l.dismissal.is)
+	return l.settings.Shared && (l.control.placement == nil || l.control.placement.Edge != l.Edge)
 }
 
 // sentElsewhere tells whether a fresh plan has another edge send. With none, any edge is as good as another.

@@ -43,6 +43,8 @@ func (l *Link) reviewLoan(now time.Duration) {
 	g.uncounted = l.Claims.Heard(now, loan.Unaware) > 0
 	g.yields = l.asks(now) && !l.ledger.Fresh(now) && (g.others.AskedKbps > 0 || l.overdue(now) && g.others.KeptKbps > 0)
 	switch {
+	case l.dismissal.is:
+		g.lent = 0
 	case l.borrows() && l.asks(now):
 		lowest, wanted := l.need(now)
 		if g.lent = max(0, g.others.Leave(capacity, lowest+away)-away); l.Guest() {

@@ -17,7 +17,7 @@ import (
 // The two sides need agree on nothing. A phone with no pass waits here (journal/bugs/T31-1-passes.md).
 // With no plans, one that has left does not call again. So the edge keeps its passes across a restart, and while it hears no origin.
 
-// longReplay is for how much longer the place of a viewer who cannot call again is set aside, if it has left for a feed that is not known.
+// longReplay is for how much longer the place of a phone that does not call again is set aside, if it has left for a feed that is not known.
 const longReplay = 2 * time.Minute
 
 // passes are those that a link has given.
@@ -96,20 +96,6 @@ func (ps *passes) begin() {
 func (ps *passes) end(id plan.ViewerID) {
 	delete(ps.seenAt, id)
 	delete(ps.forUnknown, id)
-}
-
-// PassPlayer tells whether a stock player may be sent to an edge, for a feed that this one has never heard of. It then sets its place aside.
-func (l *Link) PassPlayer(now time.Duration, id plan.ViewerID, to plan.EdgeID) bool {
-	ps := &l.passes
-	if l.reviewCameras(now); !l.missesOrigin || !l.settings.Shared || to == l.Edge || l.Claims.Hears(now, to) {
-		return false
-	}
-	l.reviewPasses(now, true)
-	if _, holds := ps.seenAt[id]; !holds && ps.free <= 0 { // as at a guest, which gives none
-		return false
-	}
-	ps.seenAt[id], ps.forUnknown[id] = now+longReplay, true
-	return true
 }
 
 // isStandby tells whether the path has never subscribed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -35,6 +36,9 @@ type seat struct {
 	planned bool          // and a plan gave it
 	// since is when it got its last, or else began to wait for one. It is 0 while the viewer wants none.
 	since time.Duration
+	// yieldsUntil is set for a viewer who has come from another edge. Those who watched there may be slower to follow, so any place that it is given
+	// meanwhile counts from then.
+	yieldsUntil time.Duration
 	// refused says that the last plan had it waiting, or that the link has since found no room for it.
 	refused bool
 	// away says that it has hung up while it played. It may be trying another edge, and is as senior if it returns.
@@ -50,7 +54,7 @@ type seat struct {
 // keep gives a place, or renews it. One that was lost a moment ago keeps its age.
 func (s *seat) keep(now time.Duration) {
 	if s.until == 0 || now >= s.until+placeLife {
-		s.since = now
+		s.since = max(now, s.yieldsUntil)
 	}
 	s.until, s.planned, s.refused, s.away = now+placeLife, s.planned && now < s.until, false, false
 }
@@ -99,6 +103,9 @@ func (l *Link) refusesPlace(now time.Duration, v *viewer) bool {
 func (l *Link) askForPlace(now time.Duration, p *Path) {
 	if s := &p.viewer.seat; s.since == 0 && p.wishes.feed != "" && l.givesPlaces(now) {
 		l.placeWanted, s.known = true, s.known || p.wishes.take == 0 && !p.isScout()
+		if p.isPhone() && p.wishes.take != 0 {
+			s.yieldsUntil = now + returnsWithin
+		}
 	}
 }
 
@@ -159,6 +166,9 @@ func (l *Link) rooms() (whole, free room) {
 	unseen := max(0, l.wire.Pace()-l.wire.Kbps()).Payload()
 	if l.Guest() && unseen > l.wire.Kbps().Payload() {
 		whole.kbps, unseen = l.wire.Pace().Payload(), 0
+	}
+	if l.dismissal.is {
+		whole.kbps = plan.RateOf(l.guestBytes(), (loan.SharedSlots+1)*plan.Slot) // a slot more, since that budget comes back in bursts
 	}
 	return whole, room{whole.kbps - max(0, l.guest.others.LowestKbps-unseen) - l.passes.awayKbps, whole.air}
 }

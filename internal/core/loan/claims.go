@@ -78,12 +78,6 @@ func (b Board) Heard(now time.Duration, relation Relation) (edges int) {
 	return edges
 }
 
-// Hears tells whether one edge's are not.
-func (b Board) Hears(now time.Duration, edge plan.EdgeID) bool {
-	p, has := b[edge]
-	return has && now <= p.at+OverdueAfter
-}
-
 // Others is the sum of the claims on one link.
 type Others struct {
 	// KeptKbps is by all of them, and PlannedKbps by those that hear plans.

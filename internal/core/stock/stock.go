@@ -23,6 +23,8 @@ const (
 	// overdue. The player may then have moved, and its new link is heard only once this one is silent. One that is
 	// merely slow keeps its place, since the controller keeps a report for 3 s more.
 	reportFor = plan.SegmentTime + time.Second
+	// That goes on for up to longestOutage while its camera is off, and for resumesWithin after, in which a new segment is filmed and listed.
+	longestOutage, resumesWithin = time.Minute, 4 * plan.SegmentTime
 	// margin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
 	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
 	margin = plan.SegmentTime / 2
@@ -109,6 +111,8 @@ type player struct {
 	keptUntil time.Duration // until when the link must remember begun and away
 	runsDry   time.Duration // when its buffer will be empty
 	maxRung   plan.Rung
+	feed      string // of the last download that was accepted, at servedAt
+	servedAt  time.Duration
 	begun     begunSegments
 	away      handovers
 	tally     tally
@@ -132,6 +136,15 @@ func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.D
 		p.runsDry = now + d.Said.Buffer
 	}
 	return max(p.runsDry, now)
+}
+
+// awaitsCamera tells whether the player has nothing to ask for, since its camera has stopped. It keeps its place meanwhile, as a phone does.
+func (p *player) awaitsCamera(now time.Duration, l *link.Link, standing link.Standing) bool {
+	if deaf, _ := l.Store.Trouble(); deaf || standing.Draining || p.feed == "" || now > p.servedAt+longestOutage {
+		return false
+	}
+	feed := l.Store.Feed(p.feed)
+	return feed.Kind == media.Live && feed.End > 0 && now > feed.EndAt+proto.SilentAfter
 }
 
 // waitsForGrant tells whether a replay's segment should wait, if it is to play in some time. A player fetches a replay as fast as
@@ -228,6 +241,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		return 0, ErrEarly
 	}
 	player.tally.ask(now, l, d)
+	player.feed, player.servedAt = d.Ref.Feed, now
 	c.counted = d.First
 	c.download = player.begun.note(d, c.players.mayHaveForgotten(now, l.Store, d))
 	if d.First == 0 {
@@ -272,6 +286,10 @@ func (ps *Players) Report(now time.Duration, l *link.Link) {
 			continue
 		}
 		standing := l.Standing(now, id)
+		if p.awaitsCamera(now, l, standing) {
+			p.goneAt = now + resumesWithin
+			l.Expect(now, id, p.goneAt)
+		}
 		grant := standing.Grant
 		r := plan.Report{
 			Viewer: id, Phase: plan.Starting, MaxRung: p.maxRung, Held: grant.Rung,

@@ -111,8 +111,6 @@ type Link interface {
 	Standing(plan.ViewerID) stock.Standing
 	HandOver(plan.ViewerID, stock.Handover) stock.Player
 	SenderChange() SenderChange
-	// Pass tells whether a viewer may be sent to an edge that is not heard, and then sets its place aside.
-	Pass(plan.ViewerID, plan.EdgeID) bool
 	LiveDelay() time.Duration
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
 	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d stock.Download) error
@@ -219,7 +217,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			return
 		}
 		if feed.Take == 0 && s.catalogue.Unsure(r.PathValue("feed")) {
-			s.lookBeyond(w, call{Request: r, viewer: viewer, player: player})
+			discovery.NotKnownYet(w)
 			return
 		}
 		rung, err := strconv.Atoi(cmp.Or(variant, "0"))

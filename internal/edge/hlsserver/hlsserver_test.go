@@ -106,8 +106,6 @@ func (m *model) Listing(string) media.Listing { return m.listing }
 
 func (m *model) Unsure(string) bool { return m.unsure }
 
-func (m *model) Pass(plan.ViewerID, plan.EdgeID) bool { return false }
-
 func (m *model) Deaf() bool { return m.deaf }
 
 func (m *model) Describe(feed string) (media.Description, bool) {

@@ -1,7 +1,6 @@
 package hlsserver
 
 import (
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
-	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
@@ -21,9 +19,6 @@ import (
 
 // sentOn is in the query of a redirected request, so that draining links do not pass it round the hall.
 const sentOn = "sent-on"
-
-// beyond is in the query of a request that was sent across a partition, so that it is not sent back.
-const beyond = "beyond"
 
 // steered is in the query of each address of a pathway to an edge.
 const steered = "steered"
@@ -41,19 +36,6 @@ func (s *Server) deferToSender(w http.ResponseWriter, c call) bool {
 		return true
 	}
 	return false
-}
-
-// lookBeyond answers for a feed that only an origin beyond a partition can have. An edge that this one does not hear may be dead, but the player has nothing to lose.
-func (s *Server) lookBeyond(w http.ResponseWriter, c call) {
-	edges := s.neighbours()
-	rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
-	for _, n := range edges {
-		if !c.URL.Query().Has(beyond) && s.link.Pass(c.viewer, n.Edge()) {
-			s.sendOn(w, c, &n, c.player, beyond)
-			return
-		}
-	}
-	discovery.NotKnownYet(w)
 }
 
 // neighbour is a server to which a player may be sent.
@@ -116,16 +98,14 @@ func (s *Server) ticketAt(other *neighbour, c call) (ticket string, err error) {
 }
 
 // sendOn redirects a request to a neighbour, where the player has the given name.
-func (s *Server) sendOn(w http.ResponseWriter, c call, spare *neighbour, name stock.Player, marks ...string) {
+func (s *Server) sendOn(w http.ResponseWriter, c call, spare *neighbour, name stock.Player) {
 	ticket, err := s.ticketAt(spare, c)
 	if err != nil {
 		tryLater(w, err.Error())
 		return
 	}
 	query := c.named(name)
-	for _, mark := range append(marks, sentOn) {
-		query.Set(mark, "1")
-	}
+	query.Set(sentOn, "1")
 	_, rest, _ := strings.Cut(strings.TrimPrefix(c.URL.EscapedPath(), "/hls/"), "/")
 	redirect(w, c, spare.url+"/hls/"+ticket+"/"+rest, query)
 }

@@ -1,0 +1,57 @@
+package link_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// arrive has a phone that reaches only this link tap the replay, and report.
+func (b *bench) arrive(id plan.ViewerID, phase plan.Phase) *ear {
+	e := b.open(id).tap("main", 0)
+	e.report(phase)
+	return e
+}
+
+func (e *ear) report(phase plan.Phase) {
+	_ = e.bench.Receive(e.bench.now, e.path, &proto.Report{Stamp: e.bench.now, Report: plan.Report{Phase: phase, Paths: []plan.Path{{}}}})
+}
+
+func (e *ear) waits() bool { return e.statuses[len(e.statuses)-1].Granted.Grant.Waiting }
+
+func TestBugAWatcherWhoHasTriedAnotherEdgeIsAsSeniorOnItsReturn(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	first := b.arrive(0, plan.Starting)
+	b.wait(3 * time.Second)
+	var last *ear
+	for id := range plan.ViewerID(2 * benchKbps / ladder[0]) {
+		last = b.arrive(1+id, plan.Starting)
+	}
+	first.report(plan.Playing)
+	b.wait(time.Second)
+	first.leave()
+	b.wait(12 * time.Second)
+	first = b.arrive(0, plan.Playing)
+	if b.wait(4 * time.Second); first.waits() || !last.waits() {
+		t.Errorf("the first waits: %v, and the last: %v", first.waits(), last.waits())
+	}
+}
+
+func TestBugTheOldProcessOfAVenuesOnlyEdgeServesAFifthOfTheLink(t *testing.T) {
+	t.Parallel()
+	b, alone := newBench(t), settings(benchKbps)
+	alone.Shared, alone.Edges = true, 1
+	b.Set(alone)
+	b.Link.Link.Follow(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now, Dismissed: true})
+	var ears []*ear
+	for id := range plan.ViewerID(20) {
+		ears = append(ears, b.arrive(id, plan.Playing))
+	}
+	b.tapFor(20*time.Second, ears)
+	if sent := plan.RateOf(videoOf(ears), 20*time.Second); sent < benchKbps/7 || sent > benchKbps/4 {
+		t.Errorf("it sends %v of %v", sent, benchKbps)
+	}
+}
