@@ -19,7 +19,7 @@ That time is the event's age by the origin's own clock, which the answer's `Date
 
 What went: `Absorb`, `Follow`, `Overrun`, `giveBack`, late tallies, the count of tallies heard alone, and the edge's word on the event. What stayed: rounds, by which two controllers decide whose folded sums to keep.
 
-**The file format only gained fields.** An earlier release's count is a ledger with everything folded. A rollback drops the marks: the last three minutes, or what waits for a controller that is away.
+**The file format only gained fields.** An earlier release's count is a ledger with everything folded. A controller that stops folds all, so a rollback drops only the marks of one that was killed.
 
 **A wrong first version** started a ticket's allowance at the other controller's first mark, which could be later than this one's. The test of random splits lost time on 5 seeds of 20. It now passes on 150, and no longer excuses a majority that missed the new event.
 

@@ -128,6 +128,11 @@ func TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord(t *te
 	h.awaitReady("c0", "c1")
 	h.awaitPlans()
 	newConsoleAPI(h).wantDrains(h.names("c2"), "L1")
+
+	h.stop("c1")
+	h.SaveVenue("c2", h.venue)
+	h.start("c2")
+	h.awaitReady("c2") // the move is over
 }
 
 func TestBugACleanMoveReportsNoLoss(t *testing.T) {

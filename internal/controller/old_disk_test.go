@@ -324,7 +324,7 @@ func TestBugASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown(t *
 // Those witnesses answer, but were down while the plans were made.
 func TestBugASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-controllers-8") {
+	if knownbug.MayFail(t, "N-controllers-8", "was acknowledged") {
 		return
 	}
 	h := ownMachines.hall(t, 3, 30).open()

@@ -28,6 +28,8 @@ const (
 	maxQueued = 500_000
 	// Every catchUpEvery a controller compares its counts with the others'.
 	catchUpEvery = 2 * time.Second
+	// lastSaveTime is how long a stop waits for the disk.
+	lastSaveTime = 2 * time.Second
 	// Reading and saving the ledger are each followed by a rest of restFactor times as long, so a stadium's are done less often than a hall's.
 	restFactor = 50
 )
@@ -107,7 +109,7 @@ func (c *Counter) Run(ctx context.Context) {
 	stopKeeping()
 	select {
 	case <-saved:
-	case <-time.After(time.Second):
+	case <-time.After(lastSaveTime):
 	}
 }
 

@@ -69,7 +69,11 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 	}
 	close(c.loaded)
 	for ok, rest := true, saveAfter; ok; {
-		ok = sleep.For(ctx, rest)
+		if ok = sleep.For(ctx, rest); !ok {
+			c.mu.Lock()
+			c.keep(c.ledger.FoldAll(time.Now())...)
+			c.mu.Unlock()
+		}
 		began := time.Now()
 		for _, m := range slices.Backward(c.marks()) { // the ledger last, which may have had the others until now
 			name := fileOf(m)

@@ -82,7 +82,7 @@ func (c *Counter) has(theirs mark) bool {
 func (c *Counter) adopt(count *audience.Count) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if isLedger := len(count.Fans) > 0 || count.Ms() == 0 && !count.Closed || !count.Event.Started.Before(c.ledger.Event().Started); !isLedger {
+	if isLedger := len(count.Fans) > 0 || count.Ms() == 0 || !count.Event.Started.Before(c.ledger.Event().Started); count.Closed || !isLedger {
 		c.keep(count)
 		return
 	}

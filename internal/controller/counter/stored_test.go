@@ -69,3 +69,36 @@ func TestBugABackupAddsToAnEventThatHasEndedSince(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAControllerWhoseNewestFileIsDamagedCountsOn(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		before, c := counting(match), counting(media.Event{})
+		before.hear(sent(0, 61), concert)
+		for range 5 {
+			before.keep(before.ledger.EndRound(kickOff.Add(time.Hour), true)...)
+		}
+		before.over[match.Start()].Closed = whole
+		c.adopt(before.over[match.Start()])
+		c.hear(played(120, 1, 0, 60), concert)
+		wantAll(t, 1, 1, c)
+	}
+}
+
+// An earlier release reads only the sums of each file.
+func TestBugAStopLeavesEachReportWholeInItsOwnFile(t *testing.T) {
+	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
+	rig.Must(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		c := counting(match)
+		c.hear(sent(0, 121), concert)
+		wantAll(t, 1, 1, restarted(t, n, c, func() {}))
+		for _, event := range []media.Event{match, concert} {
+			packed, err := os.ReadFile(filepath.Join(n.DataDir, folder, fileOf(mark{Started: event.Started})))
+			rig.Must(t, err)
+			count, err := decode(packed)
+			if rig.Must(t, err); count.Report().All.Minutes != 1 {
+				t.Errorf("the %s has %+v", event.Title, count.Report().All)
+			}
+		}
+	})
+}

@@ -78,6 +78,7 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 	m := &Mover{store: s, name: name, disk: disk(dataDir), peers: peers}
 	_, m.outside = s.etcd.(*external)
 	s.closeFor(errUnsettled)
+	s.advanced = m.note
 	peer.HandleLarge(peers, whereaboutsPath, func(context.Context) (whereabouts, error) {
 		if has := m.has.Load(); has != nil {
 			return whereabouts{name, *has, m.overruled.Load()}, nil
@@ -85,6 +86,16 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 		return whereabouts{}, errReading
 	})
 	return m
+}
+
+// note adds a record to the copy before it is confirmed, since an outside etcd may be lost before the next glance.
+func (m *Mover) note(key string, r register.Record) {
+	for had := m.has.Load(); had != nil && had.Records[key].Version < r.Version; had = m.has.Load() {
+		next := carried{had.Store, had.Epoch, map[string]register.Record{}}
+		maps.Copy(next.Records, had.Records)
+		next.Records[key] = r
+		m.has.CompareAndSwap(had, &next)
+	}
 }
 
 // Run gives take the records of this controller's copy, then those of the store before it opens, and again soon after each change, until ctx ends.
@@ -146,7 +157,7 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 			return fmt.Errorf("%s uses %s, and this controller %s: restart every controller with the same venue file", name, others[name].Uses, m.name)
 		}
 	}
-	if silence != nil && !overruled && slices.ContainsFunc(copies, moved) {
+	if _, moving := leftBy(copies, moved); moving && silence != nil && !overruled {
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
 	}
@@ -184,11 +195,17 @@ func (m *Mover) Restored(apply func(map[string]register.Record) error) error {
 	return remove(path)
 }
 
+// leftBy finds the newest copy, and tells whether that is of another store. If not, any move is over.
+func leftBy(copies []carried, moved func(carried) bool) (newest carried, moving bool) {
+	newest = slices.MaxFunc(copies, func(a, b carried) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return newest, !slices.ContainsFunc(copies, func(c carried) bool { return c.Epoch == newest.Epoch && !moved(c) })
+}
+
 // lift is what to add to the versions of the copies that have moved. The store may have records of an earlier use, whose versions
 // count other writes. It empties those. The first controller to come stores the lift, so that a slow one undoes nothing.
 func (m *Mover) lift(ctx context.Context, copies []carried, moved func(carried) bool) (int64, error) {
-	newest := slices.MaxFunc(copies, func(a, b carried) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	if slices.ContainsFunc(copies, func(c carried) bool { return c.Epoch == newest.Epoch && !moved(c) }) { // any move is over
+	newest, moving := leftBy(copies, moved)
+	if !moving {
 		return 0, nil
 	}
 	reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
@@ -289,7 +306,8 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 		if err != nil || state.recorded == last.recorded && state.Head.Epoch == last.Head.Epoch && time.Since(read) < time.Second {
 			continue
 		}
-		if m.outside && m.give(ctx, *m.has.Load()) != nil {
+		had := m.has.Load()
+		if m.outside && m.give(ctx, *had) != nil {
 			continue
 		}
 		reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
@@ -297,8 +315,8 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 		if cancel(); err != nil {
 			continue
 		}
-		if had := m.has.Load(); had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {
-			m.has.Store(&carried{m.name, max(had.Epoch, state.Head.Epoch), all})
+		if had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {
+			m.has.CompareAndSwap(had, &carried{m.name, max(had.Epoch, state.Head.Epoch), all})
 		}
 		last, read = state, time.Now()
 		take(all)

@@ -108,6 +108,14 @@ func (s whileOpen) Records(ctx context.Context) (map[string]register.Record, err
 	return s.records.Records(ctx)
 }
 
+func (s whileOpen) Advance(ctx context.Context, key string, r register.Record) (register.Record, error) {
+	stands, err := s.records.Advance(ctx, key, r)
+	if err == nil && s.advanced != nil {
+		s.advanced(key, stands)
+	}
+	return stands, err
+}
+
 // records is the store's own copy of them, as a register.Store.
 type records struct{ *Store }
 

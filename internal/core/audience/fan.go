@@ -30,6 +30,8 @@ type fan struct {
 	Feeds []plan.FeedKey
 	// Sessions has the one that was heard last at its end.
 	Sessions []session
+	// ForgottenMs is after the last mark of every session that has been forgotten.
+	ForgottenMs int64
 }
 
 type viewing struct {

@@ -58,7 +58,9 @@ func Open(stored *Count) *Ledger {
 		venue: Venue{stored.Venue.Ladder, map[plan.LinkID]string{}, map[plan.FeedKey]Label{}},
 	}
 	for _, c := range l.counts {
-		c.BeganMs = cmp.Or(c.BeganMs, c.key())
+		if c.BeganMs = cmp.Or(c.BeganMs, c.key()); c.Fans == nil {
+			c.Fans = map[plan.ViewerID]*fan{}
+		}
 	}
 	for key, s := range stored.Feeds {
 		l.venue.Feeds[key] = s.Label

@@ -119,7 +119,7 @@ func (m merger) mergeFan(id plan.ViewerID, theirs *fan) {
 	sinceMs := cmp.Or(theirs.SinceMs, forever)
 	for _, from := range theirs.Sessions {
 		i := slices.IndexFunc(f.Sessions, func(s session) bool { return s.ID == from.ID })
-		if i < 0 && len(f.Sessions) >= maxSessions { // it may have been counted and forgotten
+		if i < 0 && from.lastMs() < f.ForgottenMs { // it may have been counted and forgotten
 			continue
 		} else if i < 0 {
 			i, f.Sessions = len(f.Sessions), append(f.Sessions, session{ID: from.ID, Nameless: from.Nameless})
@@ -136,6 +136,7 @@ func (m merger) mergeFan(id plan.ViewerID, theirs *fan) {
 	if sinceMs < cmp.Or(f.SinceMs, forever) {
 		m.believe(id, f, sinceMs)
 	}
+	slices.SortStableFunc(f.Sessions, func(a, b session) int { return cmp.Compare(a.lastMs(), b.lastMs()) })
 	m.bound(id, f)
 }
 

@@ -85,3 +85,19 @@ func TestBugABackupAddsToWhatWasCountedSince(t *testing.T) {
 		}
 	}
 }
+
+func TestBugARegularsVisitThatOneControllerMissedIsMerged(t *testing.T) {
+	away, other := New(), New()
+	for visit := range 2 * maxSessions {
+		if other.watch(1, 10*visit, 10*visit+6); visit != 2*maxSessions-3 {
+			away.watch(1, 10*visit, 10*visit+6)
+		}
+	}
+	away.settle(at(0))
+	for range 2 {
+		away.Merge(copyOf(t, other))
+		if got := away.report(at(999)).All; got.Views != 2*maxSessions {
+			t.Errorf("it has %+v", got)
+		}
+	}
+}

@@ -43,6 +43,13 @@ func (s *session) all() iter.Seq2[int, *viewing] {
 	}
 }
 
+func (s *session) lastMs() (ms int64) {
+	for _, v := range s.all() {
+		ms = max(ms, v.lastMs())
+	}
+	return ms
+}
+
 // find is for a tally that begins with the number first. It is nil for a viewing that is counted for good.
 func (s *session) find(first, number int) *viewing {
 	if s.retire(first); number < s.First {

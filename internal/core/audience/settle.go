@@ -59,6 +59,14 @@ func (l *Ledger) EndRound(now time.Time, whole bool) (over []*Count) {
 	return over
 }
 
+// FoldAll returns the events before the newest as they then stand. It is for a controller that stops, so that each event's file
+// has the whole report in its sums.
+func (l *Ledger) FoldAll(now time.Time) []*Count {
+	l.fold(forever)
+	l.changes++
+	return l.Counts(now)[:len(l.counts)-1]
+}
+
 // settledMs is after every mark that has some of the event before.
 func (c *Count) settledMs() int64 { return c.BeganMs + (time.Minute + goneAfter).Milliseconds() }
 
@@ -88,8 +96,11 @@ func (l *Ledger) bound(id plan.ViewerID, f *fan) {
 			untilMs = max(untilMs, v.lastMs()+1)
 		}
 	}
-	if untilMs == 0 {
+	if untilMs == 0 && first == 0 {
 		return
+	}
+	for _, s := range f.Sessions[:first] {
+		f.ForgottenMs = max(f.ForgottenMs, s.lastMs()+passedOnMs)
 	}
 	fo := folder{Ledger: l, crowds: crowds{}}
 	fo.foldFan(id, f, untilMs)

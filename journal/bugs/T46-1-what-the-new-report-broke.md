@@ -1,0 +1,9 @@
+# T46-1: what the report from facts broke (also T46-2, T46-3)
+
+An independent test of [that design](../report-from-facts.md) found these, before any release had it.
+
+| | Cause | Fix | Test |
+|---|---|---|---|
+| With its newest file damaged, a controller panicked at the first tally. | It took the event before for its ledger. | A closed event never is one, and a ledger always has room for fans. | `TestBugAControllerWhoseNewestFileIsDamagedCountsOn` |
+| A ticket that had had 32 players lost visits at restarts. | Any unknown session was taken for one that had been forgotten. | A fan notes up to when it has forgotten. | `TestBugARegularsVisitThatOneControllerMissedIsMerged` |
+| A rollback lost minutes of an event that had ended. | The earlier release reads only sums. | A stop folds all, and saves each event in its own file. The peaks of a split that goes on can then be too low. | `TestBugAStopLeavesEachReportWholeInItsOwnFile` |
