@@ -7,3 +7,4 @@ An independent test of [that design](../report-from-facts.md) found these, befor
 | With its newest file damaged, a controller panicked at the first tally. | It took the event before for its ledger. | A closed event never is one, and a ledger always has room for fans. | `TestBugAControllerWhoseNewestFileIsDamagedCountsOn` |
 | A ticket that had had 32 players lost visits at restarts. | Any unknown session was taken for one that had been forgotten. | A fan notes up to when it has forgotten. | `TestBugARegularsVisitThatOneControllerMissedIsMerged` |
 | A rollback lost minutes of an event that had ended. | The earlier release reads only sums. | A stop folds all, and saves each event in its own file. The peaks of a split that goes on can then be too low. | `TestBugAStopLeavesEachReportWholeInItsOwnFile` |
+| Fans who had taken turns during an outage made a peak at its end. | Their viewings were dated by when they were told. | One that is first heard of after its end is in no peak. | `TestBugViewingsThatAreToldAfterAnOutageMakeNoPeak` |

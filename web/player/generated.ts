@@ -88,6 +88,7 @@ export const REPORT_WITHIN = 531250000;
 export const RESTING_REPORT = 1062500000;
 export const SETTLE_TIME = 8000000000;
 export const TOLD_ENDED = 3;
+export const RETOLD_FOR = 900000000000;
 export const LINGER = 4000000000;
 
 export const CONNECT_WITHIN = 250000000;

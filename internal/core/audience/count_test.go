@@ -78,7 +78,7 @@ func TestOneFansEvening(t *testing.T) {
 	for _, row := range slices.Concat(r.Feeds, r.Links, r.Periods) {
 		rows = append(rows, fmt.Sprint(row.Name, " ", row.Views, row.Minutes, row.WaitMaxS))
 	}
-	if got, want := strings.Join(rows, ","), "main 1 0.4 0.25,goal 1 0.1 0.01,north 1 0.1 0.25,south 1 0.4 0.03, 1 0.001 0.25, 0 0.135 0, 1 0.347 0.03, 0 0.017 0"; got != want {
+	if got, want := strings.Join(rows, ","), "main 1 0.4 0.25,goal 1 0.1 0.01,north 1 0.1 0.25,south 1 0.4 0.03, 1 0.001 0.25, 0 0.247 0, 1 0.236 0.03, 0 0.017 0"; got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }

@@ -133,6 +133,8 @@ func (fo *folder) foldMark(v *viewing, m mark, mostMs int64) {
 	fromMs := m.AtMs - gain.ms()
 	if before.AtMs != 0 && fromMs < before.AtMs+goneAfter.Milliseconds() && before.AtMs < m.AtMs {
 		fromMs = before.AtMs
+	} else if before.AtMs != 0 && m.Ended && before.AtMs < fromMs { // its end was told late
+		fromMs, m.AtMs = before.AtMs, before.AtMs+gain.ms()
 	}
 	if before.AtMs != 0 && gain.ms() == 0 { // its end begins nothing in a new event
 		return
@@ -154,7 +156,10 @@ func (fo *folder) foldMark(v *viewing, m mark, mostMs int64) {
 			untilMs = min(untilMs, fo.counts[event+1].BeganMs)
 		}
 		part := gain.share(untilMs-fromMs, m.AtMs-fromMs)
-		fo.count(v, part, span{fo.counts[max(first, min(event, last))], fo.feed(v), m.Links, fromMs, untilMs}, m.AtMs < fo.fan.HeardMs)
+		in := span{fo.counts[max(first, min(event, last))], fo.feed(v), m.Links, fromMs, untilMs}
+		if fo.count(v, part, in, v.HeardMs < fo.fan.HeardMs); before.AtMs != 0 || !m.Ended { // or nothing says when it was open
+			fo.see(in, false)
+		}
 		gain, fromMs = gain.minus(part), untilMs
 	}
 }
@@ -199,7 +204,6 @@ func (fo *folder) count(v *viewing, gained totals, in span, late bool) {
 	for s := range c.rows(in.feed, in.fromMs, in.links) {
 		s.add(&gain)
 	}
-	fo.see(in, false)
 }
 
 // countWait puts a viewing among the waits, or with -1 takes it out.

@@ -101,3 +101,14 @@ func TestBugARegularsVisitThatOneControllerMissedIsMerged(t *testing.T) {
 		}
 	}
 }
+
+func TestBugViewingsThatAreToldAfterAnOutageMakeNoPeak(t *testing.T) {
+	l := New()
+	for fan := range 8 {
+		l.watch(plan.ViewerID(fan), 10*fan, 10*fan+4)
+		l.Take(at(200), plan.Tally{Viewer: plan.ViewerID(fan), Session: 999, Viewings: []plan.Viewing{{Feed: camera, Ended: true, WaitedMs: 4000}}}, hall)
+	}
+	if got := l.report(at(300)).All; got.Peak != 1 || got.Viewings != 16 {
+		t.Errorf("it has %+v", got)
+	}
+}

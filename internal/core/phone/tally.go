@@ -12,13 +12,17 @@ import (
 // toldEnded is how many tallies tell of a viewing's end, in case some are lost.
 const toldEnded = 3
 
+// retoldFor is well under the hour for which controllers remember a fan of the last event.
+const retoldFor = 15 * time.Minute
+
 // tallier counts what the fan has seen, for the report of the night. All of a viewing's time is either played or waited.
 type tallier struct {
 	session  uint32
 	first    int // the number of viewings[0]
 	viewings []*tallied
-	feed     string    // of the last, which a pause may have followed
-	rung     plan.Rung // the last to be played
+	told     []*tallied // the last before first, whose ends may have gone into a dead connection
+	feed     string     // of the last, which a pause may have followed
+	rung     plan.Rung  // the last to be played
 	sentAt   time.Duration
 }
 
@@ -67,7 +71,19 @@ func (t *tallier) begin(at time.Duration, feed string, cued bool) {
 	t.feed = feed
 	t.viewings = append(t.viewings, &tallied{feed: plan.KeyOf(feed), sought: sought, from: at, startsAt: clock.Never, until: clock.Never})
 	if len(t.viewings) > plan.MaxTallied {
-		t.first, t.viewings = t.first+1, t.viewings[1:]
+		t.forget()
+	}
+}
+
+func (t *tallier) forget() {
+	t.told = append(t.told[max(0, len(t.told)+1-plan.MaxTallied):], t.viewings[0])
+	t.first, t.viewings = t.first+1, t.viewings[1:]
+}
+
+// welcomed has the viewings that have lately ended told once more.
+func (t *tallier) welcomed(now time.Duration) {
+	for n := len(t.told); n > 0 && len(t.viewings) < plan.MaxTallied && now < t.told[n-1].until+retoldFor; n-- {
+		t.first, t.viewings, t.told = t.first-1, slices.Insert(t.viewings, 0, t.told[n-1]), t.told[:n-1]
 	}
 }
 
@@ -109,8 +125,8 @@ func (t *tallier) tally(now time.Duration, paths []plan.Path) *proto.Tally {
 			v.ends++
 		}
 	}
-	for t.sentAt = now; len(t.viewings) > 0 && t.viewings[0].ends >= toldEnded; t.first++ {
-		t.viewings = t.viewings[1:]
+	for t.sentAt = now; len(t.viewings) > 0 && t.viewings[0].ends >= toldEnded; {
+		t.forget()
 	}
 	return &proto.Tally{Tally: tally}
 }

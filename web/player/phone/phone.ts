@@ -158,7 +158,10 @@ export class Phone {
 
   receive(now: Duration, route: Route, m: FromLink): void {
     const v = this.viewing;
-    if (m.type === "welcome") this.reporter.welcomed();
+    if (m.type === "welcome") {
+      this.reporter.welcomed();
+      this.tallier.welcomed(now);
+    }
     const a = this.paths.hear(now, route, m, v.number);
     if (!a) return;
     if (m.type === "status") this.hearFeed(new Clock(now), a);

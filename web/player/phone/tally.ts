@@ -1,5 +1,5 @@
 // Counts what the fan has seen, for the report of the night, as in tally.go.
-import { MAX_TALLIED, TALLY_EVERY, TOLD_ENDED, type Tally } from "../generated";
+import { MAX_TALLIED, RETOLD_FOR, TALLY_EVERY, TOLD_ENDED, type Tally } from "../generated";
 import { type Duration, MILLISECOND, type PathReport, type Rung, div } from "../plan";
 import type { Clock } from "./clock";
 
@@ -51,6 +51,7 @@ export class Tallier {
   private first = 0;
   private feed = "";
   private readonly viewings: Tallied[] = [];
+  private readonly told: Tallied[] = [];
   private rung: Rung = 0;
   private sentAt: Duration = 0;
 
@@ -98,12 +99,20 @@ export class Tallier {
     return [{ type: "tally", tally }];
   }
 
+  welcomed(now: Duration): void {
+    const { told, viewings } = this;
+    while (told.length > 0 && viewings.length < MAX_TALLIED && now < told.at(-1)!.until + RETOLD_FOR) {
+      viewings.unshift(told.pop()!);
+      this.first--;
+    }
+  }
+
   remind(c: Clock): void {
     if (this.viewings.length > 0) c.reached(this.sentAt + TALLY_EVERY);
   }
 
   private forget(): void {
-    this.viewings.shift();
+    if (this.told.push(this.viewings.shift()!) > MAX_TALLIED) this.told.shift();
     this.first++;
   }
 }
