@@ -59,3 +59,12 @@ func TestBugAnFLVCommandFrameCostsNoPicture(t *testing.T) {
 	}
 	m.wantInStep(t, 4, 0)
 }
+
+func TestBugAnInterlacedClipThatIsTurnedIsDeinterlaced(t *testing.T) {
+	upright := fileOf(t, "mp4", woven("720x480")+x264+"-flags +ildct")
+	eachClip(t, 1, map[string]string{
+		"90.mp4": "-i " + upright + " -c copy -metadata:s:v rotate=90", "270.mp4": "-i " + upright + " -c copy -metadata:s:v rotate=270",
+	}, func(t *testing.T, m movie) {
+		movie(ff(t, m, "-i - -vf transpose"+x264+"-qp 0 -f nut -")).wantUncombed(t)
+	})
+}

@@ -28,7 +28,8 @@ func (f *feeder) takeFacts() {
 	if schedule := f.decoder.Facts.Schedule.Load(); schedule != nil {
 		f.mayBeLive, f.began, f.timeline.Scheduled = false, cmp.Or(schedule.Due, time.Now()), true
 		f.log.Info("playing a live playlist", "behind_ms", schedule.Lag.Milliseconds())
-	} else if played > passed+passed/drift+maxStored && !f.told.Live {
+	} else if played > passed+passed/drift+maxStored+time.Duration(f.decoder.Facts.Stored.Load()) && !f.told.Live {
+		f.decoder.Facts.Guessed.Store(true)
 		f.mayBeLive, f.began, *f.repeats = false, time.Now().Add(-played), repeats{}
 	}
 	f.timeline.Live = f.mayBeLive && f.decoder.Live()
@@ -81,6 +82,6 @@ func (f *feeder) scheduleFirst(stamp time.Duration) {
 	if due := schedule.Due.Add(stamp - schedule.From); stamp > schedule.From-maxRewind && time.Until(due) <= schedule.Lag {
 		f.began = due
 	} else {
-		f.decoder.Facts.Unrelated.Store(true)
+		f.decoder.Facts.Guessed.Store(true)
 	}
 }

@@ -2,18 +2,21 @@ package camera
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/playlist"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -79,7 +82,28 @@ func TestBugLiveDASHBeginsAtItsNewestSegment(t *testing.T) {
 	if err := coder.run(t.Context(), servedFile(t, manifest), m.record(4)); !errors.Is(err, errEnough) {
 		t.Fatalf("the source ended early: %v", err)
 	}
-	if m.wantInStep(t, 4, 0); coder.facts.Lag(0, 0) != 6*time.Second || coder.facts.Unrelated.Load() {
-		t.Errorf("its lag is %v, and its stamps are unrelated: %v", coder.facts.Lag(0, 0), coder.facts.Unrelated.Load())
+	if m.wantInStep(t, 4, 0); coder.facts.Lag(0, 0) != 6*time.Second || coder.facts.Guessed.Load() {
+		t.Errorf("its lag is %v, and its stamps are unrelated: %v", coder.facts.Lag(0, 0), coder.facts.Guessed.Load())
+	}
+}
+
+// A relay gives 16 s at once, and then goes on as its camera films.
+func TestBugACameraWithALongStoreIsNoRecording(t *testing.T) {
+	t.Parallel()
+	const stored, length, tenths = 16, 60, 10
+	clip := ff(t, nil, fmt.Sprint(flashes, x264, "-t ", length, " -muxrate 400k -f mpegts -"))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		due := time.Now().Add(-stored * time.Second)
+		for some := range slices.Chunk(clip, len(clip)/length/tenths) {
+			due = due.Add(time.Second / tenths)
+			sleep.For(r.Context(), time.Until(due))
+			_, _ = flusher{w}.Write(some)
+		}
+	}))
+	defer server.Close()
+	coder, began := toldCoder(decode.Told{}), time.Now()
+	err := coder.run(t.Context(), httpInput(server.URL), new(movie).record(stored+2))
+	if !errors.Is(err, errEnough) || coder.facts.Guessed.Load() || time.Since(began) > (stored+1)*time.Second {
+		t.Errorf("it took %v, and was guessed to be a recording: %v: %v", time.Since(began), coder.facts.Guessed.Load(), err)
 	}
 }

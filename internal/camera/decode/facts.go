@@ -14,8 +14,10 @@ type Facts struct {
 	Unsure atomic.Bool
 	// Starved says that the pictures have long been waiting for the encoder, and Apart that the sound may be out of step with them.
 	Starved, Apart atomic.Bool
-	// Unrelated says that the stamps are not those of which a Schedule speaks.
-	Unrelated atomic.Bool
+	// Guessed says that the source is paced though nothing tells how far behind its camera that is, if it has one.
+	Guessed atomic.Bool
+	// Stored is how far ahead of the clock a live source was, as a time.Duration, when it had stopped gaining.
+	Stored atomic.Int64
 	// Ended says that all of the source has been decoded.
 	Ended atomic.Bool
 	// Spliced says that a step of the stamps may be where pieces were joined.
@@ -39,7 +41,7 @@ func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
 
 // InDoubt tells whether Lag may be off by over 0.1 s, or may not hold for the sound.
 func (f *Facts) InDoubt() bool {
-	return f.Unsure.Load() || f.Starved.Load() || f.Apart.Load() || f.Unrelated.Load() || time.Duration(f.step.Load()) > sureStep
+	return f.Unsure.Load() || f.Starved.Load() || f.Apart.Load() || f.Guessed.Load() || time.Duration(f.step.Load()) > sureStep
 }
 
 // heldPictures counts one for the deinterlacer, and one since only the next picture tells how long this one lasts. Where pictures come with no

@@ -20,6 +20,8 @@ type treatment struct {
 	fields bool
 	// parity, unless empty, says that all are interlaced, and which field is first.
 	parity string
+	// turn is a frameLog's, which is undone for the deinterlacer, since it has made columns of the fields.
+	turn int
 	// alpha lays them on black.
 	alpha bool
 	// decoder, unless empty, stands in for ffmpeg's own.
@@ -38,6 +40,9 @@ func (t treatment) with(opened frameLog, first Format, said stated, cheap bool) 
 	t.fields = t.fields || opened.codec == "hevc" && (cheap || mayBeField)
 	if opened.codec != "hevc" && opened.codec != "mpeg2video" { // which must mark each picture, and may mix both kinds
 		t.parity = cmp.Or(t.parity, said.parity)
+	}
+	if opened.woven || t.parity != "" {
+		t.turn = opened.turn
 	}
 	if said.alpha {
 		t.decoder = cmp.Or(t.decoder, alphaDecoders[opened.codec])
@@ -58,16 +63,21 @@ func (t treatment) inputArgs() []string {
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
 // the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
 func (t treatment) pictureArgs(size Size) []string {
-	yadif, ground := "deint=interlaced", ""
+	yadif, ground := "yadif=deint=interlaced", ""
 	if t.fields {
 		yadif += fmt.Sprintf(":enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)'", widestFrame, sdHeight/2, sdHeight)
 	} else if t.parity != "" {
-		yadif = "parity=" + t.parity
+		yadif = "yadif=parity=" + t.parity
+	}
+	if t.turn > 0 {
+		yadif = "transpose=clock," + yadif + ",transpose=cclock"
+	} else if t.turn < 0 {
+		yadif = "transpose=cclock," + yadif + ",transpose=clock"
 	}
 	if t.alpha {
 		ground = "premultiply=inplace=1,"
 	}
-	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=%s,settb=AVTB,showinfo=checksum=0,%s"+
+	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf %s,settb=AVTB,showinfo=checksum=0,%s"+
 		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
 		noTags+" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
 		yadif, ground, size.Width, size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))

@@ -19,6 +19,8 @@ var (
 	trackWords   = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Audio: `)
 	// Six channels are all but always 5.1, whose centre has the commentary.
 	unorderedWords = regexp.MustCompile(` Hz, (?:[3-57-9]|\d\d+) channels,`)
+	wovenWords     = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: .*(?:top|bottom)(?: coded)? first`)
+	turnWords      = regexp.MustCompile(`^\[info\] +display ?matrix: rotation of (-?90)\.00 degrees`)
 	lengthWords    = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	// ffmpeg has no bitrate for an MP4 whose size it does not know.
 	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
@@ -44,6 +46,8 @@ type frameLog struct {
 	container, codec       string        // of the first input and output, which are told before any frame
 	soundTracks            int           // of the first input
 	unordered              []bool        // for each of those, whether it has over two channels in no known order
+	woven                  bool          // it is marked as interlaced
+	turn                   int           // by how many degrees ffmpeg turns it to the left, if that is a quarter turn
 	endless                bool          // the first input states no length
 	statedEnd              time.Duration // the stamp at which it says that it ends, if it is an MP4 of unknown size, and else 0
 	lastPicture, lastSound entry
@@ -80,6 +84,10 @@ func (l *frameLog) read(line string) {
 		} else if trackWords.MatchString(line) {
 			l.soundTracks++
 			l.unordered = append(l.unordered, unorderedWords.MatchString(line))
+		} else if wovenWords.MatchString(line) {
+			l.woven = true
+		} else if m := turnWords.FindStringSubmatch(line); m != nil {
+			l.turn = number(m[1])
 		} else if lengthWords.MatchString(line) {
 			l.endless = false
 			l.readEnd(line)

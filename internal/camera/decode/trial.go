@@ -14,7 +14,7 @@ import (
 // gain on the clock for long, since it has only so much in store. A recording does, or ends.
 
 const (
-	// MaxStored is more than a relay keeps of a camera for a new reader, which is from its last key frame on.
+	// MaxStored is more than most relays keep of a camera for a new reader, which is from its last key frame on.
 	MaxStored = 12 * time.Second
 	// trialTime is one round of reading. A stream gains on the clock if that brings trialGain more of video than it took.
 	trialTime, trialGain = time.Second, time.Second / 2
@@ -29,13 +29,14 @@ func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live 
 	}
 	var start bytes.Buffer
 	_, err := io.CopyN(&start, stream, 1)
-	var ahead time.Duration
-	for began := time.Now(); err == nil && !live && ahead <= MaxStored; {
+	var was, ahead time.Duration
+	for began := time.Now(); err == nil && !live && was <= MaxStored; {
 		had := start.Len()
 		if err = readRound(&start, stream); err != nil || start.Len()-had >= trialBytes {
 			break
 		}
-		was, took := ahead, time.Since(began)
+		took := time.Since(began)
+		was = ahead
 		if !isBare(start.Bytes()) { // which has no stamps
 			ahead = ffmpeg.PlayTime(ctx, start.Bytes()) - took
 		}
@@ -44,6 +45,8 @@ func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live 
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, false, err
 	}
+	d.Facts.Guessed.Store(err == nil && !live)
+	d.Facts.Stored.Store(int64(max(0, ahead)))
 	return io.MultiReader(&start, stream), live, nil
 }
 
