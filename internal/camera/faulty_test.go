@@ -3,10 +3,14 @@ package camera
 import (
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 func TestBugMPEGTSThatHasLostPacketsFromItsMiddleIsRefused(t *testing.T) {
@@ -67,4 +71,12 @@ func TestBugAnInterlacedClipThatIsTurnedIsDeinterlaced(t *testing.T) {
 	}, func(t *testing.T, m movie) {
 		movie(ff(t, m, "-i - -vf transpose"+x264+"-qp 0 -f nut -")).wantUncombed(t)
 	})
+}
+
+func TestBugAShortSourceThatLacksItsSoundTrackIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	book, coder := new(logbook), toldCoder(decode.Told{})
+	coder.log, coder.sound.Track, coder.frames = slog.New(slog.NewTextHandler(book, nil)), 2, 9*frameRate
+	rig.Must(t, coder.run(t.Context(), servedFile(t, fileOf(t, "mkv", flashes+beeps+"-t 2"+x264)), new(movie).record(9)))
+	book.wantSaid(t, "no sound on its sound_track")
 }

@@ -159,6 +159,7 @@ func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
 			f.takeFacts()
 			if f.hearTheRest(); !more {
 				f.ended()
+				f.checkSoundTrack()
 				return cmp.Or(<-decoded, f.holdLast(ctx, f.decoder.Damage), f.fillPart())
 			}
 			err = f.seeAll(ctx, picture)
@@ -338,10 +339,16 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	return f.show(ctx)
 }
 
+func (f *feeder) checkSoundTrack() {
+	if f.sound.Track > 1 && !f.heard && 0 < f.out.frames && f.out.frames <= f.framesIn(timeline.MaxSkew) {
+		f.log.Warn("the camera has sent no sound on its sound_track, so silence stands in", "sound_track", f.sound.Track)
+	}
+}
+
 // show writes the next frame, and the sound that is known up to its end.
 func (f *feeder) show(ctx context.Context) error {
-	if f.sound.Track > 1 && !f.heard && f.out.frames == f.framesIn(timeline.MaxSkew) {
-		f.log.Warn("the camera has sent no sound on its sound_track, so silence stands in", "sound_track", f.sound.Track)
+	if f.out.frames == f.framesIn(timeline.MaxSkew) {
+		f.checkSoundTrack()
 	}
 	f.awaitTurn(ctx, 0)
 	f.watchdog.Reset(f.stallLimit())

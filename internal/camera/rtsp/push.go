@@ -77,6 +77,9 @@ func (p *Pushed) Answers(camera io.Writer, ffmpeg io.Reader) error {
 		if _, refused := p.refused.LoadAndDelete(number); refused {
 			return fmt.Appendf(nil, "RTSP/1.0 461 Unsupported Transport\r\nCSeq: %s\r\n\r\n", number)
 		}
+		if m[0] != '$' { // no standard has ffmpeg's word
+			m = bytes.Replace(m, []byte(";mode=receive"), []byte(";mode=record"), 1)
+		}
 		return m
 	})
 }

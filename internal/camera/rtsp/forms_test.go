@@ -62,3 +62,12 @@ func TestBugAModeMayBeInCapitalsOrQuotes(t *testing.T) {
 		}
 	}
 }
+
+func TestBugACameraIsAnsweredWithAModeThatItKnows(t *testing.T) {
+	const answer = "RTSP/1.0 200 OK\r\nCSeq: 3\r\nTransport: RTP/AVP/TCP;unicast;mode=%s;interleaved=0-1\r\n\r\n"
+	var got strings.Builder
+	_ = new(Pushed).Answers(&got, strings.NewReader(fmt.Sprintf(answer, "receive"))) // it ends with its input
+	if got.String() != fmt.Sprintf(answer, "record") {
+		t.Errorf("the camera gets %q", &got)
+	}
+}
