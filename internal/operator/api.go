@@ -96,6 +96,8 @@ type Origin struct {
 	SoleCopies int `json:"sole_copies,omitempty"`
 	// Unready is why an origin that answers is not Healthy: it cannot save, or could not yet do without the others.
 	Unready string `json:"unready,omitempty"`
+	// Saving says that it is Unready only while it saves a new replay, which is no fault.
+	Saving bool `json:"saving,omitempty"`
 }
 
 // Answers tells whether the origin runs and can be reached, ready or not.

@@ -157,14 +157,16 @@ func (v *Verdict) judgeCameras(cameras []Camera, origins []Origin) {
 func (v *Verdict) judgeOrigins(origins []Origin) {
 	level := Bad
 	for _, o := range origins {
-		if o.Healthy {
+		if o.Healthy || o.Saving {
 			level = Warn
 		}
 	}
 	for _, o := range origins {
-		if o.Unready != "" {
+		switch {
+		case o.Saving:
+		case o.Unready != "":
 			v.add(level, "%s not ready", o.Name)
-		} else if !o.Healthy {
+		case !o.Healthy:
 			v.add(level, "%s unwell", o.Name)
 		}
 	}

@@ -118,9 +118,11 @@ func decode(r *http.Request, value any) error {
 func (o *origin) serveReady(*http.Request) (int, any, error) {
 	var answer struct {
 		Unready string `json:"unready,omitempty"`
+		Saving  bool   `json:"saving,omitempty"`
 	}
 	if err := o.node.Ready(); err != nil {
 		answer.Unready = err.Error()
+		o.look(func(now time.Time) { answer.Saving = o.catalog.OnlySaving(now, err) })
 	}
 	return http.StatusOK, answer, nil
 }

@@ -53,22 +53,22 @@ func (c *console) askOrigin(ctx context.Context, origin venue.Origin) (_ operato
 	get := func(path string, answer any) error {
 		return httpcall.Get(ctx, c.origins, "https://"+origin.Address+path, ingest.MaxAnswerBytes, answer)
 	}
-	unready := func() string {
+	unready := func() (why string, saving bool) {
 		var ready operator.Origin
 		if get("/v1/ready", &ready) != nil {
-			return "it does not say whether it is"
+			return "it does not say whether it is", false
 		}
-		return ready.Unready
+		return ready.Unready, ready.Saving
 	}
 	if get("/v1/feeds", &list) != nil {
 		return operator.Origin{Name: origin.Name, State: silent + "; keep its disk, which may have the only copy of a replay"}, nil
 	}
-	why := unready()
+	why, saving := unready()
 	if why != "" && sleep.For(ctx, askAgainAfter) {
-		why = unready()
+		why, saving = unready()
 	}
 	if why != "" {
-		return operator.Origin{Name: origin.Name, State: "not ready: " + why, Unready: why}, list
+		return operator.Origin{Name: origin.Name, State: "not ready: " + why, Unready: why, Saving: saving}, list
 	}
 	return operator.Origin{Name: origin.Name, Healthy: true, State: "serving"}, list
 }

@@ -279,6 +279,13 @@ func (c *Catalog) Ready() error {
 	return nil
 }
 
+// OnlySaving tells whether an error of Ready says only that the origin is saving what has lately come, on a disk that keeps up.
+func (c *Catalog) OnlySaving(now time.Time, unready error) bool {
+	return c.complete && !c.stalled(now) && errors.Is(unready, errSaving)
+}
+
+var errSaving = errors.New("saving")
+
 var errAsking = errors.New("asking the other origins what they hold")
 
 func (c *Catalog) behind() error {
@@ -307,7 +314,7 @@ func (c *Catalog) behind() error {
 	for _, s := range c.lacks() {
 		for i, p := range c.peers {
 			if s.heldBy[i] != 0 && (s.take.Kind == media.Replay || s.missed && p.inTouch) {
-				return fmt.Errorf("has yet to copy %v/%d from %s", s.ID, s.Seq, p.name)
+				return c.uncopied(s, p)
 			}
 		}
 		if s.state == unreadable {
@@ -323,15 +330,23 @@ func (c *Catalog) behind() error {
 		return fmt.Errorf("checking the saved replays: %d files are left", seqs)
 	}
 	if c.eventWrite.due {
-		return cmp.Or(c.eventWrite.failure(), errors.New("saving the start of the event"))
+		return cmp.Or(c.eventWrite.failure(), fmt.Errorf("%w the start of the event", errSaving))
 	}
 	for _, t := range c.unwritten() {
-		return cmp.Or(t.write.failure(), fmt.Errorf("saving %v", t.ID()))
+		return cmp.Or(t.write.failure(), fmt.Errorf("%w %v", errSaving, t.ID()))
 	}
 	for _, s := range c.hot {
 		if s.state == inMemory {
-			return cmp.Or(s.write.failure(), fmt.Errorf("saving %v", s.ID))
+			return cmp.Or(s.write.failure(), fmt.Errorf("%w %v", errSaving, s.ID))
 		}
 	}
 	return nil
+}
+
+func (c *Catalog) uncopied(s *set, from *peer) error {
+	err := fmt.Errorf("has yet to copy %v/%d from %s", s.ID, s.Seq, from.name)
+	if s.state == absent && !s.missed && c.time.now.Sub(s.Born) < copyAgain { // one origin is always a little ahead with a cut
+		return refuse(errSaving, "%v", err)
+	}
+	return err
 }
