@@ -258,7 +258,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-83](n-phone-83-older-epoch.md) | A phone went back to an older epoch's grant | Mended |
 | [N-phone-84](n-phone-84-32-bit-code.md) | The phone's tests failed as 32-bit code | Mended |
 | [T33-1](T33-1-radio-and-second-link.md) | A phone on a radio was never granted its second link | Mended |
-| [T42-1](T42-1-cut-off-watchers-lost-their-places.md) | Watchers at a cut-off sender lost their places for good | Mended |
+| [T42-1](T42-1-cut-off-watchers-lost-their-places.md) | Watchers at a cut-off sender lost their places for good | Mended, but for a change of leader |
 | [T42-2](T42-2-withdrawn-take-denied-a-camera.md) | A cut-off edge denied a camera that had once been withdrawn | Mended |
 | [N-players-1](n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
 | [N-players-2](n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |

@@ -9,4 +9,6 @@ Keeping the place free for longer would have left it idle for fans who have gone
 
 **Cost.** A fan who waited may play for some seconds, and then wait again. Radios have no tenures, and give places by cost.
 
+**Open.** Only the leader knows tenures. On real processes the leader can change again as the cut heals, and 2 runs of 3 then lost one watcher each. Plans would have to carry the absent viewers.
+
 **Test.** `TestBugWatchersWhoWereNotHeardGetTheirPlacesBack`.

@@ -194,7 +194,7 @@ func (v *viewer) measurePlace(now time.Duration) {
 	case !watches && len(v.paths) == 0 && v.playing && (now < s.until || s.away):
 		s.away = true
 	case !watches && now >= s.until && !s.away:
-		*s = seat{refused: s.refused, known: s.known && !v.playing, links: s.links, idle: s.idle}
+		*s = seat{refused: s.refused, known: s.known && !v.playing && len(v.paths) > 0, links: s.links, idle: s.idle}
 	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) }):
 	case s.links == 1 && !s.slow, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):
 		s.unused /= 2

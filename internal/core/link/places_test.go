@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,32 @@ func TestBugTheOldProcessOfAVenuesOnlyEdgeServesAFifthOfTheLink(t *testing.T) {
 	b.tapFor(20*time.Second, ears)
 	if sent := plan.RateOf(videoOf(ears), 20*time.Second); sent < benchKbps/7 || sent > benchKbps/4 {
 		t.Errorf("it sends %v of %v", sent, benchKbps)
+	}
+}
+
+// follow has a phone come from another edge, in the middle of the replay.
+func (b *bench) follow(id plan.ViewerID, phase plan.Phase) *ear {
+	e := b.open(id)
+	e.wants.Viewing, e.wants.Feed, e.wants.Take = 1, "main", take
+	e.subscribe()
+	e.report(phase)
+	return e
+}
+
+// The watcher had also tapped here once, before it found its sender.
+func TestBugThoseWhoWaitedAtAnotherEdgeYieldToAWatcherWhoFollowsLate(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	watcher := b.arrive(0, plan.Starting)
+	b.wait(time.Second)
+	watcher.leave()
+	b.wait(8 * time.Second)
+	for id := range plan.ViewerID(2 * benchKbps / ladder[0]) {
+		b.follow(1+id, plan.Starting)
+	}
+	b.wait(8 * time.Second)
+	watchers := []*ear{b.follow(1000, plan.Playing), b.follow(1001, plan.Playing), b.follow(1002, plan.Playing), b.follow(0, plan.Playing)}
+	if b.wait(4 * time.Second); slices.ContainsFunc(watchers, (*ear).waits) {
+		t.Error("one waits")
 	}
 }
