@@ -26,10 +26,10 @@ func wildNight(t *testing.T, seed uint64) hall {
 // Most phones have only weak paths, and need their share of a link whose wire has fallen to a fifteenth.
 func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "F-B") {
+	if knownbug.Fails(t, "F-B", "no steady") {
 		return
 	}
-	for seed := uint64(2); seed < 14 && !t.Failed(); seed++ { // most of these halls hold
+	for seed := uint64(13); seed < 60 && !t.Failed(); seed++ { // most of these halls hold
 		for _, breach := range fansSag(t, seed, 6000, 60) {
 			t.Errorf("seed %d: %q failed %d times", seed, breach.Rule, breach.Count)
 		}
@@ -39,12 +39,12 @@ func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 // In an ordinary hall, one wire falls silently from 107 to 6 Mbit/s. Fan 32 needs it, and its one other weak path, for the fair rung.
 func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "N-check-7") {
+	if knownbug.Fails(t, "N-check-7", "no steady") {
 		return
 	}
 	s, err := scenario.Load("testdata/slow-wire.json")
 	rig.Must(t, err)
-	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // about one in twenty shows it
+	for network := uint64(24); network <= 200 && !t.Failed(); network++ { // about one in twenty shows it
 		hall{s}.holds(t, network)
 	}
 }
@@ -171,11 +171,11 @@ func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 // A link restarts beside very weak paths, under 82 ms of jitter.
 func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "N-meter-9") {
+	if knownbug.Fails(t, "N-meter-9", "no steady") {
 		return
 	}
 	h := wildNight(t, 61)
-	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // about one in fifty shows it
+	for network := uint64(38); network <= 200 && !t.Failed(); network++ { // about one in twenty shows it
 		h.holds(t, network)
 	}
 }

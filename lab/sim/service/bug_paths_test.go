@@ -59,7 +59,7 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 
 func TestBugAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "N-phone-63") {
+	if knownbug.Fails(t, "N-phone-63", "no steady wait") {
 		return
 	}
 	h := weakSpares()
