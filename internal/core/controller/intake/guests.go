@@ -64,7 +64,7 @@ func (in *Intake) SeatGuests(now time.Duration, reports []plan.Report, statuses 
 		for guest := range in.guestsOf(now, s.Link) {
 			seated, counted := in.seat(guest, reports)
 			unseated += max(0, guest.LowestKbps-plan.Kbps(counted)*guest.placeKbps)
-			if s.LowestOnly || s.Unsupplied || 2*s.BookableKbps < guest.DeclaredKbps {
+			if s.LowestOnly || s.Unsupplied || s.LowestKbps == 0 || 2*s.BookableKbps < guest.DeclaredKbps {
 				continue // if they get no places, that may be the sender's fault and not the wire's
 			}
 			e := estimates[s.Link]
