@@ -102,3 +102,20 @@ func TestBugAStopLeavesEachReportWholeInItsOwnFile(t *testing.T) {
 		}
 	})
 }
+
+func TestBugABackupsEventGetsNoFanOfALaterOne(t *testing.T) {
+	backup, c := counting(lastWeek), counting(match)
+	backup.hear(played(-3600, 1, 0, 60), lastWeek)
+	c.hear(played(40, 2, 0, 30), concert)
+	for round := range 20 {
+		if backup.ledger.EndRound(kickOff, true); round < 5 {
+			c.keep(c.ledger.EndRound(kickOff.Add(time.Hour), true)...)
+		}
+	}
+	c.copyFrom(t, backup)
+	for back, want := range []float64{0, 0.5, 1} {
+		if r, err := c.render(back, false, nil); err != nil || r.All.Minutes != want {
+			t.Errorf("%d back has %+v: %v", back, r.All, err)
+		}
+	}
+}

@@ -44,9 +44,9 @@ type Count struct {
 	Fans map[plan.ViewerID]*fan
 
 	// These are the rest of a Ledger that is stored as this Count.
-	Earlier []*Count
-	Rounds  int64
-	Venue   Venue
+	Earlier       []*Count
+	Rounds, Taken int64 // the second is its Changes
+	Venue         Venue
 }
 
 func newCount(event media.Event) *Count {

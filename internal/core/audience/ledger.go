@@ -54,7 +54,7 @@ func New() *Ledger { return Open(newCount(media.Event{})) }
 // Open undoes Stored.
 func Open(stored *Count) *Ledger {
 	l := &Ledger{
-		counts: append(stored.Earlier, stored), rounds: stored.Rounds,
+		counts: append(stored.Earlier, stored), rounds: stored.Rounds, changes: stored.Taken,
 		venue: Venue{stored.Venue.Ladder, map[plan.LinkID]string{}, map[plan.FeedKey]Label{}},
 	}
 	for _, c := range l.counts {
@@ -82,7 +82,7 @@ func Open(stored *Count) *Ledger {
 // Stored is all of it, for an encoder. That is good until the next change.
 func (l *Ledger) Stored() *Count {
 	stored := *l.newest()
-	stored.Earlier, stored.Rounds, stored.Venue = l.counts[:len(l.counts)-1], l.rounds, l.venue
+	stored.Earlier, stored.Rounds, stored.Taken, stored.Venue = l.counts[:len(l.counts)-1], l.rounds, l.changes, l.venue
 	return &stored
 }
 

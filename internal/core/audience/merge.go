@@ -25,6 +25,8 @@ func (l *Ledger) Merge(other *Ledger) (over []*Count) {
 	if !l.Covers(other.counts[0].Event) {
 		m.closedMs = l.counts[0].BeganMs
 		over = slices.DeleteFunc(other.Counts(time.Time{}), func(c *Count) bool { return l.Covers(c.Event) })
+	} else if !other.Covers(l.counts[0].Event) {
+		m.closedThereMs = other.counts[0].BeganMs
 	}
 	if m.added = l.isApartFrom(other); m.added {
 		for own, theirs := range l.beside(other) {
@@ -107,8 +109,9 @@ func (l *Ledger) hasMarks(fromMs, untilMs int64) bool {
 // merger takes the fans of a Ledger that is given up.
 type merger struct {
 	*Ledger
-	closedMs int64 // unless 0, their marks before this are of events that have left
-	added    bool  // their sums have been taken too
+	closedMs      int64 // unless 0, their marks before this are of events that have left
+	closedThereMs int64 // the same for events that have left only their Ledger
+	added         bool  // their sums have been taken too
 }
 
 func (m merger) mergeFan(id plan.ViewerID, theirs *fan) {
@@ -142,6 +145,10 @@ func (m merger) mergeFan(id plan.ViewerID, theirs *fan) {
 
 func (m merger) mergeViewing(seen, told *viewing) {
 	seen.Told, seen.Sought = cmp.Or(seen.Told, told.Told), seen.Sought || told.Sought
+	closedMs := m.closedMs
+	if seen.lastMs() == 0 {
+		closedMs = max(closedMs, m.closedThereMs)
+	}
 	for i := range 1 + len(told.Marks) {
 		fact := told.before(i)
 		switch fact.Round = m.rounds; {
@@ -151,7 +158,7 @@ func (m merger) mergeViewing(seen, told *viewing) {
 			*seen = *told
 			seen.Marks = marks
 			seen.pass(fact)
-		case i == 0 && m.added || fact.AtMs < max(1, m.closedMs):
+		case i == 0 && m.added || fact.AtMs < max(1, closedMs):
 			seen.RunsOn = seen.RunsOn || seen.HeardMs == 0
 			seen.pass(fact)
 		case seen.note(fact):
