@@ -97,3 +97,6 @@ It now keeps them while it is deaf, and saves them in the file `passes` within 2
 
 An independent test lost only the sender's packets to the other servers, on an overfull link. The edges wrote 1.27 to 1.39 times the link over 2 s, with honest phones, in three runs of four.
 Such a sender gets plans for a second longer, so its phones have not left when the next sender's grants begin. It then also served those with no place, which [N-link-7](n-link-7-places-with-no-plans.md) has ended. One run since gave 1.24, which shows no mend.
+
+0c7867c9 had the edge take no plans from a controller that had left two batches unanswered. Two runs then gave 1.34 and 1.40, so it was taken out. That cause was a wrong guess: the peak came 5 s after the cut.
+About a third of the phones were then at the cut-off edge. In a run of another cut, phones that had reached the new sender went back, probably after a late part on the jammed wire.

@@ -124,10 +124,9 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 	defer cancel()
 	// Closing the socket, not the TLS on it, never waits for a controller that has stopped reading.
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	var answers oneWay
 	writer.Go(func() {
 		defer cancel()
-		l.write(ctx, conn, &answers)
+		l.write(ctx, conn)
 	})
 	conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
 	last := &proto.Orders{} // whether the fence passed them or not
@@ -138,7 +137,7 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 			}
 			m = last
 		}
-		answers.pass(m, l.uplink.receive)
+		l.uplink.receive(m)
 		if _, isList := m.(*proto.Revocations); isList || !l.spoke {
 			l.spoke = true
 			l.uplink.briefing.note(time.Now(), l.address, isList)
@@ -147,7 +146,7 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 	})
 }
 
-func (l *line) write(ctx context.Context, conn *tls.Conn, answers *oneWay) {
+func (l *line) write(ctx context.Context, conn *tls.Conn) {
 	for len(l.batches) > 0 { // these waited while the line was down
 		<-l.batches
 	}
@@ -161,7 +160,6 @@ func (l *line) write(ctx context.Context, conn *tls.Conn, answers *oneWay) {
 		case <-ctx.Done():
 			return
 		case b := <-l.batches:
-			answers.unanswered.Add(1)
 			frame = b.frame
 			if changes := b.rosters.Since(told); changes != nil {
 				frame, told = append(proto.AppendFramed(nil, changes), frame...), b.rosters
