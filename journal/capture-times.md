@@ -10,7 +10,7 @@ A date is within 0.1 s of the truth, or is provisional, or its part is in the ta
 - **The doubt goes first.** The audit looks at every part. One that is late is `pending`, and the take is declared again before it is put. Within about a second it has caught up, or is doubted. A cut waits for that, and fans hear only of what lasts.
 - **Doubts reach everybody.** A replay has those of its footage, and gains later ones. Edges list them, and the desk and the fan's page say so.
 - **Hindsight corrects.** A date that was never sure moves once later parts prove it late. Dates merge by their minimum, so that needed no new message.
-- **Each owner states its own doubt:** the playlist, the rate's meter, the feeder whose pictures wait, and the timeline after a step in one track.
+- **Each owner states its own doubt:** the playlist, the rate's meter, the dater whose source still gains on its first backlog, the feeder whose pictures wait, and the timeline after a step in one track.
 - **The venue file can state** what no source shows: `source_kind` and `source_fps`.
 
 ## What lost

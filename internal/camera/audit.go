@@ -55,10 +55,11 @@ type arrival struct {
 }
 
 // see takes in that the part at a position had been filmed by an instant. It tells whether that may change the doubts at once.
-func (a *audit) see(at media.Position, by media.Instant, dates media.Dates) (news bool) {
-	news = len(a.arrivals) > 0 && a.arrivals[len(a.arrivals)-1].unsure != a.unsure
+func (a *audit) see(at media.Position, by media.Instant, dates media.Dates, gains bool) (news bool) {
+	unsure := a.unsure || gains
+	news = len(a.arrivals) > 0 && a.arrivals[len(a.arrivals)-1].unsure != unsure
 	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{
-		at: at, by: by, source: a.source, skipped: a.skipped, unsure: a.unsure, date: dates.FilmedAt(media.Position(0).Until(at)),
+		at: at, by: by, source: a.source, skipped: a.skipped, unsure: unsure, date: dates.FilmedAt(media.Position(0).Until(at)),
 	})
 	return news || a.doubts.Pending != 0 || a.firstLate() != 0
 }

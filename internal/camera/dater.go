@@ -32,6 +32,8 @@ type dater struct {
 	moving         bool // that date was provisional at the last part
 	// steady says that since the source came, its parts have grown no prompter over a whole segment. Until then they may be a relay's store.
 	steady bool
+	// gains says that its newest date is final, though it is still sending a backlog from before any date.
+	gains bool
 	// punctual says that its parts keep to a timetable, so that their first date is final at once.
 	punctual bool
 }
@@ -49,7 +51,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
 		return
 	}
-	if seq == d.finalAt && d.catchesUp() {
+	if d.gains = false; seq == d.finalAt && d.catchesUp() {
 		d.doubted = 0
 	}
 	if young && seq <= d.finalAt {
@@ -57,7 +59,9 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	} else if d.catchesUp() && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
 		return
 	}
+	was := d.dates.FilmedAt(media.Position(0).Until(at))
 	d.date(seq, fresh)
+	d.gains = !d.moving && !d.steady && d.dates.FilmedAt(media.Position(0).Until(at)) < was
 }
 
 func (d *dater) keepsPace() bool {

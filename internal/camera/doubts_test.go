@@ -153,3 +153,16 @@ func TestBugTheFlushAtAHangUpPutsNoDateInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// It connects 1.5 s late, and gains a twentieth on the clock.
+func TestBugACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts(t *testing.T) {
+	s := newShoot()
+	for part := range 250 {
+		late := max(0, 1500*time.Millisecond-time.Duration(part)*media.PartTime/20)
+		s.film(t, 1, late)
+		doubted := slices.ContainsFunc(s.feed.Doubts.Stretches, func(d media.Stretch) bool { return d.Has(s.next - 1) })
+		if !doubted && late > mostError && !s.dater.moving || doubted && part > 180 {
+			t.Fatalf("part %d is %v late, and the doubts are %v", part, late, s.feed.Doubts)
+		}
+	}
+}

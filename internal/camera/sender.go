@@ -115,7 +115,7 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 			}
 		}
 		s.feed.Inits, s.feed.Revised = f.inits, false
-		if news := s.audit.see(s.next, by, s.dater.dates); len(s.parts) == 0 || news && !s.dater.moving {
+		if news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains); len(s.parts) == 0 || news && !s.dater.moving {
 			s.review()
 		}
 		if !s.dater.punctual {
