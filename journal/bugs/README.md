@@ -244,6 +244,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-plan-14](n-plan-14-after-a-blackout.md) | Long after a blackout, a fan on a lossy link is two rungs under fair | **Open** |
 | [N-plan-15](n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
 | [N-plan-16](n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | Mended |
+| [N-plan-17](n-plan-17-floor-beside-weak-paths.md) | A floor is two rungs under fair where most paths are weak | **Open** |
 | [N-check-18](n-check-18-judge-misses-short-overlaps.md) | The judge passed a link that was booked twice for a second | Mended |
 | [N-check-19](n-check-19-judge-narrower-than-promise-5.md) | The judge was narrower than promise 5 | Mended |
 | [N-check-20](n-check-19-judge-narrower-than-promise-5.md) | Unlocated phones stay two rungs under fair | **Open** |
