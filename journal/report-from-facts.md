@@ -26,7 +26,8 @@ What went: `Absorb`, `Follow`, `Overrun`, `giveBack`, late tallies, the count of
 ## Cost
 
 For 100,000 fans with 10 s of marks, one run on three busy cores: 0.07 cores to take tallies, 0.75 s to read a report, 0.75 s to encode 17 MB, and 1.8 s for an exchange. The old design's figures, from a quieter machine, were 0.04, none, 0.23 s for 15 MB, and 0.58 s.
-A full three minutes of marks was not measured, and may be four times that. Brief reports and saves rest for 50 times as long as they take, up to 7.5 and 15 s.
+For 9,000 fans who tap every 16 s, the 161,000 unfolded marks are 11 MB, and take 0.33 s to read and 0.8 s to exchange. With a controller away there are 414,000, at 1.2 and 2 s.
+A stadium that busy was not measured, and would take over a core. Brief reports and saves rest for 50 times as long as they take, up to 7.5 and 15 s.
 
 ## The exact limits
 

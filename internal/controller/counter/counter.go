@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
@@ -47,6 +48,8 @@ type Counter struct {
 	catching sync.Mutex       // is held while counts are fetched, so that many callers fetch once
 	merged   map[source]merge // is guarded by catching
 
+	lastMarks atomic.Pointer[marks]
+
 	queueMu sync.Mutex // guards queue and queued, which counts its tallies
 	queue   []arrival
 	queued  int
@@ -74,7 +77,7 @@ func New(n *node.Node, peers *peer.Peers) *Counter {
 		if !c.awaitDisk() {
 			return nil, errors.New("its disk does not answer")
 		}
-		return c.marks(), nil
+		return c.marksAtOnce(), nil
 	})
 	peer.HandleLargeQuery(peers, countPath, c.serveCount)
 	return c

@@ -59,9 +59,30 @@ type merge struct {
 // marks has the newest event's first.
 type marks []mark
 
-func (c *Counter) marks() (all marks) {
+func (c *Counter) marks() marks {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.markAll()
+}
+
+// marksAtOnce does not wait while a full house's ledger is merged or read, which can take longer than askTime. It then says that the
+// ledger has changed, and the asker waits for that instead.
+func (c *Counter) marksAtOnce() marks {
+	last := c.lastMarks.Load()
+	if last == nil {
+		return c.marks()
+	} else if c.mu.TryLock() {
+		defer c.mu.Unlock()
+		return c.markAll()
+	}
+	changed := slices.Clone(*last)
+	changed[0].Changes = -time.Now().UnixNano()
+	return changed
+}
+
+// markAll needs mu.
+func (c *Counter) markAll() (all marks) {
+	defer c.lastMarks.Store(&all)
 	for _, count := range c.over {
 		all = append(all, markOf(count))
 	}
