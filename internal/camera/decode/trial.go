@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
@@ -37,8 +38,8 @@ func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live 
 		}
 		took := time.Since(began)
 		was = ahead
-		if !isBare(start.Bytes()) { // which has no stamps
-			ahead = ffmpeg.PlayTime(ctx, start.Bytes()) - took
+		if plays, format := ffmpeg.PlayTime(ctx, start.Bytes()); !isBare(start.Bytes()) && !slices.Contains(unstamped, format) {
+			ahead = plays - took
 		}
 		live = ahead < was+trialGain
 	}

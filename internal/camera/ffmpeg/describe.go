@@ -80,20 +80,24 @@ func Describe(ctx context.Context, input []string, stdin []byte) (d Description,
 }
 
 // PlayTime is for how long the pictures at the start of a stream play, without gaps and jumps. It is 0 if that cannot be told.
-func PlayTime(ctx context.Context, start []byte) (sum time.Duration) {
+// It also names the format.
+func PlayTime(ctx context.Context, start []byte) (sum time.Duration, format string) {
 	const longestStep = time.Second
 	type packet struct {
 		Stamp Seconds `json:"pts_time"`
 	}
-	var found struct{ Packets []packet }
-	_ = ask(ctx, strings.Fields("-of json -show_entries packet=pts_time -select_streams V:0 "+In), start, &found) // it ends anywhere
+	var found struct {
+		Description
+		Packets []packet
+	}
+	_ = ask(ctx, strings.Fields("-of json -show_entries packet=pts_time:format=format_name -select_streams V:0 "+In), start, &found) // it ends anywhere
 	slices.SortFunc(found.Packets, func(a, b packet) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	for i := 1; i < len(found.Packets); i++ {
 		if step := time.Duration(found.Packets[i].Stamp - found.Packets[i-1].Stamp); step <= longestStep {
 			sum += step
 		}
 	}
-	return sum
+	return sum, found.Format.Name
 }
 
 func ask(ctx context.Context, args []string, stdin []byte, answer any) error {
