@@ -100,3 +100,4 @@ Such a sender gets plans for a second longer, so its phones have not left when t
 
 0c7867c9 had the edge take no plans from a controller that had left two batches unanswered. Two runs then gave 1.34 and 1.40, so it was taken out. That cause was a wrong guess: the peak came 5 s after the cut.
 About a third of the phones were then at the cut-off edge. In a run of another cut, phones that had reached the new sender went back, probably after a late part on the jammed wire.
+Forbidding that gave 1.24 and 1.29, and was not kept. A trace had half the phones leave within 2 s of the last grant, and the rest only 3 s later. The simulation does not show it.

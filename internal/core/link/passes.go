@@ -17,15 +17,12 @@ import (
 // The two sides need agree on nothing. A phone with no pass waits here (journal/bugs/T31-1-passes.md).
 // With no plans, one that has left does not call again. So the edge keeps its passes across a restart, and while it hears no origin.
 
-// longReplay is for how much longer the place of a phone that does not call again is set aside, if it has left for a feed that is not known.
-const longReplay = 2 * time.Minute
-
 // passes are those that a link has given.
 type passes struct {
 	// seenAt is when each holder last had a connection here.
 	seenAt map[plan.ViewerID]time.Duration
-	// forUnknown has the holders who want a feed that the edge has never heard of. Most likely that is a replay, or nothing at all.
-	forUnknown map[plan.ViewerID]bool
+	// forUnknown says that one was given for a feed that the edge has never heard of.
+	forUnknown bool
 	// restoredUntil is how long an earlier life's passes outlast cameras that seem well, as they may at first.
 	restoredUntil time.Duration
 	// These are as of the last review. free is how many more may be given, and awayKbps the lowest rung of the holders who have left.
@@ -39,7 +36,7 @@ func (l *Link) reviewPasses(now time.Duration, someUnknown bool) {
 	ps := &l.passes
 	_, deaf := l.Store.MissesOrigins()
 	mayBeAway := len(ps.seenAt) > 0 && (deaf || now < ps.restoredUntil)
-	mayBeAway = mayBeAway || someUnknown || l.missesOrigin && len(ps.forUnknown) > 0
+	mayBeAway = mayBeAway || someUnknown || l.missesOrigin && ps.forUnknown && len(ps.seenAt) > 0
 	if l.cameras.CutOff == nil && !mayBeAway || !l.settings.Shared || l.hearsEveryEdge(now) || l.sentElsewhere(now) {
 		*ps = passes{}
 		return
@@ -53,9 +50,7 @@ func (l *Link) reviewPasses(now time.Duration, someUnknown bool) {
 		}
 		switch {
 		case p != nil && !p.wantsPass(), p == nil && l.planned(now) && now > seenAt+returnsWithin: // with no plans, phones keep no standby
-			ps.end(id)
-		case p == nil && ps.forUnknown[id] && now > seenAt+returnsWithin+longReplay:
-			ps.end(id)
+			delete(ps.seenAt, id)
 		case p == nil || p.isStandby() || p.isScout():
 			ps.awayKbps += l.Ladder[0]
 		}
@@ -89,13 +84,8 @@ func (l *Link) RestorePasses(now time.Duration, holders []plan.ViewerID) {
 
 func (ps *passes) begin() {
 	if !ps.needed {
-		*ps = passes{needed: true, seenAt: map[plan.ViewerID]time.Duration{}, forUnknown: map[plan.ViewerID]bool{}}
+		*ps = passes{needed: true, seenAt: map[plan.ViewerID]time.Duration{}}
 	}
-}
-
-func (ps *passes) end(id plan.ViewerID) {
-	delete(ps.seenAt, id)
-	delete(ps.forUnknown, id)
 }
 
 // isStandby tells whether the path has never subscribed.
@@ -121,7 +111,7 @@ func (p *Path) takePass(now time.Duration) bool {
 		return false
 	}
 	if ps.seenAt[p.viewer.id], ps.free = now, ps.free-1; p.viewer.unknown != "" {
-		ps.forUnknown[p.viewer.id] = true
+		ps.forUnknown = true
 	}
 	return true
 }
@@ -130,6 +120,6 @@ func (p *Path) takePass(now time.Duration) bool {
 // And a phone that changes edge hangs up, where one that has left the hall falls silent.
 func (p *Path) returnPass() {
 	if ps := &p.link.passes; ps.needed && len(p.viewer.paths) == 1 && (!p.wantsPass() || !p.isStandby() && p.meter.Quiet() > proto.HangUpAfter) {
-		ps.end(p.viewer.id)
+		delete(ps.seenAt, p.viewer.id)
 	}
 }
