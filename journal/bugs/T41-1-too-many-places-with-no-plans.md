@@ -15,12 +15,12 @@ Found by an independent test of [the mends to places](n-link-7-places-with-no-pl
 
 One invariant: a viewer is served only while the link has room for it beside all who had their places before it.
 
-- A place counts whole, but for what its viewer could have had and has left. That is not measured while its camera is off, or while it is about to run dry.
+- A place counts whole until the phone has told how many links it has. It then counts less only by what its viewer could have had and has left. That is not measured while its camera is off, after a tap, or while it is about to run dry.
 - The link decides before it sends a newcomer anything.
 - Of the pieces that are about to play, the oldest place's goes first. So a wrong count costs only the last to come.
 - A phone that plays with no plan says so. One that has moved ranks as if it had come 5 s earlier, but after those whom a plan placed. At first it could pass those too, and on real processes a rush that came by other edges then stalled them.
 - A phone that tries another edge and returns is as senior as it was. One that waited at another edge yields for 32 s to those who played there. An independent test (T47-4) had those come too late, after a restart or a cut.
-- A place is taken back after 2 s without room, even one that a plan gave. Without its splits, two links that a plan has filled can collapse: phones ask both for a third of the parts, and all 56 fans lost a quarter of the time.
+- A place is taken back after 2 s without room in which somebody runs dry, even one that a plan gave. Without its splits, two links that a plan has filled can collapse: phones ask both for a third of the parts, and all 56 fans lost a quarter of the time.
 - A phone with no plan no longer waits for a grant before each segment. That had halved the time in which a full link must bring the key frames.
 - A link tells a phone that it refuses that the path carries nothing, so the phone deals to its other links.
 
@@ -31,14 +31,16 @@ One invariant: a viewer is served only while the link has room for it beside all
 
 A first try let only the last fifth of the places give way, all alike. It spread one missing place's stalls over five fans.
 
+A second went by the sum alone, and counted every newcomer whole. On links that were three quarters full, a goal then left 15 fans of 170 dark for up to 14 s, since filling buffers looked like need. A rush left 31 dark after 12 s.
+
 ## Cost
 
-With no plans, a newcomer needs a whole free place on some link, though it may then take a third. So the last of a rush on nearly full links start a few seconds later.
+With no plans, a fan who loses a place needs a whole one to return, though it may then take a third.
 
 ## Open (N-link-10)
 
 With no controllers, the phones of a dead edge scatter over the other two. Those divide the link by the number of their phones, and know nothing of each other's order.
-If the fans' other link is overfull too, 3 of 48 watchers stalled or waited, in each of two evenings. Before, nearly all stalled for the rest of the evening.
+If the fans' other link is overfull too, 4 and 7 of 48 watchers stalled or waited, in two evenings. Before, nearly all stalled for the rest of the evening.
 Counting a guest's phones in its claims only for what they take ended a swing between the edges, but not this.
 
 ## Tests

@@ -80,6 +80,26 @@ func TestBugFansWhoRoamOntoARadioWithNoControllersStallNoWatcher(t *testing.T) {
 	watched{watchers: each, overS: 0.3, fromS: 15}.play(t, s, events...)
 }
 
+// The lowest rung takes three quarters of three links, which every fan reaches. All come within a second, and later all tap a replay.
+func TestBugNoBurstCostsAPlaceOnLinksWithRoomAndNoControllers(t *testing.T) {
+	t.Parallel()
+	const fans = 68
+	s := crowded(3, 0, fans, 10)
+	s.DurationS, s.Events = 34, append(noControllersFrom(3), s.Events...)
+	for i := range fans {
+		s.Events = append(s.Events, scenario.Event{AtS: 22 + 2*float64(i)/fans, Do: scenario.Watch, Viewer: i * 37 % fans, Feed: "goal"})
+	}
+	playJudged(t, s, 1, func(w *world) {
+		for _, atS := range []float64{16, 20, 29, 33} {
+			w.at(atS, func() {
+				if slices.ContainsFunc(w.fans, func(f *fan) bool { return f.phone.Status(f.clock()).Buffer == 0 }) {
+					t.Errorf("at %v s a fan has no video", atS)
+				}
+			})
+		}
+	})
+}
+
 // failEdge has the edge of the first of some overfull links fail.
 func failEdge(t *testing.T, links int, how scenario.Action, faults []scenario.Event) {
 	t.Helper()

@@ -14,7 +14,7 @@ import (
 //
 //	With no plan, a viewer is served only while the link has room for it beside all who had their places before it.
 //
-// Those whom the last plan placed come first. A place counts as the whole lowest rung, but for what its viewer could have had and has left,
+// Those whom the last plan placed come first. A place counts as the lowest rung, less what its viewer could have had and has left,
 // as when a phone takes most from another link. So a viewer who gets too little, for whatever reason, makes no room for another.
 
 const (
@@ -67,7 +67,26 @@ func (s *seat) refuse(now time.Duration) {
 // before those who have video in hand. So these count as having come earlier.
 func (s *seat) bring(now time.Duration) {
 	s.keep(now)
-	s.known, s.since, s.unused = true, now-placeLife, plan.Slot-plan.Slot/time.Duration(max(1, s.links))
+	s.known, s.since, s.unused = true, now-placeLife, s.evenlyUnused()
+}
+
+// evenlyUnused is the first guess: that the viewer takes as much from each of its links.
+func (s *seat) evenlyUnused() time.Duration {
+	return plan.Slot - plan.Slot/time.Duration(max(1, s.links))
+}
+
+// hear takes in a report.
+func (s *seat) hear(r plan.Report) {
+	first := s.links == 0
+	s.links, s.idle, s.slow, s.known = 0, r.Phase == plan.Idle, r.Speed != plan.FullSpeed, s.known || r.Phase == plan.Starting
+	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
+		if p.State == plan.Up || p.State == plan.Elsewhere {
+			s.links++
+		}
+	}
+	if first {
+		s.unused = s.evenlyUnused()
+	}
 }
 
 // compare puts the senior first.
@@ -114,6 +133,10 @@ func (l *Link) reviewPlaces(now time.Duration) {
 	if !l.givesPlaces(now) {
 		return
 	}
+	if slices.ContainsFunc(l.queue, func(p *Path) bool { return p.runsDry(now) && !p.viewer.seat.refused }) {
+		l.behindUntil = now + plan.SegmentTime
+	}
+	keepsUp := now >= l.behindUntil // whatever the sum, which buffers that are being filled overstate
 	whole, free := l.rooms()
 	var holders, ousted, others []*viewer
 	for _, v := range l.viewers {
@@ -127,17 +150,17 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			fallthrough
 		case now < s.until:
 			holders = append(holders, v)
-		case v.playing: // it has lost one
+		case s.until > 0: // its other links may have refused it
 			s.unused, ousted = 0, append(ousted, v)
 		default:
-			s.unused, s.since, others = 0, cmp.Or(s.since, now), append(others, v)
+			s.unused, s.since, others = s.evenlyUnused(), cmp.Or(s.since, now), append(others, v)
 		}
 	}
 	for _, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
 		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
 		holds := now < s.until
 		switch settled := holds && (s.planned || now >= s.since+placeLife); {
-		case left.has(reserve, whole), holds && left.has(reserve*3/4, whole), settled && left.has(0, whole):
+		case left.has(reserve, whole), holds && (keepsUp || left.has(reserve*3/4, whole)), settled && left.has(0, whole):
 			s.keep(now)
 			free = left
 		case settled && now < s.until-placeLife+shortFor:
@@ -195,7 +218,7 @@ func (v *viewer) measurePlace(now time.Duration) {
 		s.away = true
 	case !watches && now >= s.until && !s.away:
 		*s = seat{refused: s.refused, known: s.known && !v.playing && len(v.paths) > 0, links: s.links, idle: s.idle}
-	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) }):
+	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) || p.isPhone() && p.starting(now) }):
 	case s.links == 1 && !s.slow, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):
 		s.unused /= 2
 	default:
@@ -209,7 +232,7 @@ func (p *Path) awaitsCamera(now time.Duration) bool {
 
 // runsDry tells whether the link has yet to send a piece that is about to play, and no tap explains that.
 func (p *Path) runsDry(now time.Duration) bool {
-	return p.next.part != nil && p.next.due <= now+mostDoubt && now > p.wishes.tappedAt+plan.Slot
+	return p.next.part != nil && p.next.due <= now+mostDoubt && !p.starting(now)
 }
 
 func (v *viewer) watches(now time.Duration) bool {

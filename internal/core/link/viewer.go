@@ -158,13 +158,7 @@ func (v *viewer) mayFetch(now time.Duration, ref media.Ref, bitrate plan.Kbps) b
 // the time since its last.
 func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
-	v.seat.links, v.seat.idle, v.seat.known = 0, r.Phase == plan.Idle, v.seat.known || r.Phase == plan.Starting
-	v.seat.slow = r.Speed != plan.FullSpeed
-	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
-		if p.State == plan.Up || p.State == plan.Elsewhere {
-			v.seat.links++
-		}
-	}
+	v.seat.hear(r)
 	r.Viewer, v.reportedAt, v.playing = v.id, now, r.Phase == plan.Playing
 	return r
 }
