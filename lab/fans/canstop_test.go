@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
@@ -148,4 +149,19 @@ func TestBugCanStopSparesNoOriginThatNobodyHears(t *testing.T) {
 		_, err := h.command(node.OperatorFolder, "can-stop", "--without=", "--without=o1", "o1")
 		return err
 	})
+}
+
+func TestBugCanStopSeesThatSomeFansReachNoOtherEdge(t *testing.T) {
+	if knownbug.MayFail(t, "N-desk-11", "can-stop e0 gives") {
+		return
+	}
+	h := fansOpen(t, fansSetup{edges: 2, links: 2})
+	h.film("main")
+	h.until(3)
+	h.seat(2, "main")
+	h.wait(2)
+	h.detours["e1"] = freeport.Address(t)
+	h.seat(2, "main")
+	h.wait(3)
+	h.wantRefusal("e0", "e1")
 }
