@@ -89,13 +89,6 @@ func (w *webSource) document(ctx context.Context, address *url.URL) (string, *ur
 	return string(text), answer.Request.URL, err
 }
 
-func (w *webSource) exists(ctx context.Context, address *url.URL) bool {
-	ctx, cancel := context.WithTimeout(ctx, stall.Time)
-	defer cancel()
-	answer, err := w.get(ctx, address)
-	return err == nil && answer.Body.Close() == nil
-}
-
 // request is made at its first read, so that a wait for the answer is a stall like any other.
 type request struct {
 	make   func() (*http.Response, error)
@@ -170,7 +163,6 @@ func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error
 
 func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(context.Context, *url.URL) (string, *url.URL, error)) error {
 	w.playlist.Fetch, w.playlist.Live, w.playlist.Recording = fetch, w.playlist.Live || d.Told.Live, d.Told.Recording
-	w.playlist.Exists = w.exists
 	start, err := w.playlist.Await(ctx, w.url)
 	if err != nil {
 		return err

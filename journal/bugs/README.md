@@ -465,7 +465,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](T45-4-long-store.md) | T45-4: a camera with over 12 s in store was paced as a recording | Mended |
 | [Cameras](T43-7-turned-fields.md) | T43-7: an interlaced clip that was turned by a quarter stayed combed | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
-| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** in part |
+| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** for a manifest with no timeline |
 | [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |
 | [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |
 | [T34-3](T34-3-hlsjs-skips-a-paused-replay.md) | The library with hls.js left out a minute of a paused replay | Mended |

@@ -13,14 +13,12 @@ import (
 
 // ffmpeg cannot be told where to begin DASH. But a timeline gives the stamp at which its newest segment ends, and that was filmed when the
 // segment appeared. So every picture's stamp tells when it was filmed, and those that are too old are left out.
+// A manifest with no timeline counts segments by its server's clock, which may be any other than ours. Its lag is not known.
 
 type dashLevel struct {
-	Content   string `xml:"contentType,attr"`
-	Mime      string `xml:"mimeType,attr"`
-	ID        string `xml:"id,attr"`
-	Bandwidth string `xml:"bandwidth,attr"`
-	Template  struct {
-		numbering
+	Content  string `xml:"contentType,attr"`
+	Mime     string `xml:"mimeType,attr"`
+	Template struct {
 		Timescale float64 `xml:"timescale,attr"`
 		Segments  []struct {
 			Start   *float64 `xml:"t,attr"`
@@ -34,7 +32,6 @@ type dashLevel struct {
 // readTimeline takes in that of the pictures, if the manifest has one period and they have one.
 func (l *listing) readTimeline(text string) {
 	var manifest struct {
-		Began   string `xml:"availabilityStartTime,attr"`
 		Periods []struct {
 			Sets []dashLevel `xml:"AdaptationSet"`
 		} `xml:"Period"`
@@ -50,12 +47,6 @@ func (l *listing) readTimeline(text string) {
 		segments, tick := first.Template.Segments, float64(time.Second)/cmp.Or(first.Template.Timescale, set.Template.Timescale, 1)
 		if segments == nil {
 			segments = set.Template.Segments
-		}
-		if n := cmp.Or(first.Template.numbering, set.Template.numbering); segments == nil && n.Length > 0 && n.Early == "" {
-			n.Media = strings.NewReplacer("$RepresentationID$", first.ID, "$Bandwidth$", first.Bandwidth).Replace(n.Media)
-			n.began, _ = time.Parse(time.RFC3339, manifest.Began) // with none, no segment is found
-			n.tick = tick
-			l.numbered = &n
 		}
 		for _, s := range segments {
 			if s.Repeats < 0 { // it repeats by the clock

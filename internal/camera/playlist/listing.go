@@ -20,13 +20,11 @@ type listing struct {
 	variants []string // the addresses of the other playlists that it lists
 	closed   bool     // it says that it will not grow
 	wasLive  bool     // it shows that it once grew
-	// tail changes whenever a segment is added. It is empty for DASH whose segments are neither listed nor found.
+	// tail changes whenever a segment is added. It is empty for DASH that numbers its segments by the clock, which cannot go stale.
 	tail   string
 	target time.Duration
 	// newest is the length of the last segment of a DASH timeline, and edge the stamp at which that ends.
 	newest, edge time.Duration
-	numbered     *numbering // of DASH with no timeline
-	found        int        // how many segments of that there have been
 	// These are of HLS only.
 	first    int // the number of the first segment
 	segments []segment

@@ -54,8 +54,6 @@ type Start struct {
 type Follower struct {
 	// Fetch gives a document, and its address after any redirects.
 	Fetch func(context.Context, *url.URL) (string, *url.URL, error)
-	// Exists tells whether a segment can be fetched.
-	Exists func(context.Context, *url.URL) bool
 	// Live says that the playlist is known to be a camera's, and Recording that it is known to be none.
 	Live, Recording bool
 
@@ -168,9 +166,6 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 // read keeps to the first variant that can be fetched, as ffmpeg does.
 func (f *Follower) read(ctx context.Context) (listing, error) {
 	l, master, err := f.fetch(ctx, f.address)
-	if l.numbered != nil && !l.closed {
-		f.findNewest(ctx, &l, master)
-	}
 	for _, variant := range l.variants {
 		address, bad := master.Parse(variant)
 		if bad != nil {

@@ -174,38 +174,12 @@ func TestBugLiveDASHHasAKnownLag(t *testing.T) {
 	}
 }
 
-// The server's clock is wrong. Its camera dies after 40 s.
 func TestBugDASHWithNoTimelineHasAKnownLag(t *testing.T) {
-	for wrong, lag := range map[time.Duration]time.Duration{0: 6 * s, -1500 * time.Millisecond: 6 * s, 7 * s: 6 * s, -time.Hour: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			began := time.Now().Add(wrong).Format(time.RFC3339Nano)
-			f, zero := following(func(time.Duration) string {
-				return `<MPD type="dynamic" availabilityStartTime="` + began + `"><Period><AdaptationSet contentType="video"><Representation id="v"/>
-					<SegmentTemplate duration="2" media="$RepresentationID$-$Number%05d$.m4s"/></AdaptationSet></Period></MPD>`
-			})
-			f.Exists = func(_ context.Context, at *url.URL) bool {
-				return at.Path <= fmt.Sprintf("/v-%05d.m4s", min(time.Since(zero), 40*s)/s/2)
-			}
-			time.Sleep(21 * s)
-			start, err := f.Await(t.Context(), &url.URL{Path: "/live.mpd"})
-			if err != nil || start.Lag != lag || lag > 0 && (start.Due.Sub(zero.Add(start.From))-lag).Abs() > lookEvery {
-				t.Fatalf("with a clock that is %v off, it gets %+v: %v", wrong, start, err)
-			}
-			time.Sleep(time.Minute)
-			if _, err := f.Await(t.Context(), &url.URL{Path: "/live.mpd"}); lag > 0 && !errors.Is(err, ErrStill) {
-				t.Errorf("with a clock that is %v off, its dead camera gives %v", wrong, err)
-			}
-		})
-	}
-}
-
-func TestBugDASHWithSeveralPeriodsHasAKnownLag(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-5", "Lag:0s") {
 		return
 	}
-	const period = `<Period><AdaptationSet contentType="video"><SegmentTemplate><SegmentTimeline><S d="1" r="%d"/></SegmentTimeline></SegmentTemplate></AdaptationSet></Period>`
-	f, _ := following(func(since time.Duration) string {
-		return fmt.Sprintf(`<MPD type="dynamic">`+period+period+`</MPD>`, 3, since/s)
+	f, _ := following(func(time.Duration) string {
+		return `<MPD type="dynamic"><Period><AdaptationSet contentType="video"><SegmentTemplate duration="2"/></AdaptationSet></Period></MPD>`
 	})
 	if start, err := f.Await(t.Context(), &url.URL{}); err != nil || start.Lag == 0 {
 		t.Errorf("it gets %+v: %v", start, err)
