@@ -80,3 +80,9 @@ func TestBugAShortSourceThatLacksItsSoundTrackIsWarnedOf(t *testing.T) {
 	rig.Must(t, coder.run(t.Context(), servedFile(t, fileOf(t, "mkv", flashes+beeps+"-t 2"+x264)), new(movie).record(9)))
 	book.wantSaid(t, "no sound on its sound_track")
 }
+
+// ffmpeg stamps the first frame at the new rate by the old one.
+func TestBugSoundOutlastsAChangeOfItsSampleRate(t *testing.T) {
+	sound := fileOf(t, "mp2", beeps+"-t 4 -ar 48000", beeps+"-t 4 -ar 32000")
+	eachClip(t, 8, map[string]string{"a.mkv": flashes + "-i " + sound + " -t 8 -c:a copy" + x264}, func(t *testing.T, m movie) { m.wantInStep(t, 8, 0) })
+}

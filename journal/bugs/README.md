@@ -464,6 +464,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-doubts-on-the-real-system.md) | A hang-up put all of a camera in doubt, and the built page showed no doubt | Mended |
 | [Cameras](T45-4-long-store.md) | T45-4: a camera with over 12 s in store was paced as a recording | Mended |
 | [Cameras](T43-7-turned-fields.md) | T43-7: an interlaced clip that was turned by a quarter stayed combed | Mended |
+| [Cameras](n-camera-lone-stamp.md) | Sound fell silent after a change of its sample rate | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
 | [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** for a manifest with no timeline |
 | [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |

@@ -102,9 +102,25 @@ func (t *Timeline) Sound(stamp time.Duration, samples []byte, arrived time.Time)
 	if len(samples) == 0 {
 		return
 	}
+	s.mendLoneStamp(stamp)
 	s.queue, s.queued, s.heard = append(s.queue, chunk{stamp, samples, arrived, t.timeOf(t.frames)}), s.queued+len(samples), true
 	for s.queued > maxQueued && !t.Unpaced && !t.Looped || s.queued > maxQueuedUnpaced {
 		s.pop()
+	}
+}
+
+// mendLoneStamp puts the newest chunk between its neighbours, if its stamp is far from there and the next one leaves just room for it.
+func (s *sound) mendLoneStamp(next time.Duration) {
+	n, before := len(s.queue), s.last
+	if n > 1 {
+		before = s.queue[n-2]
+	}
+	if n == 0 || before.samples == nil {
+		return
+	}
+	c, between := &s.queue[n-1], before.stamp+before.length()
+	if (between+c.length()-next).Abs() <= cutAt && (c.stamp-between).Abs() > 2*maxJitter {
+		c.stamp = between
 	}
 }
 
