@@ -61,6 +61,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [HLS across takes](hls-takes.md): the origins shift a take whose seqs go back, so all edges number alike.
 - [Airtime](airtime.md): planning and sending on radios, with one window for all of a radio's phones.
 - [Promise 5 on radios](floors-on-radios.md): floors by the usual time, and the other causes of broken evenings.
+- [Where promise 5 stands at v0.5.3](promise-5-at-v0.5.3.md): the counts, and the causes on Wi-Fi.
 - [Promise 5 on radios, a third tracing](runs-on-sparse-radios.md): the causes that are left, and seven rules that lost.
 - [Rates that jump](jumps-in-rates.md): how an edge sees a fade that nobody reports, and its end.
 - [Equal turns, and runs of other traffic](turns-on-radios.md): the breaches on radios by cause, and what halved them.
