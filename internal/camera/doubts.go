@@ -6,9 +6,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-// noteDoubts states what only the feeder can know of the dates, after each frame. It is prompt if no other has had to wait for it.
+// noteDoubts states what only the feeder can know of the dates, after each frame. It is prompt if pictures do not
+// pile up behind it. One may well wait, as the second of each pair does at twice the feed's rate.
 func (f *feeder) noteDoubts(now time.Time) {
-	prompt := len(f.decoder.Pictures) == 0
+	prompt := len(f.decoder.Pictures) < cap(f.decoder.Pictures)/2
 	if !f.timeline.Live {
 		prompt = !f.timeline.Scheduled || now.Sub(f.began) <= f.timeOf(f.out.frames+f.skipped)+mostError
 	}

@@ -118,6 +118,7 @@ func TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
 		f := tr.newFeeder(input{live: true}, slowEncoder(time.Second/frameRate), time.NewTimer(startTime))
 		f.shown.Bytes = make([]byte, topSize(oneRung).Bytes())
 		f.decoder.Pictures <- decode.Frame{}
+		f.decoder.Pictures <- decode.Frame{}
 		for frame := range 8 * frameRate {
 			if rig.Must(t, f.show(t.Context())); frame < 5*frameRate && f.decoder.Facts.InDoubt() {
 				t.Fatal("a short backlog is doubted")
