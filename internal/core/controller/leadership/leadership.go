@@ -158,6 +158,10 @@ type Machine struct {
 	// silent says that all links have been so since seen last changed, and allowed that they have spoken again.
 	silent, allowed bool
 
+	// It has heard so many links since heardAt. One that had been away may reach the leader as late as returnsUntil.
+	heard                 int
+	heardAt, returnsUntil time.Duration
+
 	loneClaims int           // how many it has made on the word of one link
 	loneUntil  time.Duration // it makes no other before this
 
@@ -259,6 +263,12 @@ func (m *Machine) observe(now time.Duration, v View) {
 		m.epochMoved, m.wonUntil = now, 0
 	}
 	m.seen = v.Head
+	if v.Links.Heard > m.heard && now-m.heardAt > trialTime {
+		m.returnsUntil = now + trialTime
+	}
+	if v.Links.Heard != m.heard {
+		m.heard, m.heardAt = v.Links.Heard, now
+	}
 	if v.WonTerm > m.term {
 		m.term, m.wonUntil = v.WonTerm, now+lateAfter
 	}
@@ -311,7 +321,7 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 	// Two leaders cannot take turns under the rules that follow: majorities of links overlap, and the count only rises.
 	case tried && !atWork && links.Starved*2 > max(links.Listed, links.Heard):
 		return "most links get no plans"
-	case !tried || links.Starved*10 <= links.Heard || links.Heard*10 <= m.seen.Links*11:
+	case !tried || now < m.returnsUntil || links.Starved*10 <= links.Heard || links.Heard*10 <= m.seen.Links*11:
 		return ""
 	case links.Starved > 1:
 		return "it hears links that the leader does not"
