@@ -538,6 +538,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T34-2](T34-2-one-rung-has-no-steering.md) | hls.js on a single rung ended when its edge was killed | Mended |
 | [N-players-10](n-players-10-killed-encoder-garbles-ffmpeg.md) | A killed encoder garbled ffmpeg for good | Mended |
 | [N-players-11](n-players-11-withdrawal-ends-ffmpeg.md) | Withdrawing a camera ended ffmpeg for good | Mended |
+| [N-players-12](n-players-12-takeover-repeats-footage.md) | Stock players saw footage again when another encoder took over | Mended |
 | [T36-8](T36-8-dead-pass-in-a-second-tab.md) | A desk kept the pass of a session that another tab had ended | Mended |
 | [T40-1](T40-1-heir-that-was-not-asked.md) | Can-stop counted on an origin that did not run | Mended |
 | [T40-2](T40-2-replay-thrown-away-off-the-wifi.md) | The gateway threw a replay away on a network that is on no link | Mended |

@@ -176,6 +176,9 @@ func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Ta
 	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq < max(n.From, t.first-n.Shift) })
 	m := playable(l)
 	m.Dates = dates
+	for l.Take != t.shownTake && m.Count > 1 && t.hasShown(m) { // the newest stays, since the encoders' clocks may differ
+		m.First, m.Count, m.Filled = m.First+1, m.Count-1, m.Filled[1:]
+	}
 	m.Shift, m.Discontinuities, m.Discontinuous = n.Shift, n.Breaks, n.Breaks > 0 && m.First == n.From
 	switch {
 	case m.Count > 0 && m.End() >= t.shown.End():
@@ -187,6 +190,13 @@ func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Ta
 		t.shownAt = time.Now()
 	}
 	return t.shown, t.shownTake
+}
+
+// hasShown tells whether another take's playlist begins with footage that players have had. Two encoders need not give one instant one seq.
+func (t timeline) hasShown(m hls.Media) bool {
+	begins := m.Dates.FilmedAt(media.Position(0).Until(media.PositionOf(m.First, 0)))
+	lastPart := media.PositionOf(t.shown.First+t.shown.Count, t.shown.Begun) - 1
+	return begins != 0 && begins < t.shown.Dates.FilmedAt(media.Position(0).Until(lastPart))
 }
 
 // playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.

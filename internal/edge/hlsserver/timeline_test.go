@@ -64,3 +64,16 @@ func TestAnEdgeFollowsOriginsThatHaveLostCount(t *testing.T) {
 		}
 	})
 }
+
+// The standby was slow to start, so its seqs were filmed 3 s after the first encoder's.
+func TestBugTheEncoderThatTakesOverRepeatsNoFootage(t *testing.T) {
+	m := &model{dates: media.Dates{{Seq: 100, Filmed: 1_003_000}}}
+	get := m.open()
+	m.publish(2, 100, 101)
+	get("good/camera/0/index.m3u8")
+	m.dates = media.Dates{{Seq: 100, Filmed: 1_000_000}}
+	m.publish(1, 101, 102, 103, 104, 105)
+	if got := get("good/camera/0/index.m3u8").Body.String(); !strings.Contains(got, "MEDIA-SEQUENCE:104\n") {
+		t.Errorf("after the first 7 s come\n%s", got)
+	}
+}
