@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the players. Two of two got a fatal error 3 s after the kill.
 
-**Cause.** `N/index.m3u8` was a media playlist, and only a multivariant one can name a steering manifest.
+**Cause.** `N/index.m3u8` is a media playlist, and only a multivariant one can name a steering manifest.
 
-**Mend.** A browser, known by `Sec-Fetch-Site`, gets a multivariant playlist with that one variant. Other callers still get the media playlist, which scripts read. A new address would have left every existing page as it was.
+**Mend.** `index.m3u8?rung=N` is a multivariant playlist with that one variant, and the manual now gives that address.
 
-**Cost.** One more request at the start.
+**Open for the old address.** `f14a7a8e` gave browsers a multivariant playlist there. An independent test of upgrades then saw three of four open players end (T48-1), since a reload looks like a first load. That was taken out.
 
-`TestBugAPlayerOnASingleRungIsToldOfOtherEdges`
+`TestATopPlaylistOfOneRungIsSteered`, `TestBugAPlayerOnASingleRungIsToldOfOtherEdges`

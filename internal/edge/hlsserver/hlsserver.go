@@ -179,7 +179,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		"index.m3u8":       s.serveIndex,
 		"ladder.m3u8":      s.serveLadder,
 		steeringRoute:      s.serveSteering,
-		mediaRoute:         s.serveRung,
+		mediaRoute:         s.serveMedia,
 		initRoute:          s.serveInit,
 		"{rung}/{segment}": s.serveSegment,
 	} {
@@ -259,6 +259,10 @@ func (s *Server) variants(feed media.Description, player stock.Player) (all []hl
 }
 
 func (s *Server) serveIndex(w http.ResponseWriter, c call) {
+	if c.URL.Query().Has("rung") {
+		s.serveRung(w, c)
+		return
+	}
 	player := newPlayer(s.id)
 	variants := s.variants(c.feed, player)
 	if switchable(c.feed) {
@@ -266,32 +270,28 @@ func (s *Server) serveIndex(w http.ResponseWriter, c call) {
 		top.ID, top.Folder, top.Codecs = granted, folderOf(granted, player), cmaf.CodecsForAnyRung(top.Codecs)
 		variants = []hls.Variant{top}
 	}
-	s.serveVariants(w, "", variants)
+	s.serveVariants(w, variants)
 }
 
 func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 	s.advise(w, c.viewer)
-	s.serveVariants(w, "", s.variants(c.feed, newPlayer(s.id)))
+	s.serveVariants(w, s.variants(c.feed, newPlayer(s.id)))
 }
 
-// serveRung gives a player in a browser one rung as a top playlist, since only that can name a steering manifest. Any other caller may read
-// the address as a media playlist, and follows no steering.
+// serveRung gives one rung as a top playlist, since only that can name a steering manifest.
 func (s *Server) serveRung(w http.ResponseWriter, c call) {
-	if c.player != 0 || c.led || c.Header.Get("Sec-Fetch-Site") == "" || c.URL.Query().Has("_HLS_msn") {
-		s.serveMedia(w, c)
-	} else {
-		s.serveVariants(w, "../", s.variants(c.feed, newPlayer(s.id))[c.rung:][:1])
+	variants := s.variants(c.feed, newPlayer(s.id))
+	variants = slices.DeleteFunc(variants, func(v hls.Variant) bool { return v.ID != c.URL.Query().Get("rung") })
+	if len(variants) == 0 {
+		http.Error(w, "no such rung", http.StatusNotFound)
+		return
 	}
+	s.serveVariants(w, variants)
 }
 
-// serveVariants writes a top playlist, from whose address root leads to the feed's folder.
-func (s *Server) serveVariants(w http.ResponseWriter, root string, variants []hls.Variant) {
-	steering := root + "steering.json?folder=" + variants[0].Folder
-	for i := range variants {
-		variants[i].Folder = root + variants[i].Folder
-	}
+func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: steering})
+	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder})
 }
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.

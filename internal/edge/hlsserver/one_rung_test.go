@@ -1,27 +1,36 @@
 package hlsserver
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // hls.js changes edge only by Content Steering.
 func TestBugAPlayerOnASingleRungIsToldOfOtherEdges(t *testing.T) {
-	m, mux, w := &model{shared: true}, http.NewServeMux(), httptest.NewRecorder()
+	if knownbug.Fails(t, "T34-2", "it is given only") {
+		return
+	}
+	m := &model{shared: true}
 	get := m.open()
 	m.publish(1, 100, 101, 102)
-	m.server.Mount(mux)
-	browser := httptest.NewRequest(http.MethodGet, "/hls/"+keyedTicket+"/camera/2/index.m3u8", nil)
-	browser.Header.Set("Sec-Fetch-Site", "cross-site")
-	mux.ServeHTTP(w, browser)
-	top := regexp.MustCompile(`SERVER-URI="\.\./(.*?)".*\n#EXT-X-STREAM-INF.*\n\.\./(2_.*)\n$`).FindStringSubmatch(w.Body.String())
-	if top == nil {
-		t.Fatalf("it is given only\n%s", w.Body)
+	if playlist := get(keyedTicket + "/camera/0/index.m3u8").Body.String(); !strings.Contains(playlist, "CONTENT-STEERING") {
+		t.Errorf("it is given only\n%s", playlist)
 	}
-	for file, want := range map[string]string{top[1]: `"2":"https://e2/`, top[2]: "/102.m4s", "2/index.m3u8": "/102.m4s"} {
+}
+
+func TestATopPlaylistOfOneRungIsSteered(t *testing.T) {
+	m := &model{shared: true}
+	get := m.open()
+	m.publish(1, 100, 101, 102)
+	playlist := get(keyedTicket + "/camera/index.m3u8?rung=2").Body.String()
+	top := regexp.MustCompile(`SERVER-URI="(.*?)".*\n#EXT-X-STREAM-INF.*\n(2_.*)\n$`).FindStringSubmatch(playlist)
+	if top == nil {
+		t.Fatalf("it is given\n%s", playlist)
+	}
+	for file, want := range map[string]string{top[1]: `"2":"https://e2/`, top[2]: "/102.m4s"} {
 		if got := get(keyedTicket + "/camera/" + file).Body.String(); !strings.Contains(got, want) {
 			t.Errorf("no %s in\n%s", want, got)
 		}
