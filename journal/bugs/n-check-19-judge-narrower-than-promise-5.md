@@ -3,7 +3,7 @@
 Found by an independent audit of the tests.
 
 - A fault of any edge made every viewer unsteady. It now excuses only the viewers of links on which that edge has sent, from a segment before the fault began or ended.
-- An unfair rung was no breach on Wi-Fi with rough or no rates. It now is. Three of the eight pinned [gatherings](n-link-5-gathering.md) have such rungs, and no wait.
+- An unfair rung was no breach on Wi-Fi with rough or no rates. It now is. Up to three of the eight pinned [gatherings](n-link-5-gathering.md) then had such rungs, and no wait.
 
 `TestBugAFaultOfAnotherEdgeExcusesNoStall`, `TestAnEdgesReturnExcusesOnlyTheViewersThatItTakesBack`, `TestBugRoughRatesExcuseNoUnfairRung`.
 

@@ -41,8 +41,8 @@ When roamers really overfill a radio, its fans share the shortage for up to 6 s 
 
 In the evenings that still break, roamers leave the radio under 30% of the time for some seconds, and all its fans run dry together. Only the last radio can prevent that, by sending less to a path whose round trip has leapt. Nothing was tried for it.
 
-About one segment an evening is also two rungs under fair. The judge does not call that a breach, since the rates are rough.
+About one segment an evening is also two rungs under fair.
 
 ## Tests
 
-`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`. `TestBugNoGatheringStallsAWatcher` is expected to fail.
+`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`. `TestBugNoGatheringStallsAWatcher` and `TestBugNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.

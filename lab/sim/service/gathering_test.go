@@ -3,12 +3,9 @@ package service
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -28,18 +25,13 @@ func gathering(seed uint64) hall {
 	return h
 }
 
-// brokenNotOnlyByRungs leaves the fairness of a gathering's rungs to the marked test.
-func brokenNotOnlyByRungs(p judge.Promise) bool {
-	return slices.ContainsFunc(p.Breaches, func(b judge.Breach) bool { return !strings.Contains(b.Rule, "two rungs under") })
-}
-
 // Three evenings in four broke promise 5 when the radio took the roamers' last seconds for lasting traffic.
 func TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
 	t.Parallel()
 	const evenings = 8
 	broken := 0
 	for seed := range uint64(evenings) {
-		if slices.ContainsFunc(gathering(seed).play(t, 1).Promises, brokenNotOnlyByRungs) {
+		if !gathering(seed).play(t, 1).Held() {
 			broken++
 		}
 	}
@@ -51,10 +43,25 @@ func TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
 // Roamers whom the locator has yet to tell of can take two thirds of the radio's time.
 func TestBugNoGatheringStallsAWatcher(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-5") {
+	if knownbug.Fails(t, "N-link-5", "steady waits") {
 		return
 	}
-	for seed := uint64(0); seed < 60 && !t.Failed(); seed++ { // about one in ten shows it
-		gathering(seed).holds(t, 1)
+	for seed := uint64(0); seed < 240 && !t.Failed(); seed++ { // about one in forty shows it
+		if waits := gathering(seed).play(t, 1).Measures["long_stalls_steady"]; waits > 0 {
+			t.Errorf("evening %d had %v steady waits", seed, waits)
+		}
+	}
+}
+
+// Their bytes pass for other traffic, which lowers the radio's usual time and so its floors.
+func TestBugNoGatheringPutsAWatcherTwoRungsUnderFair(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-5", "two rungs under fair") {
+		return
+	}
+	for seed := uint64(0); seed < 60 && !t.Failed(); seed++ { // about one in four shows it
+		if under := gathering(seed).play(t, 1).Measures["two_under_needlessly"]; under > 0 {
+			t.Errorf("evening %d had %v segments two rungs under fair", seed, under)
+		}
 	}
 }
