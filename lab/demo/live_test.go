@@ -86,6 +86,7 @@ func (f fan) tapsTwice(t *testing.T) {
 }
 
 func (f fan) outstaysTheWindow(t *testing.T) {
+	f.do(t, "eval", `news.textContent = ""`) // an earlier step's remark stays there, unseen
 	f.cut(t, "touch", "#scrubber 0.05")
 	f.do(t, "tap", "#pause")
 	for range 3 {
