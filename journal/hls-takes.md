@@ -56,4 +56,6 @@ A new take inherits the feed's shift, since its time stamps go on from the last 
 
 Each origin saves how far the numbers have got, at a change of take and every 20 s, and skips 20 numbers if a take goes back just after its restart. Reckoning by the clock would need no regular write, but would shift the built-in encoder whenever that was a seq ahead of the clock.
 
-**Costs.** One small write every 20 s. If every origin forgets, or is of v0.5.2, a take that goes back is not shifted. Edges then follow it after 6 s, and open players stand. So do they for up to 20 s if all origins restart, and a new take then begins under ten seqs behind.
+Edges also [give the numbers back](bugs/T48-3-returning-origin-renumbers.md) to an origin that starts.
+
+**Costs.** One small write every 20 s. If every origin is of v0.5.2, or forgets and hears no edge in its first 30 s, a take that goes back is not shifted. Edges then follow it after 6 s, and open players stand.

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -38,4 +39,25 @@ func TestBugEveryEdgeIsToldOneNumberingThroughRestartsOfAllOrigins(t *testing.T)
 		n := restarted.Listing("main").Numbering
 		return n == old.Listing("main").Numbering && n.Breaks == 2 && n.Shift > 1801
 	})
+}
+
+func TestBugEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	l := r.StartLink(0, nil)
+	put := func(name string, seq int) {
+		rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: name}, seq, r.Rungs(seq, 0)))
+		wantServed(t, l, name, seq, r.Rungs(seq, 0))
+	}
+	put("main~000000000001", 1800)
+	put("main~000000000002", 0)
+	r.Stop("o0")
+	r.Wipe("o0")
+	r.Start("o0", origin.Run)
+	put("net~000000000001", 0) // so the link has connected
+	put("main~000000000003", 0)
+	if n := l.Listing("main~000000000003").Numbering; n.Breaks != 2 || n.Shift <= 1801 {
+		t.Errorf("after number 1801, seq 0 is numbered by %+v", n)
+	}
 }

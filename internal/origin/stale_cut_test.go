@@ -32,7 +32,7 @@ func (c pausingConn) Write(record []byte) (int, error) {
 	return c.Conn.Write(record)
 }
 
-func TestBugFootageThatACutWasSettledOnOutlastsAPause(t *testing.T) {
+func TestBugAnAngleOutlastsAPauseAfterItsCutWasSettled(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { oneOrigin(v); v.WindowSeconds = 8 })
 	r.Start("o0", origin.Run)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -32,5 +33,16 @@ func (o *origin) keepSuccessions(ctx context.Context) {
 		} else {
 			sleep.For(ctx, reloadEvery)
 		}
+	}
+}
+
+// numbered takes a link's word for a camera's numbers, if origins have signed it.
+func (o *origin) numbered(m *proto.Numbered) {
+	s, keys := media.ReadStatement(m.Statement), o.node.Keys.ManifestKeys()
+	if _, err := media.OpenHeader(m.Statement, keys); err != nil || s == nil {
+		return
+	}
+	if ref, bytes := m.Numbering.Signed(s.ID); m.Numbering == (media.Numbering{}) || media.Vouched(keys, m.Proof, ref, bytes) {
+		o.look(func(now time.Time) { o.catalog.Numbered(now, s, m.Numbering) })
 	}
 }

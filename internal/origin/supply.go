@@ -61,6 +61,8 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			if m.Proven(o.node.Keys.ManifestKeys(), m.Proof) {
 				o.update(func(time.Time) { o.catalog.StartEvent(m.Event) })
 			}
+		case *proto.Numbered:
+			o.numbered(m)
 		case *proto.Rival:
 			o.rival(m.Statement)
 		case *proto.Latest:

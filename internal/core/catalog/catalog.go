@@ -59,7 +59,7 @@ type Config struct {
 	Peers []string
 	// Sign signs a statement. With none, links are told of takes that no phone will play.
 	Sign func(*media.Statement) []byte
-	// Vouch signs a header for a rung that the ladder has gained since its replay was saved.
+	// Vouch signs a take's numbering, or a header for a rung that the ladder has gained since its replay was saved.
 	Vouch func(ref media.Ref, header []byte) []byte
 	// Published hears of all that is put, cut or copied here, before any subscriber does: a seq's parts from one on.
 	Published func(kind media.Kind, rungs []*media.Segment, from int)

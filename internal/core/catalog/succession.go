@@ -49,6 +49,14 @@ func (c *Catalog) RestoreSuccessions(saved Successions) {
 	}
 }
 
+// Numbered takes in a link's word of a camera, which origins have signed. This one's disk may be old or empty. It counts only just after the
+// start, or a stolen link could have the feed shifted again and again, by a standby that is ahead.
+func (c *Catalog) Numbered(now time.Time, s *media.Statement, n media.Numbering) {
+	if front := s.Front + n.Shift; s.Kind == media.Live && s.Removal == media.Kept && now.Sub(c.started) < media.Abandoned {
+		c.RestoreSuccessions(Successions{s.Feed: {media.Sequence{Take: s.Take, Numbering: n, Next: front, Whole: front}, s.Order}})
+	}
+}
+
 // number comes before subscribers hear that a live take has gained video.
 func (c *Catalog) number(t *take) {
 	s, n := c.successions[t.Feed], t.Numbering
@@ -70,9 +78,14 @@ func (c *Catalog) number(t *take) {
 			})
 		}
 	}
-	if n != t.Numbering {
-		c.raise(t, media.Description{Numbering: n})
+	if n == t.Numbering {
+		return
 	}
+	numbered := media.Description{Numbering: n}
+	if c.config.Vouch != nil {
+		numbered.NumberingProof = c.config.Vouch(n.Signed(t.ID()))
+	}
+	c.raise(t, numbered)
 }
 
 // awaitsLaterEncoder tells whether a live take must wait, since another had the feed before this origin started, and may yet call.

@@ -39,6 +39,8 @@ type Description struct {
 	// has brought only its stamp, which then stands in.
 	AfterCutoff uint64    `json:",omitempty"`
 	Numbering   Numbering `json:",omitzero"`
+	// NumberingProof vouches for a Numbering that is not zero, so that a link can give it back to an origin.
+	NumberingProof []byte `json:"-"`
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
@@ -203,7 +205,7 @@ func (d *Description) Merge(other Description) (changed bool) {
 	changed = changed || other.Hold > d.Hold || other.Stage > d.Stage || other.AfterCutoff > d.AfterCutoff
 	d.Hold, d.Stage, d.AfterCutoff = max(d.Hold, other.Hold), max(d.Stage, other.Stage), max(d.AfterCutoff, other.AfterCutoff)
 	if other.Numbering.replaces(d.Numbering) {
-		d.Numbering, changed = other.Numbering, true
+		d.Numbering, d.NumberingProof, changed = other.Numbering, other.NumberingProof, true
 	}
 	if d.Removal != Kept {
 		var left Shot

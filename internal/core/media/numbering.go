@@ -1,6 +1,9 @@
 package media
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+)
 
 // A camera's takes share one HLS playlist. A stock player ignores a media sequence number that it has passed, but a take may count its
 // seqs from anywhere. So the origins shift a take that would go back, and say so in its description. Edges only apply that, so a segment
@@ -23,6 +26,11 @@ func (n Numbering) Compare(other Numbering) int {
 
 func (n Numbering) replaces(other Numbering) bool {
 	return cmp.Or(n.Compare(other), cmp.Compare(other.From, n.From)) > 0
+}
+
+// Signed gives the name and the bytes by which an origin vouches that a take is numbered so.
+func (n Numbering) Signed(id ID) (Ref, []byte) {
+	return Ref{Feed: id.Feed + "/numbering", Take: id.Take}, fmt.Append(nil, n.Breaks, n.Shift, n.From)
 }
 
 // Sequence is how far a feed's numbers have got, and with which take.

@@ -184,9 +184,7 @@ func placeOf(c *coder, d *media.Description) {
 	made(c, &d.Lineage.Made)
 	list(c, &d.Lineage.After, media.MaxLives, made)
 	if d.Kind == media.Live {
-		upTo(c, &d.Numbering.Breaks, media.MaxSeq)
-		upTo(c, &d.Numbering.Shift, min(media.MaxOrder, math.MaxInt))
-		upTo(c, &d.Numbering.From, media.MaxSeq)
+		numbering(c, &d.Numbering, &d.NumberingProof)
 	}
 }
 

@@ -213,6 +213,9 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 	c.update(func(time.Duration) { s.conn, s.owed = conn, map[media.Ref]int{} }) // first, so that no withdrawal falls between the list and the connection
 	var news *relay.News
 	if s.role == trust.Origin {
+		for _, camera := range c.numbered() { // first, since the origin takes video again within half a second
+			conn.Send(camera)
+		}
 		for _, d := range c.Withdrawals() {
 			conn.Send(&proto.Recall{Withdrawn: d})
 		}

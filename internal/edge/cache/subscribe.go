@@ -47,6 +47,14 @@ func (c *Cache) describe(origin string, d media.Description) (changed, fits bool
 	return changed, fits
 }
 
+func (c *Cache) numbered() (cameras []*proto.Numbered) {
+	defer c.lock()()
+	for _, t := range c.core.Live() {
+		cameras = append(cameras, &proto.Numbered{Statement: c.core.Statement(t.ID()), Numbering: t.Numbering, Proof: t.NumberingProof})
+	}
+	return cameras
+}
+
 func (c *Cache) rivals() [][]byte {
 	defer c.lock()()
 	return c.core.AllRivals()

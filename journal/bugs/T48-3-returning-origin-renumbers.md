@@ -1,0 +1,11 @@
+# T48-3: an origin that returned alone with an old or empty disk took HLS numbers back
+
+Found by an independent test of the mend of [T29-2](T29-2-edges-number-differently.md), which caused it.
+
+**Cause.** It shifted takes by its own record, though the edges held a later one.
+
+**Mend.** Origins sign a take's numbering. An edge gives that back when it connects, with the statement of how far the take has got.
+
+**Cost.** One more kind of message, and a signature in a shifted take's description.
+
+`TestBugEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk`
