@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
@@ -12,6 +13,12 @@ import (
 
 // Obey implements uplink.Workers.
 func (e *edge) Obey(orders *proto.Orders) {
+	e.obeying.Lock()
+	defer e.obeying.Unlock()
+	e.obey(orders)
+}
+
+func (e *edge) obey(orders *proto.Orders) {
 	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Obey(now, orders) })
 	e.deal.Follow(orders, e.node.Topology(), len(e.workers))
 	for id, worker := range e.deal {
@@ -22,10 +29,14 @@ func (e *edge) Obey(orders *proto.Orders) {
 	for _, sponsor := range orders.Table(plan.LinkID(e.id)).Sponsors {
 		e.sponsors.Store(plan.EdgeID(sponsor), true)
 	}
-	if last := e.orders.Load(); last != nil {
+	last := e.orders.Load()
+	if last != nil {
 		e.noteHandovers(last.Senders, orders.Senders)
 	}
 	e.orders.Store(orders)
+	if was := last != nil && last.Dismissed; was != orders.Dismissed || was && !slices.EqualFunc(last.Senders, orders.Senders, func(a, b plan.Sender) bool { return a.Edge == b.Edge }) {
+		e.dismissal.Changed()
+	}
 	select {
 	case e.obeyed <- struct{}{}:
 	default:

@@ -30,6 +30,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
 	"github.com/kestrel-fabric/kestrel/internal/edge/claims"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
+	"github.com/kestrel-fabric/kestrel/internal/edge/saved"
 	"github.com/kestrel-fabric/kestrel/internal/edge/ticketing"
 	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
@@ -78,10 +79,12 @@ type edge struct {
 	cannotJudge func() error  // nil while it knows enough to judge tickets
 	walkIns     atomic.Uint32 // numbers the tickets that it makes
 
-	sponsors sync.Map                     // has each plan.EdgeID that a plan has named as one
-	orders   atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
-	deal     coreedge.Deal                // only Obey uses it
-	obeyed   chan struct{}                // wakes the telling of claims
+	sponsors  sync.Map                     // has each plan.EdgeID that a plan has named as one
+	orders    atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
+	deal      coreedge.Deal                // only obey uses it
+	obeying   sync.Mutex                   // is held for that
+	dismissal *saved.File
+	obeyed    chan struct{} // wakes the telling of claims
 }
 
 // Run runs an edge until ctx ends and it has drained.
@@ -117,6 +120,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { e.keySet.Run(running); return nil })
 	group.Go(func() error { e.revocations.Run(running); return nil })
 	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes, &e.briefing) })
+	group.Go(func() error { e.dismissal.Run(running); return nil })
 	passes := e.newSavedPasses()
 	group.Go(func() error { passes.run(running); return nil })
 	group.Go(func() error { return e.serve(running, siteOf) })
@@ -151,6 +155,7 @@ func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	}
 	e.keySet = ticketing.NewKeySet(n.DataDir, func() string { return n.Venue().Doors.JWKS }, n.Keys.SetPublishedKeys)
 	e.revocations, e.cannotJudge = ticketing.NewRevocations(n.DataDir, n.Keys.SetRevocations), e.missingFacts
+	e.dismissal = e.newSavedDismissal()
 	e.walkIns.Store(rand.Uint32())
 	for index := range workers {
 		e.workers = append(e.workers, newWorker(e, index))

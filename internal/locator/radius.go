@@ -141,6 +141,10 @@ type session struct {
 	Radio        string
 	Since, Heard time.Time
 	Ended        bool
+	// Before is the radio that it has left. Lags says that it did so by a Start, so that one more update may come from there. A Start from that radio
+	// itself may only be a repeat, and is not trusted so far.
+	Before string
+	Lags   bool
 }
 
 func (all sessions) date(e event) locations.Station {
@@ -150,12 +154,18 @@ func (all sessions) date(e event) locations.Station {
 		s.Radio = e.radio // a new alias is no roam
 	}
 	ofEarlierRadio := known && e.status == stop && e.radio != s.Radio // no Stop begins an association
+	const rounding = 2 * time.Second                                  // of a packet's age and its delay
+	if s.Lags && !s.Ended && e.status == interim && e.radio == s.Before && e.at.Add(rounding-e.age).Before(s.Since) {
+		ofEarlierRadio, s.Lags = true, false
+	}
 	if overtaken := e.at.Before(s.Heard) || ofEarlierRadio; !overtaken {
 		switch {
 		case !known:
 			s.Since = e.at.Add(-e.age)
+		case e.radio != s.Radio && e.status == start && !s.Ended:
+			s = session{Since: e.at, Before: s.Radio, Lags: e.radio != s.Before}
 		case e.radio != s.Radio, s.Ended && e.status == start: // some use an ID again
-			s = session{Since: e.at}
+			s = session{Since: e.at, Before: s.Radio}
 		}
 		s.Radio, s.Heard, s.Ended = e.radio, e.at, s.Ended || e.status == stop
 	}

@@ -27,6 +27,8 @@ func TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID(t *testing.T) {
 		return event{status: status, session: "one", radio: radio, at: time.Unix(second, 0), age: age * time.Second}
 	}
 	for name, events := range map[string][]event{
+		"a late update":                          {at(10, start, "a", 0), at(20, start, "b", 0), at(25, interim, "a", 16)},
+		"updates that go on after a Start":       {at(10, start, "b", 0), at(20, start, "a", 0), at(25, interim, "b", 16), at(35, interim, "b", 26)},
 		"a late Stop":                            {at(10, start, "a", 0), at(20, start, "b", 0), at(21, stop, "a", 12)},
 		"a Start that is repeated late":          {at(10, start, "a", 0), at(20, interim, "b", 11), at(21, start, "a", 0), at(30, interim, "b", 21)},
 		"a Stop elsewhere, and a new Start":      {at(10, start, "b", 0), at(15, stop, "a", 6), at(20, start, "c", 0), at(30, interim, "b", 11)},

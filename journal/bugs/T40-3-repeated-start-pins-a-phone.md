@@ -8,7 +8,7 @@ Found by an independent test of the mends to the clients, the locator and `can-s
 
 ## Fix and cost
 
-No update is ignored any more, so the next one puts any mistake right. A narrower rule was tried first, which ignored only the last radio's updates. A repeated Start still pinned a phone by it (T40-9), since that cannot be told from a return.
+At most one update is ignored, and none after a Start from the radio that was last left. So the next one puts any mistake right. A narrower rule was tried first, which ignored only the last radio's updates. A repeated Start still pinned a phone by it (T40-9), since that cannot be told from a return.
 
 ## Test
 

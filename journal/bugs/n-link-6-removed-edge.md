@@ -12,8 +12,8 @@ Reading found the same kind of fault for a renamed or moved edge. Two processes 
 
 The nodes that know say so, and an edge that is not counted sends no video (`core/link/dismissal.go`).
 
-- Orders dismiss an edge that the topology lacks, and name every sender, so that it can send phones on.
-- With no orders, it shares the link by claims. An edge that does not list it hears those all the same, and answers with its own. It then has no part of the fifth slot.
+- Orders dismiss an edge that the topology lacks, and name every sender, so that it can send phones on. It keeps them on its disk, for a restart with no controllers.
+- If it has had none, it shares the link by claims. An edge that does not list it hears those all the same, and answers with its own. It then has no part of the fifth slot.
   At first a refusal of its claims silenced it. An independent test had one edge with an old venue file silence an added one (T39-3). A vote mended that for three edges, but not for two, since no edge can tell whose file is newer.
 - A controller gives an id to one process at a time, told by name and host, and to the next only after the last one's grants have expired (`controller/callers.go`).
 

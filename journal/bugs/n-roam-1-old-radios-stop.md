@@ -8,7 +8,7 @@ Any packet that named another radio was taken for a roam.
 
 ## Fix and cost
 
-No Stop begins an association. A late update from the old radio still does, until the new one's next: [two rules against that](T40-3-repeated-start-pins-a-phone.md) did more harm. If a controller tells of a roam only by the session's Stop, the phone that has gone keeps its last place. If two locators each hear only one of the radios, the Stop still counts as the newer sighting, until the next update: that was found by reading.
+No Stop begins an association. Nor does the old radio's first update after a Start elsewhere, if its age shows that it is of the earlier association. A second does, so [nothing pins a phone](T40-3-repeated-start-pins-a-phone.md). If a controller tells of a roam only by the session's Stop, the phone that has gone keeps its last place. If two locators each hear only one of the radios, the Stop still counts as the newer sighting, until the next update: that was found by reading.
 
 ## Test
 

@@ -36,6 +36,15 @@ func TestBugARemovedEdgeSendsPhonesOnAndNoVideo(t *testing.T) {
 	if h.fetchReplayOnL0("e0", "goal") == "" {
 		t.Error("with no controllers, a stock player at e0 is not sent on")
 	}
+
+	h.kill("e0")
+	h.start("e0")
+	h.wait(4)
+	h.wantServed(h.seatOn("L0", 4), func(fansPlayed) bool { return true })
+	if h.wait(1); h.fetchReplayOnL0("e0", "goal") == "" {
+		t.Error("after its restart with no controllers, a stock player at e0 is not sent on")
+	}
+	h.wait(1)
 	for _, s := range h.records("e", "slot") {
 		if s.Edge == "e0" && s.T > from && s.Sent > 0 {
 			t.Fatalf("e0 sent %d bytes at %.1f s", s.Sent, s.T)

@@ -90,7 +90,7 @@ func TestBugNoBurstCostsAPlaceOnLinksWithRoomAndNoControllers(t *testing.T) {
 		s.Events = append(s.Events, scenario.Event{AtS: 22 + 2*float64(i)/fans, Do: scenario.Watch, Viewer: i * 37 % fans, Feed: "goal"})
 	}
 	playJudged(t, s, 1, func(w *world) {
-		for _, atS := range []float64{16, 20, 29, 33} {
+		for _, atS := range []float64{16, 20, 27, 29, 33} {
 			w.at(atS, func() {
 				if slices.ContainsFunc(w.fans, func(f *fan) bool { return f.phone.Status(f.clock()).Buffer == 0 }) {
 					t.Errorf("at %v s a fan has no video", atS)
