@@ -87,6 +87,7 @@ func (p *Peers) Serve(ctx context.Context) error {
 func (p *Peers) serveListed(w http.ResponseWriter, r *http.Request) {
 	caller, _ := trust.PeerOf(*r.TLS) // the handshake has checked it
 	if host, _, err := net.SplitHostPort(p.Address(caller.Name)); err == nil && r.TLS.PeerCertificates[0].VerifyHostname(host) != nil {
+		w.Header().Set("Connection", "close") // one that has reloaded shows its new certificate on the next
 		http.Error(w, fmt.Sprintf("%s's venue file has %s on another machine, %s", p.Self(), caller.Name, host), http.StatusServiceUnavailable)
 		return
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -14,8 +13,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +32,7 @@ import (
 //
 //   - After a move, a controller uses the store only once every other controller has moved too, or an operator has switched it off. So there
 //     are never two leaders. Other endpoints of the same etcd are no move: an outside store notes each name that it has been used under.
-//   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands. They replace what the store held before.
+//   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands. arrive.go has the case of a store that was used before.
 //   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name.
 
 // carried is a controller's copy. It never changes.
@@ -55,7 +52,6 @@ type whereabouts struct {
 
 const (
 	carriedFile     = "records.json.gz"
-	moveKeys        = "move/"
 	whereaboutsPath = "/kestrel/whereabouts"
 )
 
@@ -63,6 +59,9 @@ var errUnsettled = errors.New("this controller has not read the drains and revoc
 
 // Mover keeps a controller's copy, and brings it to a store that lacks it.
 type Mover struct {
+	// Join has, for the keys whose values are lists, what makes one of two. It is set before Run.
+	Join map[string]func(a, b string) string
+
 	store     *Store
 	name      string
 	disk      disk
@@ -161,14 +160,12 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
 	}
-	lift, err := m.lift(ctx, copies, moved)
-	if err != nil {
-		return fmt.Errorf("clearing what %s held before: %w", m.name, err)
+	if newest, moving := leftBy(copies, moved); moving {
+		if err := m.arrive(ctx, newest, slices.DeleteFunc(slices.Clone(copies), func(c carried) bool { return !moved(c) })); err != nil {
+			return fmt.Errorf("moving to %s: %w", m.name, err)
+		}
 	}
 	for _, c := range copies {
-		if moved(c) {
-			c = c.lifted(lift)
-		}
 		if err := m.give(ctx, c); err != nil {
 			return fmt.Errorf("bringing the drains and revocations to %s: %w", m.name, err)
 		}
@@ -193,53 +190,6 @@ func (m *Mover) Restored(apply func(map[string]register.Record) error) error {
 	}
 	slog.Info("restored the drains and revocations of a backup", "file", path)
 	return remove(path)
-}
-
-// leftBy finds the newest copy, and tells whether that is of another store. If not, any move is over.
-func leftBy(copies []carried, moved func(carried) bool) (newest carried, moving bool) {
-	newest = slices.MaxFunc(copies, func(a, b carried) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	return newest, !slices.ContainsFunc(copies, func(c carried) bool { return c.Epoch == newest.Epoch && !moved(c) })
-}
-
-// lift is what to add to the versions of the copies that have moved. The store may have records of an earlier use, whose versions
-// count other writes. It empties those. The first controller to come stores the lift, so that a slow one undoes nothing.
-func (m *Mover) lift(ctx context.Context, copies []carried, moved func(carried) bool) (int64, error) {
-	newest, moving := leftBy(copies, moved)
-	if !moving {
-		return 0, nil
-	}
-	reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
-	defer cancel()
-	stored, err := records{m.store}.Records(reading)
-	if err != nil {
-		return 0, err
-	}
-	var lift int64
-	for _, r := range stored {
-		lift = max(lift, r.Version+1)
-	}
-	noted, err := records{m.store}.Advance(reading, fmt.Sprint(moveKeys, newest.Epoch, " from ", newest.Store), register.Record{Version: 1, Value: fmt.Sprint(lift)})
-	if err == nil {
-		lift, err = strconv.ParseInt(noted.Value, 10, 64)
-	}
-	if err != nil {
-		return 0, err
-	}
-	emptied := carried{Records: map[string]register.Record{}}
-	for key := range stored {
-		if !strings.HasPrefix(key, moveKeys) {
-			emptied.Records[key] = register.Record{Version: lift}
-		}
-	}
-	return lift, m.give(ctx, emptied)
-}
-
-func (c carried) lifted(by int64) carried {
-	c.Records = maps.Clone(c.Records)
-	for key, r := range c.Records {
-		c.Records[key] = register.Record{Version: r.Version + by, Value: r.Value}
-	}
-	return c
 }
 
 // noteName adds this name of the store to those that it has been used under, and returns them all.

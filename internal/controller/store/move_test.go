@@ -1,6 +1,12 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
 
 func TestBugTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
 	s, _, _ := openStore(t)
@@ -9,5 +15,22 @@ func TestBugTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
 	s.advanced = m.note
 	if err := s.Drain(t.Context(), OfLink(1), Wish{Drain: true}); err != nil || m.has.Load().Records["drain/1"].Value != drained {
 		t.Errorf("the copy has %+v: %v", m.has.Load(), err)
+	}
+}
+
+func TestBugACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
+	old := carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 2}}}
+	for name, movedAt := range map[string]plan.Epoch{"in the copy's epoch": 3, "later": 5, "by an earlier release": 0} {
+		s, _, _ := openStore(t)
+		m, moved := &Mover{store: s}, carried{old.Store, movedAt, old.Records}
+		if movedAt > 0 {
+			rig.Must(t, m.arrive(t.Context(), moved, []carried{moved}))
+		}
+		rig.Must(t, m.give(t.Context(), carried{Epoch: 9}))
+		rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{true, must(s.Wish(t.Context(), OfLink(1))).Version}))
+		rig.Must(t, m.arrive(t.Context(), old, []carried{old}))
+		if !must(s.Drains(t.Context()))[OfLink(1)] {
+			t.Errorf("after a move %s, the drain is lost", name)
+		}
 	}
 }

@@ -75,11 +75,24 @@ func proofPath(identity string) string {
 	return filepath.Join(sharedMemory, fmt.Sprint("kestrel-", os.Geteuid()), fmt.Sprintf("%.16x", sha256.Sum256([]byte(identity))))
 }
 
+func notePath(identity, folder string) string {
+	return fmt.Sprintf("%s-%.8x", proofPath(identity), sha256.Sum256([]byte(folder)))
+}
+
+// rename moves the note to where the next process will look for it. If that fails, the next start counts as a reboot.
+func (p *proof) rename(identity string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if path := notePath(identity, p.note.Folder); p.file != nil && os.Rename(p.path, path) == nil {
+		p.path = path
+	}
+}
+
 // openProof takes up what an earlier process has seen. With its folder, identity tells this replica from all others that a machine may run, and
 // fellows has the identities of its cluster.
 func openProof(d disk, self, identity string, fellows ...string) *proof {
 	folder, err := filepath.Abs(filepath.Dir(string(d)))
-	p := &proof{path: fmt.Sprintf("%s-%.8x", proofPath(identity), sha256.Sum256([]byte(folder))), self: self, machine: openGeneration()}
+	p := &proof{path: notePath(identity, folder), self: self, machine: openGeneration()}
 	if err = errors.Join(err, makeShelf(filepath.Dir(p.path))); err == nil {
 		sweep(folder, append(fellows, identity))
 		p.file, err = os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE, 0o600)

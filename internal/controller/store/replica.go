@@ -125,7 +125,7 @@ func (r *replica) run(ctx context.Context) error {
 	defer lock.Close()
 	// The cluster is a part of the identity, since a majority of other controllers proves nothing of this one's entries. No key is,
 	// since any may be replaced.
-	identity := func(name string) string { return fmt.Sprintln(r.cluster.id(), name, r.cluster.urls[name]) }
+	identity := func(name string) string { return fmt.Sprintln(r.cluster.id(), name, "https://"+r.peers.Address(name)) }
 	var fellows []string
 	for _, name := range r.cluster.names() {
 		fellows = append(fellows, identity(name))
@@ -138,6 +138,9 @@ func (r *replica) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timekeeper.Go(func() { r.proof.keepTime(ctx) })
+	timekeeper.Go(func() {
+		r.peers.Follow(ctx, r.cluster.self, func(context.Context, string) { r.proof.rename(identity(r.cluster.self)) })
+	})
 	for {
 		r.set(func() { r.turned = time.Now() })
 		m, err := r.comeBack(ctx)
