@@ -162,6 +162,17 @@ func TestBugARewoundFanStaysAsFarBehindInANewTake(t *testing.T) {
 	}
 }
 
+func TestBugAFanWhoRewindsPastARestartPlaysOnFromTheNextTakesStart(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, opens+2*time.Second), live(2, opens+3*time.Second, 0))
+	h.run(16 * time.Second)
+	h.seek(phone.Cue{Take: 1, At: opens - 4*time.Second})
+	h.run(12 * time.Second)
+	if i := slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Ref.Take == 2 }); i < 1 || h.played[i].Ref.Seq != 0 {
+		t.Error(h.story())
+	}
+}
+
 // The wires slow down just as the fan seeks, so the parts before the point take longer than a stall for which a segment is left.
 func TestASeekIsNotMovedOnBecauseItsLeadIsSlow(t *testing.T) {
 	t.Parallel()

@@ -137,7 +137,7 @@ func (ts *takes) Fits(feed proto.Feed) bool {
 }
 
 // Describe joins what is signed of a take with a camera's timing, which no origin can put on the phone's clock. That comes from
-// the furthest word that fits: the last one, or a link's.
+// the furthest word that fits: the last one, or a link's. Links have none of a take that has been replaced, but the statements say how much older it is.
 func (ts *takes) Describe(now time.Duration, last proto.Feed, ps *paths.Set) proto.Feed {
 	s := ts.Stated[last.Take]
 	if s == nil || s.Removal != media.Kept {
@@ -153,6 +153,9 @@ func (ts *takes) Describe(now time.Duration, last proto.Feed, ps *paths.Set) pro
 	hear(last)
 	for _, a := range ps.All {
 		hear(a.Status.Feed)
+	}
+	if next := ts.Stated[ts.Current]; s.Kind == media.Live && ts.Supersedes(s.Take) && next != nil && next.Kind == media.Live {
+		feed.EndAt = min(feed.EndAt, now-next.AsOf.Sub(s.AsOf)+media.PositionOf(s.Front, 0).Until(feed.End))
 	}
 	return feed
 }

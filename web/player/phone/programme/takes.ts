@@ -1,8 +1,8 @@
 // All that a viewing believes of its feed, as in takes.go.
 import type { Filming } from "../../attestation";
-import { type Challenge, Kind, OFF_AIR, OFF_AIR_SEQS, Removal, SEGMENT_TIME } from "../../generated";
+import { type Challenge, Kind, OFF_AIR, OFF_AIR_SEQS, PART_TIME, Removal, SEGMENT_TIME } from "../../generated";
 import { parseID, positionOf, seqOf } from "../../media";
-import { type Duration, div } from "../../plan";
+import { type Duration, MILLISECOND, div } from "../../plan";
 import { type Statement, isDissent, later, outdates } from "../../statement";
 import { type Feed, filmedAt } from "../feed";
 import type { Path } from "../paths/path";
@@ -125,7 +125,12 @@ export class Takes {
       .filter((word) => s.kind === Kind.Live && word.take === s.take && this.fits(word))
       .sort((a, b) => a.end - b.end)
       .at(-1) ?? { end: positionOf(s.front), endAt: now };
-    return { take: s.take, kind: s.kind, start: 0, end, endAt, oldest: s.oldest };
+    const next = s.kind === Kind.Live && this.current !== s.take ? this.kept(this.current) : undefined;
+    const endedBy =
+      next?.kind === Kind.Live
+        ? now - (next.asOf - s.asOf) * MILLISECOND + (end - positionOf(s.front)) * PART_TIME
+        : Infinity;
+    return { take: s.take, kind: s.kind, start: 0, end, endAt: Math.min(endAt, endedBy), oldest: s.oldest };
   }
 
   surest(feed: Feed, paths: Paths): Feed {
