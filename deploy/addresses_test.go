@@ -74,10 +74,9 @@ func TestBugAReloadChangesEveryPortWhileFansWatch(t *testing.T) {
 		c := &h.venue.Controllers[i]
 		change(&c.Address, &c.Peer, &c.Console, &h.venue.Links[i].Address)
 	}
-	change(&h.venue.Origins[0].Address, &h.venue.Origins[1].Address, &h.venue.Links[0].Public)
+	change(&h.venue.Origins[0].Address, &h.venue.Origins[1].Address)
 	h.reloadAll()
 	h.awaitSpare("c0", "c1", "o0", "o1")
-	h.seat(h.Ticket(3), 0)
 	h.wantPlaying(t, 1)
 	for _, address := range old {
 		if conn, err := net.Dial("tcp", address); err == nil {
@@ -94,6 +93,29 @@ func TestBugAReloadChangesEveryPortWhileFansWatch(t *testing.T) {
 	h.Start("c0", "o1")
 	h.awaitSaved("goal", h.venue.Origins[1])
 	h.awaitSpare("c1", "o0")
+
+	t.Log("a controller still proves its disk, and so needs no third")
+	rig.Must(t, h.Stop(syscall.SIGTERM, "c2"))
+	h.AwaitReady("c0", "c1")
+	rig.Must(t, h.Stop(syscall.SIGTERM, "c1"))
+	h.Start("c1")
+	h.AwaitReady("c0", "c1")
+}
+
+func TestBugAControllerIsHeardUnderAnotherHostOfItsMachine(t *testing.T) {
+	h := watched(t)
+	c := &h.venue.Controllers[0]
+	for _, address := range []*string{&c.Address, &c.Peer, &c.Console} {
+		*address = "127.0.0.2" + venue.PortOf(*address)
+	}
+	h.reloadAll()
+	rig.Eventually(t, func() error {
+		if !strings.Contains(h.log("c0"), "reloaded") || !strings.Contains(h.log("c2"), "reloaded") {
+			return errors.New("they have not reloaded")
+		}
+		return nil
+	})
+	h.awaitSpare("c1")
 }
 
 func TestBugAControllerAndAnOriginMoveToAnotherMachineWhileFansWatch(t *testing.T) {

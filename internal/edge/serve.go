@@ -25,7 +25,8 @@ var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Inter
 
 // serve accepts phones until ctx ends.
 func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) error {
-	public := func(v *venue.Venue) string { me, _ := v.Edge(e.node.Name); return v.ListenForFans(me) }
+	me, _ := e.node.Venue().Edge(e.node.Name) // phones look for another address only once an edge has been away, so that takes a restart
+	public := func(v *venue.Venue) string { return v.ListenForFans(me) }
 	listener, err := e.node.ListenBy(public, e.listen)
 	if err != nil {
 		return err

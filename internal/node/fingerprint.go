@@ -25,7 +25,7 @@ type Fingerprint struct {
 	// Version and Started change only with a restart. Started is a digest of the settings that a reload does not apply.
 	Version string `json:"version"`
 	Started string `json:"started"`
-	// Addresses is a digest of where the nodes listen. When it changes, all nodes must be reloaded together.
+	// Addresses is a digest of where the nodes dial each other. When it changes, all nodes must be reloaded together.
 	Addresses string `json:"addresses"`
 	// Loaded is a digest of the venue file and the keys, and changes with a reload.
 	Loaded string `json:"loaded"`
@@ -38,9 +38,17 @@ func (n *Node) Fingerprint() Fingerprint {
 		Shared:    shared(n.opened, v),
 		Version:   Version,
 		Started:   digest(readAtStart(*n.opened, n.Keys.Identity()), n.firstSigner),
-		Addresses: digest(&venue.Venue{Controllers: v.Controllers, Origins: v.Origins, Edges: v.AllEdges()}, fmt.Append(nil, v.Witnesses())),
+		Addresses: dialled(v),
 		Loaded:    digest(v, n.Keys.Digest()),
 	}
+}
+
+func dialled(v *venue.Venue) string {
+	others := fmt.Append(nil, v.Witnesses())
+	for _, e := range v.AllEdges() {
+		others = fmt.Appendln(others, e.Address)
+	}
+	return digest(&venue.Venue{Controllers: v.Controllers, Origins: v.Origins}, others)
 }
 
 // shared has the controllers' peer addresses, each after an equals sign. Those alone a reload can change.
@@ -61,7 +69,7 @@ func shared(opened, newest *venue.Venue) string {
 // takes a restart until it is listed here.
 func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	edge, _ := v.Edge(id.Name)
-	edge.Public, edge.Address = "", ""
+	edge.Address = ""
 	controller, _ := v.Controller(id.Name)
 	controller.Address, controller.Peer, controller.Console = "", "", ""
 	v.Edges, v.Links, v.Controllers, v.WitnessPort = []venue.Edge{edge}, nil, []venue.Controller{controller}, 0

@@ -33,7 +33,7 @@ func TestFingerprintsSayWhatAChangeTakes(t *testing.T) {
 		"nothing":             {},
 		"a link's rate":       {edit: func(v *venue.Venue) { v.Links[0].Kbps++ }, most: "reload"},
 		"a new link":          {edit: func(v *venue.Venue) { v.Links = hall(3).Links }, most: "reload"},
-		"a link's host":       {edit: func(v *venue.Venue) { v.Links[0].Public = "moved:1" }, most: "reload"},
+		"a link's host":       {edit: func(v *venue.Venue) { v.Links[0].Public = "moved:1" }, most: "reload", others: map[string]string{"L0": "restart"}},
 		"a link's ops port":   {edit: func(v *venue.Venue) { v.Links[0].Ops = "moved:2" }, most: "reload", others: map[string]string{"L0": "restart"}},
 		"an origin's port":    {edit: func(v *venue.Venue) { v.Origins[0].Address = "moved:1" }, most: "reload"},
 		"a controller's port": {edit: func(v *venue.Venue) { v.Controllers[0].Address = "moved:1" }, most: "reload"},
