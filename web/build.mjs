@@ -5,7 +5,7 @@
 import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, relative } from "node:path";
-import { buildSync } from "esbuild";
+import { build } from "esbuild";
 import { format, resolveConfig } from "prettier";
 
 const GENERATED = "player/generated.ts";
@@ -18,7 +18,16 @@ async function generate() {
   return Buffer.from(await format(text, { ...(await resolveConfig(GENERATED)), filepath: GENERATED }));
 }
 
-function bundle(folder) {
+// The fan page shows none of the signature library's errors, so their fixed messages are left out.
+const withoutMessages = {
+  name: "without messages",
+  setup: (builder) =>
+    builder.onLoad({ filter: /@noble/ }, ({ path }) => ({
+      contents: readFileSync(path, "utf8").replace(/(new \w*Error)\('[^'\n]*'\)/g, "$1()"),
+    })),
+};
+
+async function bundle(folder) {
   const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$|^worker\.ts$/.test(name));
   const options = {
     entryPoints: ["main.ts", ...assets].map((name) => join(folder, name)),
@@ -31,9 +40,10 @@ function bundle(folder) {
     target: ["es2022", "safari16"],
     write: false,
     metafile: true,
+    plugins: folder === "fan" ? [withoutMessages] : [],
   };
-  const mangleProps = folder === "fan" ? namesOfThePhone(buildSync(options).metafile) : undefined;
-  const { outputFiles } = buildSync({ ...options, mangleProps });
+  const mangleProps = folder === "fan" ? namesOfThePhone((await build(options)).metafile) : undefined;
+  const { outputFiles } = await build({ ...options, mangleProps });
   const files = outputFiles.map((file) => [relative(".", file.path), file.contents]);
   return folder === "fan" ? inlined(files) : files;
 }
@@ -47,7 +57,9 @@ const ALSO_THE_PHONES =
   waitedMs draining oldest paths header config programme admitted kbps edge rung viewer phone player venue speed sought held whole
   have wanted failed turn lost until current atMs accepted another answered answers attested backup behindMs catchUp currentUntil
   delayMs describe dials entropy feeder finder fittestFirst follow givesUp goLive greeting hangUp inits lacks ladder
-  playback receive refusal rests sends servers setEdges showing unanswered unknownEdge zeroMs`.split(/\s+/);
+  playback receive refusal rests sends servers setEdges showing unanswered unknownEdge zeroMs
+  aheadS blindDial failing handed leastMs liveMs liveWithinMs onFeeds onPart overslept refusedByAll retimed review setRate setSpeed
+  settle signedEdge skippedMs suggest whenMs`.split(/\s+/);
 
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 // Members of enums keep their names, so that they are inlined.
@@ -110,7 +122,7 @@ const checking = process.argv.includes("--check");
 const generated = await generate();
 if (!checking) writeFileSync(GENERATED, generated);
 const folders = readdirSync(".").filter((name) => existsSync(join(name, "main.ts")));
-const built = new Map([[GENERATED, generated], ...folders.flatMap(bundle)]);
+const built = new Map([[GENERATED, generated], ...(await Promise.all(folders.map(bundle))).flat()]);
 
 if (checking) {
   for (const path of stale(built)) {
