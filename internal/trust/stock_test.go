@@ -49,7 +49,7 @@ func TestBugMoreEdgesEarnATicketNoMoreGuests(t *testing.T) {
 }
 
 func TestBugAHolderThatMakesItsOwnProofsHasOneShareOfALink(t *testing.T) {
-	if knownbug.Fails(t, "N-doors-10") {
+	if knownbug.Fails(t, "N-doors-10", "it is also viewer") {
 		return
 	}
 	if guest, _ := unmarkedGuests(t); guest != 42 {

@@ -168,7 +168,7 @@ func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
 	if exec.Command("sh", "-c", "command -v vlc && command -v Xvfb").Run() != nil { // where they are installed, `make test` runs this too
 		needPlayers(t, "vlc")
 	}
-	if knownbug.MayFail(t, "H18") {
+	if knownbug.MayFail(t, "H18", "it started after") {
 		return
 	}
 	seen := playAlone(t, "VLC", "index.m3u8", func(h *hall) {
@@ -190,7 +190,7 @@ func TestBugWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
 // It once took 12 s over the seek that follows the underrun.
 func TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
 	needPlayers(t, miniBrowser)
-	if knownbug.MayFail(t, "N-players-5") {
+	if knownbug.MayFail(t, "N-players-5", "it started after") {
 		return
 	}
 	underrunWebKitGTK(t, runtime.NumCPU())
@@ -199,7 +199,7 @@ func TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
 // The page once stopped for good just after its first picture, before anything had happened to its links.
 func TestBugWebKitGTKPlaysOnAfterItsFirstPicture(t *testing.T) {
 	needPlayers(t, miniBrowser)
-	if knownbug.MayFail(t, "N-players-9") {
+	if knownbug.MayFail(t, "N-players-9", "it started after") {
 		return
 	}
 	if seen := playAlone(t, "WebKitGTK", "", func(*hall) {}); seen.start == 0 || len(seen.breaks) > 0 {

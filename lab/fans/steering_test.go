@@ -23,7 +23,7 @@ func TestBugHlsJSDropsNoPartAsItChangesPathway(t *testing.T) {
 }
 
 func TestBugHlsJSPlaysThroughAHandoverWithLittleInHand(t *testing.T) {
-	if knownbug.MayFail(t, "H19") {
+	if knownbug.MayFail(t, "H19", "it stood for") {
 		return
 	}
 	handOverHlsJS(t, 1, 0)

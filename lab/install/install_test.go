@@ -86,7 +86,7 @@ func TestNewRoots(t *testing.T) {
 // It is not named TestBug, since `make bugs` has no hosts to run it on.
 func TestFansWhoFillANewVenueAtOnceDoNotStall(t *testing.T) {
 	needHosts(t)
-	if knownbug.MayFail(t, "N-check-17") {
+	if knownbug.MayFail(t, "N-check-17", "stalls, the longest") {
 		return
 	}
 	install(t).fill().wantNoStall()

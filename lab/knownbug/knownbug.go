@@ -29,15 +29,15 @@ const Unmarked = "KESTREL_BUGS_FAIL"
 
 // Fails marks a test that fails every time while its bug is open. Once it passes, the mark fails the build, so that the mark
 // goes with the fix. The caller returns at once if the answer is true.
-func Fails(t *testing.T, id string, shows ...string) bool {
+func Fails(t *testing.T, id, shows string) bool {
 	t.Helper()
-	return expect(t, id, strings.Join(shows, ""), t.Errorf, t.Errorf)
+	return expect(t, id, shows, t.Errorf, t.Errorf)
 }
 
 // MayFail is Fails for a test on real clocks, which can miss its bug by chance. That is only logged.
-func MayFail(t *testing.T, id string, shows ...string) bool {
+func MayFail(t *testing.T, id, shows string) bool {
 	t.Helper()
-	return expect(t, id, strings.Join(shows, ""), t.Logf, t.Errorf)
+	return expect(t, id, shows, t.Logf, t.Errorf)
 }
 
 func expect(t *testing.T, id, shows string, surprised, wrong func(format string, args ...any)) bool {

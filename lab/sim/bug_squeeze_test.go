@@ -9,7 +9,7 @@ import (
 
 // With half the time of TestBugFansWhoWaitStallNobodyAndAllRecover, what the fans who wait still cost is nearly all that the links have.
 func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
-	if knownbug.Fails(t, "N-supply-3") {
+	if knownbug.Fails(t, "N-supply-3", "had no picture") {
 		return
 	}
 	squeezed(t, 1, 0.004, 0.003)
@@ -18,7 +18,7 @@ func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 // This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 500.
 // Any change of a message draws them all anew, so the mark cannot count on one. A slightly harder squeeze does so on about one in 20.
 func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
-	if knownbug.MayFail(t, "N-supply-10") {
+	if knownbug.MayFail(t, "N-supply-10", "had no picture") {
 		return
 	}
 	for network := uint64(1); network <= 160; network++ {

@@ -120,7 +120,7 @@ func TestBugEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
 // The edge cannot tell that from a venue whose other servers are dead, as in the next test.
 func TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-1") {
+	if knownbug.Fails(t, "N-link-1", "over the shared budget") {
 		return
 	}
 	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, alone: true}.play(t)
@@ -311,7 +311,7 @@ func TestBugASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
 
 func TestBugGuestsOnAnOverfullRadioStallNoWatcher(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T16-3") {
+	if knownbug.Fails(t, "T16-3", "stalls:") {
 		return
 	}
 	s := oneWire(36)

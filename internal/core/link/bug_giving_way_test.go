@@ -9,7 +9,7 @@ import (
 
 func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-supply-12") {
+	if knownbug.Fails(t, "N-supply-12", "it offers all of its wire") {
 		return
 	}
 	recoversEachTime(t, 10*ms, 2*time.Second)

@@ -13,7 +13,7 @@ import (
 // Beside a dead link a tap may take one more round trip and 50 ms. The first three of these take 64 ms.
 func TestBugEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-check-14") {
+	if knownbug.Fails(t, "N-check-14", "taps: a start in") {
 		return
 	}
 	for taps := 1; taps <= 16; taps++ {

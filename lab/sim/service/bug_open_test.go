@@ -52,7 +52,7 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 // Each fan has one strong path to an idle link, with a round trip of 1 s or 1.4 s.
 func TestBugFansOnVeryFarPathsDoNotWait(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-check-9") {
+	if knownbug.Fails(t, "N-check-9", "two rungs under its fair one") {
 		return
 	}
 	for _, link := range []scenario.Link{{ID: "L0", Kbps: 60000, DelayMs: 500}, {ID: "L0", Kbps: 60000, DelayMs: 700}} {
@@ -68,7 +68,7 @@ func TestBugFansOnVeryFarPathsDoNotWait(t *testing.T) {
 // up to a quarter slower. Most networks show that.
 func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "F-C") {
+	if knownbug.Fails(t, "F-C", "no steady wait") {
 		return
 	}
 	h := wildNight(t, 259)
@@ -80,7 +80,7 @@ func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 // Every path is a few times the lowest rung at most, loses 4% of its packets, and is first taken to carry far more.
 func TestBugVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "F-4") {
+	if knownbug.Fails(t, "F-4", "no steady wait") {
 		return
 	}
 	wildNight(t, 5098).alwaysHolds(t)
@@ -89,7 +89,7 @@ func TestBugVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
 // Links of about 22 Mbit/s sag silently, under 99 ms of jitter.
 func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "F-5") {
+	if knownbug.Fails(t, "F-5", "no steady wait") {
 		return
 	}
 	h := wildNight(t, 232)
@@ -110,7 +110,7 @@ func TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.
 // lets through less than half of that for seconds at a time.
 func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-5") {
+	if knownbug.Fails(t, "N-meter-5", "two rungs under its fair one") {
 		return
 	}
 	h := newHall(30, scenario.Link{ID: "L0", Kbps: 600_000, DelayMs: 10, JitterMs: 90, LossPercent: 0.5})
@@ -123,7 +123,7 @@ func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 // Some fans need two or three paths of under 200 kbit/s each for the lowest rung. They have little to spare for statuses and headers.
 func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-20") {
+	if knownbug.Fails(t, "N-phone-20", "no steady wait") {
 		return
 	}
 	h := wildNight(t, 307)
@@ -135,7 +135,7 @@ func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 // Fans are 0.8 s behind the camera, on weak paths with 86 ms of jitter, and some scenes are nearly twice nominal.
 func TestBugWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-plan-10") {
+	if knownbug.Fails(t, "N-plan-10", "no steady wait") {
 		return
 	}
 	h := wildNight(t, 30590)
@@ -147,7 +147,7 @@ func TestBugWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
 // Paths fade and heal under long jitter. A link that took that for a backlog would find their rates again only step by step.
 func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-plan-2") {
+	if knownbug.Fails(t, "N-plan-2", "two rungs under fair") {
 		return
 	}
 	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // over half hold by chance
@@ -160,7 +160,7 @@ func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
 // The ladder is fine, and every path is weak.
 func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-34") {
+	if knownbug.Fails(t, "N-phone-34", "two rungs under fair") {
 		return
 	}
 	if n := wildNight(t, 21158).play(t, 1).Measures["two_under_needlessly"]; n > 0 {
@@ -183,7 +183,7 @@ func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
 // Nearly every path of a lossy link fades within a second, to between 330 kbit/s and 3 Mbit/s. Its wire is whole, and with no trials the hall holds.
 func TestBugTrialsOfAWholeWireCostFadedFansNoRung(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-14") {
+	if knownbug.Fails(t, "N-meter-14", "two rungs under its fair one") {
 		return
 	}
 	s, err := scenario.Load("testdata/fading-hall.json.gz")

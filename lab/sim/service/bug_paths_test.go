@@ -12,7 +12,7 @@ import (
 // Every fan's good path all but stops for 1 to 2 s, on lossy links.
 func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-plan-14") {
+	if knownbug.Fails(t, "N-plan-14", "two rungs under its fair one") {
 		return
 	}
 	h := newHall(40,

@@ -17,7 +17,7 @@ var slow = flag.Bool("slow", false, "play every network of the longer tests, as 
 // Thirty-one fans fill three far links of 4.5 Mbit/s, and the picture grows a quarter heavier. No link fails.
 func TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-70") {
+	if knownbug.Fails(t, "N-phone-70", "no steady wait") {
 		return
 	}
 	h := wildNight(t, 53032)
@@ -54,7 +54,7 @@ func TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan(t *testing.T) {
 // Small, far links are full, the fans are near the camera, and a scene of twice the size follows a light one.
 func TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-73") {
+	if knownbug.Fails(t, "N-phone-73", "no steady wait") {
 		return
 	}
 	h := wildNight(t, 930099)

@@ -46,7 +46,7 @@ func TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio(t *testing.T) {
 // Other traffic takes a third of the time on average, and the lowest rung for all takes nine tenths of the rest.
 func TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-2") {
+	if knownbug.Fails(t, "N-link-2", "no steady wait") {
 		return
 	}
 	h := oneRadio(100, 35, append(slices.Repeat([]plan.Kbps{110_000}, 45), 14_000, 14_000)...)
@@ -58,7 +58,7 @@ func TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung
 // One of four phones needs a third of the radio for the rung under its fair one, and gets only an equal turn beside each burst of other traffic.
 func TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-3") {
+	if knownbug.Fails(t, "N-link-3", "no steady") {
 		return
 	}
 	h := oneRadio(100, 25, 27_000, 200_000, 200_000, 200_000)
@@ -95,7 +95,7 @@ func TestFansWhoseSignalReturnsUnreportedAreSoonFair(t *testing.T) {
 // Eight fans of 24 fall to a quarter of their rate.
 func TestBugManyFansWhoFadeTogetherLeaveTheOthersFair(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-4") {
+	if knownbug.Fails(t, "N-link-4", "two rungs under its fair one") {
 		return
 	}
 	h := oneRadio(66, 15, slices.Repeat([]plan.Kbps{100_000}, 24)...)

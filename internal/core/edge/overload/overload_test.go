@@ -41,7 +41,7 @@ func TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb(t *testing.T) 
 
 // The machine is always 10 ms late. Each overload has a cause of its own, and comes 10 s after the link has offered all of its wire.
 func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPhonesClimb(t *testing.T) {
-	if knownbug.Fails(t, "N-supply-12") {
+	if knownbug.Fails(t, "N-supply-12", "it offers all of its wire") {
 		return
 	}
 	const fans, most = 100, 1_000_000

@@ -9,7 +9,7 @@ import (
 
 // The wire is whole throughout. Ten seconds after the fade, the link still offers the plan a small part of it.
 func TestBugAWholeWireIsNotUnderratedWhileEveryPathCrawls(t *testing.T) {
-	if knownbug.Fails(t, "N-meter-15") {
+	if knownbug.Fails(t, "N-meter-15", "the wire is") {
 		return
 	}
 	b := newBench()
@@ -24,7 +24,7 @@ func TestBugAWholeWireIsNotUnderratedWhileEveryPathCrawls(t *testing.T) {
 
 // Half of the paths are weak. One phone of the others takes all that it can, and next to nothing whenever the link holds back.
 func TestBugOnePhoneBesideManyWeakPathsCannotHideASag(t *testing.T) {
-	if knownbug.Fails(t, "N-meter-17") {
+	if knownbug.Fails(t, "N-meter-17", "the wire is") {
 		return
 	}
 	b := newBench()
@@ -47,7 +47,7 @@ func TestBugOnePhoneBesideManyWeakPathsCannotHideASag(t *testing.T) {
 
 // Every path fades, and the wire is whole. A twelfth of the phones acknowledge late on purpose, and at once whenever the link holds back.
 func TestBugATwelfthOfThePhonesCannotSwayATrialOfFadedPaths(t *testing.T) {
-	if knownbug.Fails(t, "N-meter-18") {
+	if knownbug.Fails(t, "N-meter-18", "the wire is") {
 		return
 	}
 	b := newBench()
