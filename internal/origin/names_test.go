@@ -111,17 +111,22 @@ func TestTwoCutsAtOnceNeverShareAName(t *testing.T) {
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()
 	l := r.StartLink(0, nil)
-	for salt := range byte(2) {
-		film(t, r, fmt.Sprint("camera", salt), 0, salt)
-		waitForSeqs(t, r, "o0", fmt.Sprint("camera", salt), 0, 1)
-		waitForSeqs(t, r, "o1", fmt.Sprint("camera", salt), 0, 1)
-	}
 	// The second pair goes round the client's order of origins, as two callers of the HTTP interface might.
 	pairs := [][2]*ingest.Client{
 		{r.Client(node.OperatorFolder), r.Client(node.OperatorFolder)},
 		{r.Client(node.OperatorFolder, "o0"), r.Client(node.OperatorFolder, "o1")},
 	}
 	for i := range 16 {
+		for salt := range byte(2) { // a camera that has been silent for 5 s has less of the last 4 s
+			camera := media.ID{Feed: fmt.Sprint("camera", salt), Take: 1}
+			film(t, r, camera.String(), 2*i, salt)
+			for _, c := range pairs[1] {
+				waitFor(t, "each origin has both seqs", func() bool {
+					seqs := seqsOf(t, c, camera.Feed)
+					return slices.Contains(seqs, 2*i) && slices.Contains(seqs, 2*i+1)
+				})
+			}
+		}
 		var replays [2]ingest.Replay
 		var errs [2]error
 		var operators sync.WaitGroup
@@ -138,8 +143,8 @@ func TestTwoCutsAtOnceNeverShareAName(t *testing.T) {
 				wantRefusal(t, errs[salt], http.StatusConflict, "the name")
 				continue
 			}
-			wantServed(t, l, replay.Name, 0, r.Rungs(0, byte(salt)))
-			wantServed(t, l, replay.Name, 1, r.Rungs(1, byte(salt)))
+			wantServed(t, l, replay.Name, 0, r.Rungs(2*i, byte(salt)))
+			wantServed(t, l, replay.Name, 1, r.Rungs(2*i+1, byte(salt)))
 		}
 	}
 }
