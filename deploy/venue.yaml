@@ -3,7 +3,7 @@
 # Outside the lists of nodes and feeds, every value shown is the default.
 #
 # An address is host:port. Others dial the host, and the node listens only there if that is one of its IP addresses. A name stands
-# for all its interfaces, and so does any `public` that is not on loopback. `ops` listens only at its host, which may be 0.0.0.0 for all.
+# for all its interfaces, and so does `public` with a `doors.address` that is no edge's own. `ops` listens only at its host, which may be 0.0.0.0 for all.
 # This one is three servers, each with an edge and a controller and two with an origin, and a machine for the cameras' encoders.
 # Only an edge's `public` port should be open to fans. `ops` has no sign-in; leave it out to turn it off.
 

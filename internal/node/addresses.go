@@ -19,6 +19,7 @@ type Address func(*venue.Venue) string
 type socket struct {
 	*inbound.Socket
 	address Address
+	bound   string // an Address may also depend on the machine's interfaces, which change
 }
 
 // Listen opens a port that follows each reload, with its address and with whom it trusts.
@@ -37,35 +38,42 @@ func (n *Node) Listen(port inbound.Port, listed Address) (*inbound.Listener, err
 func (n *Node) ListenBy(address Address, open func(address string) (net.Listener, error)) (net.Listener, error) {
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
-	s := socket{inbound.NewSocket(open), address}
-	if err := s.Move(address(n.Venue())); err != nil {
+	s := &socket{inbound.NewSocket(open), address, address(n.Venue())}
+	if err := s.Move(s.bound); err != nil {
 		return nil, err
 	}
 	n.sockets = append(n.sockets, s)
 	return s.Socket, nil
 }
 
+var errCannotListen = errors.New("cannot listen where the venue file says")
+
 // moveSockets moves all whose addresses differ, or none. It needs n.reloading.
-func (n *Node) moveSockets(from, to *venue.Venue) error {
-	var moving []socket
+func (n *Node) moveSockets(v *venue.Venue) error {
+	from, to := map[*socket]string{}, map[*socket]string{}
 	for _, s := range n.sockets {
-		if s.address(from) != s.address(to) {
-			moving = append(moving, s)
+		if address := s.address(v); address != s.bound {
+			from[s], to[s] = s.bound, address
 		}
-	}
-	move := func(v *venue.Venue) (err error) {
-		for _, s := range moving {
-			_ = s.Move("") // one may take another's port
-		}
-		for _, s := range moving {
-			err = errors.Join(err, s.Move(s.address(v)))
-		}
-		return err
 	}
 	if err := move(to); err != nil {
-		return errors.Join(err, move(from))
+		return errors.Join(errCannotListen, err, move(from))
 	}
 	return nil
+}
+
+func move(to map[*socket]string) (err error) {
+	for s := range to {
+		_, s.bound = s.Move(""), "" // one may take another's port
+	}
+	for s, address := range to {
+		if failure := s.Move(address); failure != nil {
+			err = errors.Join(err, failure)
+		} else {
+			s.bound = address
+		}
+	}
+	return err
 }
 
 // Follow runs use with an address until ctx ends. Whenever a reload changes the address, it ends that run and begins another.

@@ -55,7 +55,7 @@ type Node struct {
 	tired       atomic.Bool
 
 	reloading sync.Mutex // guards sockets, and keeps them in step with venue
-	sockets   []socket
+	sockets   []*socket
 
 	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
 	ready []func() error
@@ -92,8 +92,15 @@ func (n *Node) Addresses() *venue.Addresses { return (*n.addresses.Load())() }
 // Topology is that of the newest venue file.
 func (n *Node) Topology() *topology.Topology { return (*n.layout.Load())() }
 
-// Reload reads the venue file and the keys again, as SIGHUP does. Whichever fails stays as it was.
-func (n *Node) Reload() error { return errors.Join(n.loadVenue(), n.Keys.Reload()) }
+// Reload reads the venue file and the keys again, as SIGHUP does. Whichever fails stays as it was. A node that cannot move
+// keeps its keys too, since the new certificates are for the new addresses.
+func (n *Node) Reload() error {
+	err := n.loadVenue()
+	if errors.Is(err, errCannotListen) {
+		return err
+	}
+	return errors.Join(err, n.Keys.Reload())
+}
 
 func (n *Node) loadVenue() error {
 	n.reloading.Lock()
@@ -108,7 +115,7 @@ func (n *Node) loadVenue() error {
 	if old := n.Venue(); old != nil && !slices.Equal(old.Ladder, v.Ladder) {
 		return fmt.Errorf("ladder_kbps: is %v, was %v, and cannot change while the node runs", v.Ladder, old.Ladder)
 	}
-	if err := n.moveSockets(n.Venue(), v); err != nil {
+	if err := n.moveSockets(v); err != nil {
 		return err
 	}
 	n.layout.Store(new(sync.OnceValue(v.Topology)))

@@ -556,3 +556,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T45-2](T45-2-replaced-take-ends-now.md) | A fan who rewinds past a restart skips ahead, and is told a wrong time | Mended |
 | [T49-2](T49-2-public-by-reload.md) | Apps do not learn a public address that a reload has changed | Mended |
 | [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | An upgrade step |
+| [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
+| [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
