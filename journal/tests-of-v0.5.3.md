@@ -13,8 +13,20 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T39 | The mends of links and phones | 5 | 4 |
 | T40 | The mends of clients, the locator and listening addresses | 9 | 8 |
 | T41 | The mends of those finds | 2 | 1 |
+| T42 | A record of clients under load and faults, on fc54d850 | 2 | |
+| T43 | Cameras, clips and the fan page, on fc54d850 | 7 | |
+| T44 | Upgrades, restores and the operator's tools, on fc54d850 | 7 | 2 |
+| T45 | The mends of capture times and rewinding | 5 | 3 |
+| T46 | The new report and status | 5 | 5 |
+| T47 | The mends of places and partitions | 5 | 3, and perhaps a fourth |
+| T48 | The mends of HLS numbers and stock players | 3 | 2, and part of the third |
+| T49 | Addresses by reload, and moves of the store | 6 | 6 |
+| T50 | The mends of the finds of T46, T48 and T49 | 3 | 2 |
+| T51 | The mends of the finds of T42 and T47 | 1 | 1 |
 
-Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt.
+Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt. The worst came from a rule that deleted: a move of the store emptied what it took for another venue's records.
+
+Four tests of `make test-install` passed at e4d5f1b9 on four cores, with 120 fans and no stall: an install with changes, an upgrade, three servers, and nodes that are added, moved and removed. Before that, the last failed twice on two cores, where the encoder logged that it fell behind.
 
 ## What the mends cost
 
