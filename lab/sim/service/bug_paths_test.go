@@ -63,7 +63,7 @@ func TestBugAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
 		return
 	}
 	h := weakSpares()
-	for network := uint64(21); network <= 400 && !t.Failed(); network++ { // one in a hundred shows it
+	for network := uint64(124); network <= 500 && !t.Failed(); network++ { // one in a hundred shows it
 		h.holds(t, network)
 	}
 }

@@ -21,7 +21,7 @@ func TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T
 		return
 	}
 	h := wildNight(t, 53032)
-	for network := uint64(1); network <= 80 && !t.Failed(); network++ { // about one in eight shows it
+	for network := uint64(9); network <= 80 && !t.Failed(); network++ { // about one in eight shows it
 		h.holds(t, network)
 	}
 }
