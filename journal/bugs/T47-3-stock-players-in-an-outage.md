@@ -4,8 +4,8 @@ Found by an independent test. On an overfull link a camera was off for 8 s, and 
 
 **Cause.** The link reports for a player only for 3 s after a request for video, and there was none to ask for.
 
-**Fix.** It goes on while the player's camera is off, for up to a minute, and for 8 s more.
+**Fix.** It goes on while the player's camera is off, and it reloads its playlist. At first it needed no such sign, and an independent test (T51-1) had closed players keep fans off an idle link for a minute.
 
-**Cost.** A player that is closed during an outage keeps its place as long.
+**Cost.** A player that is closed during an outage keeps its place for 10 s, and not 3.
 
 **Test.** `TestBugAPlayerKeepsItsPlaceWhileItsCameraIsOff`.

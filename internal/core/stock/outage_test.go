@@ -18,13 +18,17 @@ func (stoppedCamera) Feed(string) proto.Feed {
 }
 
 func TestBugAPlayerKeepsItsPlaceWhileItsCameraIsOff(t *testing.T) {
-	b := newStockBench(t)
-	b.Store = stoppedCamera{}
-	b.download(wholeSegment(0, 0, Hints{}))
-	for len(b.Batch(b.now).Reports) > 0 && b.now < time.Hour {
-		b.now += plan.Slot
-	}
-	if b.now < time.Minute || b.now > 70*time.Second {
-		t.Errorf("the link reports for it for %v", b.now)
+	for _, closesAt := range []time.Duration{0, 2 * time.Minute} {
+		b := newStockBench(t)
+		b.Store = stoppedCamera{}
+		b.download(wholeSegment(0, 0, Hints{}))
+		for len(b.Batch(b.now).Reports) > 0 && b.now < time.Hour {
+			if b.now += plan.Slot; b.now < closesAt {
+				b.players.Standing(b.now, b.Link, 0) // as for a playlist
+			}
+		}
+		if b.now < closesAt || b.now > closesAt+11*time.Second {
+			t.Errorf("it closes at %v, and the link reports for it until %v", closesAt, b.now)
+		}
 	}
 }

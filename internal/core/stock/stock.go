@@ -23,8 +23,8 @@ const (
 	// overdue. The player may then have moved, and its new link is heard only once this one is silent. One that is
 	// merely slow keeps its place, since the controller keeps a report for 3 s more.
 	reportFor = plan.SegmentTime + time.Second
-	// That goes on for up to longestOutage while its camera is off, and for resumesWithin after, in which a new segment is filmed and listed.
-	longestOutage, resumesWithin = time.Minute, 4 * plan.SegmentTime
+	// While its camera is off, that goes on for reloadsWithin after any request. A playlist is held for three segments, and a new one takes two to be listed.
+	reloadsWithin = 5 * plan.SegmentTime
 	// margin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
 	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
 	margin = plan.SegmentTime / 2
@@ -99,9 +99,12 @@ type Standing struct {
 	Downloading bool
 }
 
-// Standing tells how things stand for a viewer.
+// Standing tells how things stand for a viewer, one of whose players has just made a request.
 func (ps *Players) Standing(now time.Duration, l *link.Link, id plan.ViewerID) Standing {
 	p := ps.tickets[id]
+	if p != nil {
+		p.seenAt = now
+	}
 	return Standing{l.Standing(now, id), p != nil && now < p.goneAt}
 }
 
@@ -111,8 +114,8 @@ type player struct {
 	keptUntil time.Duration // until when the link must remember begun and away
 	runsDry   time.Duration // when its buffer will be empty
 	maxRung   plan.Rung
-	feed      string // of the last download that was accepted, at servedAt
-	servedAt  time.Duration
+	feed      string        // of the last download that was accepted
+	seenAt    time.Duration // its last request of any kind
 	begun     begunSegments
 	away      handovers
 	tally     tally
@@ -140,7 +143,7 @@ func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.D
 
 // awaitsCamera tells whether the player has nothing to ask for, since its camera has stopped. It keeps its place meanwhile, as a phone does.
 func (p *player) awaitsCamera(now time.Duration, l *link.Link, standing link.Standing) bool {
-	if deaf, _ := l.Store.Trouble(); deaf || standing.Draining || p.feed == "" || now > p.servedAt+longestOutage {
+	if deaf, _ := l.Store.Trouble(); deaf || standing.Draining || p.feed == "" {
 		return false
 	}
 	feed := l.Store.Feed(p.feed)
@@ -241,7 +244,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 		return 0, ErrEarly
 	}
 	player.tally.ask(now, l, d)
-	player.feed, player.servedAt = d.Ref.Feed, now
+	player.feed, player.seenAt = d.Ref.Feed, now
 	c.counted = d.First
 	c.download = player.begun.note(d, c.players.mayHaveForgotten(now, l.Store, d))
 	if d.First == 0 {
@@ -287,7 +290,7 @@ func (ps *Players) Report(now time.Duration, l *link.Link) {
 		}
 		standing := l.Standing(now, id)
 		if p.awaitsCamera(now, l, standing) {
-			p.goneAt = now + resumesWithin
+			p.goneAt = p.seenAt + reloadsWithin
 			l.Expect(now, id, p.goneAt)
 		}
 		grant := standing.Grant
