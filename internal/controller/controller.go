@@ -173,7 +173,13 @@ func (c *Controller) keepHouse(ctx context.Context) {
 // askOthers returns the word of those that answer, and keeps it unless a later round has ended first.
 func (c *Controller) askOthers(ctx context.Context) []Replica {
 	asked, heard := time.Now(), c.replica().Hears // first, or an edge that dies meanwhile would seem to be missed only here
-	others, _ := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+	c.mu.Lock()
+	last := c.others
+	c.mu.Unlock()
+	others := confirmed(ctx, last, func() []Replica {
+		answers, _ := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+		return answers
+	})
 	for i, other := range others {
 		others[i].Missed = slices.DeleteFunc(slices.Clone(other.Hears), func(edge string) bool { return slices.Contains(heard, edge) })
 	}

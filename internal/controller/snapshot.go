@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -237,4 +238,18 @@ func (c *Controller) linkNames() map[plan.LinkID]string {
 		names[l.ID] = l.Name
 	}
 	return names
+}
+
+// confirmed asks again if a quick round finds fewer of the others well than the last. An election in the store, or a connection that has
+// just closed, is over in a moment, and the answer stands for a second.
+func confirmed(ctx context.Context, last []Replica, ask func() []Replica) []Replica {
+	well := func(all []Replica) int {
+		return len(slices.DeleteFunc(slices.Clone(all), func(r Replica) bool { return r.Waiting != "" }))
+	}
+	began := time.Now()
+	others := ask()
+	if well(others) < well(last) && time.Since(began) < plan.Slot/2 && sleep.For(ctx, plan.Slot/2) {
+		return ask()
+	}
+	return others
 }

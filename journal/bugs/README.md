@@ -398,6 +398,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-report-2](n-report-2-stall-that-was-given-up.md) | A stall that the fan gave up on was never reported | Mended |
 | [N-leader-1](n-leader-1-replaced-as-a-cut-heals.md) | A healthy leader was replaced when a cut healed | Mended |
 | [T49-1](T49-1-renumbered-controller.md) | A controller that a reload gave another address lost its fellows or its proof (also T49-3) | Mended |
+| [N-desk-12](n-desk-12-waking-controller-blames-another.md) | A controller that had just woken called a healthy one unwell | Mended |
 | [N-report-1](n-report-1-minutes-missing.md) | A kill soon after the last fan lost minutes of the report | Mended |
 | [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | Superseded: they now wait for an operator |
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |

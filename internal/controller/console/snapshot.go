@@ -45,11 +45,12 @@ func (s snapshot) status() operator.Status {
 func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func (s snapshot) replicas() (all []operator.Replica) {
+	ownFault := s.Deaf && slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool { return r.Answers && !r.Deaf })
 	for _, r := range s.Replicas {
 		listed, _ := s.venue.Controller(r.Name)
 		replica := operator.Replica{Name: r.Name, Console: listed.Console, Healthy: r.Answers && r.Waiting == ""}
 		switch {
-		case !r.Answers && s.Returning:
+		case !r.Answers && (s.Returning || ownFault):
 			replica.State = operator.NotKnown
 		case !r.Answers:
 			replica.State = silent

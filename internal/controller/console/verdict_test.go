@@ -188,3 +188,10 @@ func TestRadiosAreShownAndOrderedByTheirTime(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAControllerThatAloneHearsNoLinkBlamesNoOther(t *testing.T) {
+	s := snapshot{controller.Snapshot{Deaf: true, Replicas: []controller.Replica{{Answers: true, Deaf: true}, {}, {Answers: true}}}, venue.Default()}
+	if got := s.replicas()[1]; got.State != operator.NotKnown || got.Healthy {
+		t.Errorf("it says %+v", got)
+	}
+}
