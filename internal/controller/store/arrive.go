@@ -15,7 +15,7 @@ import (
 
 // A store that copies arrive at may have records, whose versions count other writes. There are three cases:
 //
-//   - It has noted a move that the copies know nothing of. They are from an old disk, and nothing is moved.
+//   - It has noted a move of this venue that the copies know nothing of. They are from an old disk, and nothing is moved.
 //   - Its last epoch is before theirs. It was used earlier, and they replace its records.
 //   - Otherwise it may be another venue's, or this one's since a move that an earlier release made. The records of both are kept.
 
@@ -23,9 +23,10 @@ const arrivalKeys = "move/"
 
 // arrival is the note of a move. The first controller to come stores it, so that a slow one undoes nothing.
 type arrival struct {
-	From  string
-	Epoch plan.Epoch
-	// Lift is above every version that the store had. Keeps says that its records stay.
+	Venue, From string
+	Epoch       plan.Epoch
+	// Had is the versions that the store had, and Lift is above them all. Keeps says that its records stay.
+	Had   map[string]int64
 	Lift  int64
 	Keeps bool
 }
@@ -46,23 +47,25 @@ func (m *Mover) arrive(ctx context.Context, newest carried, copies []carried) er
 	}
 	state, _ := m.store.seen()
 	own := fmt.Sprint(arrivalKeys, newest.Epoch, " from ", newest.Store)
-	move := arrival{From: newest.Store, Epoch: newest.Epoch, Keeps: state.Head.Epoch >= newest.Epoch}
+	move := arrival{Venue: m.venue, Had: map[string]int64{}, From: newest.Store, Epoch: newest.Epoch, Keeps: state.Head.Epoch >= newest.Epoch}
 	for key, r := range stored {
 		var other arrival
 		if _, known := newest.Records[key]; !known && strings.HasPrefix(key, arrivalKeys) &&
-			json.Unmarshal([]byte(r.Value), &other) == nil && other.From == move.From && other.Epoch > move.Epoch {
+			json.Unmarshal([]byte(r.Value), &other) == nil && other.Venue == move.Venue && other.From == move.From && other.Epoch > move.Epoch {
 			return nil
 		}
-		move.Lift = max(move.Lift, r.Version+1)
+		move.Had[key], move.Lift = r.Version, max(move.Lift, r.Version+1)
 	}
 	text, _ := json.Marshal(move) // a string and numbers
 	noted, err := records{m.store}.Advance(reading, own, register.Record{Version: 1, Value: string(text)})
 	if err != nil {
 		return err
-	} else if err := json.Unmarshal([]byte(noted.Value), &move); err != nil {
+	}
+	var stands arrival
+	if err := json.Unmarshal([]byte(noted.Value), &stands); err != nil {
 		return err
 	}
-	return m.give(ctx, carried{Records: m.lifted(move, stored, copies)})
+	return m.give(ctx, carried{Records: m.lifted(stands, stored, copies)})
 }
 
 func (m *Mover) lifted(move arrival, stored map[string]register.Record, copies []carried) map[string]register.Record {
@@ -75,6 +78,9 @@ func (m *Mover) lifted(move arrival, stored map[string]register.Record, copies [
 		}
 	}
 	for key, had := range stored {
+		if _, brought := all[key]; !brought && had.Version != move.Had[key] { // it has been written since the move
+			continue
+		}
 		r := cmp.Or(all[key], register.Record{Version: move.Lift})
 		if join := m.Join[key]; move.Keeps && join != nil && r.Value != "" && had.Value != "" {
 			r.Value = join(had.Value, r.Value)

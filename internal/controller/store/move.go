@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,6 +65,7 @@ type Mover struct {
 
 	store     *Store
 	name      string
+	venue     string // tells this venue from others, until its seal key is replaced
 	disk      disk
 	outside   bool
 	peers     *peer.Peers
@@ -74,7 +76,7 @@ type Mover struct {
 
 // NewMover closes a store to all other use until Run has opened it. name tells that store from any other. It adds its handler to peers.
 func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
-	m := &Mover{store: s, name: name, disk: disk(dataDir), peers: peers}
+	m := &Mover{store: s, name: name, venue: fmt.Sprintf("%.8x", sha256.Sum256([]byte(peers.Keys.SealKey()))), disk: disk(dataDir), peers: peers}
 	_, m.outside = s.etcd.(*external)
 	s.closeFor(errUnsettled)
 	s.advanced = m.note
