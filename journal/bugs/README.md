@@ -554,7 +554,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T41-1](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link can give out too many places (also T41-2) | Open |
 | [T44-2](T44-2-prometheus-restart-pages.md) | A restart of Prometheus pages that every camera has stopped | Mended |
 | [T44-5](T44-5-undo-by-barcode.md) | A long barcode does not undo its ticket's revocation | Mended |
-| [T41-1, N-link-10](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link gave out too many places (also T41-2) | Mended, but for an edge that dies beside two overfull links |
+| [T41-1, N-link-10](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link gave out too many places (also T41-2) | Mended, but for an edge that dies meanwhile |
 | [T45-2](T45-2-replaced-take-ends-now.md) | A fan who rewinds past a restart skips ahead, and is told a wrong time | Mended |
 | [T49-2](T49-2-public-by-reload.md) | Apps do not learn a public address that a reload has changed | Mended |
 | [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | An upgrade step |

@@ -41,6 +41,7 @@ With no plans, a fan who loses a place needs a whole one to return, though it ma
 
 With no controllers, the phones of a dead edge scatter over the other two. Those divide the link by the number of their phones, and know nothing of each other's order.
 If the fans' other link is overfull too, 4 and 7 of 48 watchers stalled or waited, in two evenings. Before, nearly all stalled for the rest of the evening.
+On real processes it also strikes fans with one link (T47-4, T51-3): two of five runs since the mends left 1 and 5 of 12 watchers waiting.
 Counting a guest's phones in its claims only for what they take ended a swing between the edges, but not this.
 
 ## Tests

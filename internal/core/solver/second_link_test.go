@@ -38,3 +38,26 @@ func TestPhonesThatAllReachARadioAndAWireSettleOnBoth(t *testing.T) {
 		}
 	}
 }
+
+// Four apps have moved to the wire when 13 fans come who have nothing else. It has 14 places.
+func TestBugAppsReturnToTheirRadioWhenTheWireFills(t *testing.T) {
+	reports, wire := onRadio(slices.Repeat([]plan.Kbps{20_000}, 16+13)...), plan.Path{Link: 1, MeasuredKbps: 20_000}
+	for i := range reports {
+		if i < 4 {
+			reports[i].Paths = append(reports[i].Paths, wire)
+		} else if i >= 16 {
+			reports[i].Paths = []plan.Path{wire}
+		}
+	}
+	links := []plan.Status{aRadio(0, 850_000), {Link: 1, BookableKbps: 14 * radioLadder[0]}}
+	s, p := New(radioLadder), plan.Plan{}
+	for slot := range 40 {
+		p = s.Next(plan.ID{Epoch: 1, Slot: uint64(slot + 1)}, reports[:16+13*(slot/20)], links, p)
+		for i, g := range p.Grants {
+			reports[i].Held = g.Rung
+		}
+	}
+	if slices.ContainsFunc(p.Grants, func(g plan.Grant) bool { return g.Waiting }) {
+		t.Errorf("a fan waits: %+v", p.Grants)
+	}
+}

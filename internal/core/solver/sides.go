@@ -90,7 +90,8 @@ func (s *Solver) preferWires(reports []plan.Report, links []plan.Status, last []
 		r := &reports[d.place]
 		_, own := cs.side(r, d.onWires, false)
 		other, sum := cs.side(r, !d.onWires, true)
-		if s.carried(r, sum-sum/wobble) > max(s.carried(r, own), rung(d.held.Rung)) {
+		there, here := s.carried(r, sum-sum/wobble), max(s.carried(r, own), rung(d.held.Rung))
+		if there > here || d.onWires && here == 0 && there == 0 { // a fan who has only the wire may need the place
 			cs.count(r, d.held, -1)
 			cs.count(r, other, 1)
 			d.onWires = !d.onWires
