@@ -8,4 +8,6 @@ Found by an independent test of the mend of [T29-2](T29-2-edges-number-different
 
 **Cost.** One more kind of message, and a signature in a shifted take's description.
 
-`TestBugEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk`
+**Open, T50-4.** An origin takes that word only in its first 30 s, or a stolen edge could have a feed shifted again and again. A later tester kept the edges away for 36 s.
+
+`TestBugAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge`, `TestBugEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk`
