@@ -4,7 +4,7 @@ These runs followed the mends of [N-meter-19](bugs/n-meter-19-standing-queue.md)
 
 | Simulated | Broken | The aim |
 |---|---|---|
-| Ordinary wired evenings | 0 of 62 | None of 600. At v0.5.2 it was 3 of 200, so this is too few to show a gain. |
+| Ordinary wired evenings | 0 of 87 | None of 600. At v0.5.2 it was 3 of 200, so this is too few to show a gain. |
 | Ordinary Wi-Fi evenings | **9 of 60**, and 8 by [the old judge](bugs/n-check-19-judge-narrower-than-promise-5.md) | None of 200 |
 | Wild nights 7001 to 7150 | **8 of 150**, and 7 before the mends | 4 of 400 |
 | `restless` | 0 of 10 | |
