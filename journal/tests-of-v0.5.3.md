@@ -21,8 +21,8 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T47 | The mends of places and partitions | 5 | 3, and perhaps a fourth |
 | T48 | The mends of HLS numbers and stock players | 3 | 2, and part of the third |
 | T49 | Addresses by reload, and moves of the store | 6 | 6 |
-| T50 | The mends of the finds of T46, T48 and T49 | 3 | 2 |
-| T51 | The mends of the finds of T42 and T47 | 1 | 1 |
+| T50 | The mends of the finds of T46, T48 and T49 | 4 | 2 |
+| T51 | The mends of the finds of T42 and T47 | 3 | 2 |
 
 Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt. The worst came from a rule that deleted: a move of the store emptied what it took for another venue's records.
 
