@@ -130,6 +130,14 @@ func TestBugAGoalOutlivesTheConsolesController(t *testing.T) {
 	}})
 }
 
+func TestBugAConsoleFollowsAnotherTabsSignIn(t *testing.T) {
+	c := openConsole(t)
+	c.do(t, "eval", `fetch("api/v1/session", { method: "DELETE" }).then(() => 0)`)
+	c.await(t, `document.querySelector("main").hidden`)
+	c.do(t, "eval", fmt.Sprintf(`fetch("api/v1/session", { method: "POST", body: JSON.stringify({ password: %q }) }).then(() => 0)`, c.hall.Authority.Password()))
+	c.await(t, `!document.querySelector("main").hidden`)
+}
+
 func TestBugTheDeskSaysWhatFansHave(t *testing.T) {
 	c := openConsole(t)
 	var goal string

@@ -35,7 +35,7 @@ async function refresh() {
   try {
     last = await call<Status>("GET", "status");
   } catch (error) {
-    showSignIn(isSignedOut(error));
+    showSignIn(isSignedOut(error) || asksPassword());
     if (asksPassword()) return;
     if (!page.classList.contains("stale")) showSilence(last);
     return page.classList.add("stale");
@@ -55,6 +55,6 @@ void runDesk();
 for (;;) {
   const slot = pause(SLOT_MS);
   if (isLeaving()) await finishLeaving();
-  else if (!asksPassword() && !document.hidden) await refresh();
+  else if (!document.hidden) await refresh(); // also behind the form, since another tab may sign in
   await slot;
 }
