@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
 // These halls have three servers and an encoder. When a test ends, its hall holds the records against promise 3.
@@ -158,7 +160,9 @@ func TestAfterAPowerCutADiskThatIsOldStillWaits(t *testing.T) {
 			h.kill(behindOne)
 			h.awaitPlans()
 			afterwards := c.spoil(h)
-			h.awaitPlans()
+			if h.awaitPlans(); c.why != noProof {
+				h.awaitWitnessed(venue.EncoderName)
+			}
 			h.powerOff()
 			afterwards()
 			if h.start(oldOne, behindOne); !c.encoderOff {
@@ -170,6 +174,16 @@ func TestAfterAPowerCutADiskThatIsOldStillWaits(t *testing.T) {
 			h.awaitPlans()
 		})
 	}
+}
+
+// awaitWitnessed waits until a witness has the plan that the links have now. A plan does not wait for a witness's slow disk.
+func (h *hall) awaitWitnessed(name string) {
+	sent := h.links[0].state().table.ID
+	asker, err := node.Open(filepath.Join(h.dir, awayOne), "")
+	h.must(err)
+	panel := witness.NewPanel(asker)
+	defer panel.Close()
+	h.await(name+" has the newest plan", func() bool { return !panel.NewestPlans(h.t.Context())[name].Before(sent) })
 }
 
 // The snapshot of the volume is from the very moment at which c2 and the encoder's machine went, so it looks as it would after a power cut at that moment.
