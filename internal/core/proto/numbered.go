@@ -1,6 +1,10 @@
 package proto
 
-import "github.com/kestrel-fabric/kestrel/internal/core/media"
+import (
+	"math"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
 
 func init() { register[Numbered]() }
 
@@ -19,7 +23,7 @@ func (m *Numbered) code(c *coder) {
 
 func numbering(c *coder, n *media.Numbering, proof *[]byte) {
 	upTo(c, &n.Breaks, media.MaxSeq)
-	upTo(c, &n.Shift, media.MaxOrder)
+	upTo(c, &n.Shift, min(media.MaxOrder, math.MaxInt))
 	upTo(c, &n.From, media.MaxSeq)
 	blob(c, proof, media.MaxSignedBytes)
 }
