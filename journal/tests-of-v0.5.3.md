@@ -43,3 +43,18 @@ Four tests of `make test-install` passed at e4d5f1b9 on four cores, with 120 fan
 | 07436ec9 | 0.111 | 0.931 | 0 | 0.52 | 47 | Held |
 
 No cost shows. In the first run the machine fell behind for 65 s, and its records were not kept. The runs of 07436ec9 also passed the drill's own judge, which sees a link that is booked twice for 0.1 s.
+
+### After the redesigns
+
+The same on seed 9202. The drill's own judge is stricter at fa96bd21, since another edge's fault excuses nothing. No breach was traced, and the records were not kept.
+
+| Commit | Wait p99, s | Quality | Cores for a Gbit/s | Core-seconds withheld | Promise 5, by the independent judge | By the drill's own |
+|---|---|---|---|---|---|---|
+| 216fc1de | 0.321 | 0.913 | 0.53 | 261 | Held | Held |
+| fa96bd21 | 0.174 | 0.927 | 0.52 | 100 | Held | 1 rung |
+| 216fc1de | 1.886 | 0.905 | 0.55 | 561 | 507 waits, 64 rungs | 513 waits, 64 rungs |
+| fa96bd21 | 0.195 | 0.927 | 0.50 | 7 | 4 waits | 4 waits, 6 rungs |
+| 216fc1de | 0.128 | 0.929 | 0.46 | 2 | Held | Held |
+| fa96bd21 | 0.149 | 0.929 | 0.50 | 2 | Held | 3 rungs |
+
+The fourth run broke on a machine that kept up, first with viewer 87 from 47.69 to 49.61 s. That may be a regression. The calmest pair suggests a cost of 8% more processor time, and 0.02 s of wait.
