@@ -69,6 +69,7 @@ func (h *hall) giveVolumes() (cutPower func()) {
 		}
 		h.t.Cleanup(func() { _ = unix.Unmount(h.dataDir(name), unix.MNT_DETACH) })
 	}
+	h.t.Cleanup(h.Close) // before the volumes go, since etcd panics if its folder is missing
 	return func() {
 		const shutDown, withoutTheJournal = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH
 		for _, name := range h.names() {
@@ -96,6 +97,17 @@ func TestBugVolumesEndNoOtherTestsController(t *testing.T) {
 		})
 		other.awaitPlans()
 	}
+}
+
+func TestBugVolumesOutlastTheirControllers(t *testing.T) {
+	h := newHall(t, 1, 1, 0)
+	t.Cleanup(func() {
+		if h.Pid("c0") != 0 {
+			t.Error("c0 still runs, and its volume has gone")
+		}
+	})
+	h.giveVolumes()
+	h.start("c0")
 }
 
 // The power goes just after a drain is confirmed, and again while the controllers write their stores anew. The hall holds the records

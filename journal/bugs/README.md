@@ -549,6 +549,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T40-2](T40-2-replay-thrown-away-off-the-wifi.md) | The gateway threw a replay away on a network that is on no link | Mended |
 | [T40-3](T40-3-repeated-start-pins-a-phone.md) | A repeated Start pinned a phone to its first radio | Mended |
 | [Cameras](n-camera-race-detector.md) | Under the race detector, a camera's colours could not keep up | Mended |
+| [Controllers](n-controllers-ci-full-lane-and-lost-volume.md) | Two tests of the controllers failed now and then | Mended |
 | [N-replays-19](n-replays-19-settled-twin.md) | A withdrawal that only edges knew missed a settled twin | Mended |
 | [T40-7](T40-7-slow-start-with-no-ipv6.md) | An app started slowly where IPv6 is lost | Mended |
 | [T40-8](T40-8-gateway-watches-for-nobody.md) | The gateway went on fetching a replay for nobody | Mended |
