@@ -81,7 +81,6 @@ func New(n *node.Node) (*Controller, error) {
 		return nil, err
 	}
 	c.mover = store.NewMover(c.store, n.Venue().Etcd.StoreName(), n.DataDir, c.peers)
-	c.mover.Join = map[string]func(a, b string) string{revocationsKey: joinRevocations}
 	c.store.Witnesses = witness.NewPanel(n)
 	c.peers.Mux.Handle(witness.Route, witness.Open(n.DataDir))
 	n.ReadyWhen(c.waiting)

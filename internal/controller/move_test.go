@@ -150,27 +150,53 @@ func TestBugACleanMoveReportsNoLoss(t *testing.T) {
 	}
 }
 
-func TestBugAMoveReplacesTheRecordsOfAnEarlierUse(t *testing.T) {
+func TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork(t *testing.T) {
 	t.Parallel()
-	h := newHall(t, 3, 3, 30, withConsoles(t))
-	h.useExternalEtcd()
-	outside, client := h.venue.Etcd, newOperator(h.open())
-	for _, on := range []bool{true, false} {
-		confirmDrain(h, "L1", on)
-		h.await("the call is confirmed", func() bool { return client.Revoke(t.Context(), 7, on) == nil })
+	for _, step := range []string{"etcd.prefix", "data/etcd"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			h := newHall(t, 3, 3, 30, withConsoles(t))
+			h.useExternalEtcd()
+			used, own := h.venue.Etcd, venue.Default().Etcd
+			if step == "data/etcd" {
+				used, own = own, used
+			}
+			use := func(etcd venue.Etcd) *hall {
+				h.stop(h.names(h.absent()...)...)
+				h.venue.Etcd = etcd
+				h.forgetPlans()
+				for _, name := range h.names() {
+					h.SaveVenue(name, h.venue)
+				}
+				return h
+			}
+			remove := func(file string) {
+				for _, name := range h.names() {
+					h.must(os.RemoveAll(filepath.Join(h.dataDir(name), file)))
+				}
+			}
+			client := newOperator(use(used).open())
+			for _, on := range []bool{true, false} {
+				confirmDrain(h, "L1", on)
+				h.await("the call is confirmed", func() bool { return client.Revoke(t.Context(), 7, on) == nil })
+			}
+			confirmDrain(h, "L2", true)
+			use(own)
+			remove("records.json.gz")
+			h.open().confirmDrainAndRevocation()
+
+			use(used).start(h.names()...)
+			for _, name := range h.names() {
+				h.awaitWaiting(name, step)
+			}
+			if step == "data/etcd" {
+				use(used)
+				remove("etcd")
+			} else {
+				used.Prefix = "/hall/"
+				use(used)
+			}
+			h.open().wantDrainAndRevocation()
+		})
 	}
-	confirmDrain(h, "L2", true)
-	use := func(etcd venue.Etcd) *hall {
-		h.venue.Etcd = etcd
-		h.forgetPlans()
-		for _, name := range h.names() {
-			h.SaveVenue(name, h.venue)
-		}
-		return h.open()
-	}
-	h.stop(h.names()...)
-	h.wipe(h.names()...)
-	use(venue.Default().Etcd).confirmDrainAndRevocation()
-	h.stop(h.names()...)
-	use(outside).wantDrainAndRevocation()
 }

@@ -44,14 +44,3 @@ func (c *Controller) addRevocations(ctx context.Context, backup string) error {
 	text, _ := json.Marshal(all.WithRestored(old, time.Now())) // it has only numbers
 	return c.store.Register().Write(ctx, revocationsKey, version, string(text))
 }
-
-// joinRevocations makes one list of two stores'. The calls of the one that has changed last stand.
-func joinRevocations(a, b string) string {
-	var earlier, later revoked.Record
-	_, _ = json.Unmarshal([]byte(a), &earlier), json.Unmarshal([]byte(b), &later) // one that is malformed adds nothing
-	if earlier.Version > later.Version {
-		earlier, later = later, earlier
-	}
-	text, _ := json.Marshal(later.WithRestored(earlier, time.Now())) // it has only numbers
-	return string(text)
-}

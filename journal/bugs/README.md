@@ -399,7 +399,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-leader-1](n-leader-1-replaced-as-a-cut-heals.md) | A healthy leader was replaced when a cut healed | Mended |
 | [T49-1](T49-1-renumbered-controller.md) | A controller that a reload gave another address lost its fellows or its proof (also T49-3) | Mended |
 | [N-desk-12](n-desk-12-waking-controller-blames-another.md) | A controller that had just woken called a healthy one unwell | Mended |
-| [T50-2](T50-2-move-during-a-rollback.md) | A move during a rollback brings an undone drain back | **Open** |
+| [T50-2](T50-2-move-during-a-rollback.md) | A move during a rollback brings an undone drain back | Mended |
 | [N-report-1](n-report-1-minutes-missing.md) | A kill soon after the last fan lost minutes of the report | Mended |
 | [T20-7](T20-7-a-proof-lapses-between-two-starts.md) | Plans resume 10 s late after a stop of about 11 s | Superseded: they now wait for an operator |
 | [T22-5](T22-5-rtsp-dial-taken-by-a-child.md) | A camera that pushed by RTSP was sometimes locked out for a minute | Mended |

@@ -1,8 +1,18 @@
-# T50-2: a move during a rollback brings an undone drain back
+# T50-2: a move during a rollback brought an undone drain back
 
-An independent test of [the move](T44-3-move-to-a-used-store.md) found it. A store that an earlier release has moved to has no note of that, and so looks like another venue's, whose records must not overrule the copies. Both are kept, so the drain returns.
+Independent tests of [the move](T44-3-move-to-a-used-store.md) found four faults with one cause.
 
-It also found two losses, which are mended.
+- T50-1: a disk from the eve of a move repeated it, and emptied records that were first written since.
+- T50-2: a store that an earlier release had moved to looked like another venue's. Both sides' records were kept, so the drain returned.
+- T50-3: a trial venue's note of a move passed for this one's.
+- T54-2: a controller missed a move, and then led once on the old store. Its epoch was the newest, so its old copy replaced every record.
 
-- T50-1: a disk from the eve of a move repeated it, and emptied records that were first written since. The note now has the versions that it may empty. `TestBugACopyFromBeforeAMoveEmptiesNoStore`
-- T50-3: a trial venue's note passed for this one's. The note now names its venue. `TestBugAnotherVenuesMoveDoesNotPassForThisOnes`
+**Cause.** Which side was current was inferred from epochs, and the other side's records were then overwritten.
+
+**Fix.** A store draws a name for its history, which moves with the records. Within one history the higher version stands, and nothing is emptied or renumbered. A store of another history that has anything of its own is refused, with the steps that keep either side.
+
+**Cost.** Such a move needs an operator, and the controllers do not plan until then. To empty an embedded store raises the alert of lost plans once.
+
+**What is left.** With no witnesses, if a drain or the revocations are changed on both sides of a move that `kestrel resume` forced, or that an earlier release undid, the side with more changes stands.
+
+**Tests.** `TestBugAMoveDuringARollbackBringsNoUndoneDrainBack`, `TestBugACopyFromBeforeAMoveEmptiesNoStore`, `TestBugAnotherVenuesMoveDoesNotPassForThisOnes`, `TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork`.

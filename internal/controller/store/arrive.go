@@ -3,33 +3,24 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"crypto/rand"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
-// A store that copies arrive at may have records, whose versions count other writes. There are three cases:
+// Two versions of a record can be compared only if they count the same writes. So a store draws a name for its history when it is first
+// opened. That name is a record, and so moves with the others.
 //
-//   - It has noted a move of this venue that the copies know nothing of. They are from an old disk, and nothing is moved.
-//   - Its last epoch is before theirs. It was used earlier, and they replace its records.
-//   - Otherwise it may be another venue's, or this one's since a move that an earlier release made. The records of both are kept.
+//   - Within one history the higher version stands. A move that is repeated, late or made from an old disk therefore undoes nothing.
+//   - A store of another history takes the copies only if it has nothing of its own. Otherwise only an operator knows which is the venue's.
 
-const arrivalKeys = "move/"
+const historyKey = "history"
 
-// arrival is the note of a move. The first controller to come stores it, so that a slow one undoes nothing.
-type arrival struct {
-	Venue, From string
-	Epoch       plan.Epoch
-	// Had is the versions that the store had, and Lift is above them all. Keeps says that its records stay.
-	Had   map[string]int64
-	Lift  int64
-	Keeps bool
-}
+// history is the store's name if the copy is from before histories had their own.
+func (c carried) history() string { return cmp.Or(c.Records[historyKey].Value, c.Store) }
 
 // leftBy finds the newest copy, and tells whether that is of another store. If not, any move is over.
 func leftBy(copies []carried, moved func(carried) bool) (newest carried, moving bool) {
@@ -37,57 +28,46 @@ func leftBy(copies []carried, moved func(carried) bool) (newest carried, moving 
 	return newest, !slices.ContainsFunc(copies, func(c carried) bool { return c.Epoch == newest.Epoch && !moved(c) })
 }
 
-// arrive writes the records of some copies above those of the store.
-func (m *Mover) arrive(ctx context.Context, newest carried, copies []carried) error {
-	reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
+// arrive has the store carry on the history of a copy, or refuses. brought is all the copies that come from elsewhere.
+func (m *Mover) arrive(ctx context.Context, from carried, brought []carried) error {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
-	stored, err := records{m.store}.Records(reading)
-	if err != nil {
+	stored, err := records{m.store}.Records(ctx)
+	named := stored[historyKey]
+	if err != nil || named.Value == from.history() {
 		return err
 	}
 	state, _ := m.store.seen()
-	own := fmt.Sprint(arrivalKeys, newest.Epoch, " from ", newest.Store)
-	move := arrival{Venue: m.venue, Had: map[string]int64{}, From: newest.Store, Epoch: newest.Epoch, Keeps: state.Head.Epoch >= newest.Epoch}
+	used := named.Value == "" && state.Head.Epoch > 0 // by a release that kept no copies, which may therefore be out of date
 	for key, r := range stored {
-		var other arrival
-		if _, known := newest.Records[key]; !known && strings.HasPrefix(key, arrivalKeys) &&
-			json.Unmarshal([]byte(r.Value), &other) == nil && other.Venue == move.Venue && other.From == move.From && other.Epoch > move.Epoch {
-			return nil
-		}
-		move.Had[key], move.Lift = r.Version, max(move.Lift, r.Version+1)
+		used = used || key != historyKey && !slices.ContainsFunc(brought, func(c carried) bool { return c.Records[key] == r })
 	}
-	text, _ := json.Marshal(move) // a string and numbers
-	noted, err := records{m.store}.Advance(reading, own, register.Record{Version: 1, Value: string(text)})
-	if err != nil {
-		return err
+	if used {
+		return m.refuse(from)
 	}
-	var stands arrival
-	if err := json.Unmarshal([]byte(noted.Value), &stands); err != nil {
-		return err
+	for _, c := range brought {
+		named.Version = max(named.Version, c.Records[historyKey].Version)
 	}
-	return m.give(ctx, carried{Records: m.lifted(stands, stored, copies)})
+	_, err = records{m.store}.Advance(ctx, historyKey, register.Record{Version: named.Version + 1, Value: from.history()})
+	return err
 }
 
-func (m *Mover) lifted(move arrival, stored map[string]register.Record, copies []carried) map[string]register.Record {
-	all := map[string]register.Record{}
-	for _, c := range copies {
-		for key, r := range c.Records {
-			if r.Version += move.Lift; r.Version > all[key].Version {
-				all[key] = r
-			}
-		}
+func (m *Mover) refuse(from carried) error {
+	afresh := "move each one's data/etcd away"
+	if m.outside {
+		afresh = "give them an etcd.prefix that has never been used"
 	}
-	for key, had := range stored {
-		if _, brought := all[key]; !brought && had.Version != move.Had[key] { // it has been written since the move
-			continue
-		}
-		r := cmp.Or(all[key], register.Record{Version: move.Lift})
-		if join := m.Join[key]; move.Keeps && join != nil && r.Value != "" && had.Value != "" {
-			r.Value = join(had.Value, r.Value)
-		} else if move.Keeps || strings.HasPrefix(key, arrivalKeys) {
-			r.Value = cmp.Or(r.Value, had.Value)
-		}
-		all[key] = r
+	return fmt.Errorf("it has been used before, and its drains and revocations cannot be joined with those from %s. If it has the venue's current ones, "+
+		"move this controller's data/%s away and restart it. Otherwise stop every controller, and %s", from.Store, carriedFile, afresh)
+}
+
+// readNamed is the store's records, once its history has a name.
+func (m *Mover) readNamed(ctx context.Context) (map[string]register.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	all, err := records{m.store}.Records(ctx)
+	if err == nil && all[historyKey].Version == 0 {
+		all[historyKey], err = records{m.store}.Advance(ctx, historyKey, register.Record{Version: 1, Value: rand.Text()})
 	}
-	return all
+	return all, err
 }

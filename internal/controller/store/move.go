@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,12 +59,8 @@ var errUnsettled = errors.New("this controller has not read the drains and revoc
 
 // Mover keeps a controller's copy, and brings it to a store that lacks it.
 type Mover struct {
-	// Join has, for the keys whose values are lists, what makes one of two. It is set before Run.
-	Join map[string]func(a, b string) string
-
 	store     *Store
 	name      string
-	venue     string // tells this venue from others, until its seal key is replaced
 	disk      disk
 	outside   bool
 	peers     *peer.Peers
@@ -76,7 +71,7 @@ type Mover struct {
 
 // NewMover closes a store to all other use until Run has opened it. name tells that store from any other. It adds its handler to peers.
 func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
-	m := &Mover{store: s, name: name, venue: fmt.Sprintf("%.8x", sha256.Sum256([]byte(peers.Keys.SealKey()))), disk: disk(dataDir), peers: peers}
+	m := &Mover{store: s, name: name, disk: disk(dataDir), peers: peers}
 	_, m.outside = s.etcd.(*external)
 	s.closeFor(errUnsettled)
 	s.advanced = m.note
@@ -158,12 +153,16 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 			return fmt.Errorf("%s uses %s, and this controller %s: restart every controller with the same venue file", name, others[name].Uses, m.name)
 		}
 	}
-	if _, moving := leftBy(copies, moved); moving && silence != nil && !overruled {
+	from, moving := leftBy(copies, moved)
+	if moving && silence != nil && !overruled {
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
 	}
-	if newest, moving := leftBy(copies, moved); moving {
-		if err := m.arrive(ctx, newest, slices.DeleteFunc(slices.Clone(copies), func(c carried) bool { return !moved(c) })); err != nil {
+	if !moving { // each that has missed the move brings its own
+		from, copies = own, append(slices.DeleteFunc(copies[1:], moved), own)
+	}
+	if moved(from) {
+		if err := m.arrive(ctx, from, slices.DeleteFunc(slices.Clone(copies), func(c carried) bool { return !moved(c) })); err != nil {
 			return fmt.Errorf("moving to %s: %w", m.name, err)
 		}
 	}
@@ -262,9 +261,8 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 		if m.outside && m.give(ctx, *had) != nil {
 			continue
 		}
-		reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
-		all, err := records{m.store}.Records(reading)
-		if cancel(); err != nil {
+		all, err := m.readNamed(ctx)
+		if err != nil {
 			continue
 		}
 		if had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {

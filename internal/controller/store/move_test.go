@@ -1,11 +1,13 @@
 package store
 
 import (
+	"fmt"
+	"maps"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -19,44 +21,67 @@ func TestBugTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
 	}
 }
 
+// bring is a controller's move with one copy.
+func bring(t *testing.T, s *Store, c carried) error {
+	m := &Mover{store: s}
+	if err := m.arrive(t.Context(), c, []carried{c}); err != nil {
+		return err
+	}
+	return m.give(t.Context(), c)
+}
+
+func wantRefusal(t *testing.T, s *Store, c carried) {
+	t.Helper()
+	before := must(s.Register().Read(t.Context()))
+	if err := bring(t, s, c); !strings.Contains(fmt.Sprint(err), "used before") || !maps.Equal(before, must(s.Register().Read(t.Context()))) {
+		t.Errorf("the move ends with %v, and the store has %v", err, must(s.Register().Read(t.Context())))
+	}
+}
+
 func TestBugACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
 	old := carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 2}}}
-	for name, movedAt := range map[string]plan.Epoch{"in the copy's epoch": 3, "later": 5, "by an earlier release": 0} {
+	for name, movedAt := range map[string]plan.Epoch{"before the copy's last leader": 2, "in the copy's epoch": 3, "later": 5, "by an earlier release": 0} {
 		s, _, _ := openStore(t)
-		m, moved := &Mover{store: s}, carried{old.Store, movedAt, old.Records}
-		rig.Must(t, s.Drain(t.Context(), OfLink(3), Wish{})) // an earlier use
 		if movedAt > 0 {
-			rig.Must(t, m.arrive(t.Context(), moved, []carried{moved}))
+			rig.Must(t, bring(t, s, carried{old.Store, movedAt, old.Records}))
 		}
-		rig.Must(t, m.give(t.Context(), carried{Epoch: 9}))
+		if movedAt != 2 {
+			rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Epoch: 9}))
+		}
 		rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{true, must(s.Wish(t.Context(), OfLink(1))).Version}))
 		rig.Must(t, s.Drain(t.Context(), OfLink(2), Wish{Drain: true}))
-		rig.Must(t, m.arrive(t.Context(), old, []carried{old}))
-		if len(must(s.Drains(t.Context()))) != 2 {
-			t.Errorf("after a move %s, the drain is lost", name)
+		if err := bring(t, s, old); (err == nil) != (movedAt > 0) || len(must(s.Drains(t.Context()))) != 2 {
+			t.Errorf("after a move %s, the drains are %v: %v", name, must(s.Drains(t.Context())), err)
 		}
 	}
 }
 
 func TestBugAnotherVenuesMoveDoesNotPassForThisOnes(t *testing.T) {
 	s, _, _ := openStore(t)
-	trial := carried{Store: "embedded", Epoch: 900, Records: map[string]register.Record{"drain/1": {Version: 2}}}
-	own := carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}
-	rig.Must(t, (&Mover{store: s, venue: "trial"}).arrive(t.Context(), trial, []carried{trial}))
-	rig.Must(t, (&Mover{store: s, venue: "own"}).arrive(t.Context(), own, []carried{own}))
-	if !must(s.Drains(t.Context()))[OfLink(1)] {
-		t.Error("the drain is lost")
+	copyOf := func(history string, drain register.Record) carried {
+		return carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{historyKey: {Version: 1, Value: history}, "drain/1": drain}}
 	}
+	rig.Must(t, bring(t, s, copyOf("trial", register.Record{Version: 2})))
+	wantRefusal(t, s, copyOf("own", register.Record{Version: 1, Value: drained}))
 }
 
 func TestBugAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
-	if knownbug.Fails(t, "T50-2", "is back") {
-		return
+	for _, since := range []map[string]register.Record{{"drain/1": {Version: 2}}, nil} { // with witnesses, and without
+		s, _, _ := openStore(t)
+		rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Epoch: 9, Records: since}))
+		wantRefusal(t, s, carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}})
 	}
+}
+
+// A controller with an empty disk knows of no move. It may lead before the others come, and copy the witnesses' records.
+func TestAStoreThatHasNothingOfItsOwnTakesAMove(t *testing.T) {
 	s, _, _ := openStore(t)
-	m, old := &Mover{store: s}, carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}
-	rig.Must(t, m.give(t.Context(), carried{Epoch: 9, Records: map[string]register.Record{"drain/1": {Version: 2}}}))
-	if rig.Must(t, m.arrive(t.Context(), old, []carried{old})); must(s.Drains(t.Context()))[OfLink(1)] {
-		t.Error("the drain is back")
+	m, drain := &Mover{store: s}, register.Record{Version: 3, Value: drained}
+	must(m.readNamed(t.Context()))
+	rig.Must(t, m.give(t.Context(), carried{Epoch: 9, Records: map[string]register.Record{"drain/1": drain}}))
+	own := carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{historyKey: {Version: 1, Value: "own"}, "drain/1": drain, "drain/2": drain}}
+	rig.Must(t, bring(t, s, own))
+	if all := must(m.readNamed(t.Context())); all[historyKey].Value != "own" || all["drain/2"] != drain {
+		t.Errorf("the store has %v", all)
 	}
 }
