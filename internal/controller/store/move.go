@@ -33,7 +33,7 @@ import (
 //   - After a move, a controller uses the store only once every other controller has moved too, or an operator has switched it off. So there
 //     are never two leaders. Other endpoints of the same etcd are no move: an outside store notes each name that it has been used under.
 //   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands. arrive.go has the case of a store that was used before.
-//   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name.
+//   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name. Until then its records are not read.
 
 // carried is a controller's copy. It never changes.
 type carried struct {
@@ -41,6 +41,16 @@ type carried struct {
 	Store   string
 	Epoch   plan.Epoch
 	Records map[string]register.Record
+}
+
+// exceeds tells whether the copy has a record that a store lacks.
+func (c carried) exceeds(stored map[string]register.Record) bool {
+	for key, r := range c.Records {
+		if stored[key].Version < r.Version {
+			return true
+		}
+	}
+	return false
 }
 
 // whereabouts is a controller's word to the others.
@@ -74,7 +84,7 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 	m := &Mover{store: s, name: name, disk: disk(dataDir), peers: peers}
 	_, m.outside = s.etcd.(*external)
 	s.closeFor(errUnsettled)
-	s.advanced = m.note
+	s.mover = m
 	peer.HandleLarge(peers, whereaboutsPath, func(context.Context) (whereabouts, error) {
 		if has := m.has.Load(); has != nil {
 			return whereabouts{name, *has, m.overruled.Load()}, nil
@@ -262,7 +272,7 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 			continue
 		}
 		all, err := m.readNamed(ctx)
-		if err != nil {
+		if err != nil || m.outside && had.exceeds(all) {
 			continue
 		}
 		if had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {

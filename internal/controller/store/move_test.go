@@ -15,7 +15,7 @@ func TestBugTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s}
 	m.has.Store(&carried{Store: "etcd"})
-	s.advanced = m.note
+	s.mover = m
 	if err := s.Drain(t.Context(), OfLink(1), Wish{Drain: true}); err != nil || m.has.Load().Records["drain/1"].Value != drained {
 		t.Errorf("the copy has %+v: %v", m.has.Load(), err)
 	}
@@ -84,4 +84,16 @@ func TestAStoreThatHasNothingOfItsOwnTakesAMove(t *testing.T) {
 	if all := must(m.readNamed(t.Context())); all[historyKey].Value != "own" || all["drain/2"] != drain {
 		t.Errorf("the store has %v", all)
 	}
+}
+
+func TestBugAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack(t *testing.T) {
+	s, _, _ := openStore(t)
+	m := &Mover{store: s, outside: true}
+	m.has.Store(&carried{Store: "etcd", Records: map[string]register.Record{"list": {Version: 3, Value: "a b c"}}})
+	s.mover = m
+	if _, err := s.Register().Read(t.Context()); err == nil || s.Register().Write(t.Context(), "list", 0, "d") == nil {
+		t.Error("it answers as if the list were empty")
+	}
+	rig.Must(t, m.give(t.Context(), *m.has.Load()))
+	rig.Must(t, s.Register().Write(t.Context(), "list", 3, "a b c d"))
 }

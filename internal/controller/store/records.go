@@ -98,20 +98,28 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	return s.Register().Write(ctx, drainKey(target), wish.Version, value)
 }
 
-// whileOpen fails until a Mover has opened the store.
+// whileOpen fails until a Mover has opened the store, and while an outside one has less than the Mover's copy.
 type whileOpen struct{ records }
 
 func (s whileOpen) Records(ctx context.Context) (map[string]register.Record, error) {
 	if err := s.closed(); err != nil {
 		return nil, err
 	}
-	return s.records.Records(ctx)
+	var least carried
+	if s.mover != nil && s.mover.outside {
+		least = *s.mover.has.Load()
+	}
+	all, err := s.records.Records(ctx)
+	if err == nil && least.exceeds(all) {
+		return nil, errors.New("etcd has lost drains or revocations, which the controllers are putting back")
+	}
+	return all, err
 }
 
 func (s whileOpen) Advance(ctx context.Context, key string, r register.Record) (register.Record, error) {
 	stands, err := s.records.Advance(ctx, key, r)
-	if err == nil && s.advanced != nil {
-		s.advanced(key, stands)
+	if err == nil && s.mover != nil {
+		s.mover.note(key, stands)
 	}
 	return stands, err
 }

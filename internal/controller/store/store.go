@@ -32,7 +32,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
@@ -75,9 +74,9 @@ type Store struct {
 	// Witnesses is set before Run, if at all.
 	Witnesses *witness.Panel
 
-	etcd     backend
-	prefix   string
-	advanced func(key string, r register.Record) // is set before Run, if at all
+	etcd   backend
+	prefix string
+	mover  *Mover // is set before Run, if at all
 
 	mu        sync.Mutex // guards the rest
 	state     State
