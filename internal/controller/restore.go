@@ -17,7 +17,7 @@ func (c *Controller) restoreRecords(ctx context.Context) {
 	}
 }
 
-// addRecords keeps what has been stored since the loss. The backup's versions are of another history, and so decide nothing.
+// addRecords keeps what has been stored since the loss.
 func (c *Controller) addRecords(ctx context.Context, backup map[string]register.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTime)
 	defer cancel()
@@ -25,8 +25,8 @@ func (c *Controller) addRecords(ctx context.Context, backup map[string]register.
 	for key, r := range backup {
 		if err == nil && key == revocationsKey {
 			err = c.addRevocations(ctx, r.Value)
-		} else if err == nil && stored[key].Version == 0 && r.Value != "" {
-			err = c.store.Register().Write(ctx, key, 0, r.Value)
+		} else if err == nil {
+			err = c.store.Restore(ctx, key, stored[key], r)
 		}
 	}
 	return err

@@ -97,3 +97,20 @@ func TestBugAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack(t *testing.T) {
 	rig.Must(t, m.give(t.Context(), *m.has.Load()))
 	rig.Must(t, s.Register().Write(t.Context(), "list", 3, "a b c d"))
 }
+
+func TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
+	s, _, _ := openStore(t)
+	witnessed := map[string]register.Record{"drain/1": {Version: 2}, "drain/2": {Version: 1, Value: drained}, "drain/3": {Version: 4}}
+	backup := map[string]register.Record{"drain/2": {Version: 2}}
+	for _, key := range []string{"drain/1", "drain/3", "drain/4", "drain/5"} {
+		backup[key] = register.Record{Version: 3, Value: drained}
+	}
+	rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Records: witnessed}))
+	rig.Must(t, s.Drain(t.Context(), OfLink(4), Wish{})) // since the loss
+	for key, r := range backup {
+		rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context()))[key], r))
+	}
+	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true, OfLink(5): true}) {
+		t.Errorf("the drains are %v", got)
+	}
+}

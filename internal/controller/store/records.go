@@ -95,7 +95,26 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	if wish.Drain {
 		value = drained
 	}
-	return s.Register().Write(ctx, drainKey(target), wish.Version, value)
+	if err := s.Register().Write(ctx, drainKey(target), wish.Version, value); err != nil {
+		return err
+	}
+	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(drainKey(target)), ""))
+	return err
+}
+
+func (s *Store) confirmedKey(key string) string { return s.prefix + "confirmed/" + key }
+
+// Restore stores a backup's record, unless the store's may be newer. A new store may have taken a drain from a witness that is behind the
+// backup, so a lower version gives way. But a wish that this very store has confirmed is from after the loss, whatever its version.
+func (s *Store) Restore(ctx context.Context, key string, stored, backup register.Record) error {
+	if stored.Value == backup.Value || stored.Version >= backup.Version || stored.Version > 0 && !strings.HasPrefix(key, drainKeys) {
+		return nil
+	}
+	answer, err := s.transact(ctx, nil, clientv3.OpGet(s.confirmedKey(key)))
+	if err != nil || answer.results[0].GetResponseRange().GetCount() > 0 {
+		return err
+	}
+	return s.Register().Write(ctx, key, stored.Version, backup.Value)
 }
 
 // whileOpen fails until a Mover has opened the store, and while an outside one has less than the Mover's copy.

@@ -82,15 +82,32 @@ func (r Record) listWith(call Call, at int64) []proto.Revocation {
 	return list
 }
 
-// WithRestored adds a backup's revocations, but for viewers that have had a call since.
+// WithRestored takes a backup's word on each viewer that has had no call since. The record may be older than the backup, if it is a witness's.
 func (r Record) WithRestored(backup Record, now time.Time) Record {
+	for _, own := range r.List {
+		latest, _ := r.lastCall(own.Viewer)
+		if undone, exact := backup.lastCall(own.Viewer); exact && undone > latest {
+			r.List = r.listWith(Call{Viewer: own.Viewer}, 0) // if that call revoked it, it comes back below
+		}
+	}
 	for _, old := range backup.List {
-		if len(r.List) < proto.MaxRevocations && !slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Viewer == old.Viewer }) {
+		revoked, _ := backup.lastCall(old.Viewer)
+		if own, exact := r.lastCall(old.Viewer); len(r.List) < proto.MaxRevocations && (!exact || own < revoked) {
 			r.List = r.listWith(Call{Viewer: old.Viewer, Revoked: true}, old.At)
 		}
 	}
 	r.Version = max(r.Version+1, backup.Version+1, now.UnixMilli())
 	return r
+}
+
+// lastCall is the version of a viewer's last call or, if that is not kept, the highest that it can have had.
+func (r Record) lastCall(viewer plan.ViewerID) (version int64, exact bool) {
+	if i := slices.IndexFunc(r.Changes, func(c Change) bool { return c.Viewer == viewer }); i >= 0 {
+		return r.Changes[i].Version, true
+	} else if len(r.Changes) == 0 {
+		return r.Version, false
+	}
+	return r.Since, false
 }
 
 // WithoutWalkIns drops the revocations of open doors' tickets that were made by a time. Only With gives that a version.

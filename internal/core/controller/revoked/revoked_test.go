@@ -77,3 +77,27 @@ func TestAFullListTakesOnlyUndos(t *testing.T) {
 		t.Errorf("an undo leaves %d: %v", len(next.List), err)
 	}
 }
+
+func TestBugABackupOverrulesAWitnessThatIsBehindIt(t *testing.T) {
+	now := time.Unix(10, 0)
+	after := func(r Record, calls ...int) Record { // a negative number is an undo
+		for _, n := range calls {
+			now = now.Add(time.Second)
+			r, _ = r.With(Call{plan.ViewerID(max(n, -n)), n > 0, r.Version}, now)
+		}
+		return r
+	}
+	witnessed := after(Record{}, 1, -1, 2, 3, 4)
+	backup := after(witnessed, 1, -2, -4, 5, 6)
+	restored := after(witnessed, 4, -6, 7)
+	for range 2 {
+		restored = restored.WithRestored(backup, now)
+		var listed []plan.ViewerID
+		for _, r := range restored.List {
+			listed = append(listed, r.Viewer)
+		}
+		if slices.Sort(listed); !slices.Equal(listed, []plan.ViewerID{1, 3, 4, 5, 7}) {
+			t.Errorf("the revoked are %v", listed)
+		}
+	}
+}
