@@ -58,6 +58,12 @@ func (p *Peers) Names() (names []string) {
 // Address is a controller's peer address, or empty.
 func (p *Peers) Address(name string) string { return addressOf(name)(p.node.Venue()) }
 
+// URL is where a controller's peer port is called.
+func (p *Peers) URL(name string) string { return URLOf(p.Address(name)) }
+
+// URLOf is the same for a peer address.
+func URLOf(address string) string { return "https://" + address }
+
 func addressOf(name string) node.Address {
 	return func(v *venue.Venue) string { c, _ := v.Controller(name); return c.Peer }
 }
@@ -144,7 +150,7 @@ type refusal struct{ error }
 func Ask[Answer any](ctx context.Context, p *Peers, name, path string, limit time.Duration) (a Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	response, err := httpcall.Do(ctx, p.client, http.MethodPost, "https://"+p.Address(name)+path, nil, maxAnswerBytes)
+	response, err := httpcall.Do(ctx, p.client, http.MethodPost, p.URL(name)+path, nil, maxAnswerBytes)
 	if err != nil {
 		return a, err
 	}
@@ -172,7 +178,7 @@ func AskLarge[Answer any](ctx context.Context, p *Peers, name, path string, sile
 	defer cancel()
 	giveUp := time.AfterFunc(silence, cancel)
 	defer giveUp.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.Address(name)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.URL(name)+path, nil)
 	if err != nil {
 		return a, err
 	}

@@ -15,7 +15,7 @@ func (c cluster) asListed(peers *peer.Peers) cluster {
 	c.urls = maps.Clone(c.urls)
 	for name := range c.urls {
 		if address := peers.Address(name); address != "" {
-			c.urls[name] = "https://" + address
+			c.urls[name] = peer.URLOf(address)
 		}
 	}
 	return c
@@ -31,7 +31,7 @@ func (m *member) followAddresses(ctx context.Context, peers *peer.Peers) (stop f
 		}
 		following.Go(func() {
 			peers.Follow(ctx, name, func(_ context.Context, address string) {
-				if url := "https://" + address; address != "" && url != dialled {
+				if url := peer.URLOf(address); address != "" && url != dialled {
 					dialled = url
 					m.transport.RemovePeer(types.ID(idOf(name)))
 					m.transport.AddPeer(types.ID(idOf(name)), []string{url})

@@ -105,7 +105,7 @@ func Embedded(dataDir string, peers *peer.Peers, controller Controller) *Store {
 		opened: make(chan struct{}), started: time.Now(), turned: time.Now(), surveyed: time.Now(), why: errors.New("asking the other controllers what they hold"),
 	}
 	for _, name := range peers.Names() {
-		r.cluster.urls[name] = "https://" + peers.Address(name)
+		r.cluster.urls[name] = peers.URL(name)
 	}
 	// Replicas that list other controllers find none of these paths, and so do not count each other.
 	peer.HandleQuery(peers, r.path(surveyPath), r.answerSurvey)
@@ -125,7 +125,7 @@ func (r *replica) run(ctx context.Context) error {
 	defer lock.Close()
 	// The cluster is a part of the identity, since a majority of other controllers proves nothing of this one's entries. No key is,
 	// since any may be replaced.
-	identity := func(name string) string { return fmt.Sprintln(r.cluster.id(), name, "https://"+r.peers.Address(name)) }
+	identity := func(name string) string { return fmt.Sprintln(r.cluster.id(), name, r.peers.URL(name)) }
 	var fellows []string
 	for _, name := range r.cluster.names() {
 		fellows = append(fellows, identity(name))
