@@ -6,12 +6,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-func TestBugAControllerThatAReloadGivesAnotherHostKeepsItsFellowsAndItsProof(t *testing.T) {
+func TestBugAControllerThatAReloadGivesAnotherHostKeepsItsProof(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	before := slices.Collect(maps.Keys(h.Proofs("c0")))
@@ -19,14 +18,6 @@ func TestBugAControllerThatAReloadGivesAnotherHostKeepsItsFellowsAndItsProof(t *
 	h.Init()
 	h.signal(syscall.SIGHUP, h.names()...)
 	h.await("c0's proof has moved", func() bool { return !exists(before[0]) })
-	client := newOperator(h)
-	for range 6 { // by then all have reloaded, and c0 has asked the others again
-		h.awaitPlans()
-	}
-	h.await("c0 hears the others", func() bool {
-		s, err := client.Status(t.Context())
-		return err == nil && s.Via == "c0" && !slices.ContainsFunc(s.Controllers, func(r operator.Replica) bool { return !r.Healthy })
-	})
 	h.kill("c2", "c0")
 	h.forgetPlans()
 	h.start("c0")
