@@ -9,9 +9,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/internal/witness"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
@@ -135,6 +138,34 @@ func TestBugARestoredServerLosesNoDrainAndNoUndo(t *testing.T) {
 		t.Errorf("with two of four witnesses, a drain ends with %v", err)
 	}
 	h.awaitPlans()
+}
+
+// With o0 down and a standby paused, no write quorum answers, so every plan must wait its 100 ms. The last plan of all must reach the other
+// witnesses too, with no later one to stand in for it. Slowness breaks neither.
+func TestEachPlanIsToldToTheWitnessesBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	h := ownMachines.hall(t, 3, 30).open()
+	h.switchOff("o0")
+	h.pause(h.names(h.leader())[0])
+	since := record.Seconds(time.Now())
+	for range 4 {
+		h.awaitPlans()
+	}
+	for _, l := range h.links {
+		l.stop()
+	}
+	plans := slices.DeleteFunc(records[record.Plan](h), func(p record.Plan) bool { return p.T-p.CommitMs/1000 < since })
+	if len(plans) == 0 || slices.ContainsFunc(plans, func(p record.Plan) bool { return p.CommitMs < 100 }) {
+		t.Errorf("some plan did not wait for the witnesses: %+v", plans)
+	}
+	asker, err := node.Open(h.Dir("c0"), "")
+	h.must(err)
+	panel := witness.NewPanel(asker)
+	defer panel.Close()
+	h.await("o1 has every plan that was sent", func() bool {
+		kept := panel.NewestPlans(t.Context())["o1"]
+		return !slices.ContainsFunc(records[record.Plan](h), func(p record.Plan) bool { return kept.Before(plan.ID{Epoch: p.Epoch, Slot: p.Slot}) })
+	})
 }
 
 // The time of `kestrel drain`, which reads the version and then writes.
