@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -70,6 +71,19 @@ func TestBugAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
 		s, _, _ := openStore(t)
 		rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Epoch: 9, Records: since}))
 		wantRefusal(t, s, carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}})
+	}
+}
+
+func TestBugADrainOnTheOldSideOfAForcedMoveIsKept(t *testing.T) {
+	if knownbug.Fails(t, "T54-2", "is lost") {
+		return
+	}
+	s, _, _ := openStore(t)
+	rig.Must(t, bring(t, s, carried{Store: "old", Epoch: 3}))
+	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
+	rig.Must(t, bring(t, s, carried{Store: "old", Epoch: 9, Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}))
+	if !must(s.Drains(t.Context()))[OfLink(1)] {
+		t.Error("the later drain is lost")
 	}
 }
 
