@@ -134,8 +134,10 @@ func TestBugAConsoleFollowsAnotherTabsSignIn(t *testing.T) {
 	c := openConsole(t)
 	c.do(t, "eval", `fetch("api/v1/session", { method: "DELETE" }).then(() => 0)`)
 	c.await(t, `document.querySelector("main").hidden`)
+	c.do(t, "eval", `document.querySelector("[name=password]").value = "typed here too"`)
 	c.do(t, "eval", fmt.Sprintf(`fetch("api/v1/session", { method: "POST", body: JSON.stringify({ password: %q }) }).then(() => 0)`, c.hall.Authority.Password()))
 	c.await(t, `!document.querySelector("main").hidden`)
+	c.await(t, `document.querySelector("[name=password]").value === ""`)
 }
 
 func TestBugTheDeskSaysWhatFansHave(t *testing.T) {

@@ -13,6 +13,7 @@ export const isLeaving = () => localStorage.getItem(LEAVING) !== null;
 export function showSignIn(shown: boolean) {
   shown ||= isLeaving();
   if (shown) forgetPass();
+  else form.reset(); // or whoever comes after the next sign-out would find the password
   [form.hidden, find("main").hidden] = [!shown, shown];
 }
 
@@ -39,7 +40,6 @@ form.onsubmit = async (event) => {
   } catch (error) {
     return say(output, reason(error), "bad");
   }
-  form.reset();
   say(output, "");
   forgetPass();
   showSignIn(false);
