@@ -200,3 +200,30 @@ func TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork(t *testing.T) {
 		})
 	}
 }
+
+func TestBugAControllerWithAnEmptyDiskWaitsForAMove(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.open().confirmDrainAndRevocation()
+	move := func(edit func()) {
+		h.stop(h.names()...)
+		h.forgetPlans()
+		h.wipe("c0")
+		edit()
+		for _, name := range h.names() {
+			h.SaveVenue(name, h.venue)
+		}
+	}
+	move(h.useExternalEtcd)
+	h.start("c0")
+	h.awaitWaiting("c0", "kestrel resume")
+	h.start("c1", "c2")
+	h.wantDrainAndRevocation()
+
+	move(func() { h.venue.Etcd = venue.Default().Etcd })
+	mend := h.makeUnreadable("c2", "records.json.gz") // which holds up the move, and not the replicas
+	h.start(h.names()...)
+	h.awaitWaiting("c0", "the move to")
+	mend()
+	h.wantDrainAndRevocation()
+}

@@ -152,8 +152,12 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 			return err
 		}
 		names = append(names, known...)
-	} else if !moved(own) {
+	} else if own.Store == m.name {
 		return nil
+	}
+	state, err := m.store.seen()
+	if err != nil && own.Store == "" { // once the embedded store runs, so does a controller that can tell of a move
+		return err
 	}
 	others, silence := m.askOthers(ctx)
 	copies, overruled := []carried{own}, m.overruled.Load()
@@ -164,7 +168,12 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		}
 	}
 	from, moving := leftBy(copies, moved)
-	if moving && silence != nil && !overruled {
+	if !m.outside && !moving && !moved(own) {
+		return nil
+	}
+	// An empty disk beside an outside store that nobody has led may be the first of a move.
+	unsure := from.Store == "" && state.Head.Epoch == 0 && !m.disk.isNew()
+	if (moving || unsure) && silence != nil && !overruled {
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
 	}
