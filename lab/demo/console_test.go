@@ -140,6 +140,14 @@ func TestBugAConsoleFollowsAnotherTabsSignIn(t *testing.T) {
 	c.await(t, `document.querySelector("[name=password]").value === ""`)
 }
 
+// Chromium may never end a seek to the last pictures before a camera dropped. That depends on where it dropped, so the test plays the browser's part.
+func TestBugAMonitorOutlastsASeekThatNeverEnds(t *testing.T) {
+	c := openConsole(t)
+	c.do(t, "eval", `window.stuck = document.querySelector(".monitor video"), stuck.pause(), window.stuckAt = stuck.currentTime,`+
+		`Object.defineProperty(stuck, "seeking", { value: true, configurable: true }), stuck.onseeking = () => delete stuck.seeking, 0`)
+	c.await(t, `!stuck.seeking && stuck.currentTime > stuckAt + 2`)
+}
+
 func TestBugTheDeskSaysWhatFansHave(t *testing.T) {
 	c := openConsole(t)
 	var goal string

@@ -14,6 +14,8 @@ export const IN_HAND_MS = 3 * PART_MS;
 const JUMP_MS = 500;
 /** The origins are asked several times a second, so a word on a camera that is this old says nothing of it now. */
 const STALE_MS = 2000;
+/** A seek is left this long to end. One to the last pictures before a gap may never do so. */
+const SEEK_MS = 1000;
 
 export const windowOf = ({ dates = [], seqs, end }: Camera) =>
   during(dates, (seqs[0] ?? seqOf(end)) * SEGMENT_MS, end * PART_MS);
@@ -28,6 +30,7 @@ export class Monitor {
   private next: number;
   private fetching = false;
   private heardAt = performance.now();
+  private soughtAt = 0;
 
   constructor(public camera: Camera) {
     const first = camera.seqs[0] ?? seqOf(camera.end);
@@ -143,10 +146,12 @@ export class Monitor {
       this.outage || missing || unsure || undated ? "bad" : "",
     );
     video.style.visibility = ranOut || unsure || undated ? "hidden" : "";
-    if (buffered.length === 0 || video.seeking) return;
+    if (!video.seeking) this.soughtAt = performance.now();
+    if (buffered.length === 0 || (video.seeking && performance.now() - this.soughtAt < SEEK_MS)) return;
     const lateMs = atMs - video.currentTime * 1000;
     const moving = !missing && (playing || !this.dated);
-    if (Math.abs(lateMs) > (moving ? JUMP_MS : 1)) video.currentTime = atMs / 1000;
+    if (Math.abs(lateMs) > (moving ? JUMP_MS : 1))
+      [video.currentTime, this.soughtAt] = [atMs / 1000, performance.now()];
     video.playbackRate = Math.abs(lateMs) < 30 ? 1 : 1 + Math.sign(lateMs) / 5;
     if (!moving) video.pause();
     else if (video.paused) video.play().catch(() => {}); // a pause came first
