@@ -569,3 +569,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T53-2](T53-2-password-stays-in-the-form.md) | After a sign-out the console's form still held the password | Mended |
 | [T54-4](T54-4-empty-disk-in-a-move.md) | A controller with an empty disk opened the new store before a move | Mended |
 | [T53-6](T53-6-monitor-stays-dead.md) | A camera's monitor at the replay desk stayed dead after a short drop | Mended |
+| [N-link-12](n-link-12-short-stop-drops-edges.md) | After a short stop, the leader planned without edges that were dialling again | Mended |

@@ -111,7 +111,9 @@ func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
 		if in.enough = 0; in.lastBatch < in.settledAt && in.settledAt <= now {
 			in.enough = in.aliveAt(in.lastBatch)
 		}
-		in.settledAt = max(in.settledAt, now+shortSettling)
+		if in.settledAt = max(in.settledAt, now+shortSettling); in.lastBatch >= in.missedUntil { // or repeated stops could put off every plan
+			in.silentFrom, in.missedUntil = in.lastBatch, now+longSettling
+		}
 	}
 	in.lastBatch, edge.late = now, now-edge.Sent >= lateAfter
 	last, known := in.edges[id]
@@ -164,8 +166,21 @@ func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
 		}
 	}
 	waited := now >= in.settledAt || in.enough > 0 && s.Heard >= in.enough
-	s.Settled = alive && waited && now-in.lastBatch <= shortSilence
+	s.Settled = alive && waited && now-in.lastBatch <= shortSilence && !in.missesEdge(now)
 	return s
+}
+
+// missesEdge tells whether one has yet to return from a short silence, with its reports.
+func (in *Intake) missesEdge(now time.Duration) bool {
+	if now >= in.missedUntil {
+		return false
+	}
+	for _, e := range in.edges {
+		if in.silentFrom-e.Sent < heardFor && (!e.Alive(now) || now-e.reported >= heardFor) {
+			return true
+		}
+	}
+	return false
 }
 
 // Place takes in the senders of the plan that is being made. It returns the estimates of the links that change hands in it, but for

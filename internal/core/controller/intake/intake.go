@@ -23,7 +23,8 @@ const (
 
 	// A silence of all links at once is taken for the controller's own fault: it was paused, cut off or not running.
 	// Planning then would take everyone's grant away, so it waits for what lies in its sockets. After a long silence
-	// it waits for the links to dial again and for every phone to report.
+	// it waits for the links to dial again and for every phone to report. Edges do not all speak at once, so a short silence can
+	// also end the connections of some. It then waits until those are back, but no longer than after a long one.
 	shortSilence, shortSettling = 800 * time.Millisecond, 100 * time.Millisecond
 	longSilence, longSettling   = 3 * plan.Slot, 2*plan.Slot + 100*time.Millisecond
 )
@@ -71,6 +72,8 @@ type Intake struct {
 	shards            []shard // TakeReports's
 
 	lastBatch, settledAt time.Duration
+	// The edges that were heard when a short silence began, at silentFrom, are waited for until missedUntil.
+	silentFrom, missedUntil time.Duration
 	// enough is how many edges must be heard to end the settling sooner, or 0. That is for a controller that was stopped again before
 	// its last one ended, and might never outlast one.
 	enough      int
