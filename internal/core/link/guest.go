@@ -41,8 +41,6 @@ type guest struct {
 	uncounted bool
 	// unplanned is a sender's proto.Estimates.UnplannedKbps.
 	unplanned plan.Kbps
-	// owed is the places of those who had one here and now wait, as of the last review with no plan.
-	owed plan.Kbps
 	// lends is what a sender leaves to the edges that ask it directly.
 	lends    plan.Kbps
 	unplaced []plan.ViewerID // by the newest plan

@@ -71,7 +71,7 @@ func (l *Link) Claim(now time.Duration) loan.Claim {
 	c := loan.Claim{Asks: l.asks(now), KeepsKbps: l.guest.lent + away}
 	if c.Asks {
 		lowest, wanted := l.need(now)
-		c.LowestKbps, c.NeedKbps, c.OwedKbps = lowest+away, wanted+away, l.guest.owed
+		c.LowestKbps, c.NeedKbps = lowest+away, wanted+away
 	} else {
 		c.Backup, c.KeepsKbps = l.control.placement.Backup, l.guest.offered
 	}

@@ -156,13 +156,10 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			s.unused, s.since, others = s.evenlyUnused(), cmp.Or(s.since, now), append(others, v)
 		}
 	}
-	owed := room{kbps: l.guest.others.OwedKbps}
 	for _, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
 		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
 		holds := now < s.until
 		switch settled := holds && (s.planned || now >= s.since+placeLife); {
-		case s.until == 0 && !(room{left.kbps - owed.kbps, left.air - owed.air}).has(reserve, whole):
-			s.refuse(now)
 		case left.has(reserve, whole), holds && (keepsUp || left.has(reserve*3/4, whole)), settled && left.has(0, whole):
 			s.keep(now)
 			free = left
@@ -170,13 +167,11 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			free = left
 		default:
 			s.refuse(now)
-			owed = room{owed.kbps + free.kbps - left.kbps, owed.air + free.air - left.air}
 		}
 		if s.refused != refused {
 			l.entitle(now, v)
 		}
 	}
-	l.guest.owed = owed.kbps - l.guest.others.OwedKbps
 }
 
 func inOrder(viewers []*viewer) []*viewer {

@@ -36,8 +36,6 @@ type Claim struct {
 	KeepsKbps  plan.Kbps `json:"keeps_kbps"`
 	LowestKbps plan.Kbps `json:"lowest_kbps"`
 	NeedKbps   plan.Kbps `json:"need_kbps"`
-	// OwedKbps is the places of its fans who have lost theirs, and still wait.
-	OwedKbps plan.Kbps `json:"owed_kbps,omitempty"`
 }
 
 // Claims are all of one edge's. They are not changed once they have been told.
@@ -86,8 +84,6 @@ type Others struct {
 	KeptKbps, PlannedKbps plan.Kbps
 	// These are of those that ask.
 	LowestKbps, AskedKbps plan.Kbps
-	// OwedKbps is the places of fans who have lost theirs: at the edges that ask, and at those that have just fallen silent.
-	OwedKbps plan.Kbps
 	// OtherBackup says that a fresh plan has a backup which is not the edge that reads the board.
 	OtherBackup bool
 }
@@ -98,15 +94,10 @@ func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reade
 	within := func(kbps plan.Kbps) plan.Kbps { return min(max(kbps, 0), capacity) }
 	for _, p := range b {
 		c, has := p.claims[link]
-		if !has || now > p.at+OverdueAfter+plan.AwaySlots*plan.Slot {
-			continue
-		}
-		if now > p.at+OverdueAfter {
-			o.OwedKbps += within(c.LowestKbps)
+		if !has || now > p.at+OverdueAfter {
 			continue
 		}
 		if c.Asks {
-			o.OwedKbps += within(c.OwedKbps)
 			o.KeptKbps += within(max(c.KeepsKbps, p.before[link].KeepsKbps))
 			o.LowestKbps, o.AskedKbps = o.LowestKbps+within(c.LowestKbps), o.AskedKbps+within(c.NeedKbps)
 		} else {
