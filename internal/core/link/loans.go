@@ -50,9 +50,6 @@ func (l *Link) reviewLoan(now time.Duration) {
 		if g.lent = max(0, g.others.Leave(capacity, lowest+away)-away); l.Guest() {
 			g.lent = min(g.lent, wanted)
 		}
-		if l.Claims.Heard(now, loan.Listed) == 0 && l.settings.Edges > 1 {
-			g.lent = min(g.lent, lowest*11/10)
-		}
 	case l.borrows():
 		g.lent = max(0, min(g.offered, capacity-g.others.KeptKbps))
 	case g.others.AskedKbps > 0:
