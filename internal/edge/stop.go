@@ -2,6 +2,8 @@ package edge
 
 import (
 	"context"
+	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"syscall"
@@ -16,9 +18,14 @@ import (
 // lastRequestsWithin bounds the wait of an edge that stops, since a browser opens connections that it never uses.
 const lastRequestsWithin = 2 * plan.Slot
 
+// handshakesEndWithin is the longest round trip that a stop waits for.
+const handshakesEndWithin = media.PartTime / 2
+
 // stopServing answers the connections that have been made. ffmpeg goes on to the next edge if a dial is refused, but ends for good if
-// a connection brings no answer. Closing a listener resets those in the kernel's queue, and Shutdown hangs up on those that have yet to ask.
+// a connection brings no answer. Closing a listener resets those in a handshake or the kernel's queue, and Shutdown hangs up on those that have yet to ask.
 func (e *edge) stopServing(server *http.Server, listener net.Listener) {
+	refuseDials(listener)
+	time.Sleep(handshakesEndWithin)
 	until := time.Now().Add(lastRequestsWithin)
 	waitWhile := func(waiting func() bool) {
 		for waiting() && time.Now().Before(until) {
@@ -27,8 +34,8 @@ func (e *edge) stopServing(server *http.Server, listener net.Listener) {
 	}
 	waitWhile(func() bool { return hasQueued(listener) })
 	_ = listener.Close()
-	time.Sleep(media.PartTime / 2) // the last to be accepted may not be counted yet
 	server.SetKeepAlivesEnabled(false)
+	time.Sleep(media.PartTime / 2) // the last to be accepted may not be counted yet
 	waitWhile(func() bool { return e.unasked.Load() > 0 })
 
 	finishing, cancel := context.WithTimeout(context.Background(), media.PartTime) // ffmpeg also ends if a playlist is cut off
@@ -38,15 +45,27 @@ func (e *edge) stopServing(server *http.Server, listener net.Listener) {
 
 // hasQueued tells whether a connection waits to be accepted.
 func hasQueued(listener net.Listener) (has bool) {
-	socket, ok := listener.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // it fails only once the listener is closed
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			has = err == nil && info.Unacked > 0 // where a listener has its queue's length
-		})
-	}
+	control(listener, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		has = err == nil && info.Unacked > 0 // where a listener has its queue's length
+	})
 	return has
+}
+
+// refuseDials binds a listener to an interface that does not exist. A new dial then finds no listener, but a handshake that has begun has found its own.
+func refuseDials(listener net.Listener) {
+	control(listener, func(fd int) {
+		if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32); err != nil {
+			slog.Warn("a player that is dialling may be reset, since the kernel is older than 5.7 or forbids this", "error", err)
+		}
+	})
+}
+
+// control lets a function use a listener's socket, unless that is closed.
+func control(listener net.Listener, use func(fd int)) {
+	if socket, ok := listener.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
 }
