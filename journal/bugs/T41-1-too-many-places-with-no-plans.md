@@ -41,8 +41,11 @@ With no plans, a fan who loses a place needs a whole one to return, though it ma
 
 With no controllers, the phones of a dead edge scatter over the other two. Those divide the link by the number of their phones, and know nothing of each other's order.
 If the fans' other link is overfull too, 4 and 7 of 48 watchers stalled or waited, in two evenings. Before, nearly all stalled for the rest of the evening.
-On real processes it also strikes fans with one link (T47-4, T51-3): two of five runs since the mends left 1 and 5 of 12 watchers waiting.
 Counting a guest's phones in its claims only for what they take ended a swing between the edges, but not this.
+
+[T51-3](T51-3-places-of-a-silent-edge.md), the case of one link, has a mend. With two links it changes little: watchers stalled or waited on all of 32 simulated evenings, for 4,471 s in all before it and 4,297 s after.
+The commit "link: try keeping lost places from newcomers, at every edge" also gave no new place while a watcher waited at any edge. That left 31 evenings and 2,798 s. It was taken out, since one weak phone that never fits would shut out all newcomers.
+In a trace, the dead edge's link carried two thirds of its rate for 2 s. Phones then asked both links for the same parts, so each counted as a whole place on both, and a third of the watchers no longer fitted.
 
 ## Tests
 

@@ -16,6 +16,7 @@ import (
 //
 // Those whom the last plan placed come first. A place counts as the lowest rung, less what its viewer could have had and has left,
 // as when a phone takes most from another link. So a viewer who gets too little, for whatever reason, makes no room for another.
+// Edges know nothing of each other's order, so the places of one that falls silent go to no newcomer until its fans have had time to follow.
 
 const (
 	// unusedSlots is the memory of what a viewer leaves: two segments.
@@ -39,6 +40,8 @@ type seat struct {
 	// yieldsUntil is set for a viewer who has come from another edge. Those who watched there may be slower to follow, so any place that it is given
 	// meanwhile counts from then.
 	yieldsUntil time.Duration
+	// broughtUntil is how long a place that it has brought may be one of those that are kept for a silent edge's fans.
+	broughtUntil time.Duration
 	// refused says that the last plan had it waiting, or that the link has since found no room for it.
 	refused bool
 	// away says that it has hung up while it played. It may be trying another edge, and is as senior if it returns.
@@ -67,7 +70,7 @@ func (s *seat) refuse(now time.Duration) {
 // before those who have video in hand. So these count as having come earlier.
 func (s *seat) bring(now time.Duration) {
 	s.keep(now)
-	s.known, s.since, s.unused = true, now-placeLife, s.evenlyUnused()
+	s.known, s.since, s.broughtUntil, s.unused = true, now-placeLife, now+placeLife+loan.OverdueAfter, s.evenlyUnused()
 }
 
 // evenlyUnused is the first guess: that the viewer takes as much from each of its links.
@@ -156,10 +159,16 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			s.unused, s.since, others = s.evenlyUnused(), cmp.Or(s.since, now), append(others, v)
 		}
 	}
+	awaited := l.guest.others.LapsedKbps
 	for _, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
 		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
 		holds := now < s.until
+		if holds && now < s.broughtUntil {
+			awaited = max(0, awaited-(free.kbps-left.kbps))
+		}
 		switch settled := holds && (s.planned || now >= s.since+placeLife); {
+		case s.until == 0 && !(room{left.kbps - awaited, left.air}).has(reserve, whole):
+			s.refuse(now)
 		case left.has(reserve, whole), holds && (keepsUp || left.has(reserve*3/4, whole)), settled && left.has(0, whole):
 			s.keep(now)
 			free = left

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -81,5 +82,45 @@ func TestBugThoseWhoWaitedAtAnotherEdgeYieldToAWatcherWhoFollowsLate(t *testing.
 	watchers := []*ear{b.follow(1000, plan.Playing), b.follow(1001, plan.Playing), b.follow(1002, plan.Playing), b.follow(0, plan.Playing)}
 	if b.wait(4 * time.Second); slices.ContainsFunc(watchers, (*ear).waits) {
 		t.Error("one waits")
+	}
+}
+
+// besideSilentEdge is a link of which another edge served so many fans, until a second ago.
+func besideSilentEdge(t *testing.T, fans plan.ViewerID) *bench {
+	b, shared := newBench(t), settings(benchKbps)
+	shared.Shared, shared.Edges = true, 3
+	b.Set(shared)
+	b.wait(10 * time.Second)
+	b.Claims.Post(b.now, 1, loan.Listed, loan.Claims{b.ID: {Asks: true, LowestKbps: plan.Kbps(fans) * ladder[0]}})
+	b.wait(time.Second)
+	return b
+}
+
+func TestBugASilentEdgesPlacesAreKeptForItsFansForAWhile(t *testing.T) {
+	t.Parallel()
+	b := besideSilentEdge(t, plan.ViewerID(benchKbps/ladder[0]))
+	waited := b.follow(0, plan.Starting)
+	if b.wait(3 * time.Second); !waited.waits() {
+		t.Error("a fan who waited there gets a place before the watchers have followed")
+	}
+	watcher := b.follow(1, plan.Playing)
+	if b.wait(time.Second); watcher.waits() {
+		t.Error("a watcher waits")
+	}
+	if b.wait(2 * time.Second); waited.waits() {
+		t.Error("places are still kept for fans who have not come")
+	}
+}
+
+func TestASilentEdgesFansWhoHaveFollowedCountOnce(t *testing.T) {
+	t.Parallel()
+	fans := plan.ViewerID(benchKbps * 2 / 3 / ladder[0])
+	b := besideSilentEdge(t, fans)
+	for id := range fans {
+		b.follow(id, plan.Playing)
+	}
+	newcomer := b.arrive(fans, plan.Starting)
+	if b.wait(time.Second); newcomer.waits() {
+		t.Error("a newcomer waits on a link with room")
 	}
 }

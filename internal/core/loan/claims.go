@@ -84,6 +84,8 @@ type Others struct {
 	KeptKbps, PlannedKbps plan.Kbps
 	// These are of those that ask.
 	LowestKbps, AskedKbps plan.Kbps
+	// LapsedKbps is the last LowestKbps of those that have just fallen silent. Their phones are looking for another edge.
+	LapsedKbps plan.Kbps
 	// OtherBackup says that a fresh plan has a backup which is not the edge that reads the board.
 	OtherBackup bool
 }
@@ -94,13 +96,14 @@ func (b Board) On(now time.Duration, link plan.LinkID, capacity plan.Kbps, reade
 	within := func(kbps plan.Kbps) plan.Kbps { return min(max(kbps, 0), capacity) }
 	for _, p := range b {
 		c, has := p.claims[link]
-		if !has || now > p.at+OverdueAfter {
-			continue
-		}
-		if c.Asks {
+		switch overdue := now - p.at - OverdueAfter; {
+		case !has || overdue > plan.AwaySlots*plan.Slot:
+		case overdue > 0:
+			o.LapsedKbps += within(c.LowestKbps)
+		case c.Asks:
 			o.KeptKbps += within(max(c.KeepsKbps, p.before[link].KeepsKbps))
 			o.LowestKbps, o.AskedKbps = o.LowestKbps+within(c.LowestKbps), o.AskedKbps+within(c.NeedKbps)
-		} else {
+		default:
 			o.KeptKbps += within(c.KeepsKbps)
 			o.PlannedKbps, o.OtherBackup = o.PlannedKbps+within(c.KeepsKbps), o.OtherBackup || c.Backup != reader
 		}
