@@ -33,5 +33,6 @@ By 2 each acts as it did there, so together they send 1.8 C, for as long as X la
   Those do already: they look for the edge that has plans, and go the other way only with [a pass](bugs/T31-1-passes.md).
 - **It covers no case in which a server has evidence that the other lives.** A one-way cut is such a case for about a second, since the sender still gets plans. That is listed under N-link-1 too, and is not proven to be beyond mending.
 - **A sender that loses its disk** while there are no plans forgets its passes. It is then in evening B, as far as it can tell.
+- **Crowds that fit together at the lowest rung** are not covered. That is [N-link-13](bugs/n-link-13-higher-rungs-beside-a-lone-edge.md).
 
-`TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is evening A, and `TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget` is X.
+`TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is evening X. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is A, with a crowd of 0.6 C.

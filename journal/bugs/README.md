@@ -570,3 +570,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T54-4](T54-4-empty-disk-in-a-move.md) | A controller with an empty disk opened the new store before a move | Mended |
 | [T53-6](T53-6-monitor-stays-dead.md) | A camera's monitor at the replay desk stayed dead after a short drop | Mended |
 | [N-link-12](n-link-12-short-stop-drops-edges.md) | After a short stop, the leader planned without edges that were dialling again | Mended |
+| [T51-3](T51-3-places-of-a-silent-edge.md) | With no controllers, fans who had waited took the places of a dead edge's watchers | Mended for one link, but for 1 evening in 160 |
+| [N-link-13](n-link-13-higher-rungs-beside-a-lone-edge.md) | A sender keeps its higher rungs beside an edge that it cannot hear | **Open** |
+| [N-link-14](n-link-14-goodbye-at-a-change-of-edge.md) | A change of edge excuses a silence that begins within a second | **Open** |

@@ -65,7 +65,7 @@ Now two runs have stalls, as before the claims. But the longest is 0.69 s, where
 
 An edge that hears no other server cannot tell that from their death. [The argument](../bytes-beyond-a-partition.md) has a page of its own.
 
-Tests: those in `lab/sim/guest_test.go` that name the budget, of which `TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget` is open. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is the first evening.
+Tests: those in `lab/sim/guest_test.go` that name the budget, of which `TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is open. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is the first evening.
 
 ## Can guests do without the fifth slot, and without fractions?
 

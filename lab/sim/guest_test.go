@@ -16,6 +16,7 @@ import (
 // strays is a link of 100 Mbit/s that honest fans fill, and some hostile phones. Those stay at edges that are not its sender, and report nothing.
 type strays struct {
 	phones   int
+	honest   int // 60 if it is 0
 	edges    []plan.EdgeID
 	wireKbps plan.Kbps // what the wire would really carry
 	faults   []scenario.Event
@@ -24,7 +25,7 @@ type strays struct {
 
 // play fails the test if a promise breaks, and returns the longest that an honest fan waits in all.
 func (h strays) play(t *testing.T) float64 {
-	const honest = 60
+	honest := cmp.Or(h.honest, 60)
 	s := &scenario.Scenario{
 		Name: "strays", DurationS: 45, Ladder: plan.Ladder{800, 1400, 2400, 4000}, SizeFactors: []float64{1, 0.9, 1.1}, Controllers: 3, Origins: 2, Edges: 3,
 		Feeds: []scenario.Feed{{ID: "main", Kind: scenario.Live}, {ID: "goal", Kind: scenario.Replay, Segments: 40}},
@@ -45,13 +46,13 @@ func (h strays) play(t *testing.T) float64 {
 			f.knows = []plan.EdgeID{h.edges[i%len(h.edges)]}
 		}
 		w.tamper = func(c *controller, b *proto.LinkBatch) {
-			if b.Reports = slices.DeleteFunc(b.Reports, func(r plan.Report) bool { return r.Viewer >= honest }); c.placer != nil {
+			if b.Reports = slices.DeleteFunc(b.Reports, func(r plan.Report) bool { return int(r.Viewer) >= honest }); c.placer != nil {
 				c.placer.Drained = []plan.EdgeID{1, 2} // so that the link stays where it is
 			}
 		}
 	})
 	waits := make([]float64, honest)
-	for _, g := range slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.Viewer >= honest }) {
+	for _, g := range slices.DeleteFunc(gaps, func(g judge.Gap) bool { return int(g.Viewer) >= honest }) {
 		waits[g.Viewer] += g.ToS - g.FromS
 	}
 	t.Logf("beside %d hostile phones the slowest fan waits %.2f s", h.phones, slices.Max(waits))
@@ -117,10 +118,19 @@ func TestBugEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
 	}
 }
 
-// The edge cannot tell that from a venue whose other servers are dead, as in the next test.
-func TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
+// Each side needs 88% of the link at the lowest rung, so no rule can pass this and keep promises 4 and 5 (journal/bytes-beyond-a-partition.md).
+func TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-1", "over the shared budget") {
+		return
+	}
+	strays{phones: 110, honest: 110, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, alone: true}.play(t)
+}
+
+// The link has the lowest rung for both sides. The sender would have to give up higher rungs whenever an edge is silent.
+func TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-link-13", "over the shared budget") {
 		return
 	}
 	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, alone: true}.play(t)
