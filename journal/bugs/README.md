@@ -573,3 +573,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T51-3](T51-3-places-of-a-silent-edge.md) | With no controllers, fans who had waited took the places of a dead edge's watchers | Mended for one link, but for 1 evening in 160 |
 | [N-link-13](n-link-13-higher-rungs-beside-a-lone-edge.md) | A sender keeps its higher rungs beside an edge that it cannot hear | **Open** |
 | [N-link-14](n-link-14-goodbye-at-a-change-of-edge.md) | A change of edge excuses a silence that begins within a second | **Open** |
+| [N-trust-2 to -8](n-trust-2-what-is-not-defended.md) | Gaps of the threat model that had no test | **Open** |
