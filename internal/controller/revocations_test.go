@@ -5,9 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 )
 
 func TestBugRevocationsThatAreMadeAtOnceAllSucceed(t *testing.T) {
@@ -15,13 +12,22 @@ func TestBugRevocationsThatAreMadeAtOnceAllSucceed(t *testing.T) {
 	h := ownMachines.hall(t, 2, 10).open()
 	confirmDrain(h, "L0", true) // the witnesses answer
 	api := newConsoleAPI(h)
-	api.http.Timeout, api.http.Transport.(*http.Transport).TLSHandshakeTimeout = time.Minute, time.Minute // the controller has limits of its own
+	var lines []*consoleLine
+	for range callers { // in turn, since under the race detector so many handshakes at once stop the controller for over a second
+		h.await("c0 answers", func() bool {
+			line := api.dial("c0")
+			status, _ := line.send(consoleCall{method: http.MethodGet, path: "revocations"})
+			if status == http.StatusOK {
+				lines = append(lines, line)
+			}
+			return status == http.StatusOK
+		})
+	}
 	var calls sync.WaitGroup
-	for viewer := range callers {
+	for viewer, line := range lines {
 		calls.Go(func() {
-			answer, err := httpcall.Do(t.Context(), api.http, http.MethodPut, api.url("c0", fmt.Sprint("revocations/", viewer)), nil, 1<<10)
-			if err != nil || answer.StatusCode != http.StatusNoContent {
-				t.Errorf("viewer %d: %s, %v", viewer, answer.Bytes, err)
+			if status, body := line.send(toggle(fmt.Sprint(viewer)).set(true, "")); status != http.StatusNoContent {
+				t.Errorf("viewer %d: %d %s", viewer, status, body)
 			}
 		})
 	}

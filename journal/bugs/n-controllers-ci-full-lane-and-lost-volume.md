@@ -12,3 +12,5 @@ Beside a second job on the same cores this came at the first try, in the set-up,
 The first snapshot comes at entry 102, and the test was seen to end at entries 84 to 107. With that moment drawn out, all three controllers panicked. The test as it was did not fail again, so this is the likeliest cause, and not a proven one.
 
 The controllers are now killed first. `TestBugVolumesOutlastTheirControllers`
+
+**`TestBugRevocationsThatAreMadeAtOnceAllSucceed`** failed later, in a loop of CI's jobs. Under the race detector its 96 handshakes held the controller up for over a second. The store held an election, and the calls rightly got 503. It now connects first, and then makes all calls at once, which is closer together than before.
