@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,8 +20,15 @@ import (
 
 const historyKey = "history"
 
+var errUsed = errors.New("it has been used before")
+
 // history is the store's name if the copy is from before histories had their own.
 func (c carried) history() string { return cmp.Or(c.Records[historyKey].Value, c.Store) }
+
+// apart tells whether two sets of records are known to be of different histories.
+func apart(a, b map[string]register.Record) bool {
+	return a[historyKey].Version > 0 && b[historyKey].Version > 0 && a[historyKey].Value != b[historyKey].Value
+}
 
 // leftBy finds the newest copy, and tells whether that is of another store. If not, any move is over.
 func leftBy(copies []carried, moved func(carried) bool) (newest carried, moving bool) {
@@ -57,8 +65,8 @@ func (m *Mover) refuse(from carried) error {
 	if m.outside {
 		afresh = "give them an etcd.prefix that has never been used"
 	}
-	return fmt.Errorf("it has been used before, and its drains and revocations cannot be joined with those from %s. If it has the venue's current ones, "+
-		"move this controller's data/%s away and restart it. Otherwise stop every controller, and %s", from.Store, carriedFile, afresh)
+	return fmt.Errorf("%w, and its drains and revocations cannot be joined with this controller's, from %s. If it has the venue's current ones, "+
+		"move this controller's data/%s away and restart it. Otherwise stop every controller, and %s", errUsed, from.Store, carriedFile, afresh)
 }
 
 // readNamed is the store's records, once its history has a name.

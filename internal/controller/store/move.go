@@ -186,12 +186,19 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		}
 	}
 	for _, c := range copies {
-		if err := m.give(ctx, c); err != nil {
+		if apart(c.Records, from.Records) {
+			continue
+		}
+		// A copy that is refused holds up only its own controller.
+		if err := m.give(ctx, c); err != nil && (!errors.Is(err, errUsed) || c.history() == own.history()) {
 			return fmt.Errorf("bringing the drains and revocations to %s: %w", m.name, err)
 		}
 		if silence == nil && moved(c) {
 			m.movedAt.Store(max(m.movedAt.Load(), uint64(c.Epoch)))
 		}
+	}
+	if apart(own.Records, from.Records) {
+		return fmt.Errorf("moving to %s: %w", m.name, m.refuse(own))
 	}
 	return nil
 }
@@ -257,6 +264,10 @@ func (m *Mover) give(ctx context.Context, c carried) error {
 	defer cancel()
 	own := records{m.store}
 	stored, err := own.Records(ctx)
+	// The store has begun again without this controller. One that has only taken up another history has a higher version of that.
+	if apart(stored, c.Records) && stored[historyKey].Version <= c.Records[historyKey].Version {
+		err = m.arrive(ctx, c, []carried{c})
+	}
 	for key, r := range c.Records {
 		if err == nil && stored[key].Version < r.Version {
 			_, err = own.Advance(ctx, key, r)
@@ -277,7 +288,13 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 			continue
 		}
 		had := m.has.Load()
-		if m.outside && m.give(ctx, *had) != nil {
+		if m.outside {
+			err = m.give(ctx, *had)
+		}
+		if errors.Is(err, errUsed) {
+			m.store.closeFor(fmt.Errorf("%s: %w", m.name, err))
+		}
+		if err != nil {
 			continue
 		}
 		all, err := m.readNamed(ctx)

@@ -128,3 +128,18 @@ func TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 		t.Errorf("the drains are %v", got)
 	}
 }
+
+func TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testing.T) {
+	old := carried{Store: "etcd", Records: map[string]register.Record{historyKey: {Version: 1, Value: "old"}, "drain/1": {Version: 4}, "drain/2": {Version: 1, Value: drained}}}
+	for _, written := range []bool{false, true} {
+		s, _, _ := openStore(t)
+		m := &Mover{store: s, outside: true}
+		if must(m.readNamed(t.Context())); written {
+			rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{Drain: true}))
+		}
+		err := m.give(t.Context(), old)
+		if drains := must(s.Drains(t.Context())); (err != nil) != written || drains[OfLink(1)] != written || drains[OfLink(2)] == written {
+			t.Errorf("with a write since the loss (%v), the drains are %v: %v", written, drains, err)
+		}
+	}
+}
