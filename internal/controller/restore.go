@@ -5,28 +5,28 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
-	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // restoreRecords tries until the store has those of a backup, if there is one.
 func (c *Controller) restoreRecords(ctx context.Context) {
-	add := func(backup map[string]register.Record) error { return c.addRecords(ctx, backup) }
+	add := func(backup store.Backup) error { return c.addRecords(ctx, backup) }
 	for c.mover.Restored(add) != nil && sleep.For(ctx, time.Second) {
 	}
 }
 
 // addRecords keeps what has been stored since the loss.
-func (c *Controller) addRecords(ctx context.Context, backup map[string]register.Record) error {
+func (c *Controller) addRecords(ctx context.Context, backup store.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTime)
 	defer cancel()
 	stored, err := c.store.Register().Read(ctx)
-	for key, r := range backup {
+	for key, r := range backup.Records {
 		if err == nil && key == revocationsKey {
 			err = c.addRevocations(ctx, r.Value)
 		} else if err == nil {
-			err = c.store.Restore(ctx, key, stored[key], r)
+			err = c.store.Restore(ctx, key, stored, backup)
 		}
 	}
 	return err

@@ -41,6 +41,8 @@ type carried struct {
 	Store   string
 	Epoch   plan.Epoch
 	Records map[string]register.Record
+	// SavedMs is set only in a file, as in Backup.
+	SavedMs int64
 }
 
 // exceeds tells whether the copy has a record that a store lacks.
@@ -97,7 +99,7 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 // note adds a record to the copy before it is confirmed, since an outside etcd may be lost before the next glance.
 func (m *Mover) note(key string, r register.Record) {
 	for had := m.has.Load(); had != nil && had.Records[key].Version < r.Version; had = m.has.Load() {
-		next := carried{had.Store, had.Epoch, map[string]register.Record{}}
+		next := carried{Store: had.Store, Epoch: had.Epoch, Records: map[string]register.Record{}}
 		maps.Copy(next.Records, had.Records)
 		next.Records[key] = r
 		m.has.CompareAndSwap(had, &next)
@@ -207,12 +209,12 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 func (m *Mover) LeftBehind(id plan.ID) bool { return uint64(id.Epoch) <= m.movedAt.Load() }
 
 // Restored gives apply the records of a backup, if an operator has put one in the data folder, and then removes it.
-func (m *Mover) Restored(apply func(map[string]register.Record) error) error {
+func (m *Mover) Restored(apply func(Backup) error) error {
 	path := m.disk.path(carriedFile + ".restored")
 	backup, err := readCarried(path)
 	if err != nil || backup.Store == "" {
 		return err
-	} else if err := apply(backup.Records); err != nil {
+	} else if err := apply(Backup{backup.Records, backup.SavedMs}); err != nil {
 		return err
 	}
 	slog.Info("restored the drains and revocations of a backup", "file", path)
@@ -302,7 +304,7 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 			continue
 		}
 		if had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {
-			m.has.CompareAndSwap(had, &carried{m.name, max(had.Epoch, state.Head.Epoch), all})
+			m.has.CompareAndSwap(had, &carried{Store: m.name, Epoch: max(had.Epoch, state.Head.Epoch), Records: all})
 		}
 		last, read = state, time.Now()
 		take(all)
@@ -326,7 +328,8 @@ func (m *Mover) keepSaved(ctx context.Context, saved *carried) {
 }
 
 // write uses gzip for its checksum.
-func (c *carried) write(path string) error {
+func (c carried) write(path string) error {
+	c.SavedMs = time.Now().UnixMilli()
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
 	if err := errors.Join(json.NewEncoder(packer).Encode(c), packer.Close()); err != nil {

@@ -3,8 +3,10 @@ package store
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
@@ -44,7 +46,7 @@ func TestBugACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
 	for name, movedAt := range map[string]plan.Epoch{"before the copy's last leader": 2, "in the copy's epoch": 3, "later": 5, "by an earlier release": 0} {
 		s, _, _ := openStore(t)
 		if movedAt > 0 {
-			rig.Must(t, bring(t, s, carried{old.Store, movedAt, old.Records}))
+			rig.Must(t, bring(t, s, carried{Store: old.Store, Epoch: movedAt, Records: old.Records}))
 		}
 		if movedAt != 2 {
 			rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Epoch: 9}))
@@ -121,8 +123,8 @@ func TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	}
 	rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Records: witnessed}))
 	rig.Must(t, s.Drain(t.Context(), OfLink(4), Wish{})) // since the loss
-	for key, r := range backup {
-		rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context()))[key], r))
+	for key := range backup {
+		rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context())), Backup{Records: backup}))
 	}
 	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true, OfLink(5): true}) {
 		t.Errorf("the drains are %v", got)
@@ -141,5 +143,25 @@ func TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testin
 		if drains := must(s.Drains(t.Context())); (err != nil) != written || drains[OfLink(1)] != written || drains[OfLink(2)] == written {
 			t.Errorf("with a write since the loss (%v), the drains are %v: %v", written, drains, err)
 		}
+	}
+}
+
+func TestBugABackupsDrainOverrulesAnOlderDisk(t *testing.T) {
+	s, _, _ := openStore(t)
+	m := &Mover{store: s, disk: disk(t.TempDir())}
+	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
+	time.Sleep(2 * time.Millisecond)
+	backup := carried{Store: "embedded", Records: must(m.readNamed(t.Context()))}
+	backup.Records["drain/1"], backup.Records["drain/2"] = register.Record{Version: 2, Value: drained}, register.Record{Version: 2, Value: drained}
+	rig.Must(t, backup.write(filepath.Join(string(m.disk), carriedFile+".restored")))
+	rig.Must(t, s.Drain(t.Context(), OfLink(2), Wish{})) // since the loss
+	rig.Must(t, m.Restored(func(b Backup) error {
+		for key := range b.Records {
+			rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context())), b))
+		}
+		return nil
+	}))
+	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true}) {
+		t.Errorf("the drains are %v", got)
 	}
 }

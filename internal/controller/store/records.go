@@ -9,6 +9,7 @@ import (
 	"maps"
 	"strconv"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -98,23 +99,36 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	if err := s.Register().Write(ctx, drainKey(target), wish.Version, value); err != nil {
 		return err
 	}
-	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(drainKey(target)), ""))
+	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(drainKey(target)), fmt.Sprint(time.Now().UnixMilli())))
 	return err
 }
 
 func (s *Store) confirmedKey(key string) string { return s.prefix + "confirmed/" + key }
 
-// Restore stores a backup's record, unless the store's may be newer. A new store may have taken a drain from a witness that is behind the
-// backup, so a lower version gives way. But a wish that this very store has confirmed is from after the loss, whatever its version.
-func (s *Store) Restore(ctx context.Context, key string, stored, backup register.Record) error {
-	if stored.Value == backup.Value || stored.Version >= backup.Version || stored.Version > 0 && !strings.HasPrefix(key, drainKeys) {
+// Backup is a controller's copy of the records, which it saved at a Unix time.
+type Backup struct {
+	Records map[string]register.Record
+	SavedMs int64
+}
+
+// Restore stores one of a backup's records, unless the store's may be newer. The store may have a drain from a disk or a witness that is behind
+// the backup, so a lower version gives way. But a wish that was confirmed after the loss stands, whatever its version. That is any
+// that a store of another history has confirmed, and otherwise goes by the date.
+func (s *Store) Restore(ctx context.Context, key string, stored map[string]register.Record, backup Backup) error {
+	has, had := stored[key], backup.Records[key]
+	if has.Value == had.Value || has.Version >= had.Version || has.Version > 0 && !strings.HasPrefix(key, drainKeys) {
 		return nil
 	}
 	answer, err := s.transact(ctx, nil, clientv3.OpGet(s.confirmedKey(key)))
-	if err != nil || answer.results[0].GetResponseRange().GetCount() > 0 {
+	if err != nil {
 		return err
 	}
-	return s.Register().Write(ctx, key, stored.Version, backup.Value)
+	for _, kv := range answer.results[0].GetResponseRange().GetKvs() {
+		if at, _ := strconv.ParseInt(string(kv.Value), 10, 64); at >= backup.SavedMs || apart(stored, backup.Records) {
+			return nil
+		}
+	}
+	return s.Register().Write(ctx, key, has.Version, had.Value)
 }
 
 // whileOpen fails until a Mover has opened the store, and while an outside one has less than the Mover's copy.
