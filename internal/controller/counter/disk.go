@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,17 +75,22 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 			c.keep(c.ledger.FoldAll(time.Now())...)
 			c.mu.Unlock()
 		}
-		began := time.Now()
+		began, whole := time.Now(), true
 		for _, m := range slices.Backward(c.marks()) { // the ledger last, which may have had the others until now
 			name := fileOf(m)
 			if was, has := saved[name]; !has && m.Started.IsZero() && m.Changes+m.Ms == 0 || has && was.sameCount(m) && was.Rounds == m.Rounds {
 				continue
 			} else if err := c.save(filepath.Join(dir, name), m); err != nil {
 				slog.Warn("cannot save the report of the night", "error", err)
-				began = began.Add(-saveEvery)
+				began, whole = began.Add(-saveEvery), false
 				break
 			}
 			saved[name] = m
+		}
+		if whole { // a backup's files name viewers, and would do so for good
+			maps.DeleteFunc(saved, func(name string, _ mark) bool {
+				return filepath.Ext(name) == ".restored" && os.Remove(filepath.Join(dir, name)) == nil
+			})
 		}
 		rest = min(max(saveAfter, restFactor*time.Since(began)), saveEvery)
 	}

@@ -2,6 +2,8 @@ package counter
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,6 +58,23 @@ func TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted(t *testing.T)
 			if got := c.current().Ms(); got != want {
 				t.Errorf("controller %d has counted %d ms of %d", i, got, want)
 			}
+		}
+	})
+}
+
+func TestBugARestoredReportIsRemovedOnceItIsSaved(t *testing.T) {
+	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
+	rig.Must(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		first := counting(match)
+		first.hear(played(1, 1, 0, 5), match)
+		want := restarted(t, n, first, func() {}).current().Ms()
+		files, err := filepath.Glob(filepath.Join(n.DataDir, folder, "*"))
+		rig.Must(t, err)
+		rig.Must(t, os.Rename(files[0], files[0]+".restored"))
+		got := restarted(t, n, counting(match), func() {}).current().Ms()
+		if _, err := os.Stat(files[0] + ".restored"); err == nil || got != want {
+			t.Errorf("the report has %d ms of %d, and the backup's file is gone: %v", got, want, err != nil)
 		}
 	})
 }
