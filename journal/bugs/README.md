@@ -576,3 +576,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-trust-2 to -8](n-trust-2-what-is-not-defended.md) | Gaps of the threat model that had no test | **Open** |
 | [T54-5](T54-5-copy-from-before-a-loss.md) | A controller that returned after a restore overwrote what had been confirmed since | Mended |
 | [T54-7](T54-7-restored-report-stays.md) | A restored report kept viewers' numbers for good | Mended |
+| [T54-8](T54-8-late-restore-of-a-report.md) | A restore after the event had closed spoiled two reports | **Open** in part |

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -117,5 +118,36 @@ func TestBugABackupsEventGetsNoFanOfALaterOne(t *testing.T) {
 		if r, err := c.render(back, false, nil); err != nil || r.All.Minutes != want {
 			t.Errorf("%d back has %+v: %v", back, r.All, err)
 		}
+	}
+}
+
+// restoredLate has a fan before a loss, one throughout and one after it: 14 minutes in all. The backup comes once the event has closed.
+func restoredLate(t *testing.T) *Counter {
+	backup, c := counting(match), counting(match)
+	backup.hear(append(played(60, 1, 0, 60), played(120, 1, 0, 120)...), match)
+	backup.hear(sent(0, 601), match)
+	c.hear(sent(630, 661), match)
+	c.hear(played(700, 2, 0, 60), media.Event{Title: "next", Started: kickOff.Add(20 * time.Minute)})
+	for round := range 12 {
+		if c.keep(c.ledger.EndRound(kickOff.Add(30*time.Minute), true)...); round < 5 {
+			backup.ledger.EndRound(kickOff.Add(10*time.Minute), true)
+		}
+	}
+	c.copyFrom(t, backup)
+	return c
+}
+
+func TestBugALateRestoreGivesTheNextEventNothing(t *testing.T) {
+	if r, err := restoredLate(t).render(0, false, nil); err != nil || r.All.Minutes != 0 {
+		t.Errorf("nobody watched, and it has %+v: %v", r.All, err)
+	}
+}
+
+func TestBugALateRestoreKeepsTheFansSinceTheLoss(t *testing.T) {
+	if knownbug.Fails(t, "T54-8", "of 3 fans") {
+		return
+	}
+	if r, _ := restoredLate(t).render(1, false, nil); r.All.Fans != 3 || r.All.Minutes != 14 {
+		t.Errorf("it has %d of 3 fans, and %v of 14 minutes", r.All.Fans, r.All.Minutes)
 	}
 }

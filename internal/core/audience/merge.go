@@ -160,7 +160,9 @@ func (m merger) mergeViewing(seen, told *viewing) {
 			seen.pass(fact)
 		case i == 0 && m.added || fact.AtMs < max(1, closedMs):
 			seen.RunsOn = seen.RunsOn || seen.HeardMs == 0
-			seen.pass(fact)
+			if seen.pass(fact); seen.Refused != nil && fact.AtMs < m.closedMs { // or it would be believed, in the wrong event
+				seen.Refused = new(seen.Refused.max(fact.Totals).minus(fact.Totals))
+			}
 		case seen.note(fact):
 			m.changes++
 			if c := m.counts[m.eventAt(fact.AtMs)]; i > 0 && fact.AtMs < c.FoldedMs {
