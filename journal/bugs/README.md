@@ -418,7 +418,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T30-3](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A withdrawal that only edges know misses a cut's second take | [Mended](../known-order.md) |
 | [T25-3, T25-4](T25-3-video-beyond-a-partition.md) | One partition between servers stalled fans who could reach an edge with video | Mended |
 | [T31-1 to T31-5](T31-1-passes.md) | In a partition, honest phones got 1.7 times a link, and left the video for an edge that had restarted | Mended; T31-4 only bounded |
-| [T28-3](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) | A camera with no time stamps starts at the wrong speed | **Open** in part |
+| [T28-3](T28-3-counted-pictures.md) | A camera with no time stamps began at the wrong speed | Mended, but **open** if its bytes show no rate first |
 | [T28-6](T26-1-live-cameras-by-http.md) | A camera in fragmented MP4, HLS or DASH is paced like a recording | Mended |
 | [T28-7](n-publish-joined-files.md) | MPEG-TS that is joined to another format was left out | Mended |
 | [N-desk-1](n-desk-1-goal-lost-with-its-controller.md) | A marked goal was lost with the console's controller | Mended |

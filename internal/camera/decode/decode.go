@@ -74,6 +74,7 @@ type Decoder struct {
 	heard, saw atomic.Bool
 	retagged   bool     // the colour tags have changed midway
 	rewinder   rewinder // of a stream that package tracks does not take
+	cadence    *cadence // nil until one has been looked for
 	size       Size
 	live       atomic.Bool
 	impatient  bool // its protocol may drop what is not read at once
@@ -120,10 +121,8 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	} else if err != nil {
 		return err
 	}
-	if bytes.HasPrefix(start, []byte(jpegStart)) { // which ffmpeg is sure of only after a megabyte
-		return d.piped(ctx, in, "-f", "mjpeg")
-	} else if !tracks.Splits(start) {
-		return d.piped(ctx, in)
+	if !tracks.Splits(start) {
+		return d.piped(ctx, in, formatOptions(start)...)
 	}
 	if d.Live() {
 		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
@@ -136,9 +135,23 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	return err
 }
 
+// formatOptions names bare JPEG, which ffmpeg is sure of only after a megabyte.
+func formatOptions(start []byte) []string {
+	if bytes.HasPrefix(start, []byte(jpegStart)) {
+		return []string{"-f", "mjpeg"}
+	}
+	return nil
+}
+
 // piped has one ffmpeg decode all of a stream, with some options.
-func (d *Decoder) piped(ctx context.Context, stream io.Reader, options ...string) error {
+func (d *Decoder) piped(ctx context.Context, stream *bufio.Reader, options ...string) error {
 	d.rewinder.stream = stream
+	start, _ := stream.Peek(tracks.SniffBytes) // an error comes again
+	if (d.Live() || d.fetched) && (isCounted(start) || slices.Contains(options, multipartJPEG)) {
+		ahead := &readAhead{stream: stream}
+		d.findCadence(ctx, ahead, options...)
+		d.rewinder.stream = ahead.fromStart()
+	}
 	return d.whole(ctx, append(options, "-i", ffmpeg.In), d.rewinder.fromStart)
 }
 

@@ -3,6 +3,7 @@ package decode
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -58,7 +59,7 @@ func (d *Decoder) FetchBody(ctx context.Context, body *bufio.Reader, contentType
 	if d.fetched = live; err != nil {
 		return err
 	}
-	return d.piped(ctx, stream)
+	return d.piped(ctx, bufio.NewReader(stream))
 }
 
 func isBare(start []byte) bool {
@@ -105,7 +106,7 @@ func (d *Decoder) opened(log frameLog) clock {
 	case d.Told.Rate > 0:
 		return &counter{rate: d.Told.Rate}
 	case d.Live() && (!d.fetched || d.Told.Live || log.container == multipartJPEG):
-		return new(restamper)
+		return &restamper{first: *cmp.Or(d.cadence, new(cadence))}
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ const (
 // restamper gives counted pictures the rate at which they really come. It corrects only that rate, so pictures that were held up keep
 // their places, and a loss is a gap that the stamps hide, as with any camera.
 type restamper struct {
+	first     cadence // if it is known, it holds until the rate has settled
 	began     time.Time
 	last      arrival
 	bunchEnd  arrival       // the last that came together with the one before it
@@ -34,19 +35,25 @@ type restamper struct {
 // arrival is a picture's three times.
 type arrival struct{ counted, clock, stamp time.Duration }
 
+func (a arrival) late() time.Duration { return a.clock - a.stamp }
+
 func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration {
-	if r.began.IsZero() {
+	if r.began.IsZero() && r.first.rate > 0 {
+		r.setRate(r.first.rate)
+		r.began, r.second = r.first.zero, arrived.Sub(r.first.zero)
+		r.promptest = []arrival{{counted, r.second, time.Duration(r.rate * float64(counted))}}
+	} else if r.began.IsZero() {
 		r.began, r.rate, r.last, r.promptest = arrived, 1, arrival{counted: counted}, []arrival{{counted: counted}}
 	}
 	a := arrival{counted, arrived.Sub(r.began), r.last.stamp + time.Duration(r.rate*float64(counted-r.last.counted))}
-	if len(r.rates) == 0 {
+	if len(r.rates) == 0 && r.first.rate == 0 {
 		a.stamp = max(a.stamp, a.clock-countSlack)
 		r.guess(a)
 	}
 	if best := &r.promptest[len(r.promptest)-1]; a.clock-r.second >= time.Second {
 		r.measure(r.promptest[0], *best)
 		r.second, r.promptest = a.clock, append(r.promptest[max(0, len(r.promptest)-rateSeconds):], a)
-	} else if a.clock-a.stamp < best.clock-best.stamp {
+	} else if a.late() < best.late() {
 		*best = a
 	}
 	r.last = a
@@ -70,6 +77,10 @@ func (r *restamper) measure(from, to arrival) {
 	if to.clock-from.clock < time.Second || to.counted <= from.counted {
 		return
 	}
+	// While the first backlog shrinks, pictures come at the encoder's speed and not at the camera's.
+	if r.first.rate > 0 && !r.settled() && from.late() > max(0, to.late()+countSlack) {
+		return
+	}
 	r.rates = append(r.rates[max(0, len(r.rates)+1-keptRates):], float64(to.clock-from.clock)/float64(to.counted-from.counted))
 	median, sum, count := slices.Sorted(slices.Values(r.rates))[len(r.rates)/2], 0.0, 0.0
 	for _, rate := range r.rates {
@@ -77,7 +88,9 @@ func (r *restamper) measure(from, to arrival) {
 			sum, count = sum+rate, count+1
 		}
 	}
-	r.setRate(sum / count)
+	if r.first.rate == 0 || r.settled() {
+		r.setRate(sum / count)
+	}
 }
 
 func (r *restamper) setRate(rate float64) {

@@ -28,35 +28,79 @@ func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live 
 	if d.Told.Live || d.Told.Recording {
 		return stream, d.Told.Live, nil
 	}
-	var start bytes.Buffer
-	_, err := io.CopyN(&start, stream, 1)
+	r := &readAhead{stream: stream}
 	var was, ahead time.Duration
-	for began := time.Now(); err == nil && !live && was <= MaxStored; {
-		had := start.Len()
-		if err = readRound(&start, stream); err != nil || start.Len()-had >= trialBytes {
-			break
+	for !live && was <= MaxStored && r.round() {
+		took, counted := r.took(), isCounted(r.start)
+		if was = ahead; !counted && !isBare(r.start) {
+			plays, format := ffmpeg.PlayTime(ctx, r.start)
+			if counted = slices.Contains(unstamped, format); !counted {
+				ahead = plays - took
+			}
 		}
-		took := time.Since(began)
-		was = ahead
-		if plays, format := ffmpeg.PlayTime(ctx, start.Bytes()); !isBare(start.Bytes()) && !slices.Contains(unstamped, format) {
-			ahead = plays - took
+		if live = ahead < was+trialGain; counted {
+			d.findCadence(ctx, r)
 		}
-		live = ahead < was+trialGain
 	}
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, false, err
+	if !live && r.err != nil && !errors.Is(r.err, io.EOF) && !errors.Is(r.err, io.ErrUnexpectedEOF) {
+		return nil, false, r.err
 	}
-	d.Facts.Guessed.Store(err == nil && !live)
+	d.Facts.Guessed.Store(r.err == nil && !live)
 	d.Facts.Stored.Store(int64(max(0, ahead)))
-	return io.MultiReader(&start, stream), live, nil
+	return r.fromStart(), live, nil
 }
 
-func readRound(into *bytes.Buffer, stream io.Reader) (err error) {
-	block := make([]byte, 64<<10)
-	for began, had := time.Now(), into.Len(); err == nil && into.Len()-had < trialBytes && time.Since(began) <= trialTime; {
+// readAhead keeps the start of a stream, and when that arrived.
+type readAhead struct {
+	stream io.Reader
+	start  []byte
+	err    error // that ended it
+
+	// Of each read that gave bytes:
+	ends  []int
+	times []time.Time
+}
+
+// round reads for trialTime, not counting the wait for the first byte. It is false if the stream has ended, or comes faster than any camera.
+func (r *readAhead) round() bool {
+	block, began, had := make([]byte, 64<<10), time.Now(), len(r.start)
+	for r.err == nil && len(r.start)-had < trialBytes {
+		if len(r.start) > 0 && min(time.Since(began), r.took()) > trialTime {
+			return true
+		}
 		var n int
-		n, err = stream.Read(block)
-		into.Write(block[:n])
+		if n, r.err = r.stream.Read(block); n > 0 {
+			r.start = append(r.start, block[:n]...)
+			r.ends, r.times = append(r.ends, len(r.start)), append(r.times, time.Now())
+		}
 	}
-	return err
+	return false
+}
+
+// took is the time since the first byte.
+func (r *readAhead) took() time.Duration {
+	if r.times == nil {
+		return 0
+	}
+	return time.Since(r.times[0])
+}
+
+// arrival is when the byte at an offset came.
+func (r *readAhead) arrival(offset int) time.Time {
+	read, _ := slices.BinarySearch(r.ends, offset+1)
+	return r.times[min(read, len(r.times)-1)]
+}
+
+func (r *readAhead) fromStart() io.Reader {
+	start := r.start
+	r.start = nil
+	return io.MultiReader(bytes.NewReader(start), r)
+}
+
+// Read goes on after the start. A stream may tell only once why it ended.
+func (r *readAhead) Read(b []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	return r.stream.Read(b)
 }

@@ -100,6 +100,23 @@ func PlayTime(ctx context.Context, start []byte) (sum time.Duration, format stri
 	return sum, found.Format.Name
 }
 
+// Pictures gives the offset of each picture at the start of a stream with no stamps, which is opened with some options, and the
+// time that ffmpeg counts for one.
+func Pictures(ctx context.Context, start []byte, options []string) (offsets []int, step time.Duration) {
+	var found struct {
+		Packets []struct {
+			Offset int     `json:"pos,string"`
+			Length Seconds `json:"duration_time"`
+		}
+	}
+	args := slices.Concat(options, strings.Fields("-of json -show_entries packet=pos,duration_time -select_streams V:0 "+In))
+	_ = ask(ctx, args, start, &found) // it ends anywhere
+	for _, p := range found.Packets {
+		offsets, step = append(offsets, p.Offset), cmp.Or(time.Duration(p.Length), step)
+	}
+	return offsets, step
+}
+
 func ask(ctx context.Context, args []string, stdin []byte, answer any) error {
 	p, err := Probe(ctx, args, nil)
 	if err != nil {

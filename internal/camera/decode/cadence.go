@@ -1,0 +1,98 @@
+package decode
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+)
+
+// A camera with no stamps shows its rate only in when its pictures arrive. Its first ones wait while ffmpeg starts, and then leave that
+// all at once. So the rate is first measured on the bytes, before any is decoded (journal/bugs/T28-3-counted-pictures.md).
+
+const (
+	// A cadence holds once pictures have kept to it at leastBeats instants, each beatTime from the last, over cadenceTime.
+	// Half as many will do over twice that.
+	leastBeats, beatTime, cadenceTime = 8, 100 * time.Millisecond, 1500 * time.Millisecond
+	// cadenceLimit is when a camera that has shown none is decoded all the same.
+	cadenceLimit = 6 * time.Second
+)
+
+// cadence says when a prompt picture arrives: at zero, plus its counted stamp times the rate. The zero value is an unknown one.
+type cadence struct {
+	zero time.Time
+	rate float64
+}
+
+// isCounted tells whether a stream begins as JPEG, multipart JPEG, H.264 or HEVC does. MPEG has the start code of the last two, and
+// then a byte with its top bit set.
+func isCounted(start []byte) bool {
+	code := bytes.TrimLeft(start, "\x00")
+	return bytes.HasPrefix(start, []byte("--")) || isBare(start) && (code[0] != 1 || len(code) > 1 && code[1] < 0x80)
+}
+
+// findCadence reads a camera ahead until it has shown one. ffmpeg opens it with some options.
+func (d *Decoder) findCadence(ctx context.Context, stream *readAhead, options ...string) {
+	if d.cadence != nil || d.Told.Rate > 0 {
+		return
+	}
+	for d.cadence = new(cadence); d.cadence.rate == 0 && stream.took() < cadenceLimit && stream.round(); {
+		if stream.took() < cadenceTime {
+			continue
+		}
+		starts, step := ffmpeg.Pictures(ctx, stream.start, slices.Concat(formatOptions(stream.start), options))
+		arrivals := make([]time.Time, len(starts))
+		for i, at := range starts {
+			arrivals[i] = stream.arrival(at)
+		}
+		*d.cadence = cadenceOf(arrivals, step)
+	}
+}
+
+// cadenceOf takes the arrivals of pictures that are counted a step apart. A picture can be late but never early, so the prompt ones lie along
+// a line that none lies under: an edge of their lower hull. A store and a stall make edges too, but pictures keep to those only for an instant.
+func cadenceOf(arrivals []time.Time, step time.Duration) (best cadence) {
+	var hull []int
+	slope := func(from, to int) float64 { return float64(arrivals[to].Sub(arrivals[from])) / float64(to-from) }
+	for i := range arrivals {
+		for n := len(hull); n > 1 && slope(hull[n-2], hull[n-1]) >= slope(hull[n-1], i); n-- {
+			hull = hull[:n-1]
+		}
+		hull = append(hull, i)
+	}
+	for edge, most := 1, 0; edge < len(hull) && step > 0; edge++ {
+		from, each := hull[edge-1], slope(hull[edge-1], hull[edge])
+		var prompt []int
+		var beats []time.Time
+		for i, at := range arrivals {
+			if late := at.Sub(arrivals[from]) - time.Duration(each*float64(i-from)); late > beatTime/2 {
+				continue
+			}
+			if prompt = append(prompt, i); beats == nil || at.Sub(beats[len(beats)-1]) >= beatTime {
+				beats = append(beats, at)
+			}
+		}
+		if len(beats) > most && enough(beats) {
+			best, most = fit(arrivals, prompt, step), len(beats)
+		}
+	}
+	return best
+}
+
+func enough(beats []time.Time) bool {
+	span := beats[len(beats)-1].Sub(beats[0]) // an edge's own ends keep to it
+	return len(beats) >= leastBeats && span >= cadenceTime || len(beats) >= leastBeats/2 && span >= 2*cadenceTime
+}
+
+// fit lays a line through some of the arrivals, by least squares. Jitter can tilt a short edge by percents.
+func fit(arrivals []time.Time, some []int, step time.Duration) cadence {
+	var n, x, y, xx, xy float64
+	for _, i := range some {
+		counted, clock := float64(i)*float64(step), float64(arrivals[i].Sub(arrivals[0]))
+		n, x, y, xx, xy = n+1, x+counted, y+clock, xx+counted*counted, xy+counted*clock
+	}
+	rate := (n*xy - x*y) / (n*xx - x*x)
+	return cadence{arrivals[0].Add(time.Duration((y - rate*x) / n)), rate}
+}

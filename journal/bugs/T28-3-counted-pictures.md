@@ -1,0 +1,22 @@
+# T28-3: a camera with no time stamps began at the wrong speed
+
+A tester found it, and [two mends](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) [left it open](n-camera-what-cannot-be-told.md#t28-3). Then the customer's CI failed `TestBugAJPEGCameraPlaysAtItsOwnSpeed`.
+That log is lost. But the test allows 3 to 5 flashes, its two cameras gave just 3 and 5 with no fault, and pauses of 0.1 to 0.3 s failed it in 4 runs of 6.
+
+**Cause.** The rate was measured on pictures as they left ffmpeg. The stream's trial, ffmpeg's start and the converter's hold the first 2 s back, and those then leave at once, and played at 25 a second. So every camera began with a store, of our own making.
+A pause just after a bunch also passed for a slow rate, which was then given to the pause's whole backlog.
+
+**Mend.** The bytes are read ahead first, ffprobe says where each picture begins, and the rate is that of the pictures that arrived promptly (`decode/cadence.go`). A store or a stall does not change it. It holds until the backlog has gone and seven rates have been measured as before.
+
+| Flashes, filmed at 1, 3, 5 and 7 s | Before | After, in 6 runs of 6 with those pauses |
+|---|---|---|
+| 10 pictures a second | 0.7, 1.7, 3.6, 5.6, 7.6 | 1, 3, 5, 7 |
+| 50 | 2.3, 5.8, 7.6 | 1, 3, 5, 7 |
+
+The slope of the hull's best edge alone was 3% off for 2 to 4 of 2,000 random cameras, so the line is fitted to all prompt pictures.
+
+**Cost.** Such a camera comes on 1 to 2 s later, or up to 6 s if it is slow or unsteady, and catches that up. `source_fps` spares the wait.
+
+**Open** where no rate is found first: ffmpeg fetches the camera itself, a pushed stream begins within a picture, or the pictures keep no pace for 6 s. `TestBugCountedPicturesKeepToTheClockFromTheFirst`
+
+`TestBugCountedPicturesKeepTheirTimesThroughARoughStart`, `TestBugACamerasFirstCountedPicturesHaveTheirOwnRate`
