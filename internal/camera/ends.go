@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -57,7 +58,7 @@ func checkEnds(file *io.SectionReader, c contents) error {
 	return nil
 }
 
-// checkCounters refuses MPEG-TS that has lost whole packets. Its stamps then step ahead where its track's counter does not run on. So they do
+// checkCounters refuses MPEG-TS that has lost whole packets. Its stamps then step ahead where a counter does not run on. So they do
 // where files were joined, but there a key frame follows, or the step is longer than an outage that a capture survives.
 func checkCounters(file *io.SectionReader, c contents) error {
 	const longestLoss = 10 * time.Second
@@ -65,7 +66,7 @@ func checkCounters(file *io.SectionReader, c contents) error {
 	var reached, usual time.Duration
 	for i, p := range pictures {
 		step := p.stamp - reached
-		if i > 1 && step > usual+leastLoss && step <= longestLoss && !p.key && !countsOn(file, pictures[i-1].at, p.at) {
+		if i > 1 && step > usual+leastLoss && step <= longestLoss && !p.key && !countsOn(file, pictures, i) {
 			return fmt.Errorf("%w: %s", c.lost(reached-pictures[0].stamp), mendHint)
 		}
 		if step > 0 || step < -sureLoss {
@@ -75,17 +76,30 @@ func checkCounters(file *io.SectionReader, c contents) error {
 	return nil
 }
 
-// countsOn is false if the packets of a track, from one of them up to another, skip a number.
-func countsOn(file io.ReaderAt, from, to int64) bool {
-	const hasPayload, counter = 0x10, 0x0f
+// countsOn is false if any track or table skips a number across the start of a picture. It looks no further than the key frames on either side,
+// since a packager may count anew at each.
+func countsOn(file io.ReaderAt, pictures []packet, i int) bool {
+	const hasPayload, counter, padding, mostPictures = 0x10, 0x0f, 0x1fff, 30
+	first, last := i-1, i
+	for first > max(0, i-mostPictures) && !pictures[first].key {
+		first--
+	}
+	for last+1 < min(len(pictures), i+mostPictures) && !pictures[last+1].key {
+		last++
+	}
 	for _, size := range packetSizes {
-		var first, h [4]byte
-		at, skips := from+(size-plainBytes)%16, false
-		_, _ = file.ReadAt(first[:], at) // what cannot be read is no packet
-		for h = first; h[0] == 'G' && at < to; {
-			at += size
-			if _, _ = file.ReadAt(h[:], at); h[1]&0x1f == first[1]&0x1f && h[2] == first[2] && h[3]&hasPayload != 0 {
-				skips, first = skips || (h[3]-first[3])&counter > 1, h
+		type seen struct {
+			at    int64
+			count byte
+		}
+		newest, h, skips := map[uint16]seen{}, [4]byte{'G'}, false
+		for at := pictures[first].at; h[0] == 'G' && at <= pictures[last].at; at += size {
+			h = [4]byte{}
+			_, _ = file.ReadAt(h[:], at+(size-plainBytes)%16) // what cannot be read is no packet
+			if id := binary.BigEndian.Uint16(h[1:]) & padding; id != padding && h[3]&hasPayload != 0 {
+				was, known := newest[id]
+				across := known && was.at < pictures[i].at && at > pictures[i-1].at
+				newest[id], skips = seen{at, h[3]}, skips || across && (h[3]-was.count)&counter > 1
 			}
 		}
 		if h[0] == 'G' {
