@@ -28,8 +28,8 @@ const (
 // is the best that is known of it. A date that is later than that is wrong. One that is earlier is right only if the camera has been
 // delayed ever since, and has not lost that time instead, which nothing shows. Either is doubted.
 //
-// A date may also be later than earlier parts and the stamps put it, since the dater takes a lasting delay for lost time. That is doubted for
-// as long as the camera can be expected to catch up. After that it is like any camera on a slow route.
+// A date may also be later than earlier parts and the stamps put it, since the dater takes a lasting delay for lost time. That is doubted until
+// the camera catches up or connects anew. One with no stamps hides every loss and every error of its rate, so it is doubted only for a minute.
 //
 // A date that has never been sure is moved once it proves late. Any other stays, since viewers and cuts have relied on it.
 type audit struct {
@@ -37,15 +37,18 @@ type audit struct {
 	source   int           // counts them
 	skipped  time.Duration // by how much the stamps are ahead of the positions
 	unsure   bool          // the source itself says that the parts that now come cannot be dated exactly
+	counted  bool          // it has no stamps
+	baseline baseline      // of this source
 	doubts   media.Doubts
 }
 
 type arrival struct {
-	at      media.Position
-	by      media.Instant
-	source  int
-	skipped time.Duration
-	unsure  bool
+	at       media.Position
+	by       media.Instant
+	source   int
+	skipped  time.Duration
+	unsure   bool
+	baseline time.Duration // its zero by then
 
 	// As of the last review:
 	date    media.Instant // zero if it has none
@@ -58,11 +61,17 @@ type arrival struct {
 func (a *audit) see(at media.Position, by media.Instant, dates media.Dates, gains bool) (news bool) {
 	unsure := a.unsure || gains
 	news = len(a.arrivals) > 0 && a.arrivals[len(a.arrivals)-1].unsure != unsure
+	if !unsure && !a.counted {
+		a.baseline.see(arrival{at: at, by: by, skipped: a.skipped}.latest())
+	}
 	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{
-		at: at, by: by, source: a.source, skipped: a.skipped, unsure: unsure, date: dates.FilmedAt(media.Position(0).Until(at)),
+		at: at, by: by, source: a.source, skipped: a.skipped, unsure: unsure, baseline: a.baseline.zero, date: dates.FilmedAt(media.Position(0).Until(at)),
 	})
 	return news || a.doubts.Pending != 0 || a.firstLate() != 0
 }
+
+// behind tells whether the source has been late for a whole round of its baseline.
+func (a *audit) behind() bool { return exceeds(a.baseline.last, a.baseline.zero) }
 
 // doubtFrom doubts for good the parts that have come from a position on.
 func (a *audit) doubtFrom(at media.Position) {
@@ -133,7 +142,7 @@ func judge(parts []arrival, ended bool) {
 		if bound = min(bound+partDrift, p.latest()); i <= max(0, len(parts)-catchUpParts) {
 			bound = p.latest()
 		}
-		p.sure = p.date == 0 || p.sure && p.zero(p.date) <= bound+mostError
+		p.sure = p.date == 0 || p.sure && p.zero(p.date) <= bound+mostError && !exceeds(p.zero(p.date), p.baseline)
 		p.wasSure = p.wasSure || p.sure
 	}
 }

@@ -53,7 +53,6 @@ func (s *shoot) hole(shown, hidden time.Duration) {
 	s.now = s.now.Add(shown + hidden)
 }
 
-// The trouble lasts under a minute. A camera that is late for longer is like any other on a slow route.
 func TestBugNoRunOfHolesAndDelaysMisdatesFootageSilently(t *testing.T) {
 	t.Parallel()
 	var all, allMisdated, allDoubted time.Duration
@@ -114,6 +113,7 @@ func TestDriftHiccupsAndDropsBringNoDoubt(t *testing.T) {
 	}
 }
 
+// With stamps, a loss that they hide looks just like a lasting delay, which stays in doubt.
 func TestDoubtsEndWhenACameraHasCaughtUpOrKeptItsPaceForAMinute(t *testing.T) {
 	t.Parallel()
 	const late = 700 * time.Millisecond
@@ -122,6 +122,7 @@ func TestDoubtsEndWhenACameraHasCaughtUpOrKeptItsPaceForAMinute(t *testing.T) {
 		parts       int
 	}{{lost: late, parts: catchUpParts}, {delay: late, parts: media.Parts}} {
 		s := newShoot()
+		s.audit.counted = c.lost > 0
 		s.film(t, 60, 0)
 		s.hole(time.Second, c.lost)
 		s.film(t, 30, c.delay)

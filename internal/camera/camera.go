@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
@@ -40,6 +41,10 @@ const (
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
 // 0.0.0.0 waits for the camera to push, and to show the key.
 func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop) error {
+	return run(ctx, client, v, feed, key, loop, "")
+}
+
+func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark) error {
 	loop.Rest()
 	log := slog.With("feed", feed.Name)
 	rate := fps(v.FrameRate)
@@ -52,10 +57,15 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 		sound: decode.Choice{Track: feed.SoundTrack, Channels: feed.SoundChannels},
 		told:  decode.Told{Live: feed.SourceKind == venue.LiveSource, Recording: feed.SourceKind == venue.RecordedSource, Rate: feed.SourceFPS},
 	}
+	t.told.Grew = mark.exists()
+	setMark := sync.OnceFunc(func() { go mark.set(log) }) // no feed waits for a disk
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
-		s.audit.unsure, s.flushing = t.facts.InDoubt(), t.facts.Ended.Load()
+		if t.facts.Schedule.Load() != nil {
+			setMark()
+		}
+		s.audit.unsure, s.audit.counted, s.flushing = t.facts.InDoubt(), t.facts.Counted.Load(), t.facts.Ended.Load()
 		return s.sendLive(f, time.Now().Add(-t.facts.Lag(time.Duration(feed.DelayMs)*time.Millisecond, rate.timeOf(1))))
 	}
 	for logged := ""; ; {

@@ -34,7 +34,7 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 		}
 		return runFeeds(ctx, wanted, func(ctx context.Context, f venue.Feed) error {
 			f.Preset = cmp.Or(f.Preset, presetFor(len(wanted()), fps(v.FrameRate)))
-			return Run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name))
+			return run(ctx, client, v, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name), liveMarkOf(n.DataDir, f.Source))
 		})
 	}
 }

@@ -115,8 +115,13 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 			}
 		}
 		s.feed.Inits, s.feed.Revised = f.inits, false
+		s.audit.baseline.followClock(filmed)
+		wasBehind := s.audit.behind()
 		if news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains); len(s.parts) == 0 || news && !s.dater.moving {
 			s.review()
+		}
+		if s.audit.behind() && !wasBehind {
+			slog.Warn("the camera comes later than it did, so its capture times are in doubt: if that lasts, check its route and restart it", "feed", s.feed.Name)
 		}
 		if !s.dater.punctual {
 			s.feed.FinalAt = s.dater.finalAt
@@ -147,7 +152,7 @@ func (s *sender) sendLive(f *footage, filmed time.Time) error {
 func (s *sender) endShort() {
 	s.doubtProvisional()
 	s.dater.drop()
-	s.audit.source++
+	s.audit.source, s.audit.baseline = s.audit.source+1, baseline{}
 	s.endSegment()
 }
 

@@ -20,11 +20,12 @@ func TestBugACameraThatDropsAfterThreeSecondsIsDated(t *testing.T) {
 	}
 }
 
-func TestBugACameraThatStaysLateForOverAMinuteIsStillDoubted(t *testing.T) {
+func TestBugACameraWithNoStampsThatStaysLateIsStillDoubted(t *testing.T) {
 	if knownbug.Fails(t, "T14-2", "are misdated silently") {
 		return
 	}
 	s := newShoot()
+	s.audit.counted = true
 	s.film(t, 60, 0)
 	s.film(t, 400, time.Second)
 	if _, silently, _ := judgeDates(s.feed, s.truth); silently > 0 {

@@ -162,7 +162,7 @@ func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error
 }
 
 func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(context.Context, *url.URL) (string, *url.URL, error)) error {
-	w.playlist.Fetch, w.playlist.Live, w.playlist.Recording = fetch, w.playlist.Live || d.Told.Live, d.Told.Recording
+	w.playlist.Fetch, w.playlist.Live, w.playlist.Recording = fetch, w.playlist.Live || d.Told.Live || d.Told.Grew, d.Told.Recording
 	start, err := w.playlist.Await(ctx, w.url)
 	if err != nil {
 		return err

@@ -66,7 +66,7 @@ The encoder holds each date against both bounds once a segment (`camera/audit.go
 | Both bounds, for ever | One lost moment would put a warning on all the night's cuts. Not built. |
 | **Both, the earlier one for a minute** | Of 300 cameras with under a minute of trouble each, 59 minutes were misdated, none silently, and 92 doubted. |
 
-Two cases stay silent. A camera that is evenly late for over a minute is taken for one on a slow route, as it would be had it connected so. And a doubt took up to 3 s to reach the origins, [until v0.5.3](../capture-times.md).
+Two cases stayed silent. A camera that was evenly late for over a minute [was taken for one on a slow route](T14-2-late-after-a-hole.md#late-for-over-a-minute). And a doubt took up to 3 s to reach the origins, [until v0.5.3](../capture-times.md).
 
 `TestBugFootageThatAHiddenGapMisdatesIsDoubted`, `TestBugNoRunOfHolesAndDelaysMisdatesFootageSilently`, `TestBugACutSaysWhichOfItsFootageIsDoubted`
 

@@ -212,6 +212,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(F
 		if clock != nil {
 			e.stamp = clock.next(e.stamp, time.Now())
 			d.Facts.Unsure.Store(!clock.settled())
+			d.Facts.Counted.Store(true)
 		}
 		if d.Live() {
 			d.Facts.held.Store(heldPictures(log))

@@ -18,6 +18,8 @@ type Facts struct {
 	Guessed atomic.Bool
 	// Stored is how far ahead of the clock a live source was, as a time.Duration, when it had stopped gaining.
 	Stored atomic.Int64
+	// Counted says that the source has no stamps.
+	Counted atomic.Bool
 	// Ended says that all of the source has been decoded.
 	Ended atomic.Bool
 	// Spliced says that a step of the stamps may be where pieces were joined.

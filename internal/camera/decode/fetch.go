@@ -19,9 +19,11 @@ import (
 // fetchThreads is enough for an HD recording, and holds a camera's pictures back by only two.
 const fetchThreads = "3"
 
-// Told is what the venue file says of a source, which holds whatever the source seems to be. The zero value says nothing.
+// Told is what is known of a source beforehand, chiefly from the venue file, which holds whatever the source seems to be. The zero value says nothing.
 type Told struct {
 	Live, Recording bool
+	// Grew says that an earlier process has seen it as a live playlist.
+	Grew bool
 	// Rate is its pictures a second, if it has no stamps.
 	Rate float64
 }

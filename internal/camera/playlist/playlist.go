@@ -32,7 +32,7 @@ const (
 
 // Why a camera is off the air.
 var (
-	ErrEnded = errors.New("its playlist was live, and has ended; a recording's must be numbered from 0 or 1, or say #EXT-X-PLAYLIST-TYPE:VOD")
+	ErrEnded = errors.New("its playlist was live, and has ended; to play it as a recording, give it source_kind: recording")
 	ErrStill = errors.New("its playlist has stopped growing")
 	ErrBreak = errors.New("its playlist has a break")
 )
