@@ -69,7 +69,7 @@ func (t *Timeline) leadsAsBefore(r run) bool {
 // matchAfterStep is for sound that has had a gap or a jump.
 func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
 	s := &t.sound
-	back, picturesJumped := step < -noticeable, t.lastRun().number > s.run
+	back, picturesJumped := step < -maxJitter, t.lastRun().number > s.run
 	if r := t.lastRun(); picturesJumped && (c.stamp+r.offset-s.end()).Abs() <= s.tolerance() { // both have jumped alike, whatever paused
 		return r, matched
 	}
@@ -118,9 +118,6 @@ func (t *Timeline) lostTogether(step time.Duration) bool {
 
 // onlyStampsMoved tells whether no sound was lost or repeated at a step.
 func (t *Timeline) onlyStampsMoved(step time.Duration) bool {
-	if t.keptPace(step) && step.Abs() <= maxJitter && (t.newest() < clockMemory || (t.trackLag()-t.firstLag-step).Abs() < step.Abs()/2) {
-		return false // it puts a drift right
-	}
 	return t.keptPace(step) && !t.soundCatchesUp(step) && !t.evensOut(-step)
 }
 
@@ -128,7 +125,7 @@ func (t *Timeline) onlyStampsMoved(step time.Duration) bool {
 // earlier or later by that step than the promptest before it.
 func (t *Timeline) keptPace(step time.Duration) bool {
 	s := &t.sound
-	if !t.Live || len(s.prompts) == 0 || step.Abs() <= noticeable || s.end() < 2*burstTime {
+	if !t.Live || len(s.prompts) == 0 || step.Abs() <= maxJitter || s.end() < 2*burstTime {
 		return false
 	}
 	zero := s.queue[0].zero(s.offset)

@@ -90,7 +90,6 @@ type Timeline struct {
 
 	sound        sound
 	parting      parting
-	firstLag     time.Duration // the trackLag of the first clockMemory
 	relatedUntil time.Duration // see Relate
 	jumpsUntil   time.Duration // see ExpectJump
 }
@@ -134,10 +133,6 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 	p.Late = t.Live && len(t.prompts) > 0 && arrived.Sub(t.prompts[0].zero)-at > 2*maxJitter
 	t.watchGain(prompt{at, arrived.Add(-at)})
 	t.prompts.remember(prompt{at, arrived.Add(-at)})
-
-	if at <= clockMemory && len(t.sound.prompts) > 0 {
-		t.firstLag = t.trackLag()
-	}
 
 	// A picture gets the nearest frame. The margins keep a source at 29.97 from wavering between two.
 	frame := t.timeOf(1)
