@@ -100,7 +100,7 @@ func (d *dater) date(seq int, fresh bool) {
 // they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So its date is in doubt.
 // It has none if it was still gaining on a backlog, or left before that could show, since it may then be seconds late.
 func (d *dater) drop() {
-	if d.endDoubt(); d.moving && len(d.zeros) > 0 {
+	if d.endDoubt(); d.moving && (d.punctual || len(d.zeros) > 2*media.Parts && d.keepsPace()) {
 		d.date(d.first, false)
 	} else if d.moving {
 		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
