@@ -213,3 +213,13 @@ func TestBugTagsAreFollowedInParametersThatComeBesideThePictures(t *testing.T) {
 	rig.Must(t, os.WriteFile(file, flv, 0o600))
 	fetched(t, file, 2).wantBars(t, 2, 8)
 }
+
+func TestBugHDRThatOnlyALiveURLsContainerDeclaresIsFollowed(t *testing.T) {
+	t.Parallel()
+	pq := fileOf(t, "mp4", bars(640, 360, "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:t=smpte2084:p=bt2020:m=2020_ncl:r=tv,format=yuv420p10le"+noTags)+x265)
+	m, live, _ := served(t, "/live", "-re -stream_loop -1 -i "+pq+
+		" -c copy -color_range tv -colorspace bt2020nc -color_primaries bt2020 -color_trc smpte2084 -f matroska -cluster_time_limit 100", 1)
+	if m.wantBars(t, 1, 14); !live {
+		t.Error("it is taken for a recording")
+	}
+}

@@ -34,6 +34,8 @@ type dater struct {
 	steady bool
 	// gains says that its newest date is final, though it is still sending a backlog from before any date.
 	gains bool
+	// starved says that its pictures have long been waiting for the encoder. So what makes them later is known to be no lost time.
+	starved bool
 	// punctual says that its parts keep to a timetable, so that their first date is final at once.
 	punctual bool
 }
@@ -56,7 +58,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	}
 	if young && seq <= d.finalAt {
 		seq = d.first
-	} else if d.catchesUp() && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
+	} else if (d.starved || d.catchesUp()) && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
 		return
 	}
 	was := d.dates.FilmedAt(media.Position(0).Until(at))

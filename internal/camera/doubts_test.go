@@ -167,3 +167,17 @@ func TestBugACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts(t *te
 		}
 	}
 }
+
+// The encoder makes 4 s of video in 5.
+func TestBugAStarvedEncoderDatesByTheStamps(t *testing.T) {
+	s := newShoot()
+	s.film(t, 60, 0)
+	for part := range 300 {
+		s.dater.starved = time.Duration(part)*media.PartTime >= movingTime-media.Parts*media.PartTime
+		s.audit.unsure = s.dater.starved
+		s.film(t, 1, time.Duration(part)*media.PartTime/4)
+	}
+	if misdated, _, _ := judgeDates(s.feed, s.truth); misdated > 0 {
+		t.Errorf("%v are misdated", misdated)
+	}
+}

@@ -118,7 +118,7 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 	case playlist.Is(start):
 		hangUp()
 		return w.play(ctx, d, w.document)
-	case d.Told.Live:
+	case d.Told.Live, r.answer.ContentLength >= endlessBytes && decode.IsMultipart(start):
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:
 		return d.Stream(ctx, body)
 	case !tracks.Splits(start) && r.answer.ContentLength > 0: // ffmpeg may have to seek in it

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -66,4 +68,25 @@ func TestBugAShortRecordingThatStatesNoDurationPlaysAgain(t *testing.T) {
 	if err := playOnce(t, in, seen, 2); !errors.Is(err, errEnough) {
 		t.Errorf("the second round ended early: %v", err)
 	}
+}
+
+// endless plays 2 s of a camera with no stamps and 10 pictures a second, whose server states a length that it never reaches.
+func endless(t *testing.T, format, begins string) (m movie) {
+	pictures := strings.Split(string(ff(t, nil, flashes+"-t 30 -vf fps=10 -pix_fmt yuvj420p -f "+format+" -")), begins)[1:]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "2147483647")
+		for i, began := 0, time.Now(); i < len(pictures) && sleep.For(r.Context(), time.Duration(i)*time.Second/10-time.Since(began)); i++ {
+			fmt.Fprint(flusher{w}, begins, pictures[i])
+		}
+	}))
+	defer server.Close()
+	if err := toldCoder(decode.Told{}).run(t.Context(), httpInput(server.URL+"/video"), m.record(2)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	return m
+}
+
+func TestBugMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
+	t.Parallel()
+	endless(t, "mpjpeg", "--ffmpeg").wantInStep(t, 2, 1)
 }

@@ -469,6 +469,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](T45-4-long-store.md) | T45-4: a camera with over 12 s in store was paced as a recording | Mended |
 | [Cameras](T43-7-turned-fields.md) | T43-7: an interlaced clip that was turned by a quarter stayed combed | Mended |
 | [Cameras](n-camera-lone-stamp.md) | Sound fell silent after a change of its sample rate | Mended |
+| [Cameras](n-camera-starved-dates.md) | An encoder that was short of processor time dated late | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
 | [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** for a manifest with no timeline |
 | [N-camera-6](n-camera-6-restart-replays-a-playlist.md) | A restarted encoder played an ended playlist again | Mended, but **open** for one that never saw it grow |

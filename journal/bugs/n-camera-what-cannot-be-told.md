@@ -9,7 +9,25 @@ A review of the manual and the history listed these. In each, two sources that n
 | N-camera-4 | MPEG-TS that has lost whole packets at its start, and a capture that began there | They are the same file. To refuse all that begin between key frames would refuse most captures. [A lost middle](n-camera-lost-middle.md) does show. |
 | N-camera-6 | An ended playlist with no type that lists all from its first segment, and a recording | They are the same files. `source_kind` tells them apart: `TestBugAnEndedPlaylistIsWhatTheVenueFileSays`. To demand it would stop recordings that play today. |
 
-A hidden gap of under 0.2 s is a case of [T8-5 and T14-2](T8-5-gap-longer-than-its-stamps.md).
+A hidden gap of under 0.2 s is a case of [T8-5 and T14-2](T8-5-gap-longer-than-its-stamps.md): until a delay is caught up, it arrives just as the gap does. `TestBugAHiddenGapOfUnderAFifthOfASecondIsDatedByTheClock`
+
+## N-camera-2
+
+Tried, in the commit "timeline: try judging steps of the sound from 45 ms on, by the tracks' first lag". These are the simulated cameras, of 18 in each row, that end out of step after a step of 60 or 80 ms.
+
+| The step | Believed, as now | Judged by the clock | Likewise, unless it restores the first lag |
+|---|---|---|---|
+| Is wrong, ahead | 18 | 9 | 9 |
+| Is wrong, back | 18 | 0 | 0 |
+| Puts a drift right, back | 0 | 18 | 0 |
+| Puts a wrong start right, back | 0 | not run | 18 |
+
+Each rule only moves the error to a camera that corrects itself, so it was taken out.
+
+## N-camera-3
+
+Tried, in the commit "camera: try keeping the date of any source that drops early, in doubt". Five short sources were dated 0.5 to 2.4 s late, and would have put another instant into other cameras' cuts. It was taken out.
+Part of that is the encoder's own backlog, which dating by when the bytes arrive would remove. That has not been tried. The camera's own would remain.
 
 ## T28-3
 

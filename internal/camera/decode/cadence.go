@@ -30,8 +30,11 @@ type cadence struct {
 // then a byte with its top bit set.
 func isCounted(start []byte) bool {
 	code := bytes.TrimLeft(start, "\x00")
-	return bytes.HasPrefix(start, []byte("--")) || isBare(start) && (code[0] != 1 || len(code) > 1 && code[1] < 0x80)
+	return IsMultipart(start) || isBare(start) && (code[0] != 1 || len(code) > 1 && code[1] < 0x80)
 }
+
+// IsMultipart tells whether a stream begins as multipart JPEG does, which only cameras send.
+func IsMultipart(start []byte) bool { return bytes.HasPrefix(start, []byte("--")) }
 
 // findCadence reads a camera ahead until it has shown one. ffmpeg opens it with some options.
 func (d *Decoder) findCadence(ctx context.Context, stream *readAhead, options ...string) {
