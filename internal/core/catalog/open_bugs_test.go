@@ -28,17 +28,3 @@ func TestBugAShortNameDeletesNothingWhileNoRunningNodeKnowsItsOtherReplay(t *tes
 		t.Error("it is deleted")
 	}
 }
-
-func TestBugAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge(t *testing.T) {
-	if knownbug.Fails(t, "T50-4", "its shift is") {
-		return
-	}
-	c, late := alone(), now.Add(media.Abandoned)
-	c.Numbered(late, &media.Statement{ID: media.ID{Feed: "main", Take: 1}, Kind: media.Live}, media.Numbering{Breaks: 1, Shift: 1800})
-	if err := sendSeq(c, late, 1, 0); err != nil {
-		t.Fatal(err)
-	}
-	if shift := c.Cameras()[0].Numbering.Shift; shift != 1800 {
-		t.Errorf("its shift is %d", shift)
-	}
-}

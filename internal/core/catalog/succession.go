@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,20 +38,27 @@ func (c *Catalog) UnsavedSuccessions(saved Successions) (_ Successions, due bool
 	return nil, false
 }
 
-// RestoreSuccessions takes in what an earlier process saved.
+// RestoreSuccessions takes in what an earlier process saved. This one may have numbered meanwhile, so each figure only rises.
 func (c *Catalog) RestoreSuccessions(saved Successions) {
 	for feed, s := range saved {
-		if have := c.successions[feed]; cmp.Or(s.Numbering.Compare(have.Numbering), s.Next-have.Next) > 0 {
-			s.Next += 2 * saveEvery
-			c.successions[feed] = s
+		have := c.successions[feed]
+		if s.Numbering.Compare(have.Numbering) <= 0 {
+			if s.Next <= have.Next {
+				continue
+			}
+			s.Numbering = have.Numbering
 		}
+		s.Next, s.Whole = max(s.Next+2*saveEvery, have.Next), max(s.Whole, have.Whole)
+		c.successions[feed] = s
 	}
 }
 
-// Numbered takes in a link's word of a camera, which origins have signed. This one's disk may be old or empty. It counts only just after the
-// start, or a stolen link could have the feed shifted again and again, by a standby that is ahead.
+// Numbered takes in a link's word of a camera, which origins have signed. This one's disk may be old or empty. A word that is repeated
+// adds nothing. But a standby that is ahead gives new ones all the time, by which a stolen link could have the feed shifted again and again.
+// So how far a take has got that is known here counts only just after the start.
 func (c *Catalog) Numbered(now time.Time, s *media.Statement, n media.Numbering) {
-	if front := s.Front + n.Shift; s.Kind == media.Live && s.Removal == media.Kept && now.Sub(c.started) < media.Abandoned {
+	known := c.find(s.ID) != nil && n.Compare(c.successions[s.Feed].Numbering) <= 0
+	if front := s.Front + n.Shift; s.Kind == media.Live && s.Removal == media.Kept && (!known || now.Sub(c.started) < media.Abandoned) {
 		c.RestoreSuccessions(Successions{s.Feed: {media.Sequence{Take: s.Take, Numbering: n, Next: front, Whole: front}, s.Order}})
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -118,5 +119,53 @@ func TestOriginsThatShiftATakeByOtherAmountsComeToAgree(t *testing.T) {
 		if n := linkOf(c).last[ofA.ID()].Numbering; n != (media.Numbering{Breaks: 1, Shift: 102}) {
 			t.Errorf("a new edge is told %+v", n)
 		}
+	}
+}
+
+func TestBugAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge(t *testing.T) {
+	c, late := alone(), now.Add(media.Abandoned)
+	c.Numbered(late, &media.Statement{ID: media.ID{Feed: "main", Take: 1}, Kind: media.Live}, media.Numbering{Breaks: 1, Shift: 1800})
+	if err := sendSeq(c, late, 1, 0); err != nil {
+		t.Fatal(err)
+	}
+	if shift := c.Cameras()[0].Numbering.Shift; shift != 1800 {
+		t.Errorf("its shift is %d", shift)
+	}
+}
+
+// The origin has numbered two takes by itself before an edge tells of an earlier one. The edge then says the same again and again.
+func TestBugALateEdgesNumbersCountOnceAndTakeNoneBack(t *testing.T) {
+	for _, told := range []struct {
+		front int
+		media.Numbering
+	}{{front: 1800}, {20, media.Numbering{Breaks: 1, Shift: 1800}}, {20, media.Numbering{Breaks: 2, Shift: 10}}, {front: 20}} {
+		c, late := alone(), now.Add(2*media.Abandoned)
+		if err := errors.Join(sendSeq(c, late, 2, 500), sendSeq(c, late, 3, 0)); err != nil {
+			t.Fatal(err)
+		}
+		var first media.Numbering
+		for seq := 1; seq < 4; seq++ {
+			c.Numbered(late, &media.Statement{ID: media.ID{Feed: "main", Take: 1}, Kind: media.Live, Front: told.front}, told.Numbering)
+			if err := sendSeq(c, late, 3, seq); err != nil {
+				t.Fatal(err)
+			}
+			n := c.Cameras()[0].Numbering
+			if first = cmp.Or(first, n); n != first || seq+n.Shift < max(502, told.front+told.Shift) || n.Breaks < told.Breaks {
+				t.Errorf("after %+v, seq %d is numbered by %+v, and seq 1 by %+v", told, seq, n, first)
+			}
+		}
+	}
+}
+
+func TestALateWordOfAStandbyThatIsAheadShiftsNothing(t *testing.T) {
+	c, late := alone(), now.Add(media.Abandoned)
+	for seq := range 3 {
+		if err := errors.Join(sendSeq(c, late, 2, seq), sendSeq(c, late, 1, 100+seq)); err != nil {
+			t.Fatal(err)
+		}
+		c.Numbered(late, &media.Statement{ID: media.ID{Feed: "main", Take: 1}, Kind: media.Live, Front: 101 + seq}, media.Numbering{})
+	}
+	if d := c.Cameras()[0]; d.Take != 2 || d.Numbering.Breaks > 0 {
+		t.Errorf("%v is numbered by %+v", d.ID(), d.Numbering)
 	}
 }
