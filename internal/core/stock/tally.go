@@ -17,8 +17,11 @@ type tally struct {
 	toldAt time.Duration
 }
 
-// requests has the times of a viewing's first and last.
-type requests struct{ first, last time.Duration }
+// requests has the times of a viewing's first and last, and whether it has been in a tally.
+type requests struct {
+	first, last time.Duration
+	told        bool
+}
 
 // A ticket may have a screen on each of two feeds, so a request for one says nothing of the other. A viewing ends once its feed has not been
 // asked for in endsAfter.
@@ -40,7 +43,7 @@ func (t *tally) ask(now time.Duration, l *link.Link, d Download) {
 	if len(t.Viewings) == plan.MaxTallied {
 		t.First, t.Viewings, t.asked = t.First+1, t.Viewings[1:], t.asked[1:]
 	}
-	t.asked = append(t.asked, requests{now, now})
+	t.asked = append(t.asked, requests{first: now, last: now})
 	t.Viewings = append(t.Viewings, plan.Viewing{Feed: feed, Sought: d.GoesOn, PlayedMs: make([]int, len(l.Ladder))})
 }
 
@@ -67,6 +70,8 @@ func (t *tally) add(now time.Duration, ref media.Ref) {
 }
 
 // tell passes it on if that is due, and begins afresh once the players have gone.
+//
+// A controller dates a viewing's start back by all the time in its first tally. A player is sent its whole buffer at once, so that waits for the second.
 func (t *tally) tell(now time.Duration, l *link.Link, id plan.ViewerID, waitedMs int, gone bool) {
 	if len(t.Viewings) == 0 {
 		return
@@ -79,6 +84,10 @@ func (t *tally) tell(now time.Duration, l *link.Link, id plan.ViewerID, waitedMs
 	told.Viewings = slices.Clone(told.Viewings)
 	for i, v := range told.Viewings {
 		told.Viewings[i].PlayedMs, told.Viewings[i].Ended = slices.Clone(v.PlayedMs), gone || now >= t.asked[i].last+endsAfter
+		if !t.asked[i].told && !told.Viewings[i].Ended {
+			clear(told.Viewings[i].PlayedMs)
+		}
+		t.asked[i].told = true
 	}
 	if l.Tally(told); gone {
 		*t = tally{}
