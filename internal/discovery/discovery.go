@@ -198,8 +198,8 @@ type Rendition struct {
 	Init []byte `json:"init"`
 	// Signed is the origin's manifest of Init, for media.InitRef.
 	Signed []byte `json:"signed"`
-	// Shift is a live segment's HLS number less its seq.
-	Shift int `json:"shift,omitempty"`
+	// Shift is a live segment's HLS number less its seq. Shifts add up, and can pass a 32-bit phone's int.
+	Shift int64 `json:"shift,omitempty"`
 }
 
 // Segments is the answer to GET /v1/feeds/REPLAY/segments.

@@ -312,7 +312,7 @@ func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no such feed or rung", http.StatusNotFound)
 		return
 	}
-	answer(w, Rendition{Init: d.Renditions[rung].Init, Signed: d.Renditions[rung].Signed, Shift: d.Numbering.Shift})
+	answer(w, Rendition{Init: d.Renditions[rung].Init, Signed: d.Renditions[rung].Signed, Shift: int64(d.Numbering.Shift)})
 }
 
 // PicturePattern is the route of ServePicture. A link mounts it apart, under a budget of its own.

@@ -289,7 +289,7 @@ func (g *Gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	v := newViewing(g.viewer.Watch(feed), feed)
 	if g.last != nil && g.last.feed == feed {
 		next := g.last.stop()
-		v.startAt(next, int64(next)*media.Parts)
+		v.startAt(next, next*media.Parts)
 	}
 	g.replace(v)
 	return v, nil

@@ -3,6 +3,8 @@ package gateway
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -45,4 +47,43 @@ func TestBugAGatewayThatRestartsAtOnceGivesNoNumberTwice(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+// firstNumber is the media sequence number at which a new gateway begins, if an edge tells it of some shift.
+func firstNumber(t *testing.T, seq int, shift int64) (number int64) {
+	key, take := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), media.ID{Feed: "main", Take: 1}
+	init, video := oneFrame(t, seq, 1)
+	links := handlers{"link": func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]any{"init": init, "signed": media.Vouch(key, media.InitRef(take, 0), init), "shift": shift})
+	}}
+	g := &Gateway{
+		keys: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}, current: newViewing(1, "main"),
+		links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}},
+	}
+	rig.Must(t, g.receive(t.Context(), arrival{1, media.Header{Ref: take.Ref(seq, 0)}, video}))
+	g.current.describe(false, false)
+	playlist, err := g.current.playlist(t.Context())
+	rig.Must(t, err)
+	_, rest, _ := strings.Cut(playlist.String(), "#EXT-X-MEDIA-SEQUENCE:")
+	if _, err := fmt.Sscan(rest, &number); err != nil || g.current.segment(playlist.First) == nil {
+		t.Fatalf("it cannot play %v", playlist)
+	}
+	return number
+}
+
+// Only a build for 32 bits can fail this.
+func TestBugAShiftOfOver31BitsIsPassedOn(t *testing.T) {
+	for _, shift := range []int64{math.MaxInt32, 1 << 33} {
+		if got := firstNumber(t, 100, shift) - firstNumber(t, 100, 0); got != shift {
+			t.Errorf("a shift of %d moves the numbers by %d", shift, got)
+		}
+	}
+}
+
+// A gateway of v0.5.2 counted segments since 1970 by its clock, and kestrel camera counts them since 2026.
+func TestBugAnUpgradedGatewaysNumbersGoOn(t *testing.T) {
+	filmed := time.Date(2026, time.January, 1, 0, 3, 20, 0, time.UTC)
+	if got, was := firstNumber(t, 100, 0), filmed.Unix()/2; got != was {
+		t.Errorf("the number is %d, and was %d", got, was)
+	}
 }

@@ -86,7 +86,7 @@ func (g *Gateway) seek(ctx context.Context, take media.ID, seq int) (*viewing, *
 		before += parts
 	}
 	v = newViewing(g.viewer.Seek(take.String(), viewer.Cue{Take: take.Take, At: time.Duration(from) * plan.SegmentTime}), take.String())
-	v.startAt(from, int64(before))
+	v.startAt(int64(from), int64(before))
 	v.replay, v.length = true, len(listed.Parts)
 	g.replace(v)
 	return v, v.segment(seq), nil

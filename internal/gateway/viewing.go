@@ -18,6 +18,9 @@ const (
 	window = 8
 	// ahead is how many segments of a replay may be asked for before they have begun. ffmpeg asks for the next before it reads the last.
 	ahead = 2
+	// numberZero is the media sequence number of a camera's number 0: the segments from 1970 to 2026, when kestrel camera's seqs begin.
+	// A player then gets about the same numbers from a gateway of any release.
+	numberZero = 883_612_800
 )
 
 var errCutShort = errors.New("the viewing stopped before the segment was whole")
@@ -37,11 +40,12 @@ type viewing struct {
 	remuxer remuxer
 	last    media.Header         // of the last part that was added
 	inits   map[plan.Rung][]byte // of its take
-	shift   int                  // likewise
+	shift   int64                // likewise
 
 	mu       sync.Mutex // guards the fields below, and the segments
 	changed  sync.Cond
-	first    int        // the number of segments[0]
+	first    int        // the number of segments[0], less base
+	base     int64      // keeps first within 32 bits
 	segments []*segment // of which so many have begun
 	begun    int
 	// take is the newest, and length is a replay's number of segments. Both are an origin's word.
@@ -68,14 +72,16 @@ func newViewing(id int, feed string) *viewing {
 }
 
 // startAt gives a new viewing its first number, and the time stamp of so many parts.
-func (v *viewing) startAt(number int, parts int64) { v.first, v.remuxer.parts = number, parts }
+func (v *viewing) startAt(number, parts int64) {
+	v.base, v.first, v.remuxer.parts = number-number%media.MaxSeq, int(number%media.MaxSeq), parts
+}
 
 // join is for a camera's part, before that is added. A player ignores a number that it has passed, so the first segment gets the number
 // that it has on the edges. No two begin in one seq, so a gateway's numbers never run ahead of those, and the next gateway's never go back.
 func (v *viewing) join(at media.Position) {
 	v.change(func() {
-		if number := at.Seq() + v.shift; v.begun == 0 && number >= v.first {
-			v.startAt(number, int64(number)*media.Parts+int64(at.Index()))
+		if number := int64(at.Seq()) + v.shift; v.begun == 0 && number >= v.base+int64(v.first) {
+			v.startAt(number, number*media.Parts+int64(at.Index()))
 		}
 	})
 }
@@ -89,8 +95,8 @@ func (v *viewing) change(edit func()) {
 }
 
 // stop returns the number after the last segment's.
-func (v *viewing) stop() (next int) {
-	v.change(func() { v.stopped, next = true, v.first+v.begun })
+func (v *viewing) stop() (next int64) {
+	v.change(func() { v.stopped, next = true, v.base+int64(v.first+v.begun) })
 	return next
 }
 
@@ -187,7 +193,7 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 		if missing = v.missing || v.ended && !v.ready; !missing { // or a player that tries again would keep the gateway from the name's next take
 			v.asked = time.Now()
 		}
-		playlist = hls.Media{First: v.first, Count: v.begun, Suffix: ".ts", Ended: v.ended}
+		playlist = hls.Media{First: v.first, Shift: numberZero + v.base, Count: v.begun, Suffix: ".ts", Ended: v.ended}
 		for _, s := range v.segments {
 			playlist.Filled = append(playlist.Filled, s.length)
 		}

@@ -66,7 +66,7 @@ type Media struct {
 	InitURI      string // empty for MPEG-TS
 	Folder       string // goes before InitURI and each segment's name
 	// Shift is added to a segment's number to make its media sequence number.
-	Shift int
+	Shift int64
 	// Discontinuities counts those before the first segment, and Discontinuous says that the last is right before it.
 	Discontinuities int
 	Discontinuous   bool
@@ -118,7 +118,9 @@ func (m Media) partURI(number, index int) string {
 }
 
 // End is the position after the playlist's last part, by media sequence number.
-func (m Media) End() media.Position { return media.PositionOf(m.First+m.Shift+m.Count, m.Begun) }
+func (m Media) End() media.Position {
+	return media.PositionOf(m.First+m.Count, m.Begun) + media.Position(m.Shift)*media.Parts
+}
 
 // duration is that of the segment at an index.
 func (m Media) duration(i int) time.Duration {
@@ -137,7 +139,7 @@ const partsListed = 2
 
 func (m Media) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), m.First+m.Shift)
+	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), int64(m.First)+m.Shift)
 	if m.HoldBack > 0 {
 		fmt.Fprintf(&b, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%v\n",
 			m.HoldBack.Seconds(), m.partTime().Seconds())

@@ -396,6 +396,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T44-4](T44-4-etcd-certificate.md) | A refused certificate of etcd was named nowhere | Mended |
 | [T46-1](T46-1-what-the-new-report-broke.md) | What the report from facts broke (also T46-2, T46-3) | Mended |
 | [N-report-2](n-report-2-stall-that-was-given-up.md) | A stall that the fan gave up on was never reported | Mended |
+| [N-stock-report](n-stock-report-last-event.md) | A stock player that came just after a new event counted in the last one too | Mended |
 | [N-leader-1](n-leader-1-replaced-as-a-cut-heals.md) | A healthy leader was replaced when a cut healed | Mended |
 | [T49-1](T49-1-renumbered-controller.md) | A controller that a reload gave another address lost its fellows or its proof (also T49-3) | Mended |
 | [N-desk-12](n-desk-12-waking-controller-blames-another.md) | A controller that had just woken called a healthy one unwell | Mended |
@@ -516,7 +517,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restarted, the earlier of two encoders could have the feed | Mended |
 | [T29-2, T34-5](T29-2-edges-number-differently.md) | A restarted edge numbered a camera's segments differently | Mended |
 | [T48-3](T48-3-returning-origin-renumbers.md) | An origin that returned alone took HLS numbers back | Mended |
-| [T50-4](T48-3-returning-origin-renumbers.md) | So does one with an empty disk that hears no edge for 30 s | **Open** |
+| [T50-4](T48-3-returning-origin-renumbers.md) | So does one with an empty disk that hears no edge for 30 s | Mended |
 | [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |
 | [T36-3](T36-3-expiry-during-a-backup.md) | A replay that expired during a backup kept a restored origin unready | Mended |
 | [T36-2](T36-2-two-plays-as-one.md) | Two plays with one name were listed as one | Mended |
@@ -561,7 +562,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T41-1, N-link-10](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link gave out too many places (also T41-2) | Mended, but for an edge that dies meanwhile |
 | [T45-2](T45-2-replaced-take-ends-now.md) | A fan who rewinds past a restart skips ahead, and is told a wrong time | Mended |
 | [T49-2](T49-2-public-by-reload.md) | Apps do not learn a public address that a reload has changed | Mended |
-| [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | An upgrade step |
+| [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | Mended for `kestrel camera`'s feeds |
+| [N-gateway-1](n-gateway-1-shift-of-over-31-bits.md) | An app on a 32-bit phone lost a camera whose HLS numbers had passed 2^31 | Mended |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
 | [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |

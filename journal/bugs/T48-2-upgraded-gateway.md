@@ -8,8 +8,10 @@ v0.5.2 numbered by Unix time, which is far above any seq.
 
 ## Fix and cost
 
-It happens once, and the changelog says to open the player anew. An offset would exist only for that moment, and would still be a few segments short.
+`kestrel camera` counts its seqs by the clock from 2026, so the gateway adds the segments from 1970 until then to the media sequence number. The numbers then fall short by the venue's delay, which a player waits out, and a rollback takes them a little forward.
+
+Another maker's encoder that counts from 0 still needs the player opened anew. An offset above every old number would cover that, but would take every feed's numbers back at a rollback.
 
 ## Test
 
-None.
+`TestBugAnUpgradedGatewaysNumbersGoOn`

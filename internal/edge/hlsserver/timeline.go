@@ -179,7 +179,7 @@ func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Ta
 	for l.Take != t.shownTake && m.Count > 1 && t.hasShown(m) { // the newest stays, since the encoders' clocks may differ
 		m.First, m.Count, m.Filled = m.First+1, m.Count-1, m.Filled[1:]
 	}
-	m.Shift, m.Discontinuities, m.Discontinuous = n.Shift, n.Breaks, n.Breaks > 0 && m.First == n.From
+	m.Shift, m.Discontinuities, m.Discontinuous = int64(n.Shift), n.Breaks, n.Breaks > 0 && m.First == n.From
 	switch {
 	case m.Count > 0 && m.End() >= t.shown.End():
 		t.shown, t.shownTake, t.first = m, l.Take, m.First+n.Shift
