@@ -77,6 +77,7 @@ func TestBugAReloadChangesEveryPortWhileFansWatch(t *testing.T) {
 	change(&h.venue.Origins[0].Address, &h.venue.Origins[1].Address)
 	h.reloadAll()
 	h.awaitSpare("c0", "c1", "o0", "o1")
+	h.seat(h.Ticket(3), 0)
 	h.wantPlaying(t, 1)
 	for _, address := range old {
 		if conn, err := net.Dial("tcp", address); err == nil {

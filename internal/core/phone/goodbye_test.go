@@ -39,6 +39,23 @@ func TestBugAStallThatTheFanGaveUpOnIsToldOnTheNextConnection(t *testing.T) {
 	h := newHall(t, 1, replay(1, 30))
 	h.tap("main")
 	h.run(3 * time.Second)
+	h.links[0].paused = true
+	h.run(20 * time.Second)
+	h.tap("")
+	h.run(8 * time.Second)
+	told, _ := h.tallied()
+	h.disconnect(h.links[0])
+	h.links[0].paused = false
+	if h.run(time.Minute); told[0].WaitedMs < 10_000 {
+		t.Errorf("it told of %+v", told)
+	}
+}
+
+func TestBugAViewingsEndIsToldAgainOnTheNextConnection(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, replay(1, 30))
+	h.tap("main")
+	h.run(3 * time.Second)
 	h.tap("")
 	h.run(8 * time.Second) // the phone cannot know that these tallies are lost
 	told, _ := h.tallied()
