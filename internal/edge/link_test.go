@@ -43,6 +43,7 @@ func (*oneSegment) Expects(media.Ref) bool              { return true }
 func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
 func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
 
+func (*oneSegment) After(media.ID) []byte   { return nil }
 func (*oneSegment) Dissent(media.ID) []byte { return nil }
 
 func (*oneSegment) Latest() []byte { return nil }

@@ -8,7 +8,7 @@ Links time only a camera's present take. A phone that sought an earlier one took
 
 ## Fix and cost
 
-The phone times such a take by the difference between its statement and the present take's. After two restarts within the window, playing on still leaves out the take between them, and says so.
+The phone times such a take by the difference between its statement and the present take's. [Two restarts](n-fan-rewind-two-restarts.md) needed more.
 
 ## Test
 

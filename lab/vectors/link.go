@@ -276,6 +276,9 @@ func (l *link) statements(named media.Take) [][]byte {
 	if l.thin {
 		return [][]byte{signed, restartedAt(id, at-l.between(0, 5*time.Second))}
 	}
+	if m.Take != 0 && m.Take+1 < named { // in turns, the take that is watched and the next
+		return [][]byte{signed, statementAt(media.ID{Feed: id.Feed, Take: m.Take + media.Take(at/plan.Slot%2)}, at, media.Kept)}
+	}
 	return [][]byte{signed}
 }
 

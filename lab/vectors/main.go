@@ -199,6 +199,9 @@ func (e *evening) seek(name string) {
 	if e.thin && e.IntN(2) == 0 && feed.Kind == media.Live { // into what the restarted origin holds, in slow motion
 		c.At, c.Speed, c.In = media.Position(0).Until(media.PositionOf(feed.End.Seq()-e.IntN(8), 0)), plan.HalfSpeed, 0
 	}
+	if c.Take == feed.Take-1 && feed.Kind == media.Live && c.Speed == plan.FullSpeed && !c.Live { // past two restarts
+		c.Take--
+	}
 	e.phone.Seek(e.now, name, c)
 	e.record(step{Do: "seek", Feed: name, Cue: &cue{c.Take, c.At.Milliseconds(), c.Speed, c.Live, c.In}})
 }

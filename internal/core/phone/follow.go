@@ -90,8 +90,12 @@ func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
 		v.left[v.Feed.Take] = v.played
 		v.Drop(0, n)
 		staysBehind, filmed := v.Rewound && v.Started && v.Feed.Kind == media.Live, v.Feed.FilmedAt(v.Next)
-		v.Feed = v.takes.Describe(c.Now, proto.Feed{Take: v.takes.Current}, ps)
-		v.played, v.Cued, v.takes.TrustedUntil = v.left[v.Feed.Take], false, 0
+		next := v.takes.Current
+		if staysBehind {
+			next = v.takes.After(v.Feed.Take)
+		}
+		v.Feed = v.takes.Describe(c.Now, proto.Feed{Take: next}, ps)
+		v.played, v.Cued, v.takes.TrustedUntil = v.left[next], next != v.takes.Current, 0
 		seq := v.liveStart(c.Now, aim)
 		if same := v.Feed.End - media.Position((v.Feed.EndAt-filmed)/media.PartTime); staysBehind {
 			seq = min(seq, max(same.Seq(), v.Feed.Oldest))
@@ -125,14 +129,14 @@ func (v *viewing) superseded() bool {
 	return v.Feed.Take != 0 && !chosen && v.takes.Supersedes(v.Feed.Take)
 }
 
-// leaves tells whether to go to the feed's current take now. What is in hand is played first, unless it is in doubt.
+// leaves tells whether to go to a later take now. What is in hand is played first, unless it is in doubt.
 func (v *viewing) leaves(c *clock.Clock) bool {
 	switch {
 	case v.superseded():
 		return v.doubted || !v.HasNext()
 	case !v.takes.Supersedes(v.Feed.Take) || v.Feed.Kind == media.Replay && v.Started:
 		return false
-	case v.Started:
+	case v.played > 0:
 		return c.Reached(v.Due)
 	}
 	return c.Reached(v.Due + leaveAfter)

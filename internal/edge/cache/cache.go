@@ -298,6 +298,12 @@ func (c *Cache) Dissent(id media.ID) []byte {
 	return c.core.Dissent(id)
 }
 
+// After implements link.Store.
+func (c *Cache) After(id media.ID) []byte {
+	defer c.lock()()
+	return c.core.After(id)
+}
+
 // Cameras implements link.Store.
 func (c *Cache) Cameras() []proto.Camera {
 	defer c.lock()()

@@ -26,6 +26,7 @@ type view struct {
 
 	feeds                memo[string, proto.Feed]
 	statements, dissents memo[media.ID, []byte]
+	afters               memo[media.ID, []byte]
 	known                memo[media.ID, bool]
 	weights              memo[media.Ref, float64] // at rung 0
 	parts                memo[media.Ref, held]
@@ -44,6 +45,7 @@ type held struct {
 func (c *Cache) View(worker int) View {
 	v := &view{Cache: c, worker: worker}
 	v.feeds.ask, v.statements.ask, v.dissents.ask, v.known.ask = c.core.Feed, c.core.Statement, c.core.Dissent, c.core.Knows
+	v.afters.ask = c.core.After
 	v.weights.ask = func(ref media.Ref) float64 { return c.core.Weight(ref.ID(), ref.Seq) }
 	v.parts.ask = func(ref media.Ref) (h held) {
 		h.parts, h.fetched = c.core.Parts(v.now, ref)
@@ -59,6 +61,7 @@ func (v *view) Advance(now time.Duration) []media.Ref {
 	v.feeds.renew(now)
 	v.statements.renew(now)
 	v.dissents.renew(now)
+	v.afters.renew(now)
 	v.known.renew(now)
 	if now >= v.renewAt {
 		v.renewAt = now + renewEvery
@@ -76,6 +79,7 @@ func (v *view) Advance(now time.Duration) []media.Ref {
 func (v *view) Feed(name string) proto.Feed    { return v.feeds.get(v, name) }
 func (v *view) Statement(name media.ID) []byte { return v.statements.get(v, name) }
 func (v *view) Dissent(id media.ID) []byte     { return v.dissents.get(v, id) }
+func (v *view) After(id media.ID) []byte       { return v.afters.get(v, id) }
 func (v *view) Knows(id media.ID) bool         { return v.known.get(v, id) }
 
 func (v *view) Weight(id media.ID, seq int) float64 { return v.weights.get(v, id.Ref(seq, 0)) }

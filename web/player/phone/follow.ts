@@ -44,8 +44,9 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
   if (leaves(v, c)) {
     v.left.set(v.feed.take, v.played);
     const [staysBehind, filmed] = [v.rewound && v.started && v.feed.kind === Kind.Live, filmedAt(v.feed, v.next)];
-    v.feed = v.takes.describe(c.now, { ...NO_FEED, take: v.takes.current }, paths);
-    [v.segments, v.played, v.cued, v.takes.trustedUntil] = [[], v.left.get(v.feed.take) ?? 0, false, 0];
+    const take = staysBehind ? v.takes.after(v.feed.take) : v.takes.current;
+    v.feed = v.takes.describe(c.now, { ...NO_FEED, take }, paths);
+    [v.segments, v.played, v.cued, v.takes.trustedUntil] = [[], v.left.get(take) ?? 0, take !== v.takes.current, 0];
     const same = Math.max(seqOf(v.feed.end - div(v.feed.endAt - filmed, PART_TIME)), v.feed.oldest);
     return v.skip(
       Math.max(Math.min(liveStart(v, c.now, aim), staysBehind ? same : Infinity), seqOf(v.played + PARTS - 1)),
@@ -72,7 +73,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
 function leaves(v: Viewing, c: Clock): boolean {
   if (v.superseded) return v.doubted || !v.hasNext;
   if (!v.takes.supersedes(v.feed.take) || (v.feed.kind === Kind.Replay && v.started)) return false;
-  return c.reached(v.started ? v.due : v.due + LEAVE_AFTER);
+  return c.reached(v.played ? v.due : v.due + LEAVE_AFTER);
 }
 
 const informed = (v: Viewing, c: Clock, paths: Paths): boolean => paths.answered() || c.reached(v.due + LEAVE_AFTER);

@@ -44,6 +44,15 @@ func (d *Directory) Before(camera string) []*Take {
 	return takes
 }
 
+// After is the signed statement of the take in Before that ended next after another, or nil.
+func (d *Directory) After(id media.ID) []byte {
+	takes := d.Before(id.Feed)
+	if i := slices.Index(takes, d.kept[id]); i > 0 {
+		return takes[i-1].signed
+	}
+	return nil
+}
+
 // lasts is for how long the origins keep a live take that has been replaced and is silent.
 func (t *Take) lasts() time.Duration {
 	if t.Stated == nil {

@@ -20,6 +20,7 @@ func (OneCamera) Knows(media.ID) bool                                 { return t
 func (OneCamera) Expects(ref media.Ref) bool                          { return ref.Seq < 10 }
 func (OneCamera) Weight(media.ID, int) float64                        { return 1 }
 func (OneCamera) Fetch(time.Duration, media.Ref) bool                 { return true }
+func (OneCamera) After(media.ID) []byte                               { return nil }
 func (OneCamera) Dissent(media.ID) []byte                             { return nil }
 func (OneCamera) Latest() []byte                                      { return nil }
 func (OneCamera) Cameras() []proto.Camera                             { return nil }

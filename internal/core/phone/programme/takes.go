@@ -2,6 +2,7 @@ package programme
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -127,6 +128,17 @@ func (ts *takes) expire(take media.Take) {
 // Supersedes tells whether the name stands for another take than this, and one that can be played.
 func (ts *takes) Supersedes(take media.Take) bool {
 	return ts.Current != 0 && ts.Current != take && !ts.Removed(ts.Current)
+}
+
+// After is the take that ended next after a superseded one, or else the current one.
+func (ts *takes) After(take media.Take) media.Take {
+	own, next := ts.Stated[take], ts.Stated[ts.Current]
+	for _, other := range slices.Sorted(maps.Keys(ts.Stated)) {
+		if s := ts.Stated[other]; own != nil && s.Kind == media.Live && s.Removal == media.Kept && own.AsOf < s.AsOf && s.AsOf < next.AsOf {
+			next = s
+		}
+	}
+	return next.Take
 }
 
 // Fits tells whether a link's word on a take agrees with what is signed. It can then misplace a camera by a segment at most. One

@@ -113,6 +113,14 @@ export class Takes {
     return this.current !== 0 && this.current !== take && !this.removed(this.current);
   }
 
+  after(take: number): number {
+    const [own, current] = [this.stated.get(take), this.stated.get(this.current)!];
+    const between = [...this.stated.values()].filter(
+      (s) => own && this.kept(s.take)?.kind === Kind.Live && own.asOf < s.asOf && s.asOf < current.asOf,
+    );
+    return (between.sort((a, b) => a.asOf - b.asOf || a.take - b.take)[0] ?? current).take;
+  }
+
   fits({ take, kind, end }: Feed): boolean {
     const s = this.kept(take);
     return s?.kind === kind && (kind === Kind.Replay || seqOf(end) === s.front || seqOf(end) === s.front - 1);
