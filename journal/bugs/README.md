@@ -561,6 +561,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T44-5](T44-5-undo-by-barcode.md) | A long barcode does not undo its ticket's revocation | Mended |
 | [T41-1, N-link-10](T41-1-too-many-places-with-no-plans.md) | With no plans, an overfull link gave out too many places (also T41-2) | Mended, but for an edge that dies meanwhile |
 | [T45-2](T45-2-replaced-take-ends-now.md) | A fan who rewinds past a restart skips ahead, and is told a wrong time | Mended |
+| [N-fan-taps](n-fan-taps-flood.md) | Links hung up on a page that changed camera too fast | Mended on the page |
+| [N-fan-rewind](n-fan-rewind-two-restarts.md) | A fan who rewound past two restarts skipped the take between them | Mended |
 | [T49-2](T49-2-public-by-reload.md) | Apps do not learn a public address that a reload has changed | Mended |
 | [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | Mended for `kestrel camera`'s feeds |
 | [N-gateway-1](n-gateway-1-shift-of-over-31-bits.md) | An app on a 32-bit phone lost a camera whose HLS numbers had passed 2^31 | Mended |

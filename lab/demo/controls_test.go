@@ -134,6 +134,7 @@ func film(lens io.Writer) {
 // frame is a picture that was shown At some millisecond, with the Clock that is in it.
 type frame struct {
 	At, Clock float64
+	StampMs   float64 // is its media time in its take
 	Height    int
 	Source    string
 	Presented int // counts the pictures that went to the screen, whether or not the page was told of each

@@ -4,8 +4,13 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // picture keeps a screenshot among the test's artifacts.
@@ -21,10 +26,10 @@ func TestBugThePageSaysWhereInTimeItIs(t *testing.T) {
 	f.do(t, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(t))
 	f.do(t, "eval", "spy.wire = null, spy.clock = true")
 	f.awaitPlay(t, 15)
-	usualMs := f.behindMs(t) // the venue's delay, and the encoder's
+	t.Logf("it is %.0f ms behind the camera, of which it has lost %.0f", f.behindMs(t), f.lostMs(t))
 	f.tell(t, []step{
-		{"quick changes of camera stay live", func(t *testing.T) { f.hopsAndStaysLive(t, usualMs) }},
-		{"a picture that has fallen behind is not called live", func(t *testing.T) { f.fallsBehind(t, usualMs) }},
+		{"quick changes of camera stay live", f.hopsAndStaysLive},
+		{"a picture that has fallen behind is not called live", f.fallsBehind},
 		{"a double tap on a camera keeps the rewound place", f.tapsTwice},
 		{"it says so when a paused instant has left the window", f.outstaysTheWindow},
 		{"a damaged ticket leaves the good one", f.scansDamagedTickets},
@@ -34,7 +39,18 @@ func TestBugThePageSaysWhereInTimeItIs(t *testing.T) {
 // liveSlackMs is how much further behind than usual the page may call live, with a little for the measuring.
 const liveSlackMs = 1500 + 200
 
-func (f fan) hopsAndStaysLive(t *testing.T, usualMs float64) {
+// lostMs is how much further behind its camera the screen is than the venue's delay and the encoder's put it. The origins tell the
+// encoder's. A first reading could not stand for either: a tap starts up to 0.75 s nearer than the venue's, and the encoder's varies.
+func (f fan) lostMs(t *testing.T) float64 {
+	cameras, err := f.Origins.Cameras(t.Context())
+	rig.Must(t, err)
+	watched := eval[string](t, f.browser, `cameras.querySelector("[aria-pressed=true]").dataset.feed`)
+	c := cameras[slices.IndexFunc(cameras, func(c ingest.Camera) bool { return c.Name == watched })]
+	due := media.Position(0).Until(c.End) + media.InstantOf(time.Now()).Sub(c.LastOnAir) - f.Venue.LiveDelay()
+	return float64(due.Milliseconds()) - f.onScreen(t).StampMs
+}
+
+func (f fan) hopsAndStaysLive(t *testing.T) {
 	for _, c := range []struct{ taps, apartMs int }{{10, 300}, {10, 600}, {30, 150}, {100, 30}} {
 		f.do(t, "eval", fmt.Sprintf(`(async () => {
 			for (let i = 0; i < %d; i++) {
@@ -43,23 +59,26 @@ func (f fan) hopsAndStaysLive(t *testing.T, usualMs float64) {
 			}
 		})()`, c.taps, c.apartMs))
 		f.awaitPlay(t, 1)
-		lostMs := f.behindMs(t) - usualMs
+		lostMs := f.lostMs(t)
 		if t.Logf("%+v lost %.0f ms", c, lostMs); lostMs > liveSlackMs {
 			t.Error("that is not live")
 		}
 		f.do(t, "tap", "#live")
 		f.awaitPlay(t, 2)
-		if lostMs := f.behindMs(t) - usualMs; lostMs > liveSlackMs {
+		if lostMs := f.lostMs(t); lostMs > liveSlackMs {
 			t.Errorf("after a tap on Live it has still lost %.0f ms", lostMs)
 		}
+	}
+	if n := eval[int](t, f.browser, "spy.hangUps"); n > 0 {
+		t.Errorf("links hung up on it %d times", n)
 	}
 }
 
 // fallsBehind has the element play at half speed and heed no seek, as on a phone that cannot keep up.
-func (f fan) fallsBehind(t *testing.T, usualMs float64) {
+func (f fan) fallsBehind(t *testing.T) {
 	f.do(t, "eval", `video.playbackRate = 0.5, ["playbackRate", "currentTime"].forEach((name) => Object.defineProperty(video, name,
 		{ configurable: true, get: Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, name).get, set() {} }))`)
-	for f.behindMs(t)-usualMs < liveSlackMs+300 {
+	for f.lostMs(t) < liveSlackMs+300 {
 		time.Sleep(100 * time.Millisecond)
 	}
 	if says := eval[string](t, f.browser, "time.innerText"); says == "Live" {
@@ -68,7 +87,7 @@ func (f fan) fallsBehind(t *testing.T, usualMs float64) {
 	f.picture(t, "behind")
 	f.do(t, "eval", "delete video.playbackRate, delete video.currentTime, live.click()")
 	f.awaitPlay(t, 1)
-	if lostMs := f.behindMs(t) - usualMs; lostMs > liveSlackMs {
+	if lostMs := f.lostMs(t); lostMs > liveSlackMs {
 		t.Errorf("after a tap on Live it has still lost %.0f ms", lostMs)
 	}
 	f.await(t, `time.innerText === "Live"`)

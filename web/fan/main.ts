@@ -32,6 +32,8 @@ const LOST_MS = 6000;
 const STOPPED_MS = 2000;
 /** The least time between two tries to replace a ticket that is refused. */
 const RENEW_MS = 30_000;
+/** The least time between two changes of camera. Each costs a link about six messages, and it hangs up on more than 30 a second. */
+const CHANGE_MS = 250;
 
 const url = new URL(".", location.href).href.slice(0, -1);
 const justEntered = Date.now() < Number(forThisTab?.getItem("entered")) + RENEW_MS;
@@ -51,8 +53,9 @@ let listed: Feed[] = [];
 const earlier = new EarlierTakes();
 /** Where the fan goes back to when a replay ends. */
 const choice = new CameraChoice();
-/** The camera that the fan has tapped, and when, while the change to it waits for a date. Only another pick calls it off. */
-let awaited: { camera: Feed; since: number } | undefined;
+/** The camera that the fan has tapped, while the change to it waits: for its turn, or since some time for a date. Only another pick calls it off. */
+let awaited: { camera: Feed; since?: number } | undefined;
+let nextChangeAt = 0;
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
 /** How to go on, while the page rests. */
@@ -176,21 +179,25 @@ function pick(feed: Feed): void {
 function changeCamera(to: Feed, waitedMs?: number): void {
   const point = playback?.showing();
   const afresh = following() && (stillMs() > STOPPED_MS || watched!.offAir || hasStopped(to, waitedMs));
-  if (afresh || !awaitsDate(point, earlier.of(watched!, point), to, waitedMs)) {
-    awaited = undefined;
+  const tooSoon = performance.now() < nextChangeAt;
+  if (!tooSoon && (afresh || !awaitsDate(point, earlier.of(watched!, point), to, waitedMs))) {
+    [awaited, nextChangeAt] = [undefined, performance.now() + CHANGE_MS];
     choice.keep(to);
     tap(to, to, afresh ? undefined : sameInstant(to));
   } else if (waitedMs === undefined) {
-    awaited = { camera: to, since: performance.now() };
-    setText("now", `${to.title} in a moment…`);
+    awaited = { camera: to, since: tooSoon ? undefined : performance.now() };
+    setText("now", tooSoon ? to.title : `${to.title} in a moment…`);
     showWatched();
   }
 }
 
-function changeIfDated(): void {
+function changeIfAwaited(): void {
   if (!awaited) return;
   const { camera, since } = awaited;
-  changeCamera(listed.find((feed) => identity(feed) === identity(camera)) ?? camera, performance.now() - since);
+  changeCamera(
+    listed.find((feed) => identity(feed) === identity(camera)) ?? camera,
+    since && performance.now() - since,
+  );
 }
 
 const pause = () => (playback ? playback.pause() : video.pause());
@@ -263,7 +270,7 @@ function refresh(): void {
   remarkOnSkips();
   settleTicket();
   refreshControls(viewing);
-  changeIfDated();
+  changeIfAwaited();
   tryCameras();
   leaveIfLost();
   restWhileHidden(); // a page that was opened in a tab behind hears of no change

@@ -3,6 +3,7 @@ window.spy = {
   wire: [], // every WebSocket frame, in either direction
   greetings: [], // the first frame of each
   hosts: new Set(), // with which a frame has passed
+  hangUps: 0, // open sockets that have ended without the page's wish
   appended: [], // all that has been given to the decoder, but for init segments
   fetched: [], // each XMLHttpRequest, with the bitrate that its answer is said to have
   frames: [], // every picture shown
@@ -21,6 +22,12 @@ window.WebSocket = class extends WebSocket {
     // A dial that fails, as at an expired certificate, has sent nothing.
     this.addEventListener("open", () => this.note(Uint8Array.from(atob(greeting), (c) => c.charCodeAt(0))));
     this.addEventListener("message", ({ data }) => this.note(data));
+    this.addEventListener("open", () => (this.wanted = true));
+    this.addEventListener("close", () => this.wanted && spy.hangUps++);
+  }
+  close(...why) {
+    this.wanted = false;
+    super.close(...why);
   }
   send(data) {
     this.note(data);
@@ -42,6 +49,7 @@ XMLHttpRequest.prototype.send = function (body) {
   send.call(this, body);
 };
 
+const runs = []; // from which time of which source on the decoder adds which offset to the stamps
 const append = SourceBuffer.prototype.appendBuffer;
 SourceBuffer.prototype.appendBuffer = function (data) {
   let media = data;
@@ -49,6 +57,11 @@ SourceBuffer.prototype.appendBuffer = function (data) {
     media = media.subarray(new DataView(media.buffer, media.byteOffset).getUint32(0));
   }
   if (media.length > 0 && spy.wire) spy.appended.push(base64(media));
+  if (spy.clock) {
+    const { buffered, timestampOffset: offset } = this;
+    const from = buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
+    runs.push({ source: document.querySelector("video").currentSrc, from, offset });
+  }
   append.call(this, data);
 };
 
@@ -62,7 +75,9 @@ addEventListener("DOMContentLoaded", () => {
   const shown = (_, { expectedDisplayTime: at, height, mediaTime, presentedFrames: presented }) => {
     const bits = spy.clock ? spy.pixels(16).filter((_, i) => i % 4 === 0) : [];
     const clock = bits.reduce((time, red, bit) => time + (red > 128) * 2 ** bit, 0);
-    spy.frames.push({ at, height, mediaTime, source, clock, presented });
+    const run = runs.findLast((run) => run.source === source && run.from <= mediaTime);
+    const stampMs = run && 1000 * (mediaTime - run.offset);
+    spy.frames.push({ at, height, mediaTime, source, clock, presented, stampMs });
     video.requestVideoFrameCallback(shown);
   };
   video?.requestVideoFrameCallback(shown);

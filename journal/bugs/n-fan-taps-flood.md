@@ -1,0 +1,16 @@
+# N-fan-taps: links hung up on a page that changed camera too fast
+
+Found by tracing `TestBugThePageSaysWhereInTimeItIs`, which failed now and then on four cores.
+
+**Cause.** A change of camera costs a link about six messages, and it closes a connection that sends over 30 a second. In the test's 150 taps, links hung up 17 times. The last tap's picture then took 0.09 to 0.59 s, and the test allows 0.7.
+
+**Mend.** The page changes camera at most every 250 ms, and the last pick wins. A tap that follows another so closely waits for up to 0.35 s. A program that calls the player library or the Go viewer that fast is still hung up on, and dials again.
+
+**The test was wrong too.** It took its first reading for the venue's delay plus the encoder's.
+
+- A tap starts up to 0.75 s nearer than the venue's delay, by the camera's phase, and stays there. One of eight starts was 0.36 s nearer, and the test's margins are 0.2 and 0.5 s.
+- The page counts from when a picture reached an origin. An encoder that loses 1.5 s, as one logged, therefore leaves it saying "Live" where the test forbade that. This would explain a failure at 5.7 s behind the camera, whose logs were not kept.
+
+It now asks the origins how far the camera has got at each reading, with the same limits and taps, and also fails on any hang-up.
+
+**Not traced.** Why that encoder fell behind. The whole test takes 2 to 2.7 cores of four, of which the nodes take 0.8, the browser 0.4 to 0.9, and both cameras with their encoders 0.8. Beside five busy loops on the same cores, no encoder fell behind.
