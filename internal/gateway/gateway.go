@@ -57,13 +57,16 @@ type Config struct {
 type Gateway struct {
 	config   Config
 	arrivals chan arrival
-	viewer   *viewer.Viewer
+	paths    []viewer.Path
 	links    discovery.Client // those with addresses of their own
 	onEdges  bool
 	keys     []ed25519.PublicKey
-	refused  atomic.Bool // as the viewer last said of the ticket
+	refused  atomic.Bool // as the viewer last said of the ticket, unless that is to be renewed
+	renews   atomic.Bool // see keepTicket
 
-	mu      sync.Mutex        // guards the rest, and keeps it in step with the viewer
+	mu      sync.Mutex // guards the rest, and keeps it in step with the viewer
+	viewer  *viewer.Viewer
+	ticket  string            // the viewer's
 	current *viewing          // nil when no player is watching
 	last    *viewing          // the newest, watched or not
 	wanted  map[media.Ref]int // counts the open requests for each segment of a replay
@@ -71,6 +74,7 @@ type Gateway struct {
 
 // Open finds the venue, and connects to it. The caller must then call Serve.
 func Open(ctx context.Context, config Config) (*Gateway, error) {
+	walksIn := config.Ticket == ""
 	venue, err := config.enter(ctx, net.DefaultResolver.LookupHost)
 	if err != nil {
 		return nil, err
@@ -81,7 +85,8 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	}
 	client := &http.Client{Transport: config.transport(), Timeout: patience}
 	arrivals := make(chan arrival, window*media.Parts)
-	g := &Gateway{config: config, arrivals: arrivals, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
+	g := &Gateway{config: config, arrivals: arrivals, paths: paths, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
+	g.renews.Store(walksIn)
 	for _, path := range paths {
 		if path.Address == "" {
 			g.onEdges = true
@@ -93,23 +98,39 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	for _, e := range venue.Edges {
 		edges = append(edges, viewer.Edge{ID: e.ID, Address: e.URL})
 	}
-	g.viewer, err = viewer.Open(viewer.Config{
-		Ticket: config.Ticket, TLS: config.TLS, ManifestKeys: g.keys, Paths: paths, Edges: edges,
+	g.ticket = config.Ticket
+	g.viewer, err = g.openViewer(g.ticket, edges)
+	return g, err
+}
+
+func (g *Gateway) openViewer(ticket string, edges []viewer.Edge) (*viewer.Viewer, error) {
+	return viewer.Open(viewer.Config{
+		Ticket: ticket, TLS: g.config.TLS, ManifestKeys: g.keys, Paths: g.paths, Edges: edges,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			return config.dialer(viewer.PathOf(ctx))(ctx, network, address)
+			return g.config.dialer(viewer.PathOf(ctx))(ctx, network, address)
 		},
 		OnPart: func(p *viewer.Part) {
 			select {
-			case arrivals <- arrival{p.Viewing, p.Header, p.AppendTo(nil)}:
+			case g.arrivals <- arrival{p.Viewing, p.Header, p.AppendTo(nil)}:
 			default: // no link has given an init segment for a whole window; the stream skips the rest of this segment
 			}
 		},
 	})
-	return g, err
+}
+
+// presentViewer is for callers that do not hold the lock.
+func (g *Gateway) presentViewer() *viewer.Viewer {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.viewer
 }
 
 // Ticket is the one in use.
-func (g *Gateway) Ticket() string { return g.config.Ticket }
+func (g *Gateway) Ticket() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.ticket
+}
 
 // Programme asks for all the feeds.
 func (g *Gateway) Programme(ctx context.Context) (discovery.Programme, error) {
@@ -119,7 +140,11 @@ func (g *Gateway) Programme(ctx context.Context) (discovery.Programme, error) {
 // Serve answers players on listener until ctx ends, and then hangs up. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.links.HTTP.CloseIdleConnections()
-	defer g.viewer.Close()
+	defer func() { g.presentViewer().Close() }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tickets := make(chan string)
+	go g.keepTicket(ctx, tickets)
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", g.serveIndex)
@@ -136,6 +161,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		case part := <-g.arrivals:
 			if err := g.receive(ctx, part); err != nil {
 				slog.Warn("cannot pass a segment on", "segment", part.Ref, "error", err)
+			}
+		case ticket := <-tickets:
+			if err := g.use(ticket); err != nil {
+				return err
 			}
 		case <-check:
 			g.leaveIfAbandoned()
@@ -199,6 +228,7 @@ func (g *Gateway) describe() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	status := g.viewer.Status()
+	status.Refused = status.Refused && !g.renews.Load()
 	if g.refused.Store(status.Refused); g.current != nil {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
@@ -362,7 +392,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	playlist, err := v.playlist(ctx)
-	if errors.Is(err, errNoFeed) {
+	if errors.Is(err, errCutShort) {
+		g.servePlaylist(w, r.WithContext(ctx))
+		return
+	} else if errors.Is(err, errNoFeed) {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return
 	} else if err != nil {
@@ -389,7 +422,7 @@ func tryLater(w http.ResponseWriter, why string) {
 
 // Problem says why the viewer gets no video, if it knows.
 func (g *Gateway) Problem() string {
-	switch status := g.viewer.Status(); {
+	switch status := g.presentViewer().Status(); {
 	case status.Refused:
 		return "no link has let this ticket in: " + status.Err.Error()
 	case status.Err != nil:

@@ -80,7 +80,7 @@ func (c Config) dialer(radio viewer.Path) dialer {
 func (g *Gateway) servers() discovery.Client {
 	servers := g.links
 	if g.onEdges {
-		for _, e := range g.viewer.Edges() {
+		for _, e := range g.presentViewer().Edges() {
 			servers.URLs = append(slices.Clip(servers.URLs), e.Address)
 		}
 	}

@@ -33,7 +33,7 @@ var errCutShort = errors.New("the viewing stopped before the segment was whole")
 type viewing struct {
 	id   int // the viewer's count of viewings
 	feed string
-	// failed says that it was stopped for want of an init segment, and not for another viewing. A new seek can then make up for it.
+	// failed says that it was stopped for want of an init segment or a ticket, and not for another viewing. A new seek can then make up for it.
 	failed atomic.Bool
 
 	// Only the goroutine that receives parts uses these four.
@@ -188,7 +188,7 @@ func (v *viewing) await(ctx context.Context, done func() bool) error {
 
 // playlist waits for the first part, since players give up on an empty playlist.
 func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) {
-	var missing bool
+	var missing, failed bool
 	err = v.await(ctx, func() bool {
 		if missing = v.missing || v.ended && !v.ready; !missing { // or a player that tries again would keep the gateway from the name's next take
 			v.asked = time.Now()
@@ -200,10 +200,13 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 		if v.replay {
 			playlist = hls.Media{Count: v.length, Suffix: ".ts", Folder: replayFolder(v.take), Ended: true}
 		}
-		return v.ready || missing
+		failed = !v.ready && v.stopped && v.failed.Load()
+		return v.ready || missing || failed
 	})
 	if missing {
 		return playlist, errNoFeed
+	} else if failed {
+		return playlist, errCutShort
 	}
 	return playlist, err
 }

@@ -566,6 +566,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T49-2](T49-2-public-by-reload.md) | Apps do not learn a public address that a reload has changed | Mended |
 | [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | Mended for `kestrel camera`'s feeds |
 | [N-gateway-1](n-gateway-1-shift-of-over-31-bits.md) | An app on a 32-bit phone lost a camera whose HLS numbers had passed 2^31 | Mended |
+| [K32](K32-gateway-ticket.md) | A gateway or an app that had walked in stopped for good when its ticket ended | Mended |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
 | [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |
