@@ -105,6 +105,9 @@ func (c Client) Rendition(ctx context.Context, feed string, rung plan.Rung, keys
 // ErrUnknown is among the reasons for a failure if a link that has heard from the origins has no such replay.
 var ErrUnknown = errors.New("no such replay")
 
+// ErrNotFound is among them if a link has answered 404.
+var ErrNotFound = errors.New("not found")
+
 // Segments asks for those of a replay.
 func (c Client) Segments(ctx context.Context, replay string) (Segments, error) {
 	return freshest(ctx, c, "/v1/feeds/"+url.PathEscape(replay)+"/segments", func(s Segments) bool { return s.Stale })
@@ -139,6 +142,8 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, base+path, nil, MaxDocumentBytes)
 			if err == nil && answer.StatusCode == http.StatusGone {
 				err = ErrUnknown
+			} else if err == nil && answer.StatusCode == http.StatusNotFound {
+				err = fmt.Errorf("%w: %w", ErrNotFound, answer.Err())
 			} else if err == nil {
 				err = answer.Decode(&document)
 			}

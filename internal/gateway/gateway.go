@@ -212,6 +212,9 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 		v.inits[rung], v.shift = rendition.Init, rendition.Shift
 	}
 	if part.Length == 0 {
+		if part.Index == 0 && v.hasPassed(part.Ref.Seq) {
+			return nil
+		}
 		v.join(part.Position())
 	}
 	stream, err := v.remuxer.remux(v.inits[rung], part.video, part.Position())
@@ -446,11 +449,19 @@ func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 			s = v.segment(number)
 		}
 	}
-	if s == nil {
+	if s == nil || slices.ContainsFunc(v.unheard(s), func(take media.ID) bool { return g.gone(r.Context(), take) }) {
 		http.NotFound(w, r)
 		return
 	}
 	_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
+}
+
+// gone tells whether an edge denies a camera's take, and none has it.
+func (g *Gateway) gone(ctx context.Context, take media.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, plan.Slot)
+	defer cancel()
+	_, err := g.servers().Rendition(ctx, take.String(), 0, g.keys)
+	return errors.Is(err, discovery.ErrNotFound)
 }
 
 func segmentOf(r *http.Request) (number int, ok bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	window = 8
 	// ahead is how many segments of a replay may be asked for before they have begun. ffmpeg asks for the next before it reads the last.
 	ahead = 2
+	// mostRepeated is by how many segments a viewing can go back when it changes take, or starts again.
+	mostRepeated = 3
 	// numberZero is the media sequence number of a camera's number 0: the segments from 1970 to 2026, when kestrel camera's seqs begin.
 	// A player then gets about the same numbers from a gateway of any release.
 	numberZero = 883_612_800
@@ -55,6 +58,7 @@ type viewing struct {
 	missing              bool      // no link has its replay any more
 	stopped              bool      // it gets no more parts, though its feed may go on
 	asked                time.Time // when a player last asked for anything
+	grown                time.Time // when it last gained a part
 	readers              int       // the responses that wait for a part
 }
 
@@ -63,6 +67,7 @@ type segment struct {
 	parts  [][]byte
 	length int // how many parts were left of the seq in which it began
 	whole  bool
+	takes  []media.ID // that its parts are of
 }
 
 func newViewing(id int, feed string) *viewing {
@@ -84,6 +89,22 @@ func (v *viewing) join(at media.Position) {
 			v.startAt(number, number*media.Parts+int64(at.Index()))
 		}
 	})
+}
+
+// hasPassed tells whether a camera's seq has had its number already, as when a second encoder's take begins where the first was left.
+// One that is further back than a tap starts has not been shifted, and to wait for it could take hours.
+func (v *viewing) hasPassed(seq int) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	behind := v.base + int64(v.first+v.begun) - (int64(seq) + v.shift)
+	return 0 < behind && behind <= mostRepeated
+}
+
+// unheard lists a segment's takes from which no parts are coming. Those may have been withdrawn.
+func (v *viewing) unheard(s *segment) []media.ID {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.takes), func(take media.ID) bool { return take == v.take && time.Since(v.grown) < plan.SegmentTime })
 }
 
 // change calls edit under the lock, and wakes all who wait.
@@ -145,6 +166,7 @@ func (v *viewing) add(index int, stream []byte) {
 		}
 		s := v.at(v.begun - 1)
 		s.parts = append(s.parts, stream)
+		s.takes, v.grown = slices.Compact(append(s.takes, v.take)), time.Now()
 		s.whole = len(s.parts) == s.length
 		for v.begun > window {
 			v.segments[0] = nil

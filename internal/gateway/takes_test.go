@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// watcher is a gateway that watches a camera. Its edge knows every take, but for those that it has a refusal for.
+type watcher struct {
+	*Gateway
+	t        *testing.T
+	refusals map[media.Take]int
+}
+
+func newWatcher(t *testing.T) watcher {
+	key, refusals := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), map[media.Take]int{}
+	links := handlers{"link": func(w http.ResponseWriter, r *http.Request) {
+		take := media.ParseID(path.Base(path.Dir(r.URL.Path)))
+		if status := refusals[take.Take]; status != 0 {
+			w.WriteHeader(status)
+			return
+		}
+		init, _ := oneFrame(t, 0, 1)
+		_ = json.NewEncoder(w).Encode(discovery.Rendition{Init: init, Signed: media.Vouch(key, media.InitRef(take, 0), init)})
+	}}
+	return watcher{&Gateway{
+		keys: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}, current: newViewing(1, "main"),
+		links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}},
+	}, t, refusals}
+}
+
+func (w watcher) film(take media.Take, seq, parts int) {
+	_, video := oneFrame(w.t, seq, 1)
+	for index := range parts {
+		rig.Must(w.t, w.receive(w.t.Context(), arrival{1, media.Header{Ref: media.Ref{Feed: "main", Take: take, Seq: seq}, Index: index}, video}))
+	}
+}
+
+func (w watcher) want(when string, number, status int) {
+	answer, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+	r.SetPathValue("feed", "main")
+	r.SetPathValue("segment", fmt.Sprint(number, ".ts"))
+	w.last = w.current
+	if w.serveSegment(answer, r); answer.Code != status {
+		w.t.Errorf("%s, segment %d is answered with %d", when, number, answer.Code)
+	}
+}
+
+func TestBugTheGatewayServesNoWithdrawnCamera(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWatcher(t)
+		w.film(1, 100, media.Parts)
+		time.Sleep(plan.SegmentTime)
+		w.want("once the camera has stopped", 100, http.StatusOK)
+		w.refusals[1] = http.StatusServiceUnavailable
+		w.want("while no edge knows", 100, http.StatusOK)
+		w.refusals[1] = http.StatusNotFound
+		w.want("after its withdrawal", 100, http.StatusNotFound)
+		w.film(2, 101, media.Parts)
+		w.want("once it is back", 100, http.StatusNotFound)
+		w.want("once it is back", 101, http.StatusOK)
+	})
+}
+
+func TestBugASecondEncoderPutsTheGatewaysNumbersNoFurther(t *testing.T) {
+	w := newWatcher(t)
+	w.film(1, 100, 4)
+	for seq := 100; seq < 103; seq++ {
+		w.film(2, seq, media.Parts)
+	}
+	if next := w.current.first + w.current.begun; next != 103 {
+		t.Errorf("seq 103 gets the number %d", next)
+	}
+	if w.film(3, 0, 1); w.current.first+w.current.begun < 104 {
+		t.Error("a take that no origin has shifted is left out")
+	}
+}
