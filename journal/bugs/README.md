@@ -567,6 +567,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T48-2](T48-2-upgraded-gateway.md) | A gateway's numbers go back at the upgrade | Mended for `kestrel camera`'s feeds |
 | [N-gateway-1](n-gateway-1-shift-of-over-31-bits.md) | An app on a 32-bit phone lost a camera whose HLS numbers had passed 2^31 | Mended |
 | [K32](K32-gateway-ticket.md) | A gateway or an app that had walked in stopped for good when its ticket ended | Mended |
+| [T53-1](T53-1-page-plays-a-withdrawn-replay.md) | The page played on a replay whose signed withdrawal it had | Mended |
+| [T53-3](T53-3-gateway-numbers-run-ahead.md) | A second encoder put the gateway's numbers ahead, so they went back at its restart | Mended |
+| [T53-4](T53-4-gateway-serves-withdrawn-camera.md) | The gateway served a withdrawn camera's footage without end | Mended |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
 | [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |

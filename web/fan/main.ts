@@ -45,7 +45,7 @@ let screen: Screen;
 let watched: Feed | undefined;
 let angle: Feed | Angle | undefined;
 /** The replay that is on the screen, or was a moment ago. */
-let lately: { replay: Feed | Angle; until: number } | undefined;
+let lately: { replay: Feed | Angle; lead: Feed; until: number } | undefined;
 let playback: Playback | undefined;
 /** The last playback of this camera that learned its window. A live one does not, while the camera is off the air. */
 let informed: Playback | undefined;
@@ -241,10 +241,11 @@ function backToCamera(): void {
 
 /** The phone hears of a withdrawal only while it fetches, and then just ends the replay. So the page asks about one that has left the list. */
 async function leaveIfWithdrawn(): Promise<void> {
-  if (angle?.length) lately = { replay: angle, until: performance.now() + 2 * RETRY_MS };
+  if (angle?.length) lately = { replay: angle, lead: watched!, until: performance.now() + 2 * RETRY_MS };
   if (!lately || performance.now() > lately.until) return;
-  const { replay } = lately;
-  if (!unlisted(replay, listed) || !(await screen.gone(replay))) return;
+  const { replay, lead } = lately;
+  if (!unlisted(replay, listed) || !((await screen.gone(lead)) || (replay !== lead && (await screen.gone(replay)))))
+    return;
   lately = undefined;
   remark("That replay has been taken down.");
   if (angle === replay) backToCamera();

@@ -131,7 +131,7 @@ export class Client {
   /** Whether a replay or an angle that has left the list is known to be withdrawn, or to have expired. */
   async gone(replay: Feed | Angle): Promise<boolean> {
     const link = this.programme.link();
-    return link !== undefined && isGone(link, replay);
+    return this.programme.withdrew(replay) || (link !== undefined && isGone(link, replay));
   }
 
   /** Stops watching, which frees the fan's share. With hls.js, call `hls.stopLoad` too. */

@@ -219,4 +219,5 @@ test("TestBugAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne", async (t) => {
   await say(1, { version: "2", feeds: [], partial: true, stale: true, withdrawn });
   programme.follow(links);
   assert.equal(await say(2, { version: "3", feeds: [feed("south"), feed("foul")], partial: true }), "south north");
+  assert.deepEqual([programme.withdrew(feed("foul")), programme.withdrew(feed("north"))], [true, false]);
 });

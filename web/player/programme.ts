@@ -70,6 +70,11 @@ export class Programme {
     return (open.find(([, source]) => source.feeds!.some(({ name }) => name === feed?.name)) ?? open[0])?.[0];
   }
 
+  /** Whether an origin has signed a take's withdrawal. Only links that miss an origin tell of that. */
+  withdrew({ name, take }: Feed | Angle): boolean {
+    return this.withdrawn.has(`${parseID(name).feed}~${take}`);
+  }
+
   online(): boolean {
     return [...this.sources.values()].some((source) => !source.failing);
   }
@@ -121,7 +126,7 @@ export class Programme {
 
   private show(): void {
     const lists = this.lists();
-    const feeds = merge(lists, join).filter(({ name, take }) => !this.withdrawn.has(`${parseID(name).feed}~${take}`));
+    const feeds = merge(lists, join).filter((feed) => !this.withdrew(feed));
     const firstCameras = onAirFirst(
       lists.flatMap((list) => onAirFirst(list.filter((feed) => feed.length === 0))[0] ?? []),
     );
