@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
+	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -206,7 +207,8 @@ func (s *screens) drains(t *testing.T) {
 func (s *screens) regainsItsController(t *testing.T) {
 	rig.Must(t, s.Kill("c0"))
 	s.console.await(t, `/^c[12] leads.*c0 unwell/.test(verdict.innerText)`)
-	s.console.do(t, "eval", `spy.said = new Set(), new MutationObserver(() => spy.said.add(verdict.innerText)).observe(verdict, { childList: true })`)
+	s.console.do(t, "eval", `spy.said = {}, new MutationObserver(() => spy.said[verdict.innerText] ??= new Date().toISOString() + nodes.innerText)
+		.observe(verdict, { childList: true })`)
 	rig.Must(t, s.Start("c0"))
 	s.awaitVerdict(t, "all is well")
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
@@ -214,12 +216,17 @@ func (s *screens) regainsItsController(t *testing.T) {
 		time.Sleep(5 * time.Second)
 	}
 	s.awaitVerdict(t, "all is well")
-	for _, said := range eval[[]string](t, s.console, "[...spy.said]") {
+	for said, nodes := range eval[map[string]string](t, s.console, "spy.said") {
 		t.Log(said)
 		for _, untrue := range []string{"No leader", "cut off", "down:", "no plan", "c1 unwell", "c2 unwell"} {
 			if strings.Contains(said, untrue) {
-				t.Errorf("that is untrue: %s", untrue)
+				t.Errorf("that is untrue: %s, at %s", untrue, nodes)
 			}
+		}
+	}
+	for _, c := range s.Venue.Controllers {
+		if log, _ := os.ReadFile(filepath.Join(s.Dir, drill.LogsFolder, c.Name+".log")); t.Failed() {
+			t.Logf("%s logged:\n%s", c.Name, log)
 		}
 	}
 }
