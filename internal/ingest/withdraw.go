@@ -172,7 +172,7 @@ func (c *Client) withdrawTakes(ctx context.Context, name string, replay takes) (
 func (c *Client) remove(ctx context.Context, o venue.Origin, ts takes, w *Withdrawal) error {
 	for _, fullName := range ts.fullNames() {
 		var one Withdrawal
-		err := c.callJSON(ctx, o, http.MethodDelete, feedURL(fullName)+"?short", nil, &one)
+		err := c.callJSON(ctx, o, http.MethodDelete, feedURL(fullName), nil, &one)
 		if err == nil {
 			w.FullNames, w.SavedOn, w.Held = append(w.FullNames, one.FullNames...), one.SavedOn, one.Held
 		} else if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound {

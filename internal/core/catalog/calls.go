@@ -232,9 +232,6 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	if rivals := c.absentRivals(name.Feed); name.Take == 0 && len(rivals) > 0 {
 		return nil, refuse(ErrConflict, "nothing was withdrawn: an origin that is away has %v: use that full name, or one of %v", rivals[0].ID(), ids(c.feeds[name.Feed]))
 	}
-	if t := c.meant(name); name.Take == 0 && c.mayShareName(t) {
-		return c.WithdrawOrHold(now, t.ID())
-	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
 		if takes = c.twinsOf(t); !t.Try().Exact() { // its twins are held
@@ -259,25 +256,6 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	c.tellAll()
 	return removed, nil
-}
-
-// mayShareName tells whether a disk that is away may have another replay of a take's name.
-func (c *Catalog) mayShareName(t *take) bool {
-	return t != nil && isReplay(t) && isKept(t) && !ownsName(t) && !c.knowsEveryDisk()
-}
-
-// WithdrawOrHold is Withdraw for a take that the operator gave by its short name. If that may mean another, the take is only held.
-func (c *Catalog) WithdrawOrHold(now time.Time, id media.ID) ([]media.ID, error) {
-	t := c.find(id)
-	if !c.mayShareName(t) {
-		return c.Withdraw(now, id)
-	}
-	twins := c.twinsOf(t)
-	for _, twin := range twins {
-		c.raise(twin, media.Description{Hold: media.Held})
-	}
-	c.tellAll()
-	return ids(twins), nil
 }
 
 // WithdrawLive is Withdraw, but refuses a name that stands for a replay.
