@@ -162,7 +162,7 @@ func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 	if !s.link {
 		s.Announce(a)
-	} else if !t.IsDraft() && !c.held(t) && !c.mayBeWithdrawn(t) {
+	} else if !t.IsDraft() && !c.held(t) {
 		s.Announce(c.fittedAnnouncement(a))
 	}
 }
@@ -177,15 +177,10 @@ func (c *Catalog) forOrigins(t *take) media.Description {
 // forLinks is a take's description as links are told it.
 func (c *Catalog) forLinks(t *take) media.Description {
 	d := t.Description
-	if d.Lineage = (media.Lineage{}); c.held(t) || c.mayBeWithdrawn(t) {
+	if d.Lineage = (media.Lineage{}); c.held(t) {
 		d.Merge(media.Description{Removal: media.Expired})
 	}
 	return d
-}
-
-// mayBeWithdrawn tells whether a peer may have withdrawn a replay while this origin was down.
-func (c *Catalog) mayBeWithdrawn(t *take) bool {
-	return isReplay(t) && isKept(t) && !t.IsAngle() && t.Lineage.Made.Life != c.config.Life && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.heard })
 }
 
 // retell follows a change in whether links may hear of a replay and its angles.

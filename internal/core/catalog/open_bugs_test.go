@@ -9,6 +9,9 @@ import (
 
 // The origin that took the withdrawal is down, and so is every edge that heard of it.
 func TestBugAnOriginThatMayHaveMissedAWithdrawalOffersNothing(t *testing.T) {
+	if knownbug.Fails(t, "N-replays-2", "a new edge is offered") {
+		return
+	}
 	if link := linkOf(restored(stamped(goal.Feed, 1, media.Settled))); len(link.last) > 0 {
 		t.Errorf("a new edge is offered %v", goal)
 	}

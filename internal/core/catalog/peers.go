@@ -137,11 +137,6 @@ func (c *Catalog) PeersMayFinish(id media.ID) bool {
 // CaughtUp says that a peer has told all that it holds. If that is whole, it no longer has what it did not tell of.
 func (c *Catalog) CaughtUp(now time.Time, from int, whole bool) {
 	p := c.peers[from]
-	for _, t := range c.kept {
-		if c.mayBeWithdrawn(t) {
-			c.postpone(t.Feed)
-		}
-	}
 	p.listing, p.inTouch, p.heard, p.whole = false, true, true, whole
 	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
 		for _, s := range t.sets {
