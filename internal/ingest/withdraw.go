@@ -46,10 +46,25 @@ func (c *Client) withdraw(ctx context.Context, name, path string) (Withdrawal, e
 		}
 		path, saves = path+"?live", !claimants.unknown() // if none knows the name, each has been waited for already
 	}
-	return c.withdrawEverywhere(ctx, saves, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
-		err = c.callJSON(ctx, o, http.MethodDelete, path, nil, &w)
-		return w, err
-	})
+	var denials atomic.Int64
+	try := func(path string) (Withdrawal, error) {
+		return c.withdrawEverywhere(ctx, saves, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
+			if err = c.callJSON(ctx, o, http.MethodDelete, path, nil, &w); isDenial(err) {
+				denials.Add(1)
+			}
+			return w, err
+		})
+	}
+	w, err := try(path)
+	if n := int(denials.Load()); err != nil && media.ParseID(name).Take != 0 && 0 < n && n < len(c.origins()) { // another may have it
+		return try(path + "?apart")
+	}
+	return w, err
+}
+
+func isDenial(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Status == http.StatusNotFound
 }
 
 // takes are some of one feed's. One that several origins have is there once for each.
@@ -175,7 +190,7 @@ func (c *Client) remove(ctx context.Context, o venue.Origin, ts takes, w *Withdr
 		err := c.callJSON(ctx, o, http.MethodDelete, feedURL(fullName), nil, &one)
 		if err == nil {
 			w.FullNames, w.SavedOn, w.Held = append(w.FullNames, one.FullNames...), one.SavedOn, one.Held
-		} else if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound {
+		} else if !isDenial(err) {
 			return err
 		}
 	}

@@ -344,6 +344,8 @@ func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 	name, withdraw := media.ParseID(r.PathValue("feed")), o.catalog.Withdraw
 	if r.URL.Query().Has("live") {
 		withdraw = o.catalog.WithdrawLive
+	} else if r.URL.Query().Has("apart") {
+		withdraw = o.catalog.WithdrawApart
 	}
 	if _, camera := o.node.Venue().Feed(name.Feed); camera || !plan.ValidName(name.Feed) { // so never an absent peer's replay
 		_, err = o.describe(name)

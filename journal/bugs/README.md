@@ -518,6 +518,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T29-2, T34-5](T29-2-edges-number-differently.md) | A restarted edge numbered a camera's segments differently | Mended |
 | [T48-3](T48-3-returning-origin-renumbers.md) | An origin that returned alone took HLS numbers back | Mended |
 | [T50-4](T48-3-returning-origin-renumbers.md) | So does one with an empty disk that hears no edge for 30 s | Mended |
+| [T52-2](T52-2-withdrawal-denied-in-a-new-partition.md) | In a partition's first seconds, a withdrawal by full name got 404 | Mended |
 | [T36-6](T36-6-false-links-in-a-backup.md) | A backup lost replays that were retitled while it ran | Mended |
 | [T36-3](T36-3-expiry-during-a-backup.md) | A replay that expired during a backup kept a restored origin unready | Mended |
 | [T36-2](T36-2-two-plays-as-one.md) | Two plays with one name were listed as one | Mended |

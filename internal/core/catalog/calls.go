@@ -222,9 +222,8 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 // It returns those that it removed, now or earlier, for Recorded. A full name may be of a replay that only an absent peer
 // has, and that links still show.
 func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
-	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && (!c.inTouch() || c.mayHide(name.Feed)) {
-		c.clearForAbsent(name)
-		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
+	if !c.inTouch() || c.mayHide(name.Feed) {
+		c.withdrawIfUnknown(now, name)
 	}
 	if owners := c.settledAs(name.Feed); name.Take == 0 && len(owners) > 1 {
 		return nil, refuse(ErrConflict, "nothing was withdrawn: several replays were confirmed as %v: use a full name, one of %v", name, owners)
@@ -256,6 +255,19 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	c.tellAll()
 	return removed, nil
+}
+
+// WithdrawApart is Withdraw for a caller that has not heard some origin. It takes this one seconds to miss a peer.
+func (c *Catalog) WithdrawApart(now time.Time, name media.ID) ([]media.ID, error) {
+	c.withdrawIfUnknown(now, name)
+	return c.Withdraw(now, name)
+}
+
+func (c *Catalog) withdrawIfUnknown(now time.Time, name media.ID) {
+	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) {
+		c.clearForAbsent(name)
+		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
+	}
 }
 
 // WithdrawLive is Withdraw, but refuses a name that stands for a replay.
