@@ -6,3 +6,5 @@
 - The other answered during an election of the store, which a waking replica can cause. A quick round with new trouble is now repeated after 250 ms, which shows a death that much later.
 
 **Tests.** `TestBugAControllerThatAloneHearsNoLinkBlamesNoOther`, `TestBugAMomentsTroubleMakesNoControllerUnwell`.
+
+**Since the mend.** 30 kills and 30 pauses of one controller on four full cores, with the status read about 20 times a second, blamed no other. That confirms neither cause. The test now prints each node's state and the controllers' logs when it fails.
