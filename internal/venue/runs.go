@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -50,10 +52,30 @@ func (v *Venue) checkRuns() error {
 	doors, _, _ := net.SplitHostPort(v.Doors.Public())
 	m.checkHost("doors.address", doors)
 	m.checkDoorsPort(v)
+	for i, endpoint := range v.Etcd.Endpoints {
+		if !isEndpoint(endpoint) {
+			m.add(fmt.Sprintf("etcd.endpoints[%d]", i), "is %q, want one URL, such as https://10.0.0.1:2379", endpoint)
+		}
+	}
 	if (v.Etcd.Cert == "") != (v.Etcd.Key == "") {
 		m.add("etcd", "has only one of cert and key, want both or neither")
 	}
 	return errors.Join(m...)
+}
+
+// isEndpoint also takes what etcd's client does: an address with no scheme, or a socket's path.
+func isEndpoint(text string) bool {
+	if strings.HasPrefix(text, "unix:") || strings.HasPrefix(text, "unixs:") {
+		return true
+	} else if !strings.Contains(text, "://") {
+		text = "http://" + text
+	}
+	u, err := url.Parse(text)
+	if err != nil {
+		return false
+	}
+	_, err = strconv.ParseUint(cmp.Or(u.Port(), "443"), 10, 16)
+	return err == nil && u.Host != "" && !strings.HasSuffix(u.Host, ":") && !strings.ContainsAny(text, ", ")
 }
 
 // hostName is what DNS and a certificate can hold.
