@@ -90,6 +90,8 @@ type Link struct {
 	Edge plan.EdgeID
 	// Alive says that plans may use it.
 	Alive bool
+	// GuestPhones are those that other edges serve on it.
+	GuestPhones int
 	// Drain is the operators' wish as this replica has it, which may be behind: see Drains. Status.Draining says that the link has heard it.
 	Drain bool
 }
@@ -123,6 +125,12 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 			continue
 		}
 		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Edge: l.Edge, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
+	}
+	for id, phones := range c.intake.GuestPhones(now) {
+		if l, named := links[id]; named {
+			l.GuestPhones = phones
+			links[id] = l
+		}
 	}
 	answers := []Replica{self}
 	if !s.Returning {

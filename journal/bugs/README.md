@@ -588,3 +588,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T54-5](T54-5-copy-from-before-a-loss.md) | A controller that returned after a restore overwrote what had been confirmed since | Mended |
 | [T54-7](T54-7-restored-report-stays.md) | A restored report kept viewers' numbers for good | Mended |
 | [T54-8](T54-8-late-restore-of-a-report.md) | A restore after the event had closed spoiled two reports | **Open** in part |
+| [T54-9](T54-9-links-down-while-fans-play.md) | After a power cut the status called links down while fans played on them | Mended |
+| [T54-10](T54-10-etcd-endpoints.md) | `init` took endpoints of etcd that nobody could dial | Mended |

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -17,6 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -188,5 +190,13 @@ func BenchmarkAStadiumsStatus(b *testing.B) {
 	for b.Loop() {
 		text, _ := json.Marshal(hall.status())
 		b.ReportMetric(float64(len(text)), "bytes")
+	}
+}
+
+func TestBugALinkThatHasNeverHadASenderIsNotDownWhileFansPlayOnIt(t *testing.T) {
+	s := snapshot{venue: venue.Default()}
+	s.Links = []controller.Link{{Name: "used", GuestPhones: 3}, {Name: "unheard"}}
+	if links := s.links(); links[0].State != operator.NoPlan || links[0].Phones != 3 || links[1].State != operator.Down {
+		t.Errorf("the links are %+v", links)
 	}
 }

@@ -89,6 +89,8 @@ func (s snapshot) links() []operator.Link {
 		switch {
 		case led && link.Edge != "" && (sender.Pending || sender.Edge != l.Edge):
 			link.State = operator.Moving
+		case !l.Alive && !led && l.GuestPhones > 0:
+			link.State, link.Phones = operator.NoPlan, l.GuestPhones
 		case !l.Alive:
 			link.State = operator.Down
 		case l.Status.Draining:

@@ -150,6 +150,17 @@ func (in *Intake) sent(yield func(*Link) bool) {
 	}
 }
 
+// GuestPhones counts, by link, those at edges that do not send on it.
+func (in *Intake) GuestPhones(now time.Duration) map[plan.LinkID]int {
+	phones := map[plan.LinkID]int{}
+	for i := range in.links {
+		if l := &in.links[i]; l.Guest && l.Alive(now) {
+			phones[l.Link] += l.Phones
+		}
+	}
+	return phones
+}
+
 // Statuses is those of the links that a plan may use, sorted.
 func (in *Intake) Statuses(now time.Duration) []plan.Status {
 	statuses, recovering := make([]plan.Status, 0, len(in.links)), in.recovering(now)
