@@ -66,7 +66,9 @@ func (f *feeder) unscheduled(frame decode.Frame, reached *time.Duration) bool {
 		return false
 	}
 	early, back := schedule.From-frame.Stamp, *reached-frame.Stamp
-	if schedule.Lag > 0 && f.timeOf(1)/2 < early && early < maxRewind || *reached != 0 && 0 <= back && back < maxStored {
+	// ffmpeg may go back by all that a manifest lists. What only seems to, after one wild stamp, is still due.
+	overdue := schedule.Lag > 0 && time.Since(schedule.Due.Add(-early)) > maxStored/2
+	if schedule.Lag > 0 && f.timeOf(1)/2 < early && early < maxRewind || *reached != 0 && 0 <= back && (back < maxStored || overdue) {
 		return true
 	}
 	*reached = frame.Stamp

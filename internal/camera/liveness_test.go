@@ -3,6 +3,7 @@ package camera
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
@@ -106,4 +108,20 @@ func TestBugACameraWithALongStoreIsNoRecording(t *testing.T) {
 	if !errors.Is(err, errEnough) || coder.facts.Guessed.Load() || time.Since(began) > (stored+1)*time.Second {
 		t.Errorf("it took %v, and was guessed to be a recording: %v: %v", time.Since(began), coder.facts.Guessed.Load(), err)
 	}
+}
+
+func TestBugDASHThatGoesBackRepeatsNothing(t *testing.T) {
+	const played = 5 * time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		f := toldCoder(decode.Told{}).newFeeder(input{}, io.Discard, time.NewTimer(startTime))
+		f.decoder.Facts.Schedule.Store(&decode.Schedule{Due: time.Now().Add(-played), Lag: 6 * time.Second, Stamped: true})
+		for _, back := range []time.Duration{2 * time.Second, 14 * time.Second, 4 * time.Minute} {
+			if reached := played; !f.unscheduled(decode.Frame{Stamp: played - back}, &reached) {
+				t.Errorf("it shows the picture of %v ago again", back)
+			}
+		}
+		if wild := played + time.Hour; f.unscheduled(decode.Frame{Stamp: played}, &wild) {
+			t.Error("after a wild stamp it shows nothing")
+		}
+	})
 }

@@ -179,8 +179,12 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(cont
 	defer watching.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	judged := func(doubted bool) {
+		d.Facts.Unsure.Store(doubted)
+		d.Facts.Drift.Store(int64(w.playlist.Drift()))
+	}
 	if start.Stamped {
-		watching.Go(func() { end(w.playlist.WatchStamps(ctx, start, d.Facts.Unsure.Store)) })
+		watching.Go(func() { end(w.playlist.WatchStamps(ctx, start, judged)) })
 		err = d.Fetch(ctx, args)
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -195,7 +199,7 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(cont
 	})
 	watching.Go(func() {
 		end(w.playlist.Watch(ctx, start, func(news playlist.News) {
-			d.Facts.Unsure.Store((news.Moved || d.Began()) && overtaken() || news.Doubted)
+			judged((news.Moved || d.Began()) && overtaken() || news.Doubted)
 			d.Facts.Spliced.Store(news.Spliced)
 		}))
 	})

@@ -13,7 +13,7 @@ const (
 	keptRates = 11
 	// oddRate is how far from the median a rate is taken to be spoilt.
 	oddRate = 0.12
-	// rateError is how far off jitter can make a rate. Within it the count is taken to be right.
+	// rateError is how far off jitter can make a rate. Within it the count is taken to be right, until the rate has settled.
 	rateError = 0.02
 	// countSlack is how far the count may fall behind the clock until a rate is known.
 	countSlack = 100 * time.Millisecond
@@ -94,7 +94,7 @@ func (r *restamper) measure(from, to arrival) {
 }
 
 func (r *restamper) setRate(rate float64) {
-	if r.rate = rate; math.Abs(r.rate-1) < rateError {
+	if r.rate = rate; math.Abs(r.rate-1) < rateError && !r.settled() {
 		r.rate = 1
 	}
 }

@@ -74,3 +74,17 @@ func TestBugCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestBugARateNearTheCountedOneIsFollowed(t *testing.T) {
+	const counted, minute = time.Second / 25, 60 * 25
+	for _, each := range []time.Duration{counted * 99 / 100, counted * 101 / 100} {
+		var r restamper
+		var stamps []time.Duration
+		for i := range time.Duration(2*minute + 1) {
+			stamps = append(stamps, r.next(i*counted, time.Unix(0, 0).Add(i*each)))
+		}
+		if drift := stamps[2*minute] - stamps[minute] - minute*each; drift.Abs() > time.Millisecond {
+			t.Errorf("with one each %v, its second minute drifts by %v", each, drift)
+		}
+	}
+}

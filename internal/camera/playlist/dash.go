@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
-	"slices"
 	"strings"
 	"time"
 
@@ -75,7 +74,7 @@ func (f *Follower) startByStamps() Start {
 
 // WatchStamps is Watch for a Start that is Stamped. It tells whether the lag is in doubt.
 func (f *Follower) WatchStamps(ctx context.Context, start Start, tell func(doubted bool)) error {
-	var offs []time.Duration
+	f.offs, f.drift = nil, 0
 	for zero := f.grew.Add(-f.last.edge); sleep.For(ctx, lookEvery); {
 		edge := f.last.edge
 		if grown, _, err := f.look(ctx); err != nil || !grown || f.last.edge == edge {
@@ -86,8 +85,7 @@ func (f *Follower) WatchStamps(ctx context.Context, start Start, tell func(doubt
 			sleep.For(ctx, time.Until(zero.Add(edge+start.Lag)))
 			return ErrBreak
 		}
-		offs = append(offs[max(0, len(offs)+1-judgedSegments):], off)
-		tell(slices.Min(offs).Abs() > mostOff)
+		tell(f.judge(off, (f.last.edge - edge).Abs()))
 	}
 	return context.Cause(ctx)
 }

@@ -28,6 +28,8 @@ const (
 	lagSegments = 3
 	// The promptest of judgedSegments may come mostOff before or after its time, or else the lag is in doubt.
 	judgedSegments, mostOff = 3, 3 * lookEvery
+	// A camera's clock is off by at most one part in mostDrift, as when it stamps 29.97 pictures a second as 30.
+	mostDrift = 1000
 )
 
 // Why a camera is off the air.
@@ -61,6 +63,10 @@ type Follower struct {
 	last    listing
 	grew    time.Time // when that was first seen
 	joined  int       // the number from which the segments are known to follow on each other
+
+	// Of this connection:
+	offs  []time.Duration // see judge
+	drift time.Duration
 }
 
 // Await returns once the playlist at an address may be opened.
@@ -109,14 +115,14 @@ type News struct {
 // Watch follows a playlist that is playing, and returns once all before a break has been shown.
 func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) error {
 	lag, first := start.Lag, f.last.first
-	var offs []time.Duration
+	f.offs, f.drift = nil, 0
 	for due := f.grew; sleep.For(ctx, lookEvery); {
 		end := f.last.end()
 		grown, broken, err := f.look(ctx)
 		if err != nil || !grown && !broken { // ffmpeg tells if the server stays away
 			continue
 		}
-		if broken {
+		if broken || f.drift.Abs() > max(mostOff, lag-f.last.target) {
 			sleep.For(ctx, time.Until(due.Add(lag)))
 			return ErrBreak
 		}
@@ -124,14 +130,27 @@ func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) erro
 			return errors.New("its playlist has proved too short for its lag")
 		}
 		due = due.Add(lengthOf(f.last.from(end)))
-		offs = append(offs[max(0, len(offs)+1-judgedSegments):], f.grew.Sub(due))
 		tell(News{
-			Doubted: slices.Min(offs).Abs() > mostOff, Moved: start.Index < 0 || f.last.first != first,
+			Doubted: f.judge(f.grew.Sub(due), lengthOf(f.last.from(end))), Moved: start.Index < 0 || f.last.first != first,
 			Spliced: slices.ContainsFunc(f.last.from(f.joined+1), func(s segment) bool { return s.breaks }),
 		})
 	}
 	return context.Cause(ctx)
 }
+
+// judge takes in how long after its time some length of video has appeared, and tells whether the lag is in doubt. It follows a camera whose clock
+// drifts, but neither a step nor the scatter of its own looks.
+func (f *Follower) judge(off, length time.Duration) (doubted bool) {
+	f.offs = append(f.offs[max(0, len(f.offs)+1-judgedSegments):], off)
+	off = slices.Min(f.offs) - f.drift
+	if doubted = off.Abs() > mostOff; !doubted && off.Abs() > lookEvery/2 {
+		f.drift += max(-length/mostDrift, min(off, length/mostDrift))
+	}
+	return doubted
+}
+
+// Drift is by how much the lag has shrunk since the Start, as of the last segment that was told of.
+func (f *Follower) Drift() time.Duration { return f.drift }
 
 // look takes in the playlist as it is now.
 func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {

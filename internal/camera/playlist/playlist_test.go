@@ -196,3 +196,44 @@ func TestBugANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// misdating follows a playlist for some time, whose stamps lose time against the clock. It tells by how much its sure dates are off at worst.
+func misdating(t *testing.T, length time.Duration, lost func(since time.Duration) time.Duration) (worst time.Duration, doubted bool, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		f, zero := following(func(since time.Duration) string { return sliding(int((since - lost(since)) / s / 2)) })
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		defer cancel()
+		start, _ := f.Await(ctx, master)
+		seenLate := time.Since(zero) % (2 * s)
+		err = f.Watch(ctx, start, func(n News) {
+			if doubted = doubted || n.Doubted; !n.Doubted {
+				worst = max(worst, (seenLate + f.Drift() - lost(time.Since(zero))).Abs())
+			}
+		})
+	})
+	return worst, doubted, err
+}
+
+func TestBugAPlaylistsDriftIsFollowed(t *testing.T) {
+	for _, sign := range []time.Duration{-1, 0, 1} {
+		worst, doubted, err := misdating(t, 10*time.Minute, func(since time.Duration) time.Duration { return sign * since / mostDrift })
+		if worst > lookEvery+lookEvery/2+10*time.Millisecond || doubted || errors.Is(err, ErrBreak) {
+			t.Errorf("losing %d ms a second, it is %v off, and doubted: %v: %v", sign, worst, doubted, err)
+		}
+	}
+}
+
+func TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew(t *testing.T) {
+	if _, _, err := misdating(t, 80*time.Minute, func(since time.Duration) time.Duration { return since / mostDrift }); !errors.Is(err, ErrBreak) {
+		t.Error(err)
+	}
+}
+
+func TestBugAShortHiddenLossInAPlaylistIsDatedOrDoubted(t *testing.T) {
+	if knownbug.Fails(t, "T53-7", "is silently off") {
+		return
+	}
+	if worst, _, _ := misdating(t, time.Minute, func(since time.Duration) time.Duration { return min(since/(9*s), 1) * s / 5 }); worst > lookEvery {
+		t.Errorf("it is silently off by %v", worst)
+	}
+}
