@@ -6,4 +6,8 @@ A tester found it, with ffmpeg's packager and a window of 10 segments. The dates
 
 **Mend.** A picture whose stamp has been reached before is also left out if it is long overdue. One that is due now follows a wild stamp, and plays. A packager that stamps anew shows in the manifest, which ends the connection.
 
+The tester's cameras, with windows of 10, 15 and 30, were then dated 0.12 to 0.15 s late throughout.
+
+**Cost.** ffmpeg goes back again after every second segment, so it fetches and decodes each one half as often as the window has segments. Only fetching them ourselves would spare that.
+
 `TestBugDASHThatGoesBackRepeatsNothing`
