@@ -134,3 +134,19 @@ func TestBugARadioCarriesAllThePlacesThatItGives(t *testing.T) {
 	}
 	watched{watchers: 24, overS: 0.05, fromS: 20}.play(t, s)
 }
+
+// The wire would carry twice what the venue file allows.
+func TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T52-1", "over the shared budget") {
+		return
+	}
+	for step := range 8 {
+		s, atS := crowded(1, 24, 60, 9), 25+float64(step)/8
+		s.Events = append(s.Events, scenario.Event{AtS: atS, Do: scenario.Cut, From: scenario.FromControllers, Node: "e0"})
+		playJudged(t, s, 1, func(w *world) {
+			w.links[0].wire.Kbps *= 2
+			w.at(atS, func() { w.edges[0].alone = true })
+		})
+	}
+}

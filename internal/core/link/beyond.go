@@ -27,8 +27,14 @@ func (l *Link) missesAnOrigin(now time.Duration) bool {
 	return some && (!all || !l.hearsEveryEdge(now) && !l.overdue(now))
 }
 
-func (l *Link) hearsEveryEdge(now time.Duration) bool {
-	return l.Claims.Heard(now, loan.Listed)+l.Claims.Heard(now, loan.Unaware) >= l.settings.Edges-1
+func (l *Link) edgesHeard(now time.Duration) int {
+	return l.Claims.Heard(now, loan.Listed) + l.Claims.Heard(now, loan.Unaware)
+}
+
+func (l *Link) hearsEveryEdge(now time.Duration) bool { return l.edgesHeard(now) >= l.settings.Edges-1 }
+
+func (l *Link) hearsNoEdge(now time.Duration) bool {
+	return l.settings.Edges > 1 && l.edgesHeard(now) == 0
 }
 
 // cutOff lists the cameras that have stopped, or is nil.

@@ -17,6 +17,7 @@ import (
 // Those whom the last plan placed come first. A place counts as the lowest rung, less what its viewer could have had and has left,
 // as when a phone takes most from another link. So a viewer who gets too little, for whatever reason, makes no room for another.
 // Edges know nothing of each other's order, so the places of one that falls silent go to no newcomer until its fans have had time to follow.
+// Nor do those of fans who have just left an edge that hears no other, since one of those may be serving them.
 
 const (
 	// unusedSlots is the memory of what a viewer leaves: two segments.
@@ -142,9 +143,13 @@ func (l *Link) reviewPlaces(now time.Duration) {
 	keepsUp := now >= l.behindUntil // whatever the sum, which buffers that are being filled overstate
 	whole, free := l.rooms()
 	var holders, ousted, others []*viewer
+	departed, alone := room{}, l.hearsNoEdge(now) // the first is negative
 	for _, v := range l.viewers {
 		switch s := &v.seat; {
 		case !v.watches(now):
+			if alone && v.hasMovedOn(now) {
+				departed = l.without(departed, v)
+			}
 		case s.away && v.playing:
 			s.away, s.until, holders = false, now+placeLife, append(holders, v)
 		case v.playing && !s.known:
@@ -167,7 +172,7 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			awaited = max(0, awaited-(free.kbps-left.kbps))
 		}
 		switch settled := holds && (s.planned || now >= s.since+placeLife); {
-		case s.until == 0 && !(room{left.kbps - awaited, left.air}).has(reserve, whole):
+		case s.until == 0 && !(room{left.kbps + departed.kbps - awaited, left.air + departed.air}).has(reserve, whole):
 			s.refuse(now)
 		case left.has(reserve, whole), holds && (keepsUp || left.has(reserve*3/4, whole)), settled && left.has(0, whole):
 			s.keep(now)
@@ -223,7 +228,7 @@ func (v *viewer) measurePlace(now time.Duration) {
 	used := min(s.sent, plan.Slot)
 	s.sent = min(s.sent-used, plan.SegmentTime)
 	switch watches := v.watches(now); {
-	case !watches && len(v.paths) == 0 && v.playing && (now < s.until || s.away):
+	case !watches && v.hasMovedOn(now):
 		s.away = true
 	case !watches && now >= s.until && !s.away:
 		*s = seat{refused: s.refused, known: s.known && !v.playing && len(v.paths) > 0, links: s.links, idle: s.idle}
@@ -233,6 +238,11 @@ func (v *viewer) measurePlace(now time.Duration) {
 	default:
 		s.unused += (plan.Slot - used - s.unused) / unusedSlots
 	}
+}
+
+// hasMovedOn tells whether the viewer has hung up while it played, with no goodbye.
+func (v *viewer) hasMovedOn(now time.Duration) bool {
+	return len(v.paths) == 0 && v.playing && (now < v.seat.until || v.seat.away)
 }
 
 func (p *Path) awaitsCamera(now time.Duration) bool {

@@ -87,9 +87,7 @@ func TestBugThoseWhoWaitedAtAnotherEdgeYieldToAWatcherWhoFollowsLate(t *testing.
 
 // besideSilentEdge is a link of which another edge served so many fans, until a second ago.
 func besideSilentEdge(t *testing.T, fans plan.ViewerID) *bench {
-	b, shared := newBench(t), settings(benchKbps)
-	shared.Shared, shared.Edges = true, 3
-	b.Set(shared)
+	b := oneOfThree(t)
 	b.wait(10 * time.Second)
 	b.Claims.Post(b.now, 1, loan.Listed, loan.Claims{b.ID: {Asks: true, LowestKbps: plan.Kbps(fans) * ladder[0]}})
 	b.wait(time.Second)

@@ -58,7 +58,9 @@ type viewer struct {
 	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
 	// overloaded link may read too late.
 	waits bool
-	seat  seat
+	// fitsUnplaced is as of the last plan (unplaced.go).
+	fitsUnplaced bool
+	seat         seat
 	// unknown is the name that its phone last tapped, if that may be beyond a partition (beyond.go).
 	unknown string
 }
@@ -113,7 +115,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	v.waits = l.Governor.LowestOnly() && (g.Waiting || !granted && v.waits)
 	var share plan.Kbps
 	// A radio that is leaving may have viewers waiting just because it was granted nothing.
-	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now))
+	full := l.ledger.TurnsAway(now) && (l.radio != nil && (!l.leaving(now) || l.ledger.Granted(now) > 0) || l.bookedUp(now)) || l.crowdsOut(now, v)
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 		v.seat.keep(now)
