@@ -12,7 +12,8 @@
 | Evenings on which a watcher stalled or waited later | 3 | 1 |
 | Their seconds | 55 | 7 |
 
-That last evening was not traced. Fans with two overfull links are [N-link-10](T41-1-too-many-places-with-no-plans.md), which is open.
+On real processes, five runs since then left all 12 watchers playing. In two, both with a paused edge, three of them stalled for up to 2.2 s.
+The one simulated evening was not traced. Fans with two overfull links are [N-link-10](T41-1-too-many-places-with-no-plans.md), which is open.
 
 **Cost.** On a link that is over half full at the lowest rung, a newcomer may wait out those 5 s.
 
