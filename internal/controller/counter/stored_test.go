@@ -151,3 +151,29 @@ func TestBugALateRestoreKeepsTheFansSinceTheLoss(t *testing.T) {
 		t.Errorf("it has %d of 3 fans, and %v of 14 minutes", r.All.Fans, r.All.Minutes)
 	}
 }
+
+func TestBugALateRestoreGivesTheNextEventNothingOnTheOtherControllers(t *testing.T) {
+	for rounds := 5; rounds < 20; rounds++ {
+		backup, all := counting(match), []*Counter{counting(match), counting(match)}
+		backup.hear(sent(0, 601), match)
+		for range rounds {
+			backup.ledger.EndRound(kickOff.Add(12*time.Minute), true)
+		}
+		for _, c := range all {
+			c.hear(played(800, 2, 0, 60), media.Event{Title: "next", Started: kickOff.Add(20 * time.Minute)})
+			for range 12 {
+				c.keep(c.ledger.EndRound(kickOff.Add(30*time.Minute), true)...)
+			}
+		}
+		all[0].copyFrom(t, backup)
+		for turn := range 4 {
+			c := all[1-turn%2]
+			c.copyFrom(t, all[turn%2])
+			for back, want := range []float64{0, 11} {
+				if r, err := c.render(back, false, nil); err != nil || r.All.Minutes != want {
+					t.Errorf("after %d rounds and %d turns, %d back has %v minutes: %v", rounds, turn, back, r.All.Minutes, err)
+				}
+			}
+		}
+	}
+}
