@@ -24,9 +24,19 @@ func TestNodesAreAddedMovedAndRemovedWhileFansWatch(t *testing.T) {
 	v.Controllers[1], v.Controllers[2] = o3.controller("c1"), c3.controller("c2")
 	h.wantRestarts(nil, func() { h.wantRefusal(h.start(), "Move one controller in each run") })
 
-	t.Log("a controller and an origin move to new machines")
+	t.Log("a controller does not take the machine that another is leaving")
+	v.Controllers[1] = h.hosts["c2"].controller("c1")
+	h.wantRestarts(nil, func() { h.wantRefusal(h.start(), "c1 would take over the disk of c2") })
 	v.Controllers[1] = stay[1]
+
+	t.Log("an origin does not leave a disk that nobody can compare with the others")
 	v.Origins[0].Address, v.Origins[0].Ops = o3.at(7200), o3.at(opsPort)
+	h.hosts["o0"].shell("systemctl stop kestrel@origin")
+	h.wantRestarts(nil, func() { h.wantRefusal(h.start(), "may have the only copy of a replay", "systemctl disable kestrel@origin") })
+	h.hosts["o0"].shell("systemctl start kestrel@origin")
+	h.awaitReady()
+
+	t.Log("a controller and an origin move to new machines")
 	h.wantRestarts([]string{"c2", "c3", "o0", "o3"}, func() { h.apply() })
 	for _, name := range []string{"c2", "o0"} {
 		if state := h.hosts[name].property("ActiveState") + " " + h.hosts[name].property("UnitFileState"); state != "inactive disabled" {

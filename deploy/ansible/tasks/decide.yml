@@ -34,6 +34,19 @@
     peers: "{{ '=[^ ]*' if node.running.version | default('') == wanted.version else '^' }}" # which a reload changes, outside an upgrade
   when: step != 'start' and shared | regex_replace(peers) != wanted.shared | regex_replace(peers)
 
+# A machine has one folder for each role.
+- name: Check that its machine holds no other node of its role
+  ansible.builtin.fail:
+    msg: >-
+      {{ inventory_hostname }} would take over the disk of {{ holders | first }} on {{ machine }}, so no node was touched.
+      First move {{ holders | first }} in a run of its own, and then take {{ folder }} off that machine.
+      Or stop both, carry their folders across yourself, and use -e stop_all=true.
+  vars:
+    holders: >-
+      {{ groups[role ~ 's'] | default([]) | reject('eq', inventory_hostname) | map('extract', hostvars)
+         | selectattr('last_machine', 'eq', machine) | map(attribute='inventory_hostname') | list }}
+  when: holders | length > 0 and not (stopped and stop_all | bool)
+
 # A node that runs where it is wanted has only been given another address of its machine.
 - name: Queue its move
   ansible.builtin.group_by: { key: moving }

@@ -14,6 +14,24 @@
     msg: "{{ inventory_hostname }} was on {{ last_machine }}, which cannot be reached. Disable {{ unit }} there before it returns to the network."
   when: left is unreachable
 
+# A disabled unit was stopped by an earlier run, or given up by the operator.
+- name: Check that no stopped origin leaves its disk behind
+  when: role == 'origin' and left is not unreachable and left.stdout != 'active'
+  block:
+    - name: Ask whether it is meant to run
+      ansible.builtin.command: systemctl is-enabled {{ unit }}
+      vars: { ansible_host: "{{ last_machine }}" }
+      register: enabled
+      changed_when: false
+      failed_when: false
+
+    - name: Stop if it is
+      ansible.builtin.fail:
+        msg: >-
+          {{ inventory_hostname }} does not serve on {{ last_machine }}, where it may have the only copy of a replay, so no node was touched.
+          Start it there. If its disk is lost, or you have carried it across, run `systemctl disable {{ unit }}` there. {{ run_again }}
+      when: enabled.stdout == 'enabled'
+
 - ansible.builtin.import_tasks: spare.yml
   vars: { stopping: "{{ groups.moving }}" }
   when: left.stdout | default('') == 'active' and not stop_all | bool
