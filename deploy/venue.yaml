@@ -111,7 +111,7 @@ replays_mb: 12000
 bounds_set_at: 0
 
 # The most video that an edge holds in memory. It uses three fifths of this while its fans watch 12 feeds or fewer. The whole
-# process takes about 65 MB more, or 100 MB with many feeds, and an eighth of any video over 270 MB.
+# process takes an eighth of any video over 270 MB more, and memory for its connections: see "Sizing servers" in docs/performance.md.
 # 0 means 80 for each 300 Mbit/s that it sends while another edge is down, and at least 80.
 # With less, a full edge whose fans watch many feeds drops segments that it is still sending, and they stall.
 cache_mb: 0

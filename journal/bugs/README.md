@@ -594,3 +594,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T54-9](T54-9-links-down-while-fans-play.md) | After a power cut the status called links down while fans played on them | Mended |
 | [T54-10](T54-10-etcd-endpoints.md) | `init` took endpoints of etcd that nobody could dial | Mended |
 | [T52-1](T52-1-cut-off-sender-of-an-overfull-link.md) | An overfull link stayed jammed after its sender was cut off | **Open** in part |
+| [N-playbook-1](n-playbook-1-moves-and-disks.md) | A move could take another node's disk, or leave a stopped origin's behind | Mended |
