@@ -34,7 +34,6 @@ func TestNodesAreAddedMovedAndRemovedWhileFansWatch(t *testing.T) {
 	h.hosts["o0"].shell("systemctl stop kestrel@origin")
 	h.wantRestarts(nil, func() { h.wantRefusal(h.start(), "may have the only copy of a replay", "systemctl disable kestrel@origin") })
 	h.hosts["o0"].shell("systemctl start kestrel@origin")
-	h.awaitReady()
 
 	t.Log("a controller and an origin move to new machines")
 	h.wantRestarts([]string{"c2", "c3", "o0", "o3"}, func() { h.apply() })
