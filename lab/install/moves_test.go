@@ -32,7 +32,9 @@ func TestNodesAreAddedMovedAndRemovedWhileFansWatch(t *testing.T) {
 	t.Log("an origin does not leave a disk that nobody can compare with the others")
 	v.Origins[0].Address, v.Origins[0].Ops = o3.at(7200), o3.at(opsPort)
 	h.hosts["o0"].shell("systemctl stop kestrel@origin")
-	h.wantRestarts(nil, func() { h.wantRefusal(h.start(), "may have the only copy of a replay", "systemctl disable kestrel@origin") })
+	h.wantRestarts(nil, func() {
+		h.wantRefusal(h.start(), "may have the only copy of a replay", "systemctl disable kestrel@origin")
+	})
 	h.hosts["o0"].shell("systemctl start kestrel@origin")
 
 	t.Log("a controller and an origin move to new machines")
