@@ -127,3 +127,13 @@ test("TestBugTheScrubberReachesAcrossAnEncodersRestarts", () => {
   ]);
   assert.deepEqual([4500, 25_000].map(from(1)), ["1@4500", "3@4000"]);
 });
+
+test("TestBugAChangeIntoACamerasHoleKnowsWhatItSkips", () => {
+  const [net, main] = [filming("net", 5, [0, 100_000]), filming("main", 1, [0, 100_000], [2, 114_000])];
+  const earlier = new EarlierTakes();
+  const skipped = [3000, 6000, 15_000].map((atMs) => {
+    const point = { take: 5, atMs };
+    return earlier.filmed(main, earlier.across(point, net, main)!) - earlier.filmed(net, point);
+  });
+  assert.deepEqual(skipped, [0, 8000, 0]);
+});

@@ -82,10 +82,15 @@ export class EarlierTakes {
     return [camera, ...this.takes].find(({ name, take }) => name === camera.name && take === point?.take) ?? camera;
   }
 
+  /** When a point was filmed, or 0. */
+  filmed(camera: Feed | Angle, point?: Point): number {
+    return filmedAt(datesOf(this.of(camera, point)), point?.atMs ?? 0);
+  }
+
   /** The same instant in the newest take of another camera that had begun by then, or for a live viewing in its present take. */
   across(point: Point | undefined, from: Feed | Angle, to: Feed | Angle, live = false): Point | undefined {
     const shown = this.of(from, point);
-    const instant = filmedAt(datesOf(shown), point?.atMs ?? 0);
+    const instant = this.filmed(from, point);
     const begun = [to, ...this.takes].find((take) => take.name === to.name && datesOf(take)[0]?.filmed <= instant);
     return across(point, shown, live ? to : (begun ?? to));
   }

@@ -129,7 +129,16 @@ async function arrive(): Promise<void> {
 function windowOf(playback: Playback | undefined): Span | undefined {
   const window = playback?.window() ?? informed?.window();
   return window && window.take === (playback!.showing() ?? window).take
-    ? { ...window, fromMs: reachMs(watched!, window), camera: true, liveMs: playback!.liveWithinMs() }
+    ? {
+        ...window,
+        fromMs: reachMs(watched!, window),
+        camera: true,
+        liveMs: playback!.liveWithinMs(),
+        offAirSinceMs(atMs) {
+          const point = { take: window.take, atMs };
+          return offAirSinceMs(earlier.of(watched!, point), point);
+        },
+      }
     : undefined;
 }
 
@@ -154,6 +163,9 @@ function sameInstant(to: Feed | Angle): Cue | undefined {
   const point = earlier.across(cue.point, angle, to, cue.live);
   if (point ? earlier.doubts(angle, cue.point) || earlier.doubts(to, point) : !cue.live)
     remark("These angles may be out of step.");
+  const skippedS =
+    point && !cue.live ? Math.round((earlier.filmed(to, point) - earlier.filmed(angle, cue.point)) / 1000) : 0;
+  if (skippedS > 0) remark(`Skipped ${skippedS} s: that part is missing.`);
   return point && { ...cue, point };
 }
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { across } from "../player/playback";
-import { angleSpan, inside, keyFrameFor, spanOf } from "./timeline";
+import { angleSpan, inside, keyFrameFor, spanOf, words } from "./timeline";
 
 test("a scrub goes to a key frame, always the way that it was moved, and stays inside", () => {
   const angle = { fromMs: 700, toMs: 12_700, camera: false };
@@ -39,4 +39,9 @@ test("a change of angle keeps the instant, though the lead camera dropped out fo
   const lead = { ...angle, take: 1, length: 5, endMs: 10_000, dates, created: "" };
   const there = (atMs: number) => inside(spanOf(lead, angle), across({ take: 1, atMs }, lead, angle)!.atMs);
   assert.deepEqual([1000, 4000, 9000].map(there), [1700, 10_700, 15_700]);
+});
+
+test("TestBugTheTimeShownCountsACamerasHole", () => {
+  const span = { fromMs: 0, toMs: 30_000, camera: true, offAirSinceMs: (atMs: number) => (atMs < 9000 ? 10_000 : 0) };
+  assert.deepEqual([words(span, 6000)[0], words(span, 10_000)[0]], ["−34 s", "−20 s"]);
 });

@@ -11,6 +11,8 @@ export interface Span {
   take?: number;
   /** How much of a camera's end counts as live. */
   liveMs?: number;
+  /** For how long a camera has been off the air since some time. */
+  offAirSinceMs?(atMs: number): number;
 }
 
 /**
@@ -58,7 +60,8 @@ export function keyFrameFor(span: Span, nowMs: number, wantedMs: number): number
 /** A time as it is shown, and as it is spoken. */
 export function words(span: Span, atMs: number): [shown: string, spoken: string] {
   const seconds = (ms: number) => Math.max(0, Math.round(ms / 1000));
-  if (span.camera) return [`−${seconds(span.toMs - atMs)} s`, `${seconds(span.toMs - atMs)} seconds ago`];
+  const ago = seconds(span.toMs - atMs + (span.offAirSinceMs?.(atMs) ?? 0));
+  if (span.camera) return [`−${ago} s`, `${ago} seconds ago`];
   const [at, length] = [seconds(atMs - span.fromMs), seconds(span.toMs - span.fromMs)];
   return [`${at} / ${length} s`, `${at} of ${length} seconds`];
 }

@@ -139,3 +139,12 @@ test("TestBugThePhoneHearsOfSlowMotionInAShortLastSegment", () => {
     [4],
   );
 });
+
+test("TestBugAPausedTakeKeepsItsWindowWhenTheEncoderRestarts", () => {
+  const playback = new Playback(new Video() as unknown as HTMLVideoElement, { start() {}, goOn() {}, rest() {} });
+  playback.start({ point: { take: 1, atMs: 9000 }, paused: true });
+  for (const take of [1, 2]) playback.heard({ ...NO_FEED, take, kind: Kind.Live, end: 50, endAt: now() }, 0);
+  assert.equal(playback.window()?.take, 1);
+  playback.seek({ take: 2, atMs: 0 });
+  assert.equal(playback.window()?.take, 2);
+});

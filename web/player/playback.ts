@@ -72,7 +72,8 @@ export class Playback {
   private fetching?: Speed;
   /** Whether the phone's times are those at which the element plays. */
   private timed = true;
-  private word?: Feed;
+  /** What the links last said of each take, and under 0 of any. A paused picture may be of one that the phone has left. */
+  private readonly words = new Map<number, Feed>();
   private delayMs = delayMsOf(0);
   /** When the sought picture was filmed, by the page's clock, if the cue told that. */
   private soughtFilmedMs?: number;
@@ -137,8 +138,9 @@ export class Playback {
 
   /** The media times of a camera that can be sought. The origins are about to drop the oldest segment, so that is left out. */
   window(): { take: number; fromMs: number; toMs: number } | undefined {
-    if (!this.word) return undefined;
-    const { take, oldest, end, endAt } = this.word;
+    const word = this.words.get(this.showing()?.take ?? 0) ?? this.words.get(0);
+    if (!word) return undefined;
+    const { take, oldest, end, endAt } = word;
     const sinceMs = Math.max(0, (now() - endAt) / MILLISECOND);
     const fromMs = (oldest + 1 + Math.floor(sinceMs / SEGMENT_MS)) * SEGMENT_MS;
     return { take, fromMs, toMs: end * (PART_TIME / MILLISECOND) + sinceMs };
@@ -210,7 +212,7 @@ export class Playback {
 
   /** Hears what the links say of the feed, and of the venue's delay. */
   heard(word: Feed, liveDelay: Duration): void {
-    if (word.kind === Kind.Live) this.word = word;
+    if (word.kind === Kind.Live) this.words.set(0, word).set(word.take, word);
     if (liveDelay > 0) this.delayMs = delayMsOf(liveDelay);
     if (this.player.ended) this.settle(); // a replay may end in the middle of a segment
   }
