@@ -576,6 +576,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T53-4](T53-4-gateway-serves-withdrawn-camera.md) | The gateway served a withdrawn camera's footage without end | Mended |
 | [T53-9](T53-9-page-across-a-hole.md) | Across a camera's hole the page told a wrong time, and changed instant without a word | Mended |
 | [T53-10](T53-10-dead-scrubber.md) | A fan who paused as an encoder restarted had no time and a dead scrubber | Mended |
+| [T53-11](T53-11-change-to-a-slower-camera.md) | A change to a slower camera showed an earlier instant | Mended, unless the fan is live |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
 | [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |

@@ -21,6 +21,8 @@ const (
 	leaveAfter = plan.Slot
 	// disputeTime is the same for a seek to footage that one origin lacks and another has said that it holds. That one may have gone since.
 	disputeTime = 2 * leaveAfter
+	// slowerSeqs covers the longest delay_ms of 10 s, the seq that has begun, and one for a camera that sends whole segments.
+	slowerSeqs = 7
 	// mostLag is how much further behind the camera than its aim a live viewing plays on. On full links it could never catch up.
 	// A live seek may start seekLag further back still.
 	mostLag, seekLag = plan.SegmentTime, 3 * plan.SegmentTime
@@ -174,12 +176,20 @@ func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Stateme
 	case stated.HeldFrom(seq) > seq:
 		return v.pastGap(c, ps, stated, live)
 	case !stalled:
-	case !v.Started && seq > stated.Front+1 && ps.Filming(c.Now, v.Feed.Take) && v.informed(c, ps): // a stopped camera is waited for
+	case !v.Started && seq > stated.Front+v.awaitedSeqs() && ps.Filming(c.Now, v.Feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
 	case v.Started && v.Next.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.End.Seq() > seq && c.Reached(v.Due+leaveAfter-v.Stalls):
 		return seq + 1 // its rung cannot change, but the next segment's can
 	}
 	return seq
+}
+
+// awaitedSeqs is how far ahead of its camera a seek may wait. A rewound one may have its instant from a camera whose pictures come sooner.
+func (v *viewing) awaitedSeqs() int {
+	if v.Rewound {
+		return slowerSeqs
+	}
+	return 1
 }
 
 // pastGap is where to go from a seq that the best statement lacks. That is one origin's word, so any other's is heard first.

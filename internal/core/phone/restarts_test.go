@@ -28,3 +28,15 @@ func TestBugAFanWhoRewindsPastSeveralRestartsPlaysEveryTake(t *testing.T) {
 		t.Error(stalls, h.story())
 	}
 }
+
+// The fan has paused on one camera, and changes to another whose pictures come 10 s later.
+func TestBugARewoundChangeToASlowerCameraWaitsForItsInstant(t *testing.T) {
+	t.Parallel()
+	h := watching(t, live(1, 0, 0))
+	at := h.now.Truncate(ms) - liveDelay + 10*time.Second
+	h.seek(phone.Cue{Take: 1, At: at})
+	h.run(12 * time.Second)
+	if shown, _ := h.firstShown(); shown != at {
+		t.Errorf("it showed %v and not %v, and had %s", shown, at, h.story())
+	}
+}

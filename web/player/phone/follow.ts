@@ -11,6 +11,7 @@ import {
   PART_TIME,
   SEEK_LAG,
   SEGMENT_TIME,
+  SLOWER_SEQS,
 } from "../generated";
 import { indexOf, positionOf, seqOf } from "../media";
 import { type Duration, div } from "../plan";
@@ -95,7 +96,7 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   if (v.hasNext) return seq;
   if (heldFrom(stated, seq) > seq) return pastGap(v, c, paths, stated, live);
   if (!stalled) return seq;
-  const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
+  const early = !v.started && seq > stated.front + (v.rewound ? SLOWER_SEQS : 1) && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
   const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
   return stuck && c.reached(v.due + LEAVE_AFTER - v.stalls) ? seq + 1 : seq;

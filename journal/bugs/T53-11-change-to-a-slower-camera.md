@@ -1,0 +1,13 @@
+# T53-11: a change to a slower camera showed an earlier instant
+
+Found by an independent tester, with an HLS camera whose `delay_ms` was 6000. The paused picture was of 4 to 6 s earlier.
+
+**Cause.** The phone took a point that was over a segment ahead of its camera for a bad one, and started live.
+
+**Mend.** A paused or rewound viewing waits for a point up to seven segments ahead, which covers the longest `delay_ms`.
+
+**Cost.** The fan waits until that instant has come.
+
+**Open.** A live change goes to the slower camera's live picture, which is earlier, and the page does not say so. Waiting there would be a stall of seconds.
+
+**Test.** `TestBugARewoundChangeToASlowerCameraWaitsForItsInstant`.
