@@ -67,7 +67,8 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 		}
 		s.audit.unsure, s.audit.counted, s.flushing = t.facts.InDoubt(), t.facts.Counted.Load(), t.facts.Ended.Load()
 		s.dater.starved = t.facts.Starved.Load()
-		return s.sendLive(f, time.Now().Add(-t.facts.Lag(time.Duration(feed.DelayMs)*time.Millisecond, rate.timeOf(1))))
+		lag := t.facts.Lag(time.Duration(feed.DelayMs)*time.Millisecond, rate.timeOf(1))
+		return s.sendLive(f, time.Now().Add(time.Duration(t.facts.Drift.Load())-lag))
 	}
 	for logged := ""; ; {
 		first, shown := s.next, key()

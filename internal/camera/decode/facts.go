@@ -10,7 +10,7 @@ import (
 type Facts struct {
 	// Schedule is set before the first frame of a camera that comes in whole segments.
 	Schedule atomic.Pointer[Schedule]
-	// Drift is by how much its Lag has shrunk since, as a time.Duration.
+	// Drift is by how much later its pictures are now filmed than its Lag says, as a time.Duration.
 	Drift atomic.Int64
 	// Unsure says that nothing tells just when the pictures that now come were filmed.
 	Unsure atomic.Bool
@@ -38,7 +38,7 @@ const sureStep = 105 * time.Millisecond
 // delay is what the venue file gives.
 func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
 	if schedule := f.Schedule.Load(); schedule != nil {
-		return max(delay, schedule.Lag) - time.Duration(f.Drift.Load())
+		return max(delay, schedule.Lag)
 	}
 	return delay + max(0, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
 }

@@ -39,8 +39,7 @@ func (a arrival) late() time.Duration { return a.clock - a.stamp }
 
 func (r *restamper) next(counted time.Duration, arrived time.Time) time.Duration {
 	if r.began.IsZero() && r.first.rate > 0 {
-		r.setRate(r.first.rate)
-		r.began, r.second = r.first.zero, arrived.Sub(r.first.zero)
+		r.began, r.rate, r.second = r.first.zero, r.first.rate, arrived.Sub(r.first.zero)
 		r.promptest = []arrival{{counted, r.second, time.Duration(r.rate * float64(counted))}}
 	} else if r.began.IsZero() {
 		r.began, r.rate, r.last, r.promptest = arrived, 1, arrival{counted: counted}, []arrival{{counted: counted}}
