@@ -246,7 +246,9 @@ func (m *EventStarted) code(c *coder) {
 		m.Started = time.UnixMilli(int64(start)).UTC()
 	}
 	if c.reading && len(c.b) > 0 || len(m.Proof) > 0 {
-		blob(c, &m.Proof, media.MaxSignedBytes)
+		if blob(c, &m.Proof, media.MaxSignedBytes); c.reading && len(m.Proof) == 0 {
+			m.Proof = nil
+		}
 	}
 }
 
