@@ -220,10 +220,17 @@ func TestBugAControllerWithAnEmptyDiskWaitsForAMove(t *testing.T) {
 	h.start("c1", "c2")
 	h.wantDrainAndRevocation()
 
+	outside := h.venue.Etcd
 	move(func() { h.venue.Etcd = venue.Default().Etcd })
 	mend := h.makeUnreadable("c2", "records.json.gz") // which holds up the move, and not the replicas
 	h.start(h.names()...)
 	h.awaitWaiting("c0", "the move to")
 	mend()
+	h.wantDrainAndRevocation()
+
+	move(func() { h.venue.Etcd = outside })
+	h.start("c0")
+	h.awaitWaiting("c0", "kestrel resume")
+	h.start("c1", "c2")
 	h.wantDrainAndRevocation()
 }

@@ -6,6 +6,8 @@ An independent test emptied one controller's disk during a move, in a venue with
 
 **Fix.** It asks once the store runs, and joins any move that it hears of. Beside an outside store that nobody has led, it waits for another's copy, for all to answer, or for `kestrel resume`. A new venue does not wait.
 
-**What is left.** If it starts alone on an outside store that the venue is returning to, nothing tells it of the move. That is T54-2's case.
+That first missed a move back to an outside store (T54-11). With no witnesses, it now waits there too while no other controller runs.
+
+**Cost.** In such a venue a lone controller with an empty disk needs `kestrel resume`. Two with empty disks that start before the third are still not held.
 
 **Test.** `TestBugAControllerWithAnEmptyDiskWaitsForAMove`

@@ -172,6 +172,9 @@ func checkAnswerer(response *http.Response, name string) error {
 	return nil
 }
 
+// ErrUnknownQuestion is the answer of a controller that runs an earlier release.
+var ErrUnknownQuestion = errors.New("it runs a release that does not know the question")
+
 // AskLarge puts a question that HandleLarge answers. The answer may take any time, as long as it never stops for silence.
 func AskLarge[Answer any](ctx context.Context, p *Peers, name, path string, silence time.Duration) (a Answer, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -190,7 +193,9 @@ func AskLarge[Answer any](ctx context.Context, p *Peers, name, path string, sile
 	if err := checkAnswerer(response, name); err != nil {
 		return a, err
 	}
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return a, ErrUnknownQuestion
+	} else if response.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 		return a, httpcall.Answer{Response: response, Bytes: why}.Err()
 	}

@@ -161,7 +161,7 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 	if err != nil && own.Store == "" { // once the embedded store runs, so does a controller that can tell of a move
 		return err
 	}
-	others, silence := m.askOthers(ctx)
+	others, running, silence := m.askOthers(ctx)
 	copies, overruled := []carried{own}, m.overruled.Load()
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		overruled = overruled || others[name].Overruled
@@ -173,8 +173,8 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 	if !m.outside && !moving && !moved(own) {
 		return nil
 	}
-	// An empty disk beside an outside store that nobody has led may be the first of a move.
-	unsure := from.Store == "" && state.Head.Epoch == 0 && !m.disk.isNew()
+	// An empty disk may be the first of a move: to a store that nobody has led, or back to one that only witnesses could bring up to date.
+	unsure := from.Store == "" && !m.disk.isNew() && (state.Head.Epoch == 0 || !running && m.store.Register().Witnesses == 0)
 	if (moving || unsure) && silence != nil && !overruled {
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
@@ -236,8 +236,8 @@ func (m *Mover) noteName(ctx context.Context) (names []string, _ error) {
 	return names, nil
 }
 
-// askOthers leaves out the controllers that have no peer address.
-func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, silence error) {
+// askOthers leaves out the controllers that have no peer address. running says that one has answered, if only that it is yet to be upgraded.
+func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, running bool, silence error) {
 	others = map[string]whereabouts{}
 	var asking sync.WaitGroup
 	var mu sync.Mutex
@@ -249,7 +249,7 @@ func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, s
 			answer, err := peer.AskLarge[whereabouts](ctx, m.peers, name, whereaboutsPath, askTime)
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
+			if running = running || err == nil || errors.Is(err, peer.ErrUnknownQuestion); err != nil {
 				silence = fmt.Errorf("%s: %w", name, err)
 			} else {
 				others[name] = answer
@@ -257,7 +257,7 @@ func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, s
 		})
 	}
 	asking.Wait()
-	return others, silence
+	return others, running, silence
 }
 
 // give raises the store to a copy. If its time runs out, the next call goes on from there.
