@@ -27,6 +27,8 @@ type history struct {
 	viewers []memory // sorted by viewer
 	before  []memory // the list of the plan before; the two swap their memory
 	absent  map[plan.ViewerID]absence
+	// handovers has the slot at which each link began to change hands (handover.go).
+	handovers map[plan.LinkID]uint64
 	// turnedAway says that the last plan had a viewer waiting whose paths would have carried the lowest rung.
 	turnedAway atomic.Bool
 	fullUntil  uint64 // the slot until which that counts
@@ -40,6 +42,9 @@ type memory struct {
 	newFor   uint8                // slots left as a newcomer
 	place    place
 	echoIn   uint8 // slots left in which a report of no grant is only behind the times
+	// floor is that of its last grant before it became a bystander (handover.go).
+	floor     rung
+	bystander bool
 }
 
 // gauge follows the underside of a reading that wobbles, so that plans neither exceed it nor wobble with it.

@@ -63,7 +63,7 @@ type Solver struct {
 // New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.
 func New(ladder plan.Ladder) *Solver {
 	s := &Solver{ladder: ladder, sectorSize: sectorSize}
-	s.history.absent = map[plan.ViewerID]absence{}
+	s.history.absent, s.history.handovers = map[plan.ViewerID]absence{}, map[plan.LinkID]uint64{}
 	for speed := range s.rate {
 		for r, rate := range ladder {
 			s.rate[speed][r] = kbps(plan.Speed(speed).Of(min(rate, math.MaxInt32)))
@@ -99,6 +99,7 @@ func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, la
 // overWires is told which of the reports are those of lodgers.
 func (s *Solver) overWires(id plan.ID, reports []plan.Report, lodgers []int, links []plan.Status, last plan.Plan) plan.Plan {
 	cold := len(last.Grants) == 0
+	s.noteHandovers(id.Slot, links)
 	s.readLinks(links)
 	s.seat(id.Slot, reports, cold)
 	s.readViewers(id.Slot, reports, last.Grants)
@@ -141,5 +142,6 @@ func (s *Solver) writeGrants(grants []plan.Grant, first int) {
 		}
 		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(v.base), shares[own:len(shares):len(shares)]
 		g.Tight = v.base > 0 && s.hopes[place] > v.base
+		memories[i].keepFloor(g)
 	}
 }
