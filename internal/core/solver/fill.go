@@ -52,7 +52,9 @@ func (n *sector) fillLowest() {
 		for _, i := range newcomers {
 			n.offer(i)
 		}
-		n.insist(0)
+		if n.insist(0); watching {
+			n.reserveAwaited()
+		}
 		n.queues.holders, n.queues.climbers = holders, newcomers
 	}
 	if slices.ContainsFunc(n.links, func(l link) bool { return l.drained }) || slices.Contains(n.lodgers, true) {

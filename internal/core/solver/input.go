@@ -50,10 +50,9 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 		}
 		s.hopes[s.places[first+i]] = s.readPaths(v, r, m)
 		m.pace(v, r, held)
-		m.bystander = s.history.isBystander(r)
 		s.readWish(v, shares)
 		s.readPlace(slot, v, m, shares)
-		s.tenures[s.places[first+i]] = m.place.tenure
+		s.standings[s.places[first+i]] = s.readStanding(r, m)
 	}
 }
 

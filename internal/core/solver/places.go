@@ -94,7 +94,7 @@ func (n *sector) offerHolders(holders []int32) {
 		}
 	}
 	if slices.ContainsFunc(n.links, func(l link) bool { return l.heldKbps > l.roomKbps }) {
-		slices.SortStableFunc(holders, func(a, b int32) int { return cmp.Compare(n.tenures[b], n.tenures[a]) })
+		slices.SortStableFunc(holders, func(a, b int32) int { return cmp.Compare(n.standings[b].seniority, n.standings[a].seniority) })
 	}
 	for _, i := range holders {
 		n.offer(i)
@@ -115,17 +115,18 @@ func (n *sector) readmit(newcomers []int32) []int32 {
 
 // reserve takes both kinds of room off the links.
 func (n *sector) reserve(absent []int32) {
-	take := func(l *link, kbps int64) {
-		if kbps = min(kbps, l.roomKbps); l.movable {
-			l.roomKbps, l.reservedKbps = l.roomKbps-kbps, l.reservedKbps+kbps
-		}
-	}
 	for i := range n.links {
-		take(&n.links[i], n.links[i].capacityKbps/plan.ReserveShare)
+		n.links[i].reserve(n.links[i].capacityKbps / plan.ReserveShare)
 	}
 	for _, i := range absent {
 		v := &n.viewers[i]
-		take(&n.links[v.link[0]], int64(n.need(v)))
+		n.links[v.link[0]].reserve(int64(n.need(v)))
+	}
+}
+
+func (l *link) reserve(kbps int64) {
+	if kbps = min(kbps, l.roomKbps); l.movable {
+		l.roomKbps, l.reservedKbps = l.roomKbps-kbps, l.reservedKbps+kbps
 	}
 }
 

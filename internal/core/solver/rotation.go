@@ -21,7 +21,7 @@ const (
 // follows from the slot and the reports alone, a new leader needs no history to go on.
 func (s *Solver) seat(slot uint64, reports []plan.Report, cold bool) {
 	s.places, s.viewers, s.hopes = resize(s.places, len(reports)), resize(s.viewers, len(reports)), resize(s.hopes, len(reports))
-	s.lodgers, s.tenures = resize(s.lodgers, len(reports)), resize(s.tenures, len(reports))
+	s.lodgers, s.standings = resize(s.lodgers, len(reports)), resize(s.standings, len(reports))
 	groups := s.groups(reports)
 	sectors := 1
 	if !cold { // without a last plan, nothing says how to share the links on a border
@@ -45,7 +45,7 @@ func (s *Solver) seat(slot uint64, reports []plan.Report, cold bool) {
 	for i := range s.sectors {
 		own := first[i*turnSlots:]
 		s.sectors[i].viewers, s.sectors[i].resting = s.viewers[own[0]:own[turnSlots]], own[turnSlots-restSlots]-own[0]
-		s.sectors[i].tenures = s.tenures[own[0]:own[turnSlots]]
+		s.sectors[i].standings = s.standings[own[0]:own[turnSlots]]
 		s.sectors[i].hopes, s.sectors[i].lodgers = s.hopes[own[0]:own[turnSlots]], s.lodgers[own[0]:own[turnSlots]]
 	}
 	for i, key := range s.places {

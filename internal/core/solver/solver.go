@@ -49,15 +49,15 @@ type Solver struct {
 	wifi       wifi
 
 	// The rest is one solve's, and is kept only to save allocations.
-	links   []link         // those that have capacity
-	index   [1 << 16]int32 // by LinkID: 1 + the index into links, or 0
-	homes   []plan.LinkID  // by report
-	places  []int32        // by report: the index into viewers
-	viewers []viewer       // sector after sector
-	hopes   []rung         // likewise
-	tenures []uint8        // likewise
-	lodgers []bool         // likewise
-	sectors []sector
+	links     []link         // those that have capacity
+	index     [1 << 16]int32 // by LinkID: 1 + the index into links, or 0
+	homes     []plan.LinkID  // by report
+	places    []int32        // by report: the index into viewers
+	viewers   []viewer       // sector after sector
+	hopes     []rung         // likewise
+	standings []standing     // likewise
+	lodgers   []bool         // likewise
+	sectors   []sector
 }
 
 // New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.

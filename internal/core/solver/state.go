@@ -74,19 +74,19 @@ func emptyLink(whole link, capacityKbps int64) link {
 
 // sector is a plan in the making, for all viewers or, in a very large venue, for some.
 type sector struct {
-	rate    rates
-	viewers []viewer                 // in the order of their claim to the odd rung
-	resting int32                    // viewers from this one on have had their turn, and have no claim to keep the odd rung
-	links   []link                   // all of the venue's, each with this sector's part of its capacity
-	hopes   []rung                   // by viewer: the highest rung that might be fair for it (floor.go)
-	hoped   [][plan.MaxRungs]float64 // by link
-	lodgers []bool                   // by viewer (drains.go)
-	tenures []uint8                  // by viewer (places.go)
-	graph   graph
-	queues  queues
-	changes []change // since the raise in hand began, or the trial
-	trial   bool     // raises will be taken back
-	late    lateness
+	rate      rates
+	viewers   []viewer                 // in the order of their claim to the odd rung
+	resting   int32                    // viewers from this one on have had their turn, and have no claim to keep the odd rung
+	links     []link                   // all of the venue's, each with this sector's part of its capacity
+	hopes     []rung                   // by viewer: the highest rung that might be fair for it (floor.go)
+	hoped     [][plan.MaxRungs]float64 // by link
+	lodgers   []bool                   // by viewer (drains.go)
+	standings []standing               // by viewer (handover.go)
+	graph     graph
+	queues    queues
+	changes   []change // since the raise in hand began, or the trial
+	trial     bool     // raises will be taken back
+	late      lateness
 }
 
 // change is an amount that was added to one path of one viewer.
