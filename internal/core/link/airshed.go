@@ -104,7 +104,7 @@ func (l *Link) defers(v *viewer) bool {
 func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.Ceiling {
 	l, rung := p.link, g.Rung
 	switch {
-	case p.astray(now) && p.next.part != nil && l.lacking(p.next.due-now) > astrayLack:
+	case p.queuedElsewhere(), p.astray(now) && p.next.part != nil && l.lacking(p.next.due-now) > astrayLack:
 		return 0
 	case rung > l.Ladder.Top() || limit.under+limit.floorsUnder == 0 && now >= p.laggingUntil:
 		return limit.ceiling
@@ -118,5 +118,5 @@ func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.
 	return proto.CeilingAt(rung)
 }
 
-// astray tells whether the path has lately been silent for as long as a roam takes. Its phone may now be on another radio, at a lower rate, and the news is seconds late.
+// astray tells whether the path has lately been silent for as long as a roam takes, or queuedElsewhere. Its phone may now be on another radio, at a lower rate, and the news is seconds late.
 func (p *Path) astray(now time.Duration) bool { return now < p.astrayUntil }

@@ -93,11 +93,11 @@ func (l *Link) airBudget(now time.Duration, next owed) time.Duration {
 	return max(0, l.ledger.AirBudget()-l.settings.Air.Of(l.ledger.SlotEnd()-now)/4)
 }
 
-// could is what a path would carry if it needed to. On a radio it is measured beside a few others, which says little unless it falls behind them.
+// could is what a path would carry if it needed to. On a radio it is measured beside a few others, which says little unless it is still behind them.
 // One low reading must not hold it at a rung whose parts are too short to give another.
 func (p *Path) could(measured plan.Kbps) plan.Kbps {
 	const few = 4
-	if !p.flow.Prompt(p.link.tickedAt) {
+	if !p.flow.Prompt(p.link.tickedAt) && p.flow.Late() {
 		return measured
 	}
 	return max(measured, min(p.meter.LeastFeed, few*measured), p.meter.LeastFeed/few)

@@ -81,9 +81,16 @@ func (p *Path) awaitsTurns(turns time.Duration) bool {
 // starting tells whether the path's fan has just tapped, and so had nothing in hand.
 func (p *Path) starting(now time.Duration) bool { return now <= p.wishes.tappedAt+plan.SegmentTime }
 
+// queuedElsewhere tells whether the path's packets wait in a queue that this radio does not explain: four times as long as is late here, although
+// they take little of its time. A roam need lose no packet, and that is then its only sign. Until the locator tells of it, all that
+// the path is sent takes turns from the fans of another radio.
+func (p *Path) queuedElsewhere() bool {
+	return p.flow.Late() && p.link.radio.Late((p.rtt-p.meter.RoundTrip())/4) && p.meter.Kbps() < p.soloKbps()/10
+}
+
 // reviewTurns notes a path that is astray, or is falling behind although its socket is kept full.
 func (p *Path) reviewTurns(now time.Duration) {
-	if p.link.radio != nil && p.meter.Quiet() > proto.MostQuiet {
+	if p.link.radio != nil && (p.meter.Quiet() > proto.MostQuiet || p.queuedElsewhere()) {
 		p.astrayUntil, p.meter.LeastFeed = now+plan.SegmentTime, 0
 	}
 	if p.next.part != nil && p.awaitsTurns(2) && !p.starting(now) && p.link.lacking(p.next.due-now) > laggingLack {
