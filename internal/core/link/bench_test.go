@@ -66,7 +66,7 @@ func (b *bench) tick() {
 	}
 	for _, p := range b.Polls(b.now) {
 		e := p.Conn.(*ear)
-		b.Polled(b.now, p, meter.Reading{Unsent: e.unacked, Choked: e.deaf && e.unacked > 0})
+		b.Polled(b.now, p, meter.Reading{Unsent: e.unacked, RTT: e.rtt, Choked: e.deaf && e.unacked > 0})
 	}
 	work := b.Advance(b.now)
 	for _, slot := range work.Slots {
@@ -110,6 +110,7 @@ type ear struct {
 	path         *link.Path
 	deaf, manual bool
 	unacked      int
+	rtt          time.Duration
 	closed       bool
 	id           plan.ViewerID
 	cutOff       bool // by the last list of cameras

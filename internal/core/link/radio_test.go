@@ -146,3 +146,39 @@ func TestBugOneLatePathIsToldItsFloorAndNoLess(t *testing.T) {
 		t.Errorf("its ceiling is %v, and its grant %+v", e.status().Ceiling, e.status().Granted.Grant)
 	}
 }
+
+// The phone has roamed onto a busy radio, and lost no packet. Its own radio has no queue.
+func TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung(t *testing.T) {
+	t.Parallel()
+	for rtt, lowest := range map[time.Duration]bool{100 * ms: false, 400 * ms: true} {
+		b := radioBench(t)
+		b.govern(1, 3)
+		e := b.open(0).ask(1, 3, 4*time.Second)
+		e.rtt = rtt
+		if e.trickle(1200 * ms); (e.status().Ceiling == 0) != lowest {
+			t.Errorf("at a round trip of %v, its ceiling is %v", rtt, e.status().Ceiling)
+		}
+		e.rtt, e.manual, e.unacked = 0, false, 0
+		if b.wait(time.Second); e.status().Ceiling < proto.CeilingAt(2) {
+			t.Errorf("after a round trip of %v, its ceiling stays at %v", rtt, e.status().Ceiling)
+		}
+	}
+}
+
+// What was measured while a write was late would put the phone under its floor.
+func TestBugAPathThatHasCaughtUpIsNoLongerCalledWeak(t *testing.T) {
+	t.Parallel()
+	b := radioBench(t)
+	b.govern(1, 3)
+	e := b.open(0)
+	e.path.TellSolo(160_000)
+	if e.ask(1, 0, 4*time.Second).trickle(2 * time.Second); e.status().PathKbps > 1000 {
+		t.Fatalf("while it is behind, it is told %v kbit/s", e.status().PathKbps)
+	}
+	for e.unacked > 0 {
+		e.trickle(20 * ms)
+	}
+	if e.trickle(600 * ms); e.status().PathKbps < 160_000/8 {
+		t.Errorf("once it has caught up, it is told %v kbit/s", e.status().PathKbps)
+	}
+}
