@@ -32,6 +32,15 @@ That left 9 of 80 new evenings. In each, several roamers came within a second, e
 | **A window of up to four times, reached sooner** | 1 | 3.2 |
 | That, and no narrowing for weak phones, or floors given up sooner too | 1 | 3.1 |
 
+A roam that loses no packet also shows at the last radio: the path's round trip leaps, while that radio has little queue. Such a path is now fed only at its measured rate, and told the lowest rung. On 60 evenings, by [the stricter judge](n-check-19-judge-narrower-than-promise-5.md):
+
+| | Broke promise 5 | Steady waits | Segments two under | Covered wait p99, s |
+|---|---|---|---|---|
+| Before | 19 | 13 | 32 | 3.0 |
+| Fed at its measured rate | 13 | 0 | 15 | 2.5 |
+| **That, and told the lowest rung** | 9 | 0 | 10 | 2.3 |
+| That, and floors that count all the roamers' time as free | 9 | 7 | 4 | 2.8 |
+
 ## Cost
 
 The roamers themselves wait about a second longer.
@@ -39,10 +48,8 @@ When roamers really overfill a radio, its fans share the shortage for up to 6 s 
 
 ## What is left
 
-In the evenings that still break, roamers leave the radio under 30% of the time for some seconds, and all its fans run dry together. Only the last radio can prevent that, by sending less to a path whose round trip has leapt. Nothing was tried for it.
-
-About one segment an evening is also two rungs under fair.
+A few evenings still have a steady wait, and about one in seven a segment two rungs under fair. In those that were traced, the roamers had lowered the usual time by a sixth or more, and the phone's rate was a fifth or more too low.
 
 ## Tests
 
-`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`. `TestBugNoGatheringStallsAWatcher` and `TestBugNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.
+`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`, `TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung`. `TestBugNoGatheringStallsAWatcher` and `TestBugNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.
