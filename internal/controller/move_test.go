@@ -1,6 +1,9 @@
 package controller_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -232,5 +235,27 @@ func TestBugAControllerWithAnEmptyDiskWaitsForAMove(t *testing.T) {
 	h.start("c0")
 	h.awaitWaiting("c0", "kestrel resume")
 	h.start("c1", "c2")
+	h.wantDrainAndRevocation()
+}
+
+func TestBugAForeignCopyHoldsUpOnlyItsOwnController(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	h.open().confirmDrainAndRevocation()
+	h.stop(h.names()...)
+	var packed bytes.Buffer
+	packer, path := gzip.NewWriter(&packed), filepath.Join(h.dataDir("c2"), "records.json.gz")
+	fmt.Fprint(packer, `{"Store": "another", "Epoch": 9000, "Records": {"history": {"version": 1, "value": "foreign"}, "drain/1": {"version": 8}}}`)
+	h.must(packer.Close())
+	h.must(os.WriteFile(path, packed.Bytes(), 0o600))
+	h.start("c2")
+	h.awaitWaiting("c2", "the move to")
+	h.start("c0", "c1")
+	h.awaitWaiting("c2", "used before")
+	h.awaitReady("c0", "c1")
+	h.stop("c2")
+	h.must(os.Remove(path))
+	h.start("c2")
 	h.wantDrainAndRevocation()
 }

@@ -602,3 +602,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T52-1](T52-1-cut-off-sender-of-an-overfull-link.md) | An overfull link stayed jammed after its sender was cut off | **Open** in part |
 | [N-playbook-1](n-playbook-1-moves-and-disks.md) | A move could take another node's disk, or leave a stopped origin's behind | Mended |
 | [N-link-15](n-link-15-empty-proof.md) | An event's empty proof was read in two ways | Mended |
+| [T55-1, T55-6](T55-1-faults-of-the-histories.md) | Faults in and beside the naming of histories | Mended, but T55-3 and T55-6 are **open** |

@@ -17,6 +17,7 @@ import (
 //
 //   - Within one history the higher version stands. A move that is repeated, late or made from an old disk therefore undoes nothing.
 //   - A store of another history takes the copies only if it has nothing of its own. Otherwise only an operator knows which is the venue's.
+//   - So it is if a history has forked: the store was led after the copy's was, and yet lacks some of its records.
 
 const historyKey = "history"
 
@@ -41,11 +42,17 @@ func (m *Mover) arrive(ctx context.Context, from carried, brought []carried) err
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
 	stored, err := records{m.store}.Records(ctx)
-	named := stored[historyKey]
-	if err != nil || named.Value == from.history() {
+	if err != nil {
 		return err
 	}
+	named := stored[historyKey]
 	state, _ := m.store.seen()
+	if named.Value == from.history() {
+		if state.Head.Epoch > from.Epoch && from.exceeds(stored) {
+			return m.refuse(from)
+		}
+		return nil
+	}
 	used := named.Value == "" && state.Head.Epoch > 0 // by a release that kept no copies, which may therefore be out of date
 	for key, r := range stored {
 		used = used || key != historyKey && !slices.ContainsFunc(brought, func(c carried) bool { return c.Records[key] == r })
@@ -66,7 +73,7 @@ func (m *Mover) refuse(from carried) error {
 		afresh = "give them an etcd.prefix that has never been used"
 	}
 	return fmt.Errorf("%w, and its drains and revocations cannot be joined with this controller's, from %s. If it has the venue's current ones, "+
-		"move this controller's data/%s away and restart it. Otherwise stop every controller, and %s", errUsed, from.Store, carriedFile, afresh)
+		"move this controller's data/%s away and restart it. Otherwise stop every controller, %s, and move that file away on each that was not refused", errUsed, from.Store, carriedFile, afresh)
 }
 
 // readNamed is the store's records, once its history has a name.

@@ -48,7 +48,7 @@ type carried struct {
 // exceeds tells whether the copy has a record that a store lacks.
 func (c carried) exceeds(stored map[string]register.Record) bool {
 	for key, r := range c.Records {
-		if stored[key].Version < r.Version {
+		if stored[key].Version < r.Version && key != historyKey {
 			return true
 		}
 	}
@@ -169,6 +169,7 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 			return fmt.Errorf("%s uses %s, and this controller %s: restart every controller with the same venue file", name, others[name].Uses, m.name)
 		}
 	}
+	copies = slices.DeleteFunc(copies, func(c carried) bool { return apart(c.Records, own.Records) })
 	from, moving := leftBy(copies, moved)
 	if !m.outside && !moving && !moved(own) {
 		return nil
@@ -198,9 +199,6 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		if silence == nil && moved(c) {
 			m.movedAt.Store(max(m.movedAt.Load(), uint64(c.Epoch)))
 		}
-	}
-	if apart(own.Records, from.Records) {
-		return fmt.Errorf("moving to %s: %w", m.name, m.refuse(own))
 	}
 	return nil
 }
@@ -266,13 +264,17 @@ func (m *Mover) give(ctx context.Context, c carried) error {
 	defer cancel()
 	own := records{m.store}
 	stored, err := own.Records(ctx)
-	// The store has begun again without this controller. One that has only taken up another history has a higher version of that.
-	if apart(stored, c.Records) && stored[historyKey].Version <= c.Records[historyKey].Version {
+	if apart(stored, c.Records) { // the store has begun again without this controller
+		if !c.exceeds(stored) {
+			return nil
+		}
 		err = m.arrive(ctx, c, []carried{c})
 	}
 	for key, r := range c.Records {
 		if err == nil && stored[key].Version < r.Version {
-			_, err = own.Advance(ctx, key, r)
+			if err = m.store.noteConfirmed(ctx, key); err == nil { // for all that is known here
+				_, err = own.Advance(ctx, key, r)
+			}
 		}
 	}
 	if state, _ := m.store.seen(); err == nil && state.Head.Epoch < c.Epoch {

@@ -121,7 +121,9 @@ func TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	for _, key := range []string{"drain/1", "drain/3", "drain/4", "drain/5"} {
 		backup[key] = register.Record{Version: 3, Value: drained}
 	}
-	rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Records: witnessed}))
+	for key, r := range witnessed {
+		must(s.Register().Store.Advance(t.Context(), key, r))
+	}
 	rig.Must(t, s.Drain(t.Context(), OfLink(4), Wish{})) // since the loss
 	for key := range backup {
 		rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context())), Backup{Records: backup}))
@@ -136,7 +138,7 @@ func TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testin
 	for _, written := range []bool{false, true} {
 		s, _, _ := openStore(t)
 		m := &Mover{store: s, outside: true}
-		if must(m.readNamed(t.Context())); written {
+		if must(records{s}.Advance(t.Context(), historyKey, register.Record{Version: 2, Value: "new, and has moved"})); written {
 			rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{Drain: true}))
 		}
 		err := m.give(t.Context(), old)
@@ -163,5 +165,36 @@ func TestBugABackupsDrainOverrulesAnOlderDisk(t *testing.T) {
 	}))
 	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true}) {
 		t.Errorf("the drains are %v", got)
+	}
+}
+
+func TestBugACopyOverwritesNoStoreThatWasLedAfterIt(t *testing.T) {
+	s, _, _ := openStore(t)
+	m := &Mover{store: s}
+	left := carried{Store: "etcd", Epoch: 5, Records: must(m.readNamed(t.Context()))}
+	left.Records["drain/1"] = register.Record{Version: 2}
+	rig.Must(t, m.give(t.Context(), carried{Epoch: 9})) // by an earlier release, with the old venue file
+	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{Drain: true}))
+	wantRefusal(t, s, left)
+}
+
+func TestBugARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
+	s, _, _ := openStore(t)
+	rig.Must(t, bring(t, s, carried{Store: "embedded", Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}))
+	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}, SavedMs: 1}
+	rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup))
+	if !must(s.Drains(t.Context()))[OfLink(1)] {
+		t.Error("the drain is lost")
+	}
+}
+
+func TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
+	if knownbug.Fails(t, "T55-6", "is back") {
+		return
+	}
+	s, _, _ := openStore(t)
+	rig.Must(t, s.Restore(t.Context(), "drain/1", nil, Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}}))
+	if must(s.Register().Store.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})).Value == drained {
+		t.Error("the drain is back")
 	}
 }

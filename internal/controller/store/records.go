@@ -99,7 +99,11 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	if err := s.Register().Write(ctx, drainKey(target), wish.Version, value); err != nil {
 		return err
 	}
-	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(drainKey(target)), fmt.Sprint(time.Now().UnixMilli())))
+	return s.noteConfirmed(ctx, drainKey(target))
+}
+
+func (s *Store) noteConfirmed(ctx context.Context, key string) error {
+	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(key), fmt.Sprint(time.Now().UnixMilli())))
 	return err
 }
 
