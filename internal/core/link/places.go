@@ -181,7 +181,6 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			free = left
 		default:
 			s.refuse(now)
-			departed.kbps -= free.kbps - left.kbps // or a newcomer, who counts for less, would pass it
 		}
 		if s.refused != refused {
 			l.entitle(now, v)
