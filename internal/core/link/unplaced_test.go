@@ -17,8 +17,8 @@ func oneOfThree(t *testing.T) *bench {
 	return b
 }
 
-// servedUnplaced counts those of some fans who get video, while every plan has them all waiting on an empty wire.
-func servedUnplaced(t *testing.T, fans int, phase plan.Phase) int {
+// allWaiting has some fans on an empty wire, and plans that have them all waiting.
+func allWaiting(t *testing.T, fans int, phase plan.Phase) (*bench, []*ear) {
 	b := oneOfThree(t)
 	b.senders = plan.Senders{{Backup: 1}}
 	_ = b.Control(b.now, &proto.Fence{Epoch: 1})
@@ -26,6 +26,12 @@ func servedUnplaced(t *testing.T, fans int, phase plan.Phase) int {
 	for id := range plan.ViewerID(fans) {
 		b.grants, ears = append(b.grants, plan.Grant{Viewer: id, Waiting: true}), append(ears, b.arrive(id, phase))
 	}
+	return b, ears
+}
+
+// servedUnplaced counts those of them who get video.
+func servedUnplaced(t *testing.T, fans int, phase plan.Phase) int {
+	b, ears := allWaiting(t, fans, phase)
 	b.tapFor(4*time.Second, ears)
 	had := map[*ear]int{}
 	for _, e := range ears {
@@ -69,5 +75,19 @@ func TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn(t 
 	}
 	if b.wait(20 * time.Second); !slices.ContainsFunc(waiting, plays) {
 		t.Error("their places are kept for good")
+	}
+}
+
+func TestBugWeakPathsThatLeaveAWireIdleCrowdOutNoFan(t *testing.T) {
+	t.Parallel()
+	b, ears := allWaiting(t, int(2*benchKbps/ladder[0]), plan.Starting)
+	healed := ears[len(ears)-1:]
+	for _, e := range ears[:len(ears)-1] {
+		e.deaf = true
+	}
+	b.wait(plan.AwaySlots*plan.Slot + 3*plan.Slot)
+	had := videoOf(healed)
+	if b.tapFor(time.Second, healed); videoOf(healed) == had {
+		t.Error("the last to come gets nothing")
 	}
 }
