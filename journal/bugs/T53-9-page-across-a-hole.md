@@ -6,4 +6,6 @@ Found by an independent tester, whose camera was off for 10 s. A picture of 34 s
 
 **Mend.** The time shown adds the holes since that picture. A change of angle compares the two capture times, and says what it skips.
 
-**Tests.** `TestBugTheTimeShownCountsACamerasHole`, `TestBugAChangeIntoACamerasHoleKnowsWhatItSkips`. Only the tester's script, in Chromium, shows the page saying them.
+**T57-2.** That mend counted a hole twice if the fan was paused when it came, as another tester found. A paused phone hears nothing, so its window's end runs on by the clock. Only the holes before its last word are added now.
+
+**Tests.** `TestBugAHoleDuringAPauseIsNotCountedTwice`, `TestBugTheTimeShownCountsACamerasHole`, `TestBugAChangeIntoACamerasHoleKnowsWhatItSkips`. Only the tester's script, in Chromium, shows the page saying them.

@@ -8,6 +8,7 @@ import {
   offAirSinceMs,
   awaitsDate,
   hasStopped,
+  uncountedMs,
   withdrawn,
 } from "./camera";
 import { across } from "../player/playback";
@@ -136,4 +137,12 @@ test("TestBugAChangeIntoACamerasHoleKnowsWhatItSkips", () => {
     return earlier.filmed(main, earlier.across(point, net, main)!) - earlier.filmed(net, point);
   });
   assert.deepEqual(skipped, [0, 8000, 0]);
+});
+
+test("TestBugAHoleDuringAPauseIsNotCountedTwice", () => {
+  const main = filming("main", 1, [0, 100_000], [2, 114_000]);
+  assert.deepEqual(
+    [3000, 4000, 6000].map((heardMs) => uncountedMs(main, { take: 1, heardMs }, 1000)),
+    [0, 0, 10_000],
+  );
 });

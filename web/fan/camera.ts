@@ -133,3 +133,7 @@ export function offAirSinceMs(camera: Feed, point: Point | undefined): number {
   if (!last || point?.take !== camera.take || !filmedAt(dates, point.atMs)) return 0;
   return Math.max(0, filmedAt([last], point.atMs) - filmedAt(dates, point.atMs));
 }
+
+/** What a window's end leaves out of the time since a picture. Holes after its `heardMs` are in it already. */
+export const uncountedMs = (camera: Feed, { take, heardMs }: { take: number; heardMs: number }, atMs: number): number =>
+  offAirSinceMs(camera, { take, atMs }) - offAirSinceMs(camera, { take, atMs: heardMs - 1 });

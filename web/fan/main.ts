@@ -10,6 +10,7 @@ import {
   hasStopped,
   offAirSinceMs,
   reachMs,
+  uncountedMs,
   unlisted,
   withdrawn,
 } from "./camera";
@@ -134,10 +135,7 @@ function windowOf(playback: Playback | undefined): Span | undefined {
         fromMs: reachMs(watched!, window),
         camera: true,
         liveMs: playback!.liveWithinMs(),
-        offAirSinceMs(atMs) {
-          const point = { take: window.take, atMs };
-          return offAirSinceMs(earlier.of(watched!, point), point);
-        },
+        offAirSinceMs: (atMs) => uncountedMs(earlier.of(watched!, { take: window.take, atMs }), window, atMs),
       }
     : undefined;
 }

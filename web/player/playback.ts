@@ -137,13 +137,14 @@ export class Playback {
   }
 
   /** The media times of a camera that can be sought. The origins are about to drop the oldest segment, so that is left out. */
-  window(): { take: number; fromMs: number; toMs: number } | undefined {
+  window(): { take: number; fromMs: number; toMs: number; heardMs: number } | undefined {
     const word = this.words.get(this.showing()?.take ?? 0) ?? this.words.get(0);
     if (!word) return undefined;
     const { take, oldest, end, endAt } = word;
     const sinceMs = Math.max(0, (now() - endAt) / MILLISECOND);
     const fromMs = (oldest + 1 + Math.floor(sinceMs / SEGMENT_MS)) * SEGMENT_MS;
-    return { take, fromMs, toMs: end * (PART_TIME / MILLISECOND) + sinceMs };
+    const heardMs = end * (PART_TIME / MILLISECOND); // from there on, toMs goes by the clock
+    return { take, fromMs, toMs: heardMs + sinceMs, heardMs };
   }
 
   pause(): void {
