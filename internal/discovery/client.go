@@ -24,6 +24,8 @@ const (
 	MaxDocumentBytes = 4 << 20
 	// RefusalHeader is Unplaced in each answer to an address that is on none of an edge's links. That says nothing of the ticket, or of the phone's other networks.
 	RefusalHeader, Unplaced = "Kestrel-Refusal", "network"
+	// Withdrawn is the RefusalHeader of a 404 for a take that was withdrawn, or whose camera has been.
+	Withdrawn = "withdrawn"
 )
 
 // Client reads the venue and its feeds from whichever of some links first gives a good answer, so a dead link costs no time.
@@ -105,8 +107,8 @@ func (c Client) Rendition(ctx context.Context, feed string, rung plan.Rung, keys
 // ErrUnknown is among the reasons for a failure if a link that has heard from the origins has no such replay.
 var ErrUnknown = errors.New("no such replay")
 
-// ErrNotFound is among them if a link has answered 404.
-var ErrNotFound = errors.New("not found")
+// ErrWithdrawn is among them if a link says Withdrawn.
+var ErrWithdrawn = errors.New("it has been withdrawn")
 
 // Segments asks for those of a replay.
 func (c Client) Segments(ctx context.Context, replay string) (Segments, error) {
@@ -142,8 +144,8 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 			answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, base+path, nil, MaxDocumentBytes)
 			if err == nil && answer.StatusCode == http.StatusGone {
 				err = ErrUnknown
-			} else if err == nil && answer.StatusCode == http.StatusNotFound {
-				err = fmt.Errorf("%w: %w", ErrNotFound, answer.Err())
+			} else if err == nil && answer.Header.Get(RefusalHeader) == Withdrawn {
+				err = ErrWithdrawn
 			} else if err == nil {
 				err = answer.Decode(&document)
 			}

@@ -456,12 +456,12 @@ func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 	_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
 }
 
-// gone tells whether an edge denies a camera's take, and none has it.
+// gone tells whether an edge calls a camera's take withdrawn, and none has it.
 func (g *Gateway) gone(ctx context.Context, take media.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, plan.Slot)
 	defer cancel()
 	_, err := g.servers().Rendition(ctx, take.String(), 0, g.keys)
-	return errors.Is(err, discovery.ErrNotFound)
+	return errors.Is(err, discovery.ErrWithdrawn)
 }
 
 func segmentOf(r *http.Request) (number int, ok bool) {

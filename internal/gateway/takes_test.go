@@ -17,6 +17,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
+const withdrawn = -1 // in place of a status
+
 // watcher is a gateway that watches a camera. Its edge knows every take, but for those that it has a refusal for.
 type watcher struct {
 	*Gateway
@@ -28,7 +30,11 @@ func newWatcher(t *testing.T) watcher {
 	key, refusals := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), map[media.Take]int{}
 	links := handlers{"link": func(w http.ResponseWriter, r *http.Request) {
 		take := media.ParseID(path.Base(path.Dir(r.URL.Path)))
-		if status := refusals[take.Take]; status != 0 {
+		if status := refusals[take.Take]; status == withdrawn {
+			w.Header().Set(discovery.RefusalHeader, discovery.Withdrawn)
+			w.WriteHeader(http.StatusNotFound)
+			return
+		} else if status != 0 {
 			w.WriteHeader(status)
 			return
 		}
@@ -67,6 +73,8 @@ func TestBugTheGatewayServesNoWithdrawnCamera(t *testing.T) {
 		w.refusals[1] = http.StatusServiceUnavailable
 		w.want("while no edge knows", 100, http.StatusOK)
 		w.refusals[1] = http.StatusNotFound
+		w.want("after the origins have lost it", 100, http.StatusOK)
+		w.refusals[1] = withdrawn
 		w.want("after its withdrawal", 100, http.StatusNotFound)
 		w.film(2, 101, media.Parts)
 		w.want("once it is back", 100, http.StatusNotFound)

@@ -576,8 +576,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [K32](K32-gateway-ticket.md) | A gateway or an app that had walked in stopped for good when its ticket ended | Mended |
 | [T53-1](T53-1-page-plays-a-withdrawn-replay.md) | The page played on a replay whose signed withdrawal it had | Mended |
 | [T53-3](T53-3-gateway-numbers-run-ahead.md) | A second encoder put the gateway's numbers ahead, so they went back at its restart | Mended |
-| [T53-4](T53-4-gateway-serves-withdrawn-camera.md) | The gateway served a withdrawn camera's footage without end | Mended |
-| [T53-9](T53-9-page-across-a-hole.md) | Across a camera's hole the page told a wrong time, and changed instant without a word | Mended |
+| [T53-4](T53-4-gateway-serves-withdrawn-camera.md) | The gateway served a withdrawn camera's footage without end (also T57-3) | Mended |
+| [T53-9](T53-9-page-across-a-hole.md) | Across a camera's hole the page told a wrong time, and changed instant without a word (also T57-2) | Mended |
 | [T53-10](T53-10-dead-scrubber.md) | A fan who paused as an encoder restarted had no time and a dead scrubber | Mended |
 | [T53-11](T53-11-change-to-a-slower-camera.md) | A change to a slower camera showed an earlier instant | Mended, unless the fan is live |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
