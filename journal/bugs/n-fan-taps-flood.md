@@ -14,3 +14,5 @@ Found by tracing `TestBugThePageSaysWhereInTimeItIs`, which failed now and then 
 It now asks the origins how far the camera has got at each reading, with the same limits and taps, and also fails on any hang-up.
 
 **Not traced.** Why that encoder fell behind. The whole test takes 2 to 2.7 cores of four, of which the nodes take 0.8, the browser 0.4 to 0.9, and both cameras with their encoders 0.8. Beside five busy loops on the same cores, no encoder fell behind.
+
+Nor was one later failure. After 8 passes of 8 on four cores, it failed in 1 of 6 runs that shared those cores with a second hall and its browser. One round of taps had lost 2.3 s, where 1.1 is usual.
