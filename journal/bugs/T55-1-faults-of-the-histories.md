@@ -1,4 +1,4 @@
-# T55-1 to T55-6: faults in and beside the naming of histories
+# T55-1 to T55-7: faults in and beside the naming of histories
 
 An independent test of [that mend](T50-2-move-during-a-rollback.md) and of [the restore's](T54-1-restore-beside-a-stale-witness.md) found them. T55-1, T55-2 and T55-5 came with those mends.
 
@@ -8,6 +8,7 @@ An independent test of [that mend](T50-2-move-during-a-rollback.md) and of [the 
 | T55-2 | A restore after a move undid newer drains | The notes of confirmed wishes stayed behind | What a controller's copy brings counts as confirmed, at one more write each. `TestBugARestoreAfterAMoveUndoesNoNewerDrain` |
 | T55-4 | A foreign copy overwrote a store that had moved once | The check went by the version of the history's name | It goes by the records. `TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince` |
 | T55-5 | A foreign copy held up every controller | The newest copy was chosen by epoch, across histories | A controller ignores the copies of other histories. `TestBugAForeignCopyHoldsUpOnlyItsOwnController` |
+| T55-7 | After the mend of T55-2, old disks' drains outranked a backup's | They counted as confirmed now | They have their copy's date. `TestBugABackupOverrulesAnOlderCopy` |
 
 **T55-3 and T55-6 are open.** A restore counts on from the store's versions, and not the backup's. So an older record with a higher version wins when a witness, or a controller of the same history, returns later.
 No mend has been tried. The likely one restores at the backup's version, which needs a write of the register that can skip versions. `TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup`

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -272,7 +273,7 @@ func (m *Mover) give(ctx context.Context, c carried) error {
 	}
 	for key, r := range c.Records {
 		if err == nil && stored[key].Version < r.Version {
-			if err = m.store.noteConfirmed(ctx, key); err == nil { // for all that is known here
+			if err = m.store.noteConfirmed(ctx, key, cmp.Or(c.SavedMs, time.Now().UnixMilli())); err == nil {
 				_, err = own.Advance(ctx, key, r)
 			}
 		}

@@ -198,3 +198,13 @@ func TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
 		t.Error("the drain is back")
 	}
 }
+
+func TestBugABackupOverrulesAnOlderCopy(t *testing.T) {
+	s, _, _ := openStore(t)
+	rig.Must(t, bring(t, s, carried{Store: "etcd", SavedMs: 1, Records: map[string]register.Record{"drain/1": {Version: 1}}}))
+	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, Value: drained}}, SavedMs: 2}
+	rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup))
+	if !must(s.Drains(t.Context()))[OfLink(1)] {
+		t.Error("the drain is lost")
+	}
+}

@@ -99,11 +99,11 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	if err := s.Register().Write(ctx, drainKey(target), wish.Version, value); err != nil {
 		return err
 	}
-	return s.noteConfirmed(ctx, drainKey(target))
+	return s.noteConfirmed(ctx, drainKey(target), time.Now().UnixMilli())
 }
 
-func (s *Store) noteConfirmed(ctx context.Context, key string) error {
-	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(key), fmt.Sprint(time.Now().UnixMilli())))
+func (s *Store) noteConfirmed(ctx context.Context, key string, byMs int64) error {
+	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(key), fmt.Sprint(byMs)))
 	return err
 }
 
