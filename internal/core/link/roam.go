@@ -86,11 +86,5 @@ func (l *Link) usualAir(now time.Duration) plan.Air {
 		}
 	}
 	usual := l.radio.Usual()
-	if plan.K("G") {
-		return usual + l.roamersAir(now)
-	}
-	if plan.K("J") {
-		return min(max(usual+l.roamersAir(now)/2, lowest+lowest/notableChange), usual+l.roamersAir(now))
-	}
 	return min(max(usual, lowest+lowest/notableChange), usual+l.roamersAir(now))
 }

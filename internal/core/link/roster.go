@@ -44,9 +44,6 @@ func (l *Link) Roster() Roster {
 		if kbps := newest.could(newest.meter.Measured()); notable(listed.Kbps, kbps) && (kbps > 0 || newest.isPhone()) {
 			listed.Kbps = kbps
 		}
-		if !l.Guest() {
-			plan.Doubt[newest.meter.Viewer] = newest.solo.Doubt()
-		}
 		if kbps := newest.soloKbps().Payload(); l.settings.onWiFi() && notable(listed.SoloKbps, kbps) {
 			listed.SoloKbps = kbps
 		}

@@ -32,7 +32,7 @@ type station struct {
 	rung, base, kept  rung // as in viewer
 	floor             rung // as in plan.Grant
 	stage             stage
-	rough, bid        float64
+	bid               float64
 }
 
 // load is a part of a radio, and of the wire and the processor behind it.
@@ -88,9 +88,9 @@ func (r *radio) share() {
 // their paths were measured to carry, which dips with every loss.
 func (r *radio) giveFloors(room load) {
 	room.air = plan.Air(float64(room.air) * roughness)
-	fair := plan.Air(float64(r.level(room, func(v *station) rung { return v.screen })))
+	fair := plan.Air(float64(r.level(room, func(v *station) rung { return v.screen })) * roughness)
 	for _, v := range r.stations {
-		for !r.lowestOnly && v.floor+2 <= v.screen && v.at(v.floor+2).air <= plan.Air(float64(fair)*v.rough) {
+		for !r.lowestOnly && v.floor+2 <= v.screen && v.at(v.floor+2).air <= fair {
 			v.floor++
 		}
 		for v.rung < v.floor && r.give(v) {

@@ -88,10 +88,6 @@ func (s *Solver) readStation(r *plan.Report, m *memory, held rung) station {
 			continue
 		}
 		st := station{radio: place, rate: &s.rate[min(r.Speed, plan.QuarterSpeed)], solo: cmp.Or(path.SoloKbps, plan.GuessSolo), rung: none, screen: s.onLadder(r.MaxRung)}
-		st.rough = roughness
-		if plan.K("C") || plan.K("D") {
-			st.rough = min(1.02+plan.Doubt[r.Viewer], 1.25)
-		}
 		reach := m.ceilings[0].read(kbps(path.Ceiling()))
 		for st.top = st.screen; st.top > 0 && (st.rate[st.top] > reach || s.wifi.radios[place].lowestOnly); {
 			st.top--

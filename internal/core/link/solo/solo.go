@@ -65,13 +65,6 @@ func (r *Rate) Kbps() plan.Kbps {
 	return plan.Kbps(r.kbps)
 }
 
-func (r *Rate) Doubt() float64 {
-	if plan.K("C") || r.told == 0 {
-		return 2 * math.Sqrt(r.variance)
-	}
-	return math.Sqrt(r.wobble)
-}
-
 // least is as far as equations can lower the rate. A run of other traffic sways hundreds of them in the same way, and they would outvote an access point that has been steady.
 func (r *Rate) least() float64 {
 	if r.at > r.toldAt+params.wordLife {
