@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var edges = []plan.EdgeID{10, 11, 12}
@@ -498,5 +499,25 @@ func TestPhonesWithVideoInHandDialAfterThoseWhoseFansWait(t *testing.T) {
 		if taps && early < phones || !taps && early > phones/4 {
 			t.Errorf("if taps is %v, %d phones of %d dial at once", taps, early, phones)
 		}
+	}
+}
+
+// On a jammed radio every packet waits, TCP's answer to a dial too.
+func TestBugAPhoneBehindAQueueReachesItsSenderAtTheFirstDial(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-85", "it dialled") {
+		return
+	}
+	v := watchingVenue(t, 1, 10*time.Second)
+	for delay := 20 * ms; delay <= 180*ms; delay += 20 * ms {
+		for _, n := range v.links {
+			n.delay, n.synAck, n.handshake = delay, 2*delay, 4*delay
+		}
+		v.run(time.Second)
+	}
+	v.dials, v.senders[0] = nil, plan.Sender{Edge: 12, Backup: 11}
+	v.run(10 * time.Second)
+	if v.wantSettled(); len(v.dials) != 1 {
+		t.Errorf("it dialled %v", v.dials)
 	}
 }
