@@ -27,4 +27,29 @@ Eight of the nine were traced. None is mended.
 | 1 | The floor was too high to give way: five fans kept to rung 4 until one ran dry. Rates were exact. |
 | 1 | A phone of 13 Mbit/s got half of the lowest rung, while its neighbours kept higher ones. |
 
-The second and third pull `roughness` (`solver/radio.go`) opposite ways, and it is one number for all venues. The next thing to try is to take it from each rate's own doubt, which `solo.Rate` already has.
+The second and third pull `roughness` (`solver/radio.go`) opposite ways, and it is one number for all venues.
+
+## Floors by each rate's own doubt
+
+A floor's margin on the solo rate was 2% plus the wobble of the access point's words, up to 25%, in place of 8%. The bench is 160 radios with 28% or more of other traffic, each cut out of an ordinary evening with its fans.
+
+| | Broken, of 160 | Steady waits | Two under | Quality |
+|---|---|---|---|---|
+| Before | 20 | 9 | 40 | 0.896 |
+| [Roams by the round trip](bugs/n-link-5-gathering.md), [N-meter-20](bugs/n-meter-20-weak-after-one-late-write.md), and the trial for [N-phone-86](bugs/n-phone-86-dip-after-a-small-fall.md) | 16 | 9 | 32 | 0.896 |
+| That, and floors by each rate's doubt | 16 | 14 | 12 | 0.896 |
+| The second row, and a live delay of 3.5 s in place of 2.5 | 7 | 4 | 21 | 0.893 |
+
+The doubt trades unfair rungs for waits, and breaks as many radios. Of 60 gatherings it broke 6 in place of 9. It needs a new field in the rosters, so it was not taken ("solver: try floors by each rate's own doubt").
+Only more video in hand helped clearly. A venue with busy Wi-Fi can have that by `live_delay_s`.
+
+## After the mends of floors, roams and late writes
+
+These seeds played no part in [N-plan-18](bugs/n-plan-18-bystanders-floors.md), N-link-5 or N-meter-20.
+
+| Simulated evenings that broke promise 5 | Before | After |
+|---|---|---|
+| Small wired halls in which an edge fails near a goal | 7 of 40 | 0 |
+| Gatherings | 19 of 60 | 12 |
+| Their long stalls, steady or not | 552 | 307 |
+| Ordinary Wi-Fi, seeds 501 to 560 | 6 of 60 | 5, which is no gain beyond the noise |

@@ -48,7 +48,7 @@ When roamers really overfill a radio, its fans share the shortage for up to 6 s 
 
 ## What is left
 
-A few evenings still have a steady wait, and about one in seven a segment two rungs under fair. In those that were traced, the roamers had lowered the usual time by a sixth or more, and the phone's rate was a fifth or more too low.
+Of 60 new evenings, one still had a steady wait, and eleven a segment two rungs under fair. In those that were traced, the roamers had lowered the usual time by a sixth or more, and the phone's rate was a fifth or more too low.
 
 ## Tests
 
