@@ -23,10 +23,21 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T49 | Addresses by reload, and moves of the store | 6 | 6 |
 | T50 | The mends of the finds of T46, T48 and T49 | 4 | 2 |
 | T51 | The mends of the finds of T42 and T47 | 3 | 2 |
+| T52 | A record of clients under load and faults, on b082049a | 3 | |
+| T53 | Clients and connectors, on b082049a | 11 | At least 1 |
+| T54 | Upgrades, restores and moves of the store, on b082049a | 11 | Not sorted: 9 are in moves and restores that v0.5.2 lacked |
+| T55 | The mends of the finds of T54 | 7 | At least 3 |
+| T56 | The mends of cameras' rates, doubts and DASH | 1 | 1 |
+| T57 | The mends of links, pages and the gateway | 4 | 4 |
 
 Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt. The worst came from a rule that deleted: a move of the store emptied what it took for another venue's records.
 
 Four tests of `make test-install` passed at e4d5f1b9 on four cores, with 120 fans and no stall: an install with changes, an upgrade, three servers, and nodes that are added, moved and removed. Before that, the last failed twice on two cores, where the encoder logged that it fell behind.
+
+The last passed again at 927c3509, with two more refusals, on eight cores. Just before, on five that other work filled, it failed for one stall of 7 ms, of which no node logged anything.
+
+T54 upgraded a venue of 216fc1de, backed it up while it ran, wiped it and restored it, with the embedded etcd and an outside one. Of 143 facts, none was lost.
+At 45d24b14, `lab/sim` and `lab/sim/registers` passed on 5,000 seeds with their mutants. Of 29 fuzz targets at 30 s each, one failed (N-link-15). Random use of the phone failed on one seed of 1,000 (N-phone-87).
 
 ## What the mends cost
 
@@ -58,3 +69,26 @@ The same on seed 9202. The drill's own judge is stricter at fa96bd21, since anot
 | fa96bd21 | 0.149 | 0.929 | 0.50 | 2 | Held | 3 rungs |
 
 The fourth run broke on a machine that kept up, first with viewer 87 from 47.69 to 49.61 s. That may be a regression. The calmest pair suggests a cost of 8% more processor time, and 0.02 s of wait.
+
+### Before and after the mend of the floors
+
+The same seed, with the later commit's own judge reading both commits' records. It finds a link booked twice 38 to 46 times in every run of 216fc1de, and in none of the others. Whether that is real, or comes of what the older records lack, was not checked.
+
+| Commit | Wait p99, s | Quality | Cores for a Gbit/s | Core-seconds withheld | Longest stop of the machine, s | Promise 5 |
+|---|---|---|---|---|---|---|
+| 216fc1de | 0.807 | 0.903 | 0.57 | 259 | 0.5 | 35 waits, 2 rungs |
+| 6b87be04 | 0.134 | 0.928 | 0.51 | 4 | 0.1 | 6 rungs |
+| 216fc1de | 0.257 | 0.926 | 0.54 | 109 | 1.4 | 3 waits |
+| 6b87be04 | 0.159 | 0.927 | 0.52 | 3 | 0.3 | 5 rungs |
+| 216fc1de | 0.135 | 0.929 | 0.50 | 3 | 0.1 | Held |
+| 6b87be04 | 0.111 | 0.928 | 0.50 | 2 | 0.1 | 3 rungs |
+| 216fc1de | 0.961 | 0.869 | 0.58 | 685 | 1.7 | 56 waits, 246 rungs |
+| 042dbf65 | 0.962 | 0.905 | 0.57 | 281 | 0.9 | 30 waits, 1 rung |
+| 216fc1de | 0.214 | 0.923 | 0.55 | 219 | 0.3 | 3 rungs |
+| 042dbf65 | 0.468 | 0.903 | 0.55 | 513 | 0.9 | 5 waits, 3 rungs |
+| 216fc1de | 0.184 | 0.928 | 0.54 | 57 | 0.2 | Held |
+| 042dbf65 | 0.139 | 0.928 | 0.52 | 23 | 0.1 | Held |
+
+The unfair rungs that were listed for 6b87be04 were all asked for just after the edge died, on a grant of 1 where 2 was fair. That is N-plan-18, which 042dbf65 mends: none of its listed breaches has such a grant.
+Its first run also had no plan from 122.2 to 124.4 s, where its listed waits are. No other run has such a gap, and the leader's new wait after a short stop (N-link-12) may be its cause. The records were not kept.
+The calmest pair shows no cost in processor time, so the 8% above did not repeat.
