@@ -41,7 +41,7 @@ The first left four ways to lose what only one controller had heard.
 
 `TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` splits three controllers at random for 20 minutes, with fans who roam and a new event on one side. It runs 20 seeds.
 On 100, the time of both events together was exact to the millisecond. Also `TestBugControllersThatWereApartKeepAFansEarlierViewings`, `TestBugAnEventThatEndsInASplitGetsTheFansOfBothSides`,
-`TestACountStaysSmallWhileOneControllerIsAway`, `TestALiarGainsNothingFromAbsorbing`.
+`TestALedgerStaysSmallWhileOneControllerIsAway`, `TestALiarGainsNothingFromMerging`.
 
 | Tried or weighed | |
 |---|---|
