@@ -38,6 +38,8 @@ The last passed again at 927c3509, with two more refusals, on eight cores. Just 
 
 T54 upgraded a venue of 216fc1de, backed it up while it ran, wiped it and restored it, with the embedded etcd and an outside one. Of 143 facts, none was lost.
 At 45d24b14, `lab/sim` and `lab/sim/registers` passed on 5,000 seeds with their mutants. Of 29 fuzz targets at 30 s each, one failed (N-link-15). Random use of the phone failed on one seed of 1,000 (N-phone-87).
+By the independent judge, one of 160 simulated ordinary evenings broke promise 5 after T57's mends (`any-night`, seeds 31001 to 31160). On seed 31068, 21 segments are two rungs under fair, the first for viewer 92 at 85.7 s.
+b082049a breaks there in the same way, and fc54d850 and 216fc1de do not.
 
 ## What the mends cost
 
