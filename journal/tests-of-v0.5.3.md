@@ -29,6 +29,7 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T55 | The mends of the finds of T54 | 7 | At least 3 |
 | T56 | The mends of cameras' rates, doubts and DASH | 1 | 1 |
 | T57 | The mends of links, pages and the gateway | 4 | 4 |
+| T58 | The mends of the finds of T55 and T57 | 2 | 2, though b082049a has both too |
 
 Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt. The worst came from a rule that deleted: a move of the store emptied what it took for another venue's records.
 

@@ -608,3 +608,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T55-1, T55-6](T55-1-faults-of-the-histories.md) | Faults in and beside the naming of histories | Mended, but T55-3 and T55-6 are **open** |
 | [N-link-16](n-link-16-two-links-after-an-outage.md) | With no plans, watchers of two overfull links lose places after an outage | **Open** |
 | [T57-1](T57-1-healed-fans-stay-dark.md) | A fan whose path had healed stayed dark on an idle wire | Mended |
+| [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, are dropped | Open |
