@@ -75,7 +75,7 @@ The fourth run broke on a machine that kept up, first with viewer 87 from 47.69 
 
 ### Before and after the mend of the floors
 
-The same seed, with the later commit's own judge reading both commits' records. It finds a link booked twice 38 to 46 times in every run of 216fc1de, and in none of the others. Whether that is real, or comes of what the older records lack, was not checked.
+The same seed, with the later commit's own judge reading both commits' records. It finds a link booked twice 38 to 46 times in every run of 216fc1de, and in none of the others. That count proves nothing: the older records lack `before_grants_ms` and `after_grants_ms`, so the judge takes grants to last their whole slots, and a clean handover overlaps too.
 
 | Commit | Wait p99, s | Quality | Cores for a Gbit/s | Core-seconds withheld | Longest stop of the machine, s | Promise 5 |
 |---|---|---|---|---|---|---|
