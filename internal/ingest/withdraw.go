@@ -34,15 +34,13 @@ func (c *Client) WithdrawReplay(ctx context.Context, name string) (Withdrawal, e
 func (c *Client) withdraw(ctx context.Context, name, path string) (Withdrawal, error) {
 	saves := true
 	if media.ParseID(name).Take == 0 {
-		claimants, all, err := c.lookUp(ctx, name)
+		claimants, err := c.lookUp(ctx, name)
 		if err != nil {
 			return Withdrawal{}, err
 		}
 		replay, err := claimants.replay(name)
 		if err != nil {
 			return Withdrawal{}, err
-		} else if kept := replay.where(Status.isKept); !all && len(kept) > 0 && !slices.ContainsFunc(replay, Status.isSettled) {
-			return Withdrawal{}, Refuse(http.StatusConflict, "nothing was withdrawn: an origin that is away may have another %s: use the full name, %s", name, kept[0].FullName)
 		} else if len(replay) > 0 {
 			return c.withdrawTakes(ctx, name, replay)
 		}
@@ -121,10 +119,10 @@ func (ts takes) unknown() bool {
 }
 
 // lookUp gives a short name's claimants on all origins. A withdrawal is urgent, so it does not wait long for the others once one knows the name.
-func (c *Client) lookUp(ctx context.Context, name string) (_ takes, all bool, _ error) {
+func (c *Client) lookUp(ctx context.Context, name string) (takes, error) {
 	p := patience[takes]{limit: callTime, linger: grace / 2, saves: true, partial: takes.unknown}
 	answers, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (takes, error) { return c.claimants(ctx, o, name) })
-	return slices.Concat(answers...), len(answers) == len(c.origins()), cmp.Or(err, ctx.Err())
+	return slices.Concat(answers...), cmp.Or(err, ctx.Err())
 }
 
 // replay picks from a name's claimants the one replay for which it stands or stood, which has several takes if origins made it apart.

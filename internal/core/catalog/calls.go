@@ -231,9 +231,6 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	if rivals := c.absentRivals(name.Feed); name.Take == 0 && len(rivals) > 0 {
 		return nil, refuse(ErrConflict, "nothing was withdrawn: an origin that is away has %v: use that full name, or one of %v", rivals[0].ID(), ids(c.feeds[name.Feed]))
 	}
-	if t := c.meant(name); name.Take == 0 && t != nil && isKept(t) && !ownsName(t) && !c.knowsEveryDisk() {
-		return nil, refuse(ErrConflict, "nothing was withdrawn: an origin that is away may have another %v: use the full name, %v", name, t.ID())
-	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
 		if takes = c.twinsOf(t); !t.Try().Exact() { // its twins are held

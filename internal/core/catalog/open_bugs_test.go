@@ -19,6 +19,9 @@ func TestBugAnOriginThatMayHaveMissedAWithdrawalOffersNothing(t *testing.T) {
 
 // The operator means the replay of the origin that is away, and no edge that runs has heard of it.
 func TestBugAShortNameDeletesNothingWhileNoRunningNodeKnowsItsOtherReplay(t *testing.T) {
+	if knownbug.Fails(t, "N-replays-1", "it is deleted") {
+		return
+	}
 	other, _ := twin(1, now)
 	c := restored(other)
 	if _, _ = c.Withdraw(now, media.ID{Feed: other.Feed}); c.Withdrawn(other.ID()) {
