@@ -13,8 +13,12 @@ import (
 //
 // Cutoffs are numbered upwards, and from the wall clock for those that origins make while they are apart.
 
+// cutoffLead is how far a cutoff is numbered ahead of the clock. A take whose encoder echoes only its stamp is judged by that, and a fast
+// clock may have given it. One that is begun in knowledge of the cutoff is stamped above it in any case.
+const cutoffLead = 30 * time.Second
+
 func (c *Catalog) cutOff(now time.Time, feed string) {
-	stamp := max(uint64(max(1, now.UnixMilli())), c.highestStamp(feed))
+	stamp := max(uint64(max(1, now.Add(cutoffLead).UnixMilli())), c.highestStamp(feed))
 	c.learn(now, media.Description{Feed: feed, Take: min(media.Take(stamp), media.MaxTake), Kind: media.Cutoff, Removal: media.Withdrawn})
 }
 
@@ -48,7 +52,7 @@ func (c *Catalog) Begin(now time.Time, d media.Description, place uint64, age ti
 	}
 	for _, t := range c.feeds[d.Feed] {
 		// The wall clock that numbered a cutoff may have been fast, but it is no younger than this life's knowledge of it.
-		ago := max(media.InstantOf(now).Sub(media.Instant(t.Take)), min(now.Sub(t.active), now.Sub(c.started)))
+		ago := max(media.InstantOf(now.Add(cutoffLead)).Sub(media.Instant(t.Take)), min(now.Sub(t.active), now.Sub(c.started)))
 		if isCutoff(t) && ago < age {
 			return refuse(ErrRemoved, "%s was withdrawn %v ago, and %v may have older pictures", d.Feed, ago.Round(time.Second), d.ID())
 		}

@@ -27,7 +27,13 @@ func TestBugEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet(t *testing.T
 		}
 	}
 	restarted, peer := loaded(paired()), loaded(paired())
-	elsewhere := []media.Description{run(2, now.Add(-time.Second)), run(3, later.Add(-time.Second)), run(4, later.Add(time.Second))}
+	aware := loaded(paired())
+	for _, d := range onDisk {
+		aware.Restore(now, d)
+	}
+	since := began(t, aware, 4, later.Add(time.Second), 0)
+	since.AfterCutoff = 0 // its encoder echoes only the stamp
+	elsewhere := []media.Description{run(2, now.Add(-time.Second)), run(3, later.Add(-time.Second)), since}
 	meet(t, peer, elsewhere...)
 	for _, d := range onDisk {
 		restarted.Restore(now, d)
@@ -48,6 +54,20 @@ func TestBugEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet(t *testing.T
 		if err := c.Declare(now, fresh); err != nil || c.Withdrawn(fresh.ID()) {
 			t.Errorf("%s does not let the camera return after its clock was set back: %v", name, err)
 		}
+	}
+}
+
+// Take 2 began 1 s before the withdrawal, at a peer whose clock is 5 s fast and which has restarted since.
+func TestBugACamerasWithdrawalCoversAFastClocksTakeThatHasOnlyItsStamp(t *testing.T) {
+	c := loaded(paired())
+	_ = c.Declare(now, run(1, now.Add(-time.Minute)))
+	_, _ = c.Withdraw(now, media.ID{Feed: "main"})
+	other := run(2, now.Add(4*time.Second))
+	if err := c.Declare(now, other); !errors.Is(err, ErrRemoved) {
+		t.Errorf("its encoder is answered with %v", err)
+	}
+	if meet(t, c, other); !c.Withdrawn(other.ID()) {
+		t.Error("the take escaped")
 	}
 }
 
