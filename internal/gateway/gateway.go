@@ -62,7 +62,9 @@ type Gateway struct {
 	onEdges  bool
 	keys     []ed25519.PublicKey
 	refused  atomic.Bool // as the viewer last said of the ticket, unless that is to be renewed
-	renews   atomic.Bool // see keepTicket
+	// walksIn says that its ticket is from the doors, and so is replaced once it is refused. awaitsTurn says that it has lately tried that.
+	walksIn    bool
+	awaitsTurn atomic.Bool
 
 	mu      sync.Mutex // guards the rest, and keeps it in step with the viewer
 	viewer  *viewer.Viewer
@@ -86,7 +88,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	client := &http.Client{Transport: config.transport(), Timeout: patience}
 	arrivals := make(chan arrival, window*media.Parts)
 	g := &Gateway{config: config, arrivals: arrivals, paths: paths, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
-	g.renews.Store(walksIn)
+	g.walksIn = walksIn
 	for _, path := range paths {
 		if path.Address == "" {
 			g.onEdges = true
@@ -231,7 +233,7 @@ func (g *Gateway) describe() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	status := g.viewer.Status()
-	status.Refused = status.Refused && !g.renews.Load()
+	status.Refused = status.Refused && (!g.walksIn || g.awaitsTurn.Load())
 	if g.refused.Store(status.Refused); g.current != nil {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(g.arrivals) == 0)
 		g.current.setMissing(status.Missing)
@@ -449,19 +451,25 @@ func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 			s = v.segment(number)
 		}
 	}
-	if s == nil || slices.ContainsFunc(v.unheard(s), func(take media.ID) bool { return g.gone(r.Context(), take) }) {
+	if s == nil || slices.ContainsFunc(v.unheard(s), func(take media.ID) bool { return g.gone(r.Context(), v, take) }) {
 		http.NotFound(w, r)
 		return
 	}
 	_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
 }
 
-// gone tells whether an edge calls a camera's take withdrawn, and none has it.
-func (g *Gateway) gone(ctx context.Context, take media.ID) bool {
+// gone tells whether an edge has called a camera's take withdrawn, while none had it. Only that answer is kept, since any other may change.
+func (g *Gateway) gone(ctx context.Context, v *viewing, take media.ID) bool {
+	if _, known := v.withdrawn.Load(take); known {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, plan.Slot)
 	defer cancel()
-	_, err := g.servers().Rendition(ctx, take.String(), 0, g.keys)
-	return errors.Is(err, discovery.ErrWithdrawn)
+	if _, err := g.servers().Rendition(ctx, take.String(), 0, g.keys); !errors.Is(err, discovery.ErrWithdrawn) {
+		return false
+	}
+	v.withdrawn.Store(take, true)
+	return true
 }
 
 func segmentOf(r *http.Request) (number int, ok bool) {

@@ -82,6 +82,21 @@ func TestBugTheGatewayServesNoWithdrawnCamera(t *testing.T) {
 	})
 }
 
+func TestBugTheGatewayRemembersThatACameraWasWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWatcher(t)
+		w.film(1, 100, media.Parts)
+		time.Sleep(plan.SegmentTime)
+		w.refusals[1] = withdrawn
+		w.want("after its withdrawal", 100, http.StatusNotFound)
+		w.refusals[1] = http.StatusServiceUnavailable
+		w.want("once no edge knows any more", 100, http.StatusNotFound)
+		w.film(1, 101, media.Parts)
+		time.Sleep(plan.SegmentTime)
+		w.want("once more of the take has come", 100, http.StatusOK)
+	})
+}
+
 func TestBugASecondEncoderPutsTheGatewaysNumbersNoFurther(t *testing.T) {
 	w := newWatcher(t)
 	w.film(1, 100, 4)

@@ -15,7 +15,7 @@ const renewEvery = 30 * time.Second
 
 // keepTicket asks at the doors for a new ticket whenever one from there is refused. One that the gateway was given is never replaced.
 func (g *Gateway) keepTicket(ctx context.Context, tickets chan<- string) {
-	for g.renews.Load() && sleep.For(ctx, plan.Slot) {
+	for g.walksIn && sleep.For(ctx, plan.Slot) {
 		if !g.presentViewer().Status().Refused {
 			continue
 		}
@@ -29,8 +29,9 @@ func (g *Gateway) keepTicket(ctx context.Context, tickets chan<- string) {
 			case <-ctx.Done():
 			}
 		}
-		g.renews.Store(false)
-		g.renews.Store(sleep.For(ctx, renewEvery))
+		g.awaitsTurn.Store(true)
+		sleep.For(ctx, renewEvery)
+		g.awaitsTurn.Store(false)
 	}
 }
 

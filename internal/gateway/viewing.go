@@ -38,6 +38,8 @@ type viewing struct {
 	feed string
 	// failed says that it was stopped for want of an init segment or a ticket, and not for another viewing. A new seek can then make up for it.
 	failed atomic.Bool
+	// withdrawn has the takes that an edge has called so. Nobody signs that word, so a further part of the take undoes it.
+	withdrawn sync.Map
 
 	// Only the goroutine that receives parts uses these four.
 	remuxer remuxer
@@ -167,6 +169,7 @@ func (v *viewing) add(index int, stream []byte) {
 		s := v.at(v.begun - 1)
 		s.parts = append(s.parts, stream)
 		s.takes, v.grown = slices.Compact(append(s.takes, v.take)), time.Now()
+		v.withdrawn.Delete(v.take)
 		s.whole = len(s.parts) == s.length
 		for v.begun > window {
 			v.segments[0] = nil
