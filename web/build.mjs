@@ -18,12 +18,12 @@ async function generate() {
   return Buffer.from(await format(text, { ...(await resolveConfig(GENERATED)), filepath: GENERATED }));
 }
 
-// The fan page shows none of the signature library's errors, so their fixed messages are left out.
+// The fan page shows none of the signature library's errors, so their messages are left out.
 const withoutMessages = {
   name: "without messages",
   setup: (builder) =>
     builder.onLoad({ filter: /@noble/ }, ({ path }) => ({
-      contents: readFileSync(path, "utf8").replace(/(new \w*Error)\('[^'\n]*'\)/g, "$1()"),
+      contents: readFileSync(path, "utf8").replace(/^( *throw new \w*Error)\(.*\);( \/\/.*)?$/gm, "$1();"),
     })),
 };
 

@@ -72,7 +72,7 @@ func TestTheControlsWaitForACameraThatHasJustCome(t *testing.T) {
 	d := f.openDesk(t)
 	whole := t // a camera outlives the step that starts it
 	tapAtOnce := func(t *testing.T, name string) {
-		h.startFilming(whole, name)
+		h.startFilming(whole, name, 0)
 		f.await(t, `cameras.querySelector("[data-feed=%s]")`, name)
 		f.forget(t)
 		f.do(t, "tap", "[data-feed="+name+"]")
@@ -100,16 +100,16 @@ func TestTheControlsWaitForACameraThatHasJustCome(t *testing.T) {
 
 func (h *hall) filmOneClock(t *testing.T, cameras ...string) {
 	for _, name := range cameras {
-		h.startFilming(t, name)
+		h.startFilming(t, name, 0)
 	}
 	for _, name := range cameras {
 		h.awaitFeed(t, name)
 	}
 }
 
-func (h *hall) startFilming(t *testing.T, name string) {
+func (h *hall) startFilming(t *testing.T, name string, delayMs int) {
 	url := "srt://" + freeport.Address(t)
-	h.Film(demo.Camera{Name: name, Title: strings.ToUpper(name[:1]) + name[1:], Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
+	h.Film(demo.Camera{Name: name, Title: strings.ToUpper(name[:1]) + name[1:], Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1), DelayMs: delayMs})
 	time.Sleep(1300 * time.Millisecond)
 	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
 		"-vf scale=640:360:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 "+

@@ -64,6 +64,7 @@ type Config struct {
 type Camera struct {
 	Name, Title  string
 	Clip, Source string
+	DelayMs      int // of a Source
 }
 
 // Demo is the running hall.
@@ -187,7 +188,7 @@ func (d *Demo) film(c Camera, began time.Time) {
 		if c.Clip != "" {
 			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip, began)
 		}
-		return camera.Run(ctx, d.Encoder, d.Venue, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
+		return camera.Run(ctx, d.Encoder, d.Venue, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source, DelayMs: c.DelayMs}, d.CameraKey, new(node.Loop))
 	})
 }
 

@@ -36,21 +36,47 @@ func TestBugThePageSaysWhereInTimeItIs(t *testing.T) {
 	})
 }
 
+func TestBugThePageSaysThatALiveChangeHasGoneBack(t *testing.T) {
+	h := openFarHall(t)
+	h.startFilming(t, "east", 0)
+	h.startFilming(t, "west", 10_000)
+	h.awaitFeed(t, "east")
+	h.awaitFeed(t, "west")
+	f := fan{h, h.openBrowser(t)}
+	f.do(t, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(t))
+	f.do(t, "eval", "spy.wire = null")
+	f.awaitPlay(t, 2)
+	f.watch(t, "west")
+	f.await(t, `news.textContent.startsWith("Went back")`)
+	t.Log(eval[string](t, f.browser, "news.textContent"))
+}
+
 // liveSlackMs is how much further behind than usual the page may call live, with a little for the measuring.
 const liveSlackMs = 1500 + 200
 
 // lostMs is how much further behind its camera the screen is than the venue's delay and the encoder's put it. The origins tell the
 // encoder's. A first reading could not stand for either: a tap starts up to 0.75 s nearer than the venue's, and the encoder's varies.
 func (f fan) lostMs(t *testing.T) float64 {
-	cameras, err := f.Origins.Cameras(t.Context())
-	rig.Must(t, err)
-	watched := eval[string](t, f.browser, `cameras.querySelector("[aria-pressed=true]").dataset.feed`)
-	c := cameras[slices.IndexFunc(cameras, func(c ingest.Camera) bool { return c.Name == watched })]
+	c := f.watchedCamera(t)
 	due := media.Position(0).Until(c.End) + media.InstantOf(time.Now()).Sub(c.LastOnAir) - f.Venue.LiveDelay()
 	return float64(due.Milliseconds()) - f.onScreen(t).StampMs
 }
 
+// encoderMs is the delay that lostMs leaves out: from the clock in a picture to when the origins say that they had it.
+func (f fan) encoderMs(t *testing.T) float64 {
+	c, shown := f.watchedCamera(t), f.onScreen(t)
+	return frame{Clock: float64(int64(c.LastOnAir)-media.Position(0).Until(c.End).Milliseconds()) + shown.StampMs}.since(shown)
+}
+
+func (f fan) watchedCamera(t *testing.T) ingest.Camera {
+	cameras, err := f.Origins.Cameras(t.Context())
+	rig.Must(t, err)
+	watched := eval[string](t, f.browser, `cameras.querySelector("[aria-pressed=true]").dataset.feed`)
+	return cameras[slices.IndexFunc(cameras, func(c ingest.Camera) bool { return c.Name == watched })]
+}
+
 func (f fan) hopsAndStaysLive(t *testing.T) {
+	var encoderMs []float64
 	for _, c := range []struct{ taps, apartMs int }{{10, 300}, {10, 600}, {30, 150}, {100, 30}} {
 		f.do(t, "eval", fmt.Sprintf(`(async () => {
 			for (let i = 0; i < %d; i++) {
@@ -68,6 +94,10 @@ func (f fan) hopsAndStaysLive(t *testing.T) {
 		if lostMs := f.lostMs(t); lostMs > liveSlackMs {
 			t.Errorf("after a tap on Live it has still lost %.0f ms", lostMs)
 		}
+		encoderMs = append(encoderMs, f.encoderMs(t))
+	}
+	if t.Logf("the encoder took %.0f ms", encoderMs); math.Abs(slices.Min(encoderMs)) > liveSlackMs {
+		t.Error("it never keeps up with its camera, or the origins misstate how far it has got")
 	}
 	if n := eval[int](t, f.browser, "spy.hangUps"); n > 0 {
 		t.Errorf("links hung up on it %d times", n)

@@ -108,6 +108,18 @@ test("TestBugAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
   assert.deepEqual([playback.skippedMs(), playback.skippedMs()], [30_000, 0]);
 });
 
+test("TestBugALiveChangeToASlowerCameraIsSaidToGoBack", (t) => {
+  const { page, play } = onCamera(t);
+  const beginAt = (seq: number) => {
+    const playback = play({ point: { take: 1, atMs: 97_500 }, live: true }, true);
+    const [header, init] = [{ take: 1, seq, index: 0 } as Header, new Uint8Array()];
+    page.player.add({ header, init, bytes: init, plays: now(), partTime: PART_TIME, skip: 0 } as Chunk);
+    return [playback.earlierMs(), playback.skippedMs(), playback.earlierMs()];
+  };
+  assert.deepEqual(beginAt(48), [0, 0, 0]);
+  assert.deepEqual(beginAt(45), [7500, 0, 0]);
+});
+
 test("a step is one frame at the venue's rate", (t) => {
   const { play } = onCamera(t);
   for (const rate of [25, 50]) {
@@ -147,4 +159,14 @@ test("TestBugAPausedTakeKeepsItsWindowWhenTheEncoderRestarts", () => {
   assert.equal(playback.window()?.take, 1);
   playback.seek({ take: 2, atMs: 0 });
   assert.equal(playback.window()?.take, 2);
+});
+
+test("a playback forgets old takes, but not the one on the screen", () => {
+  const playback = new Playback(new Video() as unknown as HTMLVideoElement, { start() {}, goOn() {}, rest() {} });
+  playback.start({ point: { take: 1, atMs: 9000 }, paused: true });
+  for (let take = 1; take <= 100; take++)
+    playback.heard({ ...NO_FEED, take, kind: Kind.Live, end: 50, endAt: now() }, 0);
+  assert.equal(playback.window()?.take, 1);
+  const windowsOf = [2, 99].map((take) => (playback.seek({ take, atMs: 0 }), playback.window()?.take));
+  assert.deepEqual(windowsOf, [100, 99]);
 });

@@ -21,6 +21,8 @@ export const SEGMENT_MS = SEGMENT_TIME / MILLISECOND;
 const RESERVE_S = 1;
 /** A smaller jump than this is not worth a word, nor a new start. */
 const NOTABLE_MS = 500;
+/** Far more takes than can lie between the screen and the phone. */
+const KEPT_WORDS = 32;
 
 /** Where to start, and how. With no point, it is where a tap starts. */
 export interface Cue {
@@ -136,6 +138,13 @@ export class Playback {
     return skippedMs > NOTABLE_MS ? skippedMs : 0;
   }
 
+  /** How far a live picture has gone back since `skippedMs` was last called, as when its camera has yet to deliver the cue's instant. */
+  earlierMs(): number {
+    const [from, to] = [this.seen?.point, this.showing()];
+    const backMs = this.live && from && from.take === to?.take ? from.atMs - to.atMs : 0;
+    return backMs > SEGMENT_MS ? backMs : 0; // an element starts at the key frame before its cue
+  }
+
   /** The media times of a camera that can be sought. The origins are about to drop the oldest segment, so that is left out. */
   window(): { take: number; fromMs: number; toMs: number; heardMs: number } | undefined {
     const word = this.words.get(this.showing()?.take ?? 0) ?? this.words.get(0);
@@ -214,6 +223,8 @@ export class Playback {
   /** Hears what the links say of the feed, and of the venue's delay. */
   heard(word: Feed, liveDelay: Duration): void {
     if (word.kind === Kind.Live) this.words.set(0, word).set(word.take, word);
+    for (const take of this.words.keys())
+      if (this.words.size > KEPT_WORDS && take && take !== this.showing()?.take) this.words.delete(take);
     if (liveDelay > 0) this.delayMs = delayMsOf(liveDelay);
     if (this.player.ended) this.settle(); // a replay may end in the middle of a segment
   }
