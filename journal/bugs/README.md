@@ -509,7 +509,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-10](n-replays-10-missing-file.md) | A replay that had lost a file was not reported | Mended |
 | [N-replays-11](n-replays-11-newest-left-the-list.md) | Older replays pushed the newest out of the fans' list | Mended |
 | [N-replays-12](n-replays-12-uploads-refused-or-cut.md) | Uploads were refused, shortened or dropped wrongly | Mended |
-| [N-replays-13](n-replays-13-cutoff-by-clock.md) | A camera's withdrawal went by wall clocks | Mended |
+| [N-replays-13](n-replays-13-cutoff-by-clock.md) | A camera's withdrawal went by wall clocks | Mended; within 30 s of skew for an encoder that echoes only its stamp |
 | [N-replays-14](n-replays-14-wrong-lists.md) | The list showed a withdrawn replay, and an origin that lacked an angle | Mended |
 | [N-replays-15](n-replays-15-restored-event.md) | After a restore, origins and edges were in different events | Mended |
 | [N-replays-16](n-replays-16-full-disk-expiry.md) | A lone origin with a full disk expired replays by limits that might be old | Mended |
@@ -582,7 +582,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T53-4](T53-4-gateway-serves-withdrawn-camera.md) | The gateway served a withdrawn camera's footage without end (also T57-3) | Mended |
 | [T53-9](T53-9-page-across-a-hole.md) | Across a camera's hole the page told a wrong time, and changed instant without a word (also T57-2) | Mended |
 | [T53-10](T53-10-dead-scrubber.md) | A fan who paused as an encoder restarted had no time and a dead scrubber | Mended |
-| [T53-11](T53-11-change-to-a-slower-camera.md) | A change to a slower camera showed an earlier instant | Mended, unless the fan is live |
+| [T53-11](T53-11-change-to-a-slower-camera.md) | A change to a slower camera showed an earlier instant | Mended; a live fan is told |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
 | [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |

@@ -8,6 +8,6 @@ Found by an independent tester, with an HLS camera whose `delay_ms` was 6000. Th
 
 **Cost.** The fan waits until that instant has come.
 
-**Open.** A live change goes to the slower camera's live picture, which is earlier, and the page does not say so. Waiting there would be a stall of seconds.
+**A live change** goes to the slower camera's live picture, which is earlier, since waiting there would be a stall of seconds. The page now says by how much it has gone back.
 
-**Test.** `TestBugARewoundChangeToASlowerCameraWaitsForItsInstant`.
+**Tests.** `TestBugARewoundChangeToASlowerCameraWaitsForItsInstant`, `TestBugALiveChangeToASlowerCameraIsSaidToGoBack`, and in Chromium `TestBugThePageSaysThatALiveChangeHasGoneBack`.

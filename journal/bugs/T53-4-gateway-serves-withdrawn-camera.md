@@ -10,4 +10,6 @@ Found by an independent tester. With the camera unplugged, a player got 14 s of 
 
 **T57-3.** The first mend took any 404 for a withdrawal. Another tester restarted the origins and the encoder together, and a player jumped by 4 to 12 s. The edge now says which it is, in a header. It cannot tell for a camera that has ever been withdrawn, and then says withdrawn.
 
-**Test.** `TestBugTheGatewayServesNoWithdrawnCamera`.
+**Asking again.** A reading found that it asked at every request, so footage that it had refused came back once no edge answered. It now keeps that answer until more of the take comes. It keeps no other, which would delay a withdrawal.
+
+**Tests.** `TestBugTheGatewayServesNoWithdrawnCamera`, `TestBugTheGatewayRemembersThatACameraWasWithdrawn`.

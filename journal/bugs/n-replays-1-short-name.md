@@ -8,12 +8,13 @@ Found by an audit of the code and the journal. With one origin away, the name me
 
 **Open.** A replay that no running node knows of is in no list, so the name then means the one that is.
 
-No node can tell that from an ordinary withdrawal beside a dead origin. So a mend must change those too:
+Take two evenings on which `o0` is away and `goal` is cut at `o1`. On the first, `o0` is dead. On the second it has cut its own `goal`, which no running edge has heard of, and has then died. Every running node holds the same bytes on both, and gets the same request.
+The manual promises that on the first the replay is withdrawn for good. So it is on the second too, unless a mend changes both:
 
 | Option | Result |
 |---|---|
 | Hold an unsettled replay in place of deleting it | Built, in the commit "origin: try holding a replay that a short name may not mean", and reverted. The marked test passed, but 2 of the origin's tests and 6 of the simulation's failed. Edges keep no hold and a hold reaches no twin, so a late origin kept its take of the withdrawn cut. |
-| Refuse the short name | Not built. The manual promises that it works with any one node down, and footage that must go would stay on the air until somebody read the error. |
+| Refuse a short name that is not settled while an origin is away, and give the full one | Built, in the commit "origin: try refusing a short name that is not settled while an origin is away", and reverted. The marked test passed. But it refused every replay that was cut beside a dead origin, for which earlier manuals promise success with a `doubt`. Two of the origin's tests failed, and so did the script of [N-replays-6](n-replays-6-repeated-command.md). A program that follows those manuals would leave the footage on the air. |
 | Hold it, and give the edges a signed withdrawal of the name alone | Not built. It needs a new record for uploads, and a rule that deletes the held take once the origins have met. |
 
 **Cost.** One more kind of message. Such a withdrawal needs a second call.

@@ -4,6 +4,10 @@ Found by an audit of the code and the journal. **Open.** An origin that missed i
 
 Offering no saved replay until every peer is heard was built, in the commit "catalog: try offering no saved replay until every peer is heard", and reverted. Eight tests failed, since confirmed replays did not play on an origin that had restarted beside a dead peer. The marked test failed too: edges were still told of the replay, as expired.
 
+**Why no mend exists.** Take an evening with a withdrawal, after which every node that heard of it is down or wiped, and one on which those nodes failed just before it. The nodes that run hold the same bytes on both. On the second the replay is confirmed, and must play with one origin left. So it plays on the first.
+A restore is the same case: the backup is older than the withdrawal, so it cannot tell of it. Any origin or edge that still has its disk passes the withdrawal on, and it then holds.
+Only waiting for more nodes before confirming a withdrawal would narrow this, and no number of them outlasts the loss of all.
+
 Keeping withdrawals at the controllers too was not built. Where they share the edges' servers, those that knew would be down with them.
 
 `TestBugAnOriginThatMayHaveMissedAWithdrawalOffersNothing`

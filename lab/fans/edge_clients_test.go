@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
@@ -185,6 +186,29 @@ func TestStockPlayersPlayThroughAStoppedAndAKilledEdge(t *testing.T) {
 	after("a stop of the sender", 1, 0, func() { h.end(syscall.SIGTERM, h.senderOfL0()) })
 	after("a stop of the edge with the playlist", 1, 0, func() { h.end(syscall.SIGTERM, order[0]) })
 	after("a kill of the sender", 5, 6, func() { h.kill(h.senderOfL0()) }) // ffmpeg asks for no segment twice
+}
+
+// The limit is that of a killed edge.
+func TestBugAStockPlayerLeavesAnEdgeThatHangs(t *testing.T) {
+	if knownbug.Fails(t, "N-players-13", "it stood for") {
+		return
+	}
+	h := fansOpen(t, fansSetup{edges: 2, links: 1, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
+	h.filmPattern()
+	h.until(10)
+	sender := h.senderOfL0()
+	_, ticket, _ := h.newFan()
+	t.Setenv("no_proxy", "*")
+	address := h.url(sender) + "/hls/" + ticket + "/main/index.m3u8"
+	h.launch("ffmpeg", "ffmpeg", "-nostdin", "-v", "warning", "-i", address, "-map", "0:v", "-flush_packets", "1", "-f", "framecrc", "-")
+	h.awaitFrames("ffmpeg", 90)
+	done := h.screen("ffmpeg")
+	h.signal(syscall.SIGSTOP, sender)
+	defer h.signal(syscall.SIGCONT, sender)
+	h.wait(12)
+	if still, _ := done(); still > 5 {
+		t.Errorf("it stood for %.1f s", still)
+	}
 }
 
 func (h *fansHall) awaitFrames(player string, count int) {
