@@ -11,7 +11,7 @@ Found by tracing `TestBugThePageSaysWhereInTimeItIs`, which failed now and then 
 - A tap starts up to 0.75 s nearer than the venue's delay, by the camera's phase, and stays there. One of eight starts was 0.36 s nearer, and the test's margins are 0.2 and 0.5 s.
 - The page counts from when a picture reached an origin. An encoder that loses 1.5 s, as one logged, therefore leaves it saying "Live" where the test forbade that. This would explain a failure at 5.7 s behind the camera, whose logs were not kept.
 
-It now asks the origins how far the camera has got at each reading, with the same limits and taps, and also fails on any hang-up.
+It now asks the origins how far the camera has got at each reading, with the same limits and taps, and also fails on any hang-up. It checks the encoder's delay by itself, against the clock in the pictures: that is about 0.26 s, and the least of four readings must be under 1.7 s.
 
 **Not traced.** Why that encoder fell behind. The whole test takes 2 to 2.7 cores of four, of which the nodes take 0.8, the browser 0.4 to 0.9, and both cameras with their encoders 0.8. Beside five busy loops on the same cores, no encoder fell behind.
 

@@ -1,6 +1,6 @@
 # N-players-13: a stock player waits at an edge that hangs
 
-Found by an independent test of the players. **Open.** With its edge stopped by a signal, ffmpeg stood for all of the 12 s that it was watched.
+Found in [the trials of stock players](../players-stock.md). **Open.** With its edge stopped by a signal, ffmpeg stood for all of the 12 s that it was watched.
 
 **Cause.** The edge's kernel keeps the connection open and accepts new ones. A player that ignores steering knows no other address, and no other edge can send it anything. Only the player's own time-out, or the end of the process, frees it. The unit's watchdog ends a process that has hung for 10 s, but not a hung machine.
 

@@ -1,6 +1,6 @@
 # N-players-14: ffmpeg 5.1 is garbled by an encoder's new settings
 
-Found by an independent test of the players. **Open.** ffmpeg logs "Found duplicated MOOV Atom. Skipped it", and decodes the new take with the old one's SPS and PPS.
+Found in [the trials of stock players](../players-stock.md). **Open.** ffmpeg logs "Found duplicated MOOV Atom. Skipped it", and decodes the new take with the old one's SPS and PPS.
 
 **Cause.** It reads only the first init segment of a playlist, though the next comes with a discontinuity. It plays on if the key frames have their own SPS and PPS, as those of `kestrel camera` do.
 
