@@ -50,7 +50,7 @@ func (c Client) Venue(ctx context.Context) (Venue, error) {
 var ErrUnsure = errors.New("that feed is not known yet, since an origin is not heard")
 
 // Find looks in the programme of the first of the URLs for a feed that goes by all of some names. A programme does not tell
-// whether it is whole, so before it says that there is none, it asks for the feed itself.
+// whether it is whole, so before it says that there is none, it asks for the feed itself. A denial that the link marks is ErrWithdrawn.
 func (c Client) Find(ctx context.Context, names ...string) (has, stale bool, err error) {
 	c.URLs = c.URLs[:1]
 	if has, stale, err = c.lists(ctx, names); has || err != nil {
@@ -58,6 +58,8 @@ func (c Client) Find(ctx context.Context, names ...string) (has, stale bool, err
 	}
 	answer, err := httpcall.Do(ctx, c.HTTP, http.MethodGet, c.URLs[0]+renditionPath(names[0], 0), nil, MaxDocumentBytes)
 	switch {
+	case err == nil && answer.Header.Get(RefusalHeader) == Withdrawn:
+		return false, stale, ErrWithdrawn
 	case err != nil || answer.StatusCode == http.StatusNotFound:
 		return false, stale, err
 	case answer.StatusCode == http.StatusServiceUnavailable:

@@ -311,7 +311,7 @@ func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
 	if err != nil || rung < 0 || rung >= len(d.Renditions) {
 		id := media.ParseID(r.PathValue("feed"))
 		reaches := func(d media.Description) bool { return d.ID() == id || d.Kind == media.Cutoff && d.Feed == id.Feed } // a link forgets the takes before a cutoff
-		if id.Take != 0 && d.Take == 0 && slices.ContainsFunc(s.catalogue.Withdrawals(), reaches) {
+		if d.Take == 0 && slices.ContainsFunc(s.catalogue.Withdrawals(), reaches) {
 			w.Header().Set(RefusalHeader, Withdrawn)
 		}
 		http.Error(w, "no such feed or rung", http.StatusNotFound)

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -35,6 +36,8 @@ const (
 	initWithin = plan.SegmentTime
 	// othersWithin is how long the gateway waits for the other edges' word on a feed, once one has answered.
 	othersWithin = 3 * plan.Slot
+	// backWithin is how long a new player is kept waiting for a camera that has been withdrawn. It would quit at a 404.
+	backWithin = 3 * plan.SegmentTime
 )
 
 // Config says how to reach a venue.
@@ -278,6 +281,7 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 	}
 	var failures []error
 	var overdue <-chan time.Time
+	var withdrawn error
 	staleHas, denials := false, 0
 	for late := false; !late && len(failures) < len(urls); {
 		select {
@@ -286,6 +290,9 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 		case a := <-answers:
 			if a.has && !a.stale {
 				return nil
+			}
+			if errors.Is(a.err, discovery.ErrWithdrawn) {
+				withdrawn, a.err = a.err, nil
 			}
 			if a.err == nil && !a.stale {
 				denials++
@@ -304,7 +311,7 @@ func (g *Gateway) find(ctx context.Context, names ...string) error {
 	if len(failures) < len(urls) && denials < 2 && slices.Contains(failures, errNoFeed) {
 		failures = append(failures, errOneDenies)
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, withdrawn)...)
 }
 
 // watch changes to a feed, unless the gateway is watching it already. One ticket is one viewer, so the last player wins.
@@ -328,6 +335,16 @@ func (g *Gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	}
 	g.replace(v)
 	return v, nil
+}
+
+// awaitWatch is watch, but gives a camera that has been withdrawn the time to return under its short name.
+func (g *Gateway) awaitWatch(ctx context.Context, feed string) (*viewing, error) {
+	for until := time.Now().Add(backWithin); ; {
+		v, err := g.watch(ctx, feed)
+		if !errors.Is(err, discovery.ErrWithdrawn) || media.ParseID(feed).Take != 0 || time.Now().After(until) || !sleep.For(ctx, plan.Slot) {
+			return v, err
+		}
+	}
 }
 
 // outdated tells whether a replay has been withdrawn, or cut again under its name.
@@ -382,7 +399,7 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	v, err := g.watch(ctx, r.PathValue("feed"))
+	v, err := g.awaitWatch(ctx, r.PathValue("feed"))
 	if errors.Is(err, errOneDenies) {
 		tryLater(w, errOneDenies.Error())
 		return

@@ -97,6 +97,39 @@ func TestBugTheGatewayRemembersThatACameraWasWithdrawn(t *testing.T) {
 	})
 }
 
+func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway(t *testing.T) {
+	for _, c := range []struct {
+		feed        string
+		away, waits time.Duration
+		status      int
+	}{
+		{"main", 4 * time.Second, 4 * time.Second, http.StatusOK},
+		{"main", time.Hour, backWithin + plan.Slot, http.StatusNotFound},
+		{"main~000000000001", time.Hour, 0, http.StatusNotFound},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, opened := newWatcher(t).Gateway, time.Now()
+			back := g.current
+			back.ready, g.current = true, nil
+			g.links.HTTP.Transport = handlers{"link": func(w http.ResponseWriter, r *http.Request) {
+				var p discovery.Programme
+				if time.Since(opened) >= c.away {
+					p.Feeds, g.current = []discovery.Feed{{Name: "main"}}, back // so that it needs no viewer
+				} else if r.URL.Path != "/v1/feeds" {
+					w.Header().Set(discovery.RefusalHeader, discovery.Withdrawn)
+					w.WriteHeader(http.StatusNotFound)
+				}
+				_ = json.NewEncoder(w).Encode(p)
+			}}
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+			r.SetPathValue("feed", c.feed)
+			if g.servePlaylist(w, r); w.Code != c.status || time.Since(opened) != c.waits {
+				t.Errorf("%+v: the answer is %d after %v", c, w.Code, time.Since(opened))
+			}
+		})
+	}
+}
+
 func TestBugASecondEncoderPutsTheGatewaysNumbersNoFurther(t *testing.T) {
 	w := newWatcher(t)
 	w.film(1, 100, 4)

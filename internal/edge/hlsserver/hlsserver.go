@@ -220,6 +220,9 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			discovery.NotKnownYet(w)
 			return
 		}
+		if feed.Renditions == nil && strings.HasSuffix(r.Pattern, ".m3u8") {
+			feed = s.awaitReturn(r.Context(), r.PathValue("feed"))
+		}
 		rung, err := strconv.Atoi(cmp.Or(variant, "0"))
 		led := variant == granted && switchable(feed)
 		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {

@@ -1,6 +1,7 @@
 package hlsserver
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ type timeline struct {
 	next  int // one more than the highest number so far
 	// farBehind is since when the take has been more than shownFor short of first, or zero.
 	farBehind time.Time
+	// followedAt is when the camera last had a listing.
+	followedAt time.Time
 	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
 	shown     hls.Media
 	shownTake media.Take
@@ -48,7 +51,7 @@ func (t timeline) follow(l media.Listing) timeline {
 	case time.Since(t.farBehind) >= longestHold:
 		return timeline{}.follow(l)
 	}
-	t.next = max(t.next, end)
+	t.next, t.followedAt = max(t.next, end), time.Now()
 	return t
 }
 
@@ -92,6 +95,26 @@ func (s *Server) standIn(name string) media.Description {
 	defer s.mu.Unlock()
 	if t := s.timelines[name]; t.stands() {
 		return t.described
+	}
+	return media.Description{}
+}
+
+// awaitReturn describes a camera that the link has just ceased to know, once it is back. A new player would quit at a 404.
+func (s *Server) awaitReturn(ctx context.Context, name string) media.Description {
+	s.mu.Lock()
+	until := s.timelines[name].followedAt.Add(longestHold)
+	s.mu.Unlock()
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := s.nextChange(name)
+		if d, known := s.catalogue.Describe(name); known {
+			return d
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
 	return media.Description{}
 }

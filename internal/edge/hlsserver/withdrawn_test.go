@@ -2,7 +2,10 @@ package hlsserver
 
 import (
 	"net/http"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestBugAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
@@ -16,5 +19,38 @@ func TestBugAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
 	get("good/camera/0/index.m3u8")
 	if header, video := get(take+"init.mp4").Body.String(), get(take+"100.m4s").Code; header != "header" || video != http.StatusNotFound {
 		t.Errorf("a player of the last playlist gets %q, and then %d", header, video)
+	}
+}
+
+func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
+	for _, file := range []string{"index.m3u8", "ladder.m3u8", "0/index.m3u8"} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &model{}
+			get := m.open()
+			withdraw := func() {
+				m.gone = true
+				m.list(0)
+			}
+			want := func(when string, status int, within time.Duration) {
+				if asked, got := time.Now(), get("good/camera/"+file).Code; got != status || time.Since(asked) > within {
+					t.Errorf("%s, %s has the status %d after %v", when, file, got, time.Since(asked))
+				}
+			}
+			m.publish(1, 100)
+			withdraw()
+			want("if it stays away", http.StatusNotFound, longestHold)
+			want("from then on", http.StatusNotFound, 0)
+
+			m.gone = false
+			m.publish(2, 104)
+			withdraw()
+			var player sync.WaitGroup
+			player.Go(func() { want("if it returns", http.StatusOK, 4*time.Second) })
+			time.Sleep(4 * time.Second)
+			synctest.Wait()
+			m.gone = false
+			m.publish(3, 106)
+			player.Wait()
+		})
 	}
 }
