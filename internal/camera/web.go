@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/icholy/digest"
 
@@ -41,7 +43,7 @@ var (
 type webSource struct {
 	url       *url.URL
 	client    *http.Client
-	basic     bool // the server has asked for the password in the clear
+	basic     atomic.Bool // the server has asked for the password in the clear
 	stalls    *stall.Watch
 	playlist  playlist.Follower
 	overtaken int // how often in a row that has grown while it was opened
@@ -62,7 +64,7 @@ func (w *webSource) get(ctx context.Context, address *url.URL) (*http.Response, 
 	if err != nil {
 		return nil, err
 	}
-	if request.URL.User = nil; w.basic && address.Host == w.url.Host {
+	if request.URL.User = nil; w.basic.Load() && address.Host == w.url.Host {
 		request.URL.User = w.url.User
 	}
 	answer, err := w.client.Do(request)
@@ -70,8 +72,9 @@ func (w *webSource) get(ctx context.Context, address *url.URL) (*http.Response, 
 		return answer, err
 	}
 	_ = answer.Body.Close() // it is not wanted
-	if !w.basic && strings.Contains(strings.ToLower(strings.Join(answer.Header.Values("WWW-Authenticate"), ",")), "basic") {
-		w.basic = true
+	if request.URL.User == nil && address.Host == w.url.Host && w.url.User != nil &&
+		strings.Contains(strings.ToLower(strings.Join(answer.Header.Values("WWW-Authenticate"), ",")), "basic") {
+		w.basic.Store(true)
 		return w.get(ctx, address)
 	}
 	return nil, fmt.Errorf("%w %d %s", errRefused, answer.StatusCode, http.StatusText(answer.StatusCode))
@@ -87,6 +90,28 @@ func (w *webSource) document(ctx context.Context, address *url.URL) (string, *ur
 	defer answer.Body.Close()
 	text, err := io.ReadAll(http.MaxBytesReader(nil, answer.Body, maxPlaylistBytes))
 	return string(text), answer.Request.URL, err
+}
+
+// segment bounds only the wait for the answer, since its body is read as it is played.
+func (w *webSource) segment(ctx context.Context, address *url.URL) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer time.AfterFunc(stall.Time, func() { cancel(stall.Err) }).Stop()
+	answer, err := w.get(ctx, address)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	return segmentBody{answer.Body, cancel}, nil
+}
+
+type segmentBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b segmentBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
 }
 
 // request is made at its first read, so that a wait for the answer is a stall like any other.
@@ -117,7 +142,8 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 		return w.decodeOdd(ctx, d)
 	case playlist.Is(start):
 		hangUp()
-		return w.play(ctx, d, w.document)
+		w.playlist.Fetch, w.playlist.Open = w.document, w.segment
+		return w.play(ctx, d)
 	case d.Told.Live, r.answer.ContentLength >= endlessBytes && decode.IsMultipart(start):
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:
 		return d.Stream(ctx, body)
@@ -147,7 +173,8 @@ func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
 	case !errors.Is(err, errOther):
 		return err
 	case playlist.Is(start):
-		return w.play(ctx, d, oddDocument)
+		w.playlist.Fetch, w.playlist.Open = oddDocument, nil
+		return w.play(ctx, d)
 	}
 	return d.Fetch(ctx, fetchArgs(w.url.String()))
 }
@@ -161,8 +188,8 @@ func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error
 	return string(text), address, err
 }
 
-func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(context.Context, *url.URL) (string, *url.URL, error)) error {
-	w.playlist.Fetch, w.playlist.Live, w.playlist.Recording = fetch, w.playlist.Live || d.Told.Live || d.Told.Grew, d.Told.Recording
+func (w *webSource) play(ctx context.Context, d *decode.Decoder) error {
+	w.playlist.Live, w.playlist.Recording = w.playlist.Live || d.Told.Live || d.Told.Grew, d.Told.Recording
 	start, err := w.playlist.Await(ctx, w.url)
 	if err != nil {
 		return err
@@ -183,9 +210,13 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder, fetch func(cont
 		d.Facts.Unsure.Store(doubted)
 		d.Facts.Drift.Store(int64(w.playlist.Drift()))
 	}
-	if start.Stamped {
+	if start.DASH {
 		watching.Go(func() { end(w.playlist.WatchStamps(ctx, start, judged)) })
-		err = d.Fetch(ctx, args)
+		if start.Relay == nil {
+			err = d.Fetch(ctx, args)
+		} else {
+			err = start.Relay.Serve(ctx, func(ctx context.Context, local string) error { return d.Fetch(ctx, []string{"-i", local}) })
+		}
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	// ffmpeg counts in its own copy. If the playlist moves before the first picture, nothing tells which copy that was.

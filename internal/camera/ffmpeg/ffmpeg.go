@@ -68,7 +68,7 @@ func Probe(ctx context.Context, args []string, log func(line string)) (*Process,
 func start(ctx context.Context, program string, args []string, log func(line string)) (*Process, error) {
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, program, append(strings.Fields("-hide_banner -loglevel repeat+level+info"), args...)...)
-	cmd.Env = append(os.Environ(), "AV_LOG_FORCE_NOCOLOR=1")
+	cmd.Env = append(os.Environ(), "AV_LOG_FORCE_NOCOLOR=1", "no_proxy=127.0.0.1,"+os.Getenv("no_proxy")) // no proxy reaches our relays
 	var reads, writes [5]*os.File
 	for i := range reads {
 		var err error

@@ -1,91 +1,153 @@
 package playlist
 
 import (
-	"cmp"
 	"context"
-	"encoding/xml"
-	"strings"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// ffmpeg cannot be told where to begin DASH. But a timeline gives the stamp at which its newest segment ends, and that was filmed when the
-// segment appeared. So every picture's stamp tells when it was filmed, and those that are too old are left out.
-// A manifest with no timeline counts segments by its server's clock, which may be any other than ours. Its lag is not known.
+// A DASH timeline gives the stamp at which its newest segment ends, and that was filmed when the segment appeared. So every picture's stamp
+// tells when it was filmed. A manifest with no timeline never changes. It numbers its segments by its server's clock, which may differ from
+// ours. So that only says where to look, and each segment is asked for until it appears.
 
-type dashLevel struct {
-	Content  string `xml:"contentType,attr"`
-	Mime     string `xml:"mimeType,attr"`
-	Template struct {
-		Timescale float64 `xml:"timescale,attr"`
-		Segments  []struct {
-			Start   *float64 `xml:"t,attr"`
-			Length  float64  `xml:"d,attr"`
-			Repeats float64  `xml:"r,attr"`
-		} `xml:"SegmentTimeline>S"`
-	} `xml:"SegmentTemplate"`
-	Representations []dashLevel `xml:"Representation"`
-}
+// searched is by how many segments that clock may be off. It also bounds a search, since a server may answer for any name.
+const searched = 4 * lagSegments
 
-// readTimeline takes in that of the pictures, if the manifest has one period and they have one.
-func (l *listing) readTimeline(text string) {
-	var manifest struct {
-		Periods []struct {
-			Sets []dashLevel `xml:"AdaptationSet"`
-		} `xml:"Period"`
-	}
-	if xml.Unmarshal([]byte(text), &manifest) != nil || len(manifest.Periods) != 1 {
+// place finds the newest segment of a DASH listing, if that can be told.
+func (f *Follower) place(ctx context.Context, l *listing) {
+	if l.relayed = f.Open != nil && l.addressed(); l.tracks == nil || !l.relayed && !l.only {
 		return
 	}
-	for _, set := range manifest.Periods[0].Sets {
-		first := append(set.Representations, dashLevel{})[0]
-		if !strings.HasPrefix(cmp.Or(set.Content, set.Mime, first.Mime), "video") {
-			continue
+	pictures := l.tracks[0]
+	last := pictures.newest()
+	switch {
+	case pictures.each() > 0:
+		if l.relayed = l.relayed && !l.closed && pictures.Template.Early == "" && f.count(ctx, l); !l.relayed {
+			return
 		}
-		segments, tick := first.Template.Segments, float64(time.Second)/cmp.Or(first.Template.Timescale, set.Template.Timescale, 1)
-		if segments == nil {
-			segments = set.Template.Segments
+		if l.target = pictures.each().Round(time.Second); l.found > 0 {
+			last = pictures.numbered(l.found - 1)
 		}
-		for _, s := range segments {
-			if s.Repeats < 0 { // it repeats by the clock
-				l.tail, l.newest = "", 0
-				return
-			} else if s.Start != nil {
-				l.edge = time.Duration(*s.Start * tick)
+	case pictures.segments == nil && pictures.Template.Timeline != nil: // they repeat by the clock
+		l.tail = ""
+		return
+	case pictures.segments == nil && !l.relayed:
+		return
+	}
+	l.edge, l.newest, l.target = last.end, last.end-last.start, max(l.target, time.Second)
+	l.tail = fmt.Sprint(l.name, l.edge) // the sound's may appear at other times
+	for _, s := range pictures.segments {
+		l.target = max(l.target, (s.end - s.start).Round(time.Second))
+	}
+	for i, t := range l.tracks {
+		if t.each() > 0 && l.edge > 0 {
+			newest := int64((l.edge - time.Millisecond) / t.each())
+			for index := max(0, newest-keptSegments); index <= newest; index++ {
+				l.tracks[i].segments = append(l.tracks[i].segments, t.numbered(index))
 			}
-			length := time.Duration(s.Length * (s.Repeats + 1) * tick)
-			l.edge, l.newest = l.edge+length, time.Duration(s.Length*tick)
-			l.target = max(l.target, l.newest.Round(time.Second), time.Second)
 		}
-		return
 	}
 }
+
+// count finds how many segments there have been of pictures with no timeline.
+func (f *Follower) count(ctx context.Context, l *listing) bool {
+	pictures, was := l.tracks[0], f.last
+	exists := func(index int64) bool {
+		body, err := f.open(ctx, l.at, pictures, pictures.Template.Media, pictures.numbered(index))
+		return err == nil && body.Close() == nil
+	}
+	known := was.relayed && was.name == l.name && was.began.Equal(l.began)
+	if known {
+		l.found = was.found
+	}
+	if known && !f.lost {
+		if exists(l.found) {
+			l.found++
+		}
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTime)
+	defer cancel()
+	byClock := max(0, int64(time.Since(l.began)/pictures.each()))
+	count := byClock
+	for count > max(0, byClock-searched) && !exists(count-1) {
+		count--
+	}
+	if count > 0 && count == byClock-searched {
+		if count = l.found; count == 0 {
+			return false
+		}
+	}
+	for most := count + searched; exists(count); count++ {
+		if count == most {
+			return false
+		}
+	}
+	l.found = max(l.found, count)
+	return ctx.Err() == nil
+}
+
+// playable leaves out sound that has stopped, for which ffmpeg would wait.
+func (l listing) playable() []track {
+	stopped := func(t track) bool { return t.newest().end+(t.newest().end-t.newest().start) < l.edge-lagSegments*l.target }
+	if i := slices.IndexFunc(l.tracks, stopped); i > 0 {
+		return l.tracks[:i]
+	}
+	return l.tracks
+}
+
+// zero is when the period would have begun, by its newest segment.
+func (f *Follower) zero() time.Time { return f.grew.Add(-f.last.edge) }
 
 func (f *Follower) startByStamps() Start {
-	start, l := Start{Live: true, Stamped: true}, f.last
-	if l.newest > 0 {
-		start.Lag = lagSegments * l.target
-		// Only the newest segment is known to have been filmed just now. A break may lie before it.
-		start.From, start.Due = l.edge-l.newest, f.grew.Add(start.Lag-l.newest)
+	start, l := Start{Live: true, Stamped: true, DASH: true}, f.last
+	if l.newest <= 0 {
+		return start
+	}
+	pictures := l.tracks[0]
+	// Only the newest segment is known to have been filmed just now. A break may lie before it.
+	from, lag := l.edge-l.newest, lagSegments*l.target
+	if pictures.each() > 0 { // its true length is not known, but the next one begins now
+		from, start.Stamped = l.edge, false
+	}
+	for _, s := range slices.Backward(pictures.segments) {
+		if l.relayed && f.resume.Sub(f.zero()).Abs() <= exact && s.start >= f.resumeFrom && l.edge-s.start <= lag {
+			from = s.start
+		}
+	}
+	start.From, start.Due, start.Lag = from+pictures.timeOf(pictures.Template.Offset), f.zero().Add(from+lag), lag
+	if l.relayed {
+		start.Relay = newRelay(f.open, l, from)
 	}
 	return start
 }
 
-// WatchStamps is Watch for a Start that is Stamped. It tells whether the lag is in doubt.
+// WatchStamps is Watch for DASH. It tells whether the lag is in doubt.
 func (f *Follower) WatchStamps(ctx context.Context, start Start, tell func(doubted bool)) error {
 	f.offs, f.drift = nil, 0
-	for zero := f.grew.Add(-f.last.edge); sleep.For(ctx, lookEvery); {
+	for zero, first := f.zero(), f.last; f.wait(ctx); {
 		edge := f.last.edge
-		if grown, _, err := f.look(ctx); err != nil || !grown || f.last.edge == edge {
+		if _, _, err := f.look(ctx); err != nil {
 			continue
 		}
-		off := f.grew.Sub(zero.Add(f.last.edge))
-		if off.Abs() > start.Lag-f.last.target {
+		off, l := f.zero().Sub(zero), f.last
+		if l.edge != edge && off.Abs() > start.Lag-l.target || start.Relay != nil && (l.name != first.name || len(l.playable()) != len(first.playable())) {
+			f.resume, f.resumeFrom = f.zero(), l.edge-l.newest
 			sleep.For(ctx, time.Until(zero.Add(edge+start.Lag)))
 			return ErrBreak
 		}
-		tell(f.judge(off, (f.last.edge - edge).Abs()))
+		if start.Relay != nil {
+			start.Relay.add(l)
+		}
+		if l.closed {
+			sleep.For(ctx, time.Until(zero.Add(l.edge+start.Lag)))
+			return ErrBreak
+		} else if l.edge != edge {
+			tell(f.judge(off, (l.edge - edge).Abs()))
+		}
 	}
 	return context.Cause(ctx)
 }

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"bytes"
+	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -20,11 +21,15 @@ type listing struct {
 	variants []string // the addresses of the other playlists that it lists
 	closed   bool     // it says that it will not grow
 	wasLive  bool     // it shows that it once grew
-	// tail changes whenever a segment is added. It is empty for DASH that numbers its segments by the clock, which cannot go stale.
+	// tail changes whenever a segment is added. It is empty for DASH whose segments are neither listed nor found.
 	tail   string
 	target time.Duration
-	// newest is the length of the last segment of a DASH timeline, and edge the stamp at which that ends.
-	newest, edge time.Duration
+	at     *url.URL // its address after any redirects
+	// These are of DASH only.
+	period
+	newest, edge time.Duration // the length of the last segment of pictures, and the time of the period at which that ends
+	found        int64         // how many of those there have been, if it has no timeline
+	relayed      bool          // a Relay can fetch its segments
 	// These are of HLS only.
 	first    int // the number of the first segment
 	segments []segment
@@ -36,6 +41,13 @@ type segment struct {
 }
 
 func (l listing) end() int { return l.first + len(l.segments) }
+
+// precedes tells whether it is live, and lacks only the last few segments of another.
+func (l listing) precedes(other listing) bool {
+	behind, earlier := other.end()-l.end(), other.edge-l.edge
+	return !l.closed && !other.closed &&
+		(0 < behind && behind < lagSegments || l.newest > 0 && l.name == other.name && 0 < earlier && earlier < lagSegments*l.newest)
+}
 
 // slides tells whether segments have left it.
 func (l listing) slides() bool { return l.first > 1 }
@@ -82,7 +94,7 @@ func parse(text string) listing {
 	if first := dashFirst.FindStringSubmatch(text); first != nil {
 		l.wasLive = first[1] != "0" && first[1] != "1"
 	}
-	l.readTimeline(text)
+	l.period = readPeriod(text)
 	return l
 }
 

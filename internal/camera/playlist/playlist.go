@@ -1,4 +1,5 @@
-// Package playlist decides what may be played of a camera that is fetched as HLS or DASH, and when. ffmpeg fetches the video.
+// Package playlist decides what may be played of a camera that is fetched as HLS or DASH, and when. ffmpeg fetches the video,
+// or gets it by a Relay.
 //
 // A web server goes on serving a dead camera's last playlist, and nothing in one copy of it says how old that is. Only its growth does:
 //
@@ -13,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/url"
 	"slices"
 	"time"
@@ -22,8 +24,12 @@ import (
 )
 
 const (
-	// lookEvery bounds how late a new segment is seen.
-	lookEvery = 100 * time.Millisecond
+	// lookEvery bounds how late a new segment is seen, and closeLook does if it comes at about its time.
+	lookEvery, closeLook = 100 * time.Millisecond, lookEvery / 4
+	// exact is how far apart two close looks may put a segment's time, if its dates are to be right to 0.1 s.
+	exact = lookEvery - closeLook
+	// searchTime bounds a search for segments that are not listed.
+	searchTime = stall.Time
 	// lagSegments is how far HLS has its players keep behind the end.
 	lagSegments = 3
 	// The promptest of judgedSegments may come mostOff before or after its time, or else the lag is in doubt.
@@ -50,12 +56,16 @@ type Start struct {
 	From     time.Duration // the stamp to begin at, if it is Stamped
 	Due      time.Time     // when to show the first picture
 	Lag      time.Duration // from when a picture is filmed until it is shown
+	DASH     bool          // it is for WatchStamps
+	Relay    *Relay        // what to play in place of the playlist, or nil
 }
 
 // Follower follows one source over all its connections. It is not safe for concurrent use.
 type Follower struct {
 	// Fetch gives a document, and its address after any redirects.
 	Fetch func(context.Context, *url.URL) (string, *url.URL, error)
+	// Open gives a segment. If it is nil, only ffmpeg can fetch those.
+	Open func(context.Context, *url.URL) (io.ReadCloser, error)
 	// Live says that the playlist is known to be a camera's, and Recording that it is known to be none.
 	Live, Recording bool
 
@@ -63,6 +73,10 @@ type Follower struct {
 	last    listing
 	grew    time.Time // when that was first seen
 	joined  int       // the number from which the segments are known to follow on each other
+	lost    bool      // it has not been looked at for a while
+	// The last break of DASH showed that zero, with a segment that began at resumeFrom.
+	resume     time.Time
+	resumeFrom time.Duration
 
 	// Of this connection:
 	offs  []time.Duration // see judge
@@ -71,7 +85,7 @@ type Follower struct {
 
 // Await returns once the playlist at an address may be opened.
 func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
-	f.address = address
+	f.address, f.lost = address, true
 	for began, first := time.Now(), true; ; first = false {
 		grown, _, err := f.look(ctx)
 		switch l := f.last; {
@@ -87,10 +101,23 @@ func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
 			return f.start(), nil
 		case time.Since(began) > lagSegments*l.target+stall.Time:
 			return Start{}, ErrStill
-		case !sleep.For(ctx, lookEvery):
+		case !sleep.For(ctx, pause(time.Since(began) <= l.target+mostOff)):
 			return Start{}, context.Cause(ctx)
 		}
 	}
+}
+
+func pause(due bool) time.Duration {
+	if due {
+		return closeLook
+	}
+	return lookEvery
+}
+
+// wait comes between the looks at a playlist that plays. The next segment is due when it would be as long as the last.
+func (f *Follower) wait(ctx context.Context) bool {
+	length := f.last.newest + lengthOf(f.last.from(f.last.end()-1))
+	return sleep.For(ctx, pause((time.Since(f.grew)-length).Abs() <= mostOff))
 }
 
 func (f *Follower) start() Start {
@@ -116,7 +143,7 @@ type News struct {
 func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) error {
 	lag, first := start.Lag, f.last.first
 	f.offs, f.drift = nil, 0
-	for due := f.grew; sleep.For(ctx, lookEvery); {
+	for due := f.grew; f.wait(ctx); {
 		end := f.last.end()
 		grown, broken, err := f.look(ctx)
 		if err != nil || !grown && !broken { // ffmpeg tells if the server stays away
@@ -159,7 +186,7 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 		return false, false, err
 	}
 	was, waited := f.last, time.Since(f.grew)
-	if behind := was.end() - l.end(); !l.closed && !was.closed && 0 < behind && behind < lagSegments { // a cache's older copy
+	if l.precedes(was) { // a cache's older copy
 		return false, false, nil
 	}
 	if f.last, f.Live = l, f.Live || !l.closed; l.tail == was.tail {
@@ -185,6 +212,10 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 // read keeps to the first variant that can be fetched, as ffmpeg does.
 func (f *Follower) read(ctx context.Context) (listing, error) {
 	l, master, err := f.fetch(ctx, f.address)
+	if l.at = master; l.dash {
+		f.place(ctx, &l)
+	}
+	f.lost = false
 	for _, variant := range l.variants {
 		address, bad := master.Parse(variant)
 		if bad != nil {

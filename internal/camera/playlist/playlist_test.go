@@ -174,6 +174,7 @@ func TestBugLiveDASHHasAKnownLag(t *testing.T) {
 	}
 }
 
+// Its manifest does not say where its segments are.
 func TestBugDASHWithNoTimelineHasAKnownLag(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-5", "Lag:0s") {
 		return

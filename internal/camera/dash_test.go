@@ -1,0 +1,47 @@
+package camera
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+)
+
+// Its window of ten segments slides. Each lasts 2 s, and so has one flash and one beep.
+func TestBugLiveDASHIsFetchedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	const window, listing = 10, `<AdaptationSet contentType="%s"><Representation id="%d"><SegmentTemplate timescale="1000" startNumber="%d" ` +
+		`initialization="init-stream$RepresentationID$.m4s" media="chunk-stream$RepresentationID$-$Number%%05d$.m4s">` +
+		`<SegmentTimeline><S t="%d" d="2000" r="%d"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet>`
+	files := http.FileServer(http.Dir(filepath.Dir(fileOf(t, "mpd", flashes+beeps+x264+"-tune zerolatency -c:a aac -t 90 -seg_duration 2"))))
+	var fetched sync.Map
+	began := time.Now()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/live.mpd" {
+			if _, again := fetched.Swap(r.URL.Path, true); again && strings.Contains(r.URL.Path, "chunk") {
+				t.Errorf("%s is fetched again", r.URL.Path)
+			}
+			files.ServeHTTP(w, r)
+			return
+		}
+		gone := 3 + time.Since(began)/(2*time.Second)
+		fmt.Fprint(w, `<MPD profiles="urn:mpeg:dash:profile:isoff-live:2011" type="dynamic"><Period>`)
+		for id, kind := range []string{"video", "audio"} {
+			fmt.Fprintf(w, listing, kind, id, gone+1, 2000*gone, window-1)
+		}
+		fmt.Fprint(w, `</Period></MPD>`)
+	}))
+	defer server.Close()
+	var m movie
+	if err := toldCoder(decode.Told{}).run(t.Context(), httpInput(server.URL+"/live.mpd"), m.record(6)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	m.wantInStep(t, 6, 0)
+}
