@@ -127,7 +127,7 @@ func (f *Follower) startByStamps() Start {
 
 // WatchStamps is Watch for DASH. It tells whether the lag is in doubt.
 func (f *Follower) WatchStamps(ctx context.Context, start Start, tell func(doubted bool)) error {
-	f.offs, f.drift = nil, 0
+	f.offs, f.drift = []time.Duration{0}, 0
 	for zero, first := f.zero(), f.last; f.wait(ctx); {
 		edge := f.last.edge
 		if _, _, err := f.look(ctx); err != nil {
@@ -146,7 +146,9 @@ func (f *Follower) WatchStamps(ctx context.Context, start Start, tell func(doubt
 			sleep.For(ctx, time.Until(zero.Add(l.edge+start.Lag)))
 			return ErrBreak
 		} else if l.edge != edge {
-			tell(f.judge(off, (l.edge - edge).Abs()))
+			doubted := f.judge(off, (l.edge - edge).Abs())
+			// With no timeline, segments may be longer or shorter than stated. Then the promptest says nothing of the others.
+			tell(doubted || first.tracks[0].each() > 0 && slices.Max(f.offs)-slices.Min(f.offs) > lookEvery)
 		}
 	}
 	return context.Cause(ctx)

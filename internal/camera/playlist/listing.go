@@ -59,6 +59,18 @@ func (l listing) longest() (length time.Duration) {
 	return length
 }
 
+func (l listing) lastLengths() (lengths []time.Duration) {
+	for _, s := range l.from(l.end() - judgedSegments) {
+		lengths = append(lengths, s.length)
+	}
+	for _, t := range l.tracks[:min(1, len(l.tracks))] {
+		for _, s := range t.segments[max(0, len(t.segments)-judgedSegments):] {
+			lengths = append(lengths, s.end-s.start)
+		}
+	}
+	return lengths
+}
+
 // lag is how far behind to play. ffmpeg asks for a segment only when that is due, so it must still be listed then.
 func (l listing) lag() time.Duration {
 	room := lengthOf(l.segments) + l.longest()/2

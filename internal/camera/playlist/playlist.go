@@ -32,7 +32,7 @@ const (
 	searchTime = stall.Time
 	// lagSegments is how far HLS has its players keep behind the end.
 	lagSegments = 3
-	// The promptest of judgedSegments may come mostOff before or after its time, or else the lag is in doubt.
+	// The promptest of judgedSegments comes at its exact time, or else the lag is in doubt. The lag follows it if it is within mostOff.
 	judgedSegments, mostOff = 3, 3 * lookEvery
 	// A camera's clock is off by at most one part in mostDrift, as when it stamps 29.97 pictures a second as 30.
 	mostDrift = 1000
@@ -114,10 +114,10 @@ func pause(due bool) time.Duration {
 	return lookEvery
 }
 
-// wait comes between the looks at a playlist that plays. The next segment is due when it would be as long as the last.
+// wait comes between the looks at a playlist that plays. The next segment is due when it would be as long as one of the last.
 func (f *Follower) wait(ctx context.Context) bool {
-	length := f.last.newest + lengthOf(f.last.from(f.last.end()-1))
-	return sleep.For(ctx, pause((time.Since(f.grew)-length).Abs() <= mostOff))
+	due := func(length time.Duration) bool { return (time.Since(f.grew) - length).Abs() <= mostOff }
+	return sleep.For(ctx, pause(slices.ContainsFunc(f.last.lastLengths(), due)))
 }
 
 func (f *Follower) start() Start {
@@ -142,7 +142,7 @@ type News struct {
 // Watch follows a playlist that is playing, and returns once all before a break has been shown.
 func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) error {
 	lag, first := start.Lag, f.last.first
-	f.offs, f.drift = nil, 0
+	f.offs, f.drift = []time.Duration{0}, 0
 	for due := f.grew; f.wait(ctx); {
 		end := f.last.end()
 		grown, broken, err := f.look(ctx)
@@ -170,10 +170,10 @@ func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) erro
 func (f *Follower) judge(off, length time.Duration) (doubted bool) {
 	f.offs = append(f.offs[max(0, len(f.offs)+1-judgedSegments):], off)
 	off = slices.Min(f.offs) - f.drift
-	if doubted = off.Abs() > mostOff; !doubted && off.Abs() > lookEvery/2 {
+	if closeLook < off.Abs() && off.Abs() <= mostOff {
 		f.drift += max(-length/mostDrift, min(off, length/mostDrift))
 	}
-	return doubted
+	return off.Abs() > exact
 }
 
 // Drift is by how much the lag has shrunk since the Start, as of the last segment that was told of.

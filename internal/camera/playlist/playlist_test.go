@@ -230,11 +230,25 @@ func TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew(t *testing.T) {
 	}
 }
 
+// Each News holds for what is shown until the next, which was filmed a lag earlier.
 func TestBugAShortHiddenLossInAPlaylistIsDatedOrDoubted(t *testing.T) {
-	if knownbug.Fails(t, "T53-7", "is silently off") {
-		return
-	}
-	if worst, _, _ := misdating(t, time.Minute, func(since time.Duration) time.Duration { return min(since/(9*s), 1) * s / 5 }); worst > lookEvery {
-		t.Errorf("it is silently off by %v", worst)
+	for loss := time.Duration(0); loss <= 320*time.Millisecond; loss += 20 * time.Millisecond {
+		for opened := time.Duration(0); opened < lookEvery; opened += 33 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				lost := func(since time.Duration) time.Duration { return min(max(0, since)/(9*s), 1) * loss }
+				f, zero := following(func(since time.Duration) string { return sliding(int((since - lost(since)) / s / 2)) })
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				time.Sleep(opened)
+				start, _ := f.Await(ctx, master)
+				seenLate := time.Since(zero) % (2 * s)
+				_ = f.Watch(ctx, start, func(n News) {
+					off := seenLate + f.Drift() - lost(time.Since(zero)+2*s-start.Lag)
+					if !n.Doubted && off.Abs() > lookEvery || n.Doubted && loss < exact-closeLook {
+						t.Fatalf("with %v lost, it is off by %v after %v, and doubted: %v", loss, off, time.Since(zero), n.Doubted)
+					}
+				})
+			})
+		}
 	}
 }
