@@ -50,10 +50,3 @@ func TestBugAHiddenGapOfUnderAFifthOfASecondIsDatedByTheClock(t *testing.T) {
 		t.Errorf("%v are misdated", misdated)
 	}
 }
-
-func TestBugBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
-	if knownbug.Fails(t, "T28-3", "flashes at") {
-		return
-	}
-	endless(t, "h264 -tune zerolatency -bsf:v h264_metadata=aud=insert:tick_rate=50", "\x00\x00\x00\x01\x09").wantInStep(t, 2, 1)
-}

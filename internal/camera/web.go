@@ -144,16 +144,21 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 		hangUp()
 		w.playlist.Fetch, w.playlist.Open = w.document, w.segment
 		return w.play(ctx, d)
-	case d.Told.Live, r.answer.ContentLength >= endlessBytes && decode.IsMultipart(start):
+	case d.Told.Live, r.answer.ContentLength >= endlessBytes && (decode.IsMultipart(start) || decode.IsCounted(start) && !isStored(r.answer.Header)):
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:
 		return d.Stream(ctx, body)
 	case !tracks.Splits(start) && r.answer.ContentLength > 0: // ffmpeg may have to seek in it
 		if hangUp(); r.answer.ContentLength < endlessBytes {
 			return d.Input(ctx, fetchArgs(w.url.String()))
 		}
-		return d.Fetch(ctx, fetchArgs(w.url.String()))
+		return d.Fetch(ctx, append(decode.FormatOptions(start), fetchArgs(w.url.String())...))
 	}
 	return d.FetchBody(ctx, body, r.answer.Header.Get("Content-Type"))
+}
+
+// isStored tells whether an answer has the marks of a file.
+func isStored(h http.Header) bool {
+	return h.Get("Last-Modified") != "" || h.Get("ETag") != "" || h.Get("Accept-Ranges") == "bytes"
 }
 
 // decodeOdd is for a camera whose HTTP or TLS is not quite that, and which only ffmpeg understands.
@@ -164,7 +169,7 @@ func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
 		body := bufio.NewReader(w.stalls.Guard(receiver.Out, receiver.Close))
 		if start, err = body.Peek(tracks.SniffBytes); errors.Is(err, stall.Err) {
 			return err
-		} else if len(start) > 0 && !tracks.Splits(start) {
+		} else if len(start) > 0 && !tracks.Splits(start) && (!decode.IsCounted(start) || decode.IsMultipart(start)) {
 			return errOther
 		}
 		return d.FetchStream(ctx, body)

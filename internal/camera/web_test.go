@@ -71,12 +71,21 @@ func TestBugAShortRecordingThatStatesNoDurationPlaysAgain(t *testing.T) {
 }
 
 // endless plays 2 s of a camera with no stamps and 10 pictures a second, whose server states a length that it never reaches.
-func endless(t *testing.T, format, begins string) (m movie) {
+func endless(t *testing.T, format, begins string) movie {
+	return counted(t, format, begins, "Content-Length: 2147483647")
+}
+
+func counted(t *testing.T, format, begins, header string) (m movie) {
 	pictures := strings.Split(string(ff(t, nil, flashes+"-t 30 -vf fps=10 -pix_fmt yuvj420p -f "+format+" -")), begins)[1:]
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Length", "2147483647")
-		for i, began := 0, time.Now(); i < len(pictures) && sleep.For(r.Context(), time.Duration(i)*time.Second/10-time.Since(began)); i++ {
-			fmt.Fprint(flusher{w}, begins, pictures[i])
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			panic(err)
+		}
+		defer conn.Close()
+		_, err = fmt.Fprint(conn, "HTTP/1.0 200 OK\r\n", header, "\r\n\r\n")
+		for i, began := 0, time.Now(); err == nil && i < len(pictures) && sleep.For(r.Context(), time.Duration(i)*time.Second/10-time.Since(began)); i++ {
+			_, err = fmt.Fprint(conn, begins, pictures[i])
 		}
 	}))
 	defer server.Close()
@@ -89,4 +98,37 @@ func endless(t *testing.T, format, begins string) (m movie) {
 func TestBugMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
 	t.Parallel()
 	endless(t, "mpjpeg", "--ffmpeg").wantInStep(t, 2, 1)
+}
+
+func TestBugBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
+	t.Parallel()
+	endless(t, "h264 -tune zerolatency -bsf:v h264_metadata=aud=insert:tick_rate=50", "\x00\x00\x00\x01\x09").wantInStep(t, 2, 1)
+}
+
+func TestBugBareJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
+	t.Parallel()
+	endless(t, "mjpeg", "\xff\xd8\xff").wantInStep(t, 2, 1)
+}
+
+func TestBugBareJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed(t *testing.T) {
+	t.Parallel()
+	counted(t, "mjpeg", "\xff\xd8\xff", "no colon").wantInStep(t, 2, 1)
+}
+
+// Only its first 20 s come, as over a slow wire. They are too few bytes for ffmpeg to be sure of the format.
+func TestBugAHugeFileOfBareJPEGKeepsItsStatedRate(t *testing.T) {
+	t.Parallel()
+	pictures := ff(t, nil, flashes+"-t 20 -vf fps=25 -pix_fmt yuvj420p -f mjpeg -")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "2147483647")
+		w.Header().Set("ETag", `"1"`)
+		_, _ = flusher{w}.Write(pictures)
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	var m movie
+	if err := toldCoder(decode.Told{}).run(t.Context(), httpInput(server.URL+"/video"), m.record(2)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	m.wantInStep(t, 2, 1)
 }

@@ -26,9 +26,9 @@ type cadence struct {
 	rate float64
 }
 
-// isCounted tells whether a stream begins as JPEG, multipart JPEG, H.264 or HEVC does. MPEG has the start code of the last two, and
+// IsCounted tells whether a stream begins as JPEG, multipart JPEG, H.264 or HEVC does. MPEG has the start code of the last two, and
 // then a byte with its top bit set.
-func isCounted(start []byte) bool {
+func IsCounted(start []byte) bool {
 	code := bytes.TrimLeft(start, "\x00")
 	return IsMultipart(start) || isBare(start) && (code[0] != 1 || len(code) > 1 && code[1] < 0x80)
 }
@@ -45,7 +45,7 @@ func (d *Decoder) findCadence(ctx context.Context, stream *readAhead, options ..
 		if stream.took() < cadenceTime {
 			continue
 		}
-		starts, step := ffmpeg.Pictures(ctx, stream.start, slices.Concat(formatOptions(stream.start), options))
+		starts, step := ffmpeg.Pictures(ctx, stream.start, slices.Concat(FormatOptions(stream.start), options))
 		arrivals := make([]time.Time, len(starts))
 		for i, at := range starts {
 			arrivals[i] = stream.arrival(at)

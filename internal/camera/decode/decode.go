@@ -122,7 +122,7 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		return err
 	}
 	if !tracks.Splits(start) {
-		return d.piped(ctx, in, formatOptions(start)...)
+		return d.piped(ctx, in, FormatOptions(start)...)
 	}
 	if d.Live() {
 		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
@@ -135,8 +135,8 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	return err
 }
 
-// formatOptions names bare JPEG, which ffmpeg is sure of only after a megabyte.
-func formatOptions(start []byte) []string {
+// FormatOptions names bare JPEG, which ffmpeg is sure of only after a megabyte.
+func FormatOptions(start []byte) []string {
 	if bytes.HasPrefix(start, []byte(jpegStart)) {
 		return []string{"-f", "mjpeg"}
 	}
@@ -147,7 +147,7 @@ func formatOptions(start []byte) []string {
 func (d *Decoder) piped(ctx context.Context, stream *bufio.Reader, options ...string) error {
 	d.rewinder.stream = stream
 	start, _ := stream.Peek(tracks.SniffBytes) // an error comes again
-	if (d.Live() || d.fetched) && (isCounted(start) || slices.Contains(options, multipartJPEG)) {
+	if (d.Live() || d.fetched) && (IsCounted(start) || slices.Contains(options, multipartJPEG)) {
 		ahead := &readAhead{stream: stream}
 		d.findCadence(ctx, ahead, options...)
 		d.rewinder.stream = ahead.fromStart()

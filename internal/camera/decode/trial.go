@@ -31,7 +31,7 @@ func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live 
 	r := &readAhead{stream: stream}
 	var was, ahead time.Duration
 	for !live && was <= MaxStored && r.round() {
-		took, counted := r.took(), isCounted(r.start)
+		took, counted := r.took(), IsCounted(r.start)
 		if was = ahead; !counted && !isBare(r.start) {
 			plays, format := ffmpeg.PlayTime(ctx, r.start)
 			if counted = slices.Contains(unstamped, format); !counted {
