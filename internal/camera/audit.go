@@ -48,6 +48,7 @@ type arrival struct {
 	source   int
 	skipped  time.Duration
 	unsure   bool
+	waited   bool          // it was in a backlog. So it is doubted, but prompter parts can still date it.
 	baseline time.Duration // its zero by then
 
 	// As of the last review:
@@ -58,15 +59,14 @@ type arrival struct {
 }
 
 // see takes in that the part at a position had been filmed by an instant. It tells whether that may change the doubts at once.
-func (a *audit) see(at media.Position, by media.Instant, dates media.Dates, gains bool) (news bool) {
-	unsure := a.unsure || gains
-	news = len(a.arrivals) > 0 && a.arrivals[len(a.arrivals)-1].unsure != unsure
-	if !unsure && !a.counted {
-		a.baseline.see(arrival{at: at, by: by, skipped: a.skipped}.latest())
+func (a *audit) see(at media.Position, by media.Instant, dates media.Dates, waited bool) (news bool) {
+	p := arrival{at: at, by: by, source: a.source, skipped: a.skipped, unsure: a.unsure, waited: waited}
+	news = len(a.arrivals) > 0 && a.arrivals[len(a.arrivals)-1].doubtful() != p.doubtful()
+	if !p.doubtful() && !a.counted {
+		a.baseline.see(p.latest())
 	}
-	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], arrival{
-		at: at, by: by, source: a.source, skipped: a.skipped, unsure: unsure, baseline: a.baseline.zero, date: dates.FilmedAt(media.Position(0).Until(at)),
-	})
+	p.baseline, p.date = a.baseline.zero, dates.FilmedAt(media.Position(0).Until(at))
+	a.arrivals = append(a.arrivals[max(0, len(a.arrivals)+1-auditedParts):], p)
 	return news || a.doubts.Pending != 0 || a.firstLate() != 0
 }
 
@@ -79,6 +79,15 @@ func (a *audit) doubtFrom(at media.Position) {
 		a.arrivals[i].unsure = true
 	}
 }
+
+// backlogFrom says that the parts from a position on, whose date was provisional until now, were all in a backlog.
+func (a *audit) backlogFrom(at media.Position) {
+	for i := len(a.arrivals) - 1; i >= 0 && a.arrivals[i].at >= at; i-- {
+		a.arrivals[i].waited, a.arrivals[i].wasSure = true, false
+	}
+}
+
+func (p arrival) doubtful() bool { return p.unsure || p.waited }
 
 // zero is when the stamps would have been at 0, in Unix time, if the part began at some instant.
 func (p arrival) zero(began media.Instant) time.Duration {
@@ -135,7 +144,7 @@ func judge(parts []arrival, ended bool) {
 		p := &parts[i]
 		bound, hiccup = min(bound+partDrift, p.latest()), hiccup+partDrift
 		p.tooLate = p.zero(p.date) - bound
-		p.sure = !p.unsure && (p.zero(p.date)-min(bound, hiccup)).Abs() <= mostError
+		p.sure = !p.doubtful() && (p.zero(p.date)-min(bound, hiccup)).Abs() <= mostError
 	}
 	for i := range parts {
 		p := &parts[i]

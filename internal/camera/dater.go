@@ -36,6 +36,8 @@ type dater struct {
 	gains bool
 	// starved says that its pictures have long been waiting for the encoder. So what makes them later is known to be no lost time.
 	starved bool
+	// backlog says that no part was prompt while its first date was provisional, and that they have not come evenly since.
+	backlog bool
 	// punctual says that its parts keep to a timetable, so that their first date is final at once.
 	punctual bool
 }
@@ -49,7 +51,12 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	}
 	d.steady = d.punctual || d.steady && !fresh || d.keepsPace()
 	seq, young := at.Seq(), by.Sub(d.came) < movingTime
-	d.moving = young && seq < d.finalAt
+	wasMoving := d.moving
+	if d.moving = young && seq < d.finalAt; wasMoving && !d.moving {
+		d.backlog = d.neverPrompt()
+	} else {
+		d.backlog = d.backlog && !d.moving && (d.starved || !d.comesEvenly())
+	}
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
 		return
 	}
@@ -83,6 +90,33 @@ func (d *dater) catchesUp() bool {
 		zeros = zeros[:split]
 	}
 	return true
+}
+
+// neverPrompt tells whether, as a first date becomes final, nothing has shown any of its parts to be prompt. They have been waiting for the
+// encoder, or have grown prompter all along, or later with each segment.
+func (d *dater) neverPrompt() bool {
+	var promptest []media.Instant
+	for segment := range slices.Chunk(d.zeros[d.doubted:], media.Parts) {
+		promptest = append(promptest, slices.Min(segment))
+	}
+	falls := len(promptest) > 1
+	for i := 1; i < len(promptest); i++ {
+		falls = falls && promptest[i].Sub(promptest[i-1]) > 2*media.DateError
+	}
+	return !d.punctual && (d.starved || !d.steady || falls)
+}
+
+// comesEvenly tells whether the promptest parts of the start, the middle and the end of the last three segments agree.
+func (d *dater) comesEvenly() bool {
+	const span = 3 * media.Parts / 2
+	if len(d.zeros) < 2*span {
+		return false
+	}
+	var promptest []media.Instant
+	for _, back := range []int{span, span + span/2, 2 * span} {
+		promptest = append(promptest, slices.Min(d.zeros[len(d.zeros)-back:][:span]))
+	}
+	return slices.Max(promptest).Sub(slices.Min(promptest)) <= mostError/2
 }
 
 // filmed is when a seq began, by the promptest of the last parts.

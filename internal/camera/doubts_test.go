@@ -120,14 +120,14 @@ func TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
 		f.decoder.Pictures <- decode.Frame{}
 		f.decoder.Pictures <- decode.Frame{}
 		for frame := range 8 * frameRate {
-			if rig.Must(t, f.show(t.Context())); frame < 5*frameRate && f.decoder.Facts.InDoubt() {
+			if rig.Must(t, f.show(t.Context())); frame < 5*frameRate && f.decoder.Facts.Starved.Load() {
 				t.Fatal("a short backlog is doubted")
 			}
 		}
-		starved := f.decoder.Facts.InDoubt()
+		starved := f.decoder.Facts.Starved.Load()
 		<-f.decoder.Pictures
-		if rig.Must(t, f.show(t.Context())); !starved || f.decoder.Facts.InDoubt() {
-			t.Errorf("it is doubted while they wait: %v, and afterwards: %v", starved, f.decoder.Facts.InDoubt())
+		if rig.Must(t, f.show(t.Context())); !starved || f.decoder.Facts.Starved.Load() {
+			t.Errorf("it is doubted while they wait: %v, and afterwards: %v", starved, f.decoder.Facts.Starved.Load())
 		}
 	})
 }
@@ -174,10 +174,30 @@ func TestBugAStarvedEncoderDatesByTheStamps(t *testing.T) {
 	s.film(t, 60, 0)
 	for part := range 300 {
 		s.dater.starved = time.Duration(part)*media.PartTime >= movingTime-media.Parts*media.PartTime
-		s.audit.unsure = s.dater.starved
 		s.film(t, 1, time.Duration(part)*media.PartTime/4)
 	}
-	if misdated, _, _ := judgeDates(s.feed, s.truth); misdated > 0 {
-		t.Errorf("%v are misdated", misdated)
+	if misdated, _, doubted := judgeDates(s.feed, s.truth); misdated > 0 || doubted < 50*time.Second {
+		t.Errorf("%v are misdated, and %v doubted", misdated, doubted)
+	}
+}
+
+// Its first part is 3 s late, and it takes so long over each of the first 100. Then it catches up.
+func TestBugAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly(t *testing.T) {
+	for _, each := range []time.Duration{180 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond} {
+		s, late := newShoot(), 3*time.Second
+		for part := 0; part < 100 || late > 0; part++ {
+			if late += each - media.PartTime; part == 100 {
+				each = media.PartTime / 4
+			}
+			s.film(t, 1, max(0, late))
+			if _, silently, _ := judgeDates(s.feed, s.truth); silently > 0 && !s.dater.moving {
+				t.Fatalf("at %v a part, %v of %d parts are misdated silently, with the dates %v", each, silently, part, s.feed.Dates)
+			}
+		}
+		s.film(t, 4*media.Parts, 0)
+		doubted := slices.ContainsFunc(s.feed.Doubts.Stretches, func(d media.Stretch) bool { return d.Has(s.next - 1) })
+		if misdated, _, _ := judgeDates(s.feed, s.truth); misdated > 0 || doubted {
+			t.Errorf("in the end %v are misdated, with the dates %v and the doubts %v", misdated, s.feed.Dates, s.feed.Doubts)
+		}
 	}
 }

@@ -108,6 +108,7 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 		if s.flushing {
 			by = min(max(by, s.dater.dates.FilmedAt(media.Position(0).Until(s.next)).Add(media.PartTime)), by.Add(transitTime))
 		}
+		wasMoving := s.dater.moving
 		if s.dater.see(s.next, by); len(s.parts) == 0 {
 			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(by) - transitTime)
 			if !s.dater.steady {
@@ -117,7 +118,12 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 		s.feed.Inits, s.feed.Revised = f.inits, false
 		s.audit.baseline.followClock(filmed)
 		wasBehind := s.audit.behind()
-		if news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains); len(s.parts) == 0 || news && !s.dater.moving {
+		news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains || s.dater.starved || s.dater.backlog)
+		if wasMoving && s.dater.backlog {
+			s.audit.backlogFrom(media.PositionOf(s.dater.first, 0))
+			news = true
+		}
+		if len(s.parts) == 0 || news && !s.dater.moving {
 			s.review()
 		}
 		if s.audit.behind() && !wasBehind {

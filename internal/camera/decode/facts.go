@@ -43,9 +43,9 @@ func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
 	return delay + max(0, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
 }
 
-// InDoubt tells whether Lag may be off by over 0.1 s, or may not hold for the sound.
+// InDoubt tells whether Lag may be off by over 0.1 s however prompt the encoder is, or may not hold for the sound.
 func (f *Facts) InDoubt() bool {
-	return f.Unsure.Load() || f.Starved.Load() || f.Apart.Load() || f.Guessed.Load() || time.Duration(f.step.Load()) > sureStep
+	return f.Unsure.Load() || f.Apart.Load() || f.Guessed.Load() || time.Duration(f.step.Load()) > sureStep
 }
 
 // heldPictures counts one for the deinterlacer, and one since only the next picture tells how long this one lasts. Where pictures come with no

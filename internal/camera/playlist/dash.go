@@ -92,7 +92,9 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 
 // playable leaves out sound that has stopped, for which ffmpeg would wait.
 func (l listing) playable() []track {
-	stopped := func(t track) bool { return t.newest().end+(t.newest().end-t.newest().start) < l.edge-lagSegments*l.target }
+	stopped := func(t track) bool {
+		return t.newest().end+(t.newest().end-t.newest().start) < l.edge-lagSegments*l.target
+	}
 	if i := slices.IndexFunc(l.tracks, stopped); i > 0 {
 		return l.tracks[:i]
 	}
