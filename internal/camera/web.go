@@ -104,6 +104,16 @@ func (w *webSource) segment(ctx context.Context, address *url.URL) (io.ReadClose
 	return segmentBody{answer.Body, cancel}, nil
 }
 
+func (w *webSource) stored(ctx context.Context, address *url.URL) (at time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, stall.Time)
+	defer cancel()
+	if answer, err := w.get(ctx, address); err == nil {
+		_ = answer.Body.Close()                                    // it is not wanted
+		at, _ = http.ParseTime(answer.Header.Get("Last-Modified")) // which gives zero if it fails
+	}
+	return at
+}
+
 type segmentBody struct {
 	io.ReadCloser
 	cancel context.CancelCauseFunc
@@ -142,7 +152,7 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 		return w.decodeOdd(ctx, d)
 	case playlist.Is(start):
 		hangUp()
-		w.playlist.Fetch, w.playlist.Open = w.document, w.segment
+		w.playlist.Fetch, w.playlist.Open, w.playlist.Stored = w.document, w.segment, w.stored
 		return w.play(ctx, d)
 	case d.Told.Live, r.answer.ContentLength >= endlessBytes && (decode.IsMultipart(start) || decode.IsCounted(start) && !isStored(r.answer.Header)):
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:
@@ -178,7 +188,7 @@ func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
 	case !errors.Is(err, errOther):
 		return err
 	case playlist.Is(start):
-		w.playlist.Fetch, w.playlist.Open = oddDocument, nil
+		w.playlist.Fetch, w.playlist.Open, w.playlist.Stored = oddDocument, nil, nil
 		return w.play(ctx, d)
 	}
 	return d.Fetch(ctx, fetchArgs(w.url.String()))

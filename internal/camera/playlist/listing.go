@@ -33,9 +33,11 @@ type listing struct {
 	// These are of HLS only.
 	first    int // the number of the first segment
 	segments []segment
+	recorded bool // it says that it has never changed
 }
 
 type segment struct {
+	name   string
 	length time.Duration
 	breaks bool // it does not follow on the one before it
 }
@@ -138,9 +140,11 @@ func parseHLS(text string) (l listing) {
 		case master:
 			l.variants = append(l.variants, line)
 		default:
+			next.name = line
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
 		}
 	}
 	l.tail, l.wasLive = strconv.Itoa(l.end()), kind == "EVENT" || kind != "VOD" && l.slides()
+	l.recorded = kind == "VOD"
 	return l
 }

@@ -66,6 +66,8 @@ type Follower struct {
 	Fetch func(context.Context, *url.URL) (string, *url.URL, error)
 	// Open gives a segment. If it is nil, only ffmpeg can fetch those.
 	Open func(context.Context, *url.URL) (io.ReadCloser, error)
+	// Stored, unless nil, tells when the server stored a segment, or gives zero.
+	Stored func(context.Context, *url.URL) time.Time
 	// Live says that the playlist is known to be a camera's, and Recording that it is known to be none.
 	Live, Recording bool
 
@@ -91,7 +93,7 @@ func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
 		switch l := f.last; {
 		case err != nil:
 			return Start{}, err
-		case l.closed && (f.Live || l.wasLive) && !f.Recording:
+		case l.closed && !f.Recording && (f.Live || l.wasLive || f.storedLive(ctx)):
 			return Start{}, ErrEnded
 		case l.closed:
 			return Start{}, nil
@@ -221,8 +223,9 @@ func (f *Follower) read(ctx context.Context) (listing, error) {
 		if bad != nil {
 			return l, errMalformed
 		}
-		if l, _, err = f.fetch(ctx, address); err == nil {
-			f.address = address
+		var at *url.URL
+		if l, at, err = f.fetch(ctx, address); err == nil {
+			f.address, l.at = address, at
 			break
 		}
 	}

@@ -187,7 +187,7 @@ func TestBugDASHWithNoTimelineHasAKnownLag(t *testing.T) {
 	}
 }
 
-// Its packager lists every segment, and states no type.
+// Its packager lists every segment and states no type, and its server does not tell when they were stored.
 func TestBugANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-6", "got <nil>") {
 		return
