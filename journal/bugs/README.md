@@ -478,11 +478,12 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-lone-stamp.md) | Sound fell silent after a change of its sample rate | Mended |
 | [Cameras](n-camera-starved-dates.md) | An encoder that was short of processor time dated late | Mended |
 | [T53-5](T53-5-dash-goes-back.md) | A DASH camera repeated 14 s, and stayed that late | Mended |
-| [T53-7](T53-7-playlists-drift.md) | HLS and DASH cameras were dated once | Mended for drift, and **open** for a small step |
+| [T53-7](T53-7-playlists-drift.md) | HLS and DASH cameras were dated once | Mended |
+| [T56-1](T56-1-dash-in-jerks.md) | DASH with a long window came in jerks | Mended |
 | [T53-8](T53-8-rate-near-25.md) | A JPEG camera at 24.7 a second was in doubt for good | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
-| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | **Open** for a manifest with no timeline |
-| [N-camera-6](n-camera-6-restart-replays-a-playlist.md) | A restarted encoder played an ended playlist again | Mended, but **open** for one that never saw it grow |
+| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | Mended, but **open** where no segment can be found |
+| [N-camera-6](n-camera-6-restart-replays-a-playlist.md) | A restarted encoder played an ended playlist again | Mended, but **open** if nothing shows that it grew |
 | [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |
 | [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |
 | [T34-3](T34-3-hlsjs-skips-a-paused-replay.md) | The library with hls.js left out a minute of a paused replay | Mended |

@@ -18,6 +18,9 @@ The slope of the hull's best edge alone was 3% off for 2 to 4 of 2,000 random ca
 **Cost.** Such a camera comes on 1 to 2 s later, or up to 6 s if it is slow or unsteady, and catches that up. `source_fps` spares the wait.
 
 **Open** where no rate is found first: ffmpeg fetches the camera itself, a pushed stream begins within a picture, or the pictures keep no pace for 6 s. `TestBugCountedPicturesKeepToTheClockFromTheFirst`
-Bare video that states a gigabyte or more is left to ffmpeg too, since a large file on a slow wire sends the same. `TestBugBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`
+
+Bare video that stated a gigabyte or more, or whose HTTP was irregular, was left to ffmpeg too. A tester saw H.264 play at the rate that it stated, and JPEG give no picture, since ffmpeg wants a megabyte to know it.
+Both are now measured, unless the answer has a file's `Last-Modified`, `ETag` or `Accept-Ranges`. With those, a camera and a large file on a slow wire send the same.
+`TestBugBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`, `TestBugBareJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`, `TestBugBareJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed`, `TestBugAHugeFileOfBareJPEGKeepsItsStatedRate`
 
 `TestBugCountedPicturesKeepTheirTimesThroughARoughStart`, `TestBugACamerasFirstCountedPicturesHaveTheirOwnRate`, `TestBugMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`

@@ -8,7 +8,6 @@ A tester found it, with ffmpeg's packager and a window of 10 segments. The dates
 
 The tester's cameras, with windows of 10, 15 and 30, were then dated 0.12 to 0.15 s late throughout.
 
-**Cost.** ffmpeg goes back again after every second segment, so it fetches and decodes each one half as often as the window has segments. Only fetching them ourselves would spare that, which has not been tried.
-On busy cores a second tester saw segments of 2 s come up to 3.8 s apart, with right dates (T56-1). That is open.
+**Cost.** ffmpeg still went back, and decoded each segment many times. That was [T56-1](T56-1-dash-in-jerks.md).
 
 `TestBugDASHThatGoesBackRepeatsNothing`

@@ -8,6 +8,8 @@ A tester's camera filmed 29.97 pictures a second and stamped 30. After 4.5 minut
 
 **Cost.** Drift uses the lag up, so HLS is then opened anew, as DASH was. For that camera it is a hole in about an hour.
 
-**Open** for a smaller step, which takes minutes to follow. A playlist is looked at each 0.1 s, so two sightings differ by up to that before any jitter of the packager. Looking more often has not been tried. `TestBugAShortHiddenLossInAPlaylistIsDatedOrDoubted`
+A smaller step was then followed in silence, which takes minutes. A playlist was looked at each 0.1 s, so two sightings differed by up to that.
+It is now looked at each 25 ms while a segment is due, and the lag is in doubt from 75 ms on, until it has followed. The third late segment appears just as the first is due to play.
+That costs about twice the requests, and a packager whose segments come unevenly is in doubt more often. `TestBugAShortHiddenLossInAPlaylistIsDatedOrDoubted`
 
 `TestBugAPlaylistsDriftIsFollowed`, `TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew`

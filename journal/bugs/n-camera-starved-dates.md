@@ -9,3 +9,15 @@ A review of the manual and the history listed it. A first mend only put those da
 **Cost.** A loss that the stamps hide meanwhile is dated early until the encoder has caught up.
 
 `TestBugAStarvedEncoderDatesByTheStamps`
+
+## If it starts so
+
+A review of that mend listed it. With a twentieth of the processor time for its first 25 s, an encoder's first seconds stayed 11.3 s late for good. In a simulation with a smaller shortage, they were not even in doubt.
+
+**Cause.** A first date counted as sure while it was provisional, and a sure date never moves. Nor did that of a part which had waited.
+
+**Mend.** If no part was prompt by the time that the first date is final, all are in doubt until they come evenly, and their dates follow the prompter ones. The same run then ended 0.23 s late, beside 0.20 s for a camera with no fault.
+
+**Cost.** That footage stays in doubt, and so does a relay's store of over 8 s.
+
+`TestBugAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly`

@@ -1,0 +1,14 @@
+# T56-1: DASH with a long window came in jerks
+
+A tester found it, on busy cores. With a window of 15, segments of 2 s were listed up to 3.8 s apart. It was a cost of [the mend of T53-5](T53-5-dash-goes-back.md).
+
+**Cause.** ffmpeg goes back over a live manifest's window again and again, and decodes it before the next new picture.
+
+**Mend.** The encoder reads the templates itself, and gives ffmpeg a recording with no end, on loopback, each of whose segments comes when it has appeared (`playlist/relay.go`). ffmpeg reads a recording once, in order. Only the first representation of pictures is fetched.
+Two more errors went with it. A segment of sound that appeared before the pictures' passed for theirs, and sound that stopped held the pictures up.
+
+With a window of 15, the 37 segments of each track were then fetched once each, and dated 0.10 s late.
+
+**Cost.** A listener on loopback, behind a random path. ffmpeg now uses no proxy for 127.0.0.1. A `SegmentList`, or a server with irregular HTTP, is still left to ffmpeg.
+
+`TestBugLiveDASHIsFetchedOnlyOnce`, `TestBugDASHIsDatedByItsPicturesAndRelayedInOrder`, `TestDASHPlaysWhileItsSoundIsAway`
