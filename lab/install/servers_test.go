@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -44,6 +45,15 @@ func (h *hall) shareLinks() {
 
 func (h *hall) operate(args ...string) string {
 	return h.kestrel(append(args, "--dir", h.path("hall/operator"))...)
+}
+
+// try is operate, for a command that may fail.
+func (h *hall) try(args ...string) error {
+	out, err := exec.Command(h.path("root/usr/bin/kestrel"), append(args, "--dir", h.path("hall/operator"))...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
 }
 
 func (h *hall) wantDrained(names ...string) {

@@ -15,6 +15,10 @@ operator: "--dir={{ hall | realpath }}/operator"
 drain_mark: "{{ hall_folder }}/drained-by-playbook"
 # It names the machine on which the playbook last started the node.
 machine_note: "{{ hall_folder }}/machine"
+# What the node's data folder holds on this machine: the mark that `kestrel init` left, or the disk of a node that has run here.
+data_here: "{{ query('lines', 'ls -A ' ~ (hall_folder ~ '/data') | quote) if (hall_folder ~ '/data') is directory else [] }}"
+mark: "{{ {'controller': 'found', 'origin': 'complete'}.get(role, '') }}"
+role_has_served: "{{ groups[role ~ 's'] | map('extract', hostvars, 'has_served') | select | list != [] }}"
 
 # tasks/survey.yml sets `survey`, and tasks/decide.yml sets `wanted`, the fingerprint of hall_folder.
 node: "{{ survey.stdout | from_yaml }}"
@@ -30,6 +34,7 @@ survey_script: |
   echo "architecture: $(dpkg --print-architecture)"
   echo "state: $(systemctl is-active {{ unit }})"
   echo "status: '$(systemctl show --value --property StatusText {{ unit }} | sed "s/'/''/g")'"
+  echo "empty: $([ -z "$(ls -A {{ folder }}/data)" ] && echo true || echo false)"
   echo "running: $(cat /run/{{ unit | replace('@', '-') }}/fingerprint.json || echo {})"
   echo "installed: $(runuser -u {{ user }} -- /usr/bin/kestrel fingerprint --dir {{ folder }} || echo {})"
 

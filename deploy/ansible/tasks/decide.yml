@@ -24,15 +24,32 @@
   ansible.builtin.fail: { msg: "There is no {{ package }}. Give -e packages=FOLDER, with the version that `kestrel version` prints." }
   when: package is not file
 
-- name: Check that the change can be made one node at a time
-  ansible.builtin.fail:
-    msg: >-
-      This change cannot be made one node at a time, so no node was touched. Make it between events, with -e stop_all=true.
-      {{ inventory_hostname }} runs with {{ shared }}, and would get {{ wanted.shared }}.
+- name: Compare what the running nodes must agree on
+  when: step != 'start'
   vars:
     shared: "{{ node.running.shared | default('a release that has no fingerprint' if has_served else wanted.shared) }}"
-    peers: "{{ '=[^ ]*' if node.running.version | default('') == wanted.version else '^' }}" # which a reload changes, outside an upgrade
-  when: step != 'start' and shared | regex_replace(peers) != wanted.shared | regex_replace(peers)
+    peers: "=[^ ]*" # which a reload changes
+  block:
+    - name: Check that the change can be made one node at a time
+      ansible.builtin.fail:
+        msg: >-
+          This change cannot be made one node at a time, so no node was touched. Make it between events, with -e stop_all=true.
+          {{ inventory_hostname }} runs with {{ shared }}, and would get {{ wanted.shared }}.
+      when: shared | regex_replace(peers) != wanted.shared | regex_replace(peers)
+
+    - name: Check that no controller moves during an upgrade
+      ansible.builtin.fail:
+        msg: >-
+          {{ inventory_hostname }} still runs version {{ node.running.version }}, and cannot follow a controller's move, so no node was touched.
+          {{ 'Add -e restart=' ~ inventory_hostname if camera else 'Finish the upgrade with the old addresses first' }}.
+      when: shared != wanted.shared and node.running.version != wanted.version and not (camera and step == 'restart')
+
+- name: Check that its disk is not on this machine
+  ansible.builtin.fail:
+    msg: >-
+      {{ inventory_hostname }} has run on this machine, and would start without the disk in {{ hall_folder }}/data, so no node was touched.
+      Rename {{ hall | realpath }} to install a new venue. To keep its keys, replays and reports, restore them from there as from a backup.
+  when: mark != '' and data_here not in [[], [mark]] and node.empty and not role_has_served
 
 # A machine has one folder for each role.
 - name: Check that its machine holds no other node of its role

@@ -15,8 +15,8 @@
   when: left is unreachable
 
 # A disabled unit was stopped by an earlier run, or given up by the operator.
-- name: Check that no stopped origin leaves its disk behind
-  when: role == 'origin' and left is not unreachable and left.stdout != 'active'
+- name: Check that no stopped node leaves its disk behind
+  when: left is not unreachable and left.stdout != 'active'
   block:
     - name: Ask whether it is meant to run
       ansible.builtin.command: systemctl is-enabled {{ unit }}
@@ -28,13 +28,15 @@
     - name: Stop if it is
       ansible.builtin.fail:
         msg: >-
-          {{ inventory_hostname }} does not serve on {{ last_machine }}, where it may have the only copy of a replay, so no node was touched.
+          {{ inventory_hostname }} does not serve on {{ last_machine }}, where it may have the only copy of a replay or a report, so no node was touched.
           Start it there. If its disk is lost, or you have carried it across, run `systemctl disable {{ unit }}` there. {{ run_again }}
       when: enabled.stdout == 'enabled'
 
 - ansible.builtin.import_tasks: spare.yml
-  vars: { stopping: "{{ groups.moving }}" }
-  when: left.stdout | default('') == 'active' and not stop_all | bool
+  vars:
+    stopping: "{{ groups.moving }}"
+    run_again: Mend that, or run `systemctl disable --now {{ unit }}` on {{ last_machine }} and carry {{ folder }} across yourself. Then run the playbook again.
+  when: left.stdout | default('') == 'active'
 
 - name: Stop it there
   ansible.builtin.command: systemctl disable --now {{ unit }}

@@ -17,14 +17,13 @@
 # disk is the venue's first and not a lost one. A mark must never be used twice. So it is deleted here before the node
 # starts, and one that comes back from a backup is not delivered while a node of its role is in service.
 - name: Deliver the mark of a new venue
-  ansible.builtin.shell: '[ -n "$(ls -A {{ folder }}/data)" ] || install -o kestrel -g kestrel -m 600 /dev/null {{ folder }}/data/{{ item | basename }}'
-  loop: "{{ query('fileglob', hall_folder ~ '/data/*') }}"
-  when: groups[role ~ 's'] | map('extract', hostvars, 'has_served') | select | list == []
+  ansible.builtin.shell: '[ -n "$(ls -A {{ folder }}/data)" ] || install -o kestrel -g kestrel -m 600 /dev/null {{ folder }}/data/{{ mark }}'
+  when: data_here == [mark] and not role_has_served
   changed_when: true
 
 - name: Delete it here
-  ansible.builtin.file: { path: "{{ item }}", state: absent }
-  loop: "{{ query('fileglob', hall_folder ~ '/data/*') }}"
+  ansible.builtin.file: { path: "{{ hall_folder }}/data/{{ mark }}", state: absent }
+  when: data_here == [mark]
   delegate_to: localhost
 
 - name: Start the node
