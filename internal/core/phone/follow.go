@@ -88,7 +88,7 @@ func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
 	})
 	n, stated := len(v.Segments), v.takes.Stated[v.Feed.Take]
 	switch {
-	case v.leaves(c):
+	case v.leaves(c, ps):
 		v.left[v.Feed.Take] = v.played
 		v.Drop(0, n)
 		staysBehind, filmed := v.Rewound && v.Started && v.Feed.Kind == media.Live, v.Feed.FilmedAt(v.Next)
@@ -132,7 +132,7 @@ func (v *viewing) superseded() bool {
 }
 
 // leaves tells whether to go to a later take now. What is in hand is played first, unless it is in doubt.
-func (v *viewing) leaves(c *clock.Clock) bool {
+func (v *viewing) leaves(c *clock.Clock, ps *paths.Set) bool {
 	switch {
 	case v.superseded():
 		return v.doubted || !v.HasNext()
@@ -140,6 +140,8 @@ func (v *viewing) leaves(c *clock.Clock) bool {
 		return false
 	case v.played > 0:
 		return c.Reached(v.Due)
+	case !v.Started && v.takes.Stated[v.takes.Current].Kind == media.Live && !ps.Filming(c.Now, v.takes.Current):
+		return false // the take that was sought may be the later one, which the links have yet to hear of
 	}
 	return c.Reached(v.Due + leaveAfter)
 }

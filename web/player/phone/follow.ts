@@ -42,7 +42,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     return v.start(i) >= v.next && whole && v.plays(c.now, v.start(i)) > done + MOST_BUFFER - MOST_QUIET;
   });
   const [n, stated] = [v.segments.length, v.takes.stated.get(v.feed.take)];
-  if (leaves(v, c)) {
+  if (leaves(v, c, paths)) {
     v.left.set(v.feed.take, v.played);
     const [staysBehind, filmed] = [v.rewound && v.started && v.feed.kind === Kind.Live, filmedAt(v.feed, v.next)];
     const take = staysBehind ? v.takes.after(v.feed.take) : v.takes.current;
@@ -71,10 +71,13 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
   return seq !== seqOf(v.next) && v.skip(seq);
 }
 
-function leaves(v: Viewing, c: Clock): boolean {
+function leaves(v: Viewing, c: Clock, paths: Paths): boolean {
   if (v.superseded) return v.doubted || !v.hasNext;
   if (!v.takes.supersedes(v.feed.take) || (v.feed.kind === Kind.Replay && v.started)) return false;
-  return c.reached(v.played ? v.due : v.due + LEAVE_AFTER);
+  const { stated, current } = v.takes;
+  if (v.played) return c.reached(v.due);
+  const offAir = !v.started && stated.get(current)!.kind === Kind.Live && !paths.filming(c.now, current);
+  return !offAir && c.reached(v.due + LEAVE_AFTER);
 }
 
 const informed = (v: Viewing, c: Clock, paths: Paths): boolean => paths.answered() || c.reached(v.due + LEAVE_AFTER);
