@@ -65,3 +65,13 @@ func TestBugFansStayFairWhileALinksWireStaysSlow(t *testing.T) {
 		}
 	}
 }
+
+// A far wire falls silently to a quarter for 9 s. It heals during a light scene, which asks it for no more than its estimate, and a heavy one follows.
+func TestBugAWireThatHealsInALightSceneIsSoonBookedAgain(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("testdata/healed-wire.json.gz")
+	rig.Must(t, err)
+	for network := range uint64(3) {
+		hall{s}.holds(t, network+1)
+	}
+}

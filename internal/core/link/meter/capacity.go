@@ -34,6 +34,8 @@ type capacity struct {
 	announcedAt        time.Duration
 	// found is the rate at which the wire was last full, or 0 if a trial has cleared it since.
 	found plan.Kbps
+	// growAt is when the estimate next grows, if the wire has outgrown that rate. Otherwise it is 0.
+	growAt time.Duration
 	// The estimate was last set or confirmed at settledAt, and so many bytes have been spent since.
 	settledAt time.Duration
 	spent     int
@@ -118,6 +120,9 @@ func (w *Wire) estimate(now time.Duration) {
 		w.rise(now, w.recentKbps()*3/2)
 	case w.slow() && w.announced == w.carried && w.carried > w.pace*keepUpPercent/100:
 		w.forget()
+	case w.slow() && w.growAt > 0 && now > w.growAt:
+		w.growAt = now + holdTime
+		w.rise(now, w.carried*3/2)
 	case w.passing && now > w.settledAt+plan.SegmentTime+plan.Slot, now > w.settledAt+holdTime+3*plan.Slot && w.rate >= min(w.pace, w.carried*3/2):
 		w.rest(now)
 	case w.rate < w.pace && now >= w.raiseAt:
@@ -179,6 +184,7 @@ func (w *Wire) measure(now time.Duration) {
 	}
 	w.compare(kbps)
 	w.starving = m.starved()
+	w.noteGrowth(now, kbps)
 	var suspected plan.Kbps
 	switch proven := now < w.verdict.provenUntil; {
 	case kbps > w.pace*keepUpPercent/100:
@@ -220,6 +226,17 @@ func (w *Wire) measure(now time.Duration) {
 		w.carried = earlier
 	}
 	w.running, w.last = spell{}, kbps
+}
+
+// noteGrowth takes in a measurement. A wire that delivers a quarter more than when it was last full has no known limit, and the plan books only the
+// estimate, so in a light picture it may never be asked to show more. Its estimate therefore grows by half in every holdTime, until its paths starve
+// or it is found full.
+func (w *Wire) noteGrowth(now time.Duration, kbps plan.Kbps) {
+	if w.starving || w.ticks.Thrifty {
+		w.growAt = 0
+	} else if w.growAt == 0 && w.found > 0 && 4*kbps > 5*w.found {
+		w.growAt = now + holdTime
+	}
 }
 
 // compare counts the measurements that agree.

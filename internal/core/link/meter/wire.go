@@ -256,7 +256,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 // hold keeps the link under its estimate for a while. That is short at first, since the first measurement is rough and many sags are soon over.
 func (w *Wire) hold(now time.Duration) {
 	w.rate, w.raiseAt = w.carried*slowPercent/100, now+min(holdTime, (now-w.wholeAt)/8)
-	w.levels, w.found = 0, w.carried
+	w.levels, w.found, w.growAt = 0, w.carried, 0
 	w.settle(now)
 }
 
