@@ -263,7 +263,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-84](n-phone-84-32-bit-code.md) | The phone's tests failed as 32-bit code | Mended |
 | [N-phone-85](n-phone-85-dial-behind-a-queue.md) | A phone on a jammed radio gives up each dial too soon | **Open** |
 | [N-phone-86](n-phone-86-dip-after-a-small-fall.md) | A short dip in a rate counts at once if a small fall came before it | **Open** |
-| [N-phone-87](n-phone-87-seek-to-an-unheard-take.md) | A seek loses its point if no link has heard of its take | **Open** |
+| [N-phone-87](n-phone-87-seek-to-an-unheard-take.md) | A seek lost its point if no link had heard of its take | Mended |
 | [T33-1](T33-1-radio-and-second-link.md) | A phone on a radio was never granted its second link | Mended |
 | [T42-1](T42-1-cut-off-watchers-lost-their-places.md) | Watchers at a cut-off sender lost their places for good | Mended, but for a change of leader |
 | [T42-2](T42-2-withdrawn-take-denied-a-camera.md) | A cut-off edge denied a camera that had once been withdrawn | Mended |

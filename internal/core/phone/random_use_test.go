@@ -239,6 +239,26 @@ func (u *randomUse) landing() {
 	}
 }
 
+// awaitFilming gives a rewound seek that is still ahead of its camera the time for its point to be filmed, and 2 s more. It must then be at that point.
+// One that was over 16 s ahead when the faults ended gets none.
+func (u *randomUse) awaitFilming(healed time.Duration) {
+	if len(u.played) > 0 && u.last().Skip < media.PartTime || u.cue.Take == 0 || u.cue.Live && u.cue.Speed == plan.FullSpeed {
+		return
+	}
+	take := u.take(u.cue.Take)
+	filmed := take.From + u.cue.At
+	if take.Length > 0 || filmed+2*time.Second < u.now || filmed > healed+16*time.Second {
+		return
+	}
+	u.run(filmed + 2*time.Second - u.now)
+	if take.Until != 0 && take.Until < u.now {
+		return
+	}
+	if shown, _ := u.firstShown(); shown != u.cue.At {
+		u.fail("WAITED for its point, and landed at %v", shown)
+	}
+}
+
 // Each seek must land at its point, and 8 s after the end of all faults the phone must play.
 func TestRandomUseOfThePhone(t *testing.T) {
 	if *randomSeeds == 0 {
@@ -273,7 +293,9 @@ func TestRandomUseOfThePhone(t *testing.T) {
 				if u.paused != nil {
 					u.goTo(u.feed, u.clamp(u.feed, *u.paused))
 				}
-				u.run(max(0, u.tapped+u.cue.In-u.now) + 8*time.Second)
+				healed := max(u.now, u.tapped+u.cue.In)
+				u.run(healed - u.now + 8*time.Second)
+				u.awaitFilming(healed)
 				u.landing()
 				take := u.current(u.feed)
 				if take.Until != 0 && u.now > take.Until || u.now < take.From+8*time.Second {
