@@ -2,11 +2,9 @@ package controller
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
-	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -21,26 +19,15 @@ func (c *Controller) restoreRecords(ctx context.Context) {
 func (c *Controller) addRecords(ctx context.Context, backup store.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTime)
 	defer cancel()
-	stored, err := c.store.Register().Read(ctx)
-	for key, r := range backup.Records {
-		if err == nil && key == revocationsKey {
-			err = c.addRevocations(ctx, r.Value)
-		} else if err == nil {
+	records := c.store.Register()
+	stored, err := records.Read(ctx)
+	for key := range backup.Records {
+		if err == nil {
 			err = c.store.Restore(ctx, key, stored, backup)
 		}
 	}
+	if err == nil && records.Witnesses > 0 {
+		err = records.Repair(ctx)
+	}
 	return err
-}
-
-func (c *Controller) addRevocations(ctx context.Context, backup string) error {
-	var old revoked.Record
-	if err := json.Unmarshal([]byte(backup), &old); err != nil {
-		return err
-	}
-	all, version, err := c.readRevocations(ctx)
-	if err != nil {
-		return err
-	}
-	text, _ := json.Marshal(all.WithRestored(old, time.Now())) // it has only numbers
-	return c.store.Register().Write(ctx, revocationsKey, version, string(text))
 }

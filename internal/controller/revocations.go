@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -20,7 +21,7 @@ import (
 )
 
 // The revoked tickets are one record of the register, and so as durable as a drain. Every controller reads it, and tells its edges.
-const revocationsKey = "revocations"
+const revocationsKey = store.RevocationsKey
 
 // Revocations is the list, as confirmed after the call began.
 func (c *Controller) Revocations(ctx context.Context) (proto.Revocations, error) {
@@ -122,7 +123,7 @@ func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCal
 		if err = c.store.Register().Write(ctx, revocationsKey, version, string(text)); err == nil {
 			c.revocations.hear(all.Revocations)
 		}
-		if !errors.Is(err, register.ErrOvertaken) {
+		if !errors.Is(err, register.ErrOvertaken) && !errors.Is(err, register.ErrUnsure) {
 			return c.nameWitnesses(err)
 		}
 	}

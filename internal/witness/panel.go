@@ -230,7 +230,7 @@ func (p *Panel) call(ctx context.Context, r *remote, query string, body []byte, 
 // genuine is the zero Proposal in place of one that no controller has signed.
 func (p *Panel) genuine(key string, proposal register.Proposal) register.Proposal {
 	signature, err := base64.StdEncoding.DecodeString(proposal.Signature)
-	if err != nil || !p.node.Keys.CheckProposal(signedText(key, proposal), signature) {
+	if err != nil || proposal.Record != proposal.Bare() || !p.node.Keys.CheckProposal(signedText(key, proposal), signature) {
 		return register.Proposal{}
 	}
 	return proposal

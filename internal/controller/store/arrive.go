@@ -12,12 +12,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 )
 
-// Two versions of a record can be compared only if they count the same writes. So a store draws a name for its history when it is first
-// opened. That name is a record, and so moves with the others.
+// A store draws a name for its history when it is first opened. That name is a record, and so moves with the others.
 //
-//   - Within one history the higher version stands. A move that is repeated, late or made from an old disk therefore undoes nothing.
-//   - A store of another history takes the copies only if it has nothing of its own. Otherwise only an operator knows which is the venue's.
-//   - So it is if a history has forked: the store was led after the copy's was, and yet lacks some of its records.
+//   - A move within one history undoes nothing, even if it is repeated, late or made from an old disk.
+//   - A store of another history takes a move only if it has nothing of its own. Otherwise only an operator knows which is the venue's.
+//   - So it is if a history has forked, and a wish has no date: the store was led after the copy's was, and yet has less.
 
 const historyKey = "history"
 
@@ -48,14 +47,16 @@ func (m *Mover) arrive(ctx context.Context, from carried, brought []carried) err
 	named := stored[historyKey]
 	state, _ := m.store.seen()
 	if named.Value == from.history() {
-		if state.Head.Epoch > from.Epoch && from.exceeds(stored) {
-			return m.refuse(from)
+		for key, r := range from.news(stored) {
+			if has := stored[key]; state.Head.Epoch > from.Epoch && has.Version > 0 && min(has.AtMs, r.AtMs) == 0 {
+				return m.refuse(from)
+			}
 		}
 		return nil
 	}
 	used := named.Value == "" && state.Head.Epoch > 0 // by a release that kept no copies, which may therefore be out of date
 	for key, r := range stored {
-		used = used || key != historyKey && !slices.ContainsFunc(brought, func(c carried) bool { return c.Records[key] == r })
+		used = used || key != historyKey && !slices.ContainsFunc(brought, func(c carried) bool { return c.Records[key].Bare() == r.Bare() })
 	}
 	if used {
 		return m.refuse(from)
@@ -73,7 +74,8 @@ func (m *Mover) refuse(from carried) error {
 		afresh = "give them an etcd.prefix that has never been used"
 	}
 	return fmt.Errorf("%w, and its drains and revocations cannot be joined with this controller's, from %s. If it has the venue's current ones, "+
-		"move this controller's data/%s away and restart it. Otherwise stop every controller, %s, and move that file away on each that was not refused", errUsed, from.Store, carriedFile, afresh)
+		"move this controller's data/%s away and restart it. To keep both sides' later ones, add .restored to that file's name instead. "+
+		"Otherwise stop every controller, %s, and move that file away on each that was not refused", errUsed, from.Store, carriedFile, afresh)
 }
 
 // readNamed is the store's records, once its history has a name.

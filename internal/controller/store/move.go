@@ -33,8 +33,8 @@ import (
 //
 //   - After a move, a controller uses the store only once every other controller has moved too, or an operator has switched it off. So there
 //     are never two leaders. Other endpoints of the same etcd are no move: an outside store notes each name that it has been used under.
-//   - It first gives the store all of their copies. Versions and epochs only rise, so the newest stands. arrive.go has the case of a store that was used before.
-//   - An outside etcd is given the copy whenever it has less, since it can be replaced under the same name. Until then its records are not read.
+//   - It first gives the store all of their copies. join.go says which wishes stand, and arrive.go has the case of a store that was used before.
+//   - The store is given the copy whenever it has less, since it can be replaced under the same name. Until then an outside one's records are not read.
 
 // carried is a controller's copy. It never changes.
 type carried struct {
@@ -44,16 +44,6 @@ type carried struct {
 	Records map[string]register.Record
 	// SavedMs is set only in a file, as in Backup.
 	SavedMs int64
-}
-
-// exceeds tells whether the copy has a record that a store lacks.
-func (c carried) exceeds(stored map[string]register.Record) bool {
-	for key, r := range c.Records {
-		if stored[key].Version < r.Version && key != historyKey {
-			return true
-		}
-	}
-	return false
 }
 
 // whereabouts is a controller's word to the others.
@@ -213,7 +203,11 @@ func (m *Mover) Restored(apply func(Backup) error) error {
 	backup, err := readCarried(path)
 	if err != nil || backup.Store == "" {
 		return err
-	} else if err := apply(Backup{backup.Records, backup.SavedMs}); err != nil {
+	}
+	if file, err := os.Stat(path); err == nil { // tar keeps the time
+		backup.SavedMs = cmp.Or(backup.SavedMs, file.ModTime().UnixMilli())
+	}
+	if err := apply(Backup{backup.Records, backup.SavedMs}); err != nil {
 		return err
 	}
 	slog.Info("restored the drains and revocations of a backup", "file", path)
@@ -259,29 +253,38 @@ func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, r
 	return others, running, silence
 }
 
-// give raises the store to a copy. If its time runs out, the next call goes on from there.
+// give raises the store to a copy, and to its epoch.
 func (m *Mover) give(ctx context.Context, c carried) error {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	ours, err := m.giveRecords(ctx, c)
+	if state, _ := m.store.seen(); ours && err == nil && state.Head.Epoch < c.Epoch {
+		_, err = m.store.transact(ctx, m.store.headIs(state.Head), m.store.putHead(leadership.Head{Epoch: c.Epoch, Plan: state.Head.Plan, Vacant: true}))
+	}
+	return err
+}
+
+// giveRecords tells whether the store is then of the copy's history. If its time runs out, the next call goes on from there.
+func (m *Mover) giveRecords(ctx context.Context, c carried) (ours bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
 	own := records{m.store}
 	stored, err := own.Records(ctx)
-	if apart(stored, c.Records) { // the store has begun again without this controller
-		if !c.exceeds(stored) {
-			return nil
-		}
-		err = m.arrive(ctx, c, []carried{c})
-	}
-	for key, r := range c.Records {
-		if err == nil && stored[key].Version < r.Version {
-			if err = m.store.noteConfirmed(ctx, key, cmp.Or(c.SavedMs, time.Now().UnixMilli())); err == nil {
-				_, err = own.Advance(ctx, key, r)
-			}
+	if apart(stored, c.Records) && c.exceeds(stored) { // the store has begun again without this controller
+		if err = m.arrive(ctx, c, []carried{c}); err == nil || errors.Is(err, errUsed) && c.Store == m.name {
+			stored, err = own.Records(ctx)
 		}
 	}
-	if state, _ := m.store.seen(); err == nil && state.Head.Epoch < c.Epoch {
-		_, err = m.store.transact(ctx, m.store.headIs(state.Head), m.store.putHead(leadership.Head{Epoch: c.Epoch, Plan: state.Head.Plan, Vacant: true}))
+	ours = !apart(stored, c.Records)
+	if err == nil && ours && stored[historyKey].Version < c.Records[historyKey].Version {
+		_, err = own.Advance(ctx, historyKey, c.Records[historyKey])
 	}
-	return err
+	for key, r := range c.news(stored) {
+		if err == nil {
+			_, err = own.meet(ctx, key, r, !ours)
+		}
+	}
+	return ours, err
 }
 
 // follow reads after each change, and once a second.
@@ -296,14 +299,19 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 		if m.outside {
 			err = m.give(ctx, *had)
 		}
+		var all map[string]register.Record
+		if err == nil {
+			all, err = m.readNamed(ctx)
+		}
+		if err == nil && had.exceeds(all) {
+			if _, err = m.giveRecords(ctx, *had); err == nil {
+				continue
+			}
+		}
 		if errors.Is(err, errUsed) {
 			m.store.closeFor(fmt.Errorf("%s: %w", m.name, err))
 		}
 		if err != nil {
-			continue
-		}
-		all, err := m.readNamed(ctx)
-		if err != nil || m.outside && had.exceeds(all) {
 			continue
 		}
 		if had.Store != m.name || had.Epoch < state.Head.Epoch || !maps.Equal(had.Records, all) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -77,9 +76,6 @@ func TestBugAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
 }
 
 func TestBugADrainOnTheOldSideOfAForcedMoveIsKept(t *testing.T) {
-	if knownbug.Fails(t, "T54-2", "is lost") {
-		return
-	}
 	s, _, _ := openStore(t)
 	rig.Must(t, bring(t, s, carried{Store: "old", Epoch: 3}))
 	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
@@ -189,9 +185,6 @@ func TestBugARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
 }
 
 func TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
-	if knownbug.Fails(t, "T55-6", "is back") {
-		return
-	}
 	s, _, _ := openStore(t)
 	rig.Must(t, s.Restore(t.Context(), "drain/1", nil, Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}}))
 	if must(s.Register().Store.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})).Value == drained {

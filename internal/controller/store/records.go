@@ -62,7 +62,7 @@ func targetAfter(prefix, key string) (Target, bool) {
 // Register reads and writes records, on the witnesses and in this store.
 func (s *Store) Register() register.Client {
 	if s.Witnesses == nil {
-		return register.Client{Store: whileOpen{records{s}}}
+		return register.Client{Store: whileOpen{records{s}}, FirstRound: time.Now().UnixMilli()}
 	}
 	return s.Witnesses.Client(whileOpen{records{s}})
 }
@@ -96,43 +96,7 @@ func (s *Store) Drain(ctx context.Context, target Target, wish Wish) error {
 	if wish.Drain {
 		value = drained
 	}
-	if err := s.Register().Write(ctx, drainKey(target), wish.Version, value); err != nil {
-		return err
-	}
-	return s.noteConfirmed(ctx, drainKey(target), time.Now().UnixMilli())
-}
-
-func (s *Store) noteConfirmed(ctx context.Context, key string, byMs int64) error {
-	_, err := s.transact(ctx, nil, clientv3.OpPut(s.confirmedKey(key), fmt.Sprint(byMs)))
-	return err
-}
-
-func (s *Store) confirmedKey(key string) string { return s.prefix + "confirmed/" + key }
-
-// Backup is a controller's copy of the records, which it saved at a Unix time.
-type Backup struct {
-	Records map[string]register.Record
-	SavedMs int64
-}
-
-// Restore stores one of a backup's records, unless the store's may be newer. The store may have a drain from a disk or a witness that is behind
-// the backup, so a lower version gives way. But a wish that was confirmed after the loss stands, whatever its version. That is any
-// that a store of another history has confirmed, and otherwise goes by the date.
-func (s *Store) Restore(ctx context.Context, key string, stored map[string]register.Record, backup Backup) error {
-	has, had := stored[key], backup.Records[key]
-	if has.Value == had.Value || has.Version >= had.Version || has.Version > 0 && !strings.HasPrefix(key, drainKeys) {
-		return nil
-	}
-	answer, err := s.transact(ctx, nil, clientv3.OpGet(s.confirmedKey(key)))
-	if err != nil {
-		return err
-	}
-	for _, kv := range answer.results[0].GetResponseRange().GetKvs() {
-		if at, _ := strconv.ParseInt(string(kv.Value), 10, 64); at >= backup.SavedMs || apart(stored, backup.Records) {
-			return nil
-		}
-	}
-	return s.Register().Write(ctx, key, has.Version, had.Value)
+	return s.Register().Write(ctx, drainKey(target), wish.Version, value)
 }
 
 // whileOpen fails until a Mover has opened the store, and while an outside one has less than the Mover's copy.
@@ -223,7 +187,7 @@ func (s records) unrecorded(all map[string]register.Record, read answer) map[str
 // write is refused unless the key's record is still of that revision.
 func (s records) write(ctx context.Context, key string, r register.Record, revision int64) error {
 	name := s.prefix + "records/" + key
-	text, _ := json.Marshal(r) // a string and an integer
+	text, _ := json.Marshal(r) // strings and integers
 	ops := []clientv3.Op{clientv3.OpPut(name, string(text)), clientv3.OpPut(s.prefix+recordedName, "")}
 	if target, isDrain := strings.CutPrefix(key, drainKeys); isDrain {
 		state := clientv3.OpDelete(s.drainPrefix() + target)
@@ -237,10 +201,24 @@ func (s records) write(ctx context.Context, key string, r register.Record, revis
 }
 
 func (s records) Advance(ctx context.Context, key string, r register.Record) (register.Record, error) {
+	return s.change(ctx, key, func(has register.Record) register.Record {
+		if has.Version >= r.Version {
+			return has
+		}
+		return r
+	})
+}
+
+// change replaces a record by what next makes of it, and returns that.
+func (s records) change(ctx context.Context, key string, next func(register.Record) register.Record) (register.Record, error) {
 	for {
 		all, revisions, err := s.read(ctx)
-		if err != nil || all[key].Version >= r.Version {
-			return all[key], err
+		if err != nil {
+			return register.Record{}, err
+		}
+		r := next(all[key])
+		if r == all[key] {
+			return r, nil
 		}
 		if err := s.write(ctx, key, r, revisions[key]); !errors.Is(err, ErrRefused) {
 			return r, err

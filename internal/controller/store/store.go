@@ -8,7 +8,6 @@
 //	state/resumed                 the last rejoin.Resumption
 //	state/drain/TARGET            one for each link or edge that an operator is draining
 //	records/KEY                   a register.Record; state/drain follows those of the drains
-//	confirmed/KEY                 when this store last confirmed a wish, or when the copy that brought it was saved (see Restore)
 //	wishes/LINK                   until it is read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request; epoch 0 has restatements
 //	names/NAME                    each name that an outside store has been used under (see Mover)

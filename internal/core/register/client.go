@@ -12,6 +12,9 @@ import (
 // ErrOvertaken means that a write did not follow the key's newest version, and another record stands.
 var ErrOvertaken = errors.New("it has been changed again since that version was read")
 
+// ErrUnsure means that a write may have been stored, but no longer stands.
+var ErrUnsure = errors.New("it may have been stored, but has been changed again since")
+
 // mostRounds ends a contest between proposers.
 const mostRounds = 8
 
@@ -30,7 +33,7 @@ type Client struct {
 	// Ask sends every witness a message, and yields the answers as they come, without any proposal that is not genuine.
 	Ask  func(ctx context.Context, message Votes) iter.Seq[Votes]
 	Sign func(key string, p Proposal) string
-	// FirstRound should rise with time, so that it passes proposals whose signatures are no longer trusted. Safety does not need that.
+	// FirstRound is the Unix time in ms. It dates writes, and passes proposals whose signatures are no longer trusted. Safety does not need it to be right.
 	FirstRound int64
 }
 
@@ -50,13 +53,16 @@ func (c Client) Read(ctx context.Context) (map[string]Record, error) {
 			continue
 		}
 		// The store has lost it, or its write has not ended. To repeat that write's last step does not disturb it.
-		chosen := newest.Record
+		chosen := newest.dated()
 		if _, accepted := c.poll(ctx, key, Vote{newest, newest}); !accepted {
-			if chosen, err = c.choose(ctx, key, chosen, seen[key].Promised); err != nil {
+			again, err := c.choose(ctx, key, chosen, seen[key].Promised)
+			if err != nil {
 				return nil, err
+			} else if again.Bare() != chosen.Bare() {
+				chosen = again
 			}
 		}
-		if records[key], err = c.Store.Advance(ctx, key, chosen); err != nil {
+		if records[key], err = c.Store.Advance(ctx, key, chosen.following(records[key])); err != nil {
 			return nil, err
 		}
 	}
@@ -72,23 +78,24 @@ func (c Client) Write(ctx context.Context, key string, after int64, value string
 	if records[key].Version != after {
 		return ErrOvertaken
 	}
-	next := Record{after + 1, value}
+	next := Record{Version: after + 1, Value: value}
+	c.FirstRound = max(c.FirstRound, records[key].AtMs+1)
 	chosen, err := c.choose(ctx, key, next, Proposal{})
 	if err != nil {
 		return err
 	}
-	stands, err := c.Store.Advance(ctx, key, chosen)
+	stands, err := c.Store.Advance(ctx, key, chosen.following(records[key]))
 	switch {
 	case err != nil:
 		return err
-	case chosen.Version > next.Version:
-		return errors.New("it may have been stored, but has been changed again since")
-	case c.Witnesses > 0 && chosen == next && stands.Version > next.Version: // a read has finished it, and another write has followed
+	case stands.Bare() == next:
 		return nil
-	case stands != next:
+	case chosen.Version == next.Version && (c.Witnesses == 0 || chosen.Bare() != next || stands.Version == next.Version):
 		return ErrOvertaken
+	case stands.After == next.digest(): // a read has finished it, and another write has followed
+		return nil
 	}
-	return nil
+	return ErrUnsure // witnesses may have forgotten another of its version, or a copy may have raised the store past it
 }
 
 // Repair gives the store's records to the witnesses that lack them: those that were away, have forgotten, or are new.
@@ -141,10 +148,10 @@ func (c Client) survey(ctx context.Context) (Votes, error) {
 // Any proposer may carry on another's proposal, since that has its value in it. So one that meets a proposal of its own version joins it
 // and does not outbid it. Every read is a proposer while a write is unfinished, and reads that outbid each other would keep it so.
 func (c Client) choose(ctx context.Context, key string, r Record, underWay Proposal) (Record, error) {
+	p := Proposal{Round: max(c.FirstRound, r.AtMs), Record: r.Bare()}
 	if c.Witnesses == 0 {
-		return r, nil
+		return p.dated(), nil
 	}
-	p := Proposal{Round: c.FirstRound, Record: r}
 	if underWay.Version == r.Version {
 		p = underWay
 	}
@@ -160,7 +167,7 @@ func (c Client) choose(ctx context.Context, key string, r Record, underWay Propo
 		}
 		switch outbid := seen.Promised.compare(p) > 0; {
 		case granted:
-			return p.Record, nil
+			return p.dated(), nil
 		case outbid && seen.Promised.Version == p.Version:
 			p = seen.Promised
 		case outbid:

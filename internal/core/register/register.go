@@ -13,13 +13,39 @@
 // put back in time can use one ballot for two values.
 package register
 
-import "cmp"
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
 
 // Record is a key's value. Version counts the writes, so the zero Record is that of a key that was never written.
 type Record struct {
 	Version int64 `json:"version"`
 	// Value is UTF-8.
 	Value string `json:"value"`
+	// The rest is zero in a Proposal, and if an earlier release stored the record.
+
+	// AtMs is the round in which it was chosen, and so about its Unix time. It never falls from one version to the next.
+	AtMs int64 `json:"at_ms,omitempty"`
+	// After is a digest of the store's record of the version before, if that is known.
+	After string `json:"after,omitempty"`
+}
+
+// Bare is what witnesses vote on.
+func (r Record) Bare() Record { return Record{Version: r.Version, Value: r.Value} }
+
+func (r Record) digest() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.Version, r.Value))
+	return hex.EncodeToString(sum[:8])
+}
+
+func (r Record) following(stored Record) Record {
+	if r.Version == stored.Version+1 {
+		r.After = stored.digest()
+	}
+	return r
 }
 
 // Proposal is one try to have a record chosen.
@@ -29,6 +55,8 @@ type Proposal struct {
 	// Signature is a controller's, of the key and the rest. So a compromised witness can forget, but not invent.
 	Signature string `json:"signature"`
 }
+
+func (p Proposal) dated() Record { return Record{Version: p.Version, Value: p.Value, AtMs: p.Round} }
 
 func (p Proposal) compare(o Proposal) int {
 	return cmp.Or(cmp.Compare(p.Round, o.Round), cmp.Compare(p.Version, o.Version), cmp.Compare(p.Value, o.Value))

@@ -283,7 +283,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a rival of the same version is overwritten", client, "rival.Version >= p.Version", "rival.Version > p.Version", "wrong answer"},
 		{"a read believes the store", client, "newest.Version <= records[key].Version", "newest.Version >= 0", "wrong answer"},
 		{"a read does not write back", client, "; !accepted {", "; !accepted && false {", "wrong answer"},
-		{"the witnesses win a tie", client, "stands != next", "stands != next && chosen != next", "wrong answer"},
+		{"the witnesses win a tie", client, "stands.Bare() == next", "stands.Bare() == next || chosen.Bare() == next", "wrong answer"},
 		{"no repair", client, "len(resend) > 0", "false", "no recovery"},
 	} {
 		t.Run(m.name, func(t *testing.T) { mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "Record", 5000) })

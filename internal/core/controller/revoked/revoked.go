@@ -28,7 +28,7 @@ var (
 // Record is what the controllers store. Its slices are replaced, and never changed.
 type Record struct {
 	proto.Revocations
-	// Changes has the last calls, oldest first. It is complete after the version Since, or if it is empty, after Version.
+	// Changes has the last calls, oldest first. It is complete after the version that since gives.
 	Changes []Change `json:"changes,omitempty"`
 	Since   int64    `json:"since,omitempty"`
 }
@@ -50,9 +50,7 @@ type Call struct {
 // With is the record after a call. Even one that leaves the list as it is counts as a change, so that it ends the tries before it.
 // The version goes by the clock where it can, so that edges take it even if the whole store has been lost.
 func (r Record) With(call Call, now time.Time) (Record, error) {
-	if len(r.Changes) == 0 {
-		r.Since = r.Version
-	}
+	r.Since = r.since()
 	list := r.listWith(call, now.Unix())
 	late := call.After < r.Since || slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Viewer == call.Viewer && c.Version > call.After })
 	switch {
@@ -63,10 +61,23 @@ func (r Record) With(call Call, now time.Time) (Record, error) {
 	}
 	r.Version, r.List = max(r.Version+1, now.UnixMilli()), list
 	others := slices.DeleteFunc(slices.Clone(r.Changes), func(c Change) bool { return c.Viewer == call.Viewer })
-	if r.Changes = append(others, Change{call.Viewer, r.Version}); len(r.Changes) > mostChanges {
-		r.Since, r.Changes = r.Changes[0].Version, r.Changes[1:]
+	r.Changes = append(others, Change{call.Viewer, r.Version})
+	return r.trimmed(), nil
+}
+
+// since is Since, also for the record of a release that kept no changes.
+func (r Record) since() int64 {
+	if len(r.Changes) == 0 && r.Since == 0 {
+		return r.Version
 	}
-	return r, nil
+	return r.Since
+}
+
+func (r Record) trimmed() Record {
+	if over := len(r.Changes) - mostChanges; over > 0 {
+		r.Since, r.Changes = max(r.Since, r.Changes[over-1].Version), r.Changes[over:]
+	}
+	return r
 }
 
 func (r Record) listWith(call Call, at int64) []proto.Revocation {
@@ -80,34 +91,6 @@ func (r Record) listWith(call Call, at int64) []proto.Revocation {
 		list = slices.Delete(list, i, i+1)
 	}
 	return list
-}
-
-// WithRestored takes a backup's word on each viewer that has had no call since. The record may be older than the backup, if it is a witness's.
-func (r Record) WithRestored(backup Record, now time.Time) Record {
-	for _, own := range r.List {
-		latest, _ := r.lastCall(own.Viewer)
-		if undone, exact := backup.lastCall(own.Viewer); exact && undone > latest {
-			r.List = r.listWith(Call{Viewer: own.Viewer}, 0) // if that call revoked it, it comes back below
-		}
-	}
-	for _, old := range backup.List {
-		revoked, _ := backup.lastCall(old.Viewer)
-		if own, exact := r.lastCall(old.Viewer); len(r.List) < proto.MaxRevocations && (!exact || own < revoked) {
-			r.List = r.listWith(Call{Viewer: old.Viewer, Revoked: true}, old.At)
-		}
-	}
-	r.Version = max(r.Version+1, backup.Version+1, now.UnixMilli())
-	return r
-}
-
-// lastCall is the version of a viewer's last call or, if that is not kept, the highest that it can have had.
-func (r Record) lastCall(viewer plan.ViewerID) (version int64, exact bool) {
-	if i := slices.IndexFunc(r.Changes, func(c Change) bool { return c.Viewer == viewer }); i >= 0 {
-		return r.Changes[i].Version, true
-	} else if len(r.Changes) == 0 {
-		return r.Version, false
-	}
-	return r.Since, false
 }
 
 // WithoutWalkIns drops the revocations of open doors' tickets that were made by a time. Only With gives that a version.

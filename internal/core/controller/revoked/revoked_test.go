@@ -91,7 +91,7 @@ func TestBugABackupOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	backup := after(witnessed, 1, -2, -4, 5, 6)
 	restored := after(witnessed, 4, -6, 7)
 	for range 2 {
-		restored = restored.WithRestored(backup, now)
+		restored = restored.Join(backup, true, now)
 		var listed []plan.ViewerID
 		for _, r := range restored.List {
 			listed = append(listed, r.Viewer)
