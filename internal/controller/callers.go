@@ -116,8 +116,7 @@ func (c *Controller) reviewRival(s *session, listedHosts []string) {
 }
 
 func (c *Controller) leave(s *session) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.lockCaughtUp()() // so that the intake knows which batches came before
 	switch id := s.peer.Edge; s {
 	case c.rivals[id]:
 		delete(c.rivals, id)

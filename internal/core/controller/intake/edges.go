@@ -22,6 +22,8 @@ type Edge struct {
 	reported time.Duration
 	// backAt is when it was first heard, or last ended a silence.
 	backAt time.Duration
+	// droppedAfter is when the last batch of any edge had come as its connection closed.
+	droppedAfter time.Duration
 	// clock is its own, as of Sent.
 	clock time.Duration
 }
@@ -136,7 +138,7 @@ func (in *Intake) aliveAt(at time.Duration) (edges int) {
 // Drop notes that an edge's connection has closed.
 func (in *Intake) Drop(id plan.EdgeID) {
 	if edge, known := in.edges[id]; known {
-		edge.Gone = true
+		edge.Gone, edge.droppedAfter = true, in.lastBatch
 		in.edges[id] = edge
 	}
 	for i := range in.links {
@@ -170,13 +172,14 @@ func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
 	return s
 }
 
-// missesEdge tells whether one has yet to return from a short silence, with its reports.
+// missesEdge tells whether one has yet to return from a short silence, with its reports. One that had gone before it began may never.
 func (in *Intake) missesEdge(now time.Duration) bool {
 	if now >= in.missedUntil {
 		return false
 	}
 	for _, e := range in.edges {
-		if in.silentFrom-e.Sent < heardFor && (!e.Alive(now) || now-e.reported >= heardFor) {
+		wasGone := e.Gone && e.droppedAfter < in.silentFrom
+		if !wasGone && in.silentFrom-e.Sent < heardFor && (!e.Alive(now) || now-e.reported >= heardFor) {
 			return true
 		}
 	}

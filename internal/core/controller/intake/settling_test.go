@@ -38,3 +38,21 @@ func TestAnEdgeThatDiesInAShortStopHoldsUpPlansOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// Edge 0 is killed, edge 1 sends one more batch, and then the machine stands still.
+func TestBugAnEdgeThatDiedBeforeAShortStopHoldsUpNoPlan(t *testing.T) {
+	for _, diedBefore := range []time.Duration{100 * ms, 400 * ms, 900 * ms, 2900 * ms} {
+		in := new(Intake)
+		for now := time.Second; now <= 6*time.Second; now += 500 * ms {
+			if now < 6*time.Second-diedBefore {
+				in.take(now, in.from(0, now), nil)
+			} else if !in.edges[0].Gone {
+				in.Drop(0)
+			}
+			in.take(now, in.from(1, now), nil)
+		}
+		if in.take(7200*ms, in.from(1, 7200*ms), nil); !in.Summary(7300*ms, 2).Settled {
+			t.Errorf("it waits for an edge that died %v before the stop", diedBefore)
+		}
+	}
+}
