@@ -153,22 +153,67 @@ func roleOf(v *venue.Venue, name string) trust.Role {
 
 // askAll lets each call run on after its caller has a quorum, so that the slowest witness is written to as well and keeps its connection.
 func (p *Panel) askAll(ctx context.Context, remotes []*remote, query string, message register.Votes) iter.Seq[register.Votes] {
-	body, answers := stateOf(message).text, make(chan register.Votes, len(remotes))
+	body, answers := stateOf(message).text, make(chan reply, len(remotes))
 	for _, r := range remotes {
-		go func() { answers <- p.ask(context.WithoutCancel(ctx), r, query, body) }()
+		go func() { answers <- reply{r, p.ask(context.WithoutCancel(ctx), r, query, body)} }()
 	}
 	return func(yield func(register.Votes) bool) {
+		var count machineCount
 		for range remotes {
 			select {
 			case <-ctx.Done():
 				return
-			case votes := <-answers:
-				if votes != nil && !yield(votes) {
-					return
+			case a := <-answers:
+				p.mu.Lock()
+				counted := count.take(a, remotes, len(message) > 0)
+				p.mu.Unlock()
+				for _, votes := range counted {
+					if !yield(votes) {
+						return
+					}
 				}
 			}
 		}
 	}
+}
+
+type reply struct {
+	from  *remote
+	votes register.Votes // nil if the call has failed
+}
+
+// machineCount holds back the second answer of a machine with two names, until a quorum of the machines has answered. A quorum is then one of
+// the names too, so it meets those of a controller that sees other addresses. Under four machines there is no quorum that is safe and can spare one.
+type machineCount struct {
+	heard map[string]bool
+	held  []register.Votes
+}
+
+// take returns the answers that now count. The caller holds the Panel's mu.
+func (c *machineCount) take(a reply, all []*remote, writing bool) (counted []register.Votes) {
+	if a.votes == nil {
+		return nil
+	} else if c.heard == nil {
+		c.heard = map[string]bool{}
+	}
+	if c.heard[a.from.host] {
+		c.held = append(c.held, a.votes)
+	} else {
+		c.heard[a.from.host], counted = true, []register.Votes{a.votes}
+	}
+	machines := map[string]bool{}
+	for _, r := range all {
+		machines[r.host] = true
+	}
+	delete(machines, "") // never reached
+	quorum, write := register.Quorums(len(machines))
+	if writing {
+		quorum = write
+	}
+	if len(machines) < register.LeastWitnesses || len(c.heard) >= quorum {
+		counted, c.held = append(counted, c.held...), nil
+	}
+	return counted
 }
 
 // ask is nil if the call fails.
