@@ -12,7 +12,7 @@ An independent reading of the brief and the manual found 25 contradictions. Wher
 | 4 | Nobody is left without a plan, but a stock player gets 403 | The brief stands. On `index.m3u8` the edge falls to the lowest rung for the player. An address that names a higher rung can get neither that rung, by promise 4, nor another's bytes, by promise 2. |
 | 5 | Promise 5 is stated, and broken | Open. The wording stays, and the known issues have the cases. |
 | 6 | netem on up to 1,000 machines, but no delay or edges on many | Open. It is a feature of the drill, and needs a cluster to try. |
-| 7 | A fault never costs a right answer | T30-3 is mended. An edge that reaches no controller still admits a ticket that was revoked since, as promise 4 makes it. Open: a controller that is cut off accepts a sign-in that was ended since, and N-replays-2. |
+| 7 | A fault never costs a right answer | T30-3 is mended. An edge that reaches no controller still admits a ticket that was revoked since, as promise 4 makes it. Open: a controller that is cut off accepts a sign-in that was ended since ([N-desk-14](bugs/n-desk-14-sign-out-beyond-a-partition.md)), and N-replays-2. |
 | 8 | Reports, drains and revocations had no backup, and replays expired early | Mended. |
 | 9 | Replays did not play after a change in the number of rungs | Mended. |
 

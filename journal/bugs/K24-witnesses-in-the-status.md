@@ -4,11 +4,13 @@ An audit of the manual found that the status showed witnesses only as its own co
 
 **Fix.** Controllers tell each other whom they miss, and compare the addresses at which they reach the witnesses. Either is a warning in the verdict.
 
-**What is left.** N-witness-1: the machine still votes twice until it has one name. These were weighed, and not built:
+**N-witness-1 is mended in part.** Where controllers have reached four addresses or more, a second answer from one address counts only once a quorum of the addresses has answered. Each quorum is still one of the names, so controllers that resolve them differently agree. `TestBugAMachineWithTwoNamesMakesNoQuorumSmaller`
 
-- To refuse its second vote ends all drains in a venue of one or two machines with a name for each node.
-- To count fewer witnesses lets controllers that resolve names differently use quorums that do not meet.
-- A boot id would also find two addresses of one machine, but is shared by containers that are restored apart.
+The rest is open:
+
+- Three machines have no quorums that can spare one and have two in common. To refuse the second vote there ends all drains when one is down. A fourth machine would do, but only the venue file can add a witness for every controller at once, and it hides that one is needed.
+- Two addresses of one machine look like two machines. A boot id would find them, but is shared by containers that are restored apart.
+- The witnesses' word on plans, when controllers resume, is still counted by names.
 
 N-desk-11: `can-stop` still cannot see that an edge misses some subnets. No phone of those dials that edge until its link moves there, so there is nothing to see. A drain tries it safely.
 

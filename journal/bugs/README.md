@@ -392,7 +392,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [K10](K10-can-stop-and-a-silent-origin.md) | `can-stop` spared an origin that might have the only copy of a replay | Mended |
 | [K11](K11-restore-loses-drains.md) | A restore lost drains, revocations and the last report (also T44-1) | Mended |
 | [N-desk-11](K24-witnesses-in-the-status.md) | The status hid faults of witnesses | **Open** in part |
-| [N-witness-1](K24-witnesses-in-the-status.md) | A machine with two host names votes twice | **Open** |
+| [N-witness-1](K24-witnesses-in-the-status.md) | A machine with two host names votes twice | **Open** in part |
 | [T37-4](T37-4-cut-stops-two-controllers.md) | Two controllers that were cut apart did not resume | Mended |
 | [K6](K6-old-disk-and-clocks-that-went-back.md) | An old disk won if the clocks had gone back and no edge called | Mended |
 | [K31](K31-plan-under-dropped-roots.md) | An edge whose plan was signed under dropped roots had to be restarted | Mended |
@@ -593,7 +593,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |
 | [T54-3](T54-3-write-to-an-emptied-etcd.md) | A revocation was lost as an outside etcd came back empty | Mended |
 | [T54-1](T54-1-restore-beside-a-stale-witness.md) | A restore dropped drains and revocations that were in the backup | Mended |
-| [T54-2](T50-2-move-during-a-rollback.md) | A controller that had missed a move overwrote all that was confirmed since | Mended; **open** while it leads alone |
+| [T54-2](T58-1-copies-of-two-histories.md) | A controller that had missed a move overwrote all that was confirmed since | Mended; its old answers are **open** while it leads alone |
 | [T53-2](T53-2-password-stays-in-the-form.md) | After a sign-out the console's form still held the password | Mended |
 | [T54-4](T54-4-empty-disk-in-a-move.md) | A controller with an empty disk opened the new store before a move | Mended |
 | [T53-6](T53-6-monitor-stays-dead.md) | A camera's monitor at the replay desk stayed dead after a short drop | Mended |
@@ -610,8 +610,12 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T52-1](T52-1-cut-off-sender-of-an-overfull-link.md) | An overfull link stayed jammed after its sender was cut off | **Open** in part |
 | [N-playbook-1](n-playbook-1-moves-and-disks.md) | A move could take another node's disk, or leave a stopped origin's behind | Mended |
 | [N-link-15](n-link-15-empty-proof.md) | An event's empty proof was read in two ways | Mended |
-| [T55-1, T55-6](T55-1-faults-of-the-histories.md) | Faults in and beside the naming of histories | Mended, but T55-3 and T55-6 are **open** |
+| [T55-1, T55-6](T55-1-faults-of-the-histories.md) | Faults in and beside the naming of histories | Mended |
 | [N-link-16](n-link-16-two-links-after-an-outage.md) | With no plans, watchers of two overfull links lose places after an outage | **Open** |
 | [T57-1](T57-1-healed-fans-stay-dark.md) | A fan whose path had healed stayed dark on an idle wire | Mended |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, are dropped | Open |
 | [T59-1, -2, -4, -5](T59-2-playbook-and-disks.md) | The playbook deleted disks on its own machine, or left them behind with `stop_all` | Mended |
+| [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |
+| [N-witness-2](n-witness-2-write-that-was-passed-over.md) | A write was confirmed though the store never had it | Mended |
+| [N-link-17](n-link-17-wait-for-a-dead-edge.md) | After a short stop, controllers waited for an edge that had died before it | Mended |
+| [N-desk-14](n-desk-14-sign-out-beyond-a-partition.md) | A controller that is cut off takes a session that has ended since | **Open** |

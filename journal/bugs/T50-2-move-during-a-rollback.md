@@ -13,6 +13,6 @@ Independent tests of [the move](T44-3-move-to-a-used-store.md) found four faults
 
 **Cost.** Such a move needs an operator, and the controllers do not plan until then. To empty an embedded store raises the alert of lost plans once.
 
-**What is left.** With no witnesses, if a drain or the revocations are changed on both sides of a move that `kestrel resume` forced, or that an earlier release undid, the side with more changes stands (`TestBugADrainOnTheOldSideOfAForcedMoveIsKept`). Nothing tells the absent controller of the move while the others are off: they no longer have the old store's address, to leave a note there.
+Changes on both sides of a forced move are now [joined by their dates](T58-1-copies-of-two-histories.md), where the rest of T54-2 is.
 
 **Tests.** `TestBugAMoveDuringARollbackBringsNoUndoneDrainBack`, `TestBugACopyFromBeforeAMoveEmptiesNoStore`, `TestBugAnotherVenuesMoveDoesNotPassForThisOnes`, `TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork`.

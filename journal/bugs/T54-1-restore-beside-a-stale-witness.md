@@ -8,6 +8,6 @@ An independent test lost the three servers, and restored them by the manual. The
 
 **That first missed a store from older disks (T54-6),** whose notes were last week's. A note and a backup now have dates, which decide within one history. `TestBugABackupsDrainOverrulesAnOlderDisk`
 
-**Cost.** A drain takes one more write to the store.
+[Dates in the records](T58-1-copies-of-two-histories.md) have since replaced the notes.
 
 **Tests.** `TestBugABackupOverrulesAWitnessThatIsBehindIt`, `TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt`

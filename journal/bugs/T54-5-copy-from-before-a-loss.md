@@ -4,6 +4,6 @@ An independent test lost an outside etcd and two servers, restored them, and the
 
 **Cause.** The new store counted versions from 1. Histories were compared only in [a move](T50-2-move-during-a-rollback.md), and this store had the same name.
 
-**Fix.** They are compared whenever a copy is given. A store that has nothing of its own takes it. Otherwise that controller alone waits, and says what to do.
+**Fix.** They are compared whenever a copy is given. A store that has nothing of its own takes it. Otherwise that controller alone waits, and says what to do. Under the same name it now [joins its copy](T58-1-copies-of-two-histories.md) instead.
 
 **Test.** `TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince`

@@ -10,5 +10,4 @@ An independent test of [that mend](T50-2-move-during-a-rollback.md) and of [the 
 | T55-5 | A foreign copy held up every controller | The newest copy was chosen by epoch, across histories | A controller ignores the copies of other histories. `TestBugAForeignCopyHoldsUpOnlyItsOwnController` |
 | T55-7 | After the mend of T55-2, old disks' drains outranked a backup's | They counted as confirmed now | They have their copy's date. `TestBugABackupOverrulesAnOlderCopy` |
 
-**T55-3 and T55-6 are open.** A restore counts on from the store's versions, and not the backup's. So an older record with a higher version wins when a witness, or a controller of the same history, returns later.
-No mend has been tried. The likely one restores at the backup's version, which needs a write of the register that can skip versions. `TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup`
+T55-3 and T55-6 were mended by [dating each wish](T58-1-copies-of-two-histories.md), which also replaced the mends of T55-2 and T55-7.

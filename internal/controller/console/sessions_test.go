@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -56,5 +57,20 @@ func TestBugASignedOutCookieDoesNotReturnAtAFailover(t *testing.T) {
 	standby.refresh(t.Context(), store.Register())
 	if store.noMajority = true; standby.stands(t.Context(), store.Register(), session) {
 		t.Error("it stands again")
+	}
+}
+
+func TestBugAControllerThatIsCutOffTakesNoSessionThatHasEndedSince(t *testing.T) {
+	if knownbug.Fails(t, "N-desk-14", "still takes") {
+		return
+	}
+	store, session := &stadium{records: map[string]register.Record{}}, trust.SignIn{ID: "mine", Until: time.Now().Add(time.Hour)}
+	var leader, cutOff sessions
+	if !cutOff.stands(t.Context(), store.Register(), session) {
+		t.Fatal("it never stood")
+	}
+	rig.Must(t, leader.end(t.Context(), store.Register(), session))
+	if store.noMajority = true; cutOff.stands(t.Context(), store.Register(), session) {
+		t.Error("it still takes the session")
 	}
 }
