@@ -81,22 +81,7 @@ func Join(a, b *Count) *Count {
 	if a.Overran && !b.Overran && b.Ms() > a.Ms()/2 {
 		return b
 	}
-	return a.withLater(b)
-}
-
-// withLater adds another Count's periods that follow all of its own. Only those know when their time was.
-func (c *Count) withLater(other *Count) *Count {
-	_, untilMs, _ := c.extent()
-	sum := newCount(c.Event)
-	sum.Closed = c.Closed
-	sum.addSums(c)
-	for began, s := range other.Periods {
-		if 1000*began >= untilMs {
-			sum.All.add(s)
-			sum.period(1000 * began).add(s)
-		}
-	}
-	return sum
+	return a
 }
 
 // Retitle brings the replays' titles up to date. A camera keeps the one under which it was watched.
