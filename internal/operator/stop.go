@@ -191,8 +191,6 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 		case service.Name != name || service.State == Down:
 		case service.Dependents > 0 && (service.isDrained() || service.Drain == nil):
 			refuse("%s", service.stillNeeded())
-		case !service.isDrained() && service.Phones > 0 && len(s.Edges) > 1:
-			refuse("drain %s first: nothing shows that its fans can reach another edge", name)
 		case service.isDrained() && !service.SafeToStop:
 			refuse("%s is not safe to stop: its drain has not finished", name)
 		}
