@@ -143,7 +143,9 @@ func TestBugAReplicaThatWaitsEndsAtARestore(t *testing.T) {
 	r, ended := Embedded(n.DataDir, peer.New(n), linkless{}).etcd.(*replica), make(chan error, 1)
 	go func() { ended <- r.run(t.Context()) }()
 	<-r.opened
+	r.proof.mu.Lock() // the replica may be renaming it
 	defer os.Remove(r.proof.path)
+	r.proof.mu.Unlock()
 
 	change(restored)
 	if _, err := r.answerSurvey(t.Context(), nil); !errors.Is(err, errRestored) {
