@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/mdp/qrterminal/v3"
 	"rsc.io/qr"
 
@@ -49,8 +50,17 @@ func (c *qrCmd) Run() error {
 type revokeCmd struct {
 	operatorFlags
 	Subjects []string `arg:"" optional:"" name:"subject" help:"A ticket's subject, or a viewer's number from kestrel status. With none, the revoked are listed."`
-	Ticket   ticket   `help:"A whole ticket, or an address that holds one, in place of its subject."`
+	Ticket   tickets  `help:"A whole ticket, or an address that holds one, in place of its subject. It may be repeated."`
 	Undo     bool     `help:"Make the tickets good again."`
+}
+
+type tickets []ticket
+
+func (all *tickets) Decode(ctx *kong.DecodeContext) error {
+	var t ticket
+	err := t.Decode(ctx)
+	*all = append(*all, t)
+	return err
 }
 
 func (c *revokeCmd) Run(ctx context.Context) error {
@@ -62,8 +72,8 @@ func (c *revokeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Ticket != "" {
-		viewer, err := trust.HolderOf(string(c.Ticket))
+	for _, text := range c.Ticket {
+		viewer, err := trust.HolderOf(string(text))
 		if err != nil {
 			return fmt.Errorf("--ticket: %w", err)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/alecthomas/kong"
@@ -14,5 +15,13 @@ func TestATicketMayBeginWithAHyphen(t *testing.T) {
 				t.Errorf("%q gave %+v, and %v", args, c, err)
 			}
 		}
+	}
+}
+
+func TestBugRevokeTakesEveryTicketThatItIsGiven(t *testing.T) {
+	var c revokeCmd
+	_, err := kong.Must(&c).Parse([]string{"--dir", t.TempDir(), "--ticket", "-a,b", "--ticket=c", "--ticket", ""})
+	if want := (tickets{"-a,b", "c", ""}); err != nil || !slices.Equal(c.Ticket, want) {
+		t.Errorf("got %q and %v, want %q", c.Ticket, err, want)
 	}
 }

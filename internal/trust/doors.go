@@ -138,11 +138,21 @@ var errNoTicket = errors.New("that holds no ticket, or one that is cut short: gi
 
 // HolderOf is the viewer that is named by the subject of the ticket in some text, such as a page's or a playlist's address.
 func HolderOf(text string) (plan.ViewerID, error) {
-	var claims ticketClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(jwtWords.FindString(text), &claims); err != nil {
-		return 0, errNoTicket
+	var holders []plan.ViewerID
+	for _, words := range jwtWords.FindAllString(text, -1) {
+		var claims ticketClaims
+		if _, _, err := jwt.NewParser().ParseUnverified(words, &claims); err != nil {
+			return 0, errNoTicket
+		}
+		holders = append(holders, viewerCalled(claims.Subject))
 	}
-	return viewerCalled(claims.Subject), nil
+	switch holders = slices.Compact(holders); len(holders) {
+	case 0:
+		return 0, errNoTicket
+	case 1:
+		return holders[0], nil
+	}
+	return 0, errors.New("that holds the tickets of several viewers: give each by itself")
 }
 
 // ViewerNamed is the one that an operator means by a whole ticket, by a ticket's subject, or by a number from the status.
@@ -150,5 +160,9 @@ func ViewerNamed(text string) (plan.ViewerID, error) {
 	if text == "" || ticketWords.MatchString(text) {
 		return HolderOf(text)
 	}
-	return viewerCalled(text), nil
+	subjects, err := Subjects([]string{text})
+	if err != nil {
+		return 0, err
+	}
+	return viewerCalled(subjects[0]), nil
 }

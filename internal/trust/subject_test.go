@@ -31,3 +31,22 @@ func TestBugATicketIsRevokedByItsSubjectAsThatLooks(t *testing.T) {
 		}
 	}
 }
+
+func TestBugANameIsOneViewerAsItLooksOrAnError(t *testing.T) {
+	for _, name := range []string{"4711\r", "\ufeff4711", " 4711 "} {
+		if got, err := ViewerNamed(name); got != 4711 || err != nil {
+			t.Errorf("%q is viewer %d, and %v", name, got, err)
+		}
+	}
+	a, _ := openVenue(t)
+	one, _ := a.Ticket("1", time.Hour)
+	other, _ := a.Ticket("2", time.Hour)
+	if got, err := ViewerNamed(one + "\n" + one); got != 1 || err != nil {
+		t.Errorf("a ticket that is given twice is viewer %d, and %v", got, err)
+	}
+	for _, several := range []string{one + "\n" + other, "1\n2", "\r"} {
+		if got, err := ViewerNamed(several); err == nil {
+			t.Errorf("%q is viewer %d", several, got)
+		}
+	}
+}
