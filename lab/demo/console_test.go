@@ -148,6 +148,23 @@ func TestBugAMonitorOutlastsASeekThatNeverEnds(t *testing.T) {
 	c.await(t, `!stuck.seeking && stuck.currentTime > stuckAt + 2`)
 }
 
+// The test plays the origins' part: their dates say that the camera was off for 20 s before its second segment.
+func TestBugAMonitorHasNoPictureOfAHole(t *testing.T) {
+	c := openConsole(t)
+	c.do(t, "eval", `window.ask = fetch, fetch = async (url, request) => {
+		const response = await ask(url, request);
+		if (!String(url).endsWith("cameras") || !response.ok) return response;
+		const cameras = await response.json(), [{ dates, seqs }] = cameras, filmed = dates[0].filmed + 2000 * (seqs[1] - dates[0].seq);
+		if (seqs.length > 2) cameras[0].dates = [{ seq: seqs[0], filmed: filmed - 22000 }, { seq: seqs[1], filmed }], window.returned = filmed;
+		return Response.json(cameras);
+	}, window.slider = document.querySelector("#timeline input"), 0`)
+	c.await(t, `window.returned && slider.min < returned - 20000`)
+	c.do(t, "eval", `slider.valueAsNumber = returned - 10000, slider.oninput(), 0`)
+	c.awaitWords(t, ".monitor", "Main · no picture")
+	c.do(t, "eval", `slider.valueAsNumber = returned + 1000, slider.oninput(), 0`)
+	c.await(t, `monitors.innerText.trim() === "Main"`)
+}
+
 func TestBugTheDeskSaysWhatFansHave(t *testing.T) {
 	c := openConsole(t)
 	var goal string

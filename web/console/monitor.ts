@@ -135,7 +135,8 @@ export class Monitor {
     const atMs = nearestIn(buffered, wantedMs);
     // Its last picture could pass for live, so that is shown only to an operator who has stopped on it.
     const ranOut = Boolean(this.outage) && (playing || !this.dated) && wantedMs > heldMs - IN_HAND_MS - SEGMENT_MS;
-    const missing = ranOut || !(Math.abs(atMs - wantedMs) < JUMP_MS);
+    const wasOff = this.dated && Math.abs(filmedAt(this.camera.dates!, wantedMs + this.zeroMs) - instant) >= JUMP_MS;
+    const missing = ranOut || wasOff || !(Math.abs(atMs - wantedMs) < JUMP_MS);
     const undated = this.dated && filmedAt(this.camera.dates!, atMs + this.zeroMs) === 0;
     const unsure = this.dated && !undated && this.isUnsure(wantedMs + this.zeroMs);
     const aside = !this.dated ? " · live only" : this.isDoubted(atMs + this.zeroMs) ? " · may be out of step" : "";
