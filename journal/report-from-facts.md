@@ -31,7 +31,7 @@ A stadium that busy was not measured, and would take over a core. Brief reports 
 
 ## The exact limits
 
-- If all controllers are down at once, viewings that end meanwhile are missing. One that goes on is made up at up to twice the time that passes.
+- While an edge hears no controller, [it keeps the viewings that end](bugs/T60-2-ends-that-nobody-heard.md). They, and one that goes on, are made up at up to twice the time that passes.
 - While a controller is away the others keep up to 400,000 marks, for up to three hours. What it brings from before those counts in full, but not in the peaks. If it brings an event that began before them, their viewing stays in the old one.
 - A phone that vanishes without a word leaves out its last second, on average.
 - One ticket counts for at most two screens and one viewing in 2 s, after a burst of 120. Across a split, its last 32 players and 512 viewings are kept. An event counts at most 500,000 tickets.

@@ -619,3 +619,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-witness-2](n-witness-2-write-that-was-passed-over.md) | A write was confirmed though the store never had it | Mended |
 | [N-link-17](n-link-17-wait-for-a-dead-edge.md) | After a short stop, controllers waited for an edge that had died before it | Mended |
 | [N-desk-14](n-desk-14-sign-out-beyond-a-partition.md) | A controller that is cut off takes a session that has ended since | **Open** |
+| [T59-6](T59-6-revoked-and-playing.md) | A revocation by the API, or of several tickets, was confirmed and missed its ticket | Mended |
+| [T59-7](T59-7-ops-on-loopback.md) | The manual did not say that `ops` may listen on loopback | Mended in the manual |
+| [T60-2](T60-2-ends-that-nobody-heard.md) | The report lost viewings that ended while an edge heard no controller | Mended |
+| [T61-1](T61-1-desk-in-a-hole.md) | In a camera's hole, its monitor showed another instant | Mended |

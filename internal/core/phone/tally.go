@@ -12,9 +12,6 @@ import (
 // toldEnded is how many tallies tell of a viewing's end, in case some are lost.
 const toldEnded = 3
 
-// retoldFor is well under the hour for which controllers remember a fan of the last event.
-const retoldFor = 15 * time.Minute
-
 // tallier counts what the fan has seen, for the report of the night. All of a viewing's time is either played or waited.
 type tallier struct {
 	session  uint32
@@ -82,7 +79,7 @@ func (t *tallier) forget() {
 
 // welcomed has the viewings that have lately ended told once more.
 func (t *tallier) welcomed(now time.Duration) {
-	for n := len(t.told); n > 0 && len(t.viewings) < plan.MaxTallied && now < t.told[n-1].until+retoldFor; n-- {
+	for n := len(t.told); n > 0 && len(t.viewings) < plan.MaxTallied && now < t.told[n-1].until+proto.RetoldFor; n-- {
 		t.first, t.viewings, t.told = t.first-1, slices.Insert(t.viewings, 0, t.told[n-1]), t.told[:n-1]
 	}
 }

@@ -2,6 +2,7 @@ package proto
 
 import (
 	"math"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -10,6 +11,9 @@ func init() { register[Tally]() }
 
 // TallyEvery is the longest that a phone which is watching waits before its next Tally.
 const TallyEvery = plan.SegmentTime
+
+// RetoldFor is how long after its end a viewing may be told again. It is well under the hour for which controllers remember a fan of the last event.
+const RetoldFor = 15 * time.Minute
 
 // Tally goes in the frame of a Report while the phone sends any, and so costs a radio no turn of its own. The link passes it on.
 type Tally struct{ Tally plan.Tally }
