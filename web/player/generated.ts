@@ -70,6 +70,7 @@ export const MAX_LINK_FRAME = 524288;
 export const MAX_WISHES = 4;
 export const NO_CEILING = 1600;
 export const TALLY_EVERY = 2000000000;
+export const RETOLD_FOR = 900000000000;
 export const SECRET_END = "~";
 export const MOST_QUIET = 500000000;
 export const REPAIR_TIME = 200000000;
@@ -89,7 +90,6 @@ export const REPORT_WITHIN = 531250000;
 export const RESTING_REPORT = 1062500000;
 export const SETTLE_TIME = 8000000000;
 export const TOLD_ENDED = 3;
-export const RETOLD_FOR = 900000000000;
 export const LINGER = 4000000000;
 
 export const CONNECT_WITHIN = 250000000;
