@@ -16,6 +16,8 @@ import (
 //
 // Those whom the last plan placed come first. A place counts as the lowest rung, less what its viewer could have had and has left,
 // as when a phone takes most from another link. So a viewer who gets too little, for whatever reason, makes no room for another.
+// That is the safe side for giving a place, but not for taking one back: phones that run dry count whole on each of their links. So those lose
+// theirs a few at a time, until the link keeps up. A viewer who has lost a place keeps its rank, and no newcomer passes it on a wire.
 // Edges know nothing of each other's order, so the places of one that falls silent go to no newcomer until its fans have had time to follow.
 // Nor do those of fans who have just left an edge that hears no other, since one of those may be serving them.
 
@@ -27,10 +29,23 @@ const (
 	// shortFor is how long a place outlasts a lack of room. The link's estimate may have dipped, or another edge's claims still count a phone that has left it.
 	shortFor = plan.GrantLife
 	// needyWithin is the deadline under which seniority counts. It is earlier than a phone turns to another link, which costs both the bytes.
+	// It is doubled while some place is not settled, since links that take in a rush each guess that the others will serve it too.
 	needyWithin = 4 * proto.RepairTime
+	// One in oustedShare of the viewers who have other links too can lose a place in each oustEvery, and at least one.
+	oustedShare, oustEvery = 64, plan.SegmentTime / 2
 	// reserve is the part of the link that a new place must leave free. It has to leave most of that for placeLife, and is then settled.
 	reserve = 1.0 / plan.ReserveShare
 )
+
+// places is what a link keeps while it gives them.
+type places struct {
+	wanted bool // by a viewer who has come since the last tick
+	// behindUntil is a segment after a viewer with a place last ran dry.
+	behindUntil time.Duration
+	// oustsAt is the earliest that more of the viewers with other links may lose their places.
+	oustsAt   time.Duration
+	unsettled bool // some place is, as of the last review
+}
 
 // seat is what a link knows of a viewer's place.
 type seat struct {
@@ -55,16 +70,16 @@ type seat struct {
 	sent, unused time.Duration
 }
 
-// keep gives a place, or renews it. One that was lost a moment ago keeps its age.
+// keep gives a place, gives it back, or renews it.
 func (s *seat) keep(now time.Duration) {
-	if s.until == 0 || now >= s.until+placeLife {
+	if s.until == 0 {
 		s.since = max(now, s.yieldsUntil)
 	}
-	s.until, s.planned, s.refused, s.away = now+placeLife, s.planned && now < s.until, false, false
+	s.until, s.refused, s.away = now+placeLife, false, false
 }
 
 func (s *seat) refuse(now time.Duration) {
-	s.until, s.since, s.planned, s.refused, s.away = min(s.until, now), cmp.Or(s.since, now), false, true, false
+	s.until, s.since, s.refused, s.away = min(s.until, now), cmp.Or(s.since, now), true, false
 }
 
 // bring is for a viewer who comes from another edge or link, and is playing. When an edge dies, those who waited there dial the next one
@@ -125,7 +140,7 @@ func (l *Link) refusesPlace(now time.Duration, v *viewer) bool {
 // askForPlace follows a subscription, so that a newcomer is sent nothing before the link has decided.
 func (l *Link) askForPlace(now time.Duration, p *Path) {
 	if s := &p.viewer.seat; s.since == 0 && p.wishes.feed != "" && l.givesPlaces(now) {
-		l.placeWanted, s.known = true, s.known || p.wishes.take == 0 && !p.isScout()
+		l.places.wanted, s.known = true, s.known || p.wishes.take == 0 && !p.isScout()
 		if p.isPhone() && p.wishes.take != 0 {
 			s.yieldsUntil = now + returnsWithin
 		}
@@ -138,9 +153,9 @@ func (l *Link) reviewPlaces(now time.Duration) {
 		return
 	}
 	if slices.ContainsFunc(l.queue, func(p *Path) bool { return p.runsDry(now) && !p.viewer.seat.refused }) {
-		l.behindUntil = now + plan.SegmentTime
+		l.places.behindUntil = now + plan.SegmentTime
 	}
-	keepsUp := now >= l.behindUntil // whatever the sum, which buffers that are being filled overstate
+	keepsUp := now >= l.places.behindUntil // whatever the sum, which buffers that are being filled overstate
 	whole, free := l.rooms()
 	var holders, ousted, others []*viewer
 	departed, alone := room{}, l.hearsNoEdge(now) // the first is negative
@@ -164,14 +179,19 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			s.unused, s.since, others = s.evenlyUnused(), cmp.Or(s.since, now), append(others, v)
 		}
 	}
-	awaited := l.guest.others.LapsedKbps
-	for _, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
+	awaited, spared := l.guest.others.LapsedKbps, len(holders)
+	if l.places.unsettled = false; now >= l.places.oustsAt {
+		spared -= 1 + len(holders)/oustedShare
+	}
+	for i, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
 		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
 		holds := now < s.until
 		if holds && now < s.broughtUntil {
 			awaited = max(0, awaited-(free.kbps-left.kbps))
 		}
-		switch settled := holds && (s.planned || now >= s.since+placeLife); {
+		settled := holds && (s.planned || now >= s.since+placeLife)
+		l.places.unsettled = l.places.unsettled || holds && !settled
+		switch {
 		case s.until == 0 && !(room{left.kbps + departed.kbps - awaited, left.air + departed.air}).has(reserve, whole):
 			s.refuse(now)
 		case left.has(reserve, whole), holds && (keepsUp || left.has(reserve*3/4, whole)), settled && left.has(0, whole):
@@ -179,8 +199,13 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			free = left
 		case settled && now < s.until-placeLife+shortFor:
 			free = left
+		case settled && i < spared && s.links > 1 && left.has(float64(1-2*s.links), whole): // the link's estimate may have dipped by half, too
+			s.until, free = now+placeLife-shortFor, left
 		default:
-			s.refuse(now)
+			if s.refuse(now); settled {
+				l.places.oustsAt = now + oustEvery
+			}
+			awaited += free.kbps - left.kbps
 		}
 		if s.refused != refused {
 			l.entitle(now, v)
@@ -261,8 +286,12 @@ func (v *viewer) watches(now time.Duration) bool {
 // seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil. So it is the last to come who pay
 // for a burst on a full link, or for a place that was counted too low.
 func (l *Link) seniorInNeed(now time.Duration) (senior *Path) {
+	within := needyWithin
+	if l.places.unsettled {
+		within *= 2
+	}
 	for _, p := range l.queue {
-		if p.next.due > now+needyWithin {
+		if p.next.due > now+within {
 			break
 		}
 		v := p.viewer

@@ -122,7 +122,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 		v.seat.planned, v.seat.known = true, true
 	} else if granted || l.turnsAway(now, v.id) {
 		v.seat.refuse(now)
-		v.seat.known = true
+		v.seat.planned, v.seat.known = false, true
 	}
 	if l.refusesPlace(now, v) {
 		full, v.level = true, -1
