@@ -19,7 +19,7 @@ import (
 // That is the safe side for giving a place, but not for taking one back: phones that run dry count whole on each of their links. So those lose
 // theirs a few at a time, until the link keeps up. A viewer who has lost a place keeps its rank, and no newcomer passes it on a wire.
 // Edges know nothing of each other's order, so the places of one that falls silent go to no newcomer until its fans have had time to follow.
-// Nor do those of fans who have just left an edge that hears no other, since one of those may be serving them.
+// Nor do those of fans who leave an edge that hears no other just after its last plan, since another edge may have plans and be serving them.
 
 const (
 	// unusedSlots is the memory of what a viewer leaves: two segments.
@@ -33,6 +33,8 @@ const (
 	needyWithin = 4 * proto.RepairTime
 	// One in oustedShare of the viewers who have other links too can lose a place in each oustEvery, and at least one.
 	oustedShare, oustEvery = 64, plan.SegmentTime / 2
+	// findsPlansWithin is how long after an edge's last plan its phones take to move to one that has plans, if there is any.
+	findsPlansWithin = 5 * plan.GrantLife
 	// reserve is the part of the link that a new place must leave free. It has to leave most of that for placeLife, and is then settled.
 	reserve = 1.0 / plan.ReserveShare
 )
@@ -159,10 +161,11 @@ func (l *Link) reviewPlaces(now time.Duration) {
 	whole, free := l.rooms()
 	var holders, ousted, others []*viewer
 	departed, alone := room{}, l.hearsNoEdge(now) // the first is negative
+	soughtUntil := max(l.startedAt, l.control.born) + findsPlansWithin
 	for _, v := range l.viewers {
 		switch s := &v.seat; {
 		case !v.watches(now):
-			if alone && v.hasMovedOn(now) {
+			if alone && v.hasMovedOn(now) && v.hungUpAt() < soughtUntil {
 				departed = l.without(departed, v)
 			}
 		case s.away && v.playing:
@@ -264,6 +267,9 @@ func (v *viewer) measurePlace(now time.Duration) {
 		s.unused += (plan.Slot - used - s.unused) / unusedSlots
 	}
 }
+
+// hungUpAt is when its last connection ended.
+func (v *viewer) hungUpAt() time.Duration { return v.returnsBy - returnsWithin }
 
 // hasMovedOn tells whether the viewer has hung up while it played, with no goodbye.
 func (v *viewer) hasMovedOn(now time.Duration) bool {

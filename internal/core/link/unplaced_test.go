@@ -91,3 +91,23 @@ func TestBugWeakPathsThatLeaveAWireIdleCrowdOutNoFan(t *testing.T) {
 		t.Error("the last to come gets nothing")
 	}
 }
+
+func TestBugAnEdgeThatHasLongBeenAloneFreesThePlacesOfKilledAppsAtOnce(t *testing.T) {
+	t.Parallel()
+	b := oneOfThree(t)
+	var ears []*ear
+	for id := range plan.ViewerID(2 * benchKbps / ladder[0]) {
+		ears = append(ears, b.arrive(id, plan.Starting))
+	}
+	b.wait(12 * time.Second)
+	for _, e := range ears {
+		if !e.waits() {
+			e.report(plan.Playing)
+		}
+		e.leave()
+	}
+	newcomer := b.arrive(1000, plan.Starting)
+	if b.wait(time.Second); newcomer.waits() {
+		t.Error("a newcomer waits on an idle link")
+	}
+}
