@@ -66,9 +66,6 @@ func TestBugAnOutageOfTheVideoFreesNoPlace(t *testing.T) {
 
 func TestBugNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-16", "these watchers stall") {
-		return
-	}
 	heldUp := [2]time.Duration{zero + 22*time.Second, zero + 30*time.Second}
 	for evening := 0; evening < 16 && !t.Failed(); evening++ {
 		watched{watchers: 40, overS: 1, fromS: 36, heldUp: heldUp}.play(t, crowded(2, 40, 80, 9+float64(evening)/16), noControllersFrom(15)...)
