@@ -179,7 +179,7 @@ func (l *Link) share(now time.Duration) {
 	var others plan.Kbps
 	passed := min(now-l.tickedAt, plan.Slot)
 	if !l.borrows() {
-		others = min(l.leftToGuests(now)+l.passes.awayKbps, l.wire.Kbps().Payload()) + l.callKbps(now)
+		others = min(l.leftToGuests(now)+l.elsewhereKbps(), l.wire.Kbps().Payload()) + l.callKbps(now)
 	} else if own := plan.RateOf(l.guestBytes(), loan.SharedSlots*plan.Slot); l.guest.lent > own {
 		l.guest.repay((l.guest.lent - own).Bytes(passed))
 		if l.guest.lent < l.guest.steady {

@@ -24,7 +24,7 @@ func (g *guest) planless() plan.Kbps { return min(g.lends, g.others.LowestKbps) 
 
 // usable is what is bookable and not taken by the guests' phones that have no grants.
 func (l *Link) usable() plan.Kbps {
-	return max(0, l.bookable()-l.guest.unplanned-l.guest.planless()-l.passes.awayKbps)
+	return max(0, l.bookable()-l.guest.unplanned-l.guest.planless()-l.elsewhereKbps())
 }
 
 // overdue tells whether the edge should have had a newer plan.
@@ -40,6 +40,7 @@ func (l *Link) reviewLoan(now time.Duration) {
 	}
 	g, capacity, away := &l.guest, l.wire.MostDeclarable(), l.passes.awayKbps
 	g.others, g.lends = l.Claims.On(now, l.ID, capacity, l.Edge), 0
+	l.reviewTakeover(now)
 	g.uncounted = l.Claims.Heard(now, loan.Unaware) > 0
 	g.yields = l.asks(now) && !l.ledger.Fresh(now) && (g.others.AskedKbps > 0 || l.overdue(now) && g.others.KeptKbps > 0)
 	switch {
@@ -74,6 +75,9 @@ func (l *Link) Claim(now time.Duration) loan.Claim {
 		c.LowestKbps, c.NeedKbps = lowest+away, wanted+away
 	} else {
 		c.Backup, c.KeepsKbps = l.control.placement.Backup, l.guest.offered
+	}
+	if !c.Asks && !l.Guest() {
+		c.LowestKbps, _ = l.need(now)
 	}
 	if !l.borrows() {
 		c.KeepsKbps = l.wire.MostDeclarable() - l.leftToGuests(now)

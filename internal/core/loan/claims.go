@@ -32,7 +32,8 @@ type Claim struct {
 	// Asks says that no plan tells it what it may send. If one does, Backup is the link's.
 	Asks   bool        `json:"asks,omitempty"`
 	Backup plan.EdgeID `json:"backup"`
-	// KeepsKbps is what it may send, unless a guest's own part is more. The others are as in plan.Status.
+	// KeepsKbps is what it may send, unless a guest's own part is more. The others are as in plan.Status, if it asks.
+	// A sender that does not gives LowestKbps for its successor.
 	KeepsKbps  plan.Kbps `json:"keeps_kbps"`
 	LowestKbps plan.Kbps `json:"lowest_kbps"`
 	NeedKbps   plan.Kbps `json:"need_kbps"`
