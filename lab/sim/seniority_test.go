@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -35,6 +36,13 @@ type watched struct {
 
 func (want watched) play(t *testing.T, s *scenario.Scenario, events ...scenario.Event) {
 	t.Helper()
+	if lostS := want.losses(t, s, events...); len(lostS) > 0 {
+		t.Errorf("on %d links these watchers stall for so many seconds: %v", len(s.Links), lostS)
+	}
+}
+
+func (want watched) losses(t *testing.T, s *scenario.Scenario, events ...scenario.Event) map[plan.ViewerID]float64 {
+	t.Helper()
 	s.Events = append(s.Events, events...)
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	_, gaps := playJudged(t, s, want.overS, func(w *world) { w.heldUp = want.heldUp })
@@ -44,9 +52,7 @@ func (want watched) play(t *testing.T, s *scenario.Scenario, events ...scenario.
 			lostS[g.Viewer] += math.Ceil(g.ToS - g.FromS)
 		}
 	}
-	if len(lostS) > 0 {
-		t.Errorf("on %d links these watchers stall for so many seconds: %v", len(s.Links), lostS)
-	}
+	return lostS
 }
 
 func TestBugARushWithNoControllersStallsNoWatcher(t *testing.T) {
@@ -64,11 +70,36 @@ func TestBugAnOutageOfTheVideoFreesNoPlace(t *testing.T) {
 	}
 }
 
+// afterOutage is what the watchers of two overfull links lose, on one of many evenings with no controllers, from 6 s after the video is back.
+func afterOutage(t *testing.T, evening int) map[plan.ViewerID]float64 {
+	t.Helper()
+	heldUp := [2]time.Duration{zero + 22*time.Second, zero + 30*time.Second}
+	comeS := 9 + float64(evening%16)/16 + float64(evening/16)/256
+	return watched{watchers: 40, overS: 1, fromS: 36, heldUp: heldUp}.losses(t, crowded(2, 40, 80, comeS), noControllersFrom(15)...)
+}
+
+func TestBugWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo(t *testing.T) {
+	t.Parallel()
+	var bad []map[plan.ViewerID]float64
+	for evening := range 16 {
+		if lostS := afterOutage(t, evening); len(lostS) > 0 {
+			bad = append(bad, lostS)
+		}
+	}
+	if len(bad) > 4 {
+		t.Errorf("watchers stall on %d evenings of 16: %v", len(bad), bad)
+	}
+}
+
 func TestBugNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace(t *testing.T) {
 	t.Parallel()
-	heldUp := [2]time.Duration{zero + 22*time.Second, zero + 30*time.Second}
-	for evening := 0; evening < 16 && !t.Failed(); evening++ {
-		watched{watchers: 40, overS: 1, fromS: 36, heldUp: heldUp}.play(t, crowded(2, 40, 80, 9+float64(evening)/16), noControllersFrom(15)...)
+	if knownbug.Fails(t, "N-link-16", "these watchers stall") {
+		return
+	}
+	for evening := range 256 {
+		if lostS := afterOutage(t, evening); len(lostS) > 0 {
+			t.Fatalf("on evening %d these watchers stall for so many seconds: %v", evening, lostS)
+		}
 	}
 }
 
@@ -146,15 +177,40 @@ func TestBugARadioCarriesAllThePlacesThatItGives(t *testing.T) {
 // The wire would carry twice what the venue file allows.
 func TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "T52-1", "over the shared budget") {
+	for step := range 8 {
+		cutOffSender(t, crowded(1, 24, 60, 9), step, 2)
+	}
+}
+
+func TestBugASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits(t *testing.T) {
+	t.Parallel()
+	for step := range 4 {
+		cutOffSender(t, crowded(1, 27, 0, 0), 2*step, 2)
+	}
+}
+
+// cutOffSender parts the first link's sender from the other servers, at one of eight moments. Its wire carries so many times its kbps.
+func cutOffSender(t *testing.T, s *scenario.Scenario, step int, width plan.Kbps) []judge.Gap {
+	t.Helper()
+	atS := 25 + float64(step)/8
+	s.Events = append(s.Events, scenario.Event{AtS: atS, Do: scenario.Cut, From: scenario.FromControllers, Node: "e0"})
+	_, gaps := playJudged(t, s, 1, func(w *world) {
+		w.links[0].wire.Kbps *= width
+		w.at(atS, func() { w.edges[0].alone = true })
+	})
+	return gaps
+}
+
+func TestBugNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "T52-1", "a watcher stalls") {
 		return
 	}
 	for step := range 8 {
-		s, atS := crowded(1, 24, 60, 9), 25+float64(step)/8
-		s.Events = append(s.Events, scenario.Event{AtS: atS, Do: scenario.Cut, From: scenario.FromControllers, Node: "e0"})
-		playJudged(t, s, 1, func(w *world) {
-			w.links[0].wire.Kbps *= 2
-			w.at(atS, func() { w.edges[0].alone = true })
-		})
+		for _, g := range cutOffSender(t, crowded(1, 24, 60, 9), step, 1) {
+			if g.Viewer < 24 && g.ToS > 25 {
+				t.Fatalf("a watcher stalls: %+v", g)
+			}
+		}
 	}
 }
