@@ -202,7 +202,7 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 		if c.sessions[s.peer.Edge] == s {
 			sent := s.clock.Observe(arrived, b.Clock)
 			c.intake.TakeBatch(arrived, sent, s.peer.Edge, b, venue)
-			c.intake.TakeGoodbyes(arrived, sent, goodbyes)
+			c.intake.TakeGoodbyes(arrived, sent, s.peer.Edge, goodbyes)
 			c.noteTraffic(s.peer.Edge, b, len(reports) > 0)
 		} else if s.rival {
 			c.reviewRival(s, listedHosts)

@@ -41,9 +41,10 @@ func (e *evening) CutOffFrom(link plan.LinkID) int {
 	return byLink[link].CutOff
 }
 
+// goodbye is told by edge 100.
 func (e *evening) goodbye(ago time.Duration, viewers ...plan.ViewerID) {
 	for _, viewer := range viewers {
-		e.TakeGoodbyes(e.now, e.now, []proto.Goodbye{{Viewer: viewer, Ago: ago}})
+		e.TakeGoodbyes(e.now, e.now, 100, []proto.Goodbye{{Viewer: viewer, Ago: ago}})
 	}
 }
 

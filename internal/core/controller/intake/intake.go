@@ -69,7 +69,8 @@ type Intake struct {
 	sorted, newcomers []*entry
 	taken             int
 	silences          silence.Book
-	shards            []shard // TakeReports's
+	partings          map[parting]goodbye // those whose last reports may have yet to expire
+	shards            []shard             // TakeReports's
 
 	lastBatch, settledAt time.Duration
 	// The edges that were heard when a short silence began, at silentFrom, are waited for until missedUntil.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // cutOffAfterMove has ten phones hang up at an edge that works, which takes that for goodbyes. They watch at another for some time, and then lose their link.
@@ -33,7 +33,25 @@ func TestAGoodbyeToAnEdgeThatThePhoneHadLeftExcusesNoLaterSilence(t *testing.T) 
 }
 
 func TestBugFansWhoLoseTheirLinkJustAfterAChangeOfEdgeAreCutOff(t *testing.T) {
-	if !knownbug.Fails(t, "N-link-14", "only 0 are cut off") {
-		cutOffAfterMove(t, plan.Slot, false)
+	cutOffAfterMove(t, plan.Slot, false)
+	cutOffAfterMove(t, plan.Slot, true)
+}
+
+func TestAGoodbyeCoversTheReportsThatItsEdgeHasYetToPassOn(t *testing.T) {
+	for _, late := range []time.Duration{0, plan.Slot, time.Minute} {
+		e := new(evening)
+		e.watch(time.Minute, 100, 1)
+		left := e.now
+		if late == 0 {
+			e.goodbye(0, 0)
+		}
+		e.watch(2*plan.Slot, 100, 1)
+		if e.watch(late, 100, 0); late > 0 {
+			e.goodbye(e.now-left, 0)
+		}
+		e.watch(2*reportLife, 100, 0)
+		if all, _ := e.Silent(e.now); all != (silence.Count{}) {
+			t.Errorf("told %v late: %+v", late, all)
+		}
 	}
 }

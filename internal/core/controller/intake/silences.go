@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,14 +13,37 @@ import (
 // When a viewer's report expires, it has either said goodbye or fallen silent (package silence). The end of a connection is no goodbye,
 // since a phone also hangs up to dial again, and an edge gives up those that it does not hear.
 
-// passedOnWithin is how long after its goodbye an edge may still pass on a phone's last report.
+// passedOnWithin is how long after its goodbye an edge may still pass on a phone's last report. That excuses no report at another edge:
+// the phone may have hung up only to go there.
 const passedOnWithin = 2 * plan.Slot
 
+// parting names a viewer's goodbye at one edge.
+type parting struct {
+	viewer plan.ViewerID
+	edge   plan.EdgeID
+}
+
+// goodbye was said at some time, and taken in at another.
+type goodbye struct{ at, takenAt time.Duration }
+
+// maxPartings bounds those that are kept, since a stolen edge may make viewers up.
+const maxPartings = 8 * proto.MaxGoodbyes
+
 // TakeGoodbyes takes in those that an edge has sent at some time.
-func (in *Intake) TakeGoodbyes(now, sent time.Duration, goodbyes []proto.Goodbye) {
+func (in *Intake) TakeGoodbyes(now, sent time.Duration, edge plan.EdgeID, goodbyes []proto.Goodbye) {
+	if in.partings == nil {
+		in.partings = map[parting]goodbye{}
+	}
 	for _, g := range goodbyes {
-		if in.viewers[g.Viewer] != nil || in.silences.IsSilent(g.Viewer) || g.Ago < reportLife { // its first report may still wait its turn
-			in.silences.Account(now, g.Viewer, sent-max(0, g.Ago)+passedOnWithin)
+		at := sent - max(0, g.Ago)
+		switch silentAt, silent := in.silences.SilentAt(g.Viewer); {
+		case silent && silentAt == edge:
+			in.silences.Account(now, g.Viewer, at+passedOnWithin)
+		case silent || in.viewers[g.Viewer] != nil || g.Ago < reportLife: // its first report may still wait its turn
+			in.silences.Account(now, g.Viewer, at)
+			if len(in.partings) < maxPartings {
+				in.partings[parting{g.Viewer, edge}] = goodbye{at, now}
+			}
 		}
 	}
 }
@@ -64,6 +88,9 @@ func (e *entry) accountedUntil(left bool) time.Duration {
 // noteSilences is given the viewers whose reports have just expired, while those still count for their links.
 func (in *Intake) noteSilences(now time.Duration, expired []*entry) {
 	for _, e := range expired {
+		if g, parted := in.partings[parting{e.viewer, e.via.edge}]; parted {
+			in.silences.Account(now, e.viewer, g.at+passedOnWithin)
+		}
 		if e.report.Phase == plan.Idle || !sealed(e.report) && in.hasStopped(now, e) {
 			in.silences.Account(now, e.viewer, e.accountedUntil(true))
 			continue
@@ -74,6 +101,7 @@ func (in *Intake) noteSilences(now time.Duration, expired []*entry) {
 			EdgeSpoke: via.Alive(now) && in.edges[via.Edge].backAt <= e.heard+lateAfter,
 		}, Quota(via.Serves))
 	}
+	maps.DeleteFunc(in.partings, func(_ parting, g goodbye) bool { return now > g.takenAt+2*reportLife })
 	in.silences.Prune(now)
 }
 

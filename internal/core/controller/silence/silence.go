@@ -174,9 +174,12 @@ func (b *Book) Account(now time.Duration, viewer plan.ViewerID, until time.Durat
 	}
 }
 
-// IsSilent tells whether a fan's silence stands.
-func (b *Book) IsSilent(viewer plan.ViewerID) bool {
-	return b.standing[viewer] != nil
+// SilentAt tells whether a fan's silence stands, and which edge passed on its last report.
+func (b *Book) SilentAt(viewer plan.ViewerID) (plan.EdgeID, bool) {
+	if s := b.standing[viewer]; s != nil {
+		return s.Edge, true
+	}
+	return 0, false
 }
 
 // Silent yields the fans whose silences stand.
