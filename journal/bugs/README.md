@@ -600,7 +600,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-link-12](n-link-12-short-stop-drops-edges.md) | After a short stop, the leader planned without edges that were dialling again | Mended |
 | [T51-3](T51-3-places-of-a-silent-edge.md) | With no controllers, fans who had waited took the places of a dead edge's watchers | Mended for one link, but for 1 evening in 160 |
 | [N-link-13](n-link-13-higher-rungs-beside-a-lone-edge.md) | A sender keeps its higher rungs beside an edge that it cannot hear | **Open** |
-| [N-link-14](n-link-14-goodbye-at-a-change-of-edge.md) | A change of edge excuses a silence that begins within a second | **Open** |
+| [N-link-14](n-link-14-goodbye-at-a-change-of-edge.md) | A change of edge excuses a silence that begins within a second | Mended |
 | [N-trust-2 to -8](n-trust-2-what-is-not-defended.md) | Gaps of the threat model that had no test | **Open** |
 | [T54-5](T54-5-copy-from-before-a-loss.md) | A controller that returned after a restore overwrote what had been confirmed since | Mended |
 | [T54-7](T54-7-restored-report-stays.md) | A restored report kept viewers' numbers for good | Mended |
@@ -611,8 +611,9 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-playbook-1](n-playbook-1-moves-and-disks.md) | A move could take another node's disk, or leave a stopped origin's behind | Mended |
 | [N-link-15](n-link-15-empty-proof.md) | An event's empty proof was read in two ways | Mended |
 | [T55-1, T55-6](T55-1-faults-of-the-histories.md) | Faults in and beside the naming of histories | Mended |
-| [N-link-16](n-link-16-two-links-after-an-outage.md) | With no plans, watchers of two overfull links lose places after an outage | **Open** |
+| [N-link-16](n-link-16-two-links-after-an-outage.md) | With no plans, watchers of two overfull links lose places after an outage | **Open** in part |
 | [T57-1](T57-1-healed-fans-stay-dark.md) | A fan whose path had healed stayed dark on an idle wire | Mended |
+| [T57-4](T57-4-killed-apps-at-a-lone-edge.md) | At a lone edge, killed apps kept their places for 32 s | Mended, but for the first 10 s of the fault |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, are dropped | Open |
 | [T59-1, -2, -4, -5](T59-2-playbook-and-disks.md) | The playbook deleted disks on its own machine, or left them behind with `stop_all` | Mended |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |

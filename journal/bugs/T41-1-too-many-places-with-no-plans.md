@@ -47,6 +47,8 @@ Counting a guest's phones in its claims only for what they take ended a swing be
 The commit "link: try keeping lost places from newcomers, at every edge" also gave no new place while a watcher waited at any edge. That left 31 evenings and 2,798 s. It was taken out, since one weak phone that never fits would shut out all newcomers.
 In a trace, the dead edge's link carried two thirds of its rate for 2 s. Phones then asked both links for the same parts, so each counted as a whole place on both, and a third of the watchers no longer fitted.
 
+[N-link-16's mend](n-link-16-two-links-after-an-outage.md) halved the watchers' seconds on 40 evenings whose plans had ended earlier, from 4,541 to about 2,200. Some watcher still stalls on each, since edges know nothing of each other's order.
+
 ## Tests
 
 `lab/sim/seniority_test.go`. It also has the death of an edge on an overfull link with plans, in which no watcher lost its place.

@@ -19,8 +19,30 @@
 
 The tester's script, at 3 Mbit/s, gave 1.39 and 1.49 before, and 1.26 and 1.24 after.
 
-**Cost.** Beside a crowd that does not fit, some room stays unused until the plan fills it. At a last server with no plans, an app that is killed keeps its place for 32 s.
+**Cost.** Beside a crowd that does not fit, some room stays unused until the plan fills it. Killed apps kept their places too, which is [T57-4](T57-4-killed-apps-at-a-lone-edge.md).
 
-**Open.** 1.25 is still exceeded for a moment, and watchers still lose seconds. The first plans give the whole link to the few phones that have moved, while the old sender serves the rest. The leader would have to leave room for those.
+## The successor leaves room
 
-**Tests.** `TestBugAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, and the marked `TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`
+1.25 was still exceeded for a moment, also on links where nobody waited. The first plans gave the whole link to the few phones that had moved, while the old sender served the rest.
+
+Now a sender's claim has the lowest rung of its phones. For 5 s its successor neither sends nor offers that, less the watchers who have come (`link/takeover.go`).
+
+| 24 evenings each | Over the budget, on a wire that carries twice its `kbps` | On one that does not | The watchers' seconds there |
+|---|---|---|---|
+| Before | 19 | 6 | 1,456 |
+| Out of the offer only, and no share for fans with no grant | 24 | 0 | 441 |
+| Out of the pace only, likewise | 11 | 0 | 1,321 |
+| Both, once it has grants | 9 | 0 | 582 |
+| Both, also while it waits for them | 0 | 0 | 304 |
+| **The same without the rule on shares**, on new evenings | 0 | 0 | 181 and 358 |
+
+Having the old sender slow down for those who have left gained little more, and was not kept. Nor was a floor of 1.5 times the lowest rung for those who have come, which left 718 s.
+At first only a link that turned fans away did this. But a nearly full one with nobody waiting was over the budget on 23 evenings of 24, and a half-full one on 1 to 5. Both now have none.
+
+The tester's script gave 1.05 at 8 Mbit/s, with no stall, and 1.07 at 3 Mbit/s, where two of 20 watchers lost 7 and 10 s. Each was run once.
+
+**Cost.** After a sender dies, its fans who do not come keep their lowest rung's worth of the link idle for up to 5 s. On a wire that would have carried both edges, a few watchers now stall for about a second.
+
+**Open.** Watchers of a small, overfull wire still stall on two evenings of three. The old sender fills what it takes to be its wire, and every phone's handshake must cross it.
+
+**Tests.** `TestBugAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestBugASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and the marked `TestBugNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`
