@@ -90,6 +90,9 @@ func (c *container) settle(file piece, soundTrack int) {
 		c.length = taken - c.start
 	}
 	stated := flvLength(file.bytes)
+	if stated > c.start && c.start > 0 && (taken-stated).Abs() <= leastLoss { // it is counted from stamp 0
+		c.length = stated - c.start
+	}
 	c.vouched = stated > 0 && taken <= c.start+stated+time.Second
 }
 

@@ -150,3 +150,18 @@ func TestBugAClipOutlastsAStallBetweenItsPieces(t *testing.T) {
 		t.Errorf("it ended early: %v", err)
 	}
 }
+
+// Each byte of that grey is MPEG-TS's mark. And a picture that seldom changes is reordered by over a second, which FLV's length includes.
+func TestBugWholeClipsThatLookLikeOthersArePublished(t *testing.T) {
+	for suffix, args := range map[string]string{
+		"y4m": strings.Replace(flashes, "black", "0x404040", 1) + "-t 6 -pix_fmt yuv420p",
+		"flv": flashes + beeps + "-t 8 -vf mpdecimate,trim=end=6 -fps_mode vfr -c:v libx264 -preset veryfast -threads 1 -af atrim=end=6.6 -c:a aac",
+	} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			if _, length, err := published(t, fileOf(t, suffix, args)); err != nil || length < 6*time.Second || length > 6800*time.Millisecond {
+				t.Errorf("%v are published: %v", length, err)
+			}
+		})
+	}
+}

@@ -67,10 +67,12 @@ func (p packet) hideWrap() {
 	}
 }
 
-// isTS looks for three packets in a row, since a stream may be joined in the middle of one.
+// isTS looks for three packets in a row, since a stream may be joined in the middle of one. Raw pictures can be all sync bytes, but
+// such a packet would have neither a payload nor an adaptation field.
 func isTS(start []byte) bool {
-	for at := 0; at < packetBytes && at+2*packetBytes < len(start); at++ {
-		if [3]byte{start[at], start[at+packetBytes], start[at+2*packetBytes]} == [3]byte{syncByte, syncByte, syncByte} {
+	for at := 0; at < packetBytes && at+2*packetBytes+3 < len(start); at++ {
+		if [3]byte{start[at], start[at+packetBytes], start[at+2*packetBytes]} == [3]byte{syncByte, syncByte, syncByte} &&
+			(start[at+packetBytes+3]|start[at+2*packetBytes+3])&0x30 != 0 {
 			return true
 		}
 	}
