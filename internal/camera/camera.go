@@ -78,6 +78,7 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 			if t.outages, t.facts = new(outages), new(decode.Facts); in.pushed || t.repeats == nil {
 				t.repeats = new(repeats)
 			}
+			s.dater.received = receivedBy(t.facts, first.Seq(), time.Duration(feed.DelayMs)*time.Millisecond)
 			use := t.outages.around(s, send)
 			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, rate, use) })
 		})
@@ -89,6 +90,18 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 			logged = why
 		}
 		sleep.For(ctx, restartPause)
+	}
+}
+
+// receivedBy dates a source's first seq by its bytes. That is made as late as a prompt camera's parts make its dates, so that the angles agree.
+func receivedBy(facts *decode.Facts, seq int, delay time.Duration) func() (media.Date, bool) {
+	const usualTransit = 150 * time.Millisecond
+	return func() (media.Date, bool) {
+		by, prompt := facts.Receipts.Filmed()
+		if by.IsZero() {
+			return media.Date{}, false
+		}
+		return media.Date{Seq: seq, Filmed: media.InstantOf(by.Add(usualTransit - delay))}, prompt
 	}
 }
 

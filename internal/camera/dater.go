@@ -38,6 +38,8 @@ type dater struct {
 	starved bool
 	// backlog says that no part was prompt while its first date was provisional, and that they have not come evenly since.
 	backlog bool
+	// received, unless nil, gives a date that follows from when the source's first bytes came, and whether those were no store. The date may be zero.
+	received func() (_ media.Date, prompt bool)
 	// punctual says that its parts keep to a timetable, so that their first date is final at once.
 	punctual bool
 }
@@ -53,7 +55,9 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	seq, young := at.Seq(), by.Sub(d.came) < movingTime
 	wasMoving := d.moving
 	if d.moving = young && seq < d.finalAt; wasMoving && !d.moving {
-		d.backlog = d.neverPrompt()
+		if d.backlog = d.neverPrompt(); d.backlog {
+			d.dateByBytes(false)
+		}
 	} else {
 		d.backlog = d.backlog && !d.moving && (d.starved || !d.comesEvenly())
 	}
@@ -65,7 +69,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	}
 	if young && seq <= d.finalAt {
 		seq = d.first
-	} else if (d.starved || d.catchesUp()) && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
+	} else if (d.starved || d.backlog || d.catchesUp()) && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
 		return
 	}
 	was := d.dates.FilmedAt(media.Position(0).Until(at))
@@ -134,14 +138,27 @@ func (d *dater) date(seq int, fresh bool) {
 
 // drop says that the source has gone, so what its parts showed no longer holds. If its date was still provisional, nothing tells how late
 // they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So its date is in doubt.
-// It has none if it was still gaining on a backlog, or left before that could show, since it may then be seconds late.
+// It has none if neither its parts nor its bytes have shown any backlog to be over, since it may then be seconds late.
 func (d *dater) drop() {
 	if d.endDoubt(); d.moving && (d.punctual || len(d.zeros) > 2*media.Parts && d.keepsPace()) {
 		d.date(d.first, false)
-	} else if d.moving {
+	} else if d.moving && !d.dateByBytes(true) {
 		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
 	}
 	d.zeros, d.moving = nil, false
+}
+
+// dateByBytes dates a source's first seq, if its bytes tell more than its parts.
+func (d *dater) dateByBytes(needsPrompt bool) bool {
+	if d.received == nil {
+		return false
+	}
+	date, prompt := d.received()
+	if date.Filmed == 0 || date.Seq != d.first || needsPrompt && !prompt {
+		return false
+	}
+	d.dates = d.dates.Merge(media.Dates{date})
+	return true
 }
 
 // shift says that the seqs from the next on are filmed so much later. Only the newest date can be provisional, so one that still is ends as at a drop.

@@ -201,3 +201,27 @@ func TestBugAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly(t *testing.T)
 		}
 	}
 }
+
+// Its first part is 2.5 s late. The encoder then gains slowly on that, or falls further behind.
+func TestBugASourceWhosePartsWereNeverPromptIsDatedByItsBytes(t *testing.T) {
+	for _, c := range []struct {
+		parts  int
+		each   time.Duration
+		prompt bool
+	}{{12, 190 * time.Millisecond, true}, {12, 190 * time.Millisecond, false}, {100, 300 * time.Millisecond, false}} {
+		s := newShoot()
+		s.dater.received = func() (media.Date, bool) { return media.Date{Filmed: media.InstantOf(seqZero)}, c.prompt }
+		for part := range c.parts {
+			s.film(t, 1, 2500*time.Millisecond+time.Duration(part)*(c.each-media.PartTime))
+		}
+		s.endShort()
+		misdated, _, doubted := judgeDates(s.last.feed, s.truth)
+		if c.parts < datingParts && !c.prompt { // it may be a store
+			if s.last.feed.Dates.FilmedAt(0) != 0 {
+				t.Errorf("%+v has the dates %v", c, s.last.feed.Dates)
+			}
+		} else if misdated > 0 || doubted != time.Duration(c.parts)*media.PartTime {
+			t.Errorf("%+v: %v are misdated, and %v doubted", c, misdated, doubted)
+		}
+	}
+}

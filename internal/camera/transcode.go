@@ -298,6 +298,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	first := f.out.frames == 0
 	if first {
 		f.scheduleFirst(picture.Stamp)
+		f.decoder.Facts.Receipts.Begin(picture.Stamp)
 	}
 	if f.out.frames == f.fileFrom && len(f.spans) > 0 {
 		f.timeline.Lead += f.spans[0].lead(picture.Stamp, f.timeline.Indexed)

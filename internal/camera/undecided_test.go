@@ -9,6 +9,7 @@ import (
 
 // journal/bugs/n-camera-what-cannot-be-told.md has why each of these is open.
 
+// Its stamps show only when it is decoded, as by RTSP.
 func TestBugACameraThatDropsAfterThreeSecondsIsDated(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-3", "its dates are") {
 		return

@@ -17,6 +17,7 @@ A review of that mend listed it. With a twentieth of the processor time for its 
 **Cause.** A first date counted as sure while it was provisional, and a sure date never moves. Nor did that of a part which had waited.
 
 **Mend.** If no part was prompt by the time that the first date is final, all are in doubt until they come evenly, and their dates follow the prompter ones. The same run then ended 0.23 s late, beside 0.20 s for a camera with no fault.
+MPEG-TS and FLV need not wait for that, since they are [dated by their bytes](n-camera-what-cannot-be-told.md#n-camera-3): 0.15 s late while the shortage lasted.
 
 **Cost.** That footage stays in doubt, and so does a relay's store of over 8 s.
 

@@ -27,7 +27,11 @@ Each rule only moves the error to a camera that corrects itself, so it was taken
 ## N-camera-3
 
 Tried, in the commit "camera: try keeping the date of any source that drops early, in doubt". Five short sources were dated 0.5 to 2.4 s late, and would have put another instant into other cameras' cuts. It was taken out.
-Part of that is the encoder's own backlog, which dating by when the bytes arrive would remove. That has not been tried. The camera's own would remain.
+
+Part of that is the encoder's own backlog. So MPEG-TS and FLV, whose stamps show without decoding, are now dated by when their bytes came, if their parts were never prompt (`decode/receipts.go`). Eight connections of about 3 s were then dated 0.15 s late, in doubt, beside 0.21 s for a camera that stayed.
+`TestBugAStreamsBytesTellWhenItWasFilmed`, `TestBugASourceWhosePartsWereNeverPromptIsDatedByItsBytes`
+
+It stays open for a camera's own backlog, which nothing shows until it is over. It also does for RTSP and other formats, whose stamps only ffmpeg reads. Matching those to their bytes has not been tried.
 
 ## T28-3
 

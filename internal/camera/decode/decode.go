@@ -125,7 +125,7 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		return d.piped(ctx, in, FormatOptions(start)...)
 	}
 	if d.Live() {
-		err = tracks.Split(in, d.Choice.Track, d.opener(ctx))
+		err = tracks.Split(in, d.Choice.Track, d.opener(ctx), d.Facts.Receipts.of(stream))
 	} else {
 		err = tracks.SplitRecording(in, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
 	}

@@ -27,6 +27,9 @@ type Facts struct {
 	// Spliced says that a step of the stamps may be where pieces were joined.
 	Spliced atomic.Bool
 
+	// Receipts may have when its first pictures came.
+	Receipts Receipts
+
 	// A live picture is encoded only once so many more have come, at least a step apart.
 	held, step atomic.Int64
 }

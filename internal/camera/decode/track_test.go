@@ -33,7 +33,7 @@ func TestBugTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
 		w, err := d.opener(t.Context())(opened)
 		sound = w.(*track)
 		return w, err
-	})
+	}, nil)
 	if err != nil || len(d.Sound) < 170 {
 		t.Errorf("%d frames of about 188: %v", len(d.Sound), err)
 	}

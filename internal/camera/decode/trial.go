@@ -1,7 +1,6 @@
 package decode
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -94,7 +93,33 @@ func (r *readAhead) arrival(offset int) time.Time {
 func (r *readAhead) fromStart() io.Reader {
 	start := r.start
 	r.start = nil
-	return io.MultiReader(bytes.NewReader(start), r)
+	return &replay{readAhead: r, left: start}
+}
+
+// replay gives a stream from its start, in the pieces in which that came.
+type replay struct {
+	*readAhead
+	left  []byte // of the start
+	given int
+}
+
+func (r *replay) Read(b []byte) (n int, err error) {
+	if len(r.left) == 0 {
+		r.left, r.times = nil, nil
+		return r.readAhead.Read(b)
+	}
+	piece, _ := slices.BinarySearch(r.ends, r.given+1)
+	n = copy(b, r.left[:r.ends[piece]-r.given])
+	r.left, r.given = r.left[n:], r.given+n
+	return n, nil
+}
+
+// came is when the bytes of the last Read did.
+func (r *replay) came() time.Time {
+	if r.times == nil {
+		return time.Now()
+	}
+	return r.arrival(r.given - 1)
 }
 
 // Read goes on after the start. A stream may tell only once why it ended.

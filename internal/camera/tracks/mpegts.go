@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"github.com/asticode/go-astits"
 )
@@ -124,6 +125,10 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 			}
 			p.hideWrap()
 			p.setPID(trackPID)
+			if Kind(kind) == Picture && out.read != nil && p.startsUnit() {
+				_, dts := p.stamps()
+				out.read(time.Duration(dts) * time.Millisecond / 90)
+			}
 			if out.ended != nil {
 				if kept, err := joins.part(out, Kind(kind), p, playing); err != nil {
 					return err

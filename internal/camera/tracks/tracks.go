@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/asticode/go-astits"
 )
@@ -56,8 +57,10 @@ func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
 
 // Split reads a stream to its end, and closes every track that it has opened. It takes the programme's sound that has a number,
 // counted from 1, or with 0 the first. If the stream ends within a packet, the error is io.ErrUnexpectedEOF.
-func Split(stream io.Reader, sound int, open Open) error {
-	return SplitRecording(stream, sound, open, nil)
+// Unless nil, read hears the stamp at which each picture is decoded, as soon as that has been read.
+func Split(stream io.Reader, sound int, open Open, read func(stamp time.Duration)) error {
+	out := &outputs{open: open, sound: sound, read: read}
+	return out.finish(split(stream, out))
 }
 
 // SplitRecording is Split for a stream that may have been joined from pieces. Between any two it calls ended for the sound and then
@@ -102,8 +105,9 @@ func split(stream io.Reader, out *outputs) error {
 // outputs is the open track of each kind.
 type outputs struct {
 	open    Open
-	sound   int        // the number of the one that is wanted
-	ended   func(Kind) // nil if pieces are not told apart
+	sound   int                       // the number of the one that is wanted
+	ended   func(Kind)                // nil if pieces are not told apart
+	read    func(stamp time.Duration) // may be nil
 	tracks  [kinds]io.WriteCloser
 	unused  [kinds]bool // the track has had no packet yet
 	buffers [kinds]bufio.Writer

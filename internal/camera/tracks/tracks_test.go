@@ -56,7 +56,7 @@ func story(t *testing.T, stream io.Reader) (string, error) {
 	err := Split(stream, 0, func(track Track) (io.WriteCloser, error) {
 		all = append(all, &kept{Track: track})
 		return all[len(all)-1], nil
-	})
+	}, nil)
 	var told []string
 	for _, k := range all {
 		if !k.closed {
