@@ -9,7 +9,7 @@ A cut that is sent straight to an origin keeps to whole segments, since programs
 
 ## T19-3: the answer said nothing of an angle that was asked for and unknown
 
-Only the command warned. It is now a lack. A camera of the venue file that has no take and is not asked for is still passed over, or a spare one would put a warning on every cut. `TestBugACutNamesAnAngleThatNoOriginKnows`
+Only the command warned. It is now a lack. So is [a camera of the venue file that has no take](n-replays-18-cuts-misstated.md). `TestBugACutNamesAnAngleThatNoOriginKnows`
 
 ## T19-9: an encoder's last parts were never copied
 
