@@ -85,7 +85,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	if err != nil {
 		return err
 	}
-	o.server.TakesTurns, o.server.TakesTwins, o.server.Ladder = true, true, o.ladder
+	o.server.TakesTurns, o.server.Ladder = true, o.ladder
 	o.server.Accept = func(conn *relay.Conn) (func(proto.Message), func()) { return o.accept(ctx, conn) }
 	o.register(n.Metrics)
 

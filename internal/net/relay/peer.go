@@ -180,8 +180,8 @@ func (p *Peer) connectBy(ctx context.Context, url string, open func(context.Cont
 }
 
 func upgrade(w io.Writer, in *bufio.Reader, url string, ladder plan.Ladder) error {
-	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n"
-	if _, err := fmt.Fprintf(w, request, url, protocol, ladderHeader, ladderText(ladder), processHeader, thisProcess); err != nil {
+	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n"
+	if _, err := fmt.Fprintf(w, request, url, protocol, ladderHeader, ladderText(ladder)); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(in, nil)

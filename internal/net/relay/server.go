@@ -35,13 +35,11 @@ type Server struct {
 	Ladder plan.Ladder
 	// TakesTurns is for an origin, whose connections can then carry detours.
 	TakesTurns bool
-	// TakesTwins lets two processes of one name each have a connection.
-	TakesTwins bool
 	// SentBytes counts the video that has left.
 	SentBytes atomic.Int64
 
-	callers callers
-	turns   turns
+	newest sync.Map // each node's *Conn, by its name
+	turns  turns
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -64,7 +62,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.Peer, _ = trust.PeerOf(*r.TLS)
 	c.Carried = r.URL.RawQuery == carriedQuery
 	c.frames = fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
-	defer s.callers.admit(c, r.Header.Get(processHeader), s.TakesTwins)()
+	if older, ok := s.newest.Swap(c.Peer.Name, c); ok {
+		older.(*Conn).end()
+	}
+	defer s.newest.CompareAndDelete(c.Peer.Name, c)
 	if s.TakesTurns {
 		c.turns = &s.turns
 		defer s.turns.forget(c)
