@@ -616,6 +616,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-link-16](n-link-16-two-links-after-an-outage.md) | With no plans, watchers of two overfull links lose places after an outage | **Open** in part |
 | [T57-1](T57-1-healed-fans-stay-dark.md) | A fan whose path had healed stayed dark on an idle wire | Mended |
 | [T57-4](T57-4-killed-apps-at-a-lone-edge.md) | At a lone edge, killed apps kept their places for 32 s | Mended, but for the first 10 s of the fault |
+| [T59-3](T59-3-two-processes-of-one-edge.md) | Two processes of one edge throw each other off | **Open** |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, are dropped | Open |
 | [T59-1, -2, -4, -5](T59-2-playbook-and-disks.md) | The playbook deleted disks on its own machine, or left them behind with `stop_all` | Mended |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |

@@ -42,6 +42,7 @@ At first only a link that turned fans away did this. But a nearly full one with 
 The tester's script gave 1.05 at 8 Mbit/s, with no stall, and 1.07 at 3 Mbit/s, where two of 20 watchers lost 7 and 10 s. Each was run once.
 
 **Cost.** After a sender dies, its fans who do not come keep their lowest rung's worth of the link idle for up to 5 s. On a wire that would have carried both edges, a few watchers now stall for about a second.
+On six simulated evenings of `edge-faults` with 450 seats, this and N-link-16's mend took 0.002 off a quality of 0.89, and added 6 ms to the slowest 1% of waits. None had a long stall.
 
 **Open.** Watchers of a small, overfull wire still stall on two evenings of three. The old sender fills what it takes to be its wire, and every phone's handshake must cross it.
 
