@@ -561,6 +561,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-players-13](n-players-13-hung-edge.md) | A stock player waits at an edge that hangs | **Open** |
 | [N-players-14](n-players-14-second-init-segment.md) | ffmpeg 5.1 is garbled by an encoder's new settings | **Open** |
 | [T60-1](T60-1-player-opened-after-a-withdrawal.md) | A player that was opened just after a camera's withdrawal quit | Mended |
+| [T61-2](T61-2-angle-lacks-the-instant.md) | A replay's angle that lacked the instant jumped without a word | Mended |
 | [N-players-10](n-players-10-killed-encoder-garbles-ffmpeg.md) | A killed encoder garbled ffmpeg for good | Mended |
 | [N-players-11](n-players-11-withdrawal-ends-ffmpeg.md) | Withdrawing a camera ended ffmpeg for good | Mended |
 | [N-players-12](n-players-12-takeover-repeats-footage.md) | Stock players saw footage again when another encoder took over | Mended |

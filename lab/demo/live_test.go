@@ -51,6 +51,26 @@ func TestBugThePageSaysThatALiveChangeHasGoneBack(t *testing.T) {
 	t.Log(eval[string](t, f.browser, "news.textContent"))
 }
 
+func TestBugThePageSaysThatAnAngleLacksTheInstant(t *testing.T) {
+	h := openFarHall(t)
+	h.filmOneClock(t, "east")
+	f := fan{h, h.openBrowser(t)}
+	f.do(t, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(t))
+	f.do(t, "eval", "spy.wire = null")
+	f.awaitPlay(t, 2)
+	h.filmOneClock(t, "west")
+	_, err := f.Origins.Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "east", Seconds: 60, Angles: []string{"west"}})
+	rig.Must(t, err)
+	f.watch(t, "goal")
+	f.awaitPlay(t, 1)
+	f.do(t, "tap", "#pause")
+	f.do(t, "touch", "#scrubber 0.02")
+	f.await(t, `time.innerText.startsWith("0 /")`)
+	f.do(t, "tap", "#angles :text('West')")
+	f.await(t, `news.textContent.startsWith("Skipped")`)
+	t.Log(eval[string](t, f.browser, "news.textContent"))
+}
+
 // liveSlackMs is how much further behind than usual the page may call live, with a little for the measuring.
 const liveSlackMs = 1500 + 200
 

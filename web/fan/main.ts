@@ -24,7 +24,7 @@ import { type Screen, openScreen } from "./screen";
 import { holdPictures } from "./still";
 import { forGood, forThisTab } from "./storage";
 import { Tickets } from "./ticket";
-import { type Span, inside, spanOf } from "./timeline";
+import { type Span, inside, jumpWords, spanOf } from "./timeline";
 
 const RETRY_MS = 1000;
 /** How much longer a replay that has begun is waited for. One that the origins have lost does not end, since none signs that. */
@@ -154,24 +154,21 @@ function showWatched(): void {
   markWatched((awaited?.camera ?? watched)?.name ?? "", angle?.name ?? "");
 }
 
-/** The cue for the instant on the screen, in another angle. The fan is told if it may show another. */
-function sameInstant(to: Feed | Angle): Cue | undefined {
+/** The cue for the instant on the screen, in another angle, or the nearest in its span. The fan is told if it may show another. */
+function sameInstant(to: Feed | Angle, span?: Span): Cue | undefined {
   const cue = playback?.cue();
   if (!angle || !cue?.point) return undefined;
   const point = earlier.across(cue.point, angle, to, cue.live);
+  if (point && span) point.atMs = inside(span, point.atMs);
   if (point ? earlier.doubts(angle, cue.point) || earlier.doubts(to, point) : !cue.live)
     remark("These angles may be out of step.");
-  const skippedS =
-    point && !cue.live ? Math.round((earlier.filmed(to, point) - earlier.filmed(angle, cue.point)) / 1000) : 0;
-  if (skippedS > 0) remark(`Skipped ${skippedS} s: that part is missing.`);
+  const jump = point && !following() && jumpWords(earlier.filmed(angle, cue.point), earlier.filmed(to, point));
+  if (jump) remark(jump);
   return point && { ...cue, point };
 }
 
 function changeAngle(to: Feed | Angle): void {
-  if (to.name === angle?.name) return;
-  const cue = sameInstant(to);
-  if (cue) cue.point!.atMs = inside(spanOf(watched!, to), cue.point!.atMs);
-  tap(watched!, to, cue);
+  if (to.name !== angle?.name) tap(watched!, to, sameInstant(to, spanOf(watched!, to)));
 }
 
 function pick(feed: Feed): void {

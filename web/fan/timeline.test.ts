@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { across } from "../player/playback";
-import { angleSpan, inside, keyFrameFor, spanOf, words } from "./timeline";
+import { angleSpan, inside, jumpWords, keyFrameFor, spanOf, words } from "./timeline";
 
 test("a scrub goes to a key frame, always the way that it was moved, and stays inside", () => {
   const angle = { fromMs: 700, toMs: 12_700, camera: false };
@@ -44,4 +44,14 @@ test("a change of angle keeps the instant, though the lead camera dropped out fo
 test("TestBugTheTimeShownCountsACamerasHole", () => {
   const span = { fromMs: 0, toMs: 30_000, camera: true, offAirSinceMs: (atMs: number) => (atMs < 9000 ? 10_000 : 0) };
   assert.deepEqual([words(span, 6000)[0], words(span, 10_000)[0]], ["−34 s", "−20 s"]);
+});
+
+test("a jump of a second or more is told, either way, if both pictures are dated", () => {
+  const said = [108_000, 92_000, 100_400, 0].map((toMs) => jumpWords(100_000, toMs));
+  assert.deepEqual(said, [
+    "Skipped 8 s: that part is missing.",
+    "Went back 8 s: that part is missing.",
+    undefined,
+    undefined,
+  ]);
 });

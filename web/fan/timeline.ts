@@ -65,3 +65,9 @@ export function words(span: Span, atMs: number): [shown: string, spoken: string]
   const [at, length] = [seconds(atMs - span.fromMs), seconds(span.toMs - span.fromMs)];
   return [`${at} / ${length} s`, `${at} of ${length} seconds`];
 }
+
+/** What to say of a change of angle that goes from one instant to another, if anything. An undated picture's is 0. */
+export function jumpWords(fromMs: number, toMs: number): string | undefined {
+  const seconds = fromMs && toMs && Math.round(Math.abs(toMs - fromMs) / 1000);
+  return seconds ? `${toMs > fromMs ? "Skipped" : "Went back"} ${seconds} s: that part is missing.` : undefined;
+}
