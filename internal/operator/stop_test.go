@@ -139,3 +139,13 @@ func TestBugAnEdgeThatHasLeftTheVenueNeedNotTakeOver(t *testing.T) {
 		}
 	}
 }
+
+func TestBugCanStopCountsAWitnessWithTwoNamesOnce(t *testing.T) {
+	v, s := inService(3)
+	for twin, refused := range map[string]bool{"": false, "c0": true} {
+		s.Witnesses = []Witness{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}, {Name: "o0", Twin: twin}, {Name: "o1"}, {Name: "o2"}}
+		if err := s.witnessesRemain(v, []string{"c1", "o1"}, nil); (err != nil) != refused {
+			t.Errorf("with the twin %q it says %v", twin, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -32,28 +33,39 @@ func (s Status) ailingWitnesses() []Witness {
 
 // witnessesRemain refuses a stop that takes a witness and leaves too few. An operator who names every other missing one as away knows that.
 func (s Status) witnessesRemain(v *venue.Venue, stopping, away []string) error {
-	var taken, accepted int
+	taken, machines, staying := 0, map[string]bool{}, map[string]bool{}
+	var left int
 	var missing []string
 	for _, w := range s.Witnesses {
-		switch {
+		machine := cmp.Or(w.Twin, w.Name)
+		switch machines[machine] = true; {
 		case slices.Contains(stopping, w.Name) && w.Fault == "":
 			taken++
 		case slices.Contains(stopping, w.Name), slices.ContainsFunc(away, func(node string) bool { return witnessOf(v, node) == w.Name }):
-			accepted++
 		case w.Fault != "":
 			missing = append(missing, w.Name)
+		default:
+			left, staying[machine] = left+1, true
 		}
 	}
-	left := len(s.Witnesses) - taken - accepted - len(missing)
-	if _, quorum := register.Quorums(len(s.Witnesses)); taken == 0 || left >= quorum || taken == 1 && missing == nil {
+	all := len(s.Witnesses)
+	if len(machines) >= register.LeastWitnesses && enough(left, all) { // controllers then need enough machines too
+		left, all = len(staying), len(machines)
+	}
+	if taken == 0 || enough(left, all) || taken == 1 && missing == nil {
 		return nil
 	}
 	err := fmt.Errorf("without %s, %d of the %d witnesses would be left: too few to store a drain or a revocation, or for controllers to resume while one is away",
-		strings.Join(stopping, " and "), left, len(s.Witnesses))
+		strings.Join(stopping, " and "), left, all)
 	if missing != nil {
 		err = fmt.Errorf("%w. Bring back the witness %s, or accept that with --without=%s", err, strings.Join(missing, " and "), strings.Join(missing, ","))
 	}
 	return err
+}
+
+func enough(left, all int) bool {
+	_, quorum := register.Quorums(all)
+	return left >= quorum
 }
 
 // witnessOf is the name by which a node would be a witness. The cameras of one machine are one.

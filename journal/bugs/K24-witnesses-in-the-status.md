@@ -6,6 +6,8 @@ An audit of the manual found that the status showed witnesses only as its own co
 
 **N-witness-1 is mended in part.** Where controllers have reached four addresses or more, a second answer from one address counts only once a quorum of the addresses has answered. Each quorum is still one of the names, so controllers that resolve them differently agree. `TestBugAMachineWithTwoNamesMakesNoQuorumSmaller`
 
+That costs such a venue the spare witness that it only seemed to have. An independent test found that `can-stop` and the manual still counted names (T62-1): both now count addresses. With every absent witness in `--without`, it says yes as before. `TestBugCanStopCountsAWitnessWithTwoNamesOnce`
+
 The rest is open:
 
 - Three machines have no quorums that can spare one and have two in common. To refuse the second vote there ends all drains when one is down. A fourth machine would do, but only the venue file can add a witness for every controller at once, and it hides that one is needed.
