@@ -79,11 +79,16 @@ func (c carried) news(stored map[string]register.Record) map[string]register.Rec
 		} else if foreign && r.Value != drained {
 			continue
 		}
-		if key != historyKey && join(key, stored[key], r, foreign) != stored[key] {
+		if key != historyKey && join(key, stored[key], r, c.forkedFrom(stored)) != stored[key] {
 			news[key] = r
 		}
 	}
 	return news
+}
+
+// forkedFrom also holds for a store from before the copy's history was named, on which an earlier release may have run since.
+func (c carried) forkedFrom(stored map[string]register.Record) bool {
+	return len(stored) > 0 && c.Records[historyKey].Version > 0 && c.Records[historyKey].Value != stored[historyKey].Value
 }
 
 func (c carried) exceeds(stored map[string]register.Record) bool { return len(c.news(stored)) > 0 }

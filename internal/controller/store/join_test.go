@@ -222,3 +222,18 @@ func TestBugAStoreThatWasLeftGivesNoOldDrains(t *testing.T) {
 		t.Error("the old store still answers, with no drain")
 	}
 }
+
+func TestBugACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot(t *testing.T) {
+	etcd, _, _ := openStore(t)
+	s := &season{t: t, m: &Mover{store: etcd}}
+	s.begin("etcd")
+	s.wish(1, false, true)
+	s.wish(1, false, false)
+	upgraded := s.keep()
+	s.begin("etcd")
+	must(records{s.m.store}.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained}))
+	rig.Must(t, s.m.give(t.Context(), upgraded.carried))
+	if all := must(s.m.readNamed(t.Context())); all["drain/1"].Value != drained || apart(all, upgraded.Records) || upgraded.exceeds(all) {
+		t.Errorf("the store has %v", all)
+	}
+}

@@ -275,14 +275,13 @@ func (m *Mover) giveRecords(ctx context.Context, c carried) (ours bool, _ error)
 			stored, err = own.Records(ctx)
 		}
 	}
-	ours = !apart(stored, c.Records)
-	if err == nil && ours && stored[historyKey].Version < c.Records[historyKey].Version {
-		_, err = own.Advance(ctx, historyKey, c.Records[historyKey])
-	}
 	for key, r := range c.news(stored) {
 		if err == nil {
-			_, err = own.meet(ctx, key, r, !ours)
+			_, err = own.meet(ctx, key, r, c.forkedFrom(stored))
 		}
+	}
+	if ours = !apart(stored, c.Records); err == nil && ours && stored[historyKey].Version < c.Records[historyKey].Version { // last, since it ends the doubt
+		_, err = own.Advance(ctx, historyKey, c.Records[historyKey])
 	}
 	return ours, err
 }
