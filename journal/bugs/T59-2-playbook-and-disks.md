@@ -12,6 +12,7 @@
 
 **Mend.** It touches only a folder that holds the mark and nothing else. It refuses to start a controller or an origin empty while its disk is on the operator's machine and no other of its role serves.
 The checks of a moving node's old machine now hold for both roles, and with `stop_all` too. A camera that is restarted in the same run no longer holds up a move, and the message says so.
+An independent test of that (T63-3) removed one origin and moved the other in one run, and so left every replay behind: the controllers still counted on the first. A running node now moves only if another of its role serves where the new file has it.
 
 **Cost.** A controller that is stopped must be disabled on its old machine before it moves, as an origin must.
 

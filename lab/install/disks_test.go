@@ -32,18 +32,20 @@ func TestBugThePlaybookKeepsTheDisksOfItsOwnMachine(t *testing.T) {
 
 func TestBugStopAllLeavesNoOnlyDiskBehind(t *testing.T) {
 	h := threeServers(t)
-	h.venue.Origins = h.venue.Origins[:1]
 	h.use(older)
 	h.apply()
 	rig.Eventually(t, func() error { return h.try("replay", "main", "goal", "--seconds", "4") })
 
-	from, to := h.hosts["s0"], h.hosts["s1"]
+	t.Log("one origin is taken out, and the other moves")
+	from, to := h.hosts["s0"], h.hosts["s2"]
+	h.venue.Origins = h.venue.Origins[:1]
 	h.venue.Origins[0].Address, h.venue.Origins[0].Ops = to.at(7200), to.at(7209)
 	h.wantRestarts(nil, func() {
-		h.wantRefusal(h.start("stop_all=true", "spare_seconds=2"), "the last origin", "carry /var/lib/kestrel/origin across")
+		h.wantRefusal(h.start("stop_all=true"), "no origin of the venue file to copy from", "carry /var/lib/kestrel/origin across")
 	})
 
 	t.Log("it moves once its folder has been carried across")
+	h.hosts["s1"].shell("systemctl disable --now kestrel@origin")
 	from.shell("systemctl disable --now kestrel@origin")
 	run(t, "cp", "-a", from.disk("root/var/lib/kestrel/origin"), to.disk("root/var/lib/kestrel/"))
 	h.apply("stop_all=true")

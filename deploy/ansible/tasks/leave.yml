@@ -32,11 +32,19 @@
           Start it there. If its disk is lost, or you have carried it across, run `systemctl disable {{ unit }}` there. {{ run_again }}
       when: enabled.stdout == 'enabled'
 
-- ansible.builtin.import_tasks: spare.yml
+- name: Check that a running node can be spared
+  when: left.stdout | default('') == 'active'
   vars:
     stopping: "{{ groups.moving }}"
     run_again: Mend that, or run `systemctl disable --now {{ unit }}` on {{ last_machine }} and carry {{ folder }} across yourself. Then run the playbook again.
-  when: left.stdout | default('') == 'active'
+  block:
+    # The controllers would also count on one that has been taken out of the venue file.
+    - name: Stop if no other stays
+      ansible.builtin.fail:
+        msg: "{{ inventory_hostname }} would have no {{ role }} of the venue file to copy from, so no node was touched. {{ run_again }}"
+      when: not role_has_served
+
+    - ansible.builtin.import_tasks: spare.yml
 
 - name: Stop it there
   ansible.builtin.command: systemctl disable --now {{ unit }}
