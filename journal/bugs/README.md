@@ -619,7 +619,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T57-4](T57-4-killed-apps-at-a-lone-edge.md) | At a lone edge, killed apps kept their places for 32 s | Mended, but for the first 10 s of the fault |
 | [T59-3](T59-3-two-processes-of-one-edge.md) | Two processes of one edge throw each other off | **Open** |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, are dropped | Open |
-| [T59-1, -2, -4, -5](T59-2-playbook-and-disks.md) | The playbook deleted disks on its own machine, or left them behind with `stop_all` | Mended |
+| [T59-1, -2, -4, -5, T63-3](T59-2-playbook-and-disks.md) | The playbook deleted disks on its own machine, or left them behind with `stop_all` | Mended |
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |
 | [T62-1](K24-witnesses-in-the-status.md) | `can-stop` counted a witness with two names twice | Mended |
 | [T62-2](T62-2-rollback-with-a-snapshot.md) | A copy's old undo beat a later drain of v0.5.2 | Mended |
@@ -628,5 +628,5 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-desk-14](n-desk-14-sign-out-beyond-a-partition.md) | A controller that is cut off takes a session that has ended since | **Open** |
 | [T59-6](T59-6-revoked-and-playing.md) | A revocation by the API, or of several tickets, was confirmed and missed its ticket | Mended |
 | [T59-7](T59-7-ops-on-loopback.md) | The manual did not say that `ops` may listen on loopback | Mended in the manual |
-| [T60-2](T60-2-ends-that-nobody-heard.md) | The report lost viewings that ended while an edge heard no controller | Mended |
+| [T60-2, T63-1, T63-2](T60-2-ends-that-nobody-heard.md) | The report lost viewings that ended while an edge heard no controller | Mended |
 | [T61-1](T61-1-desk-in-a-hole.md) | In a camera's hole, its monitor showed another instant | Mended |

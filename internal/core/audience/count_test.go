@@ -350,3 +350,19 @@ func TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
 		}
 	}
 }
+
+// The fan's edge is cut off for ten minutes, in which it taps every 30 s. Its running tally comes first, and the ends that the edge has kept follow.
+func TestBugEndsThatComeAfterALongOutageCountInFull(t *testing.T) {
+	c := New()
+	take := func(seconds, number, playedMs int, ended bool) {
+		c.Take(at(seconds), plan.Tally{Viewer: 7, Session: 1, First: number, Viewings: []plan.Viewing{{Feed: camera, Ended: ended, PlayedMs: []int{playedMs}}}}, hall)
+	}
+	take(2, 0, 2000, false)
+	take(630, 20, 30_000, false)
+	for number := range 20 {
+		take(633+number/8, number, 30_000, true)
+	}
+	if all := c.report(at(640)).All; all.Minutes != 10.5 || all.Views != 21 {
+		t.Errorf("got %+v, want 21 views in 10.5 minutes", all)
+	}
+}

@@ -110,7 +110,11 @@ func (fo *folder) foldFan(id plan.ViewerID, f *fan, beforeMs int64) {
 				f.handOver(v)
 			}
 		}
-		fo.foldMark(s.of, *s.mark, f.hear(s.AtMs))
+		mostMs := f.hear(s.AtMs)
+		if s.Ended { // it may be told long after the ticket was heard again, and no later mark makes up for what is refused
+			mostMs = max(mostMs, f.creditMs())
+		}
+		fo.foldMark(s.of, *s.mark, mostMs)
 	}
 	fo.seeOpenViewings()
 	fo.crowds.add(fo.spans)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -18,6 +19,10 @@ const maxEnds, endsPerBatch = 32, 64
 type tallies struct {
 	next map[plan.ViewerID]plan.Tally
 	ends map[plan.ViewerID][]end
+	// A tally has no date, so an end that is repeated in a later event would count there. The ends are all of this event,
+	// and none is repeated until the link has heard controllers and origins for long enough to know of another.
+	event    media.Instant
+	repeatAt time.Duration
 }
 
 // end is a tally of one viewing that is over.
@@ -32,19 +37,27 @@ func newTallies() tallies {
 }
 
 // batch is what to send now, given when the newest plan was born.
-func (ts tallies) batch(now, born time.Duration) []plan.Tally {
+func (ts *tallies) batch(now, born time.Duration, store Store) []plan.Tally {
+	if event := store.Event().Start(); event != ts.event {
+		clear(ts.ends)
+		ts.event = event
+	}
+	lapsed := now >= born+plan.GrantLife
+	if deaf, _ := store.Trouble(); deaf || lapsed {
+		ts.repeatAt = now + plan.GrantLife
+	}
 	all := slices.SortedFunc(maps.Values(ts.next), func(a, b plan.Tally) int { return cmp.Compare(a.Viewer, b.Viewer) })
 	clear(ts.next)
 	for _, t := range all {
 		ts.keepEnds(now, t)
 	}
-	most, lapsed := len(all)+endsPerBatch, now >= born+plan.GrantLife
+	most := len(all) + endsPerBatch
 	for _, viewer := range slices.Sorted(maps.Keys(ts.ends)) {
 		ends := ts.ends[viewer]
 		for i := range ends {
 			if e := &ends[i]; lapsed {
 				e.owed = true
-			} else if e.owed && len(all) < most {
+			} else if e.owed && now >= ts.repeatAt && len(all) < most {
 				all, e.owed, e.sentAt = append(all, e.Tally), false, now
 			}
 		}
@@ -58,7 +71,7 @@ func (ts tallies) batch(now, born time.Duration) []plan.Tally {
 	return all
 }
 
-func (ts tallies) keepEnds(now time.Duration, t plan.Tally) {
+func (ts *tallies) keepEnds(now time.Duration, t plan.Tally) {
 	for i, v := range t.Viewings {
 		ends, one := ts.ends[t.Viewer], t
 		one.First, one.Viewings = t.First+i, t.Viewings[i:i+1]

@@ -3,7 +3,9 @@ package link_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -46,5 +48,17 @@ func TestBugViewingsThatEndUnheardAreToldWhenPlansReturn(t *testing.T) {
 	b.govern(1, 0)
 	if got := b.tapEachSlot(0, 0, 8); got != nil {
 		t.Errorf("the ends %v are told when the controllers may have forgotten them", got)
+	}
+}
+
+func TestBugAViewingOfTheLastEventIsNotRepeatedInTheNext(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.tapEachSlot(0, 3, 8)
+	b.govern(1, 0)
+	got := b.tapEachSlot(0, 0, 2) // the controllers are back a second before the origins' news
+	b.origin.Relay.StartEvent(media.Event{Number: 2, Started: time.Unix(2, 0)})
+	if got = append(got, b.tapEachSlot(0, 0, 8)...); got != nil {
+		t.Errorf("the ends %v are told", got)
 	}
 }
