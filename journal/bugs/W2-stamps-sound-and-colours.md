@@ -13,3 +13,9 @@ Found by the review of v0.4.0. [Following a source](../camera-sources.md) has th
 | T5-14 | RTSP whose picture began late was hung up on; narrow interlaced HEVC had half its height | No copy of the picture in the sound's output; a field is also told by its height | `TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound`, `TestBugASquareStaysSquare` |
 
 The first three bugs are held by `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugSoundStaysWithItsPicture`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump` and the tests of files above.
+
+## The margin of the live test
+
+`TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump` failed once, when its processes were stopped at random for up to 0.6 s: the second flash came 0.57 s late, with its beep.
+The timeline does that if the stamps jump within 8 pictures of a pause of over 0.5 s, since only the clock then tells how much time has passed.
+In 64 takes on three cores, under the race detector, the longest pause at that place was 53 ms. Flashes were at most 33 ms off, of the 100 allowed, and beeps 8 ms of 45. So neither was changed.
