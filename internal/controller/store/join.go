@@ -118,6 +118,8 @@ func (s *Store) Restore(ctx context.Context, key string, stored map[string]regis
 	switch {
 	case r.AtMs > now.Add(time.Second).UnixMilli(): // a clock is wrong
 		r.AtMs, forked = 0, true
+	case r.AtMs > 0 && stored[key].AtMs == 0 && r.Version > stored[key].Version: // an earlier release wrote that, before the backup or in a rollback since
+		forked = true
 	case r.AtMs == 0 && r.Version > stored[key].Version: // it is no older than what the backup's own line had before
 		r.AtMs = max(backup.SavedMs, 1)
 	case r.AtMs == 0:

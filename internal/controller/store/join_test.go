@@ -237,3 +237,12 @@ func TestBugACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot(t *testing.T) {
 		t.Errorf("the store has %v", all)
 	}
 }
+
+func TestBugABackupUndoesNoDrainThatHasNoDate(t *testing.T) {
+	s, _, _ := openStore(t)
+	must(records{s}.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})) // perhaps in a rollback since
+	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, AtMs: 5}}}
+	if rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup)); !must(s.Drains(t.Context()))[OfLink(1)] {
+		t.Error("the drain is lost")
+	}
+}
