@@ -623,6 +623,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |
 | [T62-1](K24-witnesses-in-the-status.md) | `can-stop` counted a witness with two names twice | Mended |
 | [T62-2](T62-2-rollback-with-a-snapshot.md) | A copy's old undo beat a later drain of v0.5.2 | Mended |
+| [T62-3](T62-3-revocation-behind-many-others.md) | A returning controller's only copy of a revocation was dropped behind 512 others | **Open** in part |
+| [T62-4](T62-2-rollback-with-a-snapshot.md) | A restored copy's undo beat a later drain of v0.5.2 | Mended |
 | [N-witness-2](n-witness-2-write-that-was-passed-over.md) | A write was confirmed though the store never had it | Mended |
 | [N-link-17](n-link-17-wait-for-a-dead-edge.md) | After a short stop, controllers waited for an edge that had died before it | Mended |
 | [N-desk-14](n-desk-14-sign-out-beyond-a-partition.md) | A controller that is cut off takes a session that has ended since | **Open** |

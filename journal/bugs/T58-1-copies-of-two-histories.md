@@ -22,7 +22,7 @@ The embedded store now gets a controller's copy back too. A copy of another hist
 - Between two lines the clocks decide. A clock that is wrong by more than the time between two opposite wishes can keep the earlier. Within a line they do not matter.
 - A data folder from another venue adds that venue's drains and revocations, with a warning in the log.
 - A wish of v0.5.2 has no date. Across histories its drain can so come back.
-- A list of revocations remembers 512 calls. If it is joined with a fork of its own history, the later list's word stands on older ones.
+- A list of revocations remembers 512 calls. If it is joined with a fork of its own history, the later list's word stands on a revocation from before an undo that it has forgotten ([T62-3](T62-3-revocation-behind-many-others.md)).
 
 **What is left of T54-2.** The controller that missed the move still answers from the old store while it runs on its old file. It sees just what it would if the others had died, and must then lead. The others may no longer reach that store, or have its keys, to leave a note there. `TestBugAStoreThatWasLeftGivesNoOldDrains`
 

@@ -17,7 +17,7 @@ type word struct {
 	from, till int64
 }
 
-// words leaves out the viewers that are not listed, and whose last call is no later than since.
+// words leaves out the viewers that are not listed, and whose last call is no later than undosSince.
 func (r Record) words() map[plan.ViewerID]word {
 	words := map[plan.ViewerID]word{}
 	for _, e := range r.List {
@@ -41,7 +41,7 @@ func (r Record) Join(other Record, forked bool, now time.Time) Record {
 	for viewer, w := range theirs {
 		has, known := own[viewer]
 		if !known {
-			has.till = r.since()
+			has.till = r.undosSince()
 		}
 		if w.from > has.till || forked && w.listed && !has.listed && w.till > has.from {
 			w.at, w.from = max(w.at, has.at), max(w.from, has.from)
@@ -89,5 +89,5 @@ func (r Record) WithoutUndos() Record {
 
 // Equal tells whether two records are the same.
 func (r Record) Equal(o Record) bool {
-	return r.Version == o.Version && r.Since == o.Since && slices.Equal(r.List, o.List) && slices.Equal(r.Changes, o.Changes)
+	return r.Version == o.Version && r.Since == o.Since && r.UndosSince == o.UndosSince && slices.Equal(r.List, o.List) && slices.Equal(r.Changes, o.Changes)
 }

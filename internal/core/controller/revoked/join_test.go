@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Two lines part, and some seeds have more calls than a record remembers, or a spell under a release that remembers none.
@@ -23,7 +24,7 @@ func TestAJoinLosesNoRevocationAndEnds(t *testing.T) {
 				last[call.Viewer] = call.Revoked
 			}
 			if seed >= 30 && random.IntN(2) == 0 {
-				r.Changes, r.Since = nil, 0
+				r.Changes, r.Since, r.UndosSince = nil, 0, 0
 			}
 			return r
 		}
@@ -48,4 +49,25 @@ func TestAJoinLosesNoRevocationAndEnds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func wantTheAbsentRevocation(t *testing.T, firstIsRevoked bool) {
+	now := time.Unix(1_800_000_000, 0)
+	absent, _ := Record{}.With(Call{Viewer: 66, Revoked: true}, now)
+	var stored Record
+	for viewer := range plan.ViewerID(2 * mostChanges) {
+		stored, _ = stored.With(Call{1000 + viewer, viewer > 0 || firstIsRevoked, stored.Version}, now.Add(time.Minute))
+	}
+	if joined := stored.Join(absent, false, now); len(joined.List) != len(stored.List)+1 || !joined.Join(absent, false, now).Equal(joined) {
+		t.Errorf("%d and one more make %d", len(stored.List), len(joined.List))
+	}
+}
+
+func TestBugManyLaterRevocationsHideNoneOfAnotherLine(t *testing.T) { wantTheAbsentRevocation(t, true) }
+
+func TestBugAForgottenUndoHidesNoRevocationOfAnotherLine(t *testing.T) {
+	if knownbug.Fails(t, "T62-3", "and one more make") {
+		return
+	}
+	wantTheAbsentRevocation(t, false)
 }

@@ -6,6 +6,7 @@
 package revoked
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type Record struct {
 	// Changes has the last calls, oldest first. It is complete after the version that since gives.
 	Changes []Change `json:"changes,omitempty"`
 	Since   int64    `json:"since,omitempty"`
+	// UndosSince, unless 0, is an earlier version after which Changes has every undo.
+	UndosSince int64 `json:"undos_since,omitempty"`
 }
 
 // Change is a call that was stored, and the version that it made.
@@ -73,9 +76,15 @@ func (r Record) since() int64 {
 	return r.Since
 }
 
+func (r Record) undosSince() int64 { return cmp.Or(r.UndosSince, r.since()) }
+
 func (r Record) trimmed() Record {
-	if over := len(r.Changes) - mostChanges; over > 0 {
-		r.Since, r.Changes = max(r.Since, r.Changes[over-1].Version), r.Changes[over:]
+	for ; len(r.Changes) > mostChanges; r.Changes = r.Changes[1:] {
+		oldest := r.Changes[0]
+		if r.UndosSince = max(r.undosSince(), 1); !slices.ContainsFunc(r.List, func(e proto.Revocation) bool { return e.Viewer == oldest.Viewer }) {
+			r.UndosSince = max(r.UndosSince, oldest.Version)
+		}
+		r.Since = max(r.Since, oldest.Version)
 	}
 	return r
 }
