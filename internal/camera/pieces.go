@@ -22,9 +22,11 @@ type piece struct {
 	bytes *io.SectionReader // empty for a pipe or a device
 }
 
-// splits tells whether package tracks takes it.
+// splits tells whether package tracks takes it. A file's signature counts for more than bytes that look like MPEG-TS, as raw pictures can.
 func (p piece) splits() bool {
-	return p.bytes.Size() >= tracks.SniffBytes && tracks.Splits(startOf(p.bytes))
+	start := startOf(p.bytes)
+	other := indexSignature(start) == 0 && !beginsLike(start, "FLV")
+	return p.bytes.Size() >= tracks.SniffBytes && !other && tracks.Splits(start)
 }
 
 // eachPiece stops at an error, and says whose it is.

@@ -154,7 +154,7 @@ func TestBugAClipOutlastsAStallBetweenItsPieces(t *testing.T) {
 // Each byte of that grey is MPEG-TS's mark. And a picture that seldom changes is reordered by over a second, which FLV's length includes.
 func TestBugWholeClipsThatLookLikeOthersArePublished(t *testing.T) {
 	for suffix, args := range map[string]string{
-		"y4m": strings.Replace(flashes, "black", "0x404040", 1) + "-t 6 -pix_fmt yuv420p",
+		"y4m": strings.Replace(flashes, "black", "0x404040", 1) + "-t 6 -vf drawbox=w=iw/4:h=ih/4:c=red:t=fill -pix_fmt yuv420p",
 		"flv": flashes + beeps + "-t 8 -vf mpdecimate,trim=end=6 -fps_mode vfr -c:v libx264 -preset veryfast -threads 1 -af atrim=end=6.6 -c:a aac",
 	} {
 		t.Run(suffix, func(t *testing.T) {
