@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -215,6 +216,41 @@ func TestBugAFarSpareIsTaken(t *testing.T) {
 		}
 		if played := h.play(t, 1).Measures["segments"]; played < 2*10 {
 			t.Errorf("at a round trip of %v ms they play %v segments", roundTripMs, played)
+		}
+	}
+}
+
+// slowPathWaits counts the steady waits of fans near the camera, whose one path carries the lowest rung but not the next. In a light scene every
+// part is one train, which passes the shaper at once.
+func slowPathWaits(t *testing.T, network uint64) float64 {
+	h := newHall(50, scenario.Link{ID: "L0", Kbps: 50_000, DelayMs: 4, JitterMs: 1})
+	h.Ladder, h.LiveDelayS = plan.Ladder{344, 897, 2219}, 1.14
+	h.SizeFactors = []float64{0.7, 0.7, 0.7, 0.92, 0.92, 1.25, 1.25, 0.55, 0.55, 0.55, 1.12, 1.12}
+	for i := range plan.Kbps(12) {
+		h.seat(scenario.Paths{"L0": 480 + 25*i}, 0)
+	}
+	return h.play(t, network).Measures["long_stalls_steady"]
+}
+
+func TestBugShortPartsDoNotMakeASlowPathSeemHealed(t *testing.T) {
+	t.Parallel()
+	var waits float64
+	for network := range uint64(32) {
+		waits += slowPathWaits(t, network+1)
+	}
+	if t.Log(waits, "steady waits"); waits > 34 { // 46 if the rests between parts are not counted
+		t.Fail()
+	}
+}
+
+func TestBugNoFanOnASlowPathClimbsIntoAWait(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-22", "steady waits") {
+		return
+	}
+	for network := uint64(1); network <= 100 && !t.Failed(); network++ { // about one in three shows it
+		if waits := slowPathWaits(t, network); waits > 0 {
+			t.Errorf("network %d had %v steady waits", network, waits)
 		}
 	}
 }
