@@ -45,6 +45,21 @@ type memory struct {
 	// floor is that of its last grant before it became a bystander (handover.go).
 	floor     rung
 	bystander bool
+	// radio is the last that it was located on, if it ever was. It counts as a roamer for so many slots more (radio.go).
+	radio     plan.LinkID
+	located   bool
+	roamerFor uint8
+}
+
+// roamed takes in a viewer's radio in one slot, and tells whether it lately came there from another.
+func (m *memory) roamed(to *radio) bool {
+	if m.roamerFor = max(m.roamerFor, 1) - 1; !to.unlocated {
+		if m.located && m.radio != to.id {
+			m.roamerFor = roamSlots
+		}
+		m.radio, m.located = to.id, true
+	}
+	return m.roamerFor > 0
 }
 
 // gauge follows the underside of a reading that wobbles, so that plans neither exceed it nor wobble with it.

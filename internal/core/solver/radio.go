@@ -19,6 +19,10 @@ import (
 // roughness is by how much the usual time, and a solo rate, may be underestimated.
 const roughness = 1.08
 
+// A phone that has just roamed is rated by one rough word of its new access point, and other roamers pass for traffic there. So for roamSlots its floor
+// is above the lowest rung with roamersRoughness more doubt. That step costs the least time. To give it to everybody would stall busy radios.
+const roamersRoughness, roamSlots = 1.2, 60
+
 // holdersEdge is by how much a viewer must outbid one that holds an odd rung, in order to take it.
 const holdersEdge = 1.25
 
@@ -32,6 +36,7 @@ type station struct {
 	rung, base, kept  rung // as in viewer
 	floor             rung // as in plan.Grant
 	stage             stage
+	roamed            bool
 	bid               float64
 }
 
@@ -88,9 +93,14 @@ func (r *radio) share() {
 // their paths were measured to carry, which dips with every loss.
 func (r *radio) giveFloors(room load) {
 	room.air = plan.Air(float64(room.air) * roughness)
-	fair := plan.Air(float64(r.level(room, func(v *station) rung { return v.screen })) * roughness)
+	level := r.level(room, func(v *station) rung { return v.screen })
+	fair := plan.Air(float64(level) * roughness)
+	mayRise := func(v *station) bool {
+		air := v.at(v.floor + 2).air
+		return air <= fair || v.roamed && v.floor == 0 && float64(air) <= float64(fair)*roamersRoughness && v.at(1).air <= level
+	}
 	for _, v := range r.stations {
-		for !r.lowestOnly && v.floor+2 <= v.screen && v.at(v.floor+2).air <= fair {
+		for !r.lowestOnly && v.floor+2 <= v.screen && mayRise(v) {
 			v.floor++
 		}
 		for v.rung < v.floor && r.give(v) {

@@ -164,3 +164,26 @@ func TestBugALowReadingOfAWeakPathMovesNoFloor(t *testing.T) {
 		t.Errorf("the floors go from %v to %v", usual, low)
 	}
 }
+
+// Rung 2 is just fair for a phone of 100 Mbit/s, which its new access point rates a quarter too low.
+func TestBugARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung(t *testing.T) {
+	reports, links := onRadio(slices.Repeat([]plan.Kbps{100_000}, 30)...), []plan.Status{aRadio(0, 730_000), aRadio(1, 730_000)}
+	if fair := equalTime(reports, 0.73)[0]; fair != 2 {
+		t.Fatalf("rung %d is fair", fair)
+	}
+	s, p := New(radioLadder), plan.Plan{}
+	floorAfter := func(slots int, path plan.Path) plan.Rung {
+		reports[0].Paths[0] = path
+		for range slots {
+			p = s.Next(plan.ID{Epoch: 1, Slot: p.ID.Slot + 1}, reports, links, p)
+		}
+		return p.Grants[0].Floor()
+	}
+	floorAfter(2, plan.Path{Link: 1, SoloKbps: 100_000})
+	if floor := floorAfter(roamSlots/2, plan.Path{SoloKbps: 75_000}); floor != 1 {
+		t.Errorf("after the roam its floor is %d", floor)
+	}
+	if floor := floorAfter(roamSlots, plan.Path{SoloKbps: 75_000}); floor != 0 {
+		t.Errorf("its floor is still %d when its rate has had time to be learnt", floor)
+	}
+}

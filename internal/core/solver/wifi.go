@@ -88,6 +88,7 @@ func (s *Solver) readStation(r *plan.Report, m *memory, held rung) station {
 			continue
 		}
 		st := station{radio: place, rate: &s.rate[min(r.Speed, plan.QuarterSpeed)], solo: cmp.Or(path.SoloKbps, plan.GuessSolo), rung: none, screen: s.onLadder(r.MaxRung)}
+		st.roamed = m.roamed(&s.wifi.radios[place])
 		reach := m.ceilings[0].read(kbps(path.Ceiling()))
 		for st.top = st.screen; st.top > 0 && (st.rate[st.top] > reach || s.wifi.radios[place].lowestOnly); {
 			st.top--
