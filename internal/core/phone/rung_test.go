@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // The path only just carries the floor, and does not fade. A pause of its link has left the fan with little in hand.
@@ -36,9 +35,6 @@ func TestBugAFanOnAWeakSteadyPathKeepsToItsFloor(t *testing.T) {
 // The link's reading falls by a quarter, and 0.7 s later a loss makes it dip under the floor for half a second.
 func TestBugADipAfterASmallFallCostsNoRung(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-86", "at phase") {
-		return
-	}
 	for phase := range time.Duration(10) {
 		h := newHall(t, 1, live(1, 0, 0))
 		h.grant = plan.Grant{Rung: 2, Base: 2, Tight: true, Split: []plan.Share{{Kbps: ladder[2]}}}

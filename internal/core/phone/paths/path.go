@@ -79,8 +79,9 @@ type connection struct {
 	MissedAt       time.Duration // since when, unless it is 0, its edge has been both late with a part and silent
 	leastRoundTrip time.Duration
 	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
-	high   plan.Kbps
-	highAt time.Duration
+	// It then falls to next, the highest since, or a small fall would let a deep dip count at once.
+	high, next     plan.Kbps
+	highAt, nextAt time.Duration
 	// Outdated says that the link's subscription is no longer what the phone wants.
 	Outdated bool
 	// Statements are copies of the last that it has sent, until they are read.
@@ -123,9 +124,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 			a.Status.PathKbps = 0
 		}
 		a.hearPlacement(&a.leg)
-		if a.Kbps() >= a.high*7/8 || now > a.highAt+peakTime {
-			a.high, a.highAt = a.Kbps(), now
-		}
+		a.notePeak(now)
 		if m.Viewing != viewing {
 			a.forgetViewing()
 		} else {
@@ -142,6 +141,15 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		a.Outdated = a.Outdated || m.Resting || a.OnTrial()
 	}
 	return true
+}
+
+func (a *Path) notePeak(now time.Duration) {
+	if a.Kbps() >= a.next*7/8 || now > a.nextAt+peakTime {
+		a.next, a.nextAt = a.Kbps(), now
+	}
+	if a.next >= a.high*7/8 || now > a.highAt+peakTime {
+		a.high, a.highAt, a.next = a.next, a.nextAt, 0
+	}
 }
 
 func (l *leg) hearStatus(now time.Duration, m *proto.Status) {

@@ -61,6 +61,8 @@ class Connection {
   leastRoundTrip: Duration = 0;
   high: Kbps = 0;
   highAt: Duration = 0;
+  next: Kbps = 0;
+  nextAt: Duration = 0;
   outdated = false;
   edgesAsked = 0;
 }

@@ -116,8 +116,10 @@ export class Path extends Leg {
     if (m.type === "status") {
       this.hearStatus(now, m);
       this.hearPlacement(this);
-      if (this.kbps >= div(7 * this.high, 8) || now > this.highAt + PEAK_TIME)
-        [this.high, this.highAt] = [this.kbps, now];
+      if (this.kbps >= div(7 * this.next, 8) || now > this.nextAt + PEAK_TIME)
+        [this.next, this.nextAt] = [this.kbps, now];
+      if (this.next >= div(7 * this.high, 8) || now > this.highAt + PEAK_TIME)
+        [this.high, this.highAt, this.next] = [this.next, this.nextAt, 0];
       if (m.viewing !== viewing) this.forgetViewing();
       else if (m.statements.length > 0) this.statements = m.statements;
       if (this.status.lacks) this.benchedUntil = 0;
