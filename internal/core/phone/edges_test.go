@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var edges = []plan.EdgeID{10, 11, 12}
@@ -505,9 +504,6 @@ func TestPhonesWithVideoInHandDialAfterThoseWhoseFansWait(t *testing.T) {
 // On a jammed radio every packet waits, TCP's answer to a dial too.
 func TestBugAPhoneBehindAQueueReachesItsSenderAtTheFirstDial(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-85", "it dialled") {
-		return
-	}
 	v := watchingVenue(t, 1, 10*time.Second)
 	for delay := 20 * ms; delay <= 180*ms; delay += 20 * ms {
 		for _, n := range v.links {

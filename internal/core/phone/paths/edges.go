@@ -235,7 +235,8 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	} else if !seeks && s.stage == idle { // or while there were no plans
 		s.dialAt = min(s.dialAt, c.Now+s.spread(unhurried))
 	}
-	if s.giveUp(c, false) {
+	queued := !failing && s.stage == connecting && !c.Reached(s.dialAt+2*a.Status.RoundTrip) // the answer waits behind the path's own video
+	if !queued && s.giveUp(c, false) {
 		if ps.Hangups = append(ps.Hangups, Route{a.Link, s.edge}); !failing { // that edge may have more dials than it can queue
 			s.lost(c.Now, unhurried)
 		}

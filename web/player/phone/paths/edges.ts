@@ -154,7 +154,8 @@ export class Steerer {
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(REDIAL_PAUSE));
     else if (!seeks && dialer.stage === Stage.Idle)
       dialer.dialAt = Math.min(dialer.dialAt, c.now + dialer.spread(UNHURRIED));
-    if (dialer.giveUp(c, false)) {
+    const queued = !failing && dialer.stage === Stage.Connecting && !c.reached(dialer.dialAt + 2 * a.status.roundTrip);
+    if (!queued && dialer.giveUp(c, false)) {
       paths.hangups.push({ link, edge: s.edge });
       if (!failing) dialer.lost(c.now, UNHURRIED);
     }
