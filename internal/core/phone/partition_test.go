@@ -20,11 +20,7 @@ func eachPartition(t *testing.T, apart []plan.EdgeID, takes []*relaytest.Take, t
 	for _, links := range []int{1, 2} {
 		for after := time.Duration(0); after < plan.SegmentTime; after += 450 * ms {
 			v := newVenue(t, links, takes...)
-			for _, n := range v.links {
-				v.disconnect(n)
-				n.origin = relaytest.NewOrigins(2, ladder, takes...)
-				n.core = edgetest.New(v.now, link.Config{ID: n.id, Edge: n.edge, Ladder: ladder, Store: n.origin.Relay}, v.settings())
-			}
+			v.giveTwoOrigins(takes)
 			v.run(3 * time.Second)
 			v.tap("main")
 			v.run(partsAt + after - v.now)
@@ -34,6 +30,14 @@ func eachPartition(t *testing.T, apart []plan.EdgeID, takes []*relaytest.Take, t
 			}
 			test(v)
 		}
+	}
+}
+
+func (v *venue) giveTwoOrigins(takes []*relaytest.Take) {
+	for _, n := range v.links {
+		v.disconnect(n)
+		n.origin = relaytest.NewOrigins(2, ladder, takes...)
+		n.core = edgetest.New(v.now, link.Config{ID: n.id, Edge: n.edge, Ladder: ladder, Store: n.origin.Relay}, v.settings())
 	}
 }
 
@@ -238,5 +242,29 @@ func TestNoEdgeDrawsPhonesWithoutNewerVideo(t *testing.T) {
 				t.Errorf("it never asked the liar: %v", v.dials)
 			}
 		})
+	}
+}
+
+// Three servers are all cut apart, so there are no plans. One gets the camera, another has an origin without it, and the third hears no origin.
+// The plans end up to 2 s before the video.
+func TestBugAPhoneFindsTheOnlyEdgeWithVideoAmongThreeThatAreApart(t *testing.T) {
+	t.Parallel()
+	for seed := range uint32(240) {
+		supplied, deaf := edges[seed%3], edges[(seed+1+seed/3%2)%3]
+		takes := []*relaytest.Take{live(1, 0, 0)}
+		v := newSeededVenue(t, seed*2654435761, 1+int(seed/6%2), takes...)
+		v.giveTwoOrigins(takes)
+		v.run(3 * time.Second)
+		v.tap("main")
+		v.run(10 * time.Second)
+		v.epoch, v.dials = 0, nil
+		v.run(time.Duration(seed/12) * 100 * ms)
+		for _, n := range v.links {
+			n.origin.Apart, n.origin.Stopped = n.edge != supplied, n.edge == deaf
+		}
+		v.run(20 * time.Second)
+		if _, total := v.stalls(); total > 6*time.Second {
+			t.Errorf("seed %d: it dialled %v, and stalled for %v", seed, v.dials, total)
+		}
 	}
 }

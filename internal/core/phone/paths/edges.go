@@ -183,6 +183,8 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	news := a.stranded() && !a.wasStranded || a.hearsPlans() && !a.heardPlans
 	if news && a.standby != nil && a.standby.stage == idle { // it may have given up looking for plans
 		a.standby, a.turn = nil, 0
+	} else if news && a.stranded() && !failing { // the edges that it has asked so far were asked only for plans
+		a.turn = 0
 	}
 	a.wasStranded, a.heardPlans = a.stranded(), a.hearsPlans()
 	delay, wanted := ps.standbyDelay(c, a, failing)
@@ -222,7 +224,8 @@ func (ps *Set) dialStandby(c *clock.Clock, a *Path, failing bool, delay time.Dur
 	if s == nil {
 		return
 	}
-	if seeks && !failing && s.statusAt != 0 && (s.missesPlans() || s.stranded()) {
+	passedOver := a.stranded() && s.stage == connected && a.turn < len(others) // it has no video either, and another edge may have
+	if seeks && !failing && s.statusAt != 0 && (s.missesPlans() || s.stranded() || passedOver) {
 		pause := redialPause
 		if a.turn >= len(others) { // most likely there are no controllers, and every phone is looking
 			pause = waryFor

@@ -99,6 +99,7 @@ export class Steerer {
     if (failing && paths.best === Grade.Down) this.widen(a);
     const news = (stranded(a) && !a.wasStranded) || (hearsPlans(a) && !a.heardPlans);
     if (news && a.standby?.dialer.stage === Stage.Idle) [a.standby, a.turn] = [undefined, 0];
+    else if (news && stranded(a) && !failing) a.turn = 0;
     [a.wasStranded, a.heardPlans] = [stranded(a), hearsPlans(a)];
     const delay = this.standbyDelay(a, failing);
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
@@ -146,7 +147,8 @@ export class Steerer {
     const s = a.standby;
     if (!s) return;
     const { dialer } = s;
-    if (seeks && !failing && s.statusAt !== 0 && (missesPlans(s) || stranded(s))) {
+    const passedOver = stranded(a) && s.connected && a.turn < others.length;
+    if (seeks && !failing && s.statusAt !== 0 && (missesPlans(s) || stranded(s) || passedOver)) {
       dialer.lost(c.now, a.turn >= others.length ? WARY_FOR : REDIAL_PAUSE);
       paths.hangups.push({ link, edge: s.edge });
     }
