@@ -248,6 +248,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-plan-18](n-plan-18-bystanders-floors.md) | A dead edge put the viewers of other edges two rungs under fair | Mended |
 | [N-meter-20](n-meter-20-weak-after-one-late-write.md) | One late write had a strong path on a radio called weak for 2 s | Mended |
 | [N-meter-21](n-meter-21-healed-wire-stays-underrated.md) | A wire that had healed stayed underrated for 30 s | Mended |
+| [N-meter-22](n-meter-22-short-parts-on-a-slow-path.md) | Short parts made a slow path seem healed | **Partly open** |
 | [T52-3](T52-3-places-beside-a-dead-edge.md) | When one link's edge died, watchers of another link lost their places | Mended |
 | [N-check-18](n-check-18-judge-misses-short-overlaps.md) | The judge passed a link that was booked twice for a second | Mended |
 | [N-check-19](n-check-19-judge-narrower-than-promise-5.md) | The judge was narrower than promise 5 | Mended |
@@ -262,8 +263,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-phone-82](n-phone-82-isolated-edge.md) | A fan ran dry at an edge that had lost the other servers | Mended |
 | [N-phone-83](n-phone-83-older-epoch.md) | A phone went back to an older epoch's grant | Mended |
 | [N-phone-84](n-phone-84-32-bit-code.md) | The phone's tests failed as 32-bit code | Mended |
-| [N-phone-85](n-phone-85-dial-behind-a-queue.md) | A phone on a jammed radio gives up each dial too soon | **Open** |
-| [N-phone-86](n-phone-86-dip-after-a-small-fall.md) | A short dip in a rate counts at once if a small fall came before it | **Open** |
+| [N-phone-85](n-phone-85-dial-behind-a-queue.md) | A phone on a jammed radio gave up each dial too soon | Mended |
+| [N-phone-86](n-phone-86-dip-after-a-small-fall.md) | A short dip in a rate counted at once if a small fall came before it | Mended |
 | [N-phone-87](n-phone-87-seek-to-an-unheard-take.md) | A seek lost its point if no link had heard of its take | Mended |
 | [T33-1](T33-1-radio-and-second-link.md) | A phone on a radio was never granted its second link | Mended |
 | [T42-1](T42-1-cut-off-watchers-lost-their-places.md) | Watchers at a cut-off sender lost their places for good | Mended, but for a change of leader |
@@ -590,6 +591,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T53-4](T53-4-gateway-serves-withdrawn-camera.md) | The gateway served a withdrawn camera's footage without end (also T57-3) | Mended |
 | [T53-9](T53-9-page-across-a-hole.md) | Across a camera's hole the page told a wrong time, and changed instant without a word (also T57-2) | Mended |
 | [T53-10](T53-10-dead-scrubber.md) | A fan who paused as an encoder restarted had no time and a dead scrubber | Mended |
+| [T60-4](T60-4-dark-in-a-three-way-partition.md) | Phones stayed dark in a three-way partition | Mended |
 | [T53-11](T53-11-change-to-a-slower-camera.md) | A change to a slower camera showed an earlier instant | Mended; a live fan is told |
 | [T49-5](T49-5-bound-to-a-lost-address.md) | A node stays bound to an address that its machine has lost | Mended |
 | [T49-6](T49-6-certificate-of-a-refused-move.md) | A refused reload takes the new address's certificate | Mended |
