@@ -72,8 +72,8 @@ func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 		return
 	}
 	h := wildNight(t, 259)
-	for network := uint64(1); network <= 40 && !t.Failed(); network++ {
-		h.holds(t, network)
+	for network, waits := uint64(1), 0.0; network <= 40 && waits == 0; network++ {
+		waits = h.holds(t, network)["long_stalls_steady"]
 	}
 }
 
