@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -34,10 +35,14 @@ func ring(links, fans int, kbps plan.Kbps, durationS float64) *scenario.Scenario
 
 // playJudged plays an evening that has been meddled with, and returns its waits of over some seconds.
 func playJudged(t *testing.T, s *scenario.Scenario, overS float64, meddle func(*world)) (*world, []judge.Gap) {
+	return playJudgedOn(t, s, 1, overS, meddle)
+}
+
+func playJudgedOn(t *testing.T, s *scenario.Scenario, network uint64, overS float64, meddle func(*world)) (*world, []judge.Gap) {
 	dir := t.TempDir()
 	records := filepath.Join(dir, "records")
 	err := errors.Join(os.Mkdir(records, 0o755), s.Save(filepath.Join(dir, "scenario.json.gz")))
-	w := newWorld(s, 1, storm{}, records)
+	w := newWorld(s, network, storm{}, records)
 	meddle(w)
 	if err = errors.Join(err, w.run()); err != nil {
 		t.Fatal(err)
@@ -52,10 +57,24 @@ func playJudged(t *testing.T, s *scenario.Scenario, overS float64, meddle func(*
 // Every link is booked to the full, and one of them carries only half of what the venue file says.
 func TestFullLinksChangeHandsWithinOneBudgetAndWithNoStall(t *testing.T) {
 	t.Parallel()
+	passFullLinksRound(t, 1)
+}
+
+func TestBugNoHandoverMisleadsTheMeterOfASlowWire(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-23", "handovers cost") {
+		return
+	}
+	for network := uint64(15); network < 70 && !t.Failed(); network++ { // about one in nine shows it
+		passFullLinksRound(t, network)
+	}
+}
+
+func passFullLinksRound(t *testing.T, network uint64) {
 	const slowKbps = 12_000
 	s := ring(3, 150, 2*slowKbps, 50)
 	s.Events = append(s.Events, scenario.Event{AtS: 4, Do: scenario.Rate, Node: "L0", Kbps: slowKbps, Silent: true})
-	w, gaps := playJudged(t, s, 0.1, func(w *world) {
+	w, gaps := playJudgedOn(t, s, network, 0.1, func(w *world) {
 		for slot := 40; slot < 100; slot++ {
 			w.at(float64(slot)/2, func() {
 				var booked plan.Kbps

@@ -62,6 +62,8 @@ type spell struct {
 	backlogs                         time.Duration // summed over the paths
 	// In a trial, so many bytes came over paths whose rates can be compared with those before it.
 	timed int
+	// foreign is the part of delivered that other edges are only reckoned to have sent.
+	foreign int
 }
 
 func (s *spell) add(tick spell) {
@@ -70,6 +72,7 @@ func (s *spell) add(tick spell) {
 	}
 	s.time, s.delivered, s.arrived, s.late = s.time+tick.time, s.delivered+tick.delivered, s.arrived+tick.arrived, s.late+tick.late
 	s.wanted, s.backlogs, s.timed = s.wanted+tick.wanted, s.backlogs+tick.backlogs, s.timed+tick.timed
+	s.foreign += tick.foreign
 }
 
 func (s *spell) kbps() plan.Kbps { return plan.RateOf(s.delivered, s.time) }
@@ -178,6 +181,9 @@ func (w *Wire) rest(now time.Duration) {
 // measure ends a measurement.
 func (w *Wire) measure(now time.Duration) {
 	m, earlier, least := w.running, w.announced, max(1, w.pace/50)
+	if w.slow() { // other edges may have sent less than they were lent, so their bytes cannot show that the wire carries more
+		m.delivered -= min(m.foreign, max(0, m.delivered-w.carried.Bytes(m.time)))
+	}
 	kbps, dead := min(max(m.kbps(), least), w.pace), plan.RateOf(m.arrived, m.time) < least/20
 	if !dead && !w.ticks.Thrifty {
 		kbps = min(max(m.kbps(), 1), w.pace)

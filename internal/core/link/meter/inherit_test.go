@@ -3,6 +3,8 @@ package meter
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // An edge that was cut off has measured its own fault, and still remembers the path when its link comes back.
@@ -16,5 +18,20 @@ func TestBugAnInheritedRateReplacesAnOlderMeasurementButNoNewerOne(t *testing.T)
 	p.set(10*time.Second, 3000)
 	if p.Inherit(9*time.Second, 50_000); p.Kbps() != 3000 {
 		t.Errorf("after a measurement it goes by %d kbit/s", p.Kbps())
+	}
+}
+
+// Another edge is lent a third of a slow wire, and sends none of it.
+func TestBugWhatOtherEdgesWereLentRaisesNoEstimate(t *testing.T) {
+	b := newBench()
+	b.run(2 * time.Second)
+	b.wireKbps = 60_000
+	b.run(4 * time.Second)
+	for range 5000 {
+		b.wire.Foreign(plan.Kbps(20_000).Bytes(2 * ms))
+		b.run(2 * ms)
+		if b.wire.Kbps() > 70_000 {
+			t.Fatalf("at %v the wire is taken to carry %d kbit/s", b.now, b.wire.Kbps())
+		}
 	}
 }

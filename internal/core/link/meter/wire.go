@@ -194,7 +194,7 @@ func (w *Wire) Overhead(cost int) {
 // Foreign counts payload that another edge has put on the wire.
 func (w *Wire) Foreign(bytes int) {
 	w.Video(framed(bytes))
-	w.written -= int64(framed(bytes))
+	w.written, w.tick.foreign = w.written-int64(framed(bytes)), w.tick.foreign+framed(bytes)
 }
 
 // pend follows the bytes that are written and have not arrived. What the wire has delivered is all that was spent on it,
