@@ -249,6 +249,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-meter-20](n-meter-20-weak-after-one-late-write.md) | One late write had a strong path on a radio called weak for 2 s | Mended |
 | [N-meter-21](n-meter-21-healed-wire-stays-underrated.md) | A wire that had healed stayed underrated for 30 s | Mended |
 | [N-meter-22](n-meter-22-short-parts-on-a-slow-path.md) | Short parts made a slow path seem healed | **Partly open** |
+| [N-meter-23](n-meter-23-handovers-on-a-slow-wire.md) | Handovers misled the meter of a slow wire | **Partly open** |
 | [T52-3](T52-3-places-beside-a-dead-edge.md) | When one link's edge died, watchers of another link lost their places | Mended |
 | [N-check-18](n-check-18-judge-misses-short-overlaps.md) | The judge passed a link that was booked twice for a second | Mended |
 | [N-check-19](n-check-19-judge-narrower-than-promise-5.md) | The judge was narrower than promise 5 | Mended |

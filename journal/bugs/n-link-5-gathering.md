@@ -41,15 +41,26 @@ A roam that loses no packet also shows at the last radio: the path's round trip 
 | **That, and told the lowest rung** | 9 | 0 | 10 | 2.3 |
 | That, and floors that count all the roamers' time as free | 9 | 7 | 4 | 2.8 |
 
+Nearly all that still broke had a strong phone at the lowest rung where rung 2 was just fair. Its new access point had rated it a fifth to a half too low. So a floor of rung 1 got more doubt:
+
+| | Gatherings broken, of 120 | Their steady waits | Busy radios broken, of 295 |
+|---|---|---|---|
+| Before | 26 | 2 | 13 |
+| A fifth more, for everybody | 5 | 2 | 20 |
+| 35% more, for everybody | 11 | 7 | |
+| Radios that aim to have 2 s in hand, and not 1.5 | 33 | 2 | |
+| Before, on other seeds | 28 | 2 | |
+| **A fifth more, for 30 s after a roam**, on those | 12 | 1 | They have no roams |
+
 ## Cost
 
-The roamers themselves wait about a second longer.
+The roamers themselves wait about a second longer, and the higher floors add 8% to their long stalls.
 When roamers really overfill a radio, its fans share the shortage for up to 6 s before the weakest wait alone.
 
 ## What is left
 
-Of 60 new evenings, one still had a steady wait, and eleven a segment two rungs under fair. In those that were traced, the roamers had lowered the usual time by a sixth or more, and the phone's rate was a fifth or more too low.
+About one evening in 60 has a steady wait, and one in ten a segment two rungs under fair. Roamers lower the usual time by a sixth or more, and an access point may be wrong by more than any margin.
 
 ## Tests
 
-`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`, `TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung`. `TestBugNoGatheringStallsAWatcher` and `TestBugNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.
+`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`, `TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung`, `TestBugARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung`. `TestBugNoGatheringStallsAWatcher` and `TestBugNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.

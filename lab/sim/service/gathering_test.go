@@ -59,7 +59,7 @@ func TestBugNoGatheringPutsAWatcherTwoRungsUnderFair(t *testing.T) {
 	if knownbug.Fails(t, "N-link-5", "two rungs under fair") {
 		return
 	}
-	for seed := uint64(2); seed < 60 && !t.Failed(); seed++ { // about one in four shows it
+	for seed := uint64(2); seed < 60 && !t.Failed(); seed++ { // about one in ten shows it
 		if under := gathering(seed).play(t, 1).Measures["two_under_needlessly"]; under > 0 {
 			t.Errorf("evening %d had %v segments two rungs under fair", seed, under)
 		}
