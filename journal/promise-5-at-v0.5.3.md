@@ -53,3 +53,16 @@ These seeds played no part in [N-plan-18](bugs/n-plan-18-bystanders-floors.md), 
 | Gatherings | 19 of 60 | 12 |
 | Their long stalls, steady or not | 552 | 307 |
 | Ordinary Wi-Fi, seeds 501 to 560 | 6 of 60 | 5, which is no gain beyond the noise |
+
+## After the mends of healed wires, slow paths, dips and roamers' floors
+
+These seeds played no part in N-meter-21, N-meter-22, N-phone-85, N-phone-86 or the roamers' floors. The runs lack only N-meter-23's mend.
+
+| Simulated evenings that broke promise 5 | Before | After |
+|---|---|---|
+| Ordinary wired, seeds 42001 to 42200 | 0 of 99 others | 0 of 200 |
+| Ordinary Wi-Fi, seeds 42001 to 42100 | 14 of 100 | **13**, which is no gain |
+| Gatherings, seeds 42001 to 42060 | 10 of 60 | **8**. On 120 seeds that played no part in the margin, it was 28 against 12 |
+
+Of the seven Wi-Fi evenings that were traced afterwards, six were runs of other traffic or of interference ([N-link-2](bugs/n-link-2-runs-of-other-traffic.md) and 3), and one a floor of rung 0 on a crowded radio.
+Booking less on a busy radio, and making room for any heavy picture, gained nothing beyond the noise.
