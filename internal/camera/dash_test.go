@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -44,4 +45,22 @@ func TestBugLiveDASHIsFetchedOnlyOnce(t *testing.T) {
 		t.Fatalf("the source ended early: %v", err)
 	}
 	m.wantInStep(t, 6, 0)
+}
+
+func TestBugASegmentsOwnPasswordIsUsed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); password != "own" {
+			w.Header().Set("WWW-Authenticate", "Basic")
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	defer server.Close()
+	segment := url.URL{Scheme: "http", Host: server.Listener.Addr().String(), User: url.UserPassword("a", "own")}
+	for _, user := range []*url.Userinfo{nil, url.UserPassword("a", "other"), segment.User} {
+		source := segment
+		source.User = user
+		if body, err := newWebSource(&source, nil).segment(t.Context(), &segment); err != nil || body.Close() != nil {
+			t.Errorf("if the source's is %v: %v", user, err)
+		}
+	}
 }

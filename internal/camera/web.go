@@ -60,6 +60,9 @@ func newWebSource(source *url.URL, stalls *stall.Watch) *webSource {
 }
 
 func (w *webSource) get(ctx context.Context, address *url.URL) (*http.Response, error) {
+	if address.User != nil && (address.Host != w.url.Host || address.User.String() != w.url.User.String()) { // a playlist has given its own password
+		return newWebSource(address, w.stalls).get(ctx, address)
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
 	if err != nil {
 		return nil, err

@@ -12,3 +12,10 @@ With a window of 15, the 37 segments of each track were then fetched once each, 
 **Cost.** A listener on loopback, behind a random path. ffmpeg now uses no proxy for 127.0.0.1. A `SegmentList`, or a server with irregular HTTP, is still left to ffmpeg.
 
 `TestBugLiveDASHIsFetchedOnlyOnce`, `TestBugDASHIsDatedByItsPicturesAndRelayedInOrder`, `TestDASHPlaysWhileItsSoundIsAway`
+
+## What the mend broke
+
+A tester found both.
+
+- **T64-1.** With no timeline, a segment that never appeared was waited for until the camera was off the air. Those whose time has come are now asked for too. `TestBugDASHWithNoTimelineGoesOnPastLostSegments`
+- **T64-2.** A password in a `BaseURL` was dropped, so nothing played. It is now used. `TestBugASegmentsOwnPasswordIsUsed`

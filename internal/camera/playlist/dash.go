@@ -64,8 +64,13 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 		l.found = was.found
 	}
 	if known && !f.lost {
-		if exists(l.found) {
-			l.found++
+		// The next may be lost. So those whose time has come since are asked for too.
+		due := int64(time.Since(f.grew) / pictures.each())
+		for _, lost := range slices.Compact([]int64{0, max(0, due-1), due}) {
+			if lost <= searched && exists(l.found+lost) {
+				l.found += lost + 1
+				break
+			}
 		}
 		return true
 	}

@@ -201,3 +201,23 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestBugDASHWithNoTimelineGoesOnPastLostSegments(t *testing.T) {
+	for lost, want := range map[string]string{"13": "/live/12 /live/14 /live/15", "13 14": "/live/12 /live/15"} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now().Format(time.RFC3339)
+			f, _ := packaging(func(time.Duration) string {
+				return `<MPD type="dynamic" availabilityStartTime="` + began + `"><Period><AdaptationSet contentType="video">
+					<SegmentTemplate duration="2" media="$Number%02d$"/></AdaptationSet></Period></MPD>`
+			}, func(path string, since time.Duration) bool {
+				return path <= fmt.Sprintf("/live/%02d", since/s/2) && !strings.Contains(lost, strings.TrimPrefix(path, "/live/"))
+			})
+			time.Sleep(21 * s)
+			start, _ := f.Await(t.Context(), manifest)
+			got, doubted, err := relayed(t, f, start, 30*s, "/0/0", "/0/1", "/0/2", "/0/3")
+			if got != want || doubted || errors.Is(err, ErrBreak) {
+				t.Errorf("without %s it relays %s, is doubted: %v, and ends: %v", lost, got, doubted, err)
+			}
+		})
+	}
+}
