@@ -266,7 +266,7 @@ function leaveIfLost(): void {
 
 function remarkOnSkips(): void {
   const [earlierMs, skippedMs] = [playback?.earlierMs(), playback?.skippedMs()];
-  if (earlierMs) remark(`Went back ${Math.round(earlierMs / 1000)} s: this camera is delayed.`);
+  if (earlierMs) remark(`Went back ${Math.round(earlierMs / 1000)} s: ${watched!.title} is delayed.`);
   if (!skippedMs || following()) return;
   const much = skippedMs === Infinity ? "ahead" : `${Math.round(skippedMs / 1000)} s`;
   remark(`Skipped ${much}: that part is ${watched?.length ? "missing" : "no longer available"}.`);
