@@ -15,7 +15,8 @@ With a window of 15, the 37 segments of each track were then fetched once each, 
 
 ## What the mend broke
 
-A tester found both.
+A tester found these. The first was no better before.
 
 - **T64-1.** With no timeline, a segment that never appeared was waited for until the camera was off the air. Those whose time has come are now asked for too. `TestBugDASHWithNoTimelineGoesOnPastLostSegments`
 - **T64-2.** A password in a `BaseURL` was dropped, so nothing played. It is now used. `TestBugASegmentsOwnPasswordIsUsed`
+- **T64-3.** A bare `%` in a segment's name is no URL, so nothing played. Such a manifest is left to ffmpeg again. `TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg`

@@ -221,3 +221,16 @@ func TestBugDASHWithNoTimelineGoesOnPastLostSegments(t *testing.T) {
 		})
 	}
 }
+
+func TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, zero := packaging(func(since time.Duration) string {
+			return dynamic(strings.Replace(set("video", since/s/2), `media="`, `media="100%`, 1))
+		}, nil)
+		time.Sleep(9 * s)
+		start, err := f.Await(t.Context(), manifest)
+		if wantLag(t, start, err, zero.Add(8*s)); start.Relay != nil {
+			t.Error("it is relayed")
+		}
+	})
+}

@@ -189,6 +189,8 @@ func tracksOf(p dashLevel) []track {
 // addressed tells whether all its segments' addresses follow from templates.
 func (p period) addressed() bool {
 	return p.tracks != nil && !slices.ContainsFunc(p.tracks, func(t track) bool {
-		return t.Template.Media == "" || t.Template.OtherInit != nil || t.Template.Timeline != nil && t.segments == nil
+		_, badInit := t.address(new(url.URL), t.Template.Init, dashSegment{})
+		_, badMedia := t.address(new(url.URL), t.Template.Media, dashSegment{})
+		return cmp.Or(badInit, badMedia) != nil || t.Template.Media == "" || t.Template.OtherInit != nil || t.Template.Timeline != nil && t.segments == nil
 	})
 }
