@@ -80,8 +80,12 @@ func (w *webSource) get(ctx context.Context, address *url.URL) (*http.Response, 
 		w.basic.Store(true)
 		return w.get(ctx, address)
 	}
-	return nil, fmt.Errorf("%w %d %s", errRefused, answer.StatusCode, http.StatusText(answer.StatusCode))
+	return nil, fmt.Errorf("%w %w", errRefused, status(answer.StatusCode))
 }
+
+type status int
+
+func (s status) Error() string { return fmt.Sprintf("%d %s", int(s), http.StatusText(int(s))) }
 
 func (w *webSource) document(ctx context.Context, address *url.URL) (string, *url.URL, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, stall.Time, stall.Err)
@@ -102,6 +106,9 @@ func (w *webSource) segment(ctx context.Context, address *url.URL) (io.ReadClose
 	answer, err := w.get(ctx, address)
 	if err != nil {
 		cancel(nil)
+		if code, ok := errors.AsType[status](err); !ok || code >= http.StatusInternalServerError {
+			err = fmt.Errorf("%w: %w", playlist.ErrAway, err)
+		}
 		return nil, err
 	}
 	return segmentBody{answer.Body, cancel}, nil

@@ -20,3 +20,6 @@ A tester found these. The first was no better before.
 - **T64-1.** With no timeline, a segment that never appeared was waited for until the camera was off the air. Those whose time has come are now asked for too. `TestBugDASHWithNoTimelineGoesOnPastLostSegments`
 - **T64-2.** A password in a `BaseURL` was dropped, so nothing played. It is now used. `TestBugASegmentsOwnPasswordIsUsed`
 - **T64-3.** A bare `%` in a segment's name is no URL, so nothing played. Such a manifest is left to ffmpeg again. `TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg`
+- **T64-4.** With no timeline, the files of a packager's earlier run passed for new segments, and took the camera off the air. One that was stored before its period began no longer counts. That takes a `Last-Modified`, and one more request for each segment. `TestBugAnEarlierRunsSegmentsAreNotTakenForNew`
+- **T64-5.** A server that failed for 3 s cost 4 s of video. Unless it denies the segment, that is now asked for again for 4 s. `TestBugASegmentOutlastsAShortOutageOfItsServer`
+- **T64-6.** Those files also played as live once the packager had died, which the same mend ends. It is **open** for a server with no `Last-Modified`. To count only a segment that was once seen missing has not been tried. `TestBugAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes`

@@ -3,6 +3,7 @@ package playlist
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
@@ -56,8 +57,8 @@ func (f *Follower) place(ctx context.Context, l *listing) {
 func (f *Follower) count(ctx context.Context, l *listing) bool {
 	pictures, was := l.tracks[0], f.last
 	exists := func(index int64) bool {
-		body, err := f.open(ctx, l.at, pictures, pictures.Template.Media, pictures.numbered(index))
-		return err == nil && body.Close() == nil
+		at, err := pictures.address(l.at, pictures.Template.Media, pictures.numbered(index))
+		return err == nil && f.storedSince(ctx, at, l.began)
 	}
 	known := was.relayed && was.name == l.name && was.began.Equal(l.began)
 	if known {
@@ -93,6 +94,17 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 	}
 	l.found = max(l.found, count)
 	return ctx.Err() == nil
+}
+
+// storedSince tells whether the server has a segment that no earlier run of its packager has left.
+func (f *Follower) storedSince(ctx context.Context, at *url.URL, began time.Time) bool {
+	if body, err := f.Open(ctx, at); err != nil || body.Close() != nil {
+		return false
+	} else if f.Stored == nil {
+		return true
+	}
+	stored := f.Stored(ctx, at)
+	return stored.IsZero() || !stored.Before(began)
 }
 
 // playable leaves out sound that has stopped, for which ffmpeg would wait.

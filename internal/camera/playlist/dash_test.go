@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var manifest = &url.URL{Scheme: "http", Host: "camera", Path: "/live/a.mpd"}
@@ -231,6 +233,60 @@ func TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg(t *testing.T) {
 		start, err := f.Await(t.Context(), manifest)
 		if wantLag(t, start, err, zero.Add(8*s)); start.Relay != nil {
 			t.Error("it is relayed")
+		}
+	})
+}
+
+func TestBugAnEarlierRunsSegmentsAreNotTakenForNew(t *testing.T) { wantNoLeftovers(t, true) }
+
+func TestBugAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes(t *testing.T) {
+	if knownbug.Fails(t, "T64-6", "its playlist has a break") {
+		return
+	}
+	wantNoLeftovers(t, false)
+}
+
+// An earlier run of the packager has left the segments from 15 on.
+func wantNoLeftovers(t *testing.T, tellsTimes bool) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		fresh := func(path string) bool { return path <= fmt.Sprintf("/live/%02d", time.Since(began)/s/2) }
+		f, _ := packaging(func(time.Duration) string {
+			return `<MPD type="dynamic" availabilityStartTime="` + began.Format(time.RFC3339) + `"><Period><AdaptationSet contentType="video">
+				<SegmentTemplate duration="2" media="$Number%02d$"/></AdaptationSet></Period></MPD>`
+		}, func(path string, _ time.Duration) bool { return fresh(path) || path >= "/live/15" })
+		f.Stored = func(_ context.Context, at *url.URL) time.Time {
+			if !tellsTimes {
+				return time.Time{}
+			} else if fresh(at.Path) {
+				return time.Now()
+			}
+			return began.Add(-s)
+		}
+		time.Sleep(21 * s)
+		start, _ := f.Await(t.Context(), manifest)
+		if _, doubted, err := relayed(t, f, start, 30*s); doubted || errors.Is(err, ErrBreak) || f.last.found < 25 {
+			t.Errorf("it finds %d, is doubted: %v, and ends: %v", f.last.found, doubted, err)
+		}
+	})
+}
+
+// ffmpeg asks for a segment only when that is due.
+func TestBugASegmentOutlastsAShortOutageOfItsServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := packaging(func(since time.Duration) string { return dynamic(set("video", since/s/2)) }, nil)
+		time.Sleep(9 * s)
+		start, _ := f.Await(t.Context(), manifest)
+		time.Sleep(time.Until(start.Due))
+		open, back := f.Open, time.Now().Add(3*s)
+		f.Open = func(ctx context.Context, at *url.URL) (io.ReadCloser, error) {
+			if time.Now().Before(back) {
+				return nil, ErrAway
+			}
+			return open(ctx, at)
+		}
+		if got, _, _ := relayed(t, f, start, 10*s, "/0/0"); got != "/live/video-5" {
+			t.Errorf("it relays %q", got)
 		}
 	})
 }

@@ -45,6 +45,9 @@ var (
 	ErrBreak = errors.New("its playlist has a break")
 )
 
+// ErrAway marks an error of Follower.Open that says nothing of whether the server has the segment.
+var ErrAway = errors.New("its server is away")
+
 // Start says how to play a playlist. The zero value is for a recording.
 type Start struct {
 	Live bool

@@ -3,6 +3,7 @@ package playlist
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -128,6 +129,7 @@ func (r *Relay) handler(fail func(error)) http.Handler {
 }
 
 // pass tries for as long as the segment lasts, since one track's may be stored a little after it is listed or found.
+// It waits for a server that is away until the camera is nearly given up.
 func (r *Relay) pass(ctx context.Context, w io.Writer, of, index int, init bool) error {
 	s, ok := r.await(ctx, of, index)
 	if !ok {
@@ -139,14 +141,15 @@ func (r *Relay) pass(ctx context.Context, w io.Writer, of, index int, init bool)
 			return nil
 		}
 	}
-	for {
+	for asked := time.Now(); ; {
 		body, err := r.open(ctx, s.manifest, track{dashLevel: s.of}, pattern, s.dashSegment)
 		if err == nil {
 			_, _ = io.Copy(w, body) // ffmpeg plays what has come
 			_ = body.Close()
 			return nil
 		}
-		if time.Since(s.listed) > s.end-s.start || !sleep.For(ctx, lookEvery) {
+		waits := time.Since(s.listed) <= s.end-s.start || errors.Is(err, ErrAway) && time.Since(asked) < stall.Time-time.Second
+		if !waits || !sleep.For(ctx, lookEvery) {
 			return err
 		}
 	}
