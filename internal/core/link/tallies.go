@@ -38,6 +38,9 @@ func newTallies() tallies {
 
 // batch is what to send now, given when the newest plan was born.
 func (ts *tallies) batch(now, born time.Duration, store Store) []plan.Tally {
+	if len(ts.next)+len(ts.ends) == 0 {
+		return nil
+	}
 	if event := store.Event().Start(); event != ts.event {
 		clear(ts.ends)
 		ts.event = event
