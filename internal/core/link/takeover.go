@@ -17,10 +17,11 @@ func (l *Link) reviewTakeover(now time.Duration) {
 	if c.awaitedKbps = 0; lapsed == 0 || l.Guest() || l.overdue(now) || now >= c.sentFrom+placeLife {
 		return
 	}
+	// The claim may have counted all of a fan's lowest rung on this link. A stock player does not play until a plan has admitted it here.
 	var come plan.Kbps
 	for _, v := range l.viewers {
-		if v.playing && v.watches(now) {
-			come += l.Ladder[0] / plan.Kbps(max(1, v.seat.links))
+		if (v.playing || v.phones() == 0) && v.watches(now) {
+			come += l.Ladder[0]
 		}
 	}
 	c.awaitedKbps = max(0, lapsed-come)
