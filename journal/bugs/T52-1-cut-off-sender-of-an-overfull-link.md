@@ -44,6 +44,15 @@ The tester's script gave 1.05 at 8 Mbit/s, with no stall, and 1.07 at 3 Mbit/s, 
 **Cost.** After a sender dies, its fans who do not come keep their lowest rung's worth of the link idle for up to 5 s. On a wire that would have carried both edges, a few watchers now stall for about a second.
 On six simulated evenings of `edge-faults` with 450 seats, this and N-link-16's mend took 0.002 off a quality of 0.89, and added 6 ms to the slowest 1% of waits. None had a long stall.
 
+An independent test found that this had broken a sender's plain death, on links that were three quarters full at the lowest rung:
+
+| | Cause | Before it | With it | Mended |
+|---|---|---|---|---|
+| T65-1: the longest stall of a fan with two links | It counted as half a watcher who had come, and the claim had counted it whole | 0.6 s | 2.6 to 3.7 s | 0.7 s |
+| T65-2: the longest gap between a stock player's segments | It counted only once a plan had admitted it, which the room that was kept for it prevented | 2.9 to 3.1 s | 8.2 to 8.8 s | 3.5 to 4.3 s |
+
+Each who has come now counts whole (`TestBugNoRoomIsKeptForAWatcherWhoHasCome`). The tables above are from before that.
+
 **Open.** Watchers of a small, overfull wire still stall on two evenings of three. The old sender fills what it takes to be its wire, and every phone's handshake must cross it.
 
 **Tests.** `TestBugAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestBugASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and the marked `TestBugNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`
