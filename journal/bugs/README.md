@@ -482,7 +482,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-starved-dates.md) | An encoder that was short of processor time dated late | Mended |
 | [T53-5](T53-5-dash-goes-back.md) | A DASH camera repeated 14 s, and stayed that late | Mended |
 | [T53-7](T53-7-playlists-drift.md) | HLS and DASH cameras were dated once | Mended |
-| [T56-1](T56-1-dash-in-jerks.md) | DASH with a long window came in jerks (also T64-1 to T64-6) | Mended, but T64-6 is **open** in part |
+| [T56-1](T56-1-dash-in-jerks.md) | DASH with a long window came in jerks (also T64-1 to T64-7) | Mended, but T64-6 is **open** in part |
 | [K16 to K21](K16-to-K21-cameras.md) | Limits of cameras that had no test | Mended, or **open** under other ids |
 | [T61-3](T61-3-whole-clips-refused.md) | `kestrel publish` refused two whole files | Mended |
 | [T53-8](T53-8-rate-near-25.md) | A JPEG camera at 24.7 a second was in doubt for good | Mended |

@@ -23,3 +23,4 @@ A tester found these. The first was no better before.
 - **T64-4.** With no timeline, the files of a packager's earlier run passed for new segments, and took the camera off the air. One that was stored before its period began no longer counts. That takes a `Last-Modified`, and one more request for each segment. `TestBugAnEarlierRunsSegmentsAreNotTakenForNew`
 - **T64-5.** A server that failed for 3 s cost 4 s of video. Unless it denies the segment, that is now asked for again for 4 s. `TestBugASegmentOutlastsAShortOutageOfItsServer`
 - **T64-6.** Those files also played as live once the packager had died, which the same mend ends. It is **open** for a server with no `Last-Modified`. To count only a segment that was once seen missing has not been tried. `TestBugAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes`
+- **T64-7.** That mend took every segment for an earlier run's if the server's `Last-Modified` was a constant, so nothing played. A time of 1970 now counts as none, and so does one that is as old as the manifest's, if that too is before the period. `TestBugDASHPlaysThoughItsServersTimesAreWrong`

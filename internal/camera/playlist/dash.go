@@ -58,7 +58,7 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 	pictures, was := l.tracks[0], f.last
 	exists := func(index int64) bool {
 		at, err := pictures.address(l.at, pictures.Template.Media, pictures.numbered(index))
-		return err == nil && f.storedSince(ctx, at, l.began)
+		return err == nil && f.ofThisRun(ctx, at, l)
 	}
 	known := was.relayed && was.name == l.name && was.began.Equal(l.began)
 	if known {
@@ -96,15 +96,20 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 	return ctx.Err() == nil
 }
 
-// storedSince tells whether the server has a segment that no earlier run of its packager has left.
-func (f *Follower) storedSince(ctx context.Context, at *url.URL, began time.Time) bool {
+// ofThisRun tells whether the server has a segment that no earlier run of its packager has left. Such a one was stored before the period began.
+// So seems every segment if the server's times are constant or slow, but then the manifest is as old, to within HTTP's rounding.
+func (f *Follower) ofThisRun(ctx context.Context, at *url.URL, l *listing) bool {
 	if body, err := f.Open(ctx, at); err != nil || body.Close() != nil {
 		return false
 	} else if f.Stored == nil {
 		return true
 	}
 	stored := f.Stored(ctx, at)
-	return stored.IsZero() || !stored.Before(began)
+	if stored.Unix() <= 0 || !stored.Before(l.began) { // 1970 stands for no time
+		return true
+	}
+	listed := f.Stored(ctx, l.at)
+	return listed.Unix() > 0 && listed.Before(l.began) && listed.Sub(stored) <= time.Second
 }
 
 // playable leaves out sound that has stopped, for which ffmpeg would wait.

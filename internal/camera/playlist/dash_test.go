@@ -251,13 +251,13 @@ func wantNoLeftovers(t *testing.T, tellsTimes bool) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		fresh := func(path string) bool { return path <= fmt.Sprintf("/live/%02d", time.Since(began)/s/2) }
-		f, _ := packaging(func(time.Duration) string {
-			return `<MPD type="dynamic" availabilityStartTime="` + began.Format(time.RFC3339) + `"><Period><AdaptationSet contentType="video">
-				<SegmentTemplate duration="2" media="$Number%02d$"/></AdaptationSet></Period></MPD>`
-		}, func(path string, _ time.Duration) bool { return fresh(path) || path >= "/live/15" })
+		f, _ := packaging(func(time.Duration) string { return numberedFrom(began) },
+			func(path string, _ time.Duration) bool { return fresh(path) || path >= "/live/15" })
 		f.Stored = func(_ context.Context, at *url.URL) time.Time {
 			if !tellsTimes {
 				return time.Time{}
+			} else if at.Path == manifest.Path {
+				return began
 			} else if fresh(at.Path) {
 				return time.Now()
 			}
@@ -289,4 +289,38 @@ func TestBugASegmentOutlastsAShortOutageOfItsServer(t *testing.T) {
 			t.Errorf("it relays %q", got)
 		}
 	})
+}
+
+// The packager has run for 20 s, and no earlier run has left anything.
+func TestBugDASHPlaysThoughItsServersTimesAreWrong(t *testing.T) {
+	for name, stored := range map[string]func(began time.Time, at *url.URL) time.Time{
+		"all has one time":          func(began time.Time, _ *url.URL) time.Time { return began.Add(-s) },
+		"its clock is an hour slow": func(time.Time, *url.URL) time.Time { return time.Now().Add(-time.Hour) },
+		"only segments are of 1970": func(_ time.Time, at *url.URL) time.Time {
+			if at.Path == manifest.Path {
+				return time.Now()
+			}
+			return time.Unix(0, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				f, _ := packaging(func(time.Duration) string { return numberedFrom(began) },
+					func(path string, since time.Duration) bool { return path <= fmt.Sprintf("/live/%02d", since/s/2) })
+				f.Stored = func(_ context.Context, at *url.URL) time.Time { return stored(began, at) }
+				time.Sleep(21 * s)
+				if start, err := f.Await(t.Context(), manifest); start.Relay == nil {
+					t.Errorf("it finds no segment: %v", err)
+				} else if got, _, _ := relayed(t, f, start, 10*s, "/0/0", "/0/1"); got != "/live/12 /live/13" {
+					t.Errorf("it relays %q", got)
+				}
+			})
+		})
+	}
+}
+
+func numberedFrom(began time.Time) string {
+	return `<MPD type="dynamic" availabilityStartTime="` + began.Format(time.RFC3339) + `"><Period><AdaptationSet contentType="video">
+		<SegmentTemplate duration="2" media="$Number%02d$"/></AdaptationSet></Period></MPD>`
 }
