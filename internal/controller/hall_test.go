@@ -285,14 +285,19 @@ func (h *hall) leader() string { return h.newestTakeover().Node }
 
 func (h *hall) checkDurability() {
 	plans, leaders := records[record.Plan](h), map[plan.Epoch]string{}
-	for _, takeover := range records[record.Takeover](h) {
-		if leaders[takeover.Epoch] != "" {
+	takeovers := records[record.Takeover](h)
+	slices.SortFunc(takeovers, func(a, b record.Takeover) int { return cmp.Compare(a.T, b.T) })
+	for _, takeover := range takeovers {
+		again := leaders[takeover.Epoch] != ""
+		if again {
 			h.t.Errorf("epoch %d has two leaders", takeover.Epoch)
 		}
 		leaders[takeover.Epoch] = takeover.Node
 		found := plan.ID{Epoch: takeover.FromEpoch, Slot: takeover.FromSlot}
 		for _, p := range plans {
-			if id := (plan.ID{Epoch: p.Epoch, Slot: p.Slot}); id.Epoch < takeover.Epoch && found.Before(id) || id == found && p.Digest != takeover.FromDigest {
+			id := plan.ID{Epoch: p.Epoch, Slot: p.Slot}
+			earlier := id.Epoch < takeover.Epoch || again && id.Epoch == takeover.Epoch && p.T < takeover.T
+			if earlier && found.Before(id) || id == found && p.Digest != takeover.FromDigest {
 				h.t.Errorf("epoch %d found plan %v, but %v was acknowledged", takeover.Epoch, found, id)
 			}
 		}

@@ -67,6 +67,8 @@ An audit showed that this was a regression, which a restore by `rsync` was enoug
 | A store of v0.3.0 is damaged | No fix is possible: it was written with no checksum. |
 | An outside etcd lets an old disk vote | Its votes are not ours to stop. Controllers now [put drains, revocations and the epoch back](a-new-etcd-began-empty.md). |
 
+In the open case, the restored controller may claim the very epoch whose plans it has lost. The tests' check then reported only that the epoch was taken twice, since it looked for lost plans in lower epochs alone, and so the marked test failed with other words than its mark names. It now reports those plans too.
+
 Not tried: a machine that is restored with its memory has lost time. Controllers could note the offsets between their clocks while they are in touch, and refuse a proof whose clock has since fallen behind.
 
 **Epochs leap to the date.** The pinned seed of `TestBugARestoredControllerClaimsNoEpochTwice` no longer reached its case, so it was scripted. The script showed that a leap of 1,000 is too little if the old disk has missed other leaps.
