@@ -18,6 +18,8 @@ It now asks the origins how far the camera has got at each reading, with the sam
 **A later failure.** After 8 passes of 8 on four cores, it failed in 1 of 6 runs that shared those cores with a second hall and its browser. One round of taps had lost 2.3 s, where 1.1 is usual.
 
 We then sampled the encoders' delay through 24 rounds, on three cores beside a busy loop. With steady encoders a round lost 1.07 to 1.12 s. The three worst lost 1.5 to 1.8 s, and in each an encoder had been 0.8 to 1.1 s late during the taps, and had caught up by the reading. The last picture had come within 0.35 s, and the page rightly said "−4 s".
-So the test charges the page with what an encoder makes up after the last tap, and fails if that is over about 0.6 s. It should measure against the origins' clock as it stood at that tap, and does not yet. The first failure kept no such samples, so it is only likely to be this one.
+So the test charged the page with what an encoder made up after the last tap, and failed if that was over about 0.6 s. It now measures against the origins' clock as it stood at that tap, with the same limit. A page that is over the limit by the later clock must not say "Live". The first failure kept no such samples, so it is only likely to be this one.
+
+In those 24 rounds a link also hung up once. That was not traced.
 
 With three busy loops on three cores the encoders never keep up, and the test fails for that.

@@ -85,7 +85,22 @@ func (f fan) lostMs(t *testing.T) float64 {
 // encoderMs is the delay that lostMs leaves out: from the clock in a picture to when the origins say that they had it.
 func (f fan) encoderMs(t *testing.T) float64 {
 	c, shown := f.watchedCamera(t), f.onScreen(t)
-	return frame{Clock: float64(int64(c.LastOnAir)-media.Position(0).Until(c.End).Milliseconds()) + shown.StampMs}.since(shown)
+	return frame{Clock: zeroOf(c) + shown.StampMs}.since(shown)
+}
+
+// zeroOf is when a camera's media time 0 would have reached the origins, at its encoder's present delay.
+func zeroOf(c ingest.Camera) float64 {
+	return float64(int64(c.LastOnAir) - media.Position(0).Until(c.End).Milliseconds())
+}
+
+func (f fan) zeros(t *testing.T) map[string]float64 {
+	cameras, err := f.Origins.Cameras(t.Context())
+	rig.Must(t, err)
+	zeros := map[string]float64{}
+	for _, c := range cameras {
+		zeros[c.Name] = zeroOf(c)
+	}
+	return zeros
 }
 
 func (f fan) watchedCamera(t *testing.T) ingest.Camera {
@@ -104,10 +119,17 @@ func (f fan) hopsAndStaysLive(t *testing.T) {
 				await new Promise((wake) => setTimeout(wake, %d));
 			}
 		})()`, c.taps, c.apartMs))
+		atLastTap := f.zeros(t)
 		f.awaitPlay(t, 1)
-		lostMs := f.lostMs(t)
-		if t.Logf("%+v lost %.0f ms", c, lostMs); lostMs > liveSlackMs {
+		lostMs, gainedMs := f.lostMs(t), math.Inf(-1)
+		for name, zero := range f.zeros(t) { // no tap could allow for what an encoder has made up since
+			gainedMs = max(gainedMs, atLastTap[name]-zero)
+		}
+		if t.Logf("%+v lost %.0f ms, of which %.0f since the last tap to an encoder", c, lostMs, gainedMs); lostMs-gainedMs > liveSlackMs {
 			t.Error("that is not live")
+		}
+		if lostMs > liveSlackMs && eval[string](t, f.browser, "time.innerText") == "Live" {
+			t.Error("it calls that live")
 		}
 		f.do(t, "tap", "#live")
 		f.awaitPlay(t, 2)
