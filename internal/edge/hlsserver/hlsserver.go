@@ -120,6 +120,7 @@ type Link interface {
 type Catalogue interface {
 	Listing(feed string) media.Listing
 	Describe(feed string) (media.Description, bool)
+	Withdrawals() []media.Description
 	// Unsure tells whether a feed that is not known may exist all the same, as just after a start.
 	Unsure(feed string) bool
 	// Deaf tells whether it hears no origin, so that all it knows may be out of date.

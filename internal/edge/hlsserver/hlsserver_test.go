@@ -42,6 +42,7 @@ type model struct {
 	init               []byte // of every rung
 	dates              media.Dates
 	gone, unsure, deaf bool
+	withdrawals        []media.Description
 
 	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
 	sends     bool // it does so itself, and edge 2 is its backup
@@ -107,6 +108,8 @@ func (m *model) Listing(string) media.Listing { return m.listing }
 func (m *model) Unsure(string) bool { return m.unsure }
 
 func (m *model) Deaf() bool { return m.deaf }
+
+func (m *model) Withdrawals() []media.Description { return m.withdrawals }
 
 func (m *model) Describe(feed string) (media.Description, bool) {
 	id := media.ParseID(feed)

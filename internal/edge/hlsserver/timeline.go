@@ -102,9 +102,13 @@ func (s *Server) standIn(name string) media.Description {
 // awaitReturn describes a camera that the link has just ceased to know, once it is back. A new player would quit at a 404.
 func (s *Server) awaitReturn(ctx context.Context, name string) media.Description {
 	s.mu.Lock()
-	until := s.timelines[name].followedAt.Add(longestHold)
+	since := s.timelines[name].followedAt
 	s.mu.Unlock()
-	ctx, cancel := context.WithDeadline(ctx, until)
+	cutsOff := func(d media.Description) bool { return d.Kind == media.Cutoff && d.Feed == name }
+	if since.IsZero() && slices.ContainsFunc(s.catalogue.Withdrawals(), cutsOff) { // it may have been withdrawn just before this edge started
+		since = time.Now()
+	}
+	ctx, cancel := context.WithDeadline(ctx, since.Add(longestHold))
 	defer cancel()
 	for ctx.Err() == nil {
 		changed := s.nextChange(name)

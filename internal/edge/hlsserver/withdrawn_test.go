@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 func TestBugAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
@@ -53,4 +55,28 @@ func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera(t *testing.
 			player.Wait()
 		})
 	}
+}
+
+func TestBugAnEdgeThatStartsJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{gone: true, withdrawals: []media.Description{{Feed: "camera", Take: 1, Kind: media.Cutoff}, {Feed: "goal", Take: 1, Kind: media.Replay}}}
+		get := m.open()
+		want := func(feed string, status int, after time.Duration) {
+			if asked, got := time.Now(), get("good/"+feed+"/index.m3u8").Code; got != status || time.Since(asked) != after {
+				t.Errorf("%s has the status %d after %v, want %d after %v", feed, got, time.Since(asked), status, after)
+			}
+		}
+		for _, feed := range []string{"camera~000000000001", "goal", "other"} {
+			want(feed, http.StatusNotFound, 0)
+		}
+		want("camera", http.StatusNotFound, longestHold)
+
+		var player sync.WaitGroup
+		player.Go(func() { want("camera", http.StatusOK, 3*time.Second) })
+		time.Sleep(3 * time.Second)
+		synctest.Wait()
+		m.gone = false
+		m.publish(2, 104)
+		player.Wait()
+	})
 }
