@@ -30,6 +30,14 @@ Each pass was made on real processes by an independent tester, a model that had 
 | T56 | The mends of cameras' rates, doubts and DASH | 1 | 1 |
 | T57 | The mends of links, pages and the gateway | 4 | 4 |
 | T58 | The mends of the finds of T55 and T57 | 2 | 2, though b082049a has both too |
+| T59 | The operator's tools and the playbook, on 47c2aaac | 7 | 2 |
+| T60 | A record of clients under load and faults, on 47c2aaac | 3, and one departure from v0.5.2's wording | Perhaps 1 |
+| T61 | Clients and connectors, on 47c2aaac | 3 | |
+| T62 | The dates of drains and revocations | 4 | 2 |
+| T63 | The mends of the playbook, the report and the pages | 4 | 2 |
+| T64 | The mends of cameras, above all live DASH | 7 | 5, and one that a mend brought back |
+| T65 | The mends of links and phones | 2 | 2 |
+| C | T60's record on new seeds, and every script of v0.5.2's bugs, on 1ae80b23 | 1 | |
 
 Most of the bugs that mends caused were of one kind: a rule that waits or refuses in doubt had no way out, or took a common case for doubt. The worst came from a rule that deleted: a move of the store emptied what it took for another venue's records.
 
@@ -95,3 +103,25 @@ The same seed, with the later commit's own judge reading both commits' records. 
 The unfair rungs that were listed for 6b87be04 were all asked for just after the edge died, on a grant of 1 where 2 was fair. That is N-plan-18, which 042dbf65 mends: none of its listed breaches has such a grant.
 Its first run also had no plan from 122.2 to 124.4 s, where its listed waits are. No other run has such a gap, and the leader's new wait after a short stop (N-link-12) may be its cause. The records were not kept.
 The calmest pair shows no cost in processor time, so the 8% above did not repeat.
+
+### At the end
+
+The same seed and judge. The hall's worst moment is at 122 s, when the leader is paused just after an edge's death. acf25c8a differs from 70d455f3 by the mends of T60-4, T65-1 and T65-2, and of slow paths and wires.
+
+| Commit | Wait p99, s | Quality | Cores for a Gbit/s | Core-seconds withheld | Longest stop of the machine, s | Promise 5 |
+|---|---|---|---|---|---|---|
+| 216fc1de | 0.213 | 0.921 | 0.53 | 193 | 0.3 | 3 rungs |
+| 70d455f3 | 0.270 | 0.922 | 0.56 | 87 | 0.4 | 2 rungs |
+| 216fc1de | 0.817 | 0.905 | 0.55 | 347 | 0.5 | 8 waits |
+| 70d455f3 | 1.742 | 0.886 | 0.60 | 513 | 1.2 | 202 waits, 10 rungs |
+| 216fc1de | 0.355 | 0.914 | 0.56 | 84 | 0.4 | 11 rungs |
+| 70d455f3 | 0.811 | 0.895 | 0.58 | 168 | 1.3 | 8 waits, 8 rungs |
+| 216fc1de | 0.130 | 0.921 | 0.49 | 66 | 0.2 | 2 rungs |
+| acf25c8a | 0.205 | 0.925 | 0.52 | 68 | 0.7 | Held |
+| 216fc1de | 0.194 | 0.928 | 0.50 | 32 | 0.2 | Held |
+| acf25c8a | 0.149 | 0.927 | 0.54 | 21 | 0.1 | Held |
+| 216fc1de | 0.141 | 0.929 | 0.51 | 19 | 0.1 | Held |
+| acf25c8a | 0.338 | 0.913 | 0.59 | 79 | 0.4 | 5 rungs |
+
+The mends cost processor time in all six pairs, by 4 to 15%. In the last three the edges took 5 to 13% more, and the controllers about a fifth. The wait was longer in five pairs of six, and the machine stopped for longer in the same five.
+Whether the added work caused those stops is not known. The listed breaches of the last run were asked for just after a stop of 0.35 s. The second run of 70d455f3 had no plan from 122.2 to 125.2 s, amid stops of up to 1 s. The records were not kept.
