@@ -42,7 +42,7 @@ It ran on that round's last code, with seed 60217. Each run but `herd` was made 
 | The page amid faults, 4 minutes of its random use, its controls, the desk, a certificate that runs out, and `TestAnEvening` | Passed. |
 | The tests in `deploy`, with their marks off | 30 passed. **One failed**, for [N-venue-1](bugs/n-venue-1-edited-and-cut.md), since mended in part. |
 | The lab: a planted breach, an interrupt, a kill, and two evenings simulated twice | Passed. |
-| `make hostile`, alone | [Held with 4,500 seats](../docs/performance.md#hostile-phones). The machine fell behind with 9,000 and with 6,300. |
+| `make hostile`, alone | [Held with 4,500 seats](bugs/s11-hostile-drill.md). The machine fell behind with 9,000 and with 6,300. |
 
 | Drill | Longest gap between plans with a majority, s | Wait p99, s | Quality | Longest stall, s | Steady segments |
 |---|---|---|---|---|---|

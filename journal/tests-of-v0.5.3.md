@@ -50,6 +50,26 @@ At 45d24b14, `lab/sim` and `lab/sim/registers` passed on 5,000 seeds with their 
 By the independent judge, one of 160 simulated ordinary evenings broke promise 5 after T57's mends (`any-night`, seeds 31001 to 31160). On seed 31068, 21 segments are two rungs under fair, the first for viewer 92 at 85.7 s.
 b082049a breaks there in the same way, and fc54d850 and 216fc1de do not.
 
+## The last check
+
+No product code changed after d19caf39.
+
+| Check | Commit | Result |
+|---|---|---|
+| An independent record while every kind of node is killed, paused, cut off and restarted | 1ae80b23 | Of 302 promises, 92 held, most of them in part. One broke (C-1), and 209 were not checked. |
+| The same seed after C-1's mend, and a new one | d19caf39 | 94 and 91 held, and none broke. On the new seed the check of the doors missed its planted faults, and so proves nothing. |
+| The 86 scripts of earlier bugs | 1ae80b23 | All pass. |
+| A venue of 216fc1de is upgraded, backed up, wiped and restored, seven times | 1ae80b23 or later | No fact of 143 was lost. One run was cut short by its script's limit. An old report shows a replay's new title, as it should. Once a report's `peak_at` moved by 2 s, which was not traced. |
+| `make test` | d19caf39 | Passes. |
+| `make fuzz`, 10 s for each target | d19caf39 | 29 of 30 pass. `FuzzServe` ended with "context deadline exceeded" as its time ran out, and named no input. |
+| `make test-install`: an install with changes, a rollback with repairs, and nodes that are added, moved and removed | d19caf39 | All three pass. |
+| The simulations of the origins and the registers, on 5,000 seeds with their mutants | d19caf39 | Both pass. |
+| Simulated ordinary evenings, seeds 50001 to 50030 | d19caf39 | None broke a promise. |
+| Simulated random Wi-Fi, seeds 50101 to 50130 | d19caf39 | Four broke one. |
+| `make hostile` | Before 47c2aaac | Fails: with 3,150 seats honest fans kept just under 95% of their bitrate. With 450, on cores that did not keep up, 47c2aaac kept 93.7% and 216fc1de 93.2%. Honest phones more often ask for less than their grant, and the cause was not traced. |
+
+`make faults`, `promises`, `supply`, `restart`, `players`, `mobile` and the full drills of `edge-faults` and `wifi-night` were not run on the last commit.
+
 ## What the mends cost
 
 `edge-night`, seed 9101: 9,000 seats on three edges, one of them killed. The two commits took turns on 32 AMD EPYC cores, and a judge that shares no code with Kestrel read the records.
