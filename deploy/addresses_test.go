@@ -62,7 +62,7 @@ func (h *hall) awaitSaved(replay string, o venue.Origin) {
 	})
 }
 
-func TestBugAReloadChangesEveryPortWhileFansWatch(t *testing.T) {
+func TestAReloadChangesEveryPortWhileFansWatch(t *testing.T) {
 	h := watched(t)
 	var old []string
 	change := func(addresses ...*string) {
@@ -103,7 +103,7 @@ func TestBugAReloadChangesEveryPortWhileFansWatch(t *testing.T) {
 	h.AwaitReady("c0", "c1")
 }
 
-func TestBugAControllerIsHeardUnderAnotherHostOfItsMachine(t *testing.T) {
+func TestAControllerIsHeardUnderAnotherHostOfItsMachine(t *testing.T) {
 	h := watched(t)
 	c := &h.venue.Controllers[0]
 	for _, address := range []*string{&c.Address, &c.Peer, &c.Console} {
@@ -119,7 +119,7 @@ func TestBugAControllerIsHeardUnderAnotherHostOfItsMachine(t *testing.T) {
 	h.awaitSpare("c1")
 }
 
-func TestBugAControllerAndAnOriginMoveToAnotherMachineWhileFansWatch(t *testing.T) {
+func TestAControllerAndAnOriginMoveToAnotherMachineWhileFansWatch(t *testing.T) {
 	h := watched(t)
 	h.kestrel("replay", "main", "goal", "--seconds=4", "--dir", "hall/operator")
 	h.awaitSpare("c2", "o1")

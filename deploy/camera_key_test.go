@@ -40,7 +40,7 @@ func securityEncoder(h *hall, change func()) (push func(key string) error) {
 }
 
 // operating.md says that after `init --new-camera-key` a camera needs the new key when it next calls.
-func TestBugTheOldCameraKeyOpensNothingAfterAReload(t *testing.T) {
+func TestTheOldCameraKeyOpensNothingAfterAReload(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{150} })
 	securityServe(h, "o0", "o1")
 	old := h.keys(node.EncoderFolder).CameraKey()
@@ -59,7 +59,7 @@ func TestBugTheOldCameraKeyOpensNothingAfterAReload(t *testing.T) {
 }
 
 // `init` syncs nothing that it writes, so a power cut can leave a key's file empty. So can a full disk under a copy.
-func TestBugAnEmptyKeyFileLetsNobodyIn(t *testing.T) {
+func TestAnEmptyKeyFileLetsNobodyIn(t *testing.T) {
 	t.Run("the password", func(t *testing.T) {
 		h := securityHall(t, nil)
 		rig.Must(t, os.Truncate(h.path("hall", node.AuthorityFolder, "password"), 0))

@@ -59,7 +59,7 @@ func TestFoldersGrowNoFasterThanTheVenue(t *testing.T) {
 	}
 }
 
-func TestBugTheGuidesRecipeForOneMachineMakesAVenueThatLoopbackCanWatch(t *testing.T) {
+func TestTheGuidesRecipeForOneMachineMakesAVenueThatLoopbackCanWatch(t *testing.T) {
 	guide, err := os.ReadFile("../docs/install.md")
 	rig.Must(t, err)
 	c := cluster.New(t, cluster.Config{})
@@ -93,7 +93,7 @@ func TestALinkThatStillRunsDoesNotUnseatTheEdgeWithItsNumber(t *testing.T) {
 	}
 }
 
-func TestBugALinkAndAnEdgeThatLeaveTheVenueLeaveTheStatus(t *testing.T) {
+func TestALinkAndAnEdgeThatLeaveTheVenueLeaveTheStatus(t *testing.T) {
 	v := cluster.EdgeVenue(t, 1, 3, 2, 30_000)
 	h := newHall(t, v)
 	h.Open()

@@ -53,7 +53,7 @@ func securityOwnCertificate(h *hall, until time.Time, names ...string) *x509.Cer
 
 // operating.md says that a link's `kbps` takes a reload, and the playbook gives it no more. `init` warns of a link whose
 // `kbps` was forgotten, and the operator then fills it in.
-func TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
+func TestALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Links[0].Kbps = 0 })
 	securityStart(h, "L0")
 	h.venue.Links[0].Kbps = 300_000
@@ -77,7 +77,7 @@ func TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
 }
 
 // The pages' share of 100 kbit/s would take minutes for these, and that of 300 Mbit/s takes about a second.
-func TestBugThePagesShareFollowsAReload(t *testing.T) {
+func TestThePagesShareFollowsAReload(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder, v.Links[0].Kbps = plan.Ladder{80}, 100 })
 	securityStart(h, "L0")
 	h.venue.Links[0].Kbps = 300_000
@@ -95,7 +95,7 @@ func TestBugThePagesShareFollowsAReload(t *testing.T) {
 }
 
 // operating.md says that a reload logs and ignores a bad file. Here one origin's copy was cut short.
-func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
+func TestAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{800, 1400} })
 	securityServe(h, "o0", "o1")
 	h.film()
@@ -131,7 +131,7 @@ func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
 
 // An `init --new-roots` that fails is mended and run again. Running nodes know only one spare set of roots, so if the
 // failed run has used that up, they refuse every new certificate, the operator's too.
-func TestBugAnInitThatFailsReplacesNoRoots(t *testing.T) {
+func TestAnInitThatFailsReplacesNoRoots(t *testing.T) {
 	h := securityHall(t, nil)
 	securityServe(h, "c0", "o0", "o1", "L0")
 	stray := h.path("hall", node.AuthorityFolder, "ticket-keys", "notes.txt")
@@ -146,7 +146,7 @@ func TestBugAnInitThatFailsReplacesNoRoots(t *testing.T) {
 }
 
 // operating.md says that `init` lists every mistake. Each of these keeps a node from starting, or a camera off the air.
-func TestBugInitRefusesAVenueThatCannotRun(t *testing.T) {
+func TestInitRefusesAVenueThatCannotRun(t *testing.T) {
 	h := securityHall(t, nil)
 	good, err := h.venue.Text()
 	rig.Must(t, err)
@@ -171,7 +171,7 @@ func TestBugInitRefusesAVenueThatCannotRun(t *testing.T) {
 	}
 }
 
-func TestBugTheVersionIsAlsoAFlag(t *testing.T) {
+func TestTheVersionIsAlsoAFlag(t *testing.T) {
 	out, err := exec.Command(securityHall(t, nil).path("kestrel"), "--version").CombinedOutput()
 	if err != nil || strings.TrimSpace(string(out)) != node.Version {
 		t.Errorf("it says %s, %v", out, err)
@@ -189,7 +189,7 @@ func (h *hall) wantInitRefused(why string, flags ...string) {
 }
 
 // A bound that has fallen may be a slip, so it must be meant.
-func TestBugInitLowersNoBoundOnReplaysUnasked(t *testing.T) {
+func TestInitLowersNoBoundOnReplaysUnasked(t *testing.T) {
 	h := securityHall(t, nil)
 	for _, bound := range []*int{&h.venue.MaxReplays, &h.venue.ReplaysMB} {
 		*bound /= 100
@@ -199,7 +199,7 @@ func TestBugInitLowersNoBoundOnReplaysUnasked(t *testing.T) {
 	}
 }
 
-func TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder(t *testing.T) {
+func TestInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder(t *testing.T) {
 	h := securityHall(t, nil)
 	rig.Must(t, os.RemoveAll(h.path("hall", node.OperatorFolder)))
 	h.venue.MaxReplays /= 100
@@ -207,7 +207,7 @@ func TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder(t *testing.T) {
 }
 
 // `revoked` is near the end of the file, so it is the first to go when an edited file is cut short.
-func TestBugInitLetsNoRevokedNodeBackUnasked(t *testing.T) {
+func TestInitLetsNoRevokedNodeBackUnasked(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Revoked = []string{"L7", "L8"} })
 	h.venue.Links, h.venue.Revoked = h.venue.Links[:2], []string{"L7", "L2"}
 	h.wantInitRefused("L8")
@@ -216,7 +216,7 @@ func TestBugInitLetsNoRevokedNodeBackUnasked(t *testing.T) {
 	h.init()
 }
 
-func TestBugInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
+func TestInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
 	const file = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks:\n" +
 		"  - {name: L0, id: 0, kbps: 1000, public: L0:1}\n  - {name: L1, id: 1, kbps: 1000, public: L1:1}\ncache_mb: 800\n"
 	h := securityHall(t, nil)
@@ -241,7 +241,7 @@ func TestBugInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
 }
 
 // The editor is stopped while it saves a change, so the file is no first part of the last one.
-func TestBugInitRefusesAFileThatWasEditedAndCutShort(t *testing.T) {
+func TestInitRefusesAFileThatWasEditedAndCutShort(t *testing.T) {
 	const start = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks:\n" +
 		"  - {name: L0, id: 0, kbps: 1000, public: L0:1}\n"
 	h := securityHall(t, nil)
@@ -256,7 +256,7 @@ func TestBugInitRefusesAFileThatWasEditedAndCutShort(t *testing.T) {
 }
 
 // The venue was made from a file with no mark of its end, as all of v0.3.0 were. An edit adds lines there, and a cut takes them off again.
-func TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded(t *testing.T) {
+func TestNoPartOfAnUnmarkedFileLosesWhatAnEditAdded(t *testing.T) {
 	const before = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks: [{name: L0, kbps: 1000, public: L0:1}]\n"
 	h := securityHall(t, nil)
 	v, err := venue.Parse([]byte(before))
@@ -276,7 +276,7 @@ func TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded(t *testing.T) {
 	}
 }
 
-func TestBugInitRefusesACertificateThatBrowsersWould(t *testing.T) {
+func TestInitRefusesACertificateThatBrowsersWould(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) {
 		for i, l := range v.Links {
 			v.Links[i].Public = strings.Replace(l.Public, "127.0.0.1", "north.hall.example", 1)
@@ -292,7 +292,7 @@ func TestBugInitRefusesACertificateThatBrowsersWould(t *testing.T) {
 }
 
 // Here init fails after it has replaced the roots, while it fills the folders.
-func TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce(t *testing.T) {
+func TestAnInitThatFailsHalfwayReplacesTheRootsOnce(t *testing.T) {
 	h := securityHall(t, nil)
 	running, blocked := h.keys("o0"), h.path("hall", "L2", node.KeysFolder)
 	rig.Must(t, errors.Join(os.RemoveAll(blocked), os.WriteFile(blocked, nil, 0o600)))
@@ -311,7 +311,7 @@ func TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce(t *testing.T) {
 }
 
 // A file outlasts a power cut if it is synced before it gets its name, and its folder afterwards.
-func TestBugInitSyncsAllThatItWrites(t *testing.T) {
+func TestInitSyncsAllThatItWrites(t *testing.T) {
 	h := securityHall(t, nil)
 	out, err := filepath.EvalSymlinks(t.TempDir())
 	rig.Must(t, err)
@@ -345,7 +345,7 @@ func TestBugInitSyncsAllThatItWrites(t *testing.T) {
 }
 
 // The guide has init write to hall/, which in a checkout would put the venue's keys into a commit or an image.
-func TestBugTheKeysFolderIsIgnored(t *testing.T) {
+func TestTheKeysFolderIsIgnored(t *testing.T) {
 	for file, line := range map[string]string{"../.gitignore": "hall/", "../.dockerignore": "**/hall"} {
 		text, err := os.ReadFile(file)
 		rig.Must(t, err)

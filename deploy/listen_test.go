@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugNodesThatAreGivenOneAddressListenAtNoOther(t *testing.T) {
+func TestNodesThatAreGivenOneAddressListenAtNoOther(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Origins[0].Ops = "localhost" + venue.PortOf(v.Origins[0].Ops) })
 	securityServe(h, "c0", "o0", "o1", "L0")
 	c, o, l := h.venue.Controllers[0], h.venue.Origins[0], h.venue.Links[0]

@@ -72,7 +72,7 @@ func securityAskOverAndOver(ctx context.Context, address string, config *tls.Con
 
 // A stolen link may worsen service only for the phones that reach it. Here it asks the others, over its one connection to
 // each, for the last part of a replay. That part has no bytes, as in any replay whose end is marked inside a segment.
-func TestBugAStolenLinkCannotStallFansWhoDoNotReachIt(t *testing.T) {
+func TestAStolenLinkCannotStallFansWhoDoNotReachIt(t *testing.T) {
 	for _, victims := range []string{"origins", "links"} {
 		t.Run("by asking the "+victims, func(t *testing.T) {
 			h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{800, 1400} })

@@ -36,7 +36,7 @@ func securityFields(bytes int) (fields []byte) {
 // A link is sized at 512 MB, of which its cache may take 80. Strangers with no ticket take the places that it has for
 // them, each with one request that is within the limit on a header. One address can do the same in under three minutes,
 // at the rate at which it may dial.
-func TestBugStrangersCannotFillALinksMemory(t *testing.T) {
+func TestStrangersCannotFillALinksMemory(t *testing.T) {
 	h := securityHall(t, nil)
 	securityStart(h, "L0", "L1")
 	var programme discovery.Programme
@@ -96,7 +96,7 @@ func securityHoldHeaders(t *testing.T, h *hall, victim, address string, config *
 }
 
 // The threat model says that a link's thief has one connection to each origin, with at most 160 MB queued on it.
-func TestBugAStolenLinkCannotFillAnotherNodesMemory(t *testing.T) {
+func TestAStolenLinkCannotFillAnotherNodesMemory(t *testing.T) {
 	h := securityHall(t, nil)
 	securityServe(h, "c0", "o0", "o1", "L0")
 	t.Run("an origin's", func(t *testing.T) { securityHoldHeaders(t, h, "o0", h.venue.Origins[0].Address, h.showing("L2")) })
@@ -104,14 +104,14 @@ func TestBugAStolenLinkCannotFillAnotherNodesMemory(t *testing.T) {
 }
 
 // An ops port takes no key at all. A link is sized at 512 MB, and a controller at 1 GB.
-func TestBugAStrangerCannotFillANodesMemoryByItsOpsPort(t *testing.T) {
+func TestAStrangerCannotFillANodesMemoryByItsOpsPort(t *testing.T) {
 	h := securityHall(t, nil)
 	securityStart(h, "L0")
 	securityHoldHeaders(t, h, "L0", h.venue.Links[0].Ops, nil)
 }
 
 // Someone with no password keeps a few hundred idle connections from one address.
-func TestBugAStrangerCannotLockOperatorsOut(t *testing.T) {
+func TestAStrangerCannotLockOperatorsOut(t *testing.T) {
 	h := securityHall(t, nil)
 	securityServe(h, "c0", "o0", "o1", "L0")
 	c := h.venue.Controllers[0]
@@ -143,7 +143,7 @@ func TestBugAStrangerCannotLockOperatorsOut(t *testing.T) {
 
 // The gateway holds a ticket, and asks for none. A web page whose host name has been turned to 127.0.0.1 can read its
 // answers, and all that gives such a request away is that name.
-func TestBugTheGatewayDoesNotAnswerAnotherSitesPage(t *testing.T) {
+func TestTheGatewayDoesNotAnswerAnotherSitesPage(t *testing.T) {
 	h := securityHall(t, nil)
 	securityServe(h, "c0", "o0", "o1", "L0")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -177,7 +177,7 @@ func TestBugTheGatewayDoesNotAnswerAnotherSitesPage(t *testing.T) {
 }
 
 // The threat model says that every path needs a ticket that has not expired.
-func TestBugAPathEndsSoonAfterItsTicket(t *testing.T) {
+func TestAPathEndsSoonAfterItsTicket(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{50, 100} })
 	securityServe(h, "c0", "o0", "o1", "L0")
 	h.film()

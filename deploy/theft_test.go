@@ -29,7 +29,7 @@ import (
 )
 
 // The venue file says of `revoked` that no other node connects with them, and operating.md that it takes a reload.
-func TestBugARevokedLinkIsSentNoMoreVideo(t *testing.T) {
+func TestARevokedLinkIsSentNoMoreVideo(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{50, 100} })
 	securityServe(h, "o0", "o1")
 	h.film()
@@ -63,7 +63,7 @@ func TestBugARevokedLinkIsSentNoMoreVideo(t *testing.T) {
 }
 
 // The threat model says that a stolen controller is trusted until the roots are replaced.
-func TestBugAStolenControllerCannotOperateOnceTheRootsAreReplaced(t *testing.T) {
+func TestAStolenControllerCannotOperateOnceTheRootsAreReplaced(t *testing.T) {
 	h := securityHall(t, nil)
 	stolen := h.keys("c0")
 	h.init("--new-roots")
@@ -80,7 +80,7 @@ func TestBugAStolenControllerCannotOperateOnceTheRootsAreReplaced(t *testing.T) 
 
 // The threat model says that a link's thief cannot learn the password, since a link holds only public keys, and its own.
 // This follows step 2 of operating.md, and then poses as the console with what is in a link's folder.
-func TestBugALinksKeysCannotPoseAsTheConsole(t *testing.T) {
+func TestALinksKeysCannotPoseAsTheConsole(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) {
 		v.Controllers[0].Console = strings.Replace(v.Controllers[0].Console, "127.0.0.1", "c0.hall.example", 1)
 		for i, l := range v.Links {
@@ -169,7 +169,7 @@ func (h *hall) loot() map[string]func() bool {
 }
 
 // This follows "After a break-in" in docs/keys.md, for the worst case: the authority, and all that was ever made from it.
-func TestBugTheGuidesStepsLeaveAThiefNothing(t *testing.T) {
+func TestTheGuidesStepsLeaveAThiefNothing(t *testing.T) {
 	h := install(t)
 	playOn := func() { // stalls during restarts are for TestANightInAnInstalledVenue
 		began := time.Now()

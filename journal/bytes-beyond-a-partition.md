@@ -35,4 +35,4 @@ By 2 each acts as it did there, so together they send 1.8 C, for as long as X la
 - **A sender that loses its disk** while there are no plans forgets its passes. It is then in evening B, as far as it can tell.
 - **Crowds that fit together at the lowest rung** are not covered. That is [N-link-13](bugs/n-link-13-higher-rungs-beside-a-lone-edge.md).
 
-`TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is evening X. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is A, with a crowd of 0.6 C.
+`TestCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is evening X. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is A, with a crowd of 0.6 C.

@@ -30,7 +30,7 @@ It ran on the final code of `kestrel`, with seed 57431. The runs were side by si
 | `make test-install` | Five of six tests passed. **`TestUpgrade` failed** on one stall of 38 ms, as its fans connected and before the upgrade began. That is open as N-check-17. |
 | Match night at full size, apart from the check | **One of the two drills whose machine kept up broke promise 5**, with one steady wait and 12 segments two rungs under fair. Its records were not kept, so it was not traced. [The journal](cost-of-the-mends.md) has every run. |
 | `make desk` | **Failed.** By the clock in its pictures, a replay ended 29 s before its mark, though it began in the right place. The test took the camera's next picture for the replay's (N-lab-9), and has passed once since that was mended. |
-| `make players` | **Failed.** `TestPlayers` passed, but in `TestBugWebKitGTKPlaysOnAfterAnUnderrun` the page never started. That is open as N-players-9. |
+| `make players` | **Failed.** `TestPlayers` passed, but in `TestWebKitGTKPlaysOnAfterAnUnderrun` the page never started. That is open as N-players-9. |
 
 In the hostile drill, there were 138 long stalls. Every stall began between 4 and 8 s into the minute, as the last fans arrived. The machine fell behind for 4 s, and held the crowd up for 1 s at about 7 s.
 But five fans had waited for over 0.5 s before that, and the links were already sending less than they do with no attack. So the records show neither that the machine alone is to blame, nor a fault of the product.

@@ -54,5 +54,5 @@ There are two signs of a way back: the link is reached, and a silent edge is hea
 
 If two controllers are paused while the third is cut off, a false count can still last about 20 s. The last two parts were measured before goodbyes were told. `Deaf` had depended on when the sweep came: a controller that first swept after it had settled kept a false crowd.
 
-**Tests.** `TestBugAPhoneThatIsHeardOfIsNoLongerCutOff`, `TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo`, `TestBugFansWhoHungUpAtAnEdgeThatWasUnheardAreNotCutOff`, `TestOnlyAPhoneThatItselfHangsUpSaysGoodbye`.
-`TestAnOutageThatIsNotedAfterItsGapIsDoubtedToo` fails without the late marking of gaps, and `TestBugAStandThatEmptiesWhileTheControllerIsPausedIsLetGo` unless a silence that has ended counts.
+**Tests.** `TestAPhoneThatIsHeardOfIsNoLongerCutOff`, `TestFansWhoLeaveAsTheirEdgeFailsAreLetGo`, `TestFansWhoHungUpAtAnEdgeThatWasUnheardAreNotCutOff`, `TestOnlyAPhoneThatItselfHangsUpSaysGoodbye`.
+`TestAnOutageThatIsNotedAfterItsGapIsDoubtedToo` fails without the late marking of gaps, and `TestAStandThatEmptiesWhileTheControllerIsPausedIsLetGo` unless a silence that has ended counts.

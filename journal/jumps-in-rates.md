@@ -43,6 +43,6 @@ The first two were measured with two more changes, which [then lost](runs-on-spa
 ## What is left
 
 **N-link-4.** A queue is known by round trips far longer than the radio's median. When 8 of 24 fade together, their rates are found too slowly, probably because they are the median. Beside other traffic, 5 to 11 segments are then too low, as before.
-`TestBugManyFansWhoFadeTogetherLeaveTheOthersFair`
+`TestManyFansWhoFadeTogetherLeaveTheOthersFair`
 
 An access point with one queue for all phones gives them all the same round trip, so the first bound would never apply there. None was tried.

@@ -16,7 +16,7 @@ Four kinds of old data were each read by a few lines in the middle of today's co
 
 | Design | Finding |
 |---|---|
-| Convert everything, and then load | Not built. A disk that is full, or hangs on writes, would open nothing, and a full one could not expire a replay to make room. `TestBugLoadWaitsForNoWrite` is from just that fault |
+| Convert everything, and then load | Not built. A disk that is full, or hangs on writes, would open nothing, and a full one could not expire a replay to make room. `TestLoadWaitsForNoWrite` is from just that fault |
 | **Load as it is, and convert eight files in each round of the disk's loop** | Chosen. Each file is replaced whole, so the folder opens alike wherever the migration stops. The old label's reader stays, but only in that file |
 | Cut old replays into parts on the disk too | Not built. That changes their bytes and digests. An origin that returns with an old disk under a later release must then cut them exactly as its peer once did, or the two disagree about footage that cannot be filmed again. It would save about fifteen lines |
 

@@ -13,7 +13,7 @@ Only the last two were built.
 
 | Design | Finding |
 |---|---|
-| Go on after a timer | Fails `TestBugACopyThatIsOneDrainOldMakesNoMajority` by design, and loses a confirmed drain where there are no witnesses. |
+| Go on after a timer | Fails `TestACopyThatIsOneDrainOldMakesNoMajority` by design, and loses a confirmed drain where there are no witnesses. |
 | The two servers vouch for each other, with no fourth machine | A copy of c0 from the moment at which c2 went fits all that c2 knows. The drain that followed is then only on c1. So such a venue keeps the wait. |
 | Each replica tells the witnesses its position once a second | A copy that is under a second old passes, and plans were sent in that second. |
 | No plan without a write quorum of witnesses | Exact. But plans would stop while one server and the encoder are down, which is a common fault. |
@@ -105,7 +105,7 @@ A drain and a replay that were confirmed under a second before the first cut wer
 
 - **The doubt.** With server 1 off, one of the two fans stayed at the lowest rung for the last 12 s of the watch, though plans had resumed. One edge was drained. It did not recur in the other two rounds.
   The simulation later showed a cause that fits. With no controllers, a phone looks for them only every 5 to 15 s. When its own edge then named another as the sender, the phone still sat out that pause.
-  Over nine choices of the dead server and the drained edge, the last of 12 fans left the lowest rung 12 to 14 s after the controllers' return in eight, and now does after 6 s in all (`TestBugAfterAPowerCutEveryFanSoonFindsTheSender`). The real cut was not repeated.
+  Over nine choices of the dead server and the drained edge, the last of 12 fans left the lowest rung 12 to 14 s after the controllers' return in eight, and now does after 6 s in all (`TestAfterAPowerCutEveryFanSoonFindsTheSender`). The real cut was not repeated.
 - `kestrel status` takes 3 s while the first controller is silent, since it asks in turn. The watch allows it 2 s, so it had no status then.
 - A fan whose only address is that of the dead server gets nothing. A venue's [one address](../docs/doors.md) names every edge for that reason.
 

@@ -470,12 +470,12 @@ Each change was read by someone who did not make it. A fault that is "caught" wa
 | The origins' judge, on angles' names | The old rule was wrong, but the new was **looser**: it missed an origin that alone gave such an angle the short name. That is caught again, seed 578 is always run, and 1,500 seeds pass. |
 | T21-5's marked test | The proof is sound for a rule that sees only files and a clock, and the old case now loses nothing, at the cost of the bounds. By the same proof no such rule can pass the new marked test either: it needs a fact from outside. |
 | `TestALateOriginWithdrawsItsTakeOfTheSameCut` | It had **lost** its repeated withdrawal, which is refused for true twins by an older rule. It now checks that refusal. |
-| `TestBugAPhoneThatIsHeardOfIsNoLongerCutOff` | **Looser**: every case got 2 minutes, not 1 s, and a goodbye that counted 100 s late passed. Goodbyes have 1 s again, and connections their intended minute. |
+| `TestAPhoneThatIsHeardOfIsNoLongerCutOff` | **Looser**: every case got 2 minutes, not 1 s, and a goodbye that counted 100 s late passed. Goodbyes have 1 s again, and connections their intended minute. |
 | `TestCountedPicturesKeepToTheClock` | **Looser**, twice: it dropped the bound of 130 ms on each stamp, and then let all bunches drift by 430 ms. Both bounds are back where they hold. The rest is the open bug T28-3. |
 | Sorenson and Nellymoser by RTMP | Outdated: they now play, and must be in step. AV1's refusal is still tested. |
 | The camera's two files with jumps | As strict: both tracks still jump by 60 s at 2 s. |
 | Drains | The demo now demands a grant, which is stricter. Only a unit test still shows "playing without a grant". Three faults of the link and the solver are caught. |
-| `TestBugAPhoneFindsTheOnlyEdgeWithVideoThoughOthersHaveThePlans` | Sound. Three faults are caught, and with 8 seeds and 6 times of the handover none of 1,440 cases stalls for over 0.97 s. Its twin on real processes allows any stall in the first 10 s. |
+| `TestAPhoneFindsTheOnlyEdgeWithVideoThoughOthersHaveThePlans` | Sound. Three faults are caught, and with 8 seeds and 6 times of the handover none of 1,440 cases stalls for over 0.97 s. Its twin on real processes allows any stall in the first 10 s. |
 | The gateway's `...UntilItIsFull` (`1a6ca104`) | The old test demanded T10-7. Its rule still holds for replays, and `8fa65efe` tests that. Three faults are caught. |
 | The gateway beside a deaf and a hung edge has 5 s, not 2. A nameless player that is started again counts once, not twice. | **Looser**, both by intent, in tests that no release had. An older test needs the first wait, and the manual states the second. |
 | Three tests of the solver and of HLS numbers | They left with the designs that they tested, which no release had. T29-2 is marked. |

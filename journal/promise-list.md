@@ -238,16 +238,16 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 |---|---|---|---|---|---|
 | P144 | Any one edge may fail. The others take over its links, and it gets links back after 2 s. | README; edges | After 10 to 60 s if it had failed its phones. Nothing takes over a link that has its own machine. | Kill each edge under load, and read each link's `edge` in the status. | held: the edge run `handovers`. `TestTheLinksOfAKilledEdgeMoveAndReturn`, `TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely` |
 | P145 | A link is never booked twice. Its next sender gets no grants until the last one's have been given up or have expired. | edges; promises "Their exact sense" |  | Tape every edge's statuses through kills, pauses and cuts: the grants in force add up to no more than the link declares. | held: edge runs. `TestNoHandoverBooksALinkTwice`, `TestNoHandoverThatIsStruckHalfwayBooksALinkTwice`, `TestDrillHoldsEveryPromiseAsAnEdgeFails` |
-| P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless they are lent more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers and the other edges. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. Held in the edge runs. `TestBugGuestsAndTheSenderKeepToOneBudget` |
+| P146 | Edges that are not a link's sender serve only the lowest rung, and share a quarter of the link unless they are lent more. All together write at most a quarter more than it carries over 2 s. | edges; promises "Their exact sense" | Hostile phones at an edge that has lost the controllers and the other edges. | Add up all edges' bytes on a link whose wire is faster than its `kbps`. | **broken**: N-link-1. Held in the edge runs. `TestGuestsAndTheSenderKeepToOneBudget` |
 | P147 | A killed edge's links move after 0.5 s, and a paused or cut one's after 1.5 to 2 s. They then have no grants for 1.5 s more. | edges |  | Time each link's `moving` from the fault. | held: the edge run `handovers`, for the moves, with 1 s allowed for the status's age. `TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire` |
 | P148 | An edge that is short of processor time loses its links after 1 s. One that alone is late, corrupt or out of phones' reach loses them after about 2 s. | edges; sending "Overload" | Only to edges under 60% busy, in the first case. An edge that is merely poor keeps its links until it is drained. | Starve, slow or cut one edge, and then all. | held: the edge run `handovers`. `TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter`, `TestALinkLeavesASenderThatItsPhonesCannotReachAndNeverGoesBack`, `TestEdgesThatAreAllShortOfProcessorTimeDoNotPassTheirLinksRound` |
 | P149 | Stopping, draining or adding an edge costs fans no stall and no rung. | edges; changelog | The move is called off if most phones cannot reach the next edge. A drained edge is used again if all the others fail. | Do each under a full hall, and compare stalls and rungs. | held: the edge run `handovers`. `TestAnEdgesDrainCostsNoStallAndOutlastsRestarts`, `TestAddingAnEdgeCostsNoStall`, `TestAnEdgeThatStopsAndReturnsCostsNoFanAStallOrARung` |
-| P150 | Fans do not wait for a handover. A phone leaves a silent edge within a second, and any edge finishes its segment and serves the lowest rung. | edges; protocol "Choosing an edge" | Within four if its other paths carry it. By default, losing all its links for 2 s is a stall. | Pause an edge under fans with one link, and time their stalls. | held: the edge run `handovers`, and a sender that lost all its phones. `TestAFailingEdgeCostsNoStall`, `TestAPhoneFindsTheThirdEdgeWhenSenderAndBackupFail`, `TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup` |
-| P151 | The page, the libraries, the gateway and apps may start at any edge, and follow their link from edge to edge. | players; protocol "Choosing an edge" | | Give each client one address, then stop, kill and move edges. | held (tests). `TestAnEveningOnEdges`, `TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges`, `TestBugAppsLearnAnEdgesNewAddress` |
+| P150 | Fans do not wait for a handover. A phone leaves a silent edge within a second, and any edge finishes its segment and serves the lowest rung. | edges; protocol "Choosing an edge" | Within four if its other paths carry it. By default, losing all its links for 2 s is a stall. | Pause an edge under fans with one link, and time their stalls. | held: the edge run `handovers`, and a sender that lost all its phones. `TestAFailingEdgeCostsNoStall`, `TestAPhoneFindsTheThirdEdgeWhenSenderAndBackupFail`, `TestFansWhomTheirSenderCannotReachPlayOnAtTheBackup` |
+| P151 | The page, the libraries, the gateway and apps may start at any edge, and follow their link from edge to edge. | players; protocol "Choosing an edge" | | Give each client one address, then stop, kill and move edges. | held (tests). `TestAnEveningOnEdges`, `TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges`, `TestAppsLearnAnEdgesNewAddress` |
 | P152 | Stock players play on when their edge is stopped or drained. When it is killed, hls.js moves within a second or two. | players "Stock HLS" | Players that ignore steering lose the segments that they ask for in the next 0.5 s. All wait for their own time-outs at a hung edge. | Stop and kill the sender under hls.js and ffmpeg. | **broken**: H19. `TestStockPlayersPlayThroughAStoppedAndAKilledEdge` passed |
-| P153 | A connection belongs to the link with the narrowest subnet that has the phone's address, and one in no subnet is refused. | edges | No NAT, unless all behind it are one link. | Connect from nested subnets, and move one by a reload. | held: the edge run `handovers`. `TestALinkFollowsFromThePhonesAddress`, `TestBugFansFollowTheirSubnetToAnotherLinkAtAReload` |
+| P153 | A connection belongs to the link with the narrowest subnet that has the phone's address, and one in no subnet is refused. | edges | No NAT, unless all behind it are one link. | Connect from nested subnets, and move one by a reload. | held: the edge run `handovers`. `TestALinkFollowsFromThePhonesAddress`, `TestFansFollowTheirSubnetToAnotherLinkAtAReload` |
 | P154 | The plan balances the edges' loads, and puts the links that one phone reaches on different edges. | edges |  | Read the senders in a full hall. | held: the edge run `handovers`, for the balance. `TestLinksAreSpreadEvenlyAndPhonesPathsPartedHoweverTheyAreNumbered` |
-| P155 | An edge that has yet to hear every origin answers 503 for an unknown feed, and never denies a confirmed replay. | api "The edges' public API"; changelog | While the origins are apart, it neither lists nor plays the new replays of one that it cannot reach (T9-9). | Restart an edge with an origin paused, and ask for that one's replay. | held: the edge runs `storm` and `halfcut`. `TestBugAFeedThatIsNotKnownYetIsNotCalledMissing`, `TestBugALinkThatMissesAnOriginDoesNotDenyThatOnesReplay` |
+| P155 | An edge that has yet to hear every origin answers 503 for an unknown feed, and never denies a confirmed replay. | api "The edges' public API"; changelog | While the origins are apart, it neither lists nor plays the new replays of one that it cannot reach (T9-9). | Restart an edge with an origin paused, and ask for that one's replay. | held: the edge runs `storm` and `halfcut`. `TestAFeedThatIsNotKnownYetIsNotCalledMissing`, `TestALinkThatMissesAnOriginDoesNotDenyThatOnesReplay` |
 | P156 | On three edges, of which one is killed at a goal, the slowest 1% of 9,000 wait 0.14 to 0.15 s at quality 0.93. A core for each Gbit/s is enough for an edge. | performance "What an edge costs" | One of the three runs broke promise 5. Up to three times the cores without the sysctl file, or with loss. | `make bench` and `make throughput`, on 32 idle cores. | not checked: **no test**. Only those benchmarks measure it. **Since:** the README gives 0.14 to 0.17 s |
 
 ### Wi-Fi, roams and the locator
@@ -260,7 +260,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P160 | Each phone's rate is learned within seconds once its radio is busy. An access point's figure is used as far as it agrees. | wifi "How a radio is shared" | Without that figure, other traffic is partly mistaken for slower phones. | Give wrong rates, or none, and read the grants. | held (unit tests). `TestAFullRadioShowsEachPhonesRate`, `TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves` |
 | P161 | A phone keeps its connection as it roams, and plays on. | wifi "The network"; changelog | With a new address it must connect again. With 802.11r, hostapd sends no accounting for a roam. | Roam phones under load, and count dials and stalls; `make hwsim`. | held: the edge run `roams`. `make hwsim` was not run. `TestARoamNeedsNoDial`, `TestAPhonePlaysThroughRoamsBetweenRealAccessPoints` |
 | P162 | A phone whose radio is not known still plays, on the link `unlocated`. If all locators are lost, fans play on and edges keep the places that they know. | wifi "The locator" | An edge forgets what it has not heard for 12 hours. | Kill the locators, and restart the edges in turn. | held: the edge run `roams`. `TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt`, `TestWiresRadiosAndUnlocatedViewersShareAPlan` |
-| P163 | The locator places phones from RADIUS accounting, DHCP leases and hostapd together, and several may run at once. | wifi "The locator" | SLAAC addresses come only from accounting. | Feed each source, and read `kestrel status --viewer`. | held: the edge runs `roams` and `sources`. `TestAccountingPlacesAPhoneThroughRestarts`, `TestLeaseFiles`, `TestHostapdPlacesAPhoneByEventsAndByLists`, `TestBugARoamCountsWhicheverLocatorHearsOfIt` |
+| P163 | The locator places phones from RADIUS accounting, DHCP leases and hostapd together, and several may run at once. | wifi "The locator" | SLAAC addresses come only from accounting. | Feed each source, and read `kestrel status --viewer`. | held: the edge runs `roams` and `sources`. `TestAccountingPlacesAPhoneThroughRestarts`, `TestLeaseFiles`, `TestHostapdPlacesAPhoneByEventsAndByLists`, `TestARoamCountsWhicheverLocatorHearsOfIt` |
 | P164 | A place that is posted to one edge reaches the others within a second, and the latest wins in any order. Only the locator's certificate may post. | wifi "A source of your own" | Rates must be sent to every edge, and everything again to one that has restarted. | Post out of order to different edges, with one paused. | **broken**: in the edge run `pages`, a place took 1.4 to 1.6 s to reach a restarted edge. **Since:** that is mended, though a whole stadium's places may take about 3 s. `TestTablesThatHeardDifferentNewsComeToAgree`, `TestAPausedEdgeHoldsUpNobodyAndThenLearnsAStadium`, `TestOnlyTheLocatorTellsAndOnlyEdgesRead` |
 
 ### Doors and tickets
@@ -269,10 +269,10 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 |---|---|---|---|---|---|
 | P165 | The doors are closed by default. When they are open, each device that scans the QR code gets the page and a ticket for 12 hours, which is valid at every edge. | doors "Open doors" | With no `address`, the code leads to the first edge alone. | `POST /v1/ticket`, then kill that edge; `make rush`. | held (tests). `TestAFanWhoScansTheCodeWatchesUntilRevoked`, `TestAnEveningFromTheCodeToTheReport` |
 | P166 | An edge makes at most `tickets_per_minute` for each link, and then answers 429. A flood of tickets pushes no watching fan off. | doors "Open doors"; threat-model "Fans" | It can lower fans to the lowest rung, and take newcomers' places. | Take tickets in a loop beside watching fans. | held (tests). `TestAFloodOfTicketsIsBoundedAndPushesNobodyOff` |
-| P167 | Closing the doors, or revoking an edge, ends for good the tickets that were made so. | doors "Open doors" | So does `init` after a restore. | Close and reopen the doors, then try old and new tickets. | held (unit tests). `TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation`, `TestBugATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge` |
+| P167 | Closing the doors, or revoking an edge, ends for good the tickets that were made so. | doors "Open doors" | So does `init` after a restore. | Close and reopen the doors, then try old and new tickets. | held (unit tests). `TestAWalkInsTicketEndsWithTheDoorsItsSignerOrItsRevocation`, `TestATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge` |
 | P168 | Edges fetch `jwks` every minute, and within 2 s of meeting an unknown key. Removing a key ends its tickets, and while the URL fails the last keys stand. | doors "Your own ticketing" | Whoever controls the URL can sign tickets. | Rotate a key, stop the server, and restart an edge. | held in part (tests): `TestTheVenuesOwnTicketingPublishesItsKeys`. No test of the fetch every minute, or of `kestrel_link_jwks_failing` |
 | P169 | A fan with no ticket is sent to `sign_in`, and plays on return. | doors "Your own ticketing" |  | A browser, and a ticketing page of one's own. | held (tests). `TestAPageWithNoTicketGetsOneFromTheVenuesTicketing` |
-| P170 | `kestrel revoke` ends a subject's tickets so far, and closes its connections within 2 s. It is as durable as a drain, and can be undone. | doors "Revoke a ticket" | A later `iat` is valid. An edge that has missed it accepts the ticket until it hears a controller. With open doors the fan can take a new ticket. | Revoke, kill and wipe nodes, and try the ticket at each edge. | held: the edge runs `storm` and `bulk`. `TestARevocationOutlastsTheLeaderAndAnEdgesDisk`, `TestBugAGatewayWhoseTicketIsRevokedTellsItsPlayer` |
+| P170 | `kestrel revoke` ends a subject's tickets so far, and closes its connections within 2 s. It is as durable as a drain, and can be undone. | doors "Revoke a ticket" | A later `iat` is valid. An edge that has missed it accepts the ticket until it hears a controller. With open doors the fan can take a new ticket. | Revoke, kill and wipe nodes, and try the ticket at each edge. | held: the edge runs `storm` and `bulk`. `TestARevocationOutlastsTheLeaderAndAnEdgesDisk`, `TestAGatewayWhoseTicketIsRevokedTellsItsPlayer` |
 | P171 | Up to 5,000 revocations can stand, and one more gets 409. | doors "Revoke a ticket"; api "Drains and revocations" |  | Fill the list. | not checked: **no test**. It held for a tester on an earlier build |
 | P172 | `kestrel ticket --for ID` makes a ticket for a stock player that is valid at one edge only. | players "Stock HLS"; changelog | It gets no failover. | Try it at each edge. | held: the edge run `handovers`. The flag has **no test** |
 
@@ -282,29 +282,29 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 |---|---|---|---|---|---|
 | P173 | The report gives the fans, peak, views, minutes, bitrates and waits of an event, and of each feed, link and period, as a summary, HTML, CSV, JSON and metrics. | report | The figures are the phones' own, and a compromised edge can falsify them. A phone that vanishes leaves out about a second. Links do not add up to the event. | Compare it with what the clients played. | held: the edge run `storm`, for fans and minutes. `TestTheReportOutlastsEachServerAndItsDisk`, `TestTalliesAddUpToWhatTheFanSaw`, `TestLossRepeatsDisorderAndChangesOfHandsChangeNoTotal` |
 | P174 | The death of any one node, with its disk, loses nothing of the report. A controller catches up before it answers, or says in `doubts` that it reaches no majority. | report "How far it can be trusted" | If all are down at once, viewings that end meanwhile or in the 15 s before may be missing. | Kill and wipe each server in turn while fans tap. | held: the edge run `storm`, and the report's rounds. `TestTheReportOutlastsEachServerAndItsDisk` |
-| P175 | A new event starts a new report, and the earlier ones are kept. | report; video-in "Events" | The backup does not have them (P198). | Start one with a controller paused, and read `--back 1`. | held (tests). `TestBugAFaultAcrossANewEventChangesNeitherReport`, `TestBugAPauseAcrossANewEventCountsNothingTwice` |
-| P176 | A report holds no ticket, address or other fact about any one fan, and controllers are sent no tickets. | report; changelog | Until the event has ended and all controllers have compared it, their files hold each viewer's number with its feeds. | Search each format, and `data/reports` after a new event. | held in part (unit tests): `TestBugControllersAreSentNoTickets`. No test searches a report or those files |
-| P177 | One ticket counts for at most two screens and one viewing in 2 s. A stock player that changes edges keeps its viewing. | report | After a burst of 120. An event counts at most 500,000 tickets. | Send false tallies; drain an edge under a player. | held (unit tests). `TestALiarWeighsLittleAndFillsNothing`, `TestBugAViewingThatGoesOnAddsNoWaitOfZero` |
+| P175 | A new event starts a new report, and the earlier ones are kept. | report; video-in "Events" | The backup does not have them (P198). | Start one with a controller paused, and read `--back 1`. | held (tests). `TestAFaultAcrossANewEventChangesNeitherReport`, `TestAPauseAcrossANewEventCountsNothingTwice` |
+| P176 | A report holds no ticket, address or other fact about any one fan, and controllers are sent no tickets. | report; changelog | Until the event has ended and all controllers have compared it, their files hold each viewer's number with its feeds. | Search each format, and `data/reports` after a new event. | held in part (unit tests): `TestControllersAreSentNoTickets`. No test searches a report or those files |
+| P177 | One ticket counts for at most two screens and one viewing in 2 s. A stock player that changes edges keeps its viewing. | report | After a burst of 120. An event counts at most 500,000 tickets. | Send false tallies; drain an edge under a player. | held (unit tests). `TestALiarWeighsLittleAndFillsNothing`, `TestAViewingThatGoesOnAddsNoWaitOfZero` |
 
 ### The desk, cuts, publishing and events
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P178 | Replays are cut, listed, retitled and withdrawn from the console, the API and the commands, with any one node down. Each change returns once it is on disk. | video-in "Replays"; api "Replays and events" | A replay that only an absent origin has is withdrawn by its full name. After 507 fans see a replay that no disk has. | Make each change with one node dead, then kill another. | held: the edge run `storm`. `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestATitleThatComesLateUndoesNoLaterOne` |
-| P179 | An angle has all that its camera filmed of the play, across holes and restarts, and `lacks` says what is missing and why. | video-in "What a cut keeps"; changelog | No further back than the window, and 15 angles. It waits 5 s and `delay_ms` for video, and 10 s for dates. | Drop cameras and restart encoders in a play, and compare the frames and `lacks` with what was sent. | held (tests). `TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestBugACutOverAHoleSaysWhatItLacks`, `TestBugACutOverAnEncodersRestartSaysWhatItLacks` |
-| P180 | A cut with no end runs up to now. If the named camera has none of the play, another leads, and the answer says which. | video-in "What a cut keeps"; changelog |  | Kill a camera, wait, and cut its last 16 s. | held (tests). `TestBugNowMeansNow`, `TestBugACutOfADeadCameraIsNotConfirmedAsThePlay` |
-| P181 | A cut is safe to repeat, at any controller, and one press makes one replay. 400, 404 and 409 cut nothing. | video-in "What a cut keeps"; api "Replays and events" | With no `to` it needs a `key`. A command with relative marks is refused if its first run succeeded. A desk that is closed stops trying. | Lose answers and kill nodes in mid-cut, repeat, and count the replays. | held: the edge run `storm`. `TestBugEachPressOfCutMakesOneReplay`, `TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestBugACutThatMayHaveBeenMadeIsNotCalledRefused` |
-| P182 | `kestrel publish` makes a replay of any video of up to 12 hours. If it fails, fans are offered nothing. | video-in "Publishing a file" | It can make old replays expire. It is refused if it needs more than is free and over half of `replays_mb`, or is shorter than it says. | Publish whole and damaged files, and kill the command or an origin midway. | held: whole and damaged clips, but see P215. `TestAnyClipIsPublishedWholeWithAPoster`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestBugARefusedUploadIsNotOfferedByALinkThatStartsLater` |
+| P179 | An angle has all that its camera filmed of the play, across holes and restarts, and `lacks` says what is missing and why. | video-in "What a cut keeps"; changelog | No further back than the window, and 15 angles. It waits 5 s and `delay_ms` for video, and 10 s for dates. | Drop cameras and restart encoders in a play, and compare the frames and `lacks` with what was sent. | held (tests). `TestACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestACutOverAHoleSaysWhatItLacks`, `TestACutOverAnEncodersRestartSaysWhatItLacks` |
+| P180 | A cut with no end runs up to now. If the named camera has none of the play, another leads, and the answer says which. | video-in "What a cut keeps"; changelog |  | Kill a camera, wait, and cut its last 16 s. | held (tests). `TestNowMeansNow`, `TestACutOfADeadCameraIsNotConfirmedAsThePlay` |
+| P181 | A cut is safe to repeat, at any controller, and one press makes one replay. 400, 404 and 409 cut nothing. | video-in "What a cut keeps"; api "Replays and events" | With no `to` it needs a `key`. A command with relative marks is refused if its first run succeeded. A desk that is closed stops trying. | Lose answers and kill nodes in mid-cut, repeat, and count the replays. | held: the edge run `storm`. `TestEachPressOfCutMakesOneReplay`, `TestARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestACutThatMayHaveBeenMadeIsNotCalledRefused` |
+| P182 | `kestrel publish` makes a replay of any video of up to 12 hours. If it fails, fans are offered nothing. | video-in "Publishing a file" | It can make old replays expire. It is refused if it needs more than is free and over half of `replays_mb`, or is shorter than it says. | Publish whole and damaged files, and kill the command or an origin midway. | held: whole and damaged clips, but see P215. `TestAnyClipIsPublishedWholeWithAPoster`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestARefusedUploadIsNotOfferedByALinkThatStartsLater` |
 | P183 | A new event empties the fans' list and deletes nothing. Earlier replays play by name, and `--keep` or Offer again puts one back. | video-in "Events" | `POST /api/v1/event` is not safe to repeat. | Start one with an origin down, then list and play. | held (tests). `TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode`, `TestAnEventHidesJustTheReplaysBeforeItWhateverTheClockDoes` |
-| P184 | An origin whose peer is down deletes no replay, and one with an older venue file deletes none by its lower limits. | video-in "Expiry and withdrawal"; changelog | Unless its disk is nearly full, or the operator lowers the limits. | Start an origin on an old file, with and without its peer. | held (unit tests). `TestBugReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin`, `TestBugAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard` |
+| P184 | An origin whose peer is down deletes no replay, and one with an older venue file deletes none by its lower limits. | video-in "Expiry and withdrawal"; changelog | Unless its disk is nearly full, or the operator lowers the limits. | Start an origin on an old file, with and without its peer. | held (unit tests). `TestReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin`, `TestAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard` |
 
 ### Cameras' sound and colours
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | **broken**: T19-1. Otherwise held (tests). `TestBugAFileKeepsItsPaceAndItsSound`, `TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
-| P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | **broken**: T19-5. Otherwise held (tests). `TestBugColoursComeOutAsTheyWereFilmed`, `TestBugASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
-| P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | **broken**: T19-1. Otherwise held (tests), but see P214. `TestBugAJumpOfAnySizeTakesNoTime`, `TestBugAnOutageIsAHoleAndNotAFrozenPicture`, `TestBugStockPlayersPlayOnAfterEachDropOfTheCamera` |
+| P185 | Sound stays within 45 ms of the picture. It is the first track mixed down, or what `sound_track` and `sound_channels` pick. | video-in "Cameras" | Only MPEG-TS and FLV may change their tracks midway. | Send flashes and beeps, and time both in the segments. | **broken**: T19-1. Otherwise held (tests). `TestAFileKeepsItsPaceAndItsSound`, `TestALiveSourceKeepsItsPaceAndItsSoundOverAJump`, `TestAFeedHasTheSoundTrackAndChannelsThatItNames` |
+| P186 | Every source comes out as BT.709 at the venue's frame rate, deinterlaced and in its true shape. HLG and PQ are tone-mapped. | video-in "Cameras"; changelog |  | Send colour bars and a square in each format, and decode them. | **broken**: T19-5. Otherwise held (tests). `TestColoursComeOutAsTheyWereFilmed`, `TestASquareStaysSquare`, `TestAtTheVenuesFrameRateEveryPictureIsShownOnce` |
+| P187 | A jump in a source's time stamps does no harm. A gap is a held picture for up to 0.5 s, and beyond that a hole. | video-in "Cameras"; changelog | After a drop, hls.js and Shaka may stand for 3 s. | Jump the stamps and pause the source, then read the window. | **broken**: T19-1. Otherwise held (tests), but see P214. `TestAJumpOfAnySizeTakesNoTime`, `TestAnOutageIsAHoleAndNotAFrozenPicture`, `TestStockPlayersPlayOnAfterEachDropOfTheCamera` |
 
 ### Clients
 
@@ -312,20 +312,20 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 |---|---|---|---|---|---|
 | P188 | `viewer/mobile` gives an Android or iOS app a local HLS address for each feed, from the QR code's address alone. | players "Apps" | It has run only through its Java binding on a desktop, and no AAR or framework has been built. | `make mobile`. | held in part (tests): the Java binding was not run. `TestAnAppWalksInAndPlaysAtAnAddressThatOnlyItKnows`, `TestTheJavaBindingPlaysThroughAKilledEdge` |
 | P189 | With `setNetworks` and `setBinder`, an app has a path over each of its networks. | players "Apps" | As P188. | Name two networks, and count the binder's calls and each one's bytes. | not checked: only `make mobile` runs `TestTheJavaBindingPlaysThroughAKilledEdge`, and one of its two networks has no signal |
-| P190 | The gateway lists a replay whole, loses none of it after a pause, and refuses a withdrawn one. Its numbers go on after a restart. | players "The gateway"; changelog | A camera cannot be rewound. | Pause, seek, withdraw and restart under ffmpeg. | held (tests). `TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestBugTheGatewayServesNoWithdrawnReplay`, `TestBugARestartedGatewaysNumbersGoOn` |
-| P191 | Playlists have capture times and true durations. | players "Stock HLS"; changelog | The gateway lists a segment that is being filmed as 2 s. | Drop a camera in mid-segment, and compare successive playlists. | held (unit tests). `TestBugAListedSegmentKeepsItsDuration`, `TestBugAPlaylistStatesTrueDurations` |
-| P192 | The page opens on the first camera that is on the air, says "Live" only of a live picture, and says when it skips. It reloads while its edge is down. | players "The fan page"; changelog | No real phone, and no Safari, has been tried. | A browser, with a camera and an edge killed. | held (tests). `TestBugThePageSaysWhereInTimeItIs`, `TestAnEveningOnEdges` |
+| P190 | The gateway lists a replay whole, loses none of it after a pause, and refuses a withdrawn one. Its numbers go on after a restart. | players "The gateway"; changelog | A camera cannot be rewound. | Pause, seek, withdraw and restart under ffmpeg. | held (tests). `TestTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestTheGatewayServesNoWithdrawnReplay`, `TestARestartedGatewaysNumbersGoOn` |
+| P191 | Playlists have capture times and true durations. | players "Stock HLS"; changelog | The gateway lists a segment that is being filmed as 2 s. | Drop a camera in mid-segment, and compare successive playlists. | held (unit tests). `TestAListedSegmentKeepsItsDuration`, `TestAPlaylistStatesTrueDurations` |
+| P192 | The page opens on the first camera that is on the air, says "Live" only of a live picture, and says when it skips. It reloads while its edge is down. | players "The fan page"; changelog | No real phone, and no Safari, has been tried. | A browser, with a camera and an edge killed. | held (tests). `TestThePageSaysWhereInTimeItIs`, `TestAnEveningOnEdges` |
 
 ### Power cuts, stops, backups and upgrades
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
-| P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestBugARestoredServerLosesNoDrainAndNoUndo`, `TestBugASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
-| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
-| P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestBugCanStopWantsTheOthersToHearWhatTheNodeHears` |
-| P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestBugCanStopWantsPhonesToReachTheOtherEdge`, `TestBugADrainedRadioServesThoseWhoHaveNoOtherLink` |
-| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestBugABackupOfTheAuthorityHasTheRadiusSecret`. |
+| P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestARestoredServerLosesNoDrainAndNoUndo`, `TestASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
+| P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
+| P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestCanStopWantsTheOthersToHearWhatTheNodeHears` |
+| P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestCanStopWantsPhonesToReachTheOtherEdge`, `TestADrainedRadioServesThoseWhoHaveNoOtherLink` |
+| P198 | Only the keys and the replays cannot be made again. From their backups a lost venue returns with its replays, password, access points' secret and tickets. | operating "Backup and restore" | Tickets from open doors end. Later withdrawals, and all drains and revocations, must be repeated. | Follow the steps on empty machines, and play with an old ticket. | held (tests). `TestAVenueIsRestoredFromItsBackup`, `TestABackupOfTheAuthorityHasTheRadiusSecret`. |
 | P199 | An upgrade from v0.4.0 keeps replays, withdrawals, drains, the venue file and `kestrel ticket`'s tickets. | changelog "Upgrading" | It needs `stop_all`, and perhaps `witness_port` opened. Tickets with no key end, and apps must be rebuilt. | Follow the steps on that version's venue. | held: the night `Versions`. `TestUpgradeFromTheLastRelease`, `TestNightVersions`, `TestEachReleasesReplaysPlayAndItsWithdrawalsHold` |
 | P200 | Links' machines can be replaced by edges, and a link that keeps its `id` keeps its drain. | changelog "Upgrading" | It needs `stop_all`. | Follow the steps with a link drained. | not checked: it needs `make test-install`. `TestUpgradeFromTheLastRelease` |
 | P201 | A rollback from edges to v0.4.0 loses only the last plan, and keeps the drains. | changelog "Upgrading" | The status warns for an hour. Never to v0.2.0 or older. | Roll a venue on edges back, and read the drains. | not checked: **no test**. `TestNightVersions` rolls back a venue that has no edges. **Since:** the edges' units must be disabled first |
@@ -335,10 +335,10 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
-| P203 | The status gives one true `verdict`, with edges, cameras that are off the air and fans who are cut off, or says that it does not know. | api "Status"; changelog | Its words may change. | Compare it with the faults applied. | held (tests), and in the edge run `handovers`. `TestBugTheVerdictIsTrueInAFault`, `TestBugBothPagesTellTheTruthInAFault`, `TestBugFansWhoLoseEveryLinkAreCounted` |
-| P204 | `init` refuses what it would misread, and says what to write. Nodes with different ladders refuse each other. | changelog | Installed nodes' files load as before. | Write `300.000`, `010` or an unquoted `#`. | held (tests). `TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause`, `TestBugNodesWithDifferentLaddersRefuseEachOtherAndSayWhy` |
+| P203 | The status gives one true `verdict`, with edges, cameras that are off the air and fans who are cut off, or says that it does not know. | api "Status"; changelog | Its words may change. | Compare it with the faults applied. | held (tests), and in the edge run `handovers`. `TestTheVerdictIsTrueInAFault`, `TestBothPagesTellTheTruthInAFault`, `TestFansWhoLoseEveryLinkAreCounted` |
+| P204 | `init` refuses what it would misread, and says what to write. Nodes with different ladders refuse each other. | changelog | Installed nodes' files load as before. | Write `300.000`, `010` or an unquoted `#`. | held (tests). `TestWhatWouldBeMisreadIsRefusedWithItsKeyAndCause`, `TestNodesWithDifferentLaddersRefuseEachOtherAndSayWhy` |
 | P205 | On a shared server the edge cannot read the controller's or the origin's keys. | threat-model "A compromised edge" | Root can. | Read them as the edge's user. | held, in `make test-install`. `TestThreeServers` |
-| P206 | Signing out ends the session on every controller. | changelog; api "The operator's API" | Not on one that is cut off. | Use the cookie at each afterwards. | held: the edge run `signout`. `TestBugACookieIsWorthNothingAfterSignOut` |
+| P206 | Signing out ends the session on every controller. | changelog; api "The operator's API" | Not on one that is cut off. | Use the cookie at each afterwards. | held: the edge run `signout`. `TestACookieIsWorthNothingAfterSignOut` |
 
 ### Added with the last mends of v0.5.0
 
@@ -347,16 +347,16 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | P207 | A wire that edges share admits fans until the lowest rung takes 94% of it, and a planned move then costs no stall. | edges; changelog | **W** That is 6% fewer than a link with its own address admits. | Overfill a wire, and drain its sender. | held: the edge run `move` |
 | P208 | The sender leaves other edges the room that their phones need, and a fan's place is kept for 5 s while its phone changes edge. | edges; changelog |  | Cut some or all phones from the sender of a full wire. | held: the edge runs `stranded` and `guesttap`, and a sender that lost all its phones |
 | P209 | Edges share one budget for a link even with no controllers. | edges; changelog | An edge that hears no other takes them for dead. | Stop the controllers, split the phones, and add up the edges' bytes. | **broken**: N-link-1. Held for a sender that lost all its phones with no controllers |
-| P210 | Clients learn an edge's new address by themselves, and their backup's before they need it. | protocol "Choosing an edge"; changelog |  | Move the backup, then kill the sender. | held (tests). `TestBugAppsLearnAnEdgesNewAddress`, `TestBugAViewerAsksForItsBackupsAddressBeforeItNeedsIt` |
+| P210 | Clients learn an edge's new address by themselves, and their backup's before they need it. | protocol "Choosing an edge"; changelog |  | Move the backup, then kill the sender. | held (tests). `TestAppsLearnAnEdgesNewAddress`, `TestAViewerAsksForItsBackupsAddressBeforeItNeedsIt` |
 | P211 | When an edge fails, fans with no video connect first. The others wait for up to 1.5 s. | protocol; changelog |  | Kill an edge, and time the dials against the buffers. | held (unit tests). `TestPhonesWithVideoInHandDialAfterThoseWhoseFansWait` |
-| P212 | In a burst of other traffic, the phones that use the most airtime give way first, and their parts are sent early. | wifi "How a radio is shared"; sending |  | Drill `busy-wifi`. | held (unit tests), though they stall (P158). `TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio` |
-| P213 | The locator repeats each lease every hour, so no edge forgets one that stands. | wifi |  | Keep a lease for over 12 hours. | held (unit tests). `TestBugALeaseIsKnownForAsLongAsItStands` |
+| P212 | In a burst of other traffic, the phones that use the most airtime give way first, and their parts are sent early. | wifi "How a radio is shared"; sending |  | Drill `busy-wifi`. | held (unit tests), though they stall (P158). `TestOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio` |
+| P213 | The locator repeats each lease every hour, so no edge forgets one that stands. | wifi |  | Keep a lease for over 12 hours. | held (unit tests). `TestALeaseIsKnownForAsLongAsItStands` |
 | P214 | A camera that has been prompt for 10 s, pauses for over 0.2 s and does not catch up has a hole, whatever its time stamps say. An encoder that falls behind logs it. | video-in "Capture times"; changelog | **W** The changelog says "usually". | Drop pictures and hide that in the stamps; starve an encoder. | **broken**: T8-5, T14-2 |
 | P215 | `kestrel publish` refuses an MP4, MOV or MKV that has lost over a second of its pictures. | video-in "Publishing a file"; changelog | **W** MPEG-TS that was cut off passes, and so can an MXF with a hole. An interrupted upload uses up its name (N-publish-1). | Overwrite parts of a clip, and publish it. | **broken**: N-publish-2, which the check of v0.5.0 found. **Since:** it is mended |
-| P216 | Controllers that were split add up their reports once they meet, even four events later. | report; changelog | `peak` is the higher side's. A ticket keeps its last 32 players and 512 viewings. | Split them under fans, or keep one away while the others restart. | held: the report's rounds; for splits (unit tests). `TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` |
-| P217 | With open doors, `init --drop-old-roots` is refused for 12 hours after `--new-roots`, since it would end fans' tickets. | keys; changelog | Unless `--end-tickets` is given. | Run both. | held (tests). `TestBugDroppingRootsEndsNoTicketsOfOpenDoorsUnasked` |
-| P218 | The status and `KestrelWitnessDown` name a witness that cannot write. | changelog |  | Make its disk read-only. | held (unit tests). `TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded` |
-| P219 | `kestrel help` works, `status` does not wait for a silent controller, and `replays` shows the title that fans see. | changelog |  | Run each, with a controller paused. | held (unit tests). `TestBugHelpIsACommand`, `TestBugSilentControllersDoNotHoldUpTheStatus`, `TestBugAReplayWithNoTitleIsListedAsFansSeeIt` |
+| P216 | Controllers that were split add up their reports once they meet, even four events later. | report; changelog | `peak` is the higher side's. A ticket keeps its last 32 players and 512 viewings. | Split them under fans, or keep one away while the others restart. | held: the report's rounds; for splits (unit tests). `TestNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` |
+| P217 | With open doors, `init --drop-old-roots` is refused for 12 hours after `--new-roots`, since it would end fans' tickets. | keys; changelog | Unless `--end-tickets` is given. | Run both. | held (tests). `TestDroppingRootsEndsNoTicketsOfOpenDoorsUnasked` |
+| P218 | The status and `KestrelWitnessDown` name a witness that cannot write. | changelog |  | Make its disk read-only. | held (unit tests). `TestAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded` |
+| P219 | `kestrel help` works, `status` does not wait for a silent controller, and `replays` shows the title that fans see. | changelog |  | Run each, with a controller paused. | held (unit tests). `TestHelpIsACommand`, `TestSilentControllersDoNotHoldUpTheStatus`, `TestAReplayWithNoTitleIsListedAsFansSeeIt` |
 | P220 | With the leader killed in a rush, plans are at most 0.7 s apart for 100,000 viewers, and 1.1 s for 250,000. | performance "The controllers in a stadium" | Both miss their aims for p99. A million do not hold. | The benchmark of that page. | not checked |
 
 ### Added with v0.5.2
@@ -386,10 +386,10 @@ No run of [its check](check-of-v0.5.2.md) was aimed at these. Those that are bro
 | | Or when it is cut from its peers or its links. | `TestWhenAStandbyClaims`; with real cuts, only drills |
 | | Or when it is short of processor time, and controllers that all are do not take turns. | `TestAnotherLeadsWhenTheLeaderIsShortOfProcessorTime`, `TestWhoLeadsWhenControllersAreTired`, `TestControllersThatAreEquallyTiredDoNotTakeTurnsForEver` |
 | | It does so before grants expire. | `TestAFailoverEndsBeforeTheGrantsDo`, in `make faults`. `TestReplicasDoNotWaitOnConnectionsThatWereCut` guards the one known cause of a slow one, and on some kernels runs only as root. `BenchmarkFailover` and a drill's `plan_gap_max_s` measure it. |
-| | A replica with an old or empty disk catches up before it votes. **[One kind of snapshot](bugs/N-controllers-8-snapshot-loses-plans.md) passes for a good disk.** | `TestNoReplicaStartsWithoutThePlan`, `TestAReplicaKnowsThatAnothersDiskIsOld`, `TestADamagedDiskCountsAsEmpty`, `TestBugNoRollbackBehindAHiddenNoteLosesAnEntry`, and those of promise 3 |
+| | A replica with an old or empty disk catches up before it votes. **[One kind of snapshot](bugs/N-controllers-8-snapshot-loses-plans.md) passes for a good disk.** | `TestNoReplicaStartsWithoutThePlan`, `TestAReplicaKnowsThatAnothersDiskIsOld`, `TestADamagedDiskCountsAsEmpty`, `TestNoRollbackBehindAHiddenNoteLosesAnEntry`, and those of promise 3 |
 | | A majority of good disks resumes by itself, after any order of restarts of their processes. All must answer after a restart of their machines, a step of a wall clock since that replica last committed, or a stop of every one of them for over 10 s, unless witnesses vouch for the disks. | `TestRandomFaults`, and the tests in `kept_disks_test.go` |
 | | Controllers that must wait say for what, and an operator can overrule them. | `TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem` |
-| | A full, slow, hung or damaged disk costs one replica. | `TestAFullDiskCostsOneReplica`, `TestASlowDiskCostsOneReplica`, `TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs`, `TestBugNoFlippedBitIsBelieved` |
+| | A full, slow, hung or damaged disk costs one replica. | `TestAFullDiskCostsOneReplica`, `TestASlowDiskCostsOneReplica`, `TestTwoGoodControllersGoOnBesideOneWhoseDiskHangs`, `TestNoFlippedBitIsBelieved` |
 | | A link cannot overrule a sealed report, and one with no seal counts only for the link that brought it. | `TestALinkCannotOverruleAnothersReport`, `TestAReportWithNoSealCountsOnlyForTheLinkThatBroughtIt`, `TestAPlayerMayTurnToAnotherLink` |
 | | With every controller running, planning resumes above the links' epoch whatever the disks hold, and a loss is reported. | `TestFoundingAgainStartsAboveTheLinks` |
 | [protocol](../docs/protocol.md) | No clocks are compared, and delay only shortens a grant. | `simulation`, `TestAClockNeverRunsAheadOfItsPeer`, `TestAStopWhileALinkReadsMakesNoGrantYounger`; the witness. `TestStepsOfTheWallClocksStopNoPlansAndLoseNothing` steps those of running controllers, and no test steps a running link's or origin's. |
@@ -397,7 +397,7 @@ No run of [its check](check-of-v0.5.2.md) was aimed at these. Those that are bro
 | | A greeting alone brings video, and a tap takes one round trip. | `TestTheGreetingAloneBringsVideoOrAReason`, `TestRoundTripsFromATapToItsFirstPart`, `TestATapIsForTheFeedsCurrentTake` |
 | | The newest subscription replaces all others, and sending it twice does no harm. | `TestTheNewestSubscriptionReplacesAllOthers`, `TestASubscriptionThatIsSentTwiceDoesNoHarm`; the witness |
 | | A part is pushed as soon as it is filmed, and can be checked alone. | `TestALivePartIsPushedAsSoonAsItIsFilmed`, `TestEachPartIsCheckedAloneAndAllAddUpToTheSegment` |
-| | A part continues the one before, also for a stock player that leaves a link in mid-segment and returns. | `TestBugAPhoneNeverJoinsThePartsOfTwoContents`, `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAStockPlayerIsNeverSentPartsOfTwoContents`, `TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart` |
+| | A part continues the one before, also for a stock player that leaves a link in mid-segment and returns. | `TestAPhoneNeverJoinsThePartsOfTwoContents`, `TestALinkNeverJoinsThePartsOfTwoContents`, `TestAStockPlayerIsNeverSentPartsOfTwoContents`, `TestAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart` |
 | | A live viewing settles at the venue's delay, and plays on past a segment that ends short. On full links it leaves out some picture to do so. | `TestALiveViewingCatchesUpUnnoticedAndStaysAtTheVenuesDelay`, `TestALiveViewingPlaysOnAfterASegmentThatEndsShort` |
 | | A full name stands for one take. | `TestAFullNameStandsForOneTake`, `TestALinkCannotPassAnotherTakeOffUnderAFullName` |
 | | The newest sealed report stands, whichever link carries it. | `TestTheNewestSealedReportStandsAtOnceWhoeverCarriesIt`, `TestALinkCannotAgeASealedReport`, `TestAStolenHomeLinkCannotRewriteReports` |
@@ -413,24 +413,24 @@ No run of [its check](check-of-v0.5.2.md) was aimed at these. Those that are bro
 | | The earliest deadline goes first. | `TestTheEarliestDeadlineGoesFirst` |
 | | An overloaded link sheds bitrate, and recovers within 5 s. [The journal](bugs/f-o-overload.md) has the drills, and what is left. | `TestAnOverloadedLinkShedsBitrateAndRecovers`, `TestALinkThatCannotSendTheLowestRungOffersWhatItCan`, `TestAPhoneKeepsUnderItsLinksCeiling`; with real processes, only drills |
 | [architecture](../docs/architecture.md) | Losing an origin loses no segment, and it catches up. | `TestLosingAnOriginOrAParentLosesNoSegment`, `TestAnOriginCatchesUpWhateverItsDiskHolds` |
-| | An origin or relaying link that is slow or short of processor time is passed by. | `TestHowLongAParentIsWaitedFor`, `TestAParentThatSaysItIsWorkingCannotStretchASegment`, `TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers` |
-| | Links recover after the origins have fallen behind, and go back to the tree. | `TestOriginsThatAreSlowAreNotAskedByEveryLink`, `TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins`; `make supply` |
-| | Fans leave a link that has lost the origins, or whose backhaul is slow. | `TestBugFansPlayOnBesideALinkThatHasLostTheOrigins`, `TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow` |
+| | An origin or relaying link that is slow or short of processor time is passed by. | `TestHowLongAParentIsWaitedFor`, `TestAParentThatSaysItIsWorkingCannotStretchASegment`, `TestALinkThatRelaysSlowlyStallsNoFanOfTheOthers` |
+| | Links recover after the origins have fallen behind, and go back to the tree. | `TestOriginsThatAreSlowAreNotAskedByEveryLink`, `TestSixtyLinksRecoverFromAnyFaultOfTheOrigins`; `make supply` |
+| | Fans leave a link that has lost the origins, or whose backhaul is slow. | `TestFansPlayOnBesideALinkThatHasLostTheOrigins`, `TestFansPlayOnBesideALinkWhoseBackhaulIsSlow` |
 | | A link keeps only parts that an origin signed, and loses none with a source. | `TestWhateverAParentSendsALinkGetsTheSignedBytes`, `TestLosingAnOriginOrAParentInMidSegmentLosesNoPart` |
 | | An origin's load is flat as links are added. | `TestEveryLinkReachesTheOriginsAndTheirLoadIsFlat` |
 | [video in](../docs/video-in.md) | A confirmed replay survives a power cut, and a damaged one is copied again. | `TestWhatWasConfirmedSurvivesAPowerCut`, `TestBytesThatRotOnDiskAreCopiedAgain` |
 | | Nothing confirmed is lost, nothing withdrawn comes back, and no name has two contents, whatever the order of crashes, cuts, clock jumps and bad disks. | `lab/sim/origins` |
-| | Each angle keeps all that its camera filmed of the play, and the answer says exactly what it lacks. A cut with no end runs up to now. | `TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestBugNowMeansNow`, `TestBugACutOverAnEncodersRestartSaysWhatItLacks`, `TestBugACutThatGivesUpOnADateSaysSo` |
-| | A cut is made once, however often it is repeated, or is refused in words. | `TestBugEachPressOfCutMakesOneReplay`, `TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestBugACutThatOriginsMadeApartIsShownOnceAndWithdrawnOnce` |
-| | Every angle covers the marks, is on disk when the cut is confirmed, and goes with its lead. | `TestEveryAngleCoversTheMarksWhereverItsKeyFramesAre`, `TestBugACutWaitsForTheCamerasThatAreOnTheAir`, `TestEveryAngleOfAConfirmedCutSurvivesAPowerCut`, `TestAReplayAndItsAnglesCountAsOneAndExpireTogether`. `lab/sim/origins` also cuts angles amid its random faults. |
+| | Each angle keeps all that its camera filmed of the play, and the answer says exactly what it lacks. A cut with no end runs up to now. | `TestACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks`, `TestNowMeansNow`, `TestACutOverAnEncodersRestartSaysWhatItLacks`, `TestACutThatGivesUpOnADateSaysSo` |
+| | A cut is made once, however often it is repeated, or is refused in words. | `TestEachPressOfCutMakesOneReplay`, `TestARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestACutThatOriginsMadeApartIsShownOnceAndWithdrawnOnce` |
+| | Every angle covers the marks, is on disk when the cut is confirmed, and goes with its lead. | `TestEveryAngleCoversTheMarksWhereverItsKeyFramesAre`, `TestACutWaitsForTheCamerasThatAreOnTheAir`, `TestEveryAngleOfAConfirmedCutSurvivesAPowerCut`, `TestAReplayAndItsAnglesCountAsOneAndExpireTogether`. `lab/sim/origins` also cuts angles amid its random faults. |
 | | A restarted encoder is a new take, and fans follow it. | `TestAnEncoderThatNumbersAgainIsANewTake`, `TestALiveViewingFollowsARestartOnce` |
 | | A settled name stands for one replay, and a withdrawal lasts. | `TestTwoCutsAtOnceNeverShareAName`, `TestAWithdrawalOutlastsTheOnlyOriginThatHeardIt` |
 | | Replays expire in the order made, whatever the wall clock says. | `TestReplaysExpireInTheOrderMadeWhateverTheClockSays`, `lab/sim/origins`. Neither uses real files. |
-| | An origin keeps within `window_mb` and `replays_mb`. | `TestMemoryAndDiskAreBoundedInBytes`, `TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge`, `TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory`, `TestUnfinishedReplaysAreBoundedAndPushOutNothing` |
+| | An origin keeps within `window_mb` and `replays_mb`. | `TestMemoryAndDiskAreBoundedInBytes`, `TestTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge`, `TestAnOriginWhoseDiskHangsKeepsWithinItsMemory`, `TestUnfinishedReplaysAreBoundedAndPushOutNothing` |
 | | The later of two encoders keeps the feed, and a replay with no good copy is not listed. | `TestTheLaterOfTwoEncodersKeepsTheFeedWhenEveryOriginRestarts`, `TestAReplayWithNoGoodCopyIsBrokenUntilOneReturns` |
 | | A camera may drop and return, a stranger cannot push, and a bad segment stops no feed. | `TestAPushedFeedReachesAViewerAlsoAfterItsCameraDropsAndReturns`, `TestBadSegmentsAreRefusedAndTheFeedGoesOn` |
 | [operating](../docs/operating.md) | Nodes restart in turn, keys are replaced, and links are added and drained, while fans play. | `TestANightInAnInstalledVenue`; at real rates, `make restart` |
-| | The status, the console and the fan page say what is true in a fault, or that they do not know. | `TestBugTheVerdictIsTrueInAFault`, `TestBugBothPagesTellTheTruthInAFault`, `TestBugThePageSaysWhereInTimeItIs` |
+| | The status, the console and the fan page say what is true in a fault, or that they do not know. | `TestTheVerdictIsTrueInAFault`, `TestBothPagesTellTheTruthInAFault`, `TestThePageSaysWhereInTimeItIs` |
 | | The roots are replaced during a match, and the old ones then open nothing. | The same; `TestRootsAreReplacedOneNodeAtATime`, `TestNothingThatARetiredKeySignedStaysHeld` |
 | | A bad reload is ignored. | `TestABadReloadChangesNothing` |
 | | Under overload those who watch go on, and newcomers wait. **A [lack of processor time](bugs/f-o-overload.md) first stalls nearly every fan once, and [a severe one](bugs/n-supply-3-hardly-any-processor-time.md) goes on doing so.** | `TestOverloadSparesThoseWatchingAndThoseElsewhere`, `TestANewcomerIsToldToWaitAndStartsOnceThereIsRoom` |

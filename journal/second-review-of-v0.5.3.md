@@ -7,21 +7,21 @@ The runs were on busy, shared cores. `lab/drill/witness` did not change. Three t
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestBugARemovedEdgeSendsPhonesOnAndNoVideo` | No longer restarts the removed edge with no controllers | **Eased.** Run: the old test passes 3 of 3 at fc54d850, and fails 2 of 6 at 0b741a69, where the removed edge sends video. The reason given is that it cannot be told from an added edge. But it had heard its dismissal and kept its disk, so it could remember. The replacement asks only for a shared budget, of two edges and stock players. Save the dismissal, or keep the case as an open bug. |
+| `TestARemovedEdgeSendsPhonesOnAndNoVideo` | No longer restarts the removed edge with no controllers | **Eased.** Run: the old test passes 3 of 3 at fc54d850, and fails 2 of 6 at 0b741a69, where the removed edge sends video. The reason given is that it cannot be told from an added edge. But it had heard its dismissal and kept its disk, so it could remember. The replacement asks only for a shared budget, of two edges and stock players. Save the dismissal, or keep the case as an open bug. |
 | The locator's "a late update" (cb4f2c6c) | Deleted when its mend was undone | **An open bug lost its test.** Run: the case fails, and puts the phone on the radio that it left. The undoing was reasonable, and 216fc1de had no rule for this either. But it needs a marked test and a known issue. N-roam-1 is only partly mended. |
-| `TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio` | Leaves out the rung rule, which the judge now applies to its hall | As strict as before, but **the exception is not needed.** Run at 0b741a69: the whole judge breaks 1 evening of 8, and 2 are allowed. That one (seed 2) is a rung, so the marked `TestBugNoGatheringStallsAWatcher` stops there, and no longer shows the stall of N-link-5. |
+| `TestWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio` | Leaves out the rung rule, which the judge now applies to its hall | As strict as before, but **the exception is not needed.** Run at 0b741a69: the whole judge breaks 1 evening of 8, and 2 are allowed. That one (seed 2) is a rung, so the marked `TestNoGatheringStallsAWatcher` stops there, and no longer shows the stall of N-link-5. |
 
 ## Accepted, though they ask less or something else
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestBugFootageThatACutWasSettledOnOutlastsAPause` | Unmarked. It wanted the footage. It now wants the angle, with 4 s stated as lacking | Asks less. It does show that the listed bug, the loss of a whole angle, is mended. The footage does not outlast the pause, so the name is untrue. |
-| `TestBugARepeatOfAnyKindIsListedOnceAndStaysWithdrawn` | The first try's answer is now lost | Narrower. The old case is the same input as T36-2, whose second play must be listed. The manual says so. The case with a key did not need the change. |
+| `TestFootageThatACutWasSettledOnOutlastsAPause` | Unmarked. It wanted the footage. It now wants the angle, with 4 s stated as lacking | Asks less. It does show that the listed bug, the loss of a whole angle, is mended. The footage does not outlast the pause, so the name is untrue. |
+| `TestARepeatOfAnyKindIsListedOnceAndStaysWithdrawn` | The first try's answer is now lost | Narrower. The old case is the same input as T36-2, whose second play must be listed. The manual says so. The case with a key did not need the change. |
 | `intake`: cut-off and gap tests, `outages_choice_test.go`; `TestOnlyAPhoneThatItselfHangsUpSaysGoodbye` | Follow the new rules for goodbyes | Pauses, cuts, restarts and merging are still tried, now with a control. One guard has no successor: a goodbye to an edge that the phone had left used to excuse nothing. A new connection alone no longer clears a fan. |
-| `TestBugACameraThatStaysLateForNineSeconds…` | Unmarked. Allows drift where it wanted an exact date | Looser by under 0.1 s, but has six cases, longer delays and the real sender. |
+| `TestACameraThatStaysLateForNineSeconds…` | Unmarked. Allows drift where it wanted an exact date | Looser by under 0.1 s, but has six cases, longer delays and the real sender. |
 | `TestDriftHiccupsAndDropsBringNoDoubt` | Allows a short pending state | It now checks every parcel, and bounds that state. |
-| `TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted` | Two pictures wait, and not one | Follows a changed threshold. One waits normally at twice the feed's rate. |
-| `TestBugASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness` | `Fails` became `MayFail`, with its words | Same body, on real clocks. Run: it showed the loss 2 times of 2. |
+| `TestPicturesThatKeepWaitingForTheEncoderAreDoubted` | Two pictures wait, and not one | Follows a changed threshold. One waits normally at twice the feed's rate. |
+| `TestASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness` | `Fails` became `MayFail`, with its words | Same body, on real clocks. Run: it showed the loss 2 times of 2. |
 | `tools/test` | `internal/venue` runs with no race detector | That package starts no goroutine. |
 
 ## As strict, or stricter
@@ -34,7 +34,7 @@ The runs were on busy, shared cores. `lab/drill/witness` did not change. Three t
 | `lab/knownbug`, its port, and the marks | A mark may name the words of its failure | Stricter. |
 | New marks | | None is on a test that passed at fc54d850. Run: those of N-link-11 and N-plan-17 fail there too. The other new tests were not run there. |
 | Three tests of T9-9, and those of T33-1 and T39-5 | Unmarked | Same bodies. T39-5's hall now lists a real host, which it needs. |
-| `TestBugTheLastSenderFinishes…` | Unmarked. Gets a plan and a loan each slot | Same bytes and time. The test plays the leader, so it does not show that the real one lends. |
+| `TestTheLastSenderFinishes…` | Unmarked. Gets a plan and a loan each slot | Same bytes and time. The test plays the leader, so it does not show that the real one lends. |
 | Tests of N-replays-1, -4 and -19, and T36-3 | Unmarked, and moved or given the saved state | Right. What is left of N-replays-1 stays marked. T36-3 checks the store's flag, and no longer readiness itself. |
 | Tests of N-camera-1, -3 and -5; `TestOriginsEndWithTheCamerasDates…` | Unmarked, or want dates sooner | Right. What is left of -3 and -5 is marked. |
 | Tests of T29-2, N-app-3, a draining link's playlist and the gateway's numbers | Numbers come from the origin | As strict. They want exact numbers. |
@@ -42,7 +42,7 @@ The runs were on busy, shared cores. `lab/drill/witness` did not change. Three t
 | N-desk-8's test; `TestFingerprintsSayWhatAChangeTakes` | Removed; a move takes a reload | Right. Tests of real moves replace it. |
 | Tests of N-fan-3, T29-3, the restored report, the desk's pass and listening addresses | More is asked | As strict, or stricter. |
 | `audience`, `counter` | Ported to the ledger | Totals and tolerances are kept, and the split test lost an excuse. Events get longer to close, as the design needs. The removed test was of a deleted input. |
-| `TestBugOneEdgeWithAnOldVenueFileSilencesNoListedEdge` | Removed with the vote | Its first half is now tried on real processes. Its second is the first row of this page. |
+| `TestOneEdgeWithAnOldVenueFileSilencesNoListedEdge` | Removed with the vote | Its first half is now tried on real processes. Its second is the first row of this page. |
 | All others | New names, signatures and added cases | No assertion is lost. |
 
 ## N-link-1: bytes beyond a partition

@@ -23,7 +23,7 @@ A later origin was not compared, but still got the name, and deleted its own rep
 **What cannot be known.** With one origin away, a name means the replay of the other. If the operator meant the absent one's, or repeats the command once the origins have changed places, another replay goes.
 That cannot be told from an ordinary withdrawal beside a dead origin.
 
-`TestBugALateOriginKeepsItsOwnReplayOfAWithdrawnName`, `TestBugARepeatedWithdrawalDoesNotMoveOnToAnotherReplay`, `TestBugACamerasWithdrawalLeavesALateOriginsReplayOfThatName`, `TestBugANameOfTwoReplaysIsNeitherListedNorEdited`
+`TestALateOriginKeepsItsOwnReplayOfAWithdrawnName`, `TestARepeatedWithdrawalDoesNotMoveOnToAnotherReplay`, `TestACamerasWithdrawalLeavesALateOriginsReplayOfThatName`, `TestANameOfTwoReplaysIsNeitherListedNorEdited`
 
 ## Angles
 
@@ -34,4 +34,4 @@ The name stays taken, so `kestrel publish` refuses it.
 Our first rule was wider: no short name unless the lead has its own. That also took settled names from the angles of rivals, where no replay has the name and nothing is mixed up. It failed 12 of the origins' 75 simulated runs with angles.
 The narrower one failed 1 of 1,500, seed 578, in which an origin with an empty disk used a name again. There the judge demanded the fault itself: that every settled angle has its short name. It now demands that such an angle does not.
 
-`TestBugAnAnglesShortNameFollowsItsReplays`, `TestBugAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay`
+`TestAnAnglesShortNameFollowsItsReplays`, `TestAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay`

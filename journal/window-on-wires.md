@@ -34,7 +34,7 @@ while the link has over a second of slack. a83e6cb9 has the link write 7% less w
 | A sag to a third over mixed paths, 200 networks | 0.83 s, 3 | 0.30 s, 0 |
 | A wire that is slow from the start, over far paths, 80 networks | 1.25 s, 3 | 1.04 s, 5 |
 
-It is not in the tree, because `TestBugFansOutlastFadesOnASlowWire` then failed on one of its networks, and that was not traced.
+It is not in the tree, because `TestFansOutlastFadesOnASlowWire` then failed on one of its networks, and that was not traced.
 
 Those counts also show that these tests pass on their own few networks partly by luck. At f23da6c the first evening broke on 1 network of 100, and the second on 5 of 80.
 So any change of timing can turn one red.

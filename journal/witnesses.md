@@ -43,5 +43,5 @@ in mid-call is argued, and not modelled.
 
 The model found one fault, on one seed of 5,000: a repair chose a round that a quorum accepted, but not the one witness that lacked the record. It now starts above every promise that it has seen.
 
-With real processes, `TestBugASnapshotOfAWholeMachineLosesNoDrain` and `TestBugARestoredServerLosesNoDrainAndNoUndo` fail with the witnesses taken out. The first has the steps that it had, but its hall now has two running origins, and a host for each node.
+With real processes, `TestASnapshotOfAWholeMachineLosesNoDrain` and `TestARestoredServerLosesNoDrainAndNoUndo` fail with the witnesses taken out. The first has the steps that it had, but its hall now has two running origins, and a host for each node.
 `TestADrainIsTakenWithAnyOneMachineDown` has six shapes of venue. Plans are not witnessed: see [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md).

@@ -12,7 +12,7 @@ import (
 )
 
 // Promise 4. The device sleeps with one grant in hand, and the next in its socket.
-func TestBugAGrantAgesWhileThePhoneSleeps(t *testing.T) {
+func TestAGrantAgesWhileThePhoneSleeps(t *testing.T) {
 	for _, sleep := range []time.Duration{0, plan.GrantLife, 8 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*Part) {}})
@@ -52,7 +52,7 @@ func TestThePhonesTimesAreStillTheAppsAfterASleep(t *testing.T) {
 }
 
 // Promise 4. Checking a frame takes time, and the process may be kept from running meanwhile.
-func TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt(t *testing.T) {
+func TestAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*Part) {}})
 		must(t, err)

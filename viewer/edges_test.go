@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-func TestBugAViewerAsksForItsBackupsAddressBeforeItNeedsIt(t *testing.T) {
+func TestAViewerAsksForItsBackupsAddressBeforeItNeedsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var questions atomic.Int64
 		v := &Viewer{edges: []Edge{{ID: 0, Address: "e0:1"}, {ID: 1, Address: "e1:1"}}}

@@ -6,7 +6,7 @@ import (
 	"github.com/gorilla/websocket"
 )
 
-func TestBugOnlyARefusalOfTheTicketIsCalledOne(t *testing.T) {
+func TestOnlyARefusalOfTheTicketIsCalledOne(t *testing.T) {
 	refusal := func(why string) error { return &websocket.CloseError{Code: websocket.ClosePolicyViolation, Text: why} }
 	silent, unplaced, revoked := &route{err: errHungUp}, &route{err: unplacedError{refusal("any words")}}, &route{err: refusal("bad ticket")}
 	at := func(address string) *route { return &route{Path: Path{Address: address}, err: revoked.err} }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestBugEachRadioKeepsItsPathThoughNoLinkIsGiven(t *testing.T) {
+func TestEachRadioKeepsItsPathThoughNoLinkIsGiven(t *testing.T) {
 	v := &Viewer{paths: []Path{{Interface: "wifi"}, {Interface: "cellular"}, {Interface: "wifi"}, {Link: 1, Address: "own"}}}
 	want := []Path{{Interface: "wifi"}, {Link: 2, Interface: "cellular"}, {Link: 1, Address: "own"}}
 	if got := v.resolve(); !slices.Equal(got, want) {
@@ -15,7 +15,7 @@ func TestBugEachRadioKeepsItsPathThoughNoLinkIsGiven(t *testing.T) {
 	}
 }
 
-func TestBugAPausedViewerKeepsItsPlace(t *testing.T) {
+func TestAPausedViewerKeepsItsPlace(t *testing.T) {
 	v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*Part) {}})
 	if err != nil {
 		t.Fatal(err)

@@ -47,7 +47,7 @@ func TestHonestFansPlayAmongHostilePhones(t *testing.T) {
 }
 
 // make hostile used to play the full hall on any machine, and so failed on cores that could not play it.
-func TestBugHostilePhonesAreJudgedInAHallThatFits(t *testing.T) {
+func TestHostilePhonesAreJudgedInAHallThatFits(t *testing.T) {
 	var played []int
 	size, unfit, err := largestHall(0, 26, func(size drill.Size, giveUp bool) (*drill.Overload, error) {
 		if played = append(played, size.Seats); size.Seats > 5000 && giveUp {

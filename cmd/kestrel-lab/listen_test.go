@@ -8,7 +8,7 @@ import (
 )
 
 // Whoever reaches that port gets a ticket.
-func TestBugTheDemoIsKeptToThisMachineUnlessAsked(t *testing.T) {
+func TestTheDemoIsKeptToThisMachineUnlessAsked(t *testing.T) {
 	var c upCmd
 	if err := kong.ApplyDefaults(&c); err != nil {
 		t.Fatal(err)

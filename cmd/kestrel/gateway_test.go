@@ -18,7 +18,7 @@ func TestATicketMayBeginWithAHyphen(t *testing.T) {
 	}
 }
 
-func TestBugRevokeTakesEveryTicketThatItIsGiven(t *testing.T) {
+func TestRevokeTakesEveryTicketThatItIsGiven(t *testing.T) {
 	var c revokeCmd
 	_, err := kong.Must(&c).Parse([]string{"--dir", t.TempDir(), "--ticket", "-a,b", "--ticket=c", "--ticket", ""})
 	if want := (tickets{"-a,b", "c", ""}); err != nil || !slices.Equal(c.Ticket, want) {

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugDroppingRootsEndsNoTicketsOfOpenDoorsUnasked(t *testing.T) {
+func TestDroppingRootsEndsNoTicketsOfOpenDoorsUnasked(t *testing.T) {
 	r := rig.New(t, 1, nil)
 	for _, c := range []struct{ replace, open, asked, refused bool }{{open: true}, {replace: true}, {open: true, refused: true}, {open: true, asked: true}} {
 		if r.Venue.Doors.Open = c.open; c.replace {

@@ -11,7 +11,7 @@ import (
 )
 
 // The playbook copies a folder only if its fingerprint has changed.
-func TestBugTheRadiusSecretIsReplacedWhenAskedAndChangesTheLocatorsFingerprint(t *testing.T) {
+func TestTheRadiusSecretIsReplacedWhenAskedAndChangesTheLocatorsFingerprint(t *testing.T) {
 	v, dir := venue.Default(), t.TempDir()
 	v.Controllers, v.Origins = []venue.Controller{{Name: "c0", Address: "unused:1", Peer: "unused:2"}}, []venue.Origin{{Name: "o0", Address: "unused:3"}}
 	v.Edges, v.Links = []venue.Edge{{Name: "e0", ID: 9, Public: "unused:4", Address: "unused:5"}}, []venue.Link{{Name: "a", Kbps: 9000, Air: 0.8}}

@@ -30,7 +30,7 @@ func openHall(t *testing.T) (v *venue.Venue, initialise func() error, keysOf fun
 	}
 }
 
-func TestBugInitRefusesToRevokeANameThatNoNodeHasHad(t *testing.T) {
+func TestInitRefusesToRevokeANameThatNoNodeHasHad(t *testing.T) {
 	v, initialise, _ := openHall(t)
 	v.Links = v.Links[:1]
 	rig.Must(t, initialise())
@@ -45,7 +45,7 @@ func TestBugInitRefusesToRevokeANameThatNoNodeHasHad(t *testing.T) {
 	rig.Must(t, initialise())
 }
 
-func TestBugARevokedEdgesTicketsStayEndedWhenItIsLetBack(t *testing.T) {
+func TestARevokedEdgesTicketsStayEndedWhenItIsLetBack(t *testing.T) {
 	v, initialise, keysOf := openHall(t)
 	ticket := func(edge string) string {
 		ticket, err := keysOf(edge).WalkInTicket(1, time.Now())

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugFootageThatAHiddenGapMisdatesIsDoubted(t *testing.T) {
+func TestFootageThatAHiddenGapMisdatesIsDoubted(t *testing.T) {
 	t.Parallel()
 	for p, misdates := range map[pause]bool{
 		{lost: 2 * time.Second, heldUp: time.Second, speed: 20}: true,
@@ -53,7 +53,7 @@ func (s *shoot) hole(shown, hidden time.Duration) {
 	s.now = s.now.Add(shown + hidden)
 }
 
-func TestBugNoRunOfHolesAndDelaysMisdatesFootageSilently(t *testing.T) {
+func TestNoRunOfHolesAndDelaysMisdatesFootageSilently(t *testing.T) {
 	t.Parallel()
 	var all, allMisdated, allDoubted time.Duration
 	for seed := range uint64(300) {

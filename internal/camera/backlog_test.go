@@ -13,7 +13,7 @@ import (
 )
 
 // The server has 6 s in store, and so the gap, and then goes on at about the camera's pace.
-func TestBugAGapInARelaysStoreKeepsItsLength(t *testing.T) {
+func TestAGapInARelaysStoreKeepsItsLength(t *testing.T) {
 	t.Parallel()
 	const gap = "select='not(between(t,3.4,4.6))'"
 	stream := ff(t, nil, flashes+beeps+"-t 30 -vf "+gap+" -af a"+gap+" -fps_mode passthrough"+x264+"-tune zerolatency -c:a aac -f mpegts -")

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugACameraThatStaysLateForOverAMinuteIsStillDoubted(t *testing.T) {
+func TestACameraThatStaysLateForOverAMinuteIsStillDoubted(t *testing.T) {
 	s := newShoot()
 	s.film(t, 60, 0)
 	s.film(t, 400, time.Second)

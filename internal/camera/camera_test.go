@@ -303,7 +303,7 @@ func TestASourceThatIsNoVideoLeavesNoClip(t *testing.T) {
 
 // journal/angles.md: an encoder gives another date "only when the camera has dropped, or has drifted by half a frame". This
 // camera's pictures come on time throughout, and its microphone fails after 4 s.
-func TestBugACameraWhoseSoundStopsIsStillDatedRightly(t *testing.T) {
+func TestACameraWhoseSoundStopsIsStillDatedRightly(t *testing.T) {
 	h, file := newHall(t), filepath.Join(t.TempDir(), "match.mkv")
 	args := "-loglevel error -f lavfi -i testsrc2=size=128x72:rate=30:duration=60 -f lavfi -i sine=duration=4 -c:v libx264 -preset ultrafast -g 30 -c:a aac"
 	if said, err := exec.Command("ffmpeg", append(strings.Fields(args), file)...).CombinedOutput(); err != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
+func TestColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
 	const (
 		from     = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:"
 		mpeg2    = "-c:v mpeg2video -q:v 2"
@@ -65,7 +65,7 @@ func TestBugColoursAreFollowedWhenTheirTagsAreDropped(t *testing.T) {
 	}
 }
 
-func TestBugTagsThatOnlyTheContainerHasAreFollowed(t *testing.T) {
+func TestTagsThatOnlyTheContainerHasAreFollowed(t *testing.T) {
 	pq := fileOf(t, "mp4", bars(640, 360, "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:t=smpte2084:p=bt2020:m=2020_ncl:r=tv,format=yuv420p10le,"+
 		"setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown")+x265)
 	for _, suffix := range []string{"mp4", "mkv"} {
@@ -80,7 +80,7 @@ func TestBugTagsThatOnlyTheContainerHasAreFollowed(t *testing.T) {
 }
 
 // A second of BT.601 is followed by HD whose parameters come only with the first of its key frames.
-func TestBugNewColoursThatAreToldOnceHold(t *testing.T) {
+func TestNewColoursThatAreToldOnceHold(t *testing.T) {
 	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p") + x264
 	bare := hd + "-bsf:v filter_units=remove_types=7|8 -output_ts_offset "
 	file := fileOf(t, "ts", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264, hd+"-output_ts_offset 1", bare+"2", bare+"3")
@@ -96,7 +96,7 @@ func TestBugNewColoursThatAreToldOnceHold(t *testing.T) {
 
 const sdrWith = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:t=bt709:p=bt709:r=tv:m="
 
-func TestBugAReturnToNoTagsAtTheSameSizeIsFollowed(t *testing.T) {
+func TestAReturnToNoTagsAtTheSameSizeIsFollowed(t *testing.T) {
 	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p,setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown") + x264
 	ts := fileOf(t, "ts", hd, bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264+"-output_ts_offset 1", hd+"-output_ts_offset 2")
 	movieOf(t, fileOf(t, "mkv", "-i "+ts+" -c copy"), 3).wantBars(t, 3, 8)
@@ -128,7 +128,7 @@ func fetched(t *testing.T, file string, seconds int) (m movie) {
 	return m
 }
 
-func TestBugTagsThatComeAndGoAreFollowedFromAnyURL(t *testing.T) {
+func TestTagsThatComeAndGoAreFollowedFromAnyURL(t *testing.T) {
 	const reordered, mpeg2 = x264 + "-bf 2 -g 10", "-c:v mpeg2video -q:v 2 -bf 2"
 	for _, c := range []struct{ suffix, codec string }{
 		{"mp4", reordered}, {"mkv", reordered}, {"m3u8", reordered}, {"m2ts", reordered}, {"avi", reordered}, {"nut", reordered},
@@ -154,7 +154,7 @@ func wantFilmedBars(t *testing.T, source, camera string, seconds int) {
 	}
 }
 
-func TestBugDroppedTagsThatAreToldOnceStayDropped(t *testing.T) {
+func TestDroppedTagsThatAreToldOnceStayDropped(t *testing.T) {
 	hd := bars(1280, 720, sdrWith+"bt709,format=yuv420p"+noTags) + x264
 	bare := hd + "-bsf:v filter_units=remove_types=7|8 -output_ts_offset "
 	file := fileOf(t, "ts", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264, hd+"-output_ts_offset 1", bare+"2", bare+"3")
@@ -168,7 +168,7 @@ func TestBugDroppedTagsThatAreToldOnceStayDropped(t *testing.T) {
 }
 
 // The first parameters are only in the file's header, so a loop that merely seeks would begin with the last ones.
-func TestBugEachRoundOfAMuteLoopBeginsWithItsOwnTags(t *testing.T) {
+func TestEachRoundOfAMuteLoopBeginsWithItsOwnTags(t *testing.T) {
 	t.Parallel()
 	file := fileOf(t, "mkv", "-i "+tagsThatComeAndGo(t, x264, 0, 2)+" -c copy")
 	clip, err := os.ReadFile(file)
@@ -201,7 +201,7 @@ func TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe(t *testing.T) {
 }
 
 // ffmpeg hands on such parameters as it does those of an MP4 with several sample descriptions.
-func TestBugTagsAreFollowedInParametersThatComeBesideThePictures(t *testing.T) {
+func TestTagsAreFollowedInParametersThatComeBesideThePictures(t *testing.T) {
 	t.Parallel()
 	const flvHeaderBytes = 13
 	file := fileOf(t, "stream", bars(1280, 720, sdrWith+"470bg,format=yuv420p")+x264+"-f flv")
@@ -214,7 +214,7 @@ func TestBugTagsAreFollowedInParametersThatComeBesideThePictures(t *testing.T) {
 	fetched(t, file, 2).wantBars(t, 2, 8)
 }
 
-func TestBugHDRThatOnlyALiveURLsContainerDeclaresIsFollowed(t *testing.T) {
+func TestHDRThatOnlyALiveURLsContainerDeclaresIsFollowed(t *testing.T) {
 	t.Parallel()
 	pq := fileOf(t, "mp4", bars(640, 360, "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:t=smpte2084:p=bt2020:m=2020_ncl:r=tv,format=yuv420p10le"+noTags)+x265)
 	m, live, _ := served(t, "/live", "-re -stream_loop -1 -i "+pq+

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAClipWithZerosForPicturesIsRefused(t *testing.T) {
+func TestAClipWithZerosForPicturesIsRefused(t *testing.T) {
 	r := publishing(t)
 	for _, c := range []struct {
 		suffix, args string
@@ -37,7 +37,7 @@ func TestBugAClipWithZerosForPicturesIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugAClipThatBeginsWithZerosIsRefused(t *testing.T) {
+func TestAClipThatBeginsWithZerosIsRefused(t *testing.T) {
 	r := publishing(t)
 	for _, codec := range []string{"-c:v prores ", x264} {
 		file := fileOf(t, "mov", flashes+beeps+"-t 10 "+codec+"-g 25 -c:a pcm_s16le")
@@ -61,7 +61,7 @@ func TestAClipThatWasCutBetweenKeyFramesIsTaken(t *testing.T) {
 	}
 }
 
-func TestBugAFragmentedClipWithZerosInItsMiddleIsRefused(t *testing.T) {
+func TestAFragmentedClipWithZerosInItsMiddleIsRefused(t *testing.T) {
 	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25 -movflags frag_keyframe+empty_moov")
 	bytes, err := os.ReadFile(file)
 	rig.Must(t, err)
@@ -72,7 +72,7 @@ func TestBugAFragmentedClipWithZerosInItsMiddleIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugAnAVIFromAPipeIsWhole(t *testing.T) {
+func TestAnAVIFromAPipeIsWhole(t *testing.T) {
 	r, file := publishing(t), filepath.Join(t.TempDir(), "piped.avi")
 	bytes, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(flashes+beeps+"-t 4 -f avi -")...).Output()
 	rig.Must(t, err)
@@ -88,7 +88,7 @@ func erase(bytes []byte) {
 	}
 }
 
-func TestBugAClipWhoseStartIsErasedIsRefused(t *testing.T) {
+func TestAClipWhoseStartIsErasedIsRefused(t *testing.T) {
 	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25")
 	bytes, err := os.ReadFile(file)
 	rig.Must(t, err)
@@ -99,7 +99,7 @@ func TestBugAClipWhoseStartIsErasedIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused(t *testing.T) {
+func TestAFragmentedClipWhoseMiddleIsErasedIsRefused(t *testing.T) {
 	r, file := publishing(t), fileOf(t, "mp4", flashes+beeps+"-t 12 "+x264+"-g 25 -movflags frag_keyframe+empty_moov")
 	bytes, err := os.ReadFile(file)
 	rig.Must(t, err)
@@ -126,7 +126,7 @@ const (
 	fragments = " -movflags frag_keyframe+empty_moov"
 )
 
-func TestBugALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone(t *testing.T) {
+func TestALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		suffix, args string
@@ -170,7 +170,7 @@ func TestBugALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone(t *testing.T) {
 	}
 }
 
-func TestBugALossOfWholeFragmentsIsFound(t *testing.T) {
+func TestALossOfWholeFragmentsIsFound(t *testing.T) {
 	t.Parallel()
 	file := fileOf(t, "mp4", moving+x264+fragments)
 	clip, err := os.ReadFile(file)
@@ -207,7 +207,7 @@ func TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole(t *testing.T) {
 	}
 }
 
-func TestBugACaptureThatBeginsMidwayIsWholeThoughItIsPaddedOrItsStampsJump(t *testing.T) {
+func TestACaptureThatBeginsMidwayIsWholeThoughItIsPaddedOrItsStampsJump(t *testing.T) {
 	read := func(args string) []byte {
 		clip, err := os.ReadFile(fileOf(t, "ts", args))
 		rig.Must(t, err)

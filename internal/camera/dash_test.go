@@ -16,7 +16,7 @@ import (
 )
 
 // Its window of ten segments slides. Each lasts 2 s, and so has one flash and one beep.
-func TestBugLiveDASHIsFetchedOnlyOnce(t *testing.T) {
+func TestLiveDASHIsFetchedOnlyOnce(t *testing.T) {
 	t.Parallel()
 	const window, listing = 10, `<AdaptationSet contentType="%s"><Representation id="%d"><SegmentTemplate timescale="1000" startNumber="%d" ` +
 		`initialization="init-stream$RepresentationID$.m4s" media="chunk-stream$RepresentationID$-$Number%%05d$.m4s">` +
@@ -47,7 +47,7 @@ func TestBugLiveDASHIsFetchedOnlyOnce(t *testing.T) {
 	m.wantInStep(t, 6, 0)
 }
 
-func TestBugASegmentsOwnPasswordIsUsed(t *testing.T) {
+func TestASegmentsOwnPasswordIsUsed(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, password, _ := r.BasicAuth(); password != "own" {
 			w.Header().Set("WWW-Authenticate", "Basic")

@@ -53,7 +53,7 @@ func TestDatesFollowACamera(t *testing.T) {
 }
 
 // The encoder is short of processor time, by turns, for longer than it judges a date by.
-func TestBugADateThatIsFinalNeverMoves(t *testing.T) {
+func TestADateThatIsFinalNeverMoves(t *testing.T) {
 	const began = media.Instant(1e12)
 	for seed := range uint64(50) {
 		var d dater
@@ -112,7 +112,7 @@ func (l link) listed(t *testing.T, d *dater, at media.Position) discovery.Feed {
 
 // ffmpeg holds a camera's first 2.5 s back. A fan who is 1 s behind changes to it in the seconds after that, and should be shown the same instant.
 // Until its date is final the fan may be told to wait instead.
-func TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing.T) {
+func TestACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing.T) {
 	const began, behind = media.Instant(1e12), time.Second
 	var d dater
 	l := link{directory.New(1)}
@@ -133,7 +133,7 @@ func TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing
 
 // A camera films for a moment and hangs up. ffmpeg has held all of that back, and encodes it at twice the speed of filming. The camera
 // returns for good 4 s later. Its first pictures should be dated rightly or not at all, in every list and in a replay.
-func TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
+func TestASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
 	const hungUp, start = media.Instant(1e12), media.Position(0)
 	for _, c := range []struct {
 		parts   media.Position

@@ -16,7 +16,7 @@ import (
 )
 
 // Each part is judged as soon as it is sent, by what the origins have been told until then.
-func TestBugADoubtReachesTheOriginsBeforeItsPart(t *testing.T) {
+func TestADoubtReachesTheOriginsBeforeItsPart(t *testing.T) {
 	t.Parallel()
 	var misdated int
 	for seed := range uint64(300) {
@@ -64,7 +64,7 @@ func TestBugADoubtReachesTheOriginsBeforeItsPart(t *testing.T) {
 	}
 }
 
-func TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps(t *testing.T) {
+func TestACameraThatStaysLateForNineSecondsIsDatedByItsStamps(t *testing.T) {
 	t.Parallel()
 	for _, parts := range []int{45, 75, 250} {
 		for _, hole := range []bool{false, true} {
@@ -84,7 +84,7 @@ func TestBugACameraThatStaysLateForNineSecondsIsDatedByItsStamps(t *testing.T) {
 	}
 }
 
-func TestBugACameraThatDropsAfterSixSecondsIsDated(t *testing.T) {
+func TestACameraThatDropsAfterSixSecondsIsDated(t *testing.T) {
 	s := newShoot()
 	s.film(t, 3*media.Parts, 0)
 	s.endShort()
@@ -112,7 +112,7 @@ func TestACameraThatSendsWholeFragmentsIsNeverDoubted(t *testing.T) {
 	}
 }
 
-func TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
+func TestPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tr := transcoder{fps: frameRate, ladder: oneRung, log: slog.Default()}
 		f := tr.newFeeder(input{live: true}, slowEncoder(time.Second/frameRate), time.NewTimer(startTime))
@@ -132,7 +132,7 @@ func TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
 	})
 }
 
-func TestBugFansAreToldOfDoubtsButNotOfHiccups(t *testing.T) {
+func TestFansAreToldOfDoubtsButNotOfHiccups(t *testing.T) {
 	l := link{directory.New(1)}
 	doubts := media.Doubts{Revision: 1, Stretches: []media.Stretch{{From: 3, To: 12}}, Pending: 20}
 	l.Directory.Describe(time.Time{}, "o0", media.Description{Feed: "main", Take: 1, Kind: media.Live, Renditions: make([]media.Rendition, 1), Doubts: doubts})
@@ -142,7 +142,7 @@ func TestBugFansAreToldOfDoubtsButNotOfHiccups(t *testing.T) {
 }
 
 // ffmpeg holds 0.3 s of a camera, and gives that up at once when the camera hangs up.
-func TestBugTheFlushAtAHangUpPutsNoDateInDoubt(t *testing.T) {
+func TestTheFlushAtAHangUpPutsNoDateInDoubt(t *testing.T) {
 	for parts := 60; parts < 60+media.Parts; parts++ {
 		s := newShoot()
 		s.film(t, parts, 300*time.Millisecond)
@@ -156,7 +156,7 @@ func TestBugTheFlushAtAHangUpPutsNoDateInDoubt(t *testing.T) {
 }
 
 // It connects 1.5 s late, and gains a twentieth on the clock.
-func TestBugACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts(t *testing.T) {
+func TestACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts(t *testing.T) {
 	s := newShoot()
 	for part := range 250 {
 		late := max(0, 1500*time.Millisecond-time.Duration(part)*media.PartTime/20)
@@ -169,7 +169,7 @@ func TestBugACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts(t *te
 }
 
 // The encoder makes 4 s of video in 5.
-func TestBugAStarvedEncoderDatesByTheStamps(t *testing.T) {
+func TestAStarvedEncoderDatesByTheStamps(t *testing.T) {
 	s := newShoot()
 	s.film(t, 60, 0)
 	for part := range 300 {
@@ -182,7 +182,7 @@ func TestBugAStarvedEncoderDatesByTheStamps(t *testing.T) {
 }
 
 // Its first part is 3 s late, and it takes so long over each of the first 100. Then it catches up.
-func TestBugAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly(t *testing.T) {
+func TestAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly(t *testing.T) {
 	for _, each := range []time.Duration{180 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond} {
 		s, late := newShoot(), 3*time.Second
 		for part := 0; part < 100 || late > 0; part++ {
@@ -203,7 +203,7 @@ func TestBugAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly(t *testing.T)
 }
 
 // Its first part is 2.5 s late. The encoder then gains slowly on that, or falls further behind.
-func TestBugASourceWhosePartsWereNeverPromptIsDatedByItsBytes(t *testing.T) {
+func TestASourceWhosePartsWereNeverPromptIsDatedByItsBytes(t *testing.T) {
 	for _, c := range []struct {
 		parts  int
 		each   time.Duration

@@ -7,7 +7,7 @@ import (
 )
 
 // It loses a multiple of 16 of the pictures' packets, up to the start of a picture that is no key frame.
-func TestBugALossThatLeavesThePicturesCounterInStepIsRefused(t *testing.T) {
+func TestALossThatLeavesThePicturesCounterInStepIsRefused(t *testing.T) {
 	t.Parallel()
 	_, length, err := published(t, edited(t, fileOf(t, "ts", moving+x264+"-threads 1"), func(b []byte) []byte {
 		var starts []int

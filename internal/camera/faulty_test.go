@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugMPEGTSThatHasLostPacketsFromItsMiddleIsRefused(t *testing.T) {
+func TestMPEGTSThatHasLostPacketsFromItsMiddleIsRefused(t *testing.T) {
 	for suffix, size := range map[string]int{"ts": 188, "m2ts": 192} {
 		t.Run(suffix, func(t *testing.T) {
 			t.Parallel()
@@ -31,14 +31,14 @@ func TestBugMPEGTSThatHasLostPacketsFromItsMiddleIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugColourTagsOfAllZerosCostNoPicture(t *testing.T) {
+func TestColourTagsOfAllZerosCostNoPicture(t *testing.T) {
 	t.Parallel()
 	const zeros = "-pix_fmt yuv420p -bsf:v h264_metadata=colour_primaries=0:transfer_characteristics=0:matrix_coefficients=0"
 	movieOf(t, fileOf(t, "ts", redSquare("320x180", "30")+"-t 2"+x264+zeros), 2).wantRedSquare(t)
 }
 
 // The third channel has a tone throughout.
-func TestBugOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
+func TestOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
 	clips := map[string]string{}
 	for _, count := range []int{4, 8, 16} {
 		sound := strings.Replace(beeps, "':s=", "|0|0.9*sin(2*PI*400*t)"+strings.Repeat("|0", count-3)+"':s=", 1)
@@ -47,7 +47,7 @@ func TestBugOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
 	eachClip(t, 4, clips, func(t *testing.T, m movie) { m.wantInStep(t, 4, 0) })
 }
 
-func TestBugAnFLVCommandFrameCostsNoPicture(t *testing.T) {
+func TestAnFLVCommandFrameCostsNoPicture(t *testing.T) {
 	t.Parallel()
 	const command = "\x09\x00\x00\x02\x00\x00\x00\x00\x00\x00\x00\x57\x00\x00\x00\x00\x0d"
 	file := edited(t, fileOf(t, "flv", flashes+beeps+"-t 4 -c:a aac"+x264), func(b []byte) []byte {
@@ -64,7 +64,7 @@ func TestBugAnFLVCommandFrameCostsNoPicture(t *testing.T) {
 	m.wantInStep(t, 4, 0)
 }
 
-func TestBugAnInterlacedClipThatIsTurnedIsDeinterlaced(t *testing.T) {
+func TestAnInterlacedClipThatIsTurnedIsDeinterlaced(t *testing.T) {
 	upright := fileOf(t, "mp4", woven("720x480")+x264+"-flags +ildct")
 	eachClip(t, 1, map[string]string{
 		"90.mp4": "-i " + upright + " -c copy -metadata:s:v rotate=90", "270.mp4": "-i " + upright + " -c copy -metadata:s:v rotate=270",
@@ -73,7 +73,7 @@ func TestBugAnInterlacedClipThatIsTurnedIsDeinterlaced(t *testing.T) {
 	})
 }
 
-func TestBugAShortSourceThatLacksItsSoundTrackIsWarnedOf(t *testing.T) {
+func TestAShortSourceThatLacksItsSoundTrackIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	book, coder := new(logbook), toldCoder(decode.Told{})
 	coder.log, coder.sound.Track, coder.frames = slog.New(slog.NewTextHandler(book, nil)), 2, 9*frameRate
@@ -82,7 +82,7 @@ func TestBugAShortSourceThatLacksItsSoundTrackIsWarnedOf(t *testing.T) {
 }
 
 // ffmpeg stamps the first frame at the new rate by the old one.
-func TestBugSoundOutlastsAChangeOfItsSampleRate(t *testing.T) {
+func TestSoundOutlastsAChangeOfItsSampleRate(t *testing.T) {
 	sound := fileOf(t, "mp2", beeps+"-t 4 -ar 48000", beeps+"-t 4 -ar 32000")
 	eachClip(t, 8, map[string]string{"a.mkv": flashes + "-i " + sound + " -t 8 -c:a copy" + x264}, func(t *testing.T, m movie) { m.wantInStep(t, 8, 0) })
 }

@@ -59,7 +59,7 @@ func (f flusher) Write(b []byte) (int, error) {
 const gappedCamera = flashes + beeps + "-vf realtime,select='not(between(t,3.4,4.6))' -af aselect='not(between(t,3.4,4.6))' -fps_mode passthrough" +
 	x264 + "-tune zerolatency -c:a aac -f "
 
-func TestBugALiveCameraByHTTPIsHeldAgainstTheClock(t *testing.T) {
+func TestALiveCameraByHTTPIsHeldAgainstTheClock(t *testing.T) {
 	for path, format := range map[string]string{
 		"/live.ts": "mpegts", "/live.flv": "flv", "/live": "nut", "/live.mp4": "mp4 -movflags empty_moov+delay_moov -frag_duration 100000",
 	} {
@@ -71,7 +71,7 @@ func TestBugALiveCameraByHTTPIsHeldAgainstTheClock(t *testing.T) {
 	}
 }
 
-func TestBugAJPEGCameraPlaysAtItsOwnSpeed(t *testing.T) {
+func TestAJPEGCameraPlaysAtItsOwnSpeed(t *testing.T) {
 	for _, rate := range []string{"10", "50"} {
 		t.Run(rate, func(t *testing.T) {
 			t.Parallel()
@@ -114,7 +114,7 @@ func TestARecordingByHTTPIsPaced(t *testing.T) {
 	})
 }
 
-func TestBugALightRecordingOnASlowWireStaysInStep(t *testing.T) {
+func TestALightRecordingOnASlowWireStaysInStep(t *testing.T) {
 	clip := ff(t, nil, flashes+beeps+x264+"-s 64x36 -c:a mp2 -t 150 -f mpegts -")
 	for _, length := range []string{"", strconv.Itoa(len(clip))} {
 		t.Run("length "+length, func(t *testing.T) {
@@ -141,13 +141,13 @@ func TestBugALightRecordingOnASlowWireStaysInStep(t *testing.T) {
 	}
 }
 
-func TestBugAnUntaggedCameraIsFetchedOnlyOnce(t *testing.T) {
+func TestAnUntaggedCameraIsFetchedOnlyOnce(t *testing.T) {
 	t.Parallel()
 	m, _, _ := served(t, "/live.webm", flashes+beeps+"-vf realtime -c:v libvpx -deadline realtime -f webm -cluster_time_limit 100", 2)
 	m.wantInStep(t, 2, 0)
 }
 
-func TestBugACameraInFragmentedMP4IsTakenForLive(t *testing.T) {
+func TestACameraInFragmentedMP4IsTakenForLive(t *testing.T) {
 	t.Parallel()
 	if _, live, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+fragments+" -f mp4", 2); !live {
 		t.Error("it is taken for a recording")
@@ -177,7 +177,7 @@ func TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive(t *testing.T) {
 	}
 }
 
-func TestBugAGapInALivePlaylistTakesItsTime(t *testing.T) {
+func TestAGapInALivePlaylistTakesItsTime(t *testing.T) {
 	playlist := filepath.Join(t.TempDir(), "live.m3u8")
 	camera := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(gappedCamera+"hls -hls_time 2 -hls_list_size 0 "+playlist)...)
 	rig.Must(t, camera.Start())
@@ -199,7 +199,7 @@ func TestBugAGapInALivePlaylistTakesItsTime(t *testing.T) {
 	m.wantInStep(t, 8, 0)
 }
 
-func TestBugALongFragmentAfterAGapKeepsItsSound(t *testing.T) {
+func TestALongFragmentAfterAGapKeepsItsSound(t *testing.T) {
 	camera := strings.ReplaceAll(gappedCamera, "3.4,4.6", "8.01,10.9")
 	m, _, _ := served(t, "/live.mp4", camera+"mp4 -movflags empty_moov+delay_moov -frag_duration 2000000", 14)
 	if seen, heard := m.flashesAndBeeps(t); len(heard) < len(seen) {

@@ -79,7 +79,7 @@ func (p pause) film(t *testing.T) (_ *sender, _ map[media.Position]time.Time, ho
 	return s, truth, holes
 }
 
-func TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot(t *testing.T) {
+func TestAHiddenGapInASegmentIsAHoleAndADelayIsNot(t *testing.T) {
 	t.Parallel()
 	for p, want := range map[pause]int{
 		{lost: 2 * time.Second, shown: 400 * time.Millisecond}: 1,
@@ -93,7 +93,7 @@ func TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot(t *testing.T) {
 	}
 }
 
-func TestBugABacklogAfterAHiddenGapIsDatedByTheClock(t *testing.T) {
+func TestABacklogAfterAHiddenGapIsDatedByTheClock(t *testing.T) {
 	if knownbug.Fails(t, "T8-5", "are misdated") {
 		return
 	}
@@ -102,7 +102,7 @@ func TestBugABacklogAfterAHiddenGapIsDatedByTheClock(t *testing.T) {
 	}
 }
 
-func TestBugOnlyTheBacklogAfterAHiddenGapCanBeMisdated(t *testing.T) {
+func TestOnlyTheBacklogAfterAHiddenGapCanBeMisdated(t *testing.T) {
 	t.Parallel()
 	if misdated, _ := (pause{lost: 2 * time.Second, heldUp: time.Second, speed: 20}).outcome(t); misdated > time.Second+media.PartTime {
 		t.Errorf("%v are misdated", misdated)
@@ -119,7 +119,7 @@ func (e slowEncoder) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func TestBugAStarvedEncoderSaysSo(t *testing.T) {
+func TestAStarvedEncoderSaysSo(t *testing.T) {
 	for each, want := range map[time.Duration]int{30 * time.Millisecond: 0, 50 * time.Millisecond: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			var log bytes.Buffer
@@ -136,7 +136,7 @@ func TestBugAStarvedEncoderSaysSo(t *testing.T) {
 	}
 }
 
-func TestBugACameraThatCatchesUpSlowlyIsDatedByItsStamps(t *testing.T) {
+func TestACameraThatCatchesUpSlowlyIsDatedByItsStamps(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []time.Duration{0, 2 * time.Second} {
 		if misdated, _ := (pause{lost: lost, shown: lost, heldUp: 900 * time.Millisecond, speed: 1.06}).outcome(t); misdated > 0 {

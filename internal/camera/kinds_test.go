@@ -33,7 +33,7 @@ func channels(count int) string {
 	return strings.Replace(beeps, "':s=", strings.Repeat("|0", count-1)+"':s=", 1)
 }
 
-func TestBugAClipsLengthIsThatOfItsPictureAndSound(t *testing.T) {
+func TestAClipsLengthIsThatOfItsPictureAndSound(t *testing.T) {
 	text := func(name, content string) string {
 		name = filepath.Join(t.TempDir(), name)
 		rig.Must(t, os.WriteFile(name, []byte(content), 0o600))
@@ -51,7 +51,7 @@ func TestBugAClipsLengthIsThatOfItsPictureAndSound(t *testing.T) {
 	}, func(t *testing.T, m movie) { m.wantInStep(t, 4, 0) })
 }
 
-func TestBugAMuteRecordingKeepsItsStill(t *testing.T) {
+func TestAMuteRecordingKeepsItsStill(t *testing.T) {
 	const still = flashes + "-t 12 -vf select='lt(t,1.3)+gt(t,8.99)' -fps_mode vfr" + x264
 	check := func(t *testing.T, m movie) {
 		if seen, _ := m.flashesAndBeeps(t); !slices.Equal(seen, []float64{1, 9, 11}) {
@@ -62,14 +62,14 @@ func TestBugAMuteRecordingKeepsItsStill(t *testing.T) {
 	check(t, movieOf(t, fileOf(t, "mkv", still), 12))
 }
 
-func TestBugReorderedPicturesStayInStepWithNoTimesToShowThemAt(t *testing.T) {
+func TestReorderedPicturesStayInStepWithNoTimesToShowThemAt(t *testing.T) {
 	const clip = flashes + beeps + "-t 4 -vf fps=25 -c:a pcm_s16le "
 	eachClip(t, 4, map[string]string{
 		"h264.avi": clip + "-c:v libx264 -preset veryfast -bf 3", "mpeg4.avi": clip + "-vf fps=15 -c:v mpeg4 -bf 2", "h264.wmv": clip + "-c:v libx264 -preset veryfast -bf 3",
 	}, func(t *testing.T, m movie) { m.wantInStep(t, 4, 0) })
 }
 
-func TestBugOddSoundCostsNoPicture(t *testing.T) {
+func TestOddSoundCostsNoPicture(t *testing.T) {
 	for name, args := range map[string]string{"mkv": channels(12) + "-c:a pcm_s16le", "ts": channels(10) + "-c:a libopus -mapping_family 255 -f matroska"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,7 +113,7 @@ func (m movie) wantUncombed(t *testing.T) {
 	}
 }
 
-func TestBugInterlacedPicturesOfAnySizeAndCodecAreDeinterlaced(t *testing.T) {
+func TestInterlacedPicturesOfAnySizeAndCodecAreDeinterlaced(t *testing.T) {
 	const marked = x264 + "-flags +ildct"
 	eachClip(t, 1, map[string]string{
 		"wide.mp4": woven("960x480") + marked, "wide.ts": woven("1280x544") + "-c:v mpeg2video -flags +ildct -q:v 2", "small.flv": woven("352x288") + marked,
@@ -122,7 +122,7 @@ func TestBugInterlacedPicturesOfAnySizeAndCodecAreDeinterlaced(t *testing.T) {
 	}, func(t *testing.T, m movie) { m.wantUncombed(t) })
 }
 
-func TestBugWhatIsTransparentComesOutBlack(t *testing.T) {
+func TestWhatIsTransparentComesOutBlack(t *testing.T) {
 	const logo = "-f lavfi -i color=white:160x90:r=30:d=1,format=gbrap,geq=r=255:g=255:b=255:a='255*gte(X,54)-127*gte(X,106)' -c:v "
 	eachClip(t, 1, map[string]string{
 		"prores.mov": logo + "prores_ks -profile:v 4444 -pix_fmt yuva444p10le", "animation.mov": logo + "qtrle", "png.mov": logo + "png",
@@ -135,7 +135,7 @@ func TestBugWhatIsTransparentComesOutBlack(t *testing.T) {
 	})
 }
 
-func TestBugAClipThatHasLostAnEndOrUnderASecondIsRefused(t *testing.T) {
+func TestAClipThatHasLostAnEndOrUnderASecondIsRefused(t *testing.T) {
 	half := func(b []byte) int { return len(b) / 2 }
 	ends := map[string]func([]byte) []byte{
 		"cut off":        func(b []byte) []byte { return b[:half(b)/(188*192)*188*192+99] },
@@ -162,7 +162,7 @@ func TestBugAClipThatHasLostAnEndOrUnderASecondIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugALoopSkipsNoFileThatIsJoinedToIt(t *testing.T) {
+func TestALoopSkipsNoFileThatIsJoinedToIt(t *testing.T) {
 	t.Parallel()
 	const piece = flashes + beeps + "-t 2 "
 	if _, err := transcodeFile(t.Context(), joined(t, fileOf(t, "nut", piece), fileOf(t, "ts", piece)), 4); err == nil || !strings.Contains(err.Error(), "different formats") {

@@ -86,7 +86,7 @@ func film(t *testing.T, source, camera string, seconds int) (<-chan movie, *logb
 }
 
 // The camera paces itself by its true time, and its stamps jump after that.
-func TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump(t *testing.T) {
+func TestALiveSourceKeepsItsPaceAndItsSoundOverAJump(t *testing.T) {
 	const camera = flashes + beeps + "-t 80 -vf realtime,setpts='PTS+60/TB*gte(T,2)' -af asetpts='PTS+60/TB*gte(T,2)' -fps_mode passthrough" +
 		x264 + "-tune zerolatency -pix_fmt yuv420p -c:a aac "
 	for name, c := range map[string]struct{ source, output string }{
@@ -132,7 +132,7 @@ func enhanced(t *testing.T, name, fourCC string) string {
 	return name
 }
 
-func TestBugTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
+func TestTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
 	const (
 		srt, rtmp = "srt://0.0.0.0:PORT", "rtmp://0.0.0.0:PORT"
 		camera    = "-re" + flashes + beeps + "-t 5" + x264
@@ -152,7 +152,7 @@ func TestBugTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
 }
 
 // A source has startTime for its first picture from when it is given to be read.
-func TestBugAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
+func TestAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	source := "srt://" + strings.Replace(freeport.Address(t), "127.0.0.1", "0.0.0.0", 1)
@@ -163,7 +163,7 @@ func TestBugAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
 	}
 }
 
-func TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound(t *testing.T) {
+func TestAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound(t *testing.T) {
 	filmed, _ := film(t, "rtsp://0.0.0.0:PORT", "-re"+flashes+"-re"+beeps+"-t 80"+x264+"-tune zerolatency -c:a aac -bsf:v noise=drop='lt(n,120)'"+
 		" -max_interleave_delta 1 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
 	select {
@@ -176,7 +176,7 @@ func TestBugAnRTSPCameraMaySendItsFirstPictureLongAfterItsSound(t *testing.T) {
 	}
 }
 
-func TestBugAnyAACAndTheOlderCodecsPlayByRTMP(t *testing.T) {
+func TestAnyAACAndTheOlderCodecsPlayByRTMP(t *testing.T) {
 	for _, codec := range []string{
 		"-af aformat=channel_layouts=5.1(side)", "-af aformat=channel_layouts=quad", "-profile:a aac_main", "-c:v flv", "-c:a nellymoser -ar 44100",
 	} {
@@ -195,7 +195,7 @@ func TestBugAnyAACAndTheOlderCodecsPlayByRTMP(t *testing.T) {
 }
 
 // The camera stops sending after 8 s, and stays connected. So a longer probe would never end.
-func TestBugAnRTSPCameraWithAMuteTrackIsNotWaitedFor(t *testing.T) {
+func TestAnRTSPCameraWithAMuteTrackIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	filmed, _ := film(t, "rtsp://0.0.0.0:PORT", flashes+beeps+"-t 80 -vf realtime"+x264+"-tune zerolatency -c:a mp2 -bsf:a noise=drop=1 -bsf:v noise=drop='gt(n,240)'"+
 		" -max_interleave_delta 1 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)

@@ -19,7 +19,7 @@ import (
 )
 
 // Its packager lists every segment, and states no type.
-func TestBugARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
+func TestARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	const segments = 60
 	r, files := publishing(t), http.FileServer(http.Dir(filepath.Dir(fileOf(t, "m3u8", fmt.Sprint(flashes, x264, "-hls_time 1 -t ", segments)))))
 	var ended atomic.Bool
@@ -68,7 +68,7 @@ func TestBugARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 }
 
 // The encoder has never seen the camera. Its segments of 2 s were stored so far apart.
-func TestBugAnEndedPlaylistThatWasStoredAsItWasFilmedIsNoRecording(t *testing.T) {
+func TestAnEndedPlaylistThatWasStoredAsItWasFilmedIsNoRecording(t *testing.T) {
 	t.Parallel()
 	for suffix, c := range map[string]struct{ args, segments string }{"m3u8": {"-hls_list_size 0", "*.ts"}, "mpd": {"-seg_duration 2", "chunk*"}} {
 		file := fileOf(t, suffix, flashes+x264+"-t 12 "+c.args)

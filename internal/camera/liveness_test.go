@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugARecordingOfUnknownLengthIsPacedFromItsStart(t *testing.T) {
+func TestARecordingOfUnknownLengthIsPacedFromItsStart(t *testing.T) {
 	for _, format := range []string{"nut", "mp4" + fragments + "+delay_moov"} {
 		t.Run(strings.Fields(format)[0], func(t *testing.T) {
 			t.Parallel()
@@ -44,7 +44,7 @@ func toldCoder(told decode.Told) transcoder {
 	return transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), told: told, facts: new(decode.Facts)}
 }
 
-func TestBugAnEndedPlaylistIsWhatTheVenueFileSays(t *testing.T) {
+func TestAnEndedPlaylistIsWhatTheVenueFileSays(t *testing.T) {
 	t.Parallel()
 	for _, first := range []string{"0", "7"} {
 		file := fileOf(t, "m3u8", flashes+x264+"-t 2 -start_number "+first)
@@ -56,7 +56,7 @@ func TestBugAnEndedPlaylistIsWhatTheVenueFileSays(t *testing.T) {
 	}
 }
 
-func TestBugBarePicturesPlayAtTheRateThatTheVenueFileGives(t *testing.T) {
+func TestBarePicturesPlayAtTheRateThatTheVenueFileGives(t *testing.T) {
 	t.Parallel()
 	var m movie
 	coder := toldCoder(decode.Told{Rate: 60})
@@ -67,7 +67,7 @@ func TestBugBarePicturesPlayAtTheRateThatTheVenueFileGives(t *testing.T) {
 }
 
 // The camera has been on for 4 s. ffmpeg begins with its first segment, which is then too old.
-func TestBugLiveDASHBeginsAtItsNewestSegment(t *testing.T) {
+func TestLiveDASHBeginsAtItsNewestSegment(t *testing.T) {
 	t.Parallel()
 	manifest := filepath.Join(t.TempDir(), "live.mpd")
 	camera := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(flashes+beeps+"-t 60 -vf realtime,drawbox=c=black:t=fill:enable='lt(t,4)'"+x264+
@@ -90,7 +90,7 @@ func TestBugLiveDASHBeginsAtItsNewestSegment(t *testing.T) {
 }
 
 // A relay gives 16 s at once, and then goes on as its camera films.
-func TestBugACameraWithALongStoreIsNoRecording(t *testing.T) {
+func TestACameraWithALongStoreIsNoRecording(t *testing.T) {
 	t.Parallel()
 	const stored, length, tenths = 16, 60, 10
 	clip := ff(t, nil, fmt.Sprint(flashes, x264, "-t ", length, " -muxrate 400k -f mpegts -"))
@@ -110,7 +110,7 @@ func TestBugACameraWithALongStoreIsNoRecording(t *testing.T) {
 	}
 }
 
-func TestBugDASHThatGoesBackRepeatsNothing(t *testing.T) {
+func TestDASHThatGoesBackRepeatsNothing(t *testing.T) {
 	const played = 5 * time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		f := toldCoder(decode.Told{}).newFeeder(input{}, io.Discard, time.NewTimer(startTime))

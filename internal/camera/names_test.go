@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAReplayWithNoTitleIsListedAsFansSeeIt(t *testing.T) {
+func TestAReplayWithNoTitleIsListedAsFansSeeIt(t *testing.T) {
 	r := publishing(t)
 	client := r.Client(node.OperatorFolder)
 	_, err := Clip{File: fileOf(t, "mp4", flashes+x264+"-t 1"), Name: "goal", Progress: unheeded}.Publish(t.Context(), client, r.Venue)
@@ -19,7 +19,7 @@ func TestBugAReplayWithNoTitleIsListedAsFansSeeIt(t *testing.T) {
 	}
 }
 
-func TestBugAnInterruptedUploadLeavesItsNameFree(t *testing.T) {
+func TestAnInterruptedUploadLeavesItsNameFree(t *testing.T) {
 	r := publishing(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()

@@ -41,7 +41,7 @@ func interrupted(from, to int, soundGoesOn bool) input {
 	}}
 }
 
-func TestBugAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
+func TestAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 	for name, c := range map[string]struct {
 		from, to    int
 		soundGoesOn bool
@@ -80,7 +80,7 @@ func TestBugAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 }
 
 // The last part before a gap of 0.7 s has waited for its sound, and 1.8 s of filler and a part of new pictures have come behind it.
-func TestBugFillerDoesNotMakeThePartBeforeAnOutageSeemEarly(t *testing.T) {
+func TestFillerDoesNotMakeThePartBeforeAnOutageSeemEarly(t *testing.T) {
 	const gap, filler = 700 * time.Millisecond, 1800 * time.Millisecond
 	s, ahead := &sender{queue: make(chan parcel, 1)}, new(outages)
 	ahead.add(outage{from: 1, to: media.Parts, later: gap - filler})
@@ -131,7 +131,7 @@ func misdating(t *testing.T, shown, heldUp time.Duration) (worst time.Duration) 
 	return worst
 }
 
-func TestBugAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock(t *testing.T) {
+func TestAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ shown, heldUp time.Duration }{{time.Second, 0}, {time.Second, 3 * time.Second}, {2 * time.Second, 3 * time.Second}} {
 		if off := misdating(t, c.shown, c.heldUp); off > time.Millisecond {
@@ -140,7 +140,7 @@ func TestBugAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock(t *testing.T) 
 	}
 }
 
-func TestBugAGapThatTheStampsHideIsDatedByTheClock(t *testing.T) {
+func TestAGapThatTheStampsHideIsDatedByTheClock(t *testing.T) {
 	if off := misdating(t, 0, 0); off > time.Millisecond {
 		t.Errorf("it is misdated by %v", off)
 	}
@@ -167,7 +167,7 @@ func TestACameraThatReturnsLateAgainAndAgainIsDatedByItsStamps(t *testing.T) {
 	}
 }
 
-func TestBugASourceCatchesUpWithTheTimeThatItTookToOpen(t *testing.T) {
+func TestASourceCatchesUpWithTheTimeThatItTookToOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := transcoder{fps: frameRate, ladder: oneRung}.newFeeder(input{}, io.Discard, time.NewTimer(startTime))
 		time.Sleep(5 * time.Second)

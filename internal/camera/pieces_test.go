@@ -43,7 +43,7 @@ func published(t *testing.T, name string) (m movie, length time.Duration, err er
 	return slices.Concat(s.inits[0], parts), s.length(), err
 }
 
-func TestBugFilesThatWereJoinedArePlayedWhole(t *testing.T) {
+func TestFilesThatWereJoinedArePlayedWhole(t *testing.T) {
 	const first, second = flashes + beeps + "-t 4 ", flashes + beeps + "-t 2 -s 160x90 -ar 44100 -map 1 -map 0 "
 	for _, c := range []struct{ first, second, args string }{
 		{"ogv", "ogv", ""}, {"mp4", "mp4", x264}, {"mov", "mov", x264 + fragments}, {"mkv", "mkv", x264}, {"webm", "webm", "-c:v libvpx -deadline realtime -c:a libvorbis -live 1"},
@@ -73,7 +73,7 @@ func TestAFileWithinAnotherIsNoPiece(t *testing.T) {
 	}
 }
 
-func TestBugAStreamThatIsJoinedToAnotherFormatIsNotLeftOut(t *testing.T) {
+func TestAStreamThatIsJoinedToAnotherFormatIsNotLeftOut(t *testing.T) {
 	for _, c := range []struct{ first, second, name string }{
 		{"flv", "ts", "MPEG-TS"}, {"mp4", "m2ts", "MPEG-TS"}, {"nut", "ts", "MPEG-TS"}, {"ogv", "mpg", "MPEG-PS"}, {"flv", "vob", "MPEG-PS"},
 		{"mpg", "ts", "MPEG-"}, {"ts", "mpg", "MPEG-"}, // ffmpeg may take these for either
@@ -129,14 +129,14 @@ func checkSizeOf(name string) error {
 	})
 }
 
-func TestBugAPictureOfJPEG2000IsNoPiece(t *testing.T) {
+func TestAPictureOfJPEG2000IsNoPiece(t *testing.T) {
 	t.Parallel()
 	if _, length, err := published(t, fileOf(t, "mxf", moving+"-t 2 -c:v jpeg2000")); err != nil || length != 2*time.Second {
 		t.Errorf("%v are published: %v", length, err)
 	}
 }
 
-func TestBugAClipOutlastsAStallBetweenItsPieces(t *testing.T) {
+func TestAClipOutlastsAStallBetweenItsPieces(t *testing.T) {
 	t.Parallel()
 	piece := onceInput(fileOf(t, "mp4", flashes+beeps+x264+"-t 2"))
 	in := input{decode: func(ctx context.Context, d *decode.Decoder) error {
@@ -152,7 +152,7 @@ func TestBugAClipOutlastsAStallBetweenItsPieces(t *testing.T) {
 }
 
 // Each byte of that grey is MPEG-TS's mark. And a picture that seldom changes is reordered by over a second, which FLV's length includes.
-func TestBugWholeClipsThatLookLikeOthersArePublished(t *testing.T) {
+func TestWholeClipsThatLookLikeOthersArePublished(t *testing.T) {
 	for suffix, args := range map[string]string{
 		"y4m": strings.Replace(flashes, "black", "0x404040", 1) + "-t 6 -vf drawbox=w=iw/4:h=ih/4:c=red:t=fill -pix_fmt yuv420p",
 		"flv": flashes + beeps + "-t 8 -vf mpdecimate,trim=end=6 -fps_mode vfr -c:v libx264 -preset veryfast -threads 1 -af atrim=end=6.6 -c:a aac",

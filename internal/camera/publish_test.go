@@ -71,7 +71,7 @@ func TestAnyClipIsPublishedWholeWithAPoster(t *testing.T) {
 	}
 }
 
-func TestBugAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
+func TestAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
 	r := publishing(t)
 	const still, slides = " -f lavfi -i testsrc2=64x36:r=1:d=1 ", " -f lavfi -i testsrc2=64x36:r=1/5 "
 	for name, c := range map[string]struct {
@@ -154,7 +154,7 @@ func TestAClipThatCannotBePublishedIsRefusedByItsCause(t *testing.T) {
 	}
 }
 
-func TestBugOnlyAFileWithFewerBytesThanItStatesIsCutOff(t *testing.T) {
+func TestOnlyAFileWithFewerBytesThanItStatesIsCutOff(t *testing.T) {
 	t.Parallel()
 	for _, format := range []string{"avi", "asf"} {
 		args := flashes + beeps + "-t 2 -f " + format
@@ -185,7 +185,7 @@ func TestAnyFileGivesAValidName(t *testing.T) {
 	}
 }
 
-func TestBugAClipThatAnOriginHasNoRoomForLeavesItsNameFree(t *testing.T) {
+func TestAClipThatAnOriginHasNoRoomForLeavesItsNameFree(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { v.Ladder, v.ReplaysMB = oneRung, 1 })
 	r.StartOrigins()

@@ -24,7 +24,7 @@ import (
 )
 
 // The feed is withdrawn after 20 s. A second later the source connects again, and begins with so much in store.
-func TestBugARelaysStoreBringsNoWithdrawnFootageBack(t *testing.T) {
+func TestARelaysStoreBringsNoWithdrawnFootageBack(t *testing.T) {
 	for _, stored := range []time.Duration{0, 5 * time.Second, 15 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			zero, s, filmed := time.Now(), &sender{queue: make(chan parcel, queueLength)}, [100]time.Duration{}
@@ -61,7 +61,7 @@ func TestBugARelaysStoreBringsNoWithdrawnFootageBack(t *testing.T) {
 	}
 }
 
-func TestBugANewConnectionShowsNoPictureAgain(t *testing.T) {
+func TestANewConnectionShowsNoPictureAgain(t *testing.T) {
 	coder := transcoder{fps: frameRate, ladder: oneRung, log: slog.Default(), repeats: new(repeats)}
 	format := decode.Format{Size: topSize(oneRung), Layout: "yuv420p", Matrix: "bt709"}
 	for _, c := range []struct {
@@ -88,7 +88,7 @@ func TestBugANewConnectionShowsNoPictureAgain(t *testing.T) {
 	}
 }
 
-func TestBugASourceThatHangsBeforeItsFirstPictureIsDropped(t *testing.T) {
+func TestASourceThatHangsBeforeItsFirstPictureIsDropped(t *testing.T) {
 	t.Parallel()
 	ended := make(chan error)
 	sources := map[string]string{
@@ -131,7 +131,7 @@ func TestBugASourceThatHangsBeforeItsFirstPictureIsDropped(t *testing.T) {
 	}
 }
 
-func TestBugTracksAreFollowedWhateverAURLEndsIn(t *testing.T) {
+func TestTracksAreFollowedWhateverAURLEndsIn(t *testing.T) {
 	t.Parallel()
 	const piece = flashes + beeps + x264 + "-c:a aac -f mpegts "
 	file := fileOf(t, "ts", piece+"-t 8 -an", piece+"-t 6 -output_ts_offset 8 -tables_version 1")
@@ -139,7 +139,7 @@ func TestBugTracksAreFollowedWhateverAURLEndsIn(t *testing.T) {
 	m.wantInStep(t, 10, 4)
 }
 
-func TestBugBareVideoByHTTPPlaysAtItsOwnSpeed(t *testing.T) {
+func TestBareVideoByHTTPPlaysAtItsOwnSpeed(t *testing.T) {
 	t.Parallel()
 	m, _, _ := served(t, "/video", flashes+"-vf fps=10,realtime -threads 1 -pix_fmt yuvj420p -f mjpeg", 8)
 	if seen, _ := m.flashesAndBeeps(t); len(seen) > 7 {
@@ -158,14 +158,14 @@ func TestFootageThatItsSourceCannotDateIsDoubted(t *testing.T) {
 	}
 }
 
-func TestBugALongFirstFragmentKeepsItsSound(t *testing.T) {
+func TestALongFirstFragmentKeepsItsSound(t *testing.T) {
 	t.Parallel()
 	m, _, _ := served(t, "/live.mp4", flashes+beeps+"-vf realtime"+x264+"-c:a aac -f mp4 -movflags empty_moov+delay_moov -frag_duration 4000000", 6)
 	m.wantInStep(t, 6, 0)
 }
 
 // Its sound begins at once, and its pictures after 2 s.
-func TestBugAnRTSPCamerasFirstPictureIsNotShownBeforeItsTime(t *testing.T) {
+func TestAnRTSPCamerasFirstPictureIsNotShownBeforeItsTime(t *testing.T) {
 	t.Parallel()
 	filmed, book := film(t, "rtsp://0.0.0.0:PORT", "-itsoffset 2"+flashes+beeps+"-t 80 -vf realtime -fps_mode passthrough"+x264+
 		"-tune zerolatency -c:a aac -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestBugNoSecretOfASourceReachesTheLog(t *testing.T) {
+func TestNoSecretOfASourceReachesTheLog(t *testing.T) {
 	for _, c := range []struct{ source, said, secret string }{
 		{"http://admin:sesame@cam/live.m3u8", "when loading first segment 'http://admin:sesame@cam/7.ts'", "sesame"},
 		{"http://admin:se'same@cam/live.m3u8", "with the key crypto+http://admin:se'same@cam/key", "same"},

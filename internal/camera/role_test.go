@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugAReloadStartsNewFeedsAndStopsRemovedOnes(t *testing.T) {
+func TestAReloadStartsNewFeedsAndStopsRemovedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var wanted atomic.Value
 		events := make(chan string, 100)

@@ -116,7 +116,7 @@ func serveRTSP(t *testing.T, scheme string, relay func(to io.Writer, from io.Rea
 	return pull + "/main", push + "/main"
 }
 
-func TestBugSoundStaysInStepWhenAnRTSPCamerasClockIsSet(t *testing.T) {
+func TestSoundStaysInStepWhenAnRTSPCamerasClockIsSet(t *testing.T) {
 	const pictures, sound = 0, 1
 	for name, c := range map[string]struct {
 		scheme string

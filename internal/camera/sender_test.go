@@ -12,7 +12,7 @@ import (
 )
 
 // The origins were out of reach for two and a half segments, and the feed was withdrawn meanwhile.
-func TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
+func TestPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
 	s := &sender{queue: make(chan parcel, queueLength)}
 	film := func(parts int) {
 		for range parts {
@@ -34,7 +34,7 @@ func TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
 	}
 }
 
-func TestBugAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
+func TestAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
 	began := time.UnixMilli(1e12)
 	s := &sender{queue: make(chan parcel, queueLength)}
 	f := &footage{fps: frameRate, frames: [][][]byte{nil}, parameters: [][]byte{nil}, soundID: 2}
@@ -51,7 +51,7 @@ func TestBugAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
 }
 
 // The feed is withdrawn 9 s after the camera began to film, when the encoder has been given only the first 4 s.
-func TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testing.T) {
+func TestPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 5 * time.Second
 		began, s := time.Now(), &sender{queue: make(chan parcel, queueLength)}
@@ -84,7 +84,7 @@ func TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testi
 
 // ffmpeg holds a source's first 2.5 s back, and the source drops before a seq has begun on time. The origins hold its first date,
 // which is late, until they are told otherwise.
-func TestBugASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
+func TestASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
 	began := time.UnixMilli(1e12)
 	for parts := media.Position(13); parts < 2*media.Parts; parts++ {
 		s := &sender{queue: make(chan parcel, queueLength)}
@@ -136,20 +136,20 @@ func wantNoLateDate(t *testing.T, parts media.Position, each, stall time.Duratio
 	}
 }
 
-func TestBugOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment(t *testing.T) {
+func TestOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment(t *testing.T) {
 	for parts := media.Position(1); parts <= 2*media.Parts; parts++ {
 		wantNoLateDate(t, parts, 100*time.Millisecond, 0)
 	}
 }
 
 // One source gains only a twentieth on the clock, and one stalls before its last part.
-func TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated(t *testing.T) {
+func TestAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated(t *testing.T) {
 	wantNoLateDate(t, 12, 190*time.Millisecond, 0)
 	wantNoLateDate(t, 12, 100*time.Millisecond, 300*time.Millisecond)
 }
 
 // The camera's wire stalls from 11 s to 15.8 s, and the feed is withdrawn meanwhile. Every part takes 0.3 s through ffmpeg.
-func TestBugPicturesThatAStallHeldUpOverAWithdrawalAreDropped(t *testing.T) {
+func TestPicturesThatAStallHeldUpOverAWithdrawalAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalled, healed, transit = 11 * time.Second, 15800 * time.Millisecond, 300 * time.Millisecond
 		began, s := time.Now(), &sender{queue: make(chan parcel, queueLength)}

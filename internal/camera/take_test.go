@@ -17,7 +17,7 @@ func onePart() *footage {
 }
 
 // A reload starts a feed again, with the same client and the same headers.
-func TestBugEachSenderHasATakeOfItsOwn(t *testing.T) {
+func TestEachSenderHasATakeOfItsOwn(t *testing.T) {
 	r := publishing(t)
 	client, last := r.Client(node.EncoderFolder), ""
 	for range 2 {
@@ -38,7 +38,7 @@ func TestBugEachSenderHasATakeOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestBugANewEncoderSendsNothingThatMayBeFromBeforeAWithdrawal(t *testing.T) {
+func TestANewEncoderSendsNothingThatMayBeFromBeforeAWithdrawal(t *testing.T) {
 	r := publishing(t)
 	old, operator := r.Client(node.EncoderFolder), r.Client(node.OperatorFolder)
 	rig.Must(t, old.Put(t.Context(), ingest.Feed{Name: "main"}, 0, [][]byte{{1}}))
@@ -56,7 +56,7 @@ func TestBugANewEncoderSendsNothingThatMayBeFromBeforeAWithdrawal(t *testing.T) 
 	}
 }
 
-func TestBugTheLaterEncoderKeepsTheFeedOverAWithdrawal(t *testing.T) {
+func TestTheLaterEncoderKeepsTheFeedOverAWithdrawal(t *testing.T) {
 	r, seq := publishing(t), 0
 	encoders := map[string]*ingest.Client{"earlier": r.Client(node.EncoderFolder, "o0"), "later": r.Client(node.EncoderFolder, "o0")}
 	put := func(names ...string) {

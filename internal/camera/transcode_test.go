@@ -146,7 +146,7 @@ func (m movie) wantInStep(t *testing.T, seconds, silent int) {
 	}
 }
 
-func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
+func TestAFileKeepsItsPaceAndItsSound(t *testing.T) {
 	const (
 		both  = flashes + beeps + x264 + "-c:a aac "
 		jump  = " -c copy -bsf setts=ts='TS+60000*gte(TS,2000)'" // only in a copy does every ffmpeg count these in milliseconds
@@ -195,7 +195,7 @@ func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
 }
 
 // Each piece has 2 s of pictures with one flash, and 4 s of sound with one beep.
-func TestBugALoopedOrJoinedFilePlaysAllItsSoundBeforeItGoesOn(t *testing.T) {
+func TestALoopedOrJoinedFilePlaysAllItsSoundBeforeItGoesOn(t *testing.T) {
 	const piece = "-t 2" + flashes + "-t 2" + beeps + x264 + "-c:a aac -af apad=whole_dur=4"
 	for suffix, pieces := range map[string]int{"mp4": 1, "mkv": 1, "ts": 1, "flv": 1, "joined.ts": 3} {
 		t.Run(suffix, func(t *testing.T) {
@@ -212,7 +212,7 @@ func TestBugALoopedOrJoinedFilePlaysAllItsSoundBeforeItGoesOn(t *testing.T) {
 	}
 }
 
-func TestBugSoundIsKeptIfTheStampsOfFLVBeginHigh(t *testing.T) {
+func TestSoundIsKeptIfTheStampsOfFLVBeginHigh(t *testing.T) {
 	name := fileOf(t, "flv", flashes+beeps+x264+"-c:a aac -t 8")
 	flv, err := os.ReadFile(name)
 	rig.Must(t, err)
@@ -233,7 +233,7 @@ func bars(width, height int, filters string) (args string) {
 	return "-f lavfi -i " + args + "[c0][c1][c2][c3][c4]hstack=5,trim=end_frame=1 -vf " + filters + ",loop=29:1,setpts=N/30/TB -r 30 "
 }
 
-func TestBugColoursComeOutAsTheyWereFilmed(t *testing.T) {
+func TestColoursComeOutAsTheyWereFilmed(t *testing.T) {
 	const (
 		from     = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:t=bt709:p=bt709:"
 		untagged = ",format=yuv420p,setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown"
@@ -283,7 +283,7 @@ func (m movie) wantBars(t *testing.T, seconds, within int) {
 	}
 }
 
-func TestBugASquareStaysSquare(t *testing.T) {
+func TestASquareStaysSquare(t *testing.T) {
 	const (
 		square     = "-f lavfi -i color=black:640x360:r=25:d=1,drawbox=230:90:180:180:white:fill -vf "
 		fields     = square + "setfield=tff,separatefields,setsar=1" + x265 + ":interlace=tff"
@@ -320,7 +320,7 @@ func TestBugASquareStaysSquare(t *testing.T) {
 	}
 }
 
-func TestBugWhatCannotBeShownRightlyIsRefusedByName(t *testing.T) {
+func TestWhatCannotBeShownRightlyIsRefusedByName(t *testing.T) {
 	for name, file := range map[string]string{
 		"transfer log100": fileOf(t, "ts", flashes+x264+"-t 1 -vf setparams=color_trc=log100"),
 		"MPEG1 Audio":     fileOf(t, "ts", beeps+"-t 20"),
@@ -331,19 +331,19 @@ func TestBugWhatCannotBeShownRightlyIsRefusedByName(t *testing.T) {
 	}
 }
 
-func TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays(t *testing.T) {
+func TestAFileWhoseFirstPictureIsBeyondTheProbePlays(t *testing.T) {
 	file := fileOf(t, "m2ts", "-itsoffset 8"+flashes+beeps+x264+"-fps_mode passthrough -t 12")
 	if seen, _ := movieOf(t, file, 2).flashesAndBeeps(t); len(seen) != 1 {
 		t.Errorf("flashes at %.3f", seen)
 	}
 }
 
-func TestBugSoundThatLeadsAfterAMutePieceStaysInStep(t *testing.T) {
+func TestSoundThatLeadsAfterAMutePieceStaysInStep(t *testing.T) {
 	const piece = flashes + beeps + x264 + "-c:a aac "
 	movieOf(t, fileOf(t, "ts", piece+"-t 2 -an", piece+"-t 6 -audio_preload 1500000"), 6).wantInStep(t, 6, 1)
 }
 
-func TestBugASourceByURLPlaysOnAfterADamagedPicture(t *testing.T) {
+func TestASourceByURLPlaysOnAfterADamagedPicture(t *testing.T) {
 	file := fileOf(t, "mp4", moving+x264+"-movflags faststart")
 	clip, err := os.ReadFile(file)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 // journal/bugs/n-camera-what-cannot-be-told.md has why each of these is open.
 
 // Its stamps show only when it is decoded, as by RTSP.
-func TestBugACameraThatDropsAfterThreeSecondsIsDated(t *testing.T) {
+func TestACameraThatDropsAfterThreeSecondsIsDated(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-3", "its dates are") {
 		return
 	}
@@ -21,7 +21,7 @@ func TestBugACameraThatDropsAfterThreeSecondsIsDated(t *testing.T) {
 	}
 }
 
-func TestBugACameraWithNoStampsThatStaysLateIsStillDoubted(t *testing.T) {
+func TestACameraWithNoStampsThatStaysLateIsStillDoubted(t *testing.T) {
 	if knownbug.Fails(t, "T14-2", "are misdated silently") {
 		return
 	}
@@ -34,7 +34,7 @@ func TestBugACameraWithNoStampsThatStaysLateIsStillDoubted(t *testing.T) {
 	}
 }
 
-func TestBugMPEGTSThatIsCutBetweenPacketsIsRefused(t *testing.T) {
+func TestMPEGTSThatIsCutBetweenPacketsIsRefused(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-4", "of 8 s are published") {
 		return
 	}
@@ -43,7 +43,7 @@ func TestBugMPEGTSThatIsCutBetweenPacketsIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugAHiddenGapOfUnderAFifthOfASecondIsDatedByTheClock(t *testing.T) {
+func TestAHiddenGapOfUnderAFifthOfASecondIsDatedByTheClock(t *testing.T) {
 	if knownbug.Fails(t, "T8-5", "are misdated") {
 		return
 	}

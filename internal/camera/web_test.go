@@ -23,7 +23,7 @@ func playOnce(t *testing.T, in input, seen *repeats, seconds int) error {
 	return transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), repeats: seen}.run(t.Context(), in, new(movie).record(seconds))
 }
 
-func TestBugAPlaylistPlaysFromAServerWhoseHTTPIsOdd(t *testing.T) {
+func TestAPlaylistPlaysFromAServerWhoseHTTPIsOdd(t *testing.T) {
 	t.Parallel()
 	playlist := fileOf(t, "m3u8", flashes+x264+"-t 2")
 	server, err := net.Listen("tcp", "127.0.0.1:0")
@@ -43,7 +43,7 @@ func TestBugAPlaylistPlaysFromAServerWhoseHTTPIsOdd(t *testing.T) {
 	}
 }
 
-func TestBugAPlaylistThatGrowsWhileItIsOpenedIsOpenedAgain(t *testing.T) {
+func TestAPlaylistThatGrowsWhileItIsOpenedIsOpenedAgain(t *testing.T) {
 	t.Parallel()
 	began := time.Now()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -58,7 +58,7 @@ func TestBugAPlaylistThatGrowsWhileItIsOpenedIsOpenedAgain(t *testing.T) {
 	}
 }
 
-func TestBugAShortRecordingThatStatesNoDurationPlaysAgain(t *testing.T) {
+func TestAShortRecordingThatStatesNoDurationPlaysAgain(t *testing.T) {
 	t.Parallel()
 	file := fileOf(t, "mkv", moving+x264+"-t 2 -live 1")
 	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(file))))
@@ -95,28 +95,28 @@ func counted(t *testing.T, format, begins, header string) (m movie) {
 	return m
 }
 
-func TestBugMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
+func TestMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
 	t.Parallel()
 	endless(t, "mpjpeg", "--ffmpeg").wantInStep(t, 2, 1)
 }
 
-func TestBugBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
+func TestBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
 	t.Parallel()
 	endless(t, "h264 -tune zerolatency -bsf:v h264_metadata=aud=insert:tick_rate=50", "\x00\x00\x00\x01\x09").wantInStep(t, 2, 1)
 }
 
-func TestBugBareJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
+func TestBareJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed(t *testing.T) {
 	t.Parallel()
 	endless(t, "mjpeg", "\xff\xd8\xff").wantInStep(t, 2, 1)
 }
 
-func TestBugBareJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed(t *testing.T) {
+func TestBareJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed(t *testing.T) {
 	t.Parallel()
 	counted(t, "mjpeg", "\xff\xd8\xff", "no colon").wantInStep(t, 2, 1)
 }
 
 // Only its first 20 s come, as over a slow wire. They are too few bytes for ffmpeg to be sure of the format.
-func TestBugAHugeFileOfBareJPEGKeepsItsStatedRate(t *testing.T) {
+func TestAHugeFileOfBareJPEGKeepsItsStatedRate(t *testing.T) {
 	t.Parallel()
 	pictures := ff(t, nil, flashes+"-t 20 -vf fps=25 -pix_fmt yuvj420p -f mjpeg -")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

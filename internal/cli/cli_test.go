@@ -9,7 +9,7 @@ import (
 )
 
 // The test runs itself as the program, with arguments.
-func TestBugHelpIsACommand(t *testing.T) {
+func TestHelpIsACommand(t *testing.T) {
 	if flag.NArg() > 0 {
 		p := Program{Name: "kestrel"}
 		p.Add("status", "", "", &struct{}{})

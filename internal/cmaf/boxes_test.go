@@ -26,7 +26,7 @@ func box(name string, contents ...[]byte) []byte {
 
 // ffmpeg and most other packagers say once, in the tfhd, that frames are not key frames, and make an exception of the first
 // in the trun. A whole segment must keep its frames when an origin cuts it into parts.
-func TestBugASplitSegmentStillOpensWithAFrameThatIsMarkedAsAKeyFrame(t *testing.T) {
+func TestASplitSegmentStillOpensWithAFrameThatIsMarkedAsAKeyFrame(t *testing.T) {
 	const frames, frameBytes, notKey, key = 60, 6, 0x0101_0000, 0x0200_0000
 	moof := func(dataOffset int) []byte {
 		return box("moof", box("mfhd", words(0, 1)), box("traf",
@@ -53,7 +53,7 @@ func TestBugASplitSegmentStillOpensWithAFrameThatIsMarkedAsAKeyFrame(t *testing.
 	}
 }
 
-func TestBugBoxesThatLieAboutTheirSizesAreRefused(t *testing.T) {
+func TestBoxesThatLieAboutTheirSizesAreRefused(t *testing.T) {
 	circle := slices.Concat(box("free"), words(1), []byte("free"), words(0xffff_ffff, 0xffff_fff8))
 	endless := slices.Concat(words(1), []byte("trun"), words(0, 28, 1, 0xffff_fffe, 0))
 	fragment := func(inside ...[]byte) []byte {

@@ -98,7 +98,7 @@ func FuzzCheck(f *testing.F) {
 	})
 }
 
-func TestBugAPictureMayHaveManySlices(t *testing.T) {
+func TestAPictureMayHaveManySlices(t *testing.T) {
 	h := header(t)
 	tracks, _ := h.tracks(cmaftest.Segment{}.Bytes())
 	tracks[0].Samples[0].Payload = bytes.Repeat(tracks[0].Samples[0].Payload, 68)

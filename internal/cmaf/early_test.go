@@ -8,7 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
 
-func TestBugSoundFromBeforeAReplayDoesNotOverlapItsSecondPart(t *testing.T) {
+func TestSoundFromBeforeAReplayDoesNotOverlapItsSecondPart(t *testing.T) {
 	const seq, frame, frames = 5, 1024, 14
 	h := &Header{video: 1, scales: map[int]int64{1: 90_000, 2: 48_000}}
 	for _, early := range []uint64{0, 500, frame, 1536, 4000} {

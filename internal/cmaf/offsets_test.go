@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestBugSoundIsFoundHoweverTheMuxerCountsItsOffsets(t *testing.T) {
+func TestSoundIsFoundHoweverTheMuxerCountsItsOffsets(t *testing.T) {
 	var want [][]byte
 	for _, flag := range []string{"+default_base_moof", "+omit_tfhd_offset", ""} {
 		file, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=s=256x144:r=30:d=2 -f lavfi -i sine=d=2 -c:v libx264"+

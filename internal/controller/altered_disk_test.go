@@ -74,14 +74,14 @@ func wantPlansAndAllReady(h *hall) {
 }
 
 // A damaged disk is a lost disk, and promise 3 covers the loss of one.
-func TestBugOneFlippedBitOnOneDiskLosesNoDrain(t *testing.T) {
+func TestOneFlippedBitOnOneDiskLosesNoDrain(t *testing.T) {
 	t.Parallel()
 	h, api := flipABit(t, "drain", func(kv *mvccpb.KeyValue) { kv.Key[len(kv.Key)-1] ^= 1 })
 	wantPlansAndAllReady(h)
 	api.wantDrains(h.names(), "L1")
 }
 
-func TestBugOneFlippedBitOnOneDiskDoesNotStopPlans(t *testing.T) {
+func TestOneFlippedBitOnOneDiskDoesNotStopPlans(t *testing.T) {
 	t.Parallel()
 	for key, flip := range map[string]func(*mvccpb.KeyValue){
 		"head": func(kv *mvccpb.KeyValue) { kv.Value[28] ^= 0x80 }, // among its flags
@@ -98,7 +98,7 @@ func TestBugOneFlippedBitOnOneDiskDoesNotStopPlans(t *testing.T) {
 
 // The bit is in etcd's own count of the entries that it has applied, on the disk of a controller that was down. That disk then seems
 // to have the best log.
-func TestBugOneFlippedBitDoesNotMakeAStaleLogTheBest(t *testing.T) {
+func TestOneFlippedBitDoesNotMakeAStaleLogTheBest(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	for range 4 { // by then the first elections are over

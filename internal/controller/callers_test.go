@@ -64,7 +64,7 @@ func (n *namesake) heard() (tables []time.Duration, dismissals int) {
 	return slices.Clone(n.tables), n.dismissals
 }
 
-func TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames(t *testing.T) {
+func TestARenamedEdgeNeverHoldsGrantsUnderBothNames(t *testing.T) {
 	h, zero := smallHall(t, 1).open(), time.Now()
 	h.links[0].stop()
 	old := h.startNamesake("old-name", "127.0.0.1", zero)
@@ -79,7 +79,7 @@ func TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames(t *testing.T) {
 	h.await("the old one is dismissed", func() bool { _, dismissals := old.heard(); return dismissals > 0 })
 }
 
-func TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine(t *testing.T) {
+func TestAMovedEdgeDisplacesTheProcessOnItsOldMachine(t *testing.T) {
 	h, zero := smallHall(t, 1).open(), time.Now()
 	h.links[0].stop()
 	old := h.startNamesake("L0", "127.0.0.2", zero)

@@ -40,7 +40,7 @@ func drainAndUndo(h *hall, clients []*operator.Client) {
 
 // The operator's way to the first controller is cut for some seconds, so the client turns to the second. When the cut is mended,
 // the first gets the request that the client had given up.
-func TestBugADrainThatWasUndoneDoesNotComeBackAfterACut(t *testing.T) {
+func TestADrainThatWasUndoneDoesNotComeBackAfterACut(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 12, 120, withConsoles(t)).open()
 	api := newConsoleAPI(h)
@@ -59,7 +59,7 @@ func TestBugADrainThatWasUndoneDoesNotComeBackAfterACut(t *testing.T) {
 }
 
 // A follower passes the wish on to Raft's leader, which has just been paused. When that wakes, it passes it on to the new leader.
-func TestBugADrainThatWasUndoneDoesNotComeBackAfterAPause(t *testing.T) {
+func TestADrainThatWasUndoneDoesNotComeBackAfterAPause(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 12, 120, withConsoles(t)).open()
 	api := newConsoleAPI(h)
@@ -84,7 +84,7 @@ func TestBugADrainThatWasUndoneDoesNotComeBackAfterAPause(t *testing.T) {
 }
 
 // A controller that has not caught up may decline to answer, or leave the drains out. It must not say that there is none.
-func TestBugAControllerThatHasNotCaughtUpDoesNotDenyADrain(t *testing.T) {
+func TestAControllerThatHasNotCaughtUpDoesNotDenyADrain(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	confirmDrain(h, "L1", true)
@@ -98,7 +98,7 @@ func TestBugAControllerThatHasNotCaughtUpDoesNotDenyADrain(t *testing.T) {
 }
 
 // docs/api.md: any controller will do, and its status is at most about a second old.
-func TestBugAControllerThatIsCutOffGivesNoOldDrains(t *testing.T) {
+func TestAControllerThatIsCutOffGivesNoOldDrains(t *testing.T) {
 	t.Parallel()
 	s := newSiege(newHall(t, 3, 3, 30, withConsoles(t)), 1, 1)
 	api := newConsoleAPI(s.hall)
@@ -113,7 +113,7 @@ func TestBugAControllerThatIsCutOffGivesNoOldDrains(t *testing.T) {
 }
 
 // The same for one that was paused, and is asked as it wakes.
-func TestBugAControllerThatWakesGivesNoOldDrains(t *testing.T) {
+func TestAControllerThatWakesGivesNoOldDrains(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	api := newConsoleAPI(h)
@@ -134,7 +134,7 @@ func TestBugAControllerThatWakesGivesNoOldDrains(t *testing.T) {
 }
 
 // However long a try is held up, and wherever, it names the version that it was to follow.
-func TestBugALateTryOfADrainIsRefused(t *testing.T) {
+func TestALateTryOfADrainIsRefused(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, 3, 30, withConsoles(t)).open()
 	api := newConsoleAPI(h)
@@ -147,7 +147,7 @@ func TestBugALateTryOfADrainIsRefused(t *testing.T) {
 
 // A script's call names no version. The network delivers it after the script has given up and had the opposite confirmed, and
 // shows no sign of that: the connection is open, but nobody acts on the answer.
-func TestBugALateCallWithNoVersionOverwritesNoUndo(t *testing.T) {
+func TestALateCallWithNoVersionOverwritesNoUndo(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, 3, 30, withConsoles(t)).open()
 	api, gone := newConsoleAPI(h), newConsoleAPI(h)
@@ -180,7 +180,7 @@ func TestBugALateCallWithNoVersionOverwritesNoUndo(t *testing.T) {
 }
 
 // A script's calls name no version. It gives some up on a controller that is paused, and then has the opposite confirmed by another.
-func TestBugACallThatWasGivenUpIsNotStoredByAControllerThatWakes(t *testing.T) {
+func TestACallThatWasGivenUpIsNotStoredByAControllerThatWakes(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 12, 120, withConsoles(t)).open()
 	api := newConsoleAPI(h)

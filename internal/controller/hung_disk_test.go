@@ -25,7 +25,7 @@ func hangDisk(t *testing.T) (h *hall, hung string) {
 }
 
 // journal/controller-restarts.md: "A running replica that commits nothing for 8 s stops". It is then no part of any majority.
-func TestBugAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
+func TestAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
 	t.Parallel()
 	h, hung := hangDisk(t)
 	if !within(20*time.Second, func() bool { status, _ := h.get(hung, "/readyz"); return status != http.StatusOK }) {
@@ -43,7 +43,7 @@ func TestBugAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
 
 // journal/promise-list.md: "A full or slow disk costs one replica", and "a majority of good disks resumes by itself, after any order of
 // restarts". Even if the two good ones had to wait for the third, an operator could overrule them.
-func TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs(t *testing.T) {
+func TestTwoGoodControllersGoOnBesideOneWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
 	h, hung := hangDisk(t)
 	time.Sleep(3 * time.Second)

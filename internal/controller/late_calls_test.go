@@ -86,7 +86,7 @@ func (g toggle) read(l *consoleLine) (on bool, query string, ok bool) {
 	return answer.Drain || listed, fmt.Sprint("?version=", answer.Version), ok
 }
 
-func TestBugALateCallAboutARevocationChangesNothing(t *testing.T) {
+func TestALateCallAboutARevocationChangesNothing(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	api := newConsoleAPI(h)
@@ -119,7 +119,7 @@ func TestBugALateCallAboutARevocationChangesNothing(t *testing.T) {
 
 // Each drain and each revocation has one operator, so the model is one bool: the last that was confirmed. Some tries are held up, and
 // arrive after later calls. The controllers meet the faults of TestRandomFaults meanwhile, and it takes the same flags.
-func TestBugHistoryOfDrainsAndRevocationsWithLateTries(t *testing.T) {
+func TestHistoryOfDrainsAndRevocationsWithLateTries(t *testing.T) {
 	t.Parallel()
 	for name, machines := range map[string]layout{"witnesses": ownMachines, "none": threeServers[:3]} {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {

@@ -124,7 +124,7 @@ func TestALinkHasOneConnectionAndIsReadAtAPace(t *testing.T) {
 }
 
 // The edge's plan was signed under roots that have since been dropped, and the store is new.
-func TestBugTheLeaderPassesAnEpochThatAnEdgeCannotProve(t *testing.T) {
+func TestTheLeaderPassesAnEpochThatAnEdgeCannotProve(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30).open()
 	h.lie(proto.Batch{Epoch: 5000, Slot: 9, Signature: string(make([]byte, 64)), Starved: true})

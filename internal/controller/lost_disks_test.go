@@ -175,7 +175,7 @@ func TestADamagedDiskCountsAsEmpty(t *testing.T) {
 }
 
 // The whole venue is put back to a moment ago, but for the links' disks. Nothing on the controllers shows that.
-func TestBugLinksThatRestartStillShowWhatTheControllersHaveLost(t *testing.T) {
+func TestLinksThatRestartStillShowWhatTheControllersHaveLost(t *testing.T) {
 	t.Parallel()
 	for _, since := range []string{"plans", "an epoch"} {
 		t.Run(since, func(t *testing.T) {
@@ -210,7 +210,7 @@ func TestBugLinksThatRestartStillShowWhatTheControllersHaveLost(t *testing.T) {
 }
 
 // Such a replica tries to start once a second, and fails. The third must either count it, or give its reason.
-func TestBugAReplicaThatCannotWriteItsStoreStillSaysWhatItHolds(t *testing.T) {
+func TestAReplicaThatCannotWriteItsStoreStillSaysWhatItHolds(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill(h.names()...)
 	for _, name := range h.names("c0") { // no file may grow past 4 KB

@@ -86,7 +86,7 @@ func (h *hall) giveVolumes() (cutPower func()) {
 }
 
 // The kernel kills a controller when the thread that started it ends, and a test's thread may have served any other test before.
-func TestBugVolumesEndNoOtherTestsController(t *testing.T) {
+func TestVolumesEndNoOtherTestsController(t *testing.T) {
 	for range 2 { // one may get the program's first thread, which never ends
 		other := newHall(t, 1, 1, 0)
 		t.Run("with volumes", func(t *testing.T) {
@@ -99,7 +99,7 @@ func TestBugVolumesEndNoOtherTestsController(t *testing.T) {
 	}
 }
 
-func TestBugVolumesOutlastTheirControllers(t *testing.T) {
+func TestVolumesOutlastTheirControllers(t *testing.T) {
 	h := newHall(t, 1, 1, 0)
 	t.Cleanup(func() {
 		if h.Pid("c0") != 0 {

@@ -12,7 +12,7 @@ import (
 
 // To add, remove or rename controllers, docs/operating.md says to stop any that is leaving, and run the playbook with
 // stop_all. Here one that is leaving has restarted a moment before, as a machine that is being given up may well have.
-func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
+func TestControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		change      string
@@ -57,7 +57,7 @@ func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 }
 
 // The two that are added have empty disks and no founding mark, and have lost nothing.
-func TestBugGrowingFromOneControllerToThreeRaisesNoAlert(t *testing.T) {
+func TestGrowingFromOneControllerToThreeRaisesNoAlert(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, 3, 30, withConsoles(t)).open()
 	confirmDrain(h, "L1", true)

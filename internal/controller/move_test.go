@@ -43,7 +43,7 @@ func (h *hall) stop(names ...string) {
 }
 
 // The links forget their plans, so that only the controllers know the epoch. c2 misses the first drain and revocation, and starts first.
-func TestBugAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch(t *testing.T) {
+func TestAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	h.stop("c2")
@@ -70,7 +70,7 @@ func TestBugAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch(t *testing.T) {
 	}
 }
 
-func TestBugANewPrefixMakesNoSecondLeader(t *testing.T) {
+func TestANewPrefixMakesNoSecondLeader(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t))
 	h.useExternalEtcd()
@@ -91,7 +91,7 @@ func TestBugANewPrefixMakesNoSecondLeader(t *testing.T) {
 	h.wantDrainAndRevocation()
 }
 
-func TestBugAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack(t *testing.T) {
+func TestAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t))
 	h.useExternalEtcd()
@@ -107,7 +107,7 @@ func TestBugAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack(t *testin
 	h.wantDrainAndRevocation()
 }
 
-func TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord(t *testing.T) {
+func TestADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t))
 	h.useExternalEtcd()
@@ -138,7 +138,7 @@ func TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord(t *te
 	h.awaitReady("c2") // the move is over
 }
 
-func TestBugACleanMoveReportsNoLoss(t *testing.T) {
+func TestACleanMoveReportsNoLoss(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t))
 	h.open().confirmDrainAndRevocation()
@@ -153,7 +153,7 @@ func TestBugACleanMoveReportsNoLoss(t *testing.T) {
 	}
 }
 
-func TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork(t *testing.T) {
+func TestAMoveToAUsedStoreIsRefusedWithStepsThatWork(t *testing.T) {
 	t.Parallel()
 	for _, step := range []string{"etcd.prefix", "data/etcd"} {
 		t.Run(step, func(t *testing.T) {
@@ -204,7 +204,7 @@ func TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork(t *testing.T) {
 	}
 }
 
-func TestBugAControllerWithAnEmptyDiskWaitsForAMove(t *testing.T) {
+func TestAControllerWithAnEmptyDiskWaitsForAMove(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t))
 	h.open().confirmDrainAndRevocation()
@@ -238,7 +238,7 @@ func TestBugAControllerWithAnEmptyDiskWaitsForAMove(t *testing.T) {
 	h.wantDrainAndRevocation()
 }
 
-func TestBugAForeignCopyHoldsUpOnlyItsOwnController(t *testing.T) {
+func TestAForeignCopyHoldsUpOnlyItsOwnController(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t))
 	h.useExternalEtcd()

@@ -75,7 +75,7 @@ func loseOneDisk(t *testing.T, goAway func(h *hall)) *hall {
 }
 
 // Promise 3. When the test ends, the hall also holds the records against it: every new leader must have found the newest plan.
-func TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway(t *testing.T) {
+func TestOneOldDiskLosesNothingWhileAnotherControllerIsAway(t *testing.T) {
 	t.Parallel()
 	h := loseOneDisk(t, func(h *hall) { h.kill(awayOne) })
 	h.start(awayOne)
@@ -88,7 +88,7 @@ func TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway(t *testing.T) {
 }
 
 // The controller that was away was only paused. Once all three say that they are ready, any one of them can be spared.
-func TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog(t *testing.T) {
+func TestAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog(t *testing.T) {
 	t.Parallel()
 	h := loseOneDisk(t, func(h *hall) { h.pause(awayOne) })
 	h.signal(syscall.SIGCONT, awayOne)
@@ -112,7 +112,7 @@ func TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog(t *testing.T) {
 }
 
 // The copy is from the controller's last life, and only a drain is missing from it. No plan, link or other log can show that.
-func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
+func TestACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
 	t.Parallel()
 	for _, machine := range []string{"stays up", "restarts", "has its volume rolled back"} {
 		t.Run("its machine "+machine, func(t *testing.T) {
@@ -147,13 +147,13 @@ func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
 
 // The disk is backed up, and the controller then runs once where it cannot see its proof: as another user, or in a container
 // with a /dev/shm of its own. That leaves a proof that fits the backup, which lacks a drain.
-func TestBugAProofFromBeforeARunWithoutItProvesNoBackup(t *testing.T) {
+func TestAProofFromBeforeARunWithoutItProvesNoBackup(t *testing.T) {
 	t.Parallel()
 	putBackAfterARunWithoutProof(t, func(_ *hall, proof []byte) []byte { return proof })
 }
 
 // A snapshot of a volume keeps its folders' times too. A test cannot set those, and so changes the proof to match.
-func TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume(t *testing.T) {
+func TestAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume(t *testing.T) {
 	t.Parallel()
 	putBackAfterARunWithoutProof(t, func(h *hall, proof []byte) []byte {
 		var folder syscall.Stat_t
@@ -163,7 +163,7 @@ func TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume(t *testing.
 }
 
 // A controller that is killed while it replaces its folder leaves a proof that has no time, and so fits a copy of the files too.
-func TestBugAProofFromAStartThatWasCutShortProvesNoBackup(t *testing.T) {
+func TestAProofFromAStartThatWasCutShortProvesNoBackup(t *testing.T) {
 	t.Parallel()
 	putBackAfterARunWithoutProof(t, func(_ *hall, proof []byte) []byte { return withNumber(proof, "Stamp", 0) })
 }
@@ -186,7 +186,7 @@ func (h *hall) copyMachine(name string) (restore func()) {
 
 // No operator has a hand in this one. The third controller runs throughout, and answers, but reaches nobody. So the run without the
 // proof leaves no trace on its disk. It is then restarted too.
-func TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof(t *testing.T) {
+func TestAControllerRemembersThatAnotherHasRunWithoutItsProof(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	for _, l := range h.links {
@@ -262,7 +262,7 @@ func stoppedFor(stop time.Duration, proof []byte) []byte {
 
 // The snapshot is a minute old. The machine's time since its boot goes on from there, and its wall clock is set right. The third
 // controller has had no long stop, as if it had only been cut off.
-func TestBugASnapshotOfAWholeMachineShowsInItsWallClock(t *testing.T) {
+func TestASnapshotOfAWholeMachineShowsInItsWallClock(t *testing.T) {
 	t.Parallel()
 	wantTheDrainWaitedFor(putBackWholeMachine(t, func(name string, proof []byte) []byte {
 		if name != oldOne {
@@ -273,13 +273,13 @@ func TestBugASnapshotOfAWholeMachineShowsInItsWallClock(t *testing.T) {
 }
 
 // Here both of the machine's clocks are set right, and the third controller has been down for as long.
-func TestBugASnapshotOfAWholeMachineShowsAsALongStop(t *testing.T) {
+func TestASnapshotOfAWholeMachineShowsAsALongStop(t *testing.T) {
 	t.Parallel()
 	wantTheDrainWaitedFor(putBackWholeMachine(t, func(_ string, proof []byte) []byte { return stoppedFor(time.Minute, proof) }), longStopLine)
 }
 
 // No clock shows it, but the hypervisor's counter is no longer the one in the proof.
-func TestBugASnapshotOfAWholeMachineShowsInItsGeneration(t *testing.T) {
+func TestASnapshotOfAWholeMachineShowsInItsGeneration(t *testing.T) {
 	t.Parallel()
 	wantTheDrainWaitedFor(putBackWholeMachine(t, func(name string, proof []byte) []byte {
 		if name != oldOne {
@@ -298,7 +298,7 @@ func wantTheDrainWaitedFor(h *hall, why string) {
 }
 
 // Here no clock shows it, and no hypervisor counts restores.
-func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
+func TestASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 	t.Parallel()
 	h := ownMachines.hall(t, 3, 30).open()
 	putBack(h, func() { confirmDrain(h, "L1", true) }, sameClocks)
@@ -309,20 +309,20 @@ func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 }
 
 // Here plans are made after the snapshot, and the one link that had them loses its disk. The hall holds the records against promise 3.
-func TestBugASnapshotOfAWholeMachineLosesNoPlan(t *testing.T) {
+func TestASnapshotOfAWholeMachineLosesNoPlan(t *testing.T) {
 	t.Parallel()
 	putBackBeforeSomePlans(ownMachines.hall(t, 3, 30).open(), func() {})
 }
 
 // Nor does any witness that answers know of those plans.
-func TestBugASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown(t *testing.T) {
+func TestASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown(t *testing.T) {
 	t.Parallel()
 	h := ownMachines.hall(t, 3, 30).open()
 	putBackBeforeSomePlans(h, func() { h.switchOff("o0", "o1") })
 }
 
 // Those witnesses answer, but were down while the plans were made.
-func TestBugASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness(t *testing.T) {
+func TestASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness(t *testing.T) {
 	t.Parallel()
 	if knownbug.MayFail(t, "N-controllers-8", "was acknowledged") {
 		return

@@ -24,7 +24,7 @@ func countsOf(h *hall) func(name string, watching, cutOff int) {
 	}
 }
 
-func TestBugAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
+func TestAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	awaitCounts := countsOf(h)
@@ -39,7 +39,7 @@ func TestBugAControllerThatRestartsLearnsWhoIsCutOff(t *testing.T) {
 	}
 }
 
-func TestBugFansWhoHungUpAtAnEdgeThatWasUnheardAreNotCutOff(t *testing.T) {
+func TestFansWhoHungUpAtAnEdgeThatWasUnheardAreNotCutOff(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	awaitCounts, l := countsOf(h), h.links[0]

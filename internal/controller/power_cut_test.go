@@ -103,7 +103,7 @@ func TestAfterAPowerCutTwoServersGoOnAtAnOperatorsWordAndLoseNothing(t *testing.
 }
 
 // A chown or a backup moves the time of etcd's folder, as a restore does.
-func TestBugAFolderThatWasOnlyTouchedIsNoCopy(t *testing.T) {
+func TestAFolderThatWasOnlyTouchedIsNoCopy(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
 	h.powerOff()
@@ -187,7 +187,7 @@ func (h *hall) awaitWitnessed(name string) {
 }
 
 // The snapshot of the volume is from the very moment at which c2 and the encoder's machine went, so it looks as it would after a power cut at that moment.
-func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
+func TestACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
 	h.switchOff(behindOne, venue.EncoderName)
@@ -202,7 +202,7 @@ func TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan(t *testing.T) {
 }
 
 // The same, but with an epoch that the copy lacks, and an operator who does not know that. c1 returns at the end.
-func TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss(t *testing.T) {
+func TestAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
 	for leader := h.leader(); leader != awayOne; leader = h.leader() {
@@ -268,7 +268,7 @@ func TestAControllerThatWasGoneOnWithoutIsFenced(t *testing.T) {
 }
 
 // The others' term is the date at which they started, so a process that restarts much later resumes far ahead of it.
-func TestBugAResumptionDoesNotFenceTheReplicaThatItNeeds(t *testing.T) {
+func TestAResumptionDoesNotFenceTheReplicaThatItNeeds(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
 	h.kill(awayOne)

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-func TestBugAControllerThatAReloadGivesAnotherHostKeepsItsProof(t *testing.T) {
+func TestAControllerThatAReloadGivesAnotherHostKeepsItsProof(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	before := slices.Collect(maps.Keys(h.Proofs("c0")))

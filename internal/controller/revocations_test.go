@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestBugRevocationsThatAreMadeAtOnceAllSucceed(t *testing.T) {
+func TestRevocationsThatAreMadeAtOnceAllSucceed(t *testing.T) {
 	const callers = 96
 	h := ownMachines.hall(t, 2, 10).open()
 	confirmDrain(h, "L0", true) // the witnesses answer

@@ -86,7 +86,7 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	h.await("the link is back", func() bool { return !h.links[1].state().draining })
 }
 
-func TestBugALinkIsToldWhichNeighboursAreUpAndNotDraining(t *testing.T) {
+func TestALinkIsToldWhichNeighboursAreUpAndNotDraining(t *testing.T) {
 	h := smallHall(t, 1).open()
 	told := func(what string, want ...plan.LinkID) {
 		plans := len(h.links[1].state().arrivals)
@@ -104,7 +104,7 @@ func TestBugALinkIsToldWhichNeighboursAreUpAndNotDraining(t *testing.T) {
 	told("nor is the one that drains")
 }
 
-func TestBugAnEdgeWithAnotherLadderIsNotHeard(t *testing.T) {
+func TestAnEdgeWithAnotherLadderIsNotHeard(t *testing.T) {
 	h := smallHall(t, 1).open()
 	for _, ladder := range []plan.Ladder{{1, 2}, h.venue.Ladder} {
 		conn := h.dialAs(trust.Identity{Role: trust.Link, Name: "unlisted", Edge: 9}, "c0")

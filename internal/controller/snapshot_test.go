@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 )
 
-func TestBugAMomentsTroubleMakesNoControllerUnwell(t *testing.T) {
+func TestAMomentsTroubleMakesNoControllerUnwell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		well := []Replica{{Name: "c1"}}
 		for _, trouble := range [][]Replica{nil, {{Name: "c1", Waiting: "an election"}}} {

@@ -14,7 +14,7 @@ func (h *hall) makeUnreadable(name, file string) (mend func()) {
 
 const databaseFile = "etcd/member/snap/db"
 
-func TestBugPlansResumeOnceAReadErrorHasPassed(t *testing.T) {
+func TestPlansResumeOnceAReadErrorHasPassed(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill("c2")
 	for _, file := range []string{databaseFile, "records.json.gz"} {
@@ -29,7 +29,7 @@ func TestBugPlansResumeOnceAReadErrorHasPassed(t *testing.T) {
 }
 
 // Only the two that cannot be read have the drain.
-func TestBugDisksThatCannotBeReadDoNotCountAsLost(t *testing.T) {
+func TestDisksThatCannotBeReadDoNotCountAsLost(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	h.kill("c2")

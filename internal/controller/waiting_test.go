@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func TestBugANewSealKeyEndsNoProof(t *testing.T) {
+func TestANewSealKeyEndsNoProof(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill("c2", "c0")
 	h.must(trust.RotateSealKey(h.Path(node.AuthorityFolder)))
@@ -21,7 +21,7 @@ func TestBugANewSealKeyEndsNoProof(t *testing.T) {
 }
 
 // An edge that missed the revocation may hear no other controller for as long as they wait.
-func TestBugAControllerThatWaitsTellsEdgesOfItsRevocations(t *testing.T) {
+func TestAControllerThatWaitsTellsEdgesOfItsRevocations(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	h.confirmDrainAndRevocation()

@@ -19,7 +19,7 @@ func (h *hall) awaitTrouble(trouble, why string) {
 	})
 }
 
-func TestBugTheStatusShowsAWitnessThatAnotherControllerMisses(t *testing.T) {
+func TestTheStatusShowsAWitnessThatAnotherControllerMisses(t *testing.T) {
 	t.Parallel()
 	h := ownMachines.hall(t, 3, 30)
 	astray := h.CopyVenue()
@@ -28,7 +28,7 @@ func TestBugTheStatusShowsAWitnessThatAnotherControllerMisses(t *testing.T) {
 	h.open().awaitTrouble("witness o1 unwell", "is not reached by c2")
 }
 
-func TestBugTheStatusShowsTwoWitnessesOnOneMachine(t *testing.T) {
+func TestTheStatusShowsTwoWitnessesOnOneMachine(t *testing.T) {
 	t.Parallel()
 	h := ownMachines.hall(t, 3, 30)
 	h.switchOff("o1")

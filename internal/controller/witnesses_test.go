@@ -116,7 +116,7 @@ func TestADrainIsTakenWithAnyOneMachineDown(t *testing.T) {
 
 // One link is drained and another used again while c2 is down. Then c1's server fails for good, and c0's is put back with its origin.
 // Only the encoder's machine still knows of either wish.
-func TestBugARestoredServerLosesNoDrainAndNoUndo(t *testing.T) {
+func TestARestoredServerLosesNoDrainAndNoUndo(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
 	confirmDrain(h, "L2", true)

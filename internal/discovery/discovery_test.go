@@ -336,7 +336,7 @@ func TestAReplayIsListedOnceWithItsAnglesAndItsPicture(t *testing.T) {
 	})
 }
 
-func TestBugAFeedThatIsNotKnownYetIsNotCalledMissing(t *testing.T) {
+func TestAFeedThatIsNotKnownYetIsNotCalledMissing(t *testing.T) {
 	link := mount(&catalogue{})
 	for path, want := range map[string]int{"unheard/0": 503, "unheard/picture": 503, "none/0": 404, "none/picture": 404} {
 		w, mux := httptest.NewRecorder(), http.NewServeMux()
@@ -348,7 +348,7 @@ func TestBugAFeedThatIsNotKnownYetIsNotCalledMissing(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatHearsNoOriginDoesNotBringBackAWithdrawnReplay(t *testing.T) {
+func TestALinkThatHearsNoOriginDoesNotBringBackAWithdrawnReplay(t *testing.T) {
 	links := hosts{"deaf": http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { answer(w, Segments{Stale: true}) })}
 	if _, err := links.client().Segments(t.Context(), "goal"); err != nil {
 		t.Errorf("with no other link: %v", err)

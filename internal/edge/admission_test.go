@@ -306,7 +306,7 @@ func TestAViewerHasOneAllowanceForPlaylists(t *testing.T) {
 	})
 }
 
-func TestBugAnOverloadedLinkBeginsOneHandshakeForEachTick(t *testing.T) {
+func TestAnOverloadedLinkBeginsOneHandshakeForEachTick(t *testing.T) {
 	for overloaded, want := range map[bool]int{false: handshakesPerTick, true: 1} {
 		turns := newHandshakes(1)
 		for range handshakesPerTick {

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-func TestBugAPlayerGetsAllThatWasSentOfASegmentThatIsGivenUp(t *testing.T) {
+func TestAPlayerGetsAllThatWasSentOfASegmentThatIsGivenUp(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func TestBugAPlayerGetsAllThatWasSentOfASegmentThatIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestBugASegmentWaitsForAPlayerThatReadsItLater(t *testing.T) {
+func TestASegmentWaitsForAPlayerThatReadsItLater(t *testing.T) {
 	t.Parallel()
 	l, mux := newOwnLink(benchNode(t), time.Now(), &oneSegment{}), http.NewServeMux()
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) { _ = l.Serve(w, r, 1, wholeSegment) })

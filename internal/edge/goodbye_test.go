@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugOnlyAPhoneThatStopsWatchingSaysGoodbye(t *testing.T) {
+func TestOnlyAPhoneThatStopsWatchingSaysGoodbye(t *testing.T) {
 	t.Parallel()
 	h := newHall(t)
 	reset := func(ws *websocket.Conn) error { return ws.NetConn().(*tls.Conn).NetConn().Close() }
@@ -75,7 +75,7 @@ func TestBugOnlyAPhoneThatStopsWatchingSaysGoodbye(t *testing.T) {
 	}
 }
 
-func TestBugReportsThatAFlapLetsThroughShowNoPathThatWorks(t *testing.T) {
+func TestReportsThatAFlapLetsThroughShowNoPathThatWorks(t *testing.T) {
 	var p parting
 	report := func(stamp, arrival time.Duration) bool {
 		p.take(arrival, &proto.Report{Stamp: stamp, Report: plan.Report{Phase: plan.Playing, Paths: []plan.Path{{State: plan.Up}}}})

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugAStrangerKeepsOutNoPhoneBehindItsRouter(t *testing.T) {
+func TestAStrangerKeepsOutNoPhoneBehindItsRouter(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-7", "is turned away") {
 		return
 	}

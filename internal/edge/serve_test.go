@@ -16,7 +16,7 @@ import (
 // A fan stops watching, pockets the phone and walks out of the hall, so no FIN ever comes. The link must find that out, by
 // writing to the path or by TCP's keep-alives. Otherwise the socket, the viewer and its place in the roster are kept until the
 // link restarts, and a controller takes only so many viewers from one link's roster.
-func TestBugAnIdlePhoneThatHasVanishedIsDropped(t *testing.T) {
+func TestAnIdlePhoneThatHasVanishedIsDropped(t *testing.T) {
 	t.Parallel()
 	h := newHall(t)
 	h.tell(func(time.Duration) { h.node.Venue().Links[0].Public = freeport.Address(t) })

@@ -119,7 +119,7 @@ func eachCrowd(t *testing.T, videoPercent int64, test func(*testing.T, *rush, fu
 	}
 }
 
-func TestBugARushForThePageTakesWhatIsIdle(t *testing.T) {
+func TestARushForThePageTakesWhatIsIdle(t *testing.T) {
 	eachCrowd(t, 50, func(t *testing.T, r *rush, next func(netip.Addr) netip.Addr) {
 		if waits := r.arrive(1500, next); len(waits) != 1500 || slices.Max(waits) > 100*time.Millisecond {
 			t.Errorf("%d fans got the page, the last after %v", len(waits), slices.Max(waits))
@@ -127,7 +127,7 @@ func TestBugARushForThePageTakesWhatIsIdle(t *testing.T) {
 	})
 }
 
-func TestBugARushOnAFullWireGetsTheFloorAndTheRestIsRefusedCleanly(t *testing.T) {
+func TestARushOnAFullWireGetsTheFloorAndTheRestIsRefusedCleanly(t *testing.T) {
 	eachCrowd(t, 100, func(t *testing.T, r *rush, next func(netip.Addr) netip.Addr) {
 		began := time.Now()
 		served := len(r.arrive(1500, next))
@@ -162,7 +162,7 @@ func TestPagesGiveWayAsSoonAsVideoNeedsTheWire(t *testing.T) {
 }
 
 // This is over real sockets, where an address's own allowance would hold pages up and then reset them.
-func TestBugFansBehindOneAddressAllGetThePage(t *testing.T) {
+func TestFansBehindOneAddressAllGetThePage(t *testing.T) {
 	t.Parallel()
 	n := benchNode(t)
 	n.Venue().Links[0].Kbps = rushWire

@@ -39,7 +39,7 @@ func linksRungOf(h *linksHall, id media.ID, seq, index int, body []byte) plan.Ru
 
 // Under the short name a playlist carries on when the encoder restarts (docs/players.md). ffmpeg, and all that is built on it,
 // takes one failed reload of a playlist for the end of the stream.
-func TestBugAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed(t *testing.T) {
+func TestAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed(t *testing.T) {
 	t.Parallel()
 	h := linksOpenHall(t, 1, 0)
 	ticket, restarted := h.ticket(1), h.feed(media.ID{Feed: "main", Take: 2}, 0)
@@ -73,7 +73,7 @@ func TestBugAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed(t *testing.T) {
 
 // With no controller a player whose rung the link picks goes on at the lowest (docs/players.md, promise 4). A low-latency player
 // always has a request open for the part that is being filmed, and one time in ten that is a segment's first.
-func TestBugALedPlayerIsNotLeftHangingWhenThePlanExpires(t *testing.T) {
+func TestALedPlayerIsNotLeftHangingWhenThePlanExpires(t *testing.T) {
 	t.Parallel()
 	h := linksOpenHall(t, 1, 2)
 	id, ticket := media.ID{Feed: "main", Take: 1}, h.ticket(1)
@@ -135,7 +135,7 @@ func linksPlayer(h *linksHall, ticket, playlist string) []string {
 
 // Two players that pick their own rung share a ticket, and begin one segment on two links. Neither link can know whether the other
 // has the same content of it.
-func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
+func TestAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
 	t.Parallel()
 	h := linksOpenHall(t, 2, 2)
 	ticket := h.ticket(1)
@@ -156,7 +156,7 @@ func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
 }
 
 // A player has begun at an honest link, which offers it link 1 as a spare. That one is stolen, and tries what the player would show it.
-func TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink(t *testing.T) {
+func TestWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink(t *testing.T) {
 	t.Parallel()
 	h := linksOpenHall(t, 2, 2)
 	ticket := h.ticket(1)
@@ -173,7 +173,7 @@ func TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink(t *testing.T) {
 
 // Promise 2: pieces are never mixed across rungs. A part that does not follow from the key frame that the player holds decodes
 // as garbage, so a link that cannot be sure must refuse it. Here a fan has the feed open twice, as in two tabs.
-func TestBugALedPlayerGetsAllPartsOfASegmentAtOneRung(t *testing.T) {
+func TestALedPlayerGetsAllPartsOfASegmentAtOneRung(t *testing.T) {
 	t.Parallel()
 	for name, second := range map[string]string{"the second picks its own rung": "ladder.m3u8", "both are led, and the plan expires": "index.m3u8"} {
 		t.Run(name, func(t *testing.T) {

@@ -30,12 +30,12 @@ func (l heldListener) Accept() (net.Conn, error) {
 }
 
 // ffmpeg ends for good if a new connection brings no answer.
-func TestBugAnEdgeThatStopsAnswersAConnectionThatItHasAccepted(t *testing.T) { askAsItStops(t, true) }
+func TestAnEdgeThatStopsAnswersAConnectionThatItHasAccepted(t *testing.T) { askAsItStops(t, true) }
 
-func TestBugAnEdgeThatStopsAnswersAConnectionInTheKernelsQueue(t *testing.T) { askAsItStops(t, false) }
+func TestAnEdgeThatStopsAnswersAConnectionInTheKernelsQueue(t *testing.T) { askAsItStops(t, false) }
 
 // The kernel holds such a listener's connections in their handshakes until their first bytes come, as a distant player's last packet would.
-func TestBugAnEdgeThatStopsFinishesAHandshakeAndRefusesNewOnes(t *testing.T) {
+func TestAnEdgeThatStopsFinishesAHandshakeAndRefusesNewOnes(t *testing.T) {
 	e := newOwnLink(benchNode(t), time.Now(), &oneSegment{heard: time.Now()}).edge
 	listener, err := e.listen("127.0.0.1:0")
 	rig.Must(t, err)

@@ -70,7 +70,7 @@ func (h *linksHall) verdict(ticket string) (verdict string) {
 	return verdict
 }
 
-func TestBugAnEdgeThatStartsHearsASlowControllerBeforeItAdmitsAnybody(t *testing.T) {
+func TestAnEdgeThatStartsHearsASlowControllerBeforeItAdmitsAnybody(t *testing.T) {
 	t.Parallel()
 	h := loneHall(t, nil)
 	h.tellRevocations(time.Second)
@@ -80,7 +80,7 @@ func TestBugAnEdgeThatStartsHearsASlowControllerBeforeItAdmitsAnybody(t *testing
 	}
 }
 
-func TestBugAnEdgeThatCannotReadItsRevocationsAdmitsNobodyUntilItKnowsThem(t *testing.T) {
+func TestAnEdgeThatCannotReadItsRevocationsAdmitsNobodyUntilItKnowsThem(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]savedtest.Fault{"failing": savedtest.Fail, "hung": savedtest.Hang, "damaged": nil} {
 		t.Run(name, func(t *testing.T) {
@@ -107,7 +107,7 @@ func TestBugAnEdgeThatCannotReadItsRevocationsAdmitsNobodyUntilItKnowsThem(t *te
 	}
 }
 
-func TestBugAnEdgeThatStartsJudgesNoTicketBeforeItHasAskedForTheKeys(t *testing.T) {
+func TestAnEdgeThatStartsJudgesNoTicketBeforeItHasAskedForTheKeys(t *testing.T) {
 	t.Parallel()
 	var answered atomic.Bool
 	ticketing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -124,7 +124,7 @@ func TestBugAnEdgeThatStartsJudgesNoTicketBeforeItHasAskedForTheKeys(t *testing.
 	}
 }
 
-func TestBugASilentKeyServerHoldsUpNoTicketOfKestrelsOwn(t *testing.T) {
+func TestASilentKeyServerHoldsUpNoTicketOfKestrelsOwn(t *testing.T) {
 	t.Parallel()
 	var givenUp atomic.Bool
 	ticketing := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -140,7 +140,7 @@ func TestBugASilentKeyServerHoldsUpNoTicketOfKestrelsOwn(t *testing.T) {
 }
 
 // The rest of the segment is filmed 2 s after the revocation.
-func TestBugAStockPlayersAnswerEndsWithItsTicket(t *testing.T) {
+func TestAStockPlayersAnswerEndsWithItsTicket(t *testing.T) {
 	t.Parallel()
 	h := linksOpenHall(t, 1, 0)
 	id := media.ID{Feed: "main", Take: 1}

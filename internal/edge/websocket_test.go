@@ -158,7 +158,7 @@ func TestTheGreetingAloneBringsVideoOrAReason(t *testing.T) {
 	}
 }
 
-func TestBugALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
+func TestALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
 	t.Parallel()
 	h := newHall(t)
 	ticket, _ := h.authority.Ticket("1", time.Hour)

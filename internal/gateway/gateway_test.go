@@ -108,7 +108,7 @@ func TestASegmentIsPassedOnPartByPartUntilItIsFull(t *testing.T) {
 }
 
 // FEED is a short name or a full one (docs/players.md). While an origin is away, kestrel replay confirms only the full name.
-func TestBugTheGatewayFindsAFeedByItsFullName(t *testing.T) {
+func TestTheGatewayFindsAFeedByItsFullName(t *testing.T) {
 	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "goal", Take: 0x3f9a01c2b7e4, Length: 8}}})
 	}))
@@ -121,7 +121,7 @@ func TestBugTheGatewayFindsAFeedByItsFullName(t *testing.T) {
 	}
 }
 
-func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
+func TestTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, err := viewer.Open(viewer.Config{
 			Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*viewer.Part) {},
@@ -157,7 +157,7 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 	})
 }
 
-func TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
+func TestAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
 	g := &Gateway{current: newViewing(1, "goal")}
 	g.current.add(0, []byte("a"))
 	g.current.describe(true, false)
@@ -188,7 +188,7 @@ func TestAPlayerWaitsForATapThatNoLinkHasAnswered(t *testing.T) {
 }
 
 // The replay may have been cut again under its name, which only a new tap finds.
-func TestBugAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay(t *testing.T) {
+func TestAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newViewing(1, "goal")
 		v.describe(true, false)
@@ -203,7 +203,7 @@ func TestBugAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay(t *testing.
 	})
 }
 
-func TestBugALinkThatHearsNoOriginIsBelievedOnlyIfNoOtherAnswers(t *testing.T) {
+func TestALinkThatHearsNoOriginIsBelievedOnlyIfNoOtherAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		links := handlers{
 			"deaf": func(w http.ResponseWriter, _ *http.Request) {
@@ -225,7 +225,7 @@ func TestBugALinkThatHearsNoOriginIsBelievedOnlyIfNoOtherAnswers(t *testing.T) {
 }
 
 // A camera drops again and again, in segments that have been listed.
-func TestBugAListedSegmentKeepsItsDuration(t *testing.T) {
+func TestAListedSegmentKeepsItsDuration(t *testing.T) {
 	v, before := newViewing(1, "main"), ""
 	for _, parts := range []int{2, 10, 10, 7, 1, 5, 10, 10} {
 		v.reach(media.Header{})
@@ -263,7 +263,7 @@ func TestAReplaysShortSegmentEndsWhenTheNextBegins(t *testing.T) {
 }
 
 // A player gives up at a 404.
-func TestBugTheGatewayDeniesOnlyAFeedThatAnEdgeIsSureOf(t *testing.T) {
+func TestTheGatewayDeniesOnlyAFeedThatAnEdgeIsSureOf(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := func(stale bool, forTheFeed int) http.HandlerFunc {
 			return func(w http.ResponseWriter, r *http.Request) {
@@ -288,7 +288,7 @@ func TestBugTheGatewayDeniesOnlyAFeedThatAnEdgeIsSureOf(t *testing.T) {
 	})
 }
 
-func TestBugAnEdgeThatHangsDoesNotHoldUpAnAnswer(t *testing.T) {
+func TestAnEdgeThatHangsDoesNotHoldUpAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := func(delay time.Duration, p discovery.Programme, forTheFeed int) http.HandlerFunc {
 			return func(w http.ResponseWriter, r *http.Request) {

@@ -18,7 +18,7 @@ import (
 )
 
 // The camera's next seq begins between the two starts, but within the same 2 s of the gateway's clock.
-func TestBugAGatewayThatRestartsAtOnceGivesNoNumberTwice(t *testing.T) {
+func TestAGatewayThatRestartsAtOnceGivesNoNumberTwice(t *testing.T) {
 	const shift = 1000
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	keys, take := []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}, media.ID{Feed: "main", Take: 1}
@@ -72,7 +72,7 @@ func firstNumber(t *testing.T, seq int, shift int64) (number int64) {
 }
 
 // Only a build for 32 bits can fail this.
-func TestBugAShiftOfOver31BitsIsPassedOn(t *testing.T) {
+func TestAShiftOfOver31BitsIsPassedOn(t *testing.T) {
 	for _, shift := range []int64{math.MaxInt32, 1 << 33} {
 		if got := firstNumber(t, 100, shift) - firstNumber(t, 100, 0); got != shift {
 			t.Errorf("a shift of %d moves the numbers by %d", shift, got)
@@ -81,7 +81,7 @@ func TestBugAShiftOfOver31BitsIsPassedOn(t *testing.T) {
 }
 
 // A gateway of v0.5.2 counted segments since 1970 by its clock, and kestrel camera counts them since 2026.
-func TestBugAnUpgradedGatewaysNumbersGoOn(t *testing.T) {
+func TestAnUpgradedGatewaysNumbersGoOn(t *testing.T) {
 	filmed := time.Date(2026, time.January, 1, 0, 3, 20, 0, time.UTC)
 	if got, was := firstNumber(t, 100, 0), filmed.Unix()/2; got != was {
 		t.Errorf("the number is %d, and was %d", got, was)

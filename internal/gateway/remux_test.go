@@ -84,7 +84,7 @@ func FuzzRemux(f *testing.F) {
 }
 
 // An origin does not read a header's user data, so it accepts this one. The library would make a list of four billion frames.
-func TestBugTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts(t *testing.T) {
+func TestTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts(t *testing.T) {
 	init, segment := oneFrame(t, 1, 1)
 	data := []byte("\x00\x00\x00\x18udta" + "\x00\x00\x00\x10trun\x00\x00\x00\x00\xff\xff\xff\xfe")
 	size := init[bytes.Index(init, []byte("moov"))-4:]
@@ -98,7 +98,7 @@ func TestBugTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts(t *testing.T) {
 	}
 }
 
-func TestBugAPartWithNoKeyFrameHasTheDecodersParameters(t *testing.T) {
+func TestAPartWithNoKeyFrameHasTheDecodersParameters(t *testing.T) {
 	var r remuxer
 	init, key := oneFrame(t, 0, 7)
 	for index, part := range [][]byte{key, bytes.Replace(key, []byte{0x65, 0x88}, []byte{0x41, 0x9a}, 1)} {
@@ -108,7 +108,7 @@ func TestBugAPartWithNoKeyFrameHasTheDecodersParameters(t *testing.T) {
 	}
 }
 
-func TestBugNoPictureIsShownBeforeItIsDecoded(t *testing.T) {
+func TestNoPictureIsShownBeforeItIsDecoded(t *testing.T) {
 	init, _ := oneFrame(t, 0, 1)
 	var body seekablebuffer.Buffer
 	track := &fmp4.PartTrack{ID: 1}
@@ -132,7 +132,7 @@ func TestBugNoPictureIsShownBeforeItIsDecoded(t *testing.T) {
 	}
 }
 
-func TestBugTheStreamHasSoundWhenItsTakeHas(t *testing.T) {
+func TestTheStreamHasSoundWhenItsTakeHas(t *testing.T) {
 	silent, segment := oneFrame(t, 0, 1)
 	header, err := cmaf.ReadInit(silent)
 	rig.Must(t, err)

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAShortLastSegmentIsWholeOnlyIfItsReplayIsStillThere(t *testing.T) {
+func TestAShortLastSegmentIsWholeOnlyIfItsReplayIsStillThere(t *testing.T) {
 	for _, status := range []int{http.StatusOK, http.StatusGone} {
 		links := handlers{"link": func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "{}", status) }}
 		v, ref, mux := newViewing(1, "goal"), media.Ref{Feed: "goal", Take: 1}, http.NewServeMux()

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
 
-func TestBugEachRequestTakesARadioThatWorks(t *testing.T) {
+func TestEachRequestTakesARadioThatWorks(t *testing.T) {
 	var dead, unserved atomic.Value
 	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch radio, _, _ := strings.Cut(r.RemoteAddr, ":"); radio {
@@ -44,7 +44,7 @@ func TestBugEachRequestTakesARadioThatWorks(t *testing.T) {
 	}
 }
 
-func TestBugAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs(t *testing.T) {
+func TestAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs(t *testing.T) {
 	well := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"ticket": "new"}`) }))
 	defer well.Close()
 	_, port, _ := net.SplitHostPort(well.Listener.Addr().String())
@@ -60,7 +60,7 @@ func TestBugAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs(t *testing.T) {
 	}
 }
 
-func TestBugAnAppDoesNotTryEveryAddressOfALostFamilyFirst(t *testing.T) {
+func TestAnAppDoesNotTryEveryAddressOfALostFamilyFirst(t *testing.T) {
 	if got := otherFamilySecond([]string{"::1", "::2", "::3", "127.0.0.1"}); got[0] != "::1" || got[1] != "127.0.0.1" {
 		t.Errorf("the order is %v", got)
 	}

@@ -64,7 +64,7 @@ func (w watcher) want(when string, number, status int) {
 	}
 }
 
-func TestBugTheGatewayServesNoWithdrawnCamera(t *testing.T) {
+func TestTheGatewayServesNoWithdrawnCamera(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWatcher(t)
 		w.film(1, 100, media.Parts)
@@ -82,7 +82,7 @@ func TestBugTheGatewayServesNoWithdrawnCamera(t *testing.T) {
 	})
 }
 
-func TestBugTheGatewayRemembersThatACameraWasWithdrawn(t *testing.T) {
+func TestTheGatewayRemembersThatACameraWasWithdrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWatcher(t)
 		w.film(1, 100, media.Parts)
@@ -97,7 +97,7 @@ func TestBugTheGatewayRemembersThatACameraWasWithdrawn(t *testing.T) {
 	})
 }
 
-func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway(t *testing.T) {
+func TestAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway(t *testing.T) {
 	for _, c := range []struct {
 		feed        string
 		away, waits time.Duration
@@ -130,7 +130,7 @@ func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway(t *testing.
 	}
 }
 
-func TestBugASecondEncoderPutsTheGatewaysNumbersNoFurther(t *testing.T) {
+func TestASecondEncoderPutsTheGatewaysNumbersNoFurther(t *testing.T) {
 	w := newWatcher(t)
 	w.film(1, 100, 4)
 	for seq := 100; seq < 103; seq++ {

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugAPlaylistStatesTrueDurations(t *testing.T) {
+func TestAPlaylistStatesTrueDurations(t *testing.T) {
 	tags := regexp.MustCompile(`INF:[\d.]+|DISCONTINUITY\n`)
 	for want, m := range map[string]Media{
 		"INF:2.000 INF:0.400 INF:2.000":                 {Count: 3, Filled: []int{10, 2, 10}},
@@ -22,7 +22,7 @@ func TestBugAPlaylistStatesTrueDurations(t *testing.T) {
 	}
 }
 
-func TestBugACamerasShortSegmentAndItsPartsLastAsLongAsItsVideo(t *testing.T) {
+func TestACamerasShortSegmentAndItsPartsLastAsLongAsItsVideo(t *testing.T) {
 	tags := regexp.MustCompile(`(?:INF:|PART:DURATION=)([\d.]+)|GAP`)
 	m := Media{Count: 1, Filled: []int{2}, HoldBack: time.Second}
 	for want, m := range map[string]Media{"PART:DURATION=0.2 PART:DURATION=0.2 INF:0.400": m, "PART:DURATION=0.4 INF:0.400": m.Whole()} {
@@ -32,7 +32,7 @@ func TestBugACamerasShortSegmentAndItsPartsLastAsLongAsItsVideo(t *testing.T) {
 	}
 }
 
-func TestBugEachSegmentWhoseDateDoesNotFollowFromTheLastIsDated(t *testing.T) {
+func TestEachSegmentWhoseDateDoesNotFollowFromTheLastIsDated(t *testing.T) {
 	tags := regexp.MustCompile(`(?m)DATE-TIME:.*|^\d+$`)
 	const noon = media.Instant(12 * time.Hour / time.Millisecond)
 	for want, dates := range map[string]media.Dates{

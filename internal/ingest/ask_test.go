@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugACallThatSavesWaitsForEveryOriginThatItHasReached(t *testing.T) {
+func TestACallThatSavesWaitsForEveryOriginThatItHasReached(t *testing.T) {
 	const slow = 3 * time.Second
 	origins := map[string]func(context.Context) error{
 		"full":    func(context.Context) error { return Refuse(http.StatusInsufficientStorage, "full") },

@@ -12,7 +12,7 @@ import (
 
 // One origin refuses the last part of a seq, and the other has yet to hear of the withdrawal. A camera that was never told would
 // open its new take with the pictures that delay_ms has held back.
-func TestBugAnEncoderHearsOfAWithdrawalThoughTheOtherOriginTookThePart(t *testing.T) {
+func TestAnEncoderHearsOfAWithdrawalThoughTheOtherOriginTookThePart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(&venue.Venue{Origins: []venue.Origin{{Name: "o0"}, {Name: "o1"}}}, nil)
 		defer c.Close()

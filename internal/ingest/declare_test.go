@@ -12,7 +12,7 @@ import (
 )
 
 // An origin refuses a declaration with any field that it does not know, and that of v0.5.0 knows no doubts.
-func TestBugAnOriginThatRefusesACamerasDoubtsStillGetsItsVideo(t *testing.T) {
+func TestAnOriginThatRefusesACamerasDoubtsStillGetsItsVideo(t *testing.T) {
 	var takesDoubts, hasDoubts atomic.Bool
 	origin := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var fields map[string]any

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestBugAReplayIsSavedOnlyWhereAllItsAnglesAre(t *testing.T) {
+func TestAReplayIsSavedOnlyWhereAllItsAnglesAre(t *testing.T) {
 	lead := Status{Name: "goal", FullName: "goal~000000000001", Length: 1, LengthMs: 2000, Saved: true}
 	angle := Status{Name: "goal.net", FullName: "goal.net~000000000002", Length: 1, LengthMs: 2000, Saved: true, AngleOf: lead.FullName}
 	lists := []said[takes]{{"o0", takes{angle, lead}}, {"o1", takes{lead}}}
@@ -18,7 +18,7 @@ func TestBugAReplayIsSavedOnlyWhereAllItsAnglesAre(t *testing.T) {
 	}
 }
 
-func TestBugAnAngleThatIsHeldAloneIsListed(t *testing.T) {
+func TestAnAngleThatIsHeldAloneIsListed(t *testing.T) {
 	const lead, angle = "goal~000000000001", "goal.net~000000000002"
 	for leadHeld, want := range map[bool]int{false: 2, true: 1} {
 		list := takes{{FullName: lead, Length: 1, Held: leadHeld}, {FullName: angle, Length: 1, AngleOf: lead, Held: true}}

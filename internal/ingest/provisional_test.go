@@ -11,7 +11,7 @@ import (
 )
 
 // A cut by marks waits for a date that is 2 s late, and the date never becomes final. The cut must be refused, or name the camera.
-func TestBugACutThatGivesUpOnADateSaysSo(t *testing.T) {
+func TestACutThatGivesUpOnADateSaysSo(t *testing.T) {
 	const t0 = media.Instant(1e12)
 	for name, later := range map[string]func(c Camera, since time.Duration) ([][]Camera, error){
 		"control: the source drops": func(c Camera, _ time.Duration) ([][]Camera, error) {

@@ -19,7 +19,7 @@ func arriving(name string, began time.Time, delay, stops time.Duration) Camera {
 	return c
 }
 
-func TestBugACutWaitsForTheCamerasThatAreOnTheAir(t *testing.T) {
+func TestACutWaitsForTheCamerasThatAreOnTheAir(t *testing.T) {
 	const s, never = time.Second, time.Hour
 	marked := Cut{Feed: "main", From: testNow - 4000, To: testNow}
 	for name, c := range map[string]struct {
@@ -64,7 +64,7 @@ func TestBugACutWaitsForTheCamerasThatAreOnTheAir(t *testing.T) {
 }
 
 // The origins are cut off from each other. Both have the lead, and the first has only the start of net.
-func TestBugACutKeepsTheAnglesOfOriginsThatAreApart(t *testing.T) {
+func TestACutKeepsTheAnglesOfOriginsThatAreApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		onAir := func(name string) Camera { return arriving(name, began, 0, time.Hour) }
@@ -96,7 +96,7 @@ func returning(name string, began time.Time, stops time.Duration) Camera {
 	return c
 }
 
-func TestBugACutWaitsUntilItsFootageIsDatedForGood(t *testing.T) {
+func TestACutWaitsUntilItsFootageIsDatedForGood(t *testing.T) {
 	const s, never, final = time.Second, time.Hour, 5200 * time.Millisecond
 	marked := Cut{Feed: "main", From: testNow - 2900, To: testNow - 900}
 	for name, c := range map[string]struct {
@@ -149,7 +149,7 @@ func TestACutWaitsForNoDateWhileItsStartLeavesTheWindow(t *testing.T) {
 }
 
 // While the cut waits for side, main's encoder finds that it has been dating its pictures too late.
-func TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate(t *testing.T) {
+func TestACutOfTheNewestSegmentsGrowsNoLongerByALaterDate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		cut, _, err := Cut{Feed: "main", Seconds: 4}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
@@ -164,7 +164,7 @@ func TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate(t *testing.T) {
 }
 
 // side's date is 700 ms late, so its angle ends that much before the mark.
-func TestBugACutThatCannotWaitForADateWarnsOfThatCamera(t *testing.T) {
+func TestACutThatCannotWaitForADateWarnsOfThatCamera(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		oldest := testNow - 31_000 // where both windows begin
@@ -177,7 +177,7 @@ func TestBugACutThatCannotWaitForADateWarnsOfThatCamera(t *testing.T) {
 	})
 }
 
-func TestBugACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet(t *testing.T) {
+func TestACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet(t *testing.T) {
 	side := returning("side", time.Now(), 0)
 	side.Dates = media.Dates{{Seq: 99, Filmed: 5000}}
 	if _, _, err := (Cut{Feed: "main", Seconds: 2}).SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) { return [][]Camera{{side}}, nil }); err == nil {
@@ -186,7 +186,7 @@ func TestBugACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet(t *testing.T) 
 }
 
 // The process stands still just after the origins have answered.
-func TestBugACutIsNotSettledOnAnOldAnswer(t *testing.T) {
+func TestACutIsNotSettledOnAnOldAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began, pause := time.Now(), 6*time.Second
 		cut, _, err := Cut{Feed: "main", From: 1, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
@@ -200,7 +200,7 @@ func TestBugACutIsNotSettledOnAnOldAnswer(t *testing.T) {
 	})
 }
 
-func TestBugACutOfFootageThatHasLeftTheWindowIsRefusedAtOnce(t *testing.T) {
+func TestACutOfFootageThatHasLeftTheWindowIsRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		_, _, err := Cut{Feed: "main", From: testNow - 90_000, To: testNow - 80_000}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
@@ -212,7 +212,7 @@ func TestBugACutOfFootageThatHasLeftTheWindowIsRefusedAtOnce(t *testing.T) {
 	})
 }
 
-func TestBugAnOperatorsLastSecondsEndWithTheNewestPicture(t *testing.T) {
+func TestAnOperatorsLastSecondsEndWithTheNewestPicture(t *testing.T) {
 	main := arriving("main", time.Now(), 0, 0)
 	cut, err := Cut{Feed: "main", Seconds: 4, ToNow: true}.Settle([]Camera{main})
 	if err != nil {
@@ -223,7 +223,7 @@ func TestBugAnOperatorsLastSecondsEndWithTheNewestPicture(t *testing.T) {
 	}
 }
 
-func TestBugACutNamesAnAngleThatNoOriginKnows(t *testing.T) {
+func TestACutNamesAnAngleThatNoOriginKnows(t *testing.T) {
 	cameras := []Camera{arriving("main", time.Now(), 0, 0), arriving("side", time.Now(), 0, 0)}
 	cut, err := Cut{Feed: "main", Seconds: 4, Angles: []string{"net", cameras[1].FullName}}.Settle(cameras)
 	if err != nil || !slices.Equal(CamerasOf(cut.Lacks), []string{"net"}) {

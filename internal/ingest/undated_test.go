@@ -58,7 +58,7 @@ func TestACutKeepsFootageThatLosesItsDate(t *testing.T) {
 }
 
 // One of two cameras was undated for a play, and has since returned. Each has footage that the cut may lack.
-func TestBugACutNamesTheAnglesThatItLacksForWantOfDates(t *testing.T) {
+func TestACutNamesTheAnglesThatItLacksForWantOfDates(t *testing.T) {
 	const t0 = media.Instant(1e12)
 	dated := Camera{End: media.PositionOf(8, 0), Dates: media.Dates{{Seq: 0, Filmed: t0}}}
 	dated.Name, dated.FullName, dated.Seqs = "main", "main~000000000001", []int{0, 1, 2, 3, 4, 5, 6, 7}
@@ -87,7 +87,7 @@ func TestBugACutNamesTheAnglesThatItLacksForWantOfDates(t *testing.T) {
 }
 
 // A cut by marks waits for a date that is 2 s late, and the source turns out to be undated. What that date chose is another moment.
-func TestBugMarksKeepNoFootageThatALostDateChose(t *testing.T) {
+func TestMarksKeepNoFootageThatALostDateChose(t *testing.T) {
 	const t0 = media.Instant(1e12)
 	for _, marks := range []Cut{{From: t0 + 3000, To: t0 + 5000}, {From: t0 + 3000}, {To: t0 + 5000, Seconds: 2}} {
 		synctest.Test(t, func(t *testing.T) {

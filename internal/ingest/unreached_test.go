@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugACutIsNotRefusedForGoodIfTheOriginWithItsFootageDiesOnceItIsSettled(t *testing.T) {
+func TestACutIsNotRefusedForGoodIfTheOriginWithItsFootageDiesOnceItIsSettled(t *testing.T) {
 	const filmed = media.Instant(1e12)
 	var dead atomic.Bool
 	origin := func(cameras ...Camera) *httptest.Server {

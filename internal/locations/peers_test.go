@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
 )
 
-func TestBugAnEdgeCatchesUpInAnswersOfBoundedSize(t *testing.T) {
+func TestAnEdgeCatchesUpInAnswersOfBoundedSize(t *testing.T) {
 	const stations = mostChanges + 3*locator.PageSize
 	s, now := NewServer(nil), time.Now()
 	for i := range stations {
@@ -46,7 +46,7 @@ func caughtUpWith(t *testing.T, s *Server) *Server {
 	return other
 }
 
-func TestBugAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
+func TestAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
 	s, now, address := NewServer(nil), time.Now(), netip.MustParseAddr("10.0.0.0")
 	for range mostChanges + 3*locator.PageSize {
 		address = address.Next()
@@ -57,7 +57,7 @@ func TestBugAnEdgeDoesNotPauseBetweenTheAnswersOfOneCatchUp(t *testing.T) {
 	}
 }
 
-func TestBugANewPlaceDoesNotWaitBehindAStadiumsOlderOnes(t *testing.T) {
+func TestANewPlaceDoesNotWaitBehindAStadiumsOlderOnes(t *testing.T) {
 	s, other, address := NewServer(nil), NewServer(nil), netip.MustParseAddr("10.0.0.0")
 	place := func(count int) {
 		for range count {
@@ -83,7 +83,7 @@ func TestBugANewPlaceDoesNotWaitBehindAStadiumsOlderOnes(t *testing.T) {
 	}
 }
 
-func TestBugNoDateKeepsAnEdgeFromPassingPlacesOn(t *testing.T) {
+func TestNoDateKeepsAnEdgeFromPassingPlacesOn(t *testing.T) {
 	for _, since := range []string{"2020-01-01T00:00:00+24:00", "0000-01-01T00:00:00+01:00"} {
 		var odd Station
 		if err := json.Unmarshal([]byte(`{"address": "10.0.0.1", "mac": "020000000001", "since": "`+since+`"}`), &odd); err != nil {

@@ -23,7 +23,7 @@ func unstarted(t *testing.T) *node.Node {
 	return n
 }
 
-func TestBugASessionThatGoesOnOutlastsOneThatHasEnded(t *testing.T) {
+func TestASessionThatGoesOnOutlastsOneThatHasEnded(t *testing.T) {
 	const other = "02:00:00:00:03:00"
 	address := netip.MustParseAddr("192.0.2.1")
 	for name, before := range map[string][]event{
@@ -42,7 +42,7 @@ func TestBugASessionThatGoesOnOutlastsOneThatHasEnded(t *testing.T) {
 	}
 }
 
-func TestBugALeaseHidesNoPlaceThatWasGivenByAddress(t *testing.T) {
+func TestALeaseHidesNoPlaceThatWasGivenByAddress(t *testing.T) {
 	s := newLocator(unstarted(t)).source("own")
 	s.tell(locations.Station{Address: "192.0.2.1", Radio: "L1", Since: time.Now().Add(-time.Second)})
 	s.tell(locations.Station{Address: "192.0.2.1", MAC: phone, Since: time.Now()})
@@ -52,7 +52,7 @@ func TestBugALeaseHidesNoPlaceThatWasGivenByAddress(t *testing.T) {
 }
 
 // One lease is for a week, and one for half an hour. Another table follows the changes of the locator's, as edges follow each other's.
-func TestBugALeaseIsKnownForAsLongAsItStands(t *testing.T) {
+func TestALeaseIsKnownForAsLongAsItStands(t *testing.T) {
 	n := unstarted(t)
 	synctest.Test(t, func(t *testing.T) {
 		now := time.Now().Unix()

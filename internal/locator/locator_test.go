@@ -121,7 +121,7 @@ func TestEachAssociationOfASessionKeepsOneDate(t *testing.T) {
 }
 
 // Each packet goes to one of two locators, neither of which knows what the other has heard.
-func TestBugARoamCountsWhicheverLocatorHearsOfIt(t *testing.T) {
+func TestARoamCountsWhicheverLocatorHearsOfIt(t *testing.T) {
 	both, edge, phone := [2]sessions{{}, {}}, core.New(), netip.MustParseAddr("10.0.0.1")
 	for i, c := range []struct{ locator, radio int }{{0, 0}, {1, 1}, {0, 0}, {1, 1}, {1, 2}} {
 		e := event{status: interim, session: "s", radio: fmt.Sprint(c.radio), at: time.Unix(int64(100+10*i), 0), age: time.Duration(10*i+c.locator) * time.Second}
@@ -233,7 +233,7 @@ func TestHostapdPlacesAPhoneByEventsAndByLists(t *testing.T) {
 	edge.Await("10.0.0.1", "L0")
 }
 
-func TestBugAPacketIsDatedByItsArrivalAndNotByItsReading(t *testing.T) {
+func TestAPacketIsDatedByItsArrivalAndNotByItsReading(t *testing.T) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	rig.Must(t, err)
 	defer conn.Close()
@@ -249,7 +249,7 @@ func TestBugAPacketIsDatedByItsArrivalAndNotByItsReading(t *testing.T) {
 }
 
 // The table's lock stands for a pause: the second event waits in the socket until that is over.
-func TestBugAnEventOfHostapdIsDatedByItsArrival(t *testing.T) {
+func TestAnEventOfHostapdIsDatedByItsArrival(t *testing.T) {
 	for network, address := range map[string]string{"udp": "127.0.0.1:0", "unixgram": filepath.Join(t.TempDir(), "0")} {
 		h, l := newHostapd(t, network, address, "02:00:00:00:00:00", ""), newLocator(unstarted(t))
 		if h.station.Store(time.Now().Add(-time.Hour)); network == "udp" {

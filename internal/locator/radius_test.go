@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-func TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID(t *testing.T) {
+func TestTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID(t *testing.T) {
 	at := func(second int64, status rfc2866.AcctStatusType, radio string, age time.Duration) event {
 		return event{status: status, session: "one", radio: radio, at: time.Unix(second, 0), age: age * time.Second}
 	}
@@ -48,7 +48,7 @@ func TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID(t *testing.T) {
 	}
 }
 
-func TestBugThePlaceThatBeganLastStandsWhetherByAddressOrByMAC(t *testing.T) {
+func TestThePlaceThatBeganLastStandsWhetherByAddressOrByMAC(t *testing.T) {
 	ago := func(seconds time.Duration) time.Time { return time.Now().Add(-seconds * time.Second) }
 	const address = "192.0.2.1"
 	for name, news := range map[string][]locations.Station{
@@ -68,7 +68,7 @@ func TestBugThePlaceThatBeganLastStandsWhetherByAddressOrByMAC(t *testing.T) {
 }
 
 // The access point's socket is connected to another address than the machine's first, and so hears only that.
-func TestBugAccountingIsAnsweredFromItsAddressOnceAnEdgeHasTheNews(t *testing.T) {
+func TestAccountingIsAnsweredFromItsAddressOnceAnEdgeHasTheNews(t *testing.T) {
 	port, address := netip.MustParseAddrPort(freeport.Address(t)).Port(), netip.MustParseAddr("10.0.0.1")
 	r := rig.NewWiFi(t, venue.Locator{RadiusPort: int(port)})
 	secret, err := os.ReadFile(filepath.Join(r.Dir(node.LocatorFolder), node.RadiusSecretFile))
@@ -94,7 +94,7 @@ func TestBugAccountingIsAnsweredFromItsAddressOnceAnEdgeHasTheNews(t *testing.T)
 	}
 }
 
-func TestBugAFileThatCannotBeReadIsTriedAgainAndNotOverwritten(t *testing.T) {
+func TestAFileThatCannotBeReadIsTriedAgainAndNotOverwritten(t *testing.T) {
 	n := unstarted(t)
 	synctest.Test(t, func(t *testing.T) {
 		l := newLocator(n)
@@ -116,7 +116,7 @@ func TestBugAFileThatCannotBeReadIsTriedAgainAndNotOverwritten(t *testing.T) {
 	})
 }
 
-func TestBugANewAliasIsNoRoam(t *testing.T) {
+func TestANewAliasIsNoRoam(t *testing.T) {
 	if name := newLocator(unstarted(t)).source("radius").radioAmong(radioNames("02-00-00-00-0D-01:fans", "ap")); name != "02-00-00-00-0D-01" {
 		t.Errorf("an unlisted radio goes by %q, which its alias will not match", name)
 	}

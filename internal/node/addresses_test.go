@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugAReloadGoesByWhereTheNodeReallyListens(t *testing.T) {
+func TestAReloadGoesByWhereTheNodeReallyListens(t *testing.T) {
 	out, v := t.TempDir(), hall(1)
 	mustInit(t, v, out)
 	n, address, opened := mustOpen(t, out, "L0"), "an interface", []string{}

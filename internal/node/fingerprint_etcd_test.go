@@ -2,7 +2,7 @@ package node
 
 import "testing"
 
-func TestBugANewPrefixInAnOutsideEtcdStopsTheWholeVenue(t *testing.T) {
+func TestANewPrefixInAnOutsideEtcdStopsTheWholeVenue(t *testing.T) {
 	for want, endpoints := range map[string][]string{"stop all": {"http://127.0.0.1:1"}, "restart": nil} {
 		out, v := t.TempDir(), hall(1)
 		v.Etcd.Endpoints = endpoints

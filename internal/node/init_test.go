@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugABackupOfTheAuthorityHasTheRadiusSecret(t *testing.T) {
+func TestABackupOfTheAuthorityHasTheRadiusSecret(t *testing.T) {
 	v, err := venue.Parse([]byte(`
 controllers: [{name: c0, address: "c0:1"}]
 origins: [{name: o0, address: "o0:1"}]

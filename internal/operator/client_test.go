@@ -19,7 +19,7 @@ import (
 )
 
 // The first two controllers say nothing. The caller gives up before each could have had its 3 s in turn.
-func TestBugSilentControllersDoNotHoldUpTheStatus(t *testing.T) {
+func TestSilentControllersDoNotHoldUpTheStatus(t *testing.T) {
 	var last net.Listener
 	r := rig.New(t, 1, func(v *venue.Venue) {
 		v.Controllers = nil

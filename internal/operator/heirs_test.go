@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugANewOriginThatNobodyUsesYetHoldsUpNoOther(t *testing.T) {
+func TestANewOriginThatNobodyUsesYetHoldsUpNoOther(t *testing.T) {
 	v := &venue.Venue{Origins: []venue.Origin{{Name: "o0"}, {Name: "o1"}, {Name: "o2"}}}
 	misses := func(heir, contact string) Doubt {
 		return Doubt{Nodes: []string{heir, contact}, OfHeir: true, Why: heir + " does not hear " + contact}

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugALongerReportOfAnOlderEventIsNotPreferred(t *testing.T) {
+func TestALongerReportOfAnOlderEventIsNotPreferred(t *testing.T) {
 	report := func(started int64, minutes float64) audience.Report {
 		return audience.Report{Event: media.Event{Started: time.Unix(started, 0)}, All: audience.Row{Minutes: minutes}}
 	}

@@ -2,7 +2,7 @@ package operator
 
 import "testing"
 
-func TestBugOriginsThatAreOnlySavingAreNoTrouble(t *testing.T) {
+func TestOriginsThatAreOnlySavingAreNoTrouble(t *testing.T) {
 	var v Verdict
 	saving := Origin{Unready: "saving goal", Saving: true}
 	if v.judgeOrigins([]Origin{saving, saving}); len(v.Troubles) > 0 {

@@ -123,7 +123,7 @@ func TestCanStopLeavesEnoughWitnesses(t *testing.T) {
 	}
 }
 
-func TestBugAnEdgeThatHasLeftTheVenueNeedNotTakeOver(t *testing.T) {
+func TestAnEdgeThatHasLeftTheVenueNeedNotTakeOver(t *testing.T) {
 	v, status := inService(3)
 	v.Edges, v.Links = []venue.Edge{{Name: "e0"}, {Name: "e1"}}, nil
 	for _, name := range []string{"e0", "e1", "removed"} {
@@ -140,7 +140,7 @@ func TestBugAnEdgeThatHasLeftTheVenueNeedNotTakeOver(t *testing.T) {
 	}
 }
 
-func TestBugCanStopCountsAWitnessWithTwoNamesOnce(t *testing.T) {
+func TestCanStopCountsAWitnessWithTwoNamesOnce(t *testing.T) {
 	v, s := inService(3)
 	for twin, refused := range map[string]bool{"": false, "c0": true} {
 		s.Witnesses = []Witness{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}, {Name: "o0", Twin: twin}, {Name: "o1"}, {Name: "o2"}}

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugALaterPlayIsNoRepeatOfACutThatWasAnswered(t *testing.T) {
+func TestALaterPlayIsNoRepeatOfACutThatWasAnswered(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	play := func(o string, seq int) string {

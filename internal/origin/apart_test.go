@@ -70,7 +70,7 @@ func wantReplays(t *testing.T, r *rig.Rig, want ...string) {
 	}
 }
 
-func TestBugALateOriginKeepsItsOwnReplayOfAWithdrawnName(t *testing.T) {
+func TestALateOriginKeepsItsOwnReplayOfAWithdrawnName(t *testing.T) {
 	t.Parallel()
 	r := startApart(t, ingest.Feed{Name: firstGoal, Length: 1}, ingest.Feed{Name: secondGoal, Length: 1})
 	if w := withdrawBesideALateOrigin(t, r, "goal"); !slices.Equal(w.FullNames, []string{firstGoal}) || !strings.Contains(w.Doubt, secondGoal) {
@@ -79,7 +79,7 @@ func TestBugALateOriginKeepsItsOwnReplayOfAWithdrawnName(t *testing.T) {
 	wantReplays(t, r, secondGoal)
 }
 
-func TestBugARepeatedWithdrawalDoesNotMoveOnToAnotherReplay(t *testing.T) {
+func TestARepeatedWithdrawalDoesNotMoveOnToAnotherReplay(t *testing.T) {
 	t.Parallel()
 	r := startApart(t, ingest.Feed{Name: firstGoal, Length: 1}, ingest.Feed{Name: secondGoal, Length: 1})
 	withdraw(t, r.Client(node.OperatorFolder, "o0"), "goal")
@@ -88,7 +88,7 @@ func TestBugARepeatedWithdrawalDoesNotMoveOnToAnotherReplay(t *testing.T) {
 	wantReplays(t, r, secondGoal)
 }
 
-func TestBugACamerasWithdrawalLeavesALateOriginsReplayOfThatName(t *testing.T) {
+func TestACamerasWithdrawalLeavesALateOriginsReplayOfThatName(t *testing.T) {
 	t.Parallel()
 	r := startApart(t, ingest.Feed{Name: firstGoal}, ingest.Feed{Name: secondGoal, Length: 1})
 	withdrawBesideALateOrigin(t, r, "goal")
@@ -129,7 +129,7 @@ func TestALateOriginWithdrawsItsTakeOfTheSameCut(t *testing.T) {
 	wantRefusal(t, err, http.StatusNotFound, "nothing was withdrawn")
 }
 
-func TestBugANameOfTwoReplaysIsNeitherListedNorEdited(t *testing.T) {
+func TestANameOfTwoReplaysIsNeitherListedNorEdited(t *testing.T) {
 	t.Parallel()
 	operator := startApart(t, ingest.Feed{Name: firstGoal, Length: 1}, ingest.Feed{Name: secondGoal, Length: 1}).Client(node.OperatorFolder)
 	replays, err := operator.Replays(t.Context())

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugOriginsThatHaveLostTheEventGetItBackFromAnEdge(t *testing.T) {
+func TestOriginsThatHaveLostTheEventGetItBackFromAnEdge(t *testing.T) {
 	t.Parallel()
 	r, _ := withASponsorAndAnEvent(t)
 	r.Start("o0", origin.Run)
@@ -26,7 +26,7 @@ func TestBugOriginsThatHaveLostTheEventGetItBackFromAnEdge(t *testing.T) {
 	waitFor(t, "the event is back", func() bool { event, _ := operator.Event(t.Context()); return event.Title == "Final" })
 }
 
-func TestBugAReplayPlaysAfterTheLadderHasGainedOrLostARung(t *testing.T) {
+func TestAReplayPlaysAfterTheLadderHasGainedOrLostARung(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 2, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -50,7 +50,7 @@ func TestBugAReplayPlaysAfterTheLadderHasGainedOrLostARung(t *testing.T) {
 	}
 }
 
-func TestBugACutSaysThatItLacksACameraOfWhichNoOriginHasATake(t *testing.T) {
+func TestACutSaysThatItLacksACameraOfWhichNoOriginHasATake(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { oneOrigin(v); v.Feeds = []venue.Feed{{Name: "main"}, {Name: "net"}} })
 	r.Start("o0", origin.Run)

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAnOriginThatReturnsAloneDoesNotAnswerForTheVenue(t *testing.T) {
+func TestAnOriginThatReturnsAloneDoesNotAnswerForTheVenue(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	o0, _ := r.StartOrigins()

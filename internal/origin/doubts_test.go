@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAReplayHasTheDoubtsAndCorrectionsOfItsFootage(t *testing.T) {
+func TestAReplayHasTheDoubtsAndCorrectionsOfItsFootage(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)

@@ -87,7 +87,7 @@ func originsPlays(t *testing.T, l rig.Link, name string, seq int) func() error {
 }
 
 // After an error ext4 turns read-only, as Debian sets it up. Every file can still be read, and every write and sync fails.
-func TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly(t *testing.T) {
+func TestSavedReplaysPlayFromADiskThatHasTurnedReadOnly(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -104,7 +104,7 @@ func TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly(t *testing.T) {
 
 // journal/origin-what-is-saved.md: "A file that cannot be read is never deleted. It is tried again every second, and replaced by the
 // other origin's copy if there is one."
-func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
+func TestAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	_, o1 := r.StartOrigins()
@@ -135,7 +135,7 @@ func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 }
 
 // journal/origin-what-is-saved.md: "A full or hung disk confirms nothing and stops nothing. The newest replays play from memory."
-func TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing.T) {
+func TestWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing.T) {
 	const cameras, seqs = 6, 4
 	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.Ladder = venue.Default().Ladder })
 	var hung sync.RWMutex
@@ -166,7 +166,7 @@ func TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing
 }
 
 // The same promise. Fans of one link have asked for many segments that are only on the disk.
-func TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo(t *testing.T) {
+func TestFetchesThatWaitForAHungDiskHoldUpNoLiveVideo(t *testing.T) {
 	t.Parallel()
 	const replays, length = 2, 180
 	r := rig.New(t, 1, oneOrigin)
@@ -200,7 +200,7 @@ func TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo(t *testing.T) {
 	}
 }
 
-func TestBugAnOriginThatCanSaveNothingSaysSoBeforeACutHasFailed(t *testing.T) {
+func TestAnOriginThatCanSaveNothingSaysSoBeforeACutHasFailed(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, oneOrigin)
 	var full atomic.Bool
@@ -216,7 +216,7 @@ func TestBugAnOriginThatCanSaveNothingSaysSoBeforeACutHasFailed(t *testing.T) {
 	rig.Eventually(t, o0.Ready)
 }
 
-func TestBugAnOriginCarriesLiveVideoThoughReadingItsVotesHangs(t *testing.T) {
+func TestAnOriginCarriesLiveVideoThoughReadingItsVotesHangs(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	data := filepath.Join(r.Dir("o0"), node.DataFolder)

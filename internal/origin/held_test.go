@@ -13,7 +13,7 @@ import (
 )
 
 // Each request is made of one origin while the other is down, and the second time the camera has filmed more.
-func TestBugARepeatOfAnyKindIsListedOnceAndStaysWithdrawn(t *testing.T) {
+func TestARepeatOfAnyKindIsListedOnceAndStaysWithdrawn(t *testing.T) {
 	for name, request := range map[string]func(now media.Instant) ingest.Cut{
 		"with a key":  func(media.Instant) ingest.Cut { return ingest.Cut{Seconds: 4, Key: "press-1"} },
 		"with no key": func(media.Instant) ingest.Cut { return ingest.Cut{Seconds: 4} },
@@ -62,7 +62,7 @@ func TestBugARepeatOfAnyKindIsListedOnceAndStaysWithdrawn(t *testing.T) {
 	}
 }
 
-func TestBugNoListHasAReplayThatAnOriginWhichAnswersHasWithdrawn(t *testing.T) {
+func TestNoListHasAReplayThatAnOriginWhichAnswersHasWithdrawn(t *testing.T) {
 	t.Parallel()
 	r := startApart(t, ingest.Feed{Name: firstGoal, Length: 1}, ingest.Feed{Name: firstGoal, Length: 1})
 	withdraw(t, r.Client(node.OperatorFolder, "o1"), "goal")
@@ -80,7 +80,7 @@ func TestBugNoListHasAReplayThatAnOriginWhichAnswersHasWithdrawn(t *testing.T) {
 	}
 }
 
-func TestBugACutDoesNotBlameACameraForVideoThatAnUnheardOriginMayHave(t *testing.T) {
+func TestACutDoesNotBlameACameraForVideoThatAnUnheardOriginMayHave(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt(t *testing.T) {
+func TestAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	upload := func(to ...string) error {
@@ -43,7 +43,7 @@ func TestBugAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt(t
 	waitForSaved(t, r, "o1", "goal")
 }
 
-func TestBugAReplayOfAnotherLadderOutlastsBothDisks(t *testing.T) {
+func TestAReplayOfAnotherLadderOutlastsBothDisks(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	ladder := r.Venue.Ladder
@@ -65,7 +65,7 @@ func TestBugAReplayOfAnotherLadderOutlastsBothDisks(t *testing.T) {
 	waitForSeqs(t, r, "o1", "goal", 0)
 }
 
-func TestBugNodesWithDifferentLaddersRefuseEachOtherAndSayWhy(t *testing.T) {
+func TestNodesWithDifferentLaddersRefuseEachOtherAndSayWhy(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	o0, _ := r.StartOrigins()

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugEveryEdgeIsToldOneNumberingThroughRestartsOfAllOrigins(t *testing.T) {
+func TestEveryEdgeIsToldOneNumberingThroughRestartsOfAllOrigins(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 2, nil)
 	r.StartOrigins()
@@ -41,7 +41,7 @@ func TestBugEveryEdgeIsToldOneNumberingThroughRestartsOfAllOrigins(t *testing.T)
 	})
 }
 
-func TestBugEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk(t *testing.T) {
+func TestEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)

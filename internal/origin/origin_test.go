@@ -295,7 +295,7 @@ func TestAnOriginThatWakesLateCutsTheSameReplay(t *testing.T) {
 }
 
 // docs/operating.md lets a venue change its ladder, and warns only that older replays may no longer play.
-func TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
+func TestReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.MaxReplays = 1 })
 	upload := func(name string) error {
@@ -325,7 +325,7 @@ func TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
 }
 
 // journal/promise-list.md: "An origin keeps within window_mb". It takes segments of up to three times their nominal size.
-func TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge(t *testing.T) {
+func TestTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.WindowMB = 2 })
 	r.Start("o0", origin.Run)

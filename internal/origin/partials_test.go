@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugAnEncoderIsToldOfRungsThatWereDropped(t *testing.T) {
+func TestAnEncoderIsToldOfRungsThatWereDropped(t *testing.T) {
 	var ps partials
 	now := time.Now()
 	add := func(rung plan.Rung) ([]*media.Segment, error) {

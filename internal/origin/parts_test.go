@@ -180,7 +180,7 @@ func TestBadPartsAreRefusedAndTheFeedGoesOn(t *testing.T) {
 
 // Promise 2. An encoder has broken its rule: it restarted, kept its take, and filmed a seq again, for the origin that had
 // missed the first attempt. Whatever a link then gives its phones, it must not be a segment that no origin has ever had.
-func TestBugALinkNeverJoinsThePartsOfTwoContents(t *testing.T) {
+func TestALinkNeverJoinsThePartsOfTwoContents(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()

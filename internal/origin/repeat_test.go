@@ -20,7 +20,7 @@ import (
 
 var goalByMarks = ingest.Cut{Name: "goal", Feed: "main", From: kickOff - 1000, To: kickOff + 4900}
 
-func TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone(t *testing.T) {
+func TestARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -63,7 +63,7 @@ func (d videoDisk) Create(path string) (replaystore.File, error) {
 }
 
 // The origin restarts with only the replay's name on its disk. By then the camera has filmed more of the marks.
-func TestBugARepeatFinishesTheCutThatWasBegun(t *testing.T) {
+func TestARepeatFinishesTheCutThatWasBegun(t *testing.T) {
 	t.Parallel()
 	r, request := rig.New(t, 1, oneOrigin), ingest.Cut{Name: "goal", Feed: "main", From: kickOff, Key: "one press"}
 	r.Start("o0", origin.On(videoDisk{before: func() error { return syscall.EIO }}))
@@ -83,7 +83,7 @@ func TestBugARepeatFinishesTheCutThatWasBegun(t *testing.T) {
 }
 
 // One origin lacks the footage, and the caller gives up while the other is saving it.
-func TestBugACutThatMayHaveBeenMadeIsNotCalledRefused(t *testing.T) {
+func TestACutThatMayHaveBeenMadeIsNotCalledRefused(t *testing.T) {
 	t.Parallel()
 	r, hung := rig.New(t, 0, nil), make(chan struct{})
 	defer close(hung)
@@ -108,7 +108,7 @@ func TestBugACutThatMayHaveBeenMadeIsNotCalledRefused(t *testing.T) {
 }
 
 // The origin that made the replay dies unheard. The other has less of the play, so the repeat is another take.
-func TestBugACutThatOriginsMadeApartIsShownOnceAndWithdrawnOnce(t *testing.T) {
+func TestACutThatOriginsMadeApartIsShownOnceAndWithdrawnOnce(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	var names []string

@@ -18,7 +18,7 @@ import (
 )
 
 // A full venue loses both disks. One origin goes on alone, and is then given the backup by the manual's own command.
-func TestBugARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
+func TestARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { v.MaxReplays = 4 })
 	o0, o1 := r.StartOrigins()
@@ -67,7 +67,7 @@ func TestBugARestoreKeepsTheReplaysThatWereMadeSince(t *testing.T) {
 }
 
 // Each origin has settled a "goal" of its own, and has yet to hear of the other's. The operator reaches both.
-func TestBugAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing.T) {
+func TestAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing.T) {
 	r := rig.New(t, 0, nil)
 	both := r.Venue.Origins
 	for i, o := range both {
@@ -83,7 +83,7 @@ func TestBugAShortNameWithdrawsOneReplayAtMostWhileTheOriginsAreApart(t *testing
 	wantRefusal(t, err, http.StatusConflict, "stands for both")
 }
 
-func TestBugOriginsRefuseAClipThatWouldPushOutMostReplays(t *testing.T) {
+func TestOriginsRefuseAClipThatWouldPushOutMostReplays(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { v.ReplaysMB = 4 })
 	_, o1 := r.StartOrigins()

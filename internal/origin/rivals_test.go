@@ -11,7 +11,7 @@ import (
 )
 
 // The operator means the replay of the origin that is away.
-func TestBugAShortNameDeletesNothingWhileItMayMeanAnAbsentOriginsReplay(t *testing.T) {
+func TestAShortNameDeletesNothingWhileItMayMeanAnAbsentOriginsReplay(t *testing.T) {
 	t.Parallel()
 	const meant, other = "goal~000000000001", "goal~000000000002"
 	r := rig.New(t, 1, nil)

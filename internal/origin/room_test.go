@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAnUploadIsHeldToItsRoomInRealBytes(t *testing.T) {
+func TestAnUploadIsHeldToItsRoomInRealBytes(t *testing.T) {
 	for _, whenWhole := range []bool{true, false} {
 		t.Run(fmt.Sprint("when_whole=", whenWhole), func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +40,7 @@ func TestBugAnUploadIsHeldToItsRoomInRealBytes(t *testing.T) {
 	}
 }
 
-func TestBugLightReplaysLeaveTheirRoomFree(t *testing.T) {
+func TestLightReplaysLeaveTheirRoomFree(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { oneOrigin(v); v.ReplaysMB = 4 })
 	r.Start("o0", origin.Run)
@@ -51,7 +51,7 @@ func TestBugLightReplaysLeaveTheirRoomFree(t *testing.T) {
 	rig.Must(t, c.Declare(t.Context(), ingest.Feed{Name: "film", Length: length, WhenWhole: true}))
 }
 
-func TestBugAnUploadMayLeapOverAnHourAhead(t *testing.T) {
+func TestAnUploadMayLeapOverAnHourAhead(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -61,7 +61,7 @@ func TestBugAnUploadMayLeapOverAnHourAhead(t *testing.T) {
 	}
 }
 
-func TestBugARefusedPartDoesNotShortenAnUpload(t *testing.T) {
+func TestARefusedPartDoesNotShortenAnUpload(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, oneOrigin)
 	r.Start("o0", origin.Run)

@@ -17,7 +17,7 @@ import (
 )
 
 // The first encoder's seq 11 is lost, and it dies four parts into seq 13. The second begins 9 s after kickOff.
-func TestBugAReplayHasItsFootageFromBeforeAHoleAndARestart(t *testing.T) {
+func TestAReplayHasItsFootageFromBeforeAHoleAndARestart(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -76,7 +76,7 @@ func atEveryRung(r *rig.Rig, bytes []byte) [][]byte {
 }
 
 // The encoder has gone, and the only origin that is left has its doubts from the other.
-func TestBugACutSaysWhichOfItsFootageIsDoubted(t *testing.T) {
+func TestACutSaysWhichOfItsFootageIsDoubted(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -96,7 +96,7 @@ func TestBugACutSaysWhichOfItsFootageIsDoubted(t *testing.T) {
 	}
 }
 
-func TestBugAnEncodersLastPartsOutlastRestartsOfBothOriginsInTurn(t *testing.T) {
+func TestAnEncodersLastPartsOutlastRestartsOfBothOriginsInTurn(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.StartOrigins()

@@ -32,7 +32,7 @@ func (c pausingConn) Write(record []byte) (int, error) {
 	return c.Conn.Write(record)
 }
 
-func TestBugAnAngleOutlastsAPauseAfterItsCutWasSettled(t *testing.T) {
+func TestAnAngleOutlastsAPauseAfterItsCutWasSettled(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, func(v *venue.Venue) { oneOrigin(v); v.WindowSeconds = 8 })
 	r.Start("o0", origin.Run)
@@ -60,7 +60,7 @@ func TestBugAnAngleOutlastsAPauseAfterItsCutWasSettled(t *testing.T) {
 	}
 }
 
-func TestBugACutThatReachesNoOriginIsSoonLeftToAnotherController(t *testing.T) {
+func TestACutThatReachesNoOriginIsSoonLeftToAnotherController(t *testing.T) {
 	t.Parallel()
 	controller := rig.New(t, 0, nil).Client(node.OperatorFolder)
 	controller.GiveUpUnreached()

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugANewTakeMayBringTheStampOfAWithdrawnOne(t *testing.T) {
+func TestANewTakeMayBringTheStampOfAWithdrawnOne(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, oneOrigin)
 	r.Start("o0", origin.Run)

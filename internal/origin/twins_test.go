@@ -25,7 +25,7 @@ func cutAlone(t *testing.T, r *rig.Rig, o string, first int) (name string) {
 	return replay.Name
 }
 
-func TestBugAWithdrawalReachesATakeOfTheSameCutThatIsHeardOfLater(t *testing.T) {
+func TestAWithdrawalReachesATakeOfTheSameCutThatIsHeardOfLater(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -40,7 +40,7 @@ func TestBugAWithdrawalReachesATakeOfTheSameCutThatIsHeardOfLater(t *testing.T) 
 	wantReplays(t, r)
 }
 
-func TestBugOperatorsAreListedTheTakesOfOneCutAsOneReplay(t *testing.T) {
+func TestOperatorsAreListedTheTakesOfOneCutAsOneReplay(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -67,7 +67,7 @@ func pressAlone(t *testing.T, r *rig.Rig, o string, seq int) (name string) {
 	return replay.Name
 }
 
-func TestBugAWithdrawalReachesAFirstTryWhoseFootageTheRepeatLacks(t *testing.T) {
+func TestAWithdrawalReachesAFirstTryWhoseFootageTheRepeatLacks(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -94,7 +94,7 @@ func waitUntilHeld(t *testing.T, r *rig.Rig, name string) {
 	}
 }
 
-func TestBugAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) {
+func TestAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -110,7 +110,7 @@ func TestBugAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) 
 	wantReplays(t, r, tonight)
 }
 
-func TestBugUnsettledReplaysOfOneRequestAndTwoPlaysAreWithdrawnApart(t *testing.T) {
+func TestUnsettledReplaysOfOneRequestAndTwoPlaysAreWithdrawnApart(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -130,7 +130,7 @@ func TestBugUnsettledReplaysOfOneRequestAndTwoPlaysAreWithdrawnApart(t *testing.
 }
 
 // Both were settled, as they are if a button sends the same request before and after every disk is lost.
-func TestBugSettledReplaysOfOneRequestAreNotOneCut(t *testing.T) {
+func TestSettledReplaysOfOneRequestAreNotOneCut(t *testing.T) {
 	t.Parallel()
 	r := startApart(t)
 	old, tonight := cutAlone(t, r, "o0", 0), cutAlone(t, r, "o1", 1)
@@ -149,7 +149,7 @@ func TestBugSettledReplaysOfOneRequestAreNotOneCut(t *testing.T) {
 	wantReplays(t, r, tonight)
 }
 
-func TestBugACutIsNotRefusedForGoodWhileAnOriginThatMayHaveItIsAway(t *testing.T) {
+func TestACutIsNotRefusedForGoodWhileAnOriginThatMayHaveItIsAway(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)
@@ -160,7 +160,7 @@ func TestBugACutIsNotRefusedForGoodWhileAnOriginThatMayHaveItIsAway(t *testing.T
 	wantRefusal(t, err, http.StatusServiceUnavailable, "o0 has not answered")
 }
 
-func TestBugACutThatHasLostItsShortNameIsConfirmedByItsFullName(t *testing.T) {
+func TestACutThatHasLostItsShortNameIsConfirmedByItsFullName(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
 	r.Start("o0", origin.Run)

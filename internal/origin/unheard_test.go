@@ -11,7 +11,7 @@ import (
 )
 
 // The caller has lost o0, and o1 has not, as it seems to o1 in a partition's first seconds.
-func TestBugAFullNameIsWithdrawnWhileTheCallerMissesAnOrigin(t *testing.T) {
+func TestAFullNameIsWithdrawnWhileTheCallerMissesAnOrigin(t *testing.T) {
 	t.Parallel()
 	const name = "goal~000000000001"
 	r := rig.New(t, 0, nil)

@@ -46,7 +46,7 @@ func waitUntilUnready(t *testing.T, o *node.Node, words string) {
 	waitFor(t, "/readyz says "+words, func() bool { return strings.Contains(fmt.Sprint(o.Ready()), words) })
 }
 
-func TestBugTheEventOutlastsAPassingReadError(t *testing.T) {
+func TestTheEventOutlastsAPassingReadError(t *testing.T) {
 	t.Parallel()
 	r, _ := withASponsorAndAnEvent(t)
 	var well atomic.Bool
@@ -64,7 +64,7 @@ func TestBugTheEventOutlastsAPassingReadError(t *testing.T) {
 	}
 }
 
-func TestBugAnEventWhoseFilesAreAllDamagedIsReportedUntilItIsStartedAgain(t *testing.T) {
+func TestAnEventWhoseFilesAreAllDamagedIsReportedUntilItIsStartedAgain(t *testing.T) {
 	t.Parallel()
 	r, dir := withASponsorAndAnEvent(t)
 	eachFile(t, dir, "*.event", func(path string) error { return os.Truncate(path, 20) })
@@ -75,7 +75,7 @@ func TestBugAnEventWhoseFilesAreAllDamagedIsReportedUntilItIsStartedAgain(t *tes
 	rig.Eventually(t, o.Ready)
 }
 
-func TestBugAMissingFileIsReportedUntilItsReplayIsWithdrawn(t *testing.T) {
+func TestAMissingFileIsReportedUntilItsReplayIsWithdrawn(t *testing.T) {
 	for _, file := range []string{sponsor + "@1.kestrel", sponsor + ".kestrel"} {
 		t.Run(file, func(t *testing.T) {
 			t.Parallel()
@@ -92,7 +92,7 @@ func TestBugAMissingFileIsReportedUntilItsReplayIsWithdrawn(t *testing.T) {
 	}
 }
 
-func TestBugADescriptionThatVanishesIsWrittenAgain(t *testing.T) {
+func TestADescriptionThatVanishesIsWrittenAgain(t *testing.T) {
 	t.Parallel()
 	r, dir := withASponsorAndAnEvent(t)
 	rig.Eventually(t, r.Start("o0", origin.Run).Ready)
@@ -105,7 +105,7 @@ func TestBugADescriptionThatVanishesIsWrittenAgain(t *testing.T) {
 	})
 }
 
-func TestBugABadSectorUnderTheEventCostsNoReplay(t *testing.T) {
+func TestABadSectorUnderTheEventCostsNoReplay(t *testing.T) {
 	t.Parallel()
 	r, _ := withASponsorAndAnEvent(t)
 	o := r.Launch("o0", origin.On(originsDisk{read: func(f *os.File) error {

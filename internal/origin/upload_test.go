@@ -20,7 +20,7 @@ func frames(r *rig.Rig, seq, count int) [][]byte {
 	return atEveryRung(r, cmaftest.Segment{Start: float64(2 * seq), Frames: count}.Bytes())
 }
 
-func TestBugAnUploadOfAnyLengthIsTakenAndOfferedAtThatLength(t *testing.T) {
+func TestAnUploadOfAnyLengthIsTakenAndOfferedAtThatLength(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()
@@ -50,7 +50,7 @@ func TestBugAnUploadOfAnyLengthIsTakenAndOfferedAtThatLength(t *testing.T) {
 	}
 }
 
-func TestBugARefusedUploadIsNotOfferedByALinkThatStartsLater(t *testing.T) {
+func TestARefusedUploadIsNotOfferedByALinkThatStartsLater(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)

@@ -24,7 +24,7 @@ func originsUnsynced(f *os.File) (pages uint64, err error) {
 }
 
 // docs/video-in.md lists withdrawals on links' disks under what is kept "after a crash or a power cut".
-func TestBugALinkSyncsTheWithdrawalsThatItSaves(t *testing.T) {
+func TestALinkSyncsTheWithdrawalsThatItSaves(t *testing.T) {
 	t.Parallel()
 	probe, err := os.Create(filepath.Join(t.TempDir(), "probe"))
 	rig.Must(t, err)
@@ -55,7 +55,7 @@ func TestBugALinkSyncsTheWithdrawalsThatItSaves(t *testing.T) {
 	}
 }
 
-func TestBugAWithdrawnCameraGoesOnWithItsNextSegment(t *testing.T) {
+func TestAWithdrawnCameraGoesOnWithItsNextSegment(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -70,7 +70,7 @@ func TestBugAWithdrawnCameraGoesOnWithItsNextSegment(t *testing.T) {
 }
 
 // The other origin and the links were down when it was withdrawn.
-func TestBugAWithdrawalOutlastsTheFileThatHoldsIt(t *testing.T) {
+func TestAWithdrawalOutlastsTheFileThatHoldsIt(t *testing.T) {
 	for name, spoil := range map[string]func(path string) error{
 		"damaged":    func(path string) error { return os.Truncate(path, 10) },
 		"unreadable": func(path string) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) },
@@ -96,7 +96,7 @@ func TestBugAWithdrawalOutlastsTheFileThatHoldsIt(t *testing.T) {
 }
 
 // The origins are never up together, so only the link can tell one what the other has withdrawn.
-func TestBugALinkPassesOnACamerasWithdrawalForATakeThatItsOriginNeverKnew(t *testing.T) {
+func TestALinkPassesOnACamerasWithdrawalForATakeThatItsOriginNeverKnew(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.Launch("o1", origin.Run)

@@ -114,7 +114,7 @@ func TestATicketIsRevokedByAnyOfItsNamesAlsoAsAGuest(t *testing.T) {
 	}
 }
 
-func TestBugATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge(t *testing.T) {
+func TestATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge(t *testing.T) {
 	_, keys := openVenue(t)
 	keys[1].SetDoors(Doors{Open: true, ClosedAt: 8})
 	ticket, _ := keys[1].WalkInTicket(5, time.Now())

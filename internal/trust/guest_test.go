@@ -17,7 +17,7 @@ func jwtOf(ticket string) string {
 	return token
 }
 
-func TestBugALinkThatHasNoKeyCanSendOnOnlyAGuest(t *testing.T) {
+func TestALinkThatHasNoKeyCanSendOnOnlyAGuest(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	link, token := issue(t, a, Link), jwtOf(must(a.Ticket("42", time.Hour)))
 	here := link.Identity().Edge

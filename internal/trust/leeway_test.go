@@ -7,7 +7,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-func TestBugATicketThatHasJustBeenIssuedIsGoodAtAnEdgeWhoseClockIsBehind(t *testing.T) {
+func TestATicketThatHasJustBeenIssuedIsGoodAtAnEdgeWhoseClockIsBehind(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	link := issue(t, a, Link)
 	for behind, good := range map[time.Duration]bool{5 * time.Second: true, 10 * time.Minute: false} {

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugOneCamerasKeyOpensNoOtherEncoder(t *testing.T) {
+func TestOneCamerasKeyOpensNoOtherEncoder(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-2", "the same key") {
 		return
 	}
@@ -26,7 +26,7 @@ func TestBugOneCamerasKeyOpensNoOtherEncoder(t *testing.T) {
 	}
 }
 
-func TestBugAStockPlayersAddressDoesNotStandForItsFansPhone(t *testing.T) {
+func TestAStockPlayersAddressDoesNotStandForItsFansPhone(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-8", "passes for the fan") {
 		return
 	}

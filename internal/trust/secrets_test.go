@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestBugNoKeyFileThatIsCutShortLoads(t *testing.T) {
+func TestNoKeyFileThatIsCutShortLoads(t *testing.T) {
 	dir := t.TempDir()
 	a := must(NewAuthority(dir))
 	controller, encoder := issue(t, a, Controller).dir, issue(t, a, Encoder).dir
@@ -34,7 +34,7 @@ func TestBugNoKeyFileThatIsCutShortLoads(t *testing.T) {
 	}
 }
 
-func TestBugNoTicketIsSignedThatLinksWouldRefuse(t *testing.T) {
+func TestNoTicketIsSignedThatLinksWouldRefuse(t *testing.T) {
 	dir := t.TempDir()
 	must(NewAuthority(dir))
 	check(RotateTicketKey(dir))
@@ -44,7 +44,7 @@ func TestBugNoTicketIsSignedThatLinksWouldRefuse(t *testing.T) {
 	}
 }
 
-func TestBugAPassEndsWithItsTicketOrItsKey(t *testing.T) {
+func TestAPassEndsWithItsTicketOrItsKey(t *testing.T) {
 	dir, now := t.TempDir(), time.Now()
 	a := must(NewAuthority(dir))
 	link := issue(t, a, Link)
@@ -60,7 +60,7 @@ func TestBugAPassEndsWithItsTicketOrItsKey(t *testing.T) {
 	}
 }
 
-func TestBugLinksAndConsolesShareNoCertificate(t *testing.T) {
+func TestLinksAndConsolesShareNoCertificate(t *testing.T) {
 	dir := t.TempDir()
 	must(NewAuthority(dir))
 	hosts := Hosts{Links: []string{"north.links.example"}, Consoles: []string{"c0.hall.example"}}

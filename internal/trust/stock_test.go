@@ -42,13 +42,13 @@ func unmarkedGuests(t *testing.T) (first, second plan.ViewerID) {
 	return guestOf(keys[1]), guestOf(keys[2])
 }
 
-func TestBugMoreEdgesEarnATicketNoMoreGuests(t *testing.T) {
+func TestMoreEdgesEarnATicketNoMoreGuests(t *testing.T) {
 	if first, second := unmarkedGuests(t); first != second {
 		t.Errorf("it is viewers %d and %d", first, second)
 	}
 }
 
-func TestBugAHolderThatMakesItsOwnProofsHasOneShareOfALink(t *testing.T) {
+func TestAHolderThatMakesItsOwnProofsHasOneShareOfALink(t *testing.T) {
 	if knownbug.Fails(t, "N-doors-10", "it is also viewer") {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-func TestBugSubjectsAreReadAsTheyLook(t *testing.T) {
+func TestSubjectsAreReadAsTheyLook(t *testing.T) {
 	got, err := Subjects([]string{"\ufeff4711\r", "\r", " row 7/12\u00a0", "Zoë"})
 	if want := []string{"4711", "row 7/12", "Zoë"}; err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q and %v, want %q", got, err, want)
@@ -21,7 +21,7 @@ func TestBugSubjectsAreReadAsTheyLook(t *testing.T) {
 }
 
 // A venue's own ticketing may sign such subjects.
-func TestBugATicketIsRevokedByItsSubjectAsThatLooks(t *testing.T) {
+func TestATicketIsRevokedByItsSubjectAsThatLooks(t *testing.T) {
 	a, keys := openVenue(t)
 	for _, subject := range []string{"4711\r", "\ufeff4711", " 4711 "} {
 		ticket, _ := a.Ticket(subject, time.Hour)
@@ -32,7 +32,7 @@ func TestBugATicketIsRevokedByItsSubjectAsThatLooks(t *testing.T) {
 	}
 }
 
-func TestBugANameIsOneViewerAsItLooksOrAnError(t *testing.T) {
+func TestANameIsOneViewerAsItLooksOrAnError(t *testing.T) {
 	for _, name := range []string{"4711\r", "\ufeff4711", " 4711 "} {
 		if got, err := ViewerNamed(name); got != 4711 || err != nil {
 			t.Errorf("%q is viewer %d, and %v", name, got, err)

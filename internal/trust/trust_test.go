@@ -231,7 +231,7 @@ func TestBadTicketsAreRefused(t *testing.T) {
 	}
 }
 
-func TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother(t *testing.T) {
+func TestWhatOneLinkIsShownOfATicketIsNoGoodAtAnother(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	link, ticket := issue(t, a, Link), must(a.Ticket("42", time.Hour))
 	here := link.Identity().Edge

@@ -17,7 +17,7 @@ func TestBoundsAreDatedAnewOnlyWhenTheyChangeAndNeverEarlier(t *testing.T) {
 	}
 }
 
-func TestBugOnlyClosingTheDoorsIsDatedAndOpeningThemKeepsThat(t *testing.T) {
+func TestOnlyClosingTheDoorsIsDatedAndOpeningThemKeepsThat(t *testing.T) {
 	var last *Venue
 	for i, step := range []struct{ open, closes bool }{{false, true}, {true, false}, {true, false}, {false, true}, {false, false}, {true, false}, {false, true}} {
 		v, was := &Venue{Doors: Doors{Open: step.open, ClosedAt: 99}}, cmp.Or(last, &Venue{}).Doors.ClosedAt

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestBugAStraySpaceIsBlamedOnItsOwnLine(t *testing.T) {
+func TestAStraySpaceIsBlamedOnItsOwnLine(t *testing.T) {
 	sample, err := os.ReadFile("../../deploy/venue.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +27,7 @@ func TestBugAStraySpaceIsBlamedOnItsOwnLine(t *testing.T) {
 	}
 }
 
-func TestBugADoorsAddressThatNobodyCanDialIsRefused(t *testing.T) {
+func TestADoorsAddressThatNobodyCanDialIsRefused(t *testing.T) {
 	for _, host := range []string{"watch,hall.example", "watch..hall.example", "*.watch.hall.example", "10.20.0.300", "0.0.0.0"} {
 		if _, err := loadTyped(t, fmt.Sprintf("doors: {address: %q}\n%s", host, typed)); !strings.Contains(fmt.Sprint(err), "doors.address: ") {
 			t.Errorf("for %s it says: %v", host, err)

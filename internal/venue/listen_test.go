@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestBugANodeListensOnlyAtAnAddressOfItsOwnThatTheFileGives(t *testing.T) {
+func TestANodeListensOnlyAtAnAddressOfItsOwnThatTheFileGives(t *testing.T) {
 	cases := map[string]string{"127.0.0.9:1": "127.0.0.9:1", "localhost:1": "localhost:1", "server0.hall.example:1": ":1", "203.0.113.77:1": ":1"}
 	own, _ := net.InterfaceAddrs()
 	for _, a := range own {
@@ -30,7 +30,7 @@ func TestBugANodeListensOnlyAtAnAddressOfItsOwnThatTheFileGives(t *testing.T) {
 	}
 }
 
-func TestBugAnEdgeWhoseOpsIsOnAllInterfacesIsAWitnessThatCanBeDialled(t *testing.T) {
+func TestAnEdgeWhoseOpsIsOnAllInterfacesIsAWitnessThatCanBeDialled(t *testing.T) {
 	v := Default()
 	v.Controllers = []Controller{{Name: "c0", Address: "s0:1"}, {Name: "c1", Address: "s1:1"}, {Name: "c2", Address: "s2:1"}}
 	v.Edges = []Edge{{Name: "e0", Public: "e0:443", Ops: "0.0.0.0:9"}}

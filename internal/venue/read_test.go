@@ -51,7 +51,7 @@ func retyped(t *testing.T, from, to string) string {
 	return strings.ReplaceAll(typed, from, to)
 }
 
-func TestBugAFileIsReadAsItWasMeant(t *testing.T) {
+func TestAFileIsReadAsItWasMeant(t *testing.T) {
 	want, err := loadTyped(t, typed)
 	if err != nil || want.Links[0].Kbps != 300_000 || want.Links[0].ID != 16 || want.Feeds[0].Title != "Camera #2" || want.LiveDelaySeconds != 1.5 || !want.Profiling {
 		t.Fatalf("read %+v, %v", want, err)
@@ -70,7 +70,7 @@ func TestBugAFileIsReadAsItWasMeant(t *testing.T) {
 	}
 }
 
-func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
+func TestWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 	for _, c := range [][3]string{
 		{"300000", "300.000", `links[0].kbps: cannot be "300.000": want a whole number with no separator, such as 300000 (line 12)`},
 		{"300000", "1000.000", "such as 1000000"},

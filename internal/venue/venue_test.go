@@ -94,7 +94,7 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
+func TestNoPartOfAVenueFileLoads(t *testing.T) {
 	v, err := Parse([]byte(smallest + "revoked: [L7]"))
 	if err != nil {
 		t.Fatal(err)
@@ -130,7 +130,7 @@ func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
 }
 
 // Versions with no checksum wrote an outside etcd's files after its prefix.
-func TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates(t *testing.T) {
+func TestNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates(t *testing.T) {
 	v, err := Parse([]byte(smallest + "etcd: {endpoints: ['https://etcd:2379'], ca: /ca.pem, cert: /cert.pem, key: /key.pem}"))
 	if err != nil {
 		t.Fatal(err)

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestBugNoPartOfTheSamplePassesForWhole(t *testing.T) {
+func TestNoPartOfTheSamplePassesForWhole(t *testing.T) {
 	sample, err := os.ReadFile("../../deploy/venue.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +22,7 @@ func TestBugNoPartOfTheSamplePassesForWhole(t *testing.T) {
 }
 
 // Lines that are pasted from another YAML file may bring its first line with them.
-func TestBugNoLineOfAnOperatorsFileGoesUnread(t *testing.T) {
+func TestNoLineOfAnOperatorsFileGoesUnread(t *testing.T) {
 	const start = "---\ncontrollers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks: [{name: L0, kbps: 1000, public: L0:1}]\n"
 	path := filepath.Join(t.TempDir(), "venue.yaml")
 	for rest, good := range map[string]bool{

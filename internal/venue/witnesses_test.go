@@ -52,7 +52,7 @@ func TestEachMachineHasOneWitness(t *testing.T) {
 	}
 }
 
-func TestBugAWitnessDoesNotTakeAPortOfItsOwnNode(t *testing.T) {
+func TestAWitnessDoesNotTakeAPortOfItsOwnNode(t *testing.T) {
 	v := Default()
 	for _, host := range []string{"a", "b", "c"} {
 		v.Controllers = append(v.Controllers, Controller{Name: host, Address: host + ":1", Peer: host + ":2"})

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugAMachineWithTwoNamesVotesOnce(t *testing.T) {
+func TestAMachineWithTwoNamesVotesOnce(t *testing.T) {
 	if knownbug.Fails(t, "N-witness-1", "four machines have") {
 		return
 	}
@@ -22,7 +22,7 @@ func TestBugAMachineWithTwoNamesVotesOnce(t *testing.T) {
 }
 
 // Any two quorums must have two machines in common, and one machine with one name may be down.
-func TestBugAMachineWithTwoNamesMakesNoQuorumSmaller(t *testing.T) {
+func TestAMachineWithTwoNamesMakesNoQuorumSmaller(t *testing.T) {
 	for _, hosts := range []string{"aabcd", "aabbcd", "aabcde", "aaabcde"} {
 		var all []*remote
 		for _, host := range hosts {

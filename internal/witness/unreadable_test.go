@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAWitnessThatCannotReadItsDiskForgetsNothing(t *testing.T) {
+func TestAWitnessThatCannotReadItsDiskForgetsNothing(t *testing.T) {
 	for file, c := range map[string]struct{ query, message string }{
 		"votes.1":     {"", `{"drain/1": {"promised": {"round": 1}}}`},
 		"witnessed.1": {"?plan", `{"keep": {"id": {"Epoch": 3, "Slot": 9}}}`},

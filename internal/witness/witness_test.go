@@ -74,7 +74,7 @@ func panelOf(t *testing.T, w *Witness, dir string) *Panel {
 	return panel
 }
 
-func TestBugAWitnessThatCannotWriteCountsAsFailingThoughItAnswers(t *testing.T) {
+func TestAWitnessThatCannotWriteCountsAsFailingThoughItAnswers(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
 	panel := panelOf(t, Open(dir), t.TempDir())
 	for _, writable := range []bool{false, false, true} {
@@ -88,7 +88,7 @@ func TestBugAWitnessThatCannotWriteCountsAsFailingThoughItAnswers(t *testing.T) 
 	}
 }
 
-func TestBugAVoteNeedsNoMoreRoomOnTheDisk(t *testing.T) {
+func TestAVoteNeedsNoMoreRoomOnTheDisk(t *testing.T) {
 	w := Open(t.TempDir())
 	if err := w.take(t.Context(), nil); err != nil {
 		t.Fatal(err)
@@ -139,7 +139,7 @@ func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
 	}
 }
 
-func TestBugAVoteIsMissedOnceItsRootsAreDropped(t *testing.T) {
+func TestAVoteIsMissedOnceItsRootsAreDropped(t *testing.T) {
 	dir := t.TempDir()
 	panel := panelOf(t, Open(t.TempDir()), dir)
 	client, p := panel.Client(nil), register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
@@ -190,7 +190,7 @@ func TestAWitnessKeepsTheNewestPlanThatIsSigned(t *testing.T) {
 	}
 }
 
-func TestBugAWitnessThatAnswersLateIsHeardAtTheNextPlan(t *testing.T) {
+func TestAWitnessThatAnswersLateIsHeardAtTheNextPlan(t *testing.T) {
 	dir := t.TempDir()
 	panel := panelOf(t, Open(t.TempDir()), dir)
 	ahead, own := plan.ID{Epoch: 7, Slot: 26}, plan.ID{Epoch: 2, Slot: 1}
@@ -206,7 +206,7 @@ func TestBugAWitnessThatAnswersLateIsHeardAtTheNextPlan(t *testing.T) {
 	}
 }
 
-func TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded(t *testing.T) {
+func TestAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded(t *testing.T) {
 	for name, call := range map[string]func(*Panel){
 		"a poll": func(p *Panel) { p.Poll(t.Context()) },
 		"a plan and a read": func(p *Panel) {

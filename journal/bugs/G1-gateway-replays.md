@@ -5,4 +5,4 @@ Found by a tester. The gateway treated a replay as a camera: it played on in rea
 **Mend.** A replay is listed whole, by its full name and seqs, and the viewer seeks to what the player asks for. A viewing that is over hears of no withdrawal, so its segments are served only after a link has confirmed the replay.
 A camera's numbers start from the clock.
 
-**Tests.** `TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestBugTheGatewayGivesAllOfAReplayThoughItsInitSegmentsFail`, `TestBugTheGatewayServesNoWithdrawnReplay`, `TestBugARestartedGatewaysNumbersGoOn`.
+**Tests.** `TestTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime`, `TestTheGatewayGivesAllOfAReplayThoughItsInitSegmentsFail`, `TestTheGatewayServesNoWithdrawnReplay`, `TestARestartedGatewaysNumbersGoOn`.

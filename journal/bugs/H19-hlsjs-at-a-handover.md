@@ -49,12 +49,12 @@ So the edges now keep the two apart in time (`hlsserver/switchover.go`). Four or
 
 At least three of the others were whole segments that the old sender had begun. As a guest it has a few hundredths of the link, and one took 4.7 s. The last row met none by chance.
 **A wrong guess:** that a guest need only lend its idle capacity. The marked test fails with that too, and passes without it on a link of 1 Gbit/s, so the limit is the guest's budget.
-A guest now borrows twice the bitrate of each such download. `TestBugTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays`
+A guest now borrows twice the bitrate of each such download. `TestTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays`
 
 ## Still open
 
 - With `live_delay_s: 1` there were 16 stills in 72 handovers before, and 18 with the first design. hls.js fetches again the segment that it is playing. The last design was not measured there.
 - Joining a segment's sound to its key frame was not tried.
 
-**Tests.** `TestBugHlsJSDropsNoPartAsItChangesPathway`, which failed twice in two without the mend, `TestBugHlsJSPlaysThroughEveryHandover`, `TestBugNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered`,
-`TestBugAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame`, `TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts`.
+**Tests.** `TestHlsJSDropsNoPartAsItChangesPathway`, which failed twice in two without the mend, `TestHlsJSPlaysThroughEveryHandover`, `TestNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered`,
+`TestAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame`, `TestASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts`.

@@ -4,4 +4,4 @@ An audit of the manual found it. A cut is confirmed on one disk while the other 
 
 **Fix.** It is refused, unless the operator names it in `--without`. The playbook does, since it keeps disks. A script that asks about a dead origin must now do so too.
 
-**Test.** `TestBugCanStopSparesNoOriginThatNobodyHears`.
+**Test.** `TestCanStopSparesNoOriginThatNobodyHears`.

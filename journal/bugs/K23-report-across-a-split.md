@@ -6,4 +6,4 @@ An audit of the manual found it. Two sides' peaks were not added, fans who were 
 
 **Fix.** [Every figure is computed from facts](../report-from-facts.md), which also has the cost, and why a nameless player's restart cannot be told.
 
-**Tests.** `TestBugASplitChangesNoFigure`, `TestFoldingChangesNoFigure`, `TestBugAnEventBeginsByTheControllersClock`, `TestTheReportsOfAnEarlierReleaseOpenWhole`.
+**Tests.** `TestASplitChangesNoFigure`, `TestFoldingChangesNoFigure`, `TestAnEventBeginsByTheControllersClock`, `TestTheReportsOfAnEarlierReleaseOpenWhole`.

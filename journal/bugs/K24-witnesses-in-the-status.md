@@ -4,9 +4,9 @@ An audit of the manual found that the status showed witnesses only as its own co
 
 **Fix.** Controllers tell each other whom they miss, and compare the addresses at which they reach the witnesses. Either is a warning in the verdict.
 
-**N-witness-1 is mended in part.** Where controllers have reached four addresses or more, a second answer from one address counts only once a quorum of the addresses has answered. Each quorum is still one of the names, so controllers that resolve them differently agree. `TestBugAMachineWithTwoNamesMakesNoQuorumSmaller`
+**N-witness-1 is mended in part.** Where controllers have reached four addresses or more, a second answer from one address counts only once a quorum of the addresses has answered. Each quorum is still one of the names, so controllers that resolve them differently agree. `TestAMachineWithTwoNamesMakesNoQuorumSmaller`
 
-That costs such a venue the spare witness that it only seemed to have. An independent test found that `can-stop` and the manual still counted names (T62-1): both now count addresses. With every absent witness in `--without`, it says yes as before. `TestBugCanStopCountsAWitnessWithTwoNamesOnce`
+That costs such a venue the spare witness that it only seemed to have. An independent test found that `can-stop` and the manual still counted names (T62-1): both now count addresses. With every absent witness in `--without`, it says yes as before. `TestCanStopCountsAWitnessWithTwoNamesOnce`
 
 The rest is open:
 
@@ -15,6 +15,6 @@ The rest is open:
 - The witnesses' word on plans, when controllers resume, is still counted by names.
 
 **N-desk-11 is open.** `can-stop` cannot see that an edge misses some subnets. No phone of those dials that edge until its link moves there, so every node hears the same whether or not it could. An answer that does not move fans is therefore wrong in one of the two cases.
-The other wrong answer was tried, in "operator: try sparing no edge with fans until it is drained". It refused a healthy venue for as long as fans watched, which breaks scripts that follow the manual, and `TestBugCanStopWantsPhonesToReachTheOtherEdge`. A mend needs phones that probe the other edges, and stock players cannot. A drain tries it safely.
+The other wrong answer was tried, in "operator: try sparing no edge with fans until it is drained". It refused a healthy venue for as long as fans watched, which breaks scripts that follow the manual, and `TestCanStopWantsPhonesToReachTheOtherEdge`. A mend needs phones that probe the other edges, and stock players cannot. A drain tries it safely.
 
-**Tests.** `TestBugTheStatusShowsAWitnessThatAnotherControllerMisses`, `TestBugTheStatusShowsTwoWitnessesOnOneMachine`.
+**Tests.** `TestTheStatusShowsAWitnessThatAnotherControllerMisses`, `TestTheStatusShowsTwoWitnessesOnOneMachine`.

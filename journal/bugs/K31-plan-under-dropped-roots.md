@@ -6,4 +6,4 @@ An audit of the manual found it. After the store was lost, such an edge refused 
 
 A `chown` of a stopped controller's data still ends its proof, which matters only while another is away. It leaves the same change time as files that are put back with their dates, so no rule can accept one and refuse the other. `kestrel resume` is the way on.
 
-**Test.** `TestBugTheLeaderPassesAnEpochThatAnEdgeCannotProve`.
+**Test.** `TestTheLeaderPassesAnEpochThatAnEdgeCannotProve`.

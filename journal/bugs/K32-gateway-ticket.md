@@ -10,4 +10,4 @@ Found by an audit of the manual. A ticket from open doors lasts 12 hours, and pl
 
 **Not mended.** The audit also lists that stock players wait out their own time-outs at a hung edge. Such an edge sends nothing, and no other has the player's connection, so only the player could act sooner. The gateway itself leaves a hung edge: ffmpeg got all 300 pictures of the next 10 s through it.
 
-**Test.** `TestBugAnAppThatWalkedInPlaysOnWhenItsTicketEnds`.
+**Test.** `TestAnAppThatWalkedInPlaysOnWhenItsTicketEnds`.

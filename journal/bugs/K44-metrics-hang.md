@@ -4,4 +4,4 @@ A benchmark showed it once. It was not run again, so the cause is from reading: 
 
 **Fix.** Scrapes share one gathering of those gauges, and go without them after 3 s.
 
-**Test.** `TestBugAScrapeDoesNotWaitForAnOverloadedController`.
+**Test.** `TestAScrapeDoesNotWaitForAnOverloadedController`.

@@ -5,4 +5,4 @@ An audit of the journal found it. With every controller present, only the links 
 **Fix.** The witnesses' newest plan does too. They are asked only if the logs disagree, which can cost such a start a second. With no witnesses and no edge, nothing is left that knows.
 [The other cases](N-controllers-8-snapshot-loses-plans.md#the-second-evening-is-mended) have no fix.
 
-**Test.** `TestBugAnOldDiskDoesNotOutrankAPlanThatAWitnessKnows`.
+**Test.** `TestAnOldDiskDoesNotOutrankAPlanThatAWitnessKnows`.

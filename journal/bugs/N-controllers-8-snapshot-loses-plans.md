@@ -20,7 +20,7 @@ Both give up plans in common faults for data that is recomputed twice a second.
 ## Narrowed
 
 That judged the names by what they stop, and missed what they allow: [a return from a power cut](../power-cut.md). Witnesses now keep them, and a plan waits 100 ms at most for that.
-`TestBugASnapshotOfAWholeMachineLosesNoPlan` passes. It still takes two marked tests to say what is left: the same with no witness answering that knows of the plans, and a copy from the moment at which the witnesses were lost.
+`TestASnapshotOfAWholeMachineLosesNoPlan` passes. It still takes two marked tests to say what is left: the same with no witness answering that knows of the plans, and a copy from the moment at which the witnesses were lost.
 
 ## An epoch is claimed twice
 
@@ -35,7 +35,7 @@ No plan is lost, and no other controller has that epoch. But the old wait would 
 
 The same key has the plan that the claim found. A returning replica that had applied a later one now reports the loss, which was silent. At first we read that key from the log too, and five tests reported
 false losses: the log also has the claims that were refused. The long run of `TestRandomFaults` then showed a backup from before an earlier loss reporting that again.
-`TestBugARestoredControllerClaimsNoEpochTwice`, and with real processes `TestBugAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss`.
+`TestARestoredControllerClaimsNoEpochTwice`, and with real processes `TestAfterAnUnseenRestoreNoEpochIsReusedAndTheAbsentControllerReportsTheLoss`.
 
 ## Why the rest was left
 
@@ -53,14 +53,14 @@ So against v0.4.0's wait, the unattended return costs exactly the second evening
 ## The second evening is mended
 
 An audit showed that this was a regression, which a restore by `rsync` was enough for. [The unattended return is withdrawn](../power-cut.md#the-return-is-withdrawn), and both marked tests pass:
-`TestBugACopyFromWhenTheWitnessesWereLostLosesNoPlan` and `TestBugASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown`. The simulation excuses no plan any more.
+`TestACopyFromWhenTheWitnessesWereLostLosesNoPlan` and `TestASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown`. The simulation excuses no plan any more.
 
 | Case | State |
 |---|---|
 | A volume or its files are restored to when another controller stopped | Mended. No disk counts without its proof. |
 | A volume is rolled back beside a controller that is cut off | Mended, since only `kestrel resume` now lets a run go untold, and its first step is to switch the absent one off. |
 | A machine is restored with its memory, and witnesses that answer had the plans | Mended. |
-| The same, where no witness that answers had them | **Open.** `TestBugASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness`. Every byte is as after a restart of two processes. Only refusing to make such plans avoids it, and that was built and taken out. |
+| The same, where no witness that answers had them | **Open.** `TestASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness`. Every byte is as after a restart of two processes. Only refusing to make such plans avoids it, and that was built and taken out. |
 | The same loses a drain, with under four machines | Open, by the same argument. A write and a later read must share two machines, so with three, one of them needs all three, and no server could fail. |
 | Two host names for one machine count as two witnesses | Open, and nothing was built. A kernel's boot id would show it, but is also shared by containers that are restored apart. |
 | Every disk is restored to one moment | No fix is possible: nothing is left that knows of a later one. Epochs no longer repeat. |
@@ -71,5 +71,5 @@ In the open case, the restored controller may claim the very epoch whose plans i
 
 Not tried: a machine that is restored with its memory has lost time. Controllers could note the offsets between their clocks while they are in touch, and refuse a proof whose clock has since fallen behind.
 
-**Epochs leap to the date.** The pinned seed of `TestBugARestoredControllerClaimsNoEpochTwice` no longer reached its case, so it was scripted. The script showed that a leap of 1,000 is too little if the old disk has missed other leaps.
+**Epochs leap to the date.** The pinned seed of `TestARestoredControllerClaimsNoEpochTwice` no longer reached its case, so it was scripted. The script showed that a leap of 1,000 is too little if the old disk has missed other leaps.
 The first claim after a resumption now also passes the date in hundredths of a second. Milliseconds were tried first, and passed the false epoch of `TestAFalseEpochStopsNeitherFoundingNorReturn`. The cost is epochs of 12 digits, and four more bytes wherever a plan is named.

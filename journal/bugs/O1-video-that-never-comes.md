@@ -6,4 +6,4 @@ The origin that was left expected the missing segments, so it never refused them
 A time limit at the origin would only shorten the harm, and a camera's last part can die with its origin too. So a part is now owed only while an origin that announced it is
 connected. An origin also refuses the rest of a replay once it calls that broken, which takes it off the list.
 
-**Tests.** `TestBugVideoThatNoOriginHasIsNotTakenForSlowSupply`, `TestBugNobodyWaitsForTheRestOfAnAbandonedReplay`.
+**Tests.** `TestVideoThatNoOriginHasIsNotTakenForSlowSupply`, `TestNobodyWaitsForTheRestOfAnAbandonedReplay`.

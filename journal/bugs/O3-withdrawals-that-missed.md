@@ -8,5 +8,5 @@ Found by testers.
 before it. The cutoff is a withdrawn take whose number is the time, so it is saved, signed and passed on by edges with no new message. It relies on the origins' wall clocks:
 a take that began on a fast clock, just before the withdrawal, can escape.
 
-**Tests.** `TestBugTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem`, `TestBugEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet`,
-`TestBugALinkPassesOnACamerasWithdrawalForATakeThatItsOriginNeverKnew`.
+**Tests.** `TestTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem`, `TestEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet`,
+`TestALinkPassesOnACamerasWithdrawalForATakeThatItsOriginNeverKnew`.

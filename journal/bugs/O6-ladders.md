@@ -3,4 +3,4 @@
 Found by a tester. Only the playbook compared ladders. Now an edge states its own to origins, other edges and controllers, an origin to its peers, and an encoder with each
 declaration. The one that is called refuses another, and both ladders are logged.
 
-**Tests.** `TestBugNodesWithDifferentLaddersRefuseEachOtherAndSayWhy`, `TestBugAnEdgeWithAnotherLadderIsNotHeard`.
+**Tests.** `TestNodesWithDifferentLaddersRefuseEachOtherAndSayWhy`, `TestAnEdgeWithAnotherLadderIsNotHeard`.

@@ -6,4 +6,4 @@ key frame, and every picture up to the next.
 The page now reads the first picture's time. If that is early, it starts the timeline further in, as for a seek inside a segment. Doing that always would add a seek
 to every tap, and a constant offset of 0.1 s would be a gap before the first picture. Neither was built.
 
-Test: `TestBugASeekToAnEarlyKeyFrameLosesNoPicture`, in Chromium. The decoder had 4.00 s of 6.
+Test: `TestASeekToAnEarlyKeyFrameLosesNoPicture`, in Chromium. The decoder had 4.00 s of 6.

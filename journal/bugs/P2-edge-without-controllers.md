@@ -8,4 +8,4 @@ One path of each phone now always looks, at every edge in turn. After one round 
 The same tester then found that with no controllers at all, a phone stayed at an edge that had lost the origins. Such an edge asks to be left, which only a plan
 used to heed. The phone now looks again at once, and goes to any edge that does not ask the same.
 
-Tests: `TestBugWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins`, `TestBugAPhoneFindsTheOneEdgeThatHasTheControllers`, `TestWithNoControllersAPhoneSeldomLooksForThem`.
+Tests: `TestWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins`, `TestAPhoneFindsTheOneEdgeThatHasTheControllers`, `TestWithNoControllersAPhoneSeldomLooksForThem`.

@@ -5,4 +5,4 @@ Found by a tester. A clip was refused if it ended before the length that ffmpeg 
 Refusing every file of which ffmpeg complains would refuse whole ones with one bad picture, and miss a cut between two packets. Both formats state their size in bytes, so that is now held against the file's, before any encoding.
 A file that was written to a pipe states no size, and cannot be checked.
 
-`TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestBugOnlyAFileWithFewerBytesThanItStatesIsCutOff`.
+`TestAClipThatCannotBePublishedIsRefusedByItsCause`, `TestOnlyAFileWithFewerBytesThanItStatesIsCutOff`.

@@ -12,4 +12,4 @@ Found by a tester. The gateway lists a camera's segment from its first part on, 
 The cost is that after a drop one segment begins with no key frame, so a player that joins just there shows its first picture up to 1.8 s into it. Every part now carries the stream's tables.
 The very last segment of a viewing can still hold less than it was listed with, since nothing follows to fill it. Apple's players have not been tried.
 
-`TestBugAListedSegmentKeepsItsDuration`.
+`TestAListedSegmentKeepsItsDuration`.

@@ -6,4 +6,4 @@ Found by a tester.
 
 **Mend.** A disk may end within four slots of the best log on either side. The simulation's cuts still never take a leader's network first.
 
-**Test.** `TestBugALeaderThatWasCutOffJustBeforeThePowerIsVouchedFor`.
+**Test.** `TestALeaderThatWasCutOffJustBeforeThePowerIsVouchedFor`.

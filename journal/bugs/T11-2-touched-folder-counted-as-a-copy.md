@@ -7,4 +7,4 @@ Found by a tester.
 **Mend.** A running member renews the stamp once it has stood for 2 s, and the log in the folder has an entry committed since. Files that are put back under a member lack that entry.
 A folder that is touched while its controller is stopped, or in the last seconds before the cut, still counts as a copy.
 
-**Test.** `TestBugAFolderThatWasOnlyTouchedIsNoCopy`.
+**Test.** `TestAFolderThatWasOnlyTouchedIsNoCopy`.

@@ -26,7 +26,7 @@ The three changes were measured only together.
 
 Stored counts open as they are. Their viewings lack that note, so they add nothing to another count until their phones tally again.
 
-Tests: `TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin`, `TestBugTalliesThatAnAdoptedCountHasAlreadyAreNoProgress`, `TestBugControllersThatHeardDifferentEdgesKeepEveryFan`.
+Tests: `TestAnEdgeThatMissesANewEventLetsNoDeafControllerWin`, `TestTalliesThatAnAdoptedCountHasAlreadyAreNoProgress`, `TestControllersThatHeardDifferentEdgesKeepEveryFan`.
 
 ## The second mend
 
@@ -39,8 +39,8 @@ The first left four ways to lose what only one controller had heard.
 | An event forgot its fans when it ended. | It keeps them until it has absorbed every controller's count, for four events at most. A viewing is divided at the highest totals that anyone heard in the first event, and the next gives back what it counted below those. |
 | A controller that first heard a fan after minutes allowed it one, as a new ticket, and then took the viewing for up to date. | Refused time is noted. It counts once another controller has counted it, or has known the ticket for that long. |
 
-`TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` splits three controllers at random for 20 minutes, with fans who roam and a new event on one side. It runs 20 seeds.
-On 100, the time of both events together was exact to the millisecond. Also `TestBugControllersThatWereApartKeepAFansEarlierViewings`, `TestBugAnEventThatEndsInASplitGetsTheFansOfBothSides`,
+`TestNoSplitLosesOrRepeatsWhatAnyControllerHasHeard` splits three controllers at random for 20 minutes, with fans who roam and a new event on one side. It runs 20 seeds.
+On 100, the time of both events together was exact to the millisecond. Also `TestControllersThatWereApartKeepAFansEarlierViewings`, `TestAnEventThatEndsInASplitGetsTheFansOfBothSides`,
 `TestALedgerStaysSmallWhileOneControllerIsAway`, `TestALiarGainsNothingFromMerging`.
 
 | Tried or weighed | |
@@ -60,4 +60,4 @@ A fan whose time is given back to the last event can still be among the next one
 ## Rounds were not saved (T17-3)
 
 A tester found this in the mend, by reading. Counts are ranked by their rounds, and a count was saved only when it had counted more. So two controllers that restarted after a quiet time ranked under the third, which had been away.
-Its count then replaced theirs, and the viewings that they had forgotten were lost: 213 of 240, on real processes. A round is now saved too. `TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted`
+Its count then replaced theirs, and the viewings that they had forgotten were lost: 213 of 240, on real processes. A round is now saved too. `TestAControllerThatWasAwayDoesNotOutrankThoseThatRestarted`

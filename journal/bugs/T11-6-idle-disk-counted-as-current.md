@@ -8,4 +8,4 @@ Found by a tester, who lost plans and a drain after restoring with `rsync`.
 
 **Open.** Such a restore still looks like a snapshot of the volume, so a backup from within about 4 s of another controller's stop falls under [N-controllers-8](N-controllers-8-snapshot-loses-plans.md), and its tests.
 
-**Test.** `TestBugADiskThatStoppedWhileNoPlanWasMadeIsNotVouchedFor`.
+**Test.** `TestADiskThatStoppedWhileNoPlanWasMadeIsNotVouchedFor`.

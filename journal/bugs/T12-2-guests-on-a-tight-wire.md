@@ -63,6 +63,6 @@ With 42 fans, the tester had seen those who wait begin to play, and watchers sta
 In one of them, some who wait still played briefly at the cut. The cause was not traced, so two runs do not show that it is gone.
 
 **T16-4.** A sender that lost all 25 of its phones stalled them for up to 1.4 s. Before the claims no such stall was over 1 s, in seven runs. Its estimate of the wire fell from 6,567 to 131 kbit/s, and the plan lent by that. A sender that serves nobody now has no say in the loan. Nor has it in who waits at a guest: a later evening showed its estimate swing back to four fifths, which turned one watcher away.
-The test is `TestBugASenderThatLosesAllItsPhonesStallsNone`.
+The test is `TestASenderThatLosesAllItsPhonesStallsNone`.
 
-Tests: `TestBugGuestsAreLentRoomBesideFansWithSeveralLinks`, `TestBugGuestsOnATightWireGetTheLowestRung`, `TestBugGuestsOnAnOverfullWireKeepTheirPlaces`, `TestBugGuestsWhoTapCostTheSendersFansNothing`, and `TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.
+Tests: `TestGuestsAreLentRoomBesideFansWithSeveralLinks`, `TestGuestsOnATightWireGetTheLowestRung`, `TestGuestsOnAnOverfullWireKeepTheirPlaces`, `TestGuestsWhoTapCostTheSendersFansNothing`, and `TestGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain`.

@@ -6,4 +6,4 @@ The page now does as `viewer` does. When its link's sender has not answered for 
 
 That put the fan page's script 142 bytes over its bound. The build now shortens private members too, and no longer spares a name because a comment has it.
 
-`TestBugAPageLearnsTheNewAddressOfItsLinksSender`
+`TestAPageLearnsTheNewAddressOfItsLinksSender`

@@ -22,4 +22,4 @@ With 60 fans, one network of six still has one stall of 0.1 s. The cost is the r
 
 The test had taken the first 30 fans for watchers, and now takes the 28 who get places. Its evening and its limit are the same.
 
-Tests: `TestBugAPlannedMoveOnAnOverfullWireCostsNoWatcherAPlace`, `TestBugAWireCarriesAllThePlacesThatItGives`.
+Tests: `TestAPlannedMoveOnAnOverfullWireCostsNoWatcherAPlace`, `TestAWireCarriesAllThePlacesThatItGives`.

@@ -6,4 +6,4 @@ Found by a tester.
 - In FLV and TS, the first step between silent slides passed for a jump of the stamps. The timeline now starts from the frame rate that the file states.
 - Zeros are good PCM, so sound hid the lost half of a ProRes file's pictures. When ffmpeg complains and the pictures end early, the last one decoded is now held against the last one stored. Without that second look, a whole file with one bad picture and longer sound would be refused.
 
-`TestBugAClipKeepsAllThatComesBeforeAndAfterItsPictures`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`
+`TestAClipKeepsAllThatComesBeforeAndAfterItsPictures`, `TestAClipThatCannotBePublishedIsRefusedByItsCause`

@@ -4,6 +4,6 @@ Found by a tester. An edge that was down and one that heard no origin counted as
 
 A link that answers is now preferred. If its list is stale and empty, as after a restart, the dead one's still counts.
 
-`TestBugALinkThatHearsNoOriginIsPreferredToOneThatIsDown`
+`TestALinkThatHearsNoOriginIsPreferredToOneThatIsDown`
 
-**T17-2.** A tester then found that a silent edge's list was dated by when its question timed out, and so displaced a newer one. It is now dated by when that was asked. `TestBugASilentEdgesListIsAsOldAsItsLastAnswer`
+**T17-2.** A tester then found that a silent edge's list was dated by when its question timed out, and so displaced a newer one. It is now dated by when that was asked. `TestASilentEdgesListIsAsOldAsItsLastAnswer`

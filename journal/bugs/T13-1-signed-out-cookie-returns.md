@@ -5,4 +5,4 @@ Found by a tester. A controller learned of a sign-out only when that cookie was 
 A controller that knows of an open session now reads the sign-outs twice a second. To refuse every session in an election would close the replay desk when it is needed.
 A sign-out in the last half second before the majority is lost is still missed until that is back.
 
-`TestBugASignedOutCookieDoesNotReturnAtAFailover`.
+`TestASignedOutCookieDoesNotReturnAtAFailover`.

@@ -11,4 +11,4 @@ Found by a tester. "The fact that began last stands" went wrong in three ways.
 To date an update by its arrival would let an access point that still speaks of a phone which has roamed away overrule its true session. The table's own rule is unchanged, so tables still agree in any order.
 A locator that never heard the Stop cannot apply this.
 
-`TestBugASessionThatGoesOnOutlastsOneThatHasEnded`, `TestBugALeaseHidesNoPlaceThatWasGivenByAddress`.
+`TestASessionThatGoesOnOutlastsOneThatHasEnded`, `TestALeaseHidesNoPlaceThatWasGivenByAddress`.

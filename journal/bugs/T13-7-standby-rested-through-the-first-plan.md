@@ -6,4 +6,4 @@ A tester restarted all three edges. One to four fans of 30 were still on the low
 
 **Mend.** A resting standby is dropped when the path hears a plan again, as it already was when its edge asked to be left.
 
-Test: `TestBugAPhoneThatHasGivenUpLookingFollowsTheFirstPlan`.
+Test: `TestAPhoneThatHasGivenUpLookingFollowsTheFirstPlan`.

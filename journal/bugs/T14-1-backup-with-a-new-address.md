@@ -4,4 +4,4 @@ Found by a tester. In a venue of two edges the backup got a new `public` address
 
 They now read it 4 to 12 s after their link has a backup again, and about every five minutes. A number in each placement that changes with the addresses would leave no gap, but every phone would then ask at one moment.
 
-`TestBugAViewerAsksForItsBackupsAddressBeforeItNeedsIt`, `TestBugAPageAsksForItsBackupsAddressBeforeItNeedsIt`
+`TestAViewerAsksForItsBackupsAddressBeforeItNeedsIt`, `TestAPageAsksForItsBackupsAddressBeforeItNeedsIt`

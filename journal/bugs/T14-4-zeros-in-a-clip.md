@@ -6,12 +6,12 @@ Stored pictures alone are no proof, since some codecs store "no change" and give
 
 An AVI that was written to a pipe has a made-up count of pictures. It is now taken to state no length.
 
-`TestBugAClipWithZerosForPicturesIsRefused`, `TestBugAnAVIFromAPipeIsWhole`.
+`TestAClipWithZerosForPicturesIsRefused`, `TestAnAVIFromAPipeIsWhole`.
 
 ## T17-1
 
 The next tester found two more that passed: a clip whose first half is zeros, and a fragmented MP4 with zeros in its middle. The time before the first picture is now checked too, but only for zeros, since a clip that was
-cut between key frames also begins with complaints. The fragments' boxes are walked. `TestBugAClipThatBeginsWithZerosIsRefused`, `TestBugAFragmentedClipWithZerosInItsMiddleIsRefused`
+cut between key frames also begins with complaints. The fragments' boxes are walked. `TestAClipThatBeginsWithZerosIsRefused`, `TestAFragmentedClipWithZerosInItsMiddleIsRefused`
 
 ## N-publish-2
 
@@ -44,7 +44,7 @@ One whose tail is lost from the very end of a fragment, or from within PCM sound
 | Match the transcoder's own pictures to the packets | Saves a decoding, which took 1.6 of 13.7 s for 10 s of 1080p on three cores. But it knows them only by stamps, which AVI lacks, and the refusal would come after the encoding. Not built. |
 | Refuse any long run of bytes that is in no packet | Trailers and a constant rate's padding are such runs. Not built. |
 
-`TestBugAClipWhoseStartIsErasedIsRefused`, `TestBugAFragmentedClipWhoseMiddleIsErasedIsRefused`, `TestBugALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone`, `TestBugALossOfWholeFragmentsIsFound`, `TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole`
+`TestAClipWhoseStartIsErasedIsRefused`, `TestAFragmentedClipWhoseMiddleIsErasedIsRefused`, `TestALossIsFoundWhateverIsInItsPlaceAndATrailerIsNone`, `TestALossOfWholeFragmentsIsFound`, `TestAClipThatWasMadeWithATimeOfNoPicturesIsWhole`
 
 The next tester found short captures of MPEG-TS refused by that rule (T22-4). The bytes before the first packet were held against a rate that left out padding, and took a jump of the stamps for length.
-`TestBugACaptureThatBeginsMidwayIsWholeThoughItIsPaddedOrItsStampsJump`
+`TestACaptureThatBeginsMidwayIsWholeThoughItIsPaddedOrItsStampsJump`

@@ -2,4 +2,4 @@
 
 Found by a tester. [T12-6](T12-6-withdrawn-replay-returns.md) had ranked lists by the kind of fault. The one that was current last now stands, which covers both.
 
-`TestBugTheListThatWasCurrentLastStands`.
+`TestTheListThatWasCurrentLastStands`.

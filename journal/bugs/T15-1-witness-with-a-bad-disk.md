@@ -4,4 +4,4 @@ Found by a tester. `can-stop` said yes, and after the stop no drain could be sto
 
 The poll behind `can-stop` now has each witness write its votes again, which also finds a disk that hangs. A failed write of a plan's name is trouble too, so the status shows it unasked.
 
-`TestBugAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded`.
+`TestAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded`.

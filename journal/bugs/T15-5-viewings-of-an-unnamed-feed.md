@@ -5,6 +5,6 @@ Found by a tester. Ten phones asked for a camera before its encoder had started.
 A viewing now moves to its feed's row, with all that it has, as soon as that has a name. A count is saved and copied whenever its time changes.
 The tester's run now has all 2.481 minutes under the camera, after each controller's restart.
 
-`TestBugAViewingGetsItsFeedsNameHoweverLate`, `TestBugFansOfAnUnnamedFeedAreCopiedToo`.
+`TestAViewingGetsItsFeedsNameHoweverLate`, `TestFansOfAnUnnamedFeedAreCopiedToo`.
 
 **T15-6** is a limit, which the manual now gives: a fan who arrives while all controllers are down counts for a minute of that at most. Nothing tells such a phone from one that lies.

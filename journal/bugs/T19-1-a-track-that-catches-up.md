@@ -35,4 +35,4 @@ That the waiting sound would always show a jump of both tracks. In 6 of the 200 
 
 ## Tests
 
-`TestBugATrackThatDropsFramesToCatchUpStaysInStep` and `TestAJumpThatReachesTheLaggingTrackFirstEndsInStep`. The other case is open: `TestBugALaggingTrackWhoseStampsAloneJumpByItsLagStaysInStep`.
+`TestATrackThatDropsFramesToCatchUpStaysInStep` and `TestAJumpThatReachesTheLaggingTrackFirstEndsInStep`. The other case is open: `TestALaggingTrackWhoseStampsAloneJumpByItsLagStaysInStep`.

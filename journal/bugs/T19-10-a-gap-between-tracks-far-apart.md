@@ -10,11 +10,11 @@ Nor did it do the second, since the decoder holds its last frame back over a gap
 ## The mend
 
 Sound is also believed if by its stamp it has come as promptly as the sound before it, within 0.5 s. That depends on neither the pictures nor the decoder.
-`TestBugAGapKeepsItsLengthThoughTheTracksAreSentFarApart` failed in 18 of its 49 cases before.
+`TestAGapKeepsItsLengthThoughTheTracksAreSentFarApart` failed in 18 of its 49 cases before.
 
 ## What lost
 
 The commit "timeline: keep a gap's length when the tracks are sent over a second apart" also counted a pause up to two chunks earlier. Either rule alone passes all 49.
-But this one broke `TestBugSoundStaysInStepWhenAnRTSPCamerasClockIsSet` in 3 runs of 3, and was taken out. There sound comes in bursts 0.65 s apart, and a jump of 0.6 s just after such a pause passed for a gap.
+But this one broke `TestSoundStaysInStepWhenAnRTSPCamerasClockIsSet` in 3 runs of 3, and was taken out. There sound comes in bursts 0.65 s apart, and a jump of 0.6 s just after such a pause passed for a gap.
 
-That showed an older fault, for a jump that falls exactly between two bursts. Now sound that goes on unbroken at the pictures' new offset takes it, whatever paused ("a jump as long as its wait", in `TestBugSoundStaysWithItsPicture`).
+That showed an older fault, for a jump that falls exactly between two bursts. Now sound that goes on unbroken at the pictures' new offset takes it, whatever paused ("a jump as long as its wait", in `TestSoundStaysWithItsPicture`).

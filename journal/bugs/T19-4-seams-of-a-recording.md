@@ -33,9 +33,9 @@ That a piece could begin where the stamps of the last one end. Those are rounded
 
 ## Tests
 
-`TestBugEachRoundOfALoopHasItsOwnSoundWithNoWait`, `TestALoopKeepsMinutesOfSoundBesideOnePicture`, `TestBugALoopedOrJoinedFilePlaysAllItsSoundBeforeItGoesOn`, and the mute pieces in `TestBugAFileKeepsItsPaceAndItsSound`.
+`TestEachRoundOfALoopHasItsOwnSoundWithNoWait`, `TestALoopKeepsMinutesOfSoundBesideOnePicture`, `TestALoopedOrJoinedFilePlaysAllItsSoundBeforeItGoesOn`, and the mute pieces in `TestAFileKeepsItsPaceAndItsSound`.
 
 ## What the joins broke
 
 A tester found that sound which was muxed before a piece's first picture went to the piece before, and was lost (T22-3).
-Sound that comes after a broken count or a change of tracks is now held back until the next picture tells whose it is. `TestBugSoundThatLeadsAfterAMutePieceStaysInStep`
+Sound that comes after a broken count or a change of tracks is now held back until the next picture tells whose it is. `TestSoundThatLeadsAfterAMutePieceStaysInStep`

@@ -28,13 +28,13 @@ The copy's cost was not measured. The tester's four RTSP cameras now end within 
 
 ## Tests
 
-`TestBugColoursAreFollowedWhenTheirTagsAreDropped` checks every frame, by RTSP, MP4, MKV and MPEG-TS. `TestBugTagsThatOnlyTheContainerHasAreFollowed`.
+`TestColoursAreFollowedWhenTheirTagsAreDropped` checks every frame, by RTSP, MP4, MKV and MPEG-TS. `TestTagsThatOnlyTheContainerHasAreFollowed`.
 
 ## With ffmpeg 9.0.2
 
 All of the above is with ffmpeg 5.1. Running these tests with 9.0.2 showed that it would not listen for RTSP at all without a `listen_timeout`, which it now gets.
 And full range gave (209, 164, 135) for (224, 172, 140): its scaler narrowed the range though told not to, and the converter did so again. The scaler is now told that both ranges are full.
-"A jump in FLV" and "a jump in Matroska", in `TestBugAFileKeepsItsPaceAndItsSound`, fail there as they did before these mends. The tests were wrong, and not the product: ffmpeg 9 gives `setts` the encoder's time base, so their files had no jump in the pictures, and sound moved by 1.25 s.
+"A jump in FLV" and "a jump in Matroska", in `TestAFileKeepsItsPaceAndItsSound`, fail there as they did before these mends. The tests were wrong, and not the product: ffmpeg 9 gives `setts` the encoder's time base, so their files had no jump in the pictures, and sound moved by 1.25 s.
 They now put the same jump into a copy, which has milliseconds in both versions, and pass in both.
 
 ## What the copy broke
@@ -42,12 +42,12 @@ They now put the same jump into a copy, which has milliseconds in both versions,
 A tester found both. We had thought of both, and wrongly guessed that they were too rare to matter.
 
 - **T22-1.** The copy went through `tee`, which needs the picture's size, so a source whose first key frame was beyond the probe did not play. `tee` is now used only if a file's container states the size.
-  So a damaged picture in an MP4 by URL may end its take, which was not tried. `TestBugAFileWhoseFirstPictureIsBeyondTheProbePlays`
+  So a damaged picture in an MP4 by URL may end its take, which was not tried. `TestAFileWhoseFirstPictureIsBeyondTheProbePlays`
 - **T22-2.** The copy's muxer repeats the opening SPS at key frames, which overruled a new one that was sent once. A return to the opening tags now counts only if the source is seen to have sent them, or the size changes.
-  If that is in doubt the decoder's tags stand, as they did before. `TestBugNewColoursThatAreToldOnceHold`. That leaves `TestBugAReturnToNoTagsAtTheSameSizeIsFollowed` open.
+  If that is in doubt the decoder's tags stand, as they did before. `TestNewColoursThatAreToldOnceHold`. That leaves `TestAReturnToNoTagsAtTheSameSizeIsFollowed` open.
 
 **T24-1.** A third tester found that the copy ended an MP4 or Matroska from a URL at its first damaged picture. To probe a URL first would use up one that can be fetched only once. So only files and RTSP now get the copy, and
-other URLs can keep dropped tags, as before. `TestBugASourceByURLPlaysOnAfterADamagedPicture`
+other URLs can keep dropped tags, as before. `TestASourceByURLPlaysOnAfterADamagedPicture`
 
 ## An untouched copy
 
@@ -64,7 +64,7 @@ So Kestrel reads just what the decoder does, from every source that ffmpeg opens
 
 NUT needs the picture's size at the start, unlike MPEG-TS. A source whose first key frame is beyond the probe is therefore opened again with a longer one. That costs time, up to 20 s for live MPEG-TS that
 package `tracks` does not get. For a camera that pushes by RTSP, the relay repeats what it has sent.
-At first such a camera got the long probe at once. A tester found that one with a mute track of MPEG audio, or with 2 pictures a second, then took up to 21 s to start (T28-4, `TestBugAnRTSPCameraWithAMuteTrackIsNotWaitedFor`).
+At first such a camera got the long probe at once. A tester found that one with a mute track of MPEG audio, or with 2 pictures a second, then took up to 21 s to start (T28-4, `TestAnRTSPCameraWithAMuteTrackIsNotWaitedFor`).
 
 | Publishing, median of 3 | Before | After |
 |---|---|---|
@@ -72,11 +72,11 @@ At first such a camera got the long probe at once. A tester found that one with 
 | 8 s of 1080p ProRes, likewise | 17.4 s | 17.8 s |
 | One picture, by the clock | 0.80 s | 0.65 s |
 
-The last gain is because `ffprobe` now runs only for untagged pictures that may have lost their container's tags. It does so for URLs too, but not for live ones: a tester found that a server may then drop its first reader (T28-5, `TestBugAnUntaggedCameraIsFetchedOnlyOnce`). One that cannot be opened twice gets a warning, and is taken for SDR.
+The last gain is because `ffprobe` now runs only for untagged pictures that may have lost their container's tags. It does so for URLs too, but not for live ones: a tester found that a server may then drop its first reader (T28-5, `TestAnUntaggedCameraIsFetchedOnlyOnce`). One that cannot be opened twice gets a warning, and is taken for SDR.
 122 files of many formats got the same lengths and verdicts as before.
 
 With ffmpeg 9.0.2 the new tests found two more wrong colours. Its scaler converted later pictures to the first one's matrix, and the converter then converted them again. And its decoders gave new tags to the one or two untagged pictures that they still held.
 That build lacks `zscale`, so 5.1 made the test files and the tables for HDR.
 
-`TestBugTagsThatComeAndGoAreFollowedFromAnyURL` (16 of its 18 cases failed before), `TestBugDroppedTagsThatAreToldOnceStayDropped`, `TestBugEachRoundOfAMuteLoopBeginsWithItsOwnTags`,
-`TestBugTagsAreFollowedInParametersThatComeBesideThePictures`, `TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe`.
+`TestTagsThatComeAndGoAreFollowedFromAnyURL` (16 of its 18 cases failed before), `TestDroppedTagsThatAreToldOnceStayDropped`, `TestEachRoundOfAMuteLoopBeginsWithItsOwnTags`,
+`TestTagsAreFollowedInParametersThatComeBesideThePictures`, `TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe`.

@@ -15,5 +15,5 @@ side's edges down and their fans cut off. Letting a majority deny a report is wr
 
 **The price.** When two of three servers really are dead, the last says "not known" too. It cannot tell the two apart.
 
-**Tests.** `TestBugTheVerdictIsTrueInAFault`, `TestBugACutOffServerDoesNotSayThatTheCamerasAreDead`, `TestBugAReportThatAnotherControllerMayHaveIsNotDenied`,
-`TestBugALongerReportOfAnOlderEventIsNotPreferred`.
+**Tests.** `TestTheVerdictIsTrueInAFault`, `TestACutOffServerDoesNotSayThatTheCamerasAreDead`, `TestAReportThatAnotherControllerMayHaveIsNotDenied`,
+`TestALongerReportOfAnOlderEventIsNotPreferred`.

@@ -24,14 +24,14 @@ no crowd. And a crowd that went with its edge is let go once phones reach that e
 **What stays unknown.** The size of a crowd (three, and a tenth of the link, within 3 s) is reasoned, and not measured in a hall. Fewer who lose a link that others
 still reach are taken to have walked away. A crowd of which half go home during the fault counts for the whole 15 minutes, and so can one that hangs up as its edge is killed. Fans who hang up while no controller hears their edge count for 15 s after it is heard again. If all controllers restart at once, the count is lost.
 
-**Tests.** `TestBugFansStayCutOffUntilSomethingShowsAWayBack`, `TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn`, `TestBugAControllerThatRestartsLearnsWhoIsCutOff`,
-`TestBugACrowdThatHangsUpIsNotCutOff`, `TestBugTheVerdictIsTrueInAFault`, `TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared`.
+**Tests.** `TestFansStayCutOffUntilSomethingShowsAWayBack`, `TestFansWhoAreCutOffOutlastARestartOfEachControllerInTurn`, `TestAControllerThatRestartsLearnsWhoIsCutOff`,
+`TestACrowdThatHangsUpIsNotCutOff`, `TestTheVerdictIsTrueInAFault`, `TestASharedLinkThatIsAFansOnlyOneCannotBeSpared`.
 
 **T23-5.** The next tester cut a server off for 10 s. When it returned, the others missed its edge for a moment, so all three had a gap, and all copied the count of the one that knew of the most fans. That was the one
-that had missed every hang-up. The smallest gap now wins. `TestBugAControllerThatWasCutOffDoesNotOverruleThoseThatMissedAMoment`
+that had missed every hang-up. The smallest gap now wins. `TestAControllerThatWasCutOffDoesNotOverruleThoseThatMissedAMoment`
 
 **T24-2.** That was not enough if the others were paused too, since a gap's size does not say when it was. An outage that began in a controller's own gap is now doubted wherever it is copied, and ends 15 s after its
-link is reached, or its silent edge is back. We first doubted only those of a silent edge, and 3 runs of 4 still had 10 false ones. `TestBugFansOfAnEdgeThatWasUnheardInAGapAreLetGoWhenItIsHeardAgain`
+link is reached, or its silent edge is back. We first doubted only those of a silent edge, and 3 runs of 4 still had 10 false ones. `TestFansOfAnEdgeThatWasUnheardInAGapAreLetGoWhenItIsHeardAgain`
 About one run in four then still counted 20 fans, and rightly: the rig's cut had taken every fan off the network, since its bridge had no address of its own. With one, 12 runs of 12 count none.
 
 The rule has since been [simplified, and told of goodbyes](../fans-who-leave-in-a-fault.md).

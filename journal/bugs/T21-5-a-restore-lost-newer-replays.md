@@ -24,8 +24,8 @@ A tester found these. Both origins started empty, the match went on, and old dat
 - Replays that an earlier release made after a loss keep their low stamps and their short file names.
 - Until the origins have met, each goes by its own replay of a shared name.
 
-`TestBugReplaysThatComeBackExpireBeforeThoseMadeWithoutThem`, `TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither`, `TestBugOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder`,
-`TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestBugABackupDoesNotUndoANewerEvent`, `TestBugARestoreKeepsTheReplaysThatWereMadeSince`
+`TestReplaysThatComeBackExpireBeforeThoseMadeWithoutThem`, `TestANameThatWasConfirmedForTwoReplaysWithdrawsNeither`, `TestOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder`,
+`TestNoReleasesBackupWritesOverANewerReplayOfTheSameName`, `TestABackupDoesNotUndoANewerEvent`, `TestARestoreKeepsTheReplaysThatWereMadeSince`
 
 What a shared name withdraws, and what its angles' names play, has [its own entry](../short-names.md).
 
@@ -48,7 +48,7 @@ A rule that sees only those gives one answer, and if it keeps to `max_replays` i
 
 Once the clocks have passed the backup's time, that sign is gone. The marked test now restores then. With the clocks still behind, it used to demand that the backup's go first, which is wrong in the first story.
 
-`TestBugReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem`, `TestBugReplaysThatComeBackExpireFirstThoughNoNodeKnowsTheTime`
+`TestReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem`, `TestReplaysThatComeBackExpireFirstThoughNoNodeKnowsTheTime`
 
 ## T23-6
 
@@ -59,7 +59,7 @@ Origins could have ignored the restored event instead, but fans would then be of
 
 It compares an origin's clock with a controller's. If the origin's is behind by more than fans have so far watched, a venue's very first event takes in that time too.
 
-`TestBugARestoredEventLeavesTonightsReportWhole`, `TestBugARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst`
+`TestARestoredEventLeavesTonightsReportWhole`, `TestARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst`
 
 ## Since v0.5.3
 

@@ -35,7 +35,7 @@ A withdrawal keeps the lead's key, dates and end, and that reach. Every descript
 - **N-twins-1, open.** A repeat with other footage, after a whole window or at an origin that has restarted since, is kept as another replay. It looks like a cut after a restore.
 - **T30-3, open.** Edges do not pass the key on, since it is not signed. So a twin returns for as long as every origin that took the withdrawal is away.
 
-The tests are in `internal/origin/twins_test.go`, and `TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.
+The tests are in `internal/origin/twins_test.go`, and `TestRaisingTheBoundsDeletesNothingWhileAPeerIsAway`.
 
 ## Since v0.5.3
 

@@ -25,15 +25,15 @@ The price is that second at the start, which is caught up, and that a recording 
 Counted pictures get the rate at which they really come. Bare H.264, HEVC or JPEG by HTTP keeps its count, since nothing else would show it to be a file.
 Live HLS and DASH are still paced, and so dated late by as much as their playlist is behind.
 
-`TestBugALiveCameraByHTTPIsHeldAgainstTheClock`, `TestBugAJPEGCameraPlaysAtItsOwnSpeed`, `TestCountedPicturesKeepToTheClock`, `TestARecordingByHTTPIsPaced`.
+`TestALiveCameraByHTTPIsHeldAgainstTheClock`, `TestAJPEGCameraPlaysAtItsOwnSpeed`, `TestCountedPicturesKeepToTheClock`, `TestARecordingByHTTPIsPaced`.
 
 ## What the first mend broke
 
 A tester found both. The table's last two rows are of that mend.
 
-- **T28-2.** It did not ask for the length, so a recording on a slow wire passed for live. It then got a live source's large pipes, its sound ran over a minute ahead, and what overflowed left it up to 2.8 s early. `TestBugALightRecordingOnASlowWireStaysInStep`
+- **T28-2.** It did not ask for the length, so a recording on a slow wire passed for live. It then got a live source's large pipes, its sound ran over a minute ahead, and what overflowed left it up to 2.8 s early. `TestALightRecordingOnASlowWireStaysInStep`
 - **T28-3.** It stamped counted pictures within 0.1 s of their arrival, which dropped those that came in bunches or after a stall. In return, the first seconds of a camera that does not send 25 a second can now be dated up to about 0.6 s off.
-  A reviewer found the stamps further off in the unit test: at 60 a second by 0.41 s with jitter, 3.4 s in bunches and 4.3 s after a store. What that does to capture times was not measured. **Open:** `TestBugCountedPicturesKeepToTheClockFromTheFirst`
+  A reviewer found the stamps further off in the unit test: at 60 a second by 0.41 s with jitter, 3.4 s in bunches and 4.3 s after a store. What that does to capture times was not measured. **Open:** `TestCountedPicturesKeepToTheClockFromTheFirst`
 
 ## T28-6: fragmented MP4 and playlists
 
@@ -46,9 +46,9 @@ To take every MP4 of unknown size for live would rush ordinary clips. Now only a
 | 1 s | -2.6 s | 0.24 s |
 | 2 s | -2.7 s | 0.36 and 0.58 s |
 
-In a run whose encoder was short of processor time, the last two were 1.8 and 4.4 s late. `TestBugACameraInFragmentedMP4IsTakenForLive`, `TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive`
+In a run whose encoder was short of processor time, the last two were 1.8 and 4.4 s late. `TestACameraInFragmentedMP4IsTakenForLive`, `TestAnMP4ThatStatesItsLengthOrItsSizeIsNeverLive`
 
 Two things stayed open until v0.5.3.
 
-- With long fragments, sound was lost after a gap and in the first fragment. Sound that has [the pictures' gap](n-camera-gap-after-a-backlog.md) is now believed, and a fetched MP4's first sound is waited for. `TestBugALongFragmentAfterAGapKeepsItsSound`, `TestBugALongFirstFragmentKeepsItsSound`
-- A gap in HLS took no time. [The playlist now tells a gap from a jump](../camera-playlists.md). `TestBugAGapInALivePlaylistTakesItsTime`
+- With long fragments, sound was lost after a gap and in the first fragment. Sound that has [the pictures' gap](n-camera-gap-after-a-backlog.md) is now believed, and a fetched MP4's first sound is waited for. `TestALongFragmentAfterAGapKeepsItsSound`, `TestALongFirstFragmentKeepsItsSound`
+- A gap in HLS took no time. [The playlist now tells a gap from a jump](../camera-playlists.md). `TestAGapInALivePlaylistTakesItsTime`

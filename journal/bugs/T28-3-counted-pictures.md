@@ -1,6 +1,6 @@
 # T28-3: a camera with no time stamps began at the wrong speed
 
-A tester found it, and [two mends](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) [left it open](n-camera-what-cannot-be-told.md#t28-3). Then the customer's CI failed `TestBugAJPEGCameraPlaysAtItsOwnSpeed`.
+A tester found it, and [two mends](T26-1-live-cameras-by-http.md#what-the-first-mend-broke) [left it open](n-camera-what-cannot-be-told.md#t28-3). Then the customer's CI failed `TestAJPEGCameraPlaysAtItsOwnSpeed`.
 That log is lost. But the test allows 3 to 5 flashes, its two cameras gave just 3 and 5 with no fault, and pauses of 0.1 to 0.3 s failed it in 4 runs of 6.
 
 **Cause.** The rate was measured on pictures as they left ffmpeg. The stream's trial, ffmpeg's start and the converter's hold the first 2 s back, and those then leave at once, and played at 25 a second. So every camera began with a store, of our own making.
@@ -17,10 +17,10 @@ The slope of the hull's best edge alone was 3% off for 2 to 4 of 2,000 random ca
 
 **Cost.** Such a camera comes on 1 to 2 s later, or up to 6 s if it is slow or unsteady, and catches that up. `source_fps` spares the wait.
 
-**Open** where no rate is found first: ffmpeg fetches the camera itself, a pushed stream begins within a picture, or the pictures keep no pace for 6 s. `TestBugCountedPicturesKeepToTheClockFromTheFirst`
+**Open** where no rate is found first: ffmpeg fetches the camera itself, a pushed stream begins within a picture, or the pictures keep no pace for 6 s. `TestCountedPicturesKeepToTheClockFromTheFirst`
 
 Bare video that stated a gigabyte or more, or whose HTTP was irregular, was left to ffmpeg too. A tester saw H.264 play at the rate that it stated, and JPEG give no picture, since ffmpeg wants a megabyte to know it.
 Both are now measured, unless the answer has a file's `Last-Modified`, `ETag` or `Accept-Ranges`. With those, a camera and a large file on a slow wire send the same.
-`TestBugBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`, `TestBugBareJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`, `TestBugBareJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed`, `TestBugAHugeFileOfBareJPEGKeepsItsStatedRate`
+`TestBareH264ThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`, `TestBareJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`, `TestBareJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed`, `TestAHugeFileOfBareJPEGKeepsItsStatedRate`
 
-`TestBugCountedPicturesKeepTheirTimesThroughARoughStart`, `TestBugACamerasFirstCountedPicturesHaveTheirOwnRate`, `TestBugMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`
+`TestCountedPicturesKeepTheirTimesThroughARoughStart`, `TestACamerasFirstCountedPicturesHaveTheirOwnRate`, `TestMultipartJPEGThatStatesAnEndlessLengthPlaysAtItsOwnSpeed`

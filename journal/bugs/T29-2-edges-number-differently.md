@@ -6,4 +6,4 @@ Found by two independent tests of the players, with a paused standby and with an
 
 **Mend.** [The origins state the shift](../hls-takes.md#the-origins-state-the-shift), and save it. That page has the costs.
 
-`TestBugARestartedEdgeNumbersATakeThatWentBackLikeTheOthers`, `TestBugNoHLSNumberGoesBackWhateverEncodersAndOriginsDo`, `TestBugEveryEdgeIsToldOneNumberingThroughRestartsOfAllOrigins`
+`TestARestartedEdgeNumbersATakeThatWentBackLikeTheOthers`, `TestNoHLSNumberGoesBackWhateverEncodersAndOriginsDo`, `TestEveryEdgeIsToldOneNumberingThroughRestartsOfAllOrigins`

@@ -6,5 +6,5 @@ An independent test found that 4 to 16 of 20 fans were left in `cut_off` after e
 
 **Fix.** [Only a goodbye, a report or age ends it](../silent-fans.md). Nothing can tell that a fan who reaches nobody has gone home.
 
-**Tests.** `TestBugOnlyAPhoneThatStopsWatchingSaysGoodbye`, `TestBugReportsThatAFlapLetsThroughShowNoPathThatWorks`, `TestBugPhonesThatDialAgainOverALinkThatFlapsStayCutOff`,
-`TestBugNoSilentFanLeavesTheStatusUnheard`, `TestBugAGoodbyeThatWentIntoADeadConnectionIsSaidAgain`.
+**Tests.** `TestOnlyAPhoneThatStopsWatchingSaysGoodbye`, `TestReportsThatAFlapLetsThroughShowNoPathThatWorks`, `TestPhonesThatDialAgainOverALinkThatFlapsStayCutOff`,
+`TestNoSilentFanLeavesTheStatusUnheard`, `TestAGoodbyeThatWentIntoADeadConnectionIsSaidAgain`.

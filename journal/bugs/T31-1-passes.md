@@ -35,7 +35,7 @@ On real processes, with the tester's cases. After the change the first was run t
 ## T32-1: passes of fans who had gone home
 
 A tester found it. With one server dead and a camera stopped, its 21 fans closed the app, and 10 of 12 newcomers waited 31 s on an empty link. With no plans it did not end.
-A phone stops watching just before it hangs up, and no review came between the two. The pass is now also returned when the path ends, and in the tester's two cases nobody waits over 1 s. `TestBugAFanWhoStopsWatchingAndHangsUpGivesUpThePass`
+A phone stops watching just before it hangs up, and no review came between the two. The pass is now also returned when the path ends, and in the tester's two cases nobody waits over 1 s. `TestAFanWhoStopsWatchingAndHangsUpGivesUpThePass`
 
 ## Open
 

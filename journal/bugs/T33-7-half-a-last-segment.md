@@ -12,4 +12,4 @@ Before a short segment is ended, an edge is asked whether the replay is still th
 
 ## Test
 
-`TestBugAShortLastSegmentIsWholeOnlyIfItsReplayIsStillThere`
+`TestAShortLastSegmentIsWholeOnlyIfItsReplayIsStillThere`

@@ -12,4 +12,4 @@ Each of the name's addresses is a route, as [each network is](n-app-1-two-networ
 
 ## Test
 
-`TestBugAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs`
+`TestAnAppEntersThoughTheFirstEdgeAtTheDoorsAddressHangs`

@@ -12,4 +12,4 @@ They follow the take. A player that is running may not notice the new track.
 
 ## Test
 
-`TestBugTheStreamHasSoundWhenItsTakeHas`
+`TestTheStreamHasSoundWhenItsTakeHas`

@@ -12,4 +12,4 @@ A session whose radio has only changed its name keeps its date.
 
 ## Test
 
-`TestBugANewAliasIsNoRoam`
+`TestANewAliasIsNoRoam`

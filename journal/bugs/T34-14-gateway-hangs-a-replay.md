@@ -12,4 +12,4 @@ A new request gets 403, and an open one is cut off.
 
 ## Test
 
-`TestBugAGatewayWhoseTicketIsRevokedRefusesAReplay`
+`TestAGatewayWhoseTicketIsRevokedRefusesAReplay`

@@ -8,4 +8,4 @@
 
 **Open for the old address.** `f14a7a8e` gave browsers a multivariant playlist there. An independent test of upgrades then saw three of four open players end (T48-1), since a reload looks like a first load. That was taken out.
 
-`TestATopPlaylistOfOneRungIsSteered`, `TestBugAPlayerOnASingleRungIsToldOfOtherEdges`
+`TestATopPlaylistOfOneRungIsSteered`, `TestAPlayerOnASingleRungIsToldOfOtherEdges`

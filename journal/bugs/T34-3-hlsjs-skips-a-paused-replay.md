@@ -12,4 +12,4 @@ The phone rests while 9 s of a replay lie untaken, and goes on when half of that
 
 ## Test
 
-`TestBugAReplayWaitsForAPlayerThatIsPaused`
+`TestAReplayWaitsForAPlayerThatIsPaused`

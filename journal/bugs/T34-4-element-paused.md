@@ -12,4 +12,4 @@ The library does, and the page's copy is gone.
 
 ## Test
 
-`TestBugTheLibraryFollowsAPauseOfItsElement`
+`TestTheLibraryFollowsAPauseOfItsElement`

@@ -12,4 +12,4 @@ Such a path is given a free number.
 
 ## Test
 
-`TestBugEachRadioKeepsItsPathThoughNoLinkIsGiven`
+`TestEachRadioKeepsItsPathThoughNoLinkIsGiven`

@@ -12,4 +12,4 @@ The viewer keeps the cue until the next tap.
 
 ## Test
 
-`TestBugAPausedViewerKeepsItsPlace`
+`TestAPausedViewerKeepsItsPlace`

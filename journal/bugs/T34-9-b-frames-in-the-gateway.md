@@ -12,4 +12,4 @@ Decoding times move back by the largest such offset so far. A stream with none i
 
 ## Test
 
-`TestBugNoPictureIsShownBeforeItIsDecoded`
+`TestNoPictureIsShownBeforeItIsDecoded`

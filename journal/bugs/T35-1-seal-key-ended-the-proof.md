@@ -4,4 +4,4 @@
 
 The note in `/dev/shm` was named by the seal key, to tell venues on one machine apart. It is now named by the controller's folder and peer address.
 
-**Cost.** The first restart after the upgrade finds no note, and so needs every controller. `TestBugANewSealKeyEndsNoProof`
+**Cost.** The first restart after the upgrade finds no note, and so needs every controller. `TestANewSealKeyEndsNoProof`

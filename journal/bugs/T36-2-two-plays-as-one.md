@@ -8,4 +8,4 @@ Found by an independent test of the origins. Each was cut by the same command wi
 
 **Cost.** One more write for such a cut. A keyless call whose controller dies just before it answers can be listed twice.
 
-`TestBugALaterPlayIsNoRepeatOfACutThatWasAnswered`
+`TestALaterPlayIsNoRepeatOfACutThatWasAnswered`

@@ -8,4 +8,4 @@ Found by an independent test of the origins.
 
 **Cost.** A replay that a backup really lacks a file of is reported by `kestrel replays`, and not by `/readyz`.
 
-`TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready`
+`TestAReplayThatExpiredDuringABackupKeepsNoOriginUnready`

@@ -8,4 +8,4 @@ Found by an independent test of the origins. A repeated cut was withdrawn, and p
 
 **Cost.** After a rollback those files take room until the next upgrade.
 
-`TestBugAnEarlierReleaseFindsNoReplayInAWithheldOnesFile`, `TestBugAHeldReplayAndItsAnglesAreSavedAndPassedOnAsWithheld`
+`TestAnEarlierReleaseFindsNoReplayInAWithheldOnesFile`, `TestAHeldReplayAndItsAnglesAreSavedAndPassedOnAsWithheld`

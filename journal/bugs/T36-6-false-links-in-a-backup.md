@@ -6,4 +6,4 @@ Found by an independent test of restores, which lost 2 and 4 replays of 20.
 
 **Mend.** The manual's command has `--hard-dereference`.
 
-`TestBugTheManualsBackupKeepsADescriptionInAReusedInode`
+`TestTheManualsBackupKeepsADescriptionInAReusedInode`

@@ -12,4 +12,4 @@ It asks every 2 s.
 
 ## Test
 
-`TestBugAGoalOutlivesTheConsolesController`
+`TestAGoalOutlivesTheConsolesController`

@@ -7,4 +7,4 @@ An independent test found it. With one server and the encoder's machine off, a c
 **Fix.** Each says for how long its process has run since its last commit, by its time since boot. A restored machine has lost that time, or shows a long stop. If their times agree to 4 s, and so do their last plans, they need no witness.
 A snapshot, more plans and the restore would have to fit in those 4 s, or in a stop of 12 s, which was already so.
 
-**Test.** `TestBugReplicasThatHaveOnlyBeenApartNeedNoWitness`.
+**Test.** `TestReplicasThatHaveOnlyBeenApartNeedNoWitness`.

@@ -4,4 +4,4 @@ Found by a tester, on real processes. A connection kept the link that it had whe
 venue file it had 0 kbit/s, so its fans stayed connected with no picture.
 
 Workers already look their phones up to follow roams. They now do so after every reload too, move each phone to its address's link, and
-hang up on one that has none. The test is `TestBugFansFollowTheirSubnetToAnotherLinkAtAReload`.
+hang up on one that has none. The test is `TestFansFollowTheirSubnetToAnotherLinkAtAReload`.

@@ -12,4 +12,4 @@ Only an origin that the controller has found healthy is an heir.
 
 ## Test
 
-`TestBugANewOriginThatNobodyUsesYetHoldsUpNoOther`
+`TestANewOriginThatNobodyUsesYetHoldsUpNoOther`

@@ -12,4 +12,4 @@ Found by an independent test of the mends to the clients, the locator and `can-s
 
 ## Test
 
-`TestBugOnlyARefusalOfTheTicketIsCalledOne`
+`TestOnlyARefusalOfTheTicketIsCalledOne`

@@ -12,4 +12,4 @@ At most one update is ignored, and none after a Start from the radio that was la
 
 ## Test
 
-`TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID`
+`TestTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID`

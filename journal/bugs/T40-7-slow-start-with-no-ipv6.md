@@ -12,4 +12,4 @@ The other family comes second. Such a start still waits a second for each radio.
 
 ## Test
 
-`TestBugAnAppDoesNotTryEveryAddressOfALostFamilyFirst`
+`TestAnAppDoesNotTryEveryAddressOfALostFamilyFirst`

@@ -12,4 +12,4 @@ Keeping the place free for longer would have left it idle for fans who have gone
 **Open.** Only the leader knows tenures. On real processes the leader can change again as the cut heals, and 2 runs of 3 then lost one watcher each. Plans would have to carry the absent viewers.
 A new leader could believe a stranger that says it was playing. But all its holders have the same tenure to it, so it would put out any one of them, and most likely another watcher. So plans would need each grant's tenure too. That change of the stored plans was not built.
 
-**Test.** `TestBugWatchersWhoWereNotHeardGetTheirPlacesBack`.
+**Test.** `TestWatchersWhoWereNotHeardGetTheirPlacesBack`.

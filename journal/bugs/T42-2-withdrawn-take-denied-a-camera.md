@@ -6,4 +6,4 @@ Found by an independent test. An edge that restarted while it was cut off answer
 
 **Fix.** A camera's removed take counts only for its full name. While an origin is away, a withdrawn camera's short name now gets 503 too.
 
-**Test.** `TestBugAWithdrawnTakeOfACameraSaysNothingOfItsNext`.
+**Test.** `TestAWithdrawnTakeOfACameraSaysNothingOfItsNext`.

@@ -4,6 +4,6 @@ An independent test with other makers' senders found them.
 
 | The sender | Cause | Mend |
 |---|---|---|
-| Says `mode=RECORD`, as GStreamer does | ffmpeg knows only `mode=record`, and answers `mode=receive`, which GStreamer cannot parse. | The relay spells both `mode=record`. GStreamer still needs `protocols=tcp`, as the log says. `TestBugAModeMayBeInCapitalsOrQuotes`, `TestBugACameraIsAnsweredWithAModeThatItKnows` |
-| Sends an FLV command frame | It passed for a new sequence header. | It is left out. `TestBugAnFLVCommandFrameCostsNoPicture` |
-| Does not repeat a long stamp in a chunk of type 3 | Four bytes were always read there. | They are read only if they repeat it, as in ffmpeg. `TestBugEveryFormOfRTMPIsRead` |
+| Says `mode=RECORD`, as GStreamer does | ffmpeg knows only `mode=record`, and answers `mode=receive`, which GStreamer cannot parse. | The relay spells both `mode=record`. GStreamer still needs `protocols=tcp`, as the log says. `TestAModeMayBeInCapitalsOrQuotes`, `TestACameraIsAnsweredWithAModeThatItKnows` |
+| Sends an FLV command frame | It passed for a new sequence header. | It is left out. `TestAnFLVCommandFrameCostsNoPicture` |
+| Does not repeat a long stamp in a chunk of type 3 | Four bytes were always read there. | They are read only if they repeat it, as in ffmpeg. `TestEveryFormOfRTMPIsRead` |

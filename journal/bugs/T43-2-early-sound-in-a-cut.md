@@ -4,4 +4,4 @@ An independent test found it. That encoder's sound began 32 ms before each segme
 
 Sound from before the replay is now left out if it is a frame or more. Such a replay gets another take than an earlier release gives it, so during an upgrade it can have two.
 
-`TestBugSoundFromBeforeAReplayDoesNotOverlapItsSecondPart`
+`TestSoundFromBeforeAReplayDoesNotOverlapItsSecondPart`

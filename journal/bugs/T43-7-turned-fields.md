@@ -4,4 +4,4 @@ An independent test found it. ffmpeg turns the picture before any of our filters
 
 The same test saw that a clip of under 5 s got no warning for a `--sound-track` that it lacks. That is now also checked at a source's end.
 
-`TestBugAnInterlacedClipThatIsTurnedIsDeinterlaced`, `TestBugAShortSourceThatLacksItsSoundTrackIsWarnedOf`
+`TestAnInterlacedClipThatIsTurnedIsDeinterlaced`, `TestAShortSourceThatLacksItsSoundTrackIsWarnedOf`

@@ -4,4 +4,4 @@ An independent test of etcd over TLS found it. etcd's client turns the failure i
 
 **Fix.** `/readyz` and the status give gRPC's own word on the last call.
 
-**Test.** `TestBugACertificateOfEtcdThatIsRefusedIsNamed`.
+**Test.** `TestACertificateOfEtcdThatIsRefusedIsNamed`.

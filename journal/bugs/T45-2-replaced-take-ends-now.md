@@ -12,4 +12,4 @@ The phone times such a take by the difference between its statement and the pres
 
 ## Test
 
-`TestBugAFanWhoRewindsPastARestartPlaysOnFromTheNextTakesStart`
+`TestAFanWhoRewindsPastARestartPlaysOnFromTheNextTakesStart`

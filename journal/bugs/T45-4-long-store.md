@@ -5,4 +5,4 @@ An independent test of [the mend of N-camera-1](n-camera-1-recording-rushes.md) 
 A stream is now a recording only if it still gains on the clock a round after it is 12 s ahead, which costs it a second more at its start. What a camera had in store no longer counts against it later.
 Any source that is paced on such a guess, and not because it ended or states a length, is in doubt. `source_kind` ends that.
 
-`TestBugACameraWithALongStoreIsNoRecording`
+`TestACameraWithALongStoreIsNoRecording`

@@ -8,4 +8,4 @@ Found by an independent test. On an overfull link a camera was off for 8 s, and 
 
 **Cost.** A player that is closed during an outage keeps its place for 10 s, and not 3.
 
-**Test.** `TestBugAPlayerKeepsItsPlaceWhileItsCameraIsOff`.
+**Test.** `TestAPlayerKeepsItsPlaceWhileItsCameraIsOff`.

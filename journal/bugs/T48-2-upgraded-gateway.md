@@ -14,4 +14,4 @@ Another maker's encoder that counts from 0 still needs the player opened anew. A
 
 ## Test
 
-`TestBugAnUpgradedGatewaysNumbersGoOn`. An ffmpeg that was paused across a real upgrade from v0.5.2 played on, and without the mend got no picture.
+`TestAnUpgradedGatewaysNumbersGoOn`. An ffmpeg that was paused across a real upgrade from v0.5.2 played on, and without the mend got no picture.

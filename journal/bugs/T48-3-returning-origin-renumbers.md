@@ -11,4 +11,4 @@ Found by an independent test of the mend of [T29-2](T29-2-edges-number-different
 **T50-4.** An origin took that word only in its first 30 s, or a stolen edge could have a feed shifted again and again. A later tester kept the edges away for 36 s.
 But only a take that goes on gives such an edge new words, and the origin knows those takes. So a late word now counts if its take is unknown, or its numbering is later. It is merged with what the origin has numbered meanwhile, and no figure falls.
 
-`TestBugALateEdgesNumbersCountOnceAndTakeNoneBack`, `TestBugAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge`, `TestBugEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk`
+`TestALateEdgesNumbersCountOnceAndTakeNoneBack`, `TestAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge`, `TestEdgesGiveTheNumbersBackToAnOriginWithAnEmptyDisk`

@@ -6,4 +6,4 @@ An independent test of changed addresses found both, before any release had them
 
 **Fix.** A refusal closes the connection, and the note moves with the address.
 
-**Tests.** `TestBugAControllerIsHeardUnderAnotherHostOfItsMachine`, `TestBugAControllerThatAReloadGivesAnotherHostKeepsItsProof`.
+**Tests.** `TestAControllerIsHeardUnderAnotherHostOfItsMachine`, `TestAControllerThatAReloadGivesAnotherHostKeepsItsProof`.

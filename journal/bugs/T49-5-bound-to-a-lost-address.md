@@ -12,4 +12,4 @@ Each socket remembers where it is bound.
 
 ## Test
 
-`TestBugAReloadGoesByWhereTheNodeReallyListens`
+`TestAReloadGoesByWhereTheNodeReallyListens`

@@ -12,4 +12,4 @@ A node that cannot open a port keeps its keys too, until that is mended.
 
 ## Test
 
-`TestBugAReloadGoesByWhereTheNodeReallyListens`
+`TestAReloadGoesByWhereTheNodeReallyListens`

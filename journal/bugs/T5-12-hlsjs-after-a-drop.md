@@ -18,4 +18,4 @@ The longest still after each of four returns of a camera, in seconds, in one run
 
 So Shaka stands about a second longer than it did. A discontinuity tag would be the standard's way, but edges that started at different times would count those differently. It was not built.
 
-**Tests.** `TestBugStockPlayersPlayOnAfterEachDropOfTheCamera`, `TestBugACamerasShortSegmentAndItsPartsLastAsLongAsItsVideo`, `TestBugAPartThatWasHintedAtAndNeverFilmedIsNotFound`.
+**Tests.** `TestStockPlayersPlayOnAfterEachDropOfTheCamera`, `TestACamerasShortSegmentAndItsPartsLastAsLongAsItsVideo`, `TestAPartThatWasHintedAtAndNeverFilmedIsNotFound`.

@@ -15,4 +15,4 @@ Independent tests of [the move](T44-3-move-to-a-used-store.md) found four faults
 
 Changes on both sides of a forced move are now [joined by their dates](T58-1-copies-of-two-histories.md), where the rest of T54-2 is.
 
-**Tests.** `TestBugAMoveDuringARollbackBringsNoUndoneDrainBack`, `TestBugACopyFromBeforeAMoveEmptiesNoStore`, `TestBugAnotherVenuesMoveDoesNotPassForThisOnes`, `TestBugAMoveToAUsedStoreIsRefusedWithStepsThatWork`.
+**Tests.** `TestAMoveDuringARollbackBringsNoUndoneDrainBack`, `TestACopyFromBeforeAMoveEmptiesNoStore`, `TestAnotherVenuesMoveDoesNotPassForThisOnes`, `TestAMoveToAUsedStoreIsRefusedWithStepsThatWork`.

@@ -17,4 +17,4 @@ The one simulated evening was not traced. Fans with two overfull links are [N-li
 
 **Cost.** On a link that is over half full at the lowest rung, a newcomer may wait out those 5 s.
 
-**Tests.** `TestBugASilentEdgesPlacesAreKeptForItsFansForAWhile`, `TestASilentEdgesFansWhoHaveFollowedCountOnce`
+**Tests.** `TestASilentEdgesPlacesAreKeptForItsFansForAWhile`, `TestASilentEdgesFansWhoHaveFollowedCountOnce`

@@ -51,8 +51,8 @@ An independent test found that this had broken a sender's plain death, on links 
 | T65-1: the longest stall of a fan with two links | It counted as half a watcher who had come, and the claim had counted it whole | 0.6 s | 2.6 to 3.7 s | 0.7 s |
 | T65-2: the longest gap between a stock player's segments | It counted only once a plan had admitted it, which the room that was kept for it prevented | 2.9 to 3.1 s | 8.2 to 8.8 s | 3.5 to 4.3 s |
 
-Each who has come now counts whole (`TestBugNoRoomIsKeptForAWatcherWhoHasCome`). The tables above are from before that.
+Each who has come now counts whole (`TestNoRoomIsKeptForAWatcherWhoHasCome`). The tables above are from before that.
 
 **Open.** Watchers of a small, overfull wire still stall on two evenings of three. The old sender fills what it takes to be its wire, and every phone's handshake must cross it.
 
-**Tests.** `TestBugAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestBugASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and the marked `TestBugNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`
+**Tests.** `TestAWireThatThePlanHasNotFilledServesNoMoreFansThanFit`, `TestAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn`, `TestHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget`, `TestASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits`, and the marked `TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff`

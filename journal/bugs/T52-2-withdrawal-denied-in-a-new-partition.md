@@ -8,4 +8,4 @@ Found by an independent tester's record of clients. The replay, which the other 
 
 **Cost.** One more call in that case. A mistyped take is then saved as withdrawn, with a doubt, as it is beside a dead origin.
 
-**Test.** `TestBugAFullNameIsWithdrawnWhileTheCallerMissesAnOrigin`.
+**Test.** `TestAFullNameIsWithdrawnWhileTheCallerMissesAnOrigin`.

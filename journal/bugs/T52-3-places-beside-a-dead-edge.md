@@ -16,4 +16,4 @@ In an overfull hall, the dead edge's own fans wait until their link has grants a
 
 ## Test
 
-`TestBugWatchersKeepTheirPlacesWhileAnotherLinkChangesHands`. It fails without either half of the fix. The tester's script, which had failed 2 runs of 3, then passed 3 of 3.
+`TestWatchersKeepTheirPlacesWhileAnotherLinkChangesHands`. It fails without either half of the fix. The tester's script, which had failed 2 runs of 3, then passed 3 of 3.

@@ -6,4 +6,4 @@ Found by an independent tester, who withdrew it at a server that was cut off fro
 
 **Mend.** The statement answers that too, also for the replay's other angles.
 
-**Test.** `TestBugAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne` has the list's part. Only the tester's script, in Chromium, shows the page leaving.
+**Test.** `TestAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne` has the list's part. Only the tester's script, in Chromium, shows the page leaving.

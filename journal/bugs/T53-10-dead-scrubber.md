@@ -6,4 +6,4 @@ Found by an independent tester.
 
 **Mend.** It keeps each take's, and gives that of the picture on the screen.
 
-**Test.** `TestBugAPausedTakeKeepsItsWindowWhenTheEncoderRestarts`.
+**Test.** `TestAPausedTakeKeepsItsWindowWhenTheEncoderRestarts`.

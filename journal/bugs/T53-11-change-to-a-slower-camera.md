@@ -10,4 +10,4 @@ Found by an independent tester, with an HLS camera whose `delay_ms` was 6000. Th
 
 **A live change** goes to the slower camera's live picture, which is earlier, since waiting there would be a stall of seconds. The page now says by how much it has gone back. It names the camera, since the remark may outlast the next tap (T63-4).
 
-**Tests.** `TestBugARewoundChangeToASlowerCameraWaitsForItsInstant`, `TestBugALiveChangeToASlowerCameraIsSaidToGoBack`, and in Chromium `TestBugThePageSaysThatALiveChangeHasGoneBack`.
+**Tests.** `TestARewoundChangeToASlowerCameraWaitsForItsInstant`, `TestALiveChangeToASlowerCameraIsSaidToGoBack`, and in Chromium `TestThePageSaysThatALiveChangeHasGoneBack`.

@@ -6,4 +6,4 @@ An independent test typed the password while the form was shown for an outage. T
 
 **Fix.** Whatever hides it empties it.
 
-**Test.** `TestBugAConsoleFollowsAnotherTabsSignIn`
+**Test.** `TestAConsoleFollowsAnotherTabsSignIn`

@@ -8,4 +8,4 @@ Found by an independent tester, in 2 handovers of 5.
 
 **Cost.** The rest of that seq is lost, where its start used to be shown twice.
 
-**Test.** `TestBugASecondEncoderPutsTheGatewaysNumbersNoFurther`.
+**Test.** `TestASecondEncoderPutsTheGatewaysNumbersNoFurther`.

@@ -12,4 +12,4 @@ Found by an independent tester. With the camera unplugged, a player got 14 s of 
 
 **Asking again.** A reading found that it asked at every request, so footage that it had refused came back once no edge answered. It now keeps that answer until more of the take comes. It keeps no other, which would delay a withdrawal.
 
-**Tests.** `TestBugTheGatewayServesNoWithdrawnCamera`, `TestBugTheGatewayRemembersThatACameraWasWithdrawn`.
+**Tests.** `TestTheGatewayServesNoWithdrawnCamera`, `TestTheGatewayRemembersThatACameraWasWithdrawn`.

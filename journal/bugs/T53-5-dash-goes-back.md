@@ -10,4 +10,4 @@ The tester's cameras, with windows of 10, 15 and 30, were then dated 0.12 to 0.1
 
 **Cost.** ffmpeg still went back, and decoded each segment many times. That was [T56-1](T56-1-dash-in-jerks.md).
 
-`TestBugDASHThatGoesBackRepeatsNothing`
+`TestDASHThatGoesBackRepeatsNothing`

@@ -6,4 +6,4 @@ An independent test unplugged a camera for 5 s. Its monitor stood still until a 
 
 **Fix.** A seek that has taken a second may be replaced.
 
-**Test.** `TestBugAMonitorOutlastsASeekThatNeverEnds`
+**Test.** `TestAMonitorOutlastsASeekThatNeverEnds`

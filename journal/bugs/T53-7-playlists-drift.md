@@ -10,6 +10,6 @@ A tester's camera filmed 29.97 pictures a second and stamped 30. After 4.5 minut
 
 A smaller step was then followed in silence, which takes minutes. A playlist was looked at each 0.1 s, so two sightings differed by up to that.
 It is now looked at each 25 ms while a segment is due, and the lag is in doubt from 75 ms on, until it has followed. The third late segment appears just as the first is due to play.
-That costs about twice the requests, and a packager whose segments come unevenly is in doubt more often. `TestBugAShortHiddenLossInAPlaylistIsDatedOrDoubted`
+That costs about twice the requests, and a packager whose segments come unevenly is in doubt more often. `TestAShortHiddenLossInAPlaylistIsDatedOrDoubted`
 
-`TestBugAPlaylistsDriftIsFollowed`, `TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew`
+`TestAPlaylistsDriftIsFollowed`, `TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew`

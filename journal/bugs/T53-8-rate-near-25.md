@@ -6,4 +6,4 @@ A tester found it.
 
 **Mend.** Once seven rates are known, their mean holds as it is.
 
-`TestBugARateNearTheCountedOneIsFollowed`
+`TestARateNearTheCountedOneIsFollowed`

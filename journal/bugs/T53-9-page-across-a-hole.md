@@ -8,4 +8,4 @@ Found by an independent tester, whose camera was off for 10 s. A picture of 34 s
 
 **T57-2.** That mend counted a hole twice if the fan was paused when it came, as another tester found. A paused phone hears nothing, so its window's end runs on by the clock. Only the holes before its last word are added now.
 
-**Tests.** `TestBugAHoleDuringAPauseIsNotCountedTwice`, `TestBugTheTimeShownCountsACamerasHole`, `TestBugAChangeIntoACamerasHoleKnowsWhatItSkips`. Only the tester's script, in Chromium, shows the page saying them.
+**Tests.** `TestAHoleDuringAPauseIsNotCountedTwice`, `TestTheTimeShownCountsACamerasHole`, `TestAChangeIntoACamerasHoleKnowsWhatItSkips`. Only the tester's script, in Chromium, shows the page saying them.

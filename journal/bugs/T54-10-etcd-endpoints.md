@@ -6,4 +6,4 @@ An independent test gave it an empty item, two URLs in one, a trailing space and
 
 **Fix.** `init` does. A running node does not, so no file that it has been using stops it.
 
-**Test.** `TestBugEndpointsThatNobodyCanDialAreRefused`
+**Test.** `TestEndpointsThatNobodyCanDialAreRefused`

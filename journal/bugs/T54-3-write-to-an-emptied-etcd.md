@@ -8,4 +8,4 @@ An independent test repeated `kestrel revoke` while the etcd of a venue with no 
 
 **What is left.** If etcd dies within about 20 ms of a write, only the controller that confirmed it has it in its copy. A write through another can then still come first.
 
-**Test.** `TestBugAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack`
+**Test.** `TestAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack`

@@ -10,4 +10,4 @@ That first missed a move back to an outside store (T54-11). With no witnesses, i
 
 **Cost.** In such a venue a lone controller with an empty disk needs `kestrel resume`. Two with empty disks that start before the third are still not held.
 
-**Test.** `TestBugAControllerWithAnEmptyDiskWaitsForAMove`
+**Test.** `TestAControllerWithAnEmptyDiskWaitsForAMove`

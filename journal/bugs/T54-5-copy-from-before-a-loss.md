@@ -6,4 +6,4 @@ An independent test lost an outside etcd and two servers, restored them, and the
 
 **Fix.** They are compared whenever a copy is given. A store that has nothing of its own takes it. Otherwise that controller alone waits, and says what to do. Under the same name it now [joins its copy](T58-1-copies-of-two-histories.md) instead.
 
-**Test.** `TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince`
+**Test.** `TestACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince`

@@ -6,4 +6,4 @@ An independent test found them in `reports/*.restored` after the event had ended
 
 **Fix.** They go once every report has been saved under its own name.
 
-**Test.** `TestBugARestoredReportIsRemovedOnceItIsSaved`
+**Test.** `TestARestoredReportIsRemovedOnceItIsSaved`

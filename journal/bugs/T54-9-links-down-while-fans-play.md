@@ -6,4 +6,4 @@ An independent test saw it while the controllers waited for `kestrel resume`.
 
 **Fix.** With no leader, a link on which any edge has phones is `no plan`. One of which no edge speaks is still `down`.
 
-**Test.** `TestBugALinkThatHasNeverHadASenderIsNotDownWhileFansPlayOnIt`
+**Test.** `TestALinkThatHasNeverHadASenderIsNotDownWhileFansPlayOnIt`

@@ -11,16 +11,16 @@ With a window of 15, the 37 segments of each track were then fetched once each, 
 
 **Cost.** A listener on loopback, behind a random path. ffmpeg now uses no proxy for 127.0.0.1. A `SegmentList`, or a server with irregular HTTP, is still left to ffmpeg.
 
-`TestBugLiveDASHIsFetchedOnlyOnce`, `TestBugDASHIsDatedByItsPicturesAndRelayedInOrder`, `TestDASHPlaysWhileItsSoundIsAway`
+`TestLiveDASHIsFetchedOnlyOnce`, `TestDASHIsDatedByItsPicturesAndRelayedInOrder`, `TestDASHPlaysWhileItsSoundIsAway`
 
 ## What the mend broke
 
 A tester found these. The first was no better before.
 
-- **T64-1.** With no timeline, a segment that never appeared was waited for until the camera was off the air. Those whose time has come are now asked for too. `TestBugDASHWithNoTimelineGoesOnPastLostSegments`
-- **T64-2.** A password in a `BaseURL` was dropped, so nothing played. It is now used. `TestBugASegmentsOwnPasswordIsUsed`
-- **T64-3.** A bare `%` in a segment's name is no URL, so nothing played. Such a manifest is left to ffmpeg again. `TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg`
-- **T64-4.** With no timeline, the files of a packager's earlier run passed for new segments, and took the camera off the air. One that was stored before its period began no longer counts. That takes a `Last-Modified`, and one more request for each segment. `TestBugAnEarlierRunsSegmentsAreNotTakenForNew`
-- **T64-5.** A server that failed for 3 s cost 4 s of video. Unless it denies the segment, that is now asked for again for 4 s. `TestBugASegmentOutlastsAShortOutageOfItsServer`
-- **T64-6.** Those files also played as live once the packager had died, which the same mend ends. It is **open** for a server with no `Last-Modified`. To count only a segment that was once seen missing has not been tried. `TestBugAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes`
-- **T64-7.** That mend took every segment for an earlier run's if the server's `Last-Modified` was a constant, so nothing played. A time of 1970 now counts as none, and so does one that is as old as the manifest's, if that too is before the period. `TestBugDASHPlaysThoughItsServersTimesAreWrong`
+- **T64-1.** With no timeline, a segment that never appeared was waited for until the camera was off the air. Those whose time has come are now asked for too. `TestDASHWithNoTimelineGoesOnPastLostSegments`
+- **T64-2.** A password in a `BaseURL` was dropped, so nothing played. It is now used. `TestASegmentsOwnPasswordIsUsed`
+- **T64-3.** A bare `%` in a segment's name is no URL, so nothing played. Such a manifest is left to ffmpeg again. `TestDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg`
+- **T64-4.** With no timeline, the files of a packager's earlier run passed for new segments, and took the camera off the air. One that was stored before its period began no longer counts. That takes a `Last-Modified`, and one more request for each segment. `TestAnEarlierRunsSegmentsAreNotTakenForNew`
+- **T64-5.** A server that failed for 3 s cost 4 s of video. Unless it denies the segment, that is now asked for again for 4 s. `TestASegmentOutlastsAShortOutageOfItsServer`
+- **T64-6.** Those files also played as live once the packager had died, which the same mend ends. It is **open** for a server with no `Last-Modified`. To count only a segment that was once seen missing has not been tried. `TestAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes`
+- **T64-7.** That mend took every segment for an earlier run's if the server's `Last-Modified` was a constant, so nothing played. A time of 1970 now counts as none, and so does one that is as old as the manifest's, if that too is before the period. `TestDASHPlaysThoughItsServersTimesAreWrong`

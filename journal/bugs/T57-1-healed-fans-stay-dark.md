@@ -6,4 +6,4 @@
 
 **Fix.** The link holds anybody back only for 5 s after those without grants have really taken three quarters of their room. The tester's two cases then waited 0.6 to 0.7 s. T52-1's 24 evenings lose 2,511 s, where they lost 2,576.
 
-**Test.** `TestBugWeakPathsThatLeaveAWireIdleCrowdOutNoFan`
+**Test.** `TestWeakPathsThatLeaveAWireIdleCrowdOutNoFan`

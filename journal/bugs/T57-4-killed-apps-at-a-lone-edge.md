@@ -10,4 +10,4 @@ On 32 simulated cuts, 8 s did as well as 60 s, and 0 s cost the watchers a fifth
 **Cost.** An app that is killed in those 10 s still keeps its place for 32 s. The edge sees just what it would in a partition, where that place is in use ([the proof](../bytes-beyond-a-partition.md)).
 If controllers return beyond a partition later than that, the edge gives away places while its phones move.
 
-**Test.** `TestBugAnEdgeThatHasLongBeenAloneFreesThePlacesOfKilledAppsAtOnce`
+**Test.** `TestAnEdgeThatHasLongBeenAloneFreesThePlacesOfKilledAppsAtOnce`

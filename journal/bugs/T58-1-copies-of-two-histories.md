@@ -24,7 +24,7 @@ The embedded store now gets a controller's copy back too. A copy of another hist
 - A wish of v0.5.2 has no date. Across histories its drain can so come back.
 - A list of revocations remembers 512 calls. If it is joined with a fork of its own history, the later list's word stands on a revocation from before an undo that it has forgotten ([T62-3](T62-3-revocation-behind-many-others.md)).
 
-**What is left of T54-2.** The controller that missed the move still answers from the old store while it runs on its old file. It sees just what it would if the others had died, and must then lead. The others may no longer reach that store, or have its keys, to leave a note there. `TestBugAStoreThatWasLeftGivesNoOldDrains`
+**What is left of T54-2.** The controller that missed the move still answers from the old store while it runs on its old file. It sees just what it would if the others had died, and must then lead. The others may no longer reach that store, or have its keys, to leave a note there. `TestAStoreThatWasLeftGivesNoOldDrains`
 
-**Tests.** `TestBugTheLaterWishStandsWhereverCopiesMeet` plays seeded losses, moves, returns and restores against a plain model. It failed 50 seeds of 100 before the fix, though some only because revocations were then restored by another package.
-`TestBugAReturningControllersRevocationJoinsThoseOfAStoreThatBeganAgain`, `TestBugAnOldCopyThatIsSavedAgainDoesNotOutrankABackup`, `TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup`, `TestBugADrainOnTheOldSideOfAForcedMoveIsKept`, `TestAJoinLosesNoRevocationAndEnds`.
+**Tests.** `TestTheLaterWishStandsWhereverCopiesMeet` plays seeded losses, moves, returns and restores against a plain model. It failed 50 seeds of 100 before the fix, though some only because revocations were then restored by another package.
+`TestAReturningControllersRevocationJoinsThoseOfAStoreThatBeganAgain`, `TestAnOldCopyThatIsSavedAgainDoesNotOutrankABackup`, `TestWhatReturnsAfterARestoreDoesNotOutrankTheBackup`, `TestADrainOnTheOldSideOfAForcedMoveIsKept`, `TestAJoinLosesNoRevocationAndEnds`.

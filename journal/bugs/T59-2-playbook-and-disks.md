@@ -16,4 +16,4 @@ An independent test of that (T63-3) removed one origin and moved the other in on
 
 **Cost.** A controller that is stopped must be disabled on its old machine before it moves, as an origin must.
 
-`TestBugThePlaybookKeepsTheDisksOfItsOwnMachine`, `TestBugStopAllLeavesNoOnlyDiskBehind` and `TestBugACameraOfTheLastVersionDoesNotStopTheVenueForAMove`, which `make test-install` runs.
+`TestThePlaybookKeepsTheDisksOfItsOwnMachine`, `TestStopAllLeavesNoOnlyDiskBehind` and `TestACameraOfTheLastVersionDoesNotStopTheVenueForAMove`, which `make test-install` runs.

@@ -11,4 +11,4 @@
 **Tried.** The commit "relay: try letting two processes of one edge each keep a connection to an origin" halved the lost connections, and changed nothing for fans or links. It was taken out.
 An edge's cache has one place for each child, so the other half needs more than a second connection.
 
-**Test.** `TestBugTwoProcessesOfOneEdgeKeepTheirConnections`, which is marked.
+**Test.** `TestTwoProcessesOfOneEdgeKeepTheirConnections`, which is marked.

@@ -6,4 +6,4 @@
 
 **Mend.** The command and the API read a name in one place. Every `--ticket` counts, and one that is empty or holds several viewers' tickets is an error.
 
-`TestBugANameIsOneViewerAsItLooksOrAnError`, `TestBugRevokeTakesEveryTicketThatItIsGiven`
+`TestANameIsOneViewerAsItLooksOrAnError`, `TestRevokeTakesEveryTicketThatItIsGiven`

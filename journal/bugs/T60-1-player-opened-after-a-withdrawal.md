@@ -10,4 +10,4 @@ An independent check of the promises then found that an edge which starts within
 
 **Cost.** The gateway cannot tell how old a withdrawal is. So it takes 6 s to deny a camera that has ever been withdrawn and is not there. So does an edge that has not seen the camera since it started.
 
-`TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera`, `TestBugAnEdgeThatStartsJustAfterAWithdrawalWaitsForTheCamera`, `TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway`
+`TestAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera`, `TestAnEdgeThatStartsJustAfterAWithdrawalWaitsForTheCamera`, `TestAPlayerThatIsOpenedJustAfterAWithdrawalWaitsAtTheGateway`

@@ -12,4 +12,4 @@ An independent test of that mend found two faults:
 
 **Limits.** A link keeps 32 ends of each viewer for 15 minutes, in memory. They count in the period in which they arrive. A phone that vanishes meanwhile tells no end.
 
-`TestBugViewingsThatEndUnheardAreToldWhenPlansReturn`, `TestBugAViewingOfTheLastEventIsNotRepeatedInTheNext`, `TestBugEndsThatComeAfterALongOutageCountInFull`
+`TestViewingsThatEndUnheardAreToldWhenPlansReturn`, `TestAViewingOfTheLastEventIsNotRepeatedInTheNext`, `TestEndsThatComeAfterALongOutageCountInFull`

@@ -11,4 +11,4 @@ Found by a tester. With three servers all cut apart, and the camera at only one,
 
 **Cost.** Such a path makes one more round of dials.
 
-**Test.** `TestBugAPhoneFindsTheOnlyEdgeWithVideoAmongThreeThatAreApart`. Five of its 240 cases stalled for 11 s or more. Of 1,500, none now stalls for over 6 s.
+**Test.** `TestAPhoneFindsTheOnlyEdgeWithVideoAmongThreeThatAreApart`. Five of its 240 cases stalled for 11 s or more. Of 1,500, none now stalls for over 6 s.

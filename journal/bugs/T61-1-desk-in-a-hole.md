@@ -6,4 +6,4 @@
 
 **Mend.** It also asks whether that picture was filmed at the instant, and otherwise says "no picture".
 
-`TestBugAMonitorHasNoPictureOfAHole`
+`TestAMonitorHasNoPictureOfAHole`

@@ -6,4 +6,4 @@ Found by an independent tester, with a camera that was off for the first or the 
 
 **Mend.** It judges the point that it will show, in both directions, unless the fan follows a camera live. The fan's place is still that of the picture on the screen, so a change back does not undo the jump.
 
-`TestBugThePageSaysThatAnAngleLacksTheInstant`, in Chromium.
+`TestThePageSaysThatAnAngleLacksTheInstant`, in Chromium.

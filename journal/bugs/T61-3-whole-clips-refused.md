@@ -6,4 +6,4 @@ A tester found it. A Y4M had "no picture", and an FLV whose picture seldom chang
 
 **Mends.** MPEG-TS must also have a payload or an adaptation field. That was not enough for the tester's picture, which has red beside the grey, so a file with another format's signature is none either. An FLV whose tracks end at its stated length is whole.
 
-`TestBugWholeClipsThatLookLikeOthersArePublished`
+`TestWholeClipsThatLookLikeOthersArePublished`

@@ -8,6 +8,6 @@ An independent test of [the joining of copies](T58-1-copies-of-two-histories.md)
 
 **Cost.** If etcd is put back to before the upgrade, a drain that it had then comes back, with a warning in the log.
 
-**Test.** `TestBugACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot`
+**Test.** `TestACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot`
 
-**T62-4** was the same in a restore, which a refused move now advises. A backup's dated undo no longer beats a drain that has no date. So a drain of v0.5.2 on an old image stays, with that warning. `TestBugABackupUndoesNoDrainThatHasNoDate`
+**T62-4** was the same in a restore, which a refused move now advises. A backup's dated undo no longer beats a drain that has no date. So a drain of v0.5.2 on an old image stays, with that warning. `TestABackupUndoesNoDrainThatHasNoDate`

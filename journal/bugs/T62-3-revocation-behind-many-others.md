@@ -6,8 +6,8 @@ An independent test put two controllers back to old images while the third was o
 
 **Fix.** It also keeps the date of the last undo that it has forgotten. A revocation after that stands.
 
-**What is left.** If such an undo, of any ticket, is later than the revocation, that is still dropped. It looks just like a controller that has been off while its ticket was undone, and to keep it would bring undone revocations back in ordinary use. Only a list that never forgets an undo could tell them apart. It takes a loss of most of the store, with no witnesses. `TestBugAForgottenUndoHidesNoRevocationOfAnotherLine`
+**What is left.** If such an undo, of any ticket, is later than the revocation, that is still dropped. It looks just like a controller that has been off while its ticket was undone, and to keep it would bring undone revocations back in ordinary use. Only a list that never forgets an undo could tell them apart. It takes a loss of most of the store, with no witnesses. `TestAForgottenUndoHidesNoRevocationOfAnotherLine`
 
 **Cost.** A controller that was long off can bring back the expired revocation of a ticket from open doors, until the next call.
 
-**Test.** `TestBugManyLaterRevocationsHideNoneOfAnotherLine`
+**Test.** `TestManyLaterRevocationsHideNoneOfAnotherLine`

@@ -6,4 +6,4 @@ Found by a tester.
 
 **Mend.** One who is cut off still counts for the links that it used. One who has just named a link has 2 s to reach its sender.
 
-**Tests.** `TestBugAFanWhoIsCutOffStillCountsForItsLinks`, `TestAFanIsArrivingForAWhileAfterItNamesALink`.
+**Tests.** `TestAFanWhoIsCutOffStillCountsForItsLinks`, `TestAFanIsArrivingForAWhileAfterItNamesALink`.

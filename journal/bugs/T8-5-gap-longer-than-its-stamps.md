@@ -11,7 +11,7 @@ When pictures return, nothing tells a longer gap from a delay. Only a delay is c
 | Make the date provisional if the pictures return from an outage over 0.2 s late | Built. It settles in 8 s, as a new source's does. If another outage comes first it goes by the stamps, so that a camera on a congested route is still dated. |
 
 The cost is that cuts and changes of angle wait for those 8 s. A camera with true stamps that stays late for all of them is dated late from the outage on, and not only from 10 s after it.
-`TestBugAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock`, `TestACameraThatReturnsLateAgainAndAgainIsDatedByItsStamps`.
+`TestAnOutageThatIsLongerThanItsStampsSayIsDatedByTheClock`, `TestACameraThatReturnsLateAgainAndAgainIsDatedByItsStamps`.
 
 ## Where the stamps show no outage
 
@@ -25,16 +25,16 @@ A gap of 0.5 s or less in the stamps looked like any hiccup of the network, so t
 
 Pictures that a starved encoder has kept waiting are a backlog too, since the encoder rests while they are read ahead.
 That was not enough. On two cores that also ran a browser, the decoder could not gain either: a new camera got a false hole in every segment and was never dated, and `make page` failed in 3 runs of 3.
-So only a source that has been prompt for 10 s is judged, and its pace must hold to 50 ms and not 100. `TestBugASourceThatIsLateAgainAndAgainIsPausedOnceAtMost`.
+So only a source that has been prompt for 10 s is judged, and its pace must hold to 50 ms and not 100. `TestASourceThatIsLateAgainAndAgainIsPausedOnceAtMost`.
 Two more runs had no false hole. One still failed, while both encoders made only 8 s of video in 10 and so dated it late.
 The cost is 0.5 s more of wait at a true gap. A route that has under an eighth to spare after a stall is taken for a gap, and gets a hole and a provisional date.
-`TestBugAGapThatTheStampsHideIsDatedByTheClock`, `TestBugAHiddenGapInASegmentIsAHoleAndADelayIsNot`.
+`TestAGapThatTheStampsHideIsDatedByTheClock`, `TestAHiddenGapInASegmentIsAHoleAndADelayIsNot`.
 
 ## What cannot be known
 
 **Open.** Take two cameras that count their stamps, fall silent for 3 s, send 1 s of pictures at once, and then go on 2 s late. One has kept the first second of the silence, and the other the last.
 Their stamps and arrivals are the same, and the second was filmed 2 s apart. So no rule dates both rightly. Nor can it be left undated: it was sent while it might have been the start of a whole catch-up, and a final date never moves.
-It is dated as the first kind. Only that backlog is wrong: 1 s in the test. `TestBugOnlyTheBacklogAfterAHiddenGapCanBeMisdated` holds that, and `TestBugABacklogAfterAHiddenGapIsDatedByTheClock` shows the rest.
+It is dated as the first kind. Only that backlog is wrong: 1 s in the test. `TestOnlyTheBacklogAfterAHiddenGapCanBeMisdated` holds that, and `TestABacklogAfterAHiddenGapIsDatedByTheClock` shows the rest.
 
 Likewise the few pictures that a decoder holds over a hidden gap are dated after it, and a gap of under 0.2 s passes for jitter.
 
@@ -68,7 +68,7 @@ The encoder holds each date against both bounds once a segment (`camera/audit.go
 
 Two cases stayed silent. A camera that was evenly late for over a minute [was taken for one on a slow route](T14-2-late-after-a-hole.md#late-for-over-a-minute). And a doubt took up to 3 s to reach the origins, [until v0.5.3](../capture-times.md).
 
-`TestBugFootageThatAHiddenGapMisdatesIsDoubted`, `TestBugNoRunOfHolesAndDelaysMisdatesFootageSilently`, `TestBugACutSaysWhichOfItsFootageIsDoubted`
+`TestFootageThatAHiddenGapMisdatesIsDoubted`, `TestNoRunOfHolesAndDelaysMisdatesFootageSilently`, `TestACutSaysWhichOfItsFootageIsDoubted`
 
 ## An origin that refuses doubts
 
@@ -81,4 +81,4 @@ The binary protocol's rule, to skip trailing fields, held. The origins' JSON has
 | Send doubts in a header, or in a call of their own | Origins of v0.5.1 would silently miss them. Not built. |
 | **After a 400, declare again without doubts** | A warning never costs video, whatever the reason for the refusal. Such an origin logs one refusal a segment, and its cuts lack the warning, as they always did. |
 
-A new field in a declaration needs the same care. `TestBugAnOriginThatRefusesACamerasDoubtsStillGetsItsVideo`
+A new field in a declaration needs the same care. `TestAnOriginThatRefusesACamerasDoubtsStillGetsItsVideo`

@@ -6,4 +6,4 @@ Found by a tester.
 
 **Mend.** Each `init` copies it to the authority, and back if the locator's folder has none. At first the authority's copy won, which overwrote a secret that an operator had put in the locator's folder. The locator's tests showed that.
 
-**Test.** `TestBugABackupOfTheAuthorityHasTheRadiusSecret`.
+**Test.** `TestABackupOfTheAuthorityHasTheRadiusSecret`.

@@ -7,4 +7,4 @@ A viewing that ran on into a new event did the same there.
 
 **Mend.** A session whose first viewing goes on from another takes that one's place, with its wait so far. One whose start-up was not counted in this event joins the waits only when it stalls.
 
-**Test.** `TestBugAViewingThatGoesOnAddsNoWaitOfZero`.
+**Test.** `TestAViewingThatGoesOnAddsNoWaitOfZero`.

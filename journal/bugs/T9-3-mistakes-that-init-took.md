@@ -9,4 +9,4 @@ Found by a tester.
 
 An authority from before there was a seal key now gets an error that names `--new-seal-key`. Making the key unasked would hide the loss of one.
 
-**Test.** `TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause`.
+**Test.** `TestWhatWouldBeMisreadIsRefusedWithItsKeyAndCause`.

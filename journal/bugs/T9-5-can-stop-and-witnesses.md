@@ -7,4 +7,4 @@ Found by a tester.
 **Mend.** The status lists the witnesses, and gives the true reason for drains that it cannot confirm. `can-stop` calls them all afresh, and refuses to take one
 if no write quorum would be left. The same quorum vouches for controllers after a power cut. `--without` accepts the risk, also by a camera's name, as the playbook gives it.
 
-**Tests.** `TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`, `TestCanStopLeavesEnoughWitnesses`.
+**Tests.** `TestAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`, `TestCanStopLeavesEnoughWitnesses`.

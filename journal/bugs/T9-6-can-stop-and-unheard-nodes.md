@@ -8,4 +8,4 @@ first console's answer. One cut between two servers was enough to stop the only 
 **Mend.** The answer is that of the first controller that hears the node. It counts as stopped only when every healthy controller has been asked and none does.
 To want a yes from all was considered and not built: a controller that is cut off would then refuse its own restart.
 
-**Tests.** `TestBugAControllerThatDoesNotHearANodeDoesNotSpeakForIt`, `TestBugCanStopAsksAControllerThatHearsTheOrigin`.
+**Tests.** `TestAControllerThatDoesNotHearANodeDoesNotSpeakForIt`, `TestCanStopAsksAControllerThatHearsTheOrigin`.

@@ -8,4 +8,4 @@ Found by a tester.
 a leader whose plans it can see. The command then asks the next. If each misses a different edge, each answers for itself, since otherwise none would.
 The asker notes its own edges before it asks, so an edge that dies is not taken for one that only it misses.
 
-**Tests.** `TestBugTheVerdictIsTrueInAFault`, `TestBugAControllerThatDoesNotHearANodeDoesNotSpeakForIt`.
+**Tests.** `TestTheVerdictIsTrueInAFault`, `TestAControllerThatDoesNotHearANodeDoesNotSpeakForIt`.

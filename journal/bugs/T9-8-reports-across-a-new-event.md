@@ -15,4 +15,4 @@ It is also T9-4. A standby that was paused for 4 s made 9.97 minutes into 12.13.
 **Not built.** To divide all tallies by the event's start needs no message, but an origin's clock that is an hour slow would make an emptier count win. The clock now judges only
 what was counted alone. To count only what every origin has confirmed fails for as long as one is dead.
 
-**Tests.** `TestBugAFaultAcrossANewEventChangesNeitherReport`, `TestBugAPauseAcrossANewEventCountsNothingTwice`.
+**Tests.** `TestAFaultAcrossANewEventChangesNeitherReport`, `TestAPauseAcrossANewEventCountsNothingTwice`.

@@ -14,6 +14,6 @@ The author found these siblings while reading the code:
 - A cut that waited for a late camera let its start leave the window. It gave up for that reason only while it waited for a date.
 - The fan page limited every angle to its lead's length, so footage that only another angle had could not have been reached.
 - With all cameras dead, the desk's live picture stood still, and one press cut up to that picture.
-- Origins forgot a replaced take after 30 s, even with a longer window. A tester found that too (`TestBugAReplacedTakeCanBeCutForAsLongAsTheWindowIs`).
+- Origins forgot a replaced take after 30 s, even with a longer window. A tester found that too (`TestAReplacedTakeCanBeCutForAsLongAsTheWindowIs`).
 
 Two tests had pinned the faults. One wanted no warning of a date that never became final. The other cut the last 8 s of cameras that had stopped seconds earlier.

@@ -13,5 +13,5 @@ There were three causes.
    another disk is already empty. Offering an empty disk only for a minority was considered and dropped for that reason. No message, alert or
    page suggests one now.
 
-Tests: `TestBugNoAdviceEmptiesADiskOrCallsARunningControllerAbsent` (all 625 states of four other replicas),
-`TestBugAReplicaThatCannotWriteItsStoreStillSaysWhatItHolds` and `TestBugControllersWithFullDisksAreNotCalledAbsent`.
+Tests: `TestNoAdviceEmptiesADiskOrCallsARunningControllerAbsent` (all 625 states of four other replicas),
+`TestAReplicaThatCannotWriteItsStoreStillSaysWhatItHolds` and `TestControllersWithFullDisksAreNotCalledAbsent`.

@@ -19,5 +19,5 @@ fault never heard of those fans, and takes the others' count. If all restart, it
 
 The verdict was made in TypeScript, and the command had none. `Status.Judge` now makes it for all three.
 
-**Tests.** `TestBugFansWhoLoseEveryLinkAreCounted`, `TestBugTheVerdictIsTrueInAFault`, `TestBugAFanWhoPlaysIsNotSaidToWaitForCapacity`, and in
-Chromium `TestBugBothPagesTellTheTruthInAFault`.
+**Tests.** `TestFansWhoLoseEveryLinkAreCounted`, `TestTheVerdictIsTrueInAFault`, `TestAFanWhoPlaysIsNotSaidToWaitForCapacity`, and in
+Chromium `TestBothPagesTellTheTruthInAFault`.

@@ -30,5 +30,5 @@ for the single change, which is the usual one. A lower bound in the phone would 
 - A tap on the camera that is on the screen was a fresh tap. It now keeps the place.
 - Only a link can tell a damaged ticket. A scanned one replaces the kept one once a link has taken it, and otherwise the page goes back to the kept one.
 
-**Tests.** `TestBugQuickChangesOfCameraStayLive`, `TestBugAnInstantThatIsGoneIsSaidToBeSkipped`, `TestBugADamagedTicketLeavesTheKeptOne`, and in
-Chromium `TestBugThePageSaysWhereInTimeItIs`.
+**Tests.** `TestQuickChangesOfCameraStayLive`, `TestAnInstantThatIsGoneIsSaidToBeSkipped`, `TestADamagedTicketLeavesTheKeptOne`, and in
+Chromium `TestThePageSaysWhereInTimeItIs`.

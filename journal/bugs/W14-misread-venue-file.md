@@ -23,4 +23,4 @@ Of 33 mechanical variants of the sample file, three were refused without their t
 
 ## Tests
 
-`internal/venue/read_test.go`. `TestBugThePagesShareFollowsAReload` needs a link of 100 kbit/s, and now has a ladder that fits it.
+`internal/venue/read_test.go`. `TestThePagesShareFollowsAReload` needs a link of 100 kbit/s, and now has a ladder that fits it.

@@ -12,4 +12,4 @@ Clearing the marks at the press was ruled out: a second click would then cut the
 The author found a sibling while reading the client. If one origin refused and the other did not answer, the operator was told the refusal, though the other might have
 made the replay. That is now 504, which says so.
 
-**Tests.** `TestBugARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestBugARepeatFinishesTheCutThatWasBegun`, and in Chromium `TestBugEachPressOfCutMakesOneReplay`.
+**Tests.** `TestARepeatedCutGetsItsFirstAnswerThoughTheFootageIsGone`, `TestARepeatFinishesTheCutThatWasBegun`, and in Chromium `TestEachPressOfCutMakesOneReplay`.

@@ -16,5 +16,5 @@ survey would cost no time, but a single `kestrel status` has no last survey. Tha
 The author, while listing what else the verdict ignored, added links that are short of video or of processor time, and controllers that may
 have lost drains.
 
-**Tests.** `TestBugTheStatusTellsOfOriginsThatCanSaveNothing`, `TestBugTheStatusTellsOfCamerasThatAreOffTheAir`, and in Chromium
-`TestBugBothPagesTellTheTruthInAFault`.
+**Tests.** `TestTheStatusTellsOfOriginsThatCanSaveNothing`, `TestTheStatusTellsOfCamerasThatAreOffTheAir`, and in Chromium
+`TestBothPagesTellTheTruthInAFault`.

@@ -34,5 +34,5 @@ is sound, it waits a minute. A slot that takes over 250 ms writes one more small
 
 ## Tests
 
-`TestBugSlowControllersPlanLessOftenAndDoNotEvictEachOther` is pure, and `TestBugControllersOnTooFewCoresStillDeliverPlans` is simulated. Both fail on the old rules.
+`TestSlowControllersPlanLessOftenAndDoNotEvictEachOther` is pure, and `TestControllersOnTooFewCoresStillDeliverPlans` is simulated. Both fail on the old rules.
 `TestADeadLeaderIsReplacedInAndAfterAnOverload` and `TestNoBackOffKeepsALeaderWhosePlansReachNoLink` bound the back-off.

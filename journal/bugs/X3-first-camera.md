@@ -9,5 +9,5 @@ A camera stays listed while it is off the air, since fans can still rewind it, a
 that hears no origin calls every camera off the air. So a page believes that only if both its links say so, and never over a live picture.
 A fan stays on a camera that drops, since most drops are short.
 
-**Tests.** `TestBugACameraIsListedAsOffTheAirWhileItIsSilent`, `TestBugCamerasAreShownInTheOrderGiven`, `TestBugTheFirstCameraIsOneThatIsOnTheAir`,
-and in Chromium `TestBugBothPagesTellTheTruthInAFault`.
+**Tests.** `TestACameraIsListedAsOffTheAirWhileItIsSilent`, `TestCamerasAreShownInTheOrderGiven`, `TestTheFirstCameraIsOneThatIsOnTheAir`,
+and in Chromium `TestBothPagesTellTheTruthInAFault`.

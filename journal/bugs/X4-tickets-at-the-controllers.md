@@ -4,4 +4,4 @@ The review of v0.4.0 found this by reading. A link's roster named each viewer by
 [Seals](../sealed-reports.md) replaced that, and from then on they looked only at whether the text was empty.
 
 A roster now lists the numbers of those who have left and joined, and the link's core keeps no ticket at all. No other option was tried.
-`TestBugControllersAreSentNoTickets` searches the encoded roster for the ticket.
+`TestControllersAreSentNoTickets` searches the encoded roster for the ticket.

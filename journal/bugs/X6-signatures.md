@@ -6,4 +6,4 @@ A limit on the sum would starve honest edges. Instead the origin does what an ed
 Rounds are 10 ms apart, and connections take turns. So 2,500 edges cost at most 200 signatures a second, in two queues, and not 50,000. An answer has up to eight more hashes.
 The figures follow from the constants. No trial with 2,500 real connections was repeated.
 
-**Tests.** `TestBugThousandsOfEdgesGetFairSharesOfBoundedRounds`, `TestBugOneSignatureAnswersSeveralEdges`.
+**Tests.** `TestThousandsOfEdgesGetFairSharesOfBoundedRounds`, `TestOneSignatureAnswersSeveralEdges`.

@@ -12,10 +12,10 @@ Nothing read the old store, and the prefix was not in the fingerprint that asks 
 
 **Cost.** One synced write on each controller for each change and each epoch. A move needs every controller. On an outside etcd, a start waits up to 0.5 s for a silent one. The copy is saved just after a change is confirmed, so controllers that are all killed within some 50 ms of that, and then moved, can lack it. The last plan is not carried.
 
-**Tests.** `TestBugAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch`, `TestBugANewPrefixMakesNoSecondLeader`, `TestBugAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack`, `TestBugANewPrefixInAnOutsideEtcdStopsTheWholeVenue`.
-The copy also lets a controller with no majority tell edges of revocations: `TestBugAControllerThatWaitsTellsEdgesOfItsRevocations`.
+**Tests.** `TestAMoveToAnotherStoreKeepsDrainsRevocationsAndTheEpoch`, `TestANewPrefixMakesNoSecondLeader`, `TestAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack`, `TestANewPrefixInAnOutsideEtcdStopsTheWholeVenue`.
+The copy also lets a controller with no majority tell edges of revocations: `TestAControllerThatWaitsTellsEdgesOfItsRevocations`.
 
 ## What the first mend broke
 
 An independent test of the mend added an endpoint of the same etcd while one controller was dead. That counted as a move, so the others waited, and `kestrel resume` said that no controller was running.
-An outside store now notes each name that it has been used under, and an operator's word ends the wait. `TestBugADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord`
+An outside store now notes each name that it has been used under, and an operator's word ends the wait. `TestADeadControllerHoldsUpOnlyARealMoveAndOnlyUntilAnOperatorsWord`

@@ -15,4 +15,4 @@ etcd's readers report damage and errors alike, so a plain reading of the files t
 
 **Cost.** If a file stays unreadable, its witness or report stays out until the file is removed. So does its replica, while the others have no leader.
 
-**Tests.** `TestBugPlansResumeOnceAReadErrorHasPassed`, `TestBugDisksThatCannotBeReadDoNotCountAsLost`, `TestBugAWitnessThatCannotReadItsDiskForgetsNothing`, `TestBugAReportThatCannotBeReadIsNotOverwritten`. The second, third and last rows have no test of their own.
+**Tests.** `TestPlansResumeOnceAReadErrorHasPassed`, `TestDisksThatCannotBeReadDoNotCountAsLost`, `TestAWitnessThatCannotReadItsDiskForgetsNothing`, `TestAReportThatCannotBeReadIsNotOverwritten`. The second, third and last rows have no test of their own.

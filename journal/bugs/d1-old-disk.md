@@ -34,8 +34,8 @@ A snapshot of a virtual machine that includes its memory puts the proof back too
 
 ## Tests
 
-`TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway`, `TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog`, `TestBugACopyThatIsOneDrainOldMakesNoMajority` and
-`TestBugTheNoteProvesOnlyADiskWithAllThatWasAcknowledged`. `TestRandomFaults` now restarts machines, and puts back copies of the same round beside absent controllers.
+`TestOneOldDiskLosesNothingWhileAnotherControllerIsAway`, `TestAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog`, `TestACopyThatIsOneDrainOldMakesNoMajority` and
+`TestTheNoteProvesOnlyADiskWithAllThatWasAcknowledged`. `TestRandomFaults` now restarts machines, and puts back copies of the same round beside absent controllers.
 In `TestDecisions` and `TestNoReplicaStartsWithoutThePlan`, the majorities that go on have proven disks, and the same without proof must wait.
 
 ## Attacked

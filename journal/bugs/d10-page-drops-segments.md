@@ -19,7 +19,7 @@ If no link has an init segment, the picture waits until all have said so: up to 
 
 ## Tests
 
-`TestBugASegmentWaitsForAnInitSegmentThatIsOnItsWay` in `web/player`, and `TestBugALateInitSegmentCostsAReplayNoSegment` in Chromium.
+`TestASegmentWaitsForAnInitSegmentThatIsOnItsWay` in `web/player`, and `TestALateInitSegmentCostsAReplayNoSegment` in Chromium.
 
 ## Attacked
 

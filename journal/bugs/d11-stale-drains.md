@@ -19,7 +19,7 @@ One read from a majority for each status. `drain` may be missing from the API's 
 
 ## Tests
 
-`TestBugAControllerThatHasNotCaughtUpDoesNotDenyADrain`, `TestBugAControllerThatIsCutOffGivesNoOldDrains`, `TestBugAControllerThatWakesGivesNoOldDrains` and `TestHistoryOfDrainsUnderRandomFaults`.
+`TestAControllerThatHasNotCaughtUpDoesNotDenyADrain`, `TestAControllerThatIsCutOffGivesNoOldDrains`, `TestAControllerThatWakesGivesNoOldDrains` and `TestHistoryOfDrainsUnderRandomFaults`.
 
 ## Attacked
 

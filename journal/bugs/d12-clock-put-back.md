@@ -18,7 +18,7 @@ Up to 3 s more for a restart of all controllers while no link calls, and only if
 
 ## Tests
 
-`TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid`.
+`TestOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid`.
 
 ## Attacked
 

@@ -21,7 +21,7 @@ At most one more status a slot on each path, while a link declares less than its
 
 ## Tests
 
-`TestBugALinkThatLowersItsDeclarationTellsNoGrantsAboveIt`, `TestBugAShrunkShareIsToldAsTheNextSlotBegins`.
+`TestALinkThatLowersItsDeclarationTellsNoGrantsAboveIt`, `TestAShrunkShareIsToldAsTheNextSlotBegins`.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`TestBugAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired`.
+`TestAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired`.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ A message that is held up on its way to the link shortens that link's grants by 
 
 ## Tests
 
-`TestBugAGrantLastsFourSlotsOnAPhoneThatHasSlept`, `TestBugNoSleepOfAPhoneMakesAGrantSeemYounger`.
+`TestAGrantLastsFourSlotsOnAPhoneThatHasSlept`, `TestNoSleepOfAPhoneMakesAGrantSeemYounger`.
 
 ## Attacked
 

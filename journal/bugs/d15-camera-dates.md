@@ -18,4 +18,4 @@ None.
 
 ## Tests
 
-`TestBugAPartThatWaitedForItsSoundIsDatedByItsPictures`, and with ffmpeg `TestBugACameraWhoseSoundStopsIsStillDatedRightly`.
+`TestAPartThatWaitedForItsSoundIsDatedByItsPictures`, and with ffmpeg `TestACameraWhoseSoundStopsIsStillDatedRightly`.

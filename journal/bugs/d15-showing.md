@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`TestBugShowingFollowsTheScreenBeforeASegmentThatEndsShort`.
+`TestShowingFollowsTheScreenBeforeASegmentThatEndsShort`.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ One more seq of each camera in memory, 7 MB with the standard ladder. It comes o
 
 ## Tests
 
-`TestBugACutFromTheEdgeOfTheWindowIsMadeWithAllItsAngles`.
+`TestACutFromTheEdgeOfTheWindowIsMadeWithAllItsAngles`.
 
 ## Attacked
 
@@ -27,5 +27,5 @@ An independent review found that the kept seqs of 36 cameras fit in an origin's 
 every window by several seqs at once. A cut from the edge that fell in that same tenth of a second was refused, or named the angle that it lacked.
 
 Those seqs now stay for a second, in the room that the newcomer has yet to fill (`fitLeaving`). So the bound on memory is as it was: `window_mb`, and one seq of each camera. What would pass that bound
-is still let go at once, as when `window_mb` is lowered, since both cannot hold. `TestBugACutFromTheEdgeOfTheWindowIsMadeThoughACameraJoins` shows it, and with no clock
-`TestBugWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory`.
+is still let go at once, as when `window_mb` is lowered, since both cannot hold. `TestACutFromTheEdgeOfTheWindowIsMadeThoughACameraJoins` shows it, and with no clock
+`TestWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory`.

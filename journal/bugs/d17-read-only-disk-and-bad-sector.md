@@ -22,14 +22,14 @@ An origin is ready beside a description that it cannot read.
 
 ## Tests
 
-`TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly`, `TestWhatCannotBeSyncedPlaysAndIsNotConfirmed`, `TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy` and
-`TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy`.
+`TestSavedReplaysPlayFromADiskThatHasTurnedReadOnly`, `TestWhatCannotBeSyncedPlaysAndIsNotConfirmed`, `TestAFileOnABadSectorIsReplacedByTheOtherOriginsCopy` and
+`TestAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy`.
 
 ## Attacked
 
 An independent review withdrew a replay while the other origin and the links were down, and then spoilt the one file that held the withdrawal. When the other origin returned, the replay
 was back on both, and both were ready. An origin now also records a withdrawal in the name of an empty file, which the folder gives without a read. That costs two more syncs for each
-replay and angle that is withdrawn. `TestBugAWithdrawalOutlastsTheFileThatHoldsIt` shows it, with a file that is damaged and one that cannot be opened.
+replay and angle that is withdrawn. `TestAWithdrawalOutlastsTheFileThatHoldsIt` shows it, with a file that is damaged and one that cannot be opened.
 
-A second review gave that file to the withdrawals of earlier versions too, when an origin first reads them: `TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo`. The naming of files held
+A second review gave that file to the withdrawals of earlier versions too, when an origin first reads them: `TestAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo`. The naming of files held
 against three rival replays with any of their files unreadable, in `TestRivalsKeepTheirFilesWhicheverCannotBeRead`.

@@ -19,7 +19,7 @@ None. Its video is not copied to an origin with an empty disk, as before.
 
 ## Tests
 
-`TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire` and `TestBugReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload`.
+`TestReplaysOfAnEarlierLadderKeepTheirNamesAndExpire` and `TestReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload`.
 
 ## Attacked
 
@@ -27,4 +27,4 @@ An independent review had the last version write a disk with a cut and its angle
 and bytes from it, also through an origin with an empty disk, and the withdrawn name stayed taken.
 
 A second review emptied one origin's disk while the ladder was another, and then brought the ladder back. The name stayed taken there, and the replay was then copied:
-`TestBugAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt`.
+`TestAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt`.

@@ -19,7 +19,7 @@ None. Two runs that both succeed, with nothing applied between them, still use u
 
 ## Tests
 
-`TestBugAnInitThatFailsReplacesNoRoots`, `TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce`.
+`TestAnInitThatFailsReplacesNoRoots`, `TestAnInitThatFailsHalfwayReplacesTheRootsOnce`.
 
 ## Attacked
 

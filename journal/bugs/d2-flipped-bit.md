@@ -23,7 +23,7 @@ A CRC-32C of the database, which holds a few seconds of plans, at each of its co
 
 ## Tests
 
-The three `TestBugOneFlippedBit...`, and those in `store/checksum_test.go`. `TestBugNoFlippedBitIsBelieved` held with `-flips 20000`. `TestTheStoreOfVersion030IsRead` reads a folder that
+The three `TestOneFlippedBit...`, and those in `store/checksum_test.go`. `TestNoFlippedBitIsBelieved` held with `-flips 20000`. `TestTheStoreOfVersion030IsRead` reads a folder that
 that version wrote. `TestRandomFaults` flips bits.
 
 ## Attacked

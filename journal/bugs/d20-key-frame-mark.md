@@ -19,4 +19,4 @@ repeats a segment. Replays that were saved in parts keep their bytes, and so the
 
 ## Tests
 
-`TestBugASplitSegmentStillOpensWithAFrameThatIsMarkedAsAKeyFrame`.
+`TestASplitSegmentStillOpensWithAFrameThatIsMarkedAsAKeyFrame`.

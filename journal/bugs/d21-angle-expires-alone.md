@@ -18,4 +18,4 @@ An angle whose lead is truly lost stays on the disk while an origin is away, or 
 
 ## Tests
 
-`TestBugAnAngleDoesNotExpireWhileItsLeadCannotBeRead`, and `TestTheSameHoldsWithAnglesInAnyOrder` in `lab/sim/origins`, with two mutants.
+`TestAnAngleDoesNotExpireWhileItsLeadCannotBeRead`, and `TestTheSameHoldsWithAnglesInAnyOrder` in `lab/sim/origins`, with two mutants.

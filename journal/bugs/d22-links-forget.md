@@ -20,7 +20,7 @@ A link writes 80 bytes each slot, and syncs once for each epoch, apart from its 
 
 ## Tests
 
-`TestBugLinksThatRestartStillShowWhatTheControllersHaveLost` and `TestBugGrowingFromOneControllerToThreeRaisesNoAlert`.
+`TestLinksThatRestartStillShowWhatTheControllersHaveLost` and `TestGrowingFromOneControllerToThreeRaisesNoAlert`.
 
 ## Attacked
 

@@ -18,4 +18,4 @@ None found. An origin that restarts while it is cut off has a broken replay list
 
 ## Tests
 
-`TestBugAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended`, and the end of `damageEveryCopy` in `lab/sim/origins`, with a mutant.
+`TestAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended`, and the end of `damageEveryCopy` in `lab/sim/origins`, with a mutant.

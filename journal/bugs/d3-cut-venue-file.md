@@ -23,13 +23,13 @@ One whose `prefix` was set to nothing looks cut, and is refused until then. `ini
 
 ## Tests
 
-`TestBugAVenueFileThatIsCutShortDestroysNoReplay`, `TestBugNoPartOfAVenueFileLoads`, `TestBugInitLowersNoBoundOnReplaysUnasked`, and `TestBugInitSyncsAllThatItWrites`, which reads `init`'s system calls.
+`TestAVenueFileThatIsCutShortDestroysNoReplay`, `TestNoPartOfAVenueFileLoads`, `TestInitLowersNoBoundOnReplaysUnasked`, and `TestInitSyncsAllThatItWrites`, which reads `init`'s system calls.
 
 ## Attacked
 
 An independent review found three gaps, and mended them. An older file that was cut after `cache_mb` loaded without `revoked`. With the folder `operator` moved away, `init` lowered the bounds unasked: it now compares
 with any whole copy. And a cut source file could drop links, or let a stolen node back in. So `init` keeps its last source, and refuses a first part of it, and a name leaves `revoked` only with `--unrevoke`.
-A source that was both edited and cut can still lose other keys, which the next `init` puts back. The tests are `TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder`,
-`TestBugInitRefusesTheFirstPartOfItsLastFile` and `TestBugInitLetsNoRevokedNodeBackUnasked`.
+A source that was both edited and cut can still lose other keys, which the next `init` puts back. The tests are `TestInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder`,
+`TestInitRefusesTheFirstPartOfItsLastFile` and `TestInitLetsNoRevokedNodeBackUnasked`.
 
 Two cases were mended later, and the first replaced the check for a first part: [N-venue-1](n-venue-1-edited-and-cut.md) and [N-venue-2](n-venue-2-older-file-cut.md).

@@ -19,11 +19,11 @@ One more round trip for each drain. A script that names no version and follows n
 
 ## Tests
 
-`TestBugADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestBugALateTryOfADrainIsRefused`, `TestBugALateCallWithNoVersionOverwritesNoUndo` and `TestHistoryOfDrainsUnderRandomFaults`.
+`TestADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestALateTryOfADrainIsRefused`, `TestALateCallWithNoVersionOverwritesNoUndo` and `TestHistoryOfDrainsUnderRandomFaults`.
 
 ## Attacked
 
-An independent review gave up calls with no version on a paused controller, had the opposite confirmed, and woke it: `TestBugACallThatWasGivenUpIsNotStoredByAControllerThatWakes`. None of 720 was stored.
+An independent review gave up calls with no version on a paused controller, had the opposite confirmed, and woke it: `TestACallThatWasGivenUpIsNotStoredByAControllerThatWakes`. None of 720 was stored.
 But the controller then read the version itself, so a call whose caller only seemed to be still there was stored however late it arrived. A second review mended that with the redirect.
 Refusing such calls outright would have broken every script, and the tests that first showed D11.
-The two first tests pass even with the version ignored, since the command now gives up at its read. `TestBugALateTryOfADrainIsRefused` is the one that fails then.
+The two first tests pass even with the version ignored, since the command now gives up at its read. `TestALateTryOfADrainIsRefused` is the one that fails then.

@@ -23,12 +23,12 @@ most 5 s more than the venue's longest `delay_ms`. A camera that has just failed
 
 ## Tests
 
-`TestBugACutWaitsForTheCamerasThatAreOnTheAir` in virtual time, `TestBugAnAngleWhosePicturesArriveLaterStillCoversTheMarks` and `TestBugAnAngleThatReachesOneOriginStillCoversTheMarks`.
+`TestACutWaitsForTheCamerasThatAreOnTheAir` in virtual time, `TestAnAngleWhosePicturesArriveLaterStillCoversTheMarks` and `TestAnAngleThatReachesOneOriginStillCoversTheMarks`.
 
 ## Attacked
 
 An independent review broke it with origins that are cut off from each other, each with the lead and one other camera. One angle was saved nowhere. A cut now takes an
 angle that is short from whichever origin has the most of it (`borrow`). Each origin saves what it has, and copies the rest later. The answer still names that camera, since no one origin has confirmed all.
-`TestBugACutKeepsTheAnglesOfOriginsThatAreApart` shows it.
+`TestACutKeepsTheAnglesOfOriginsThatAreApart` shows it.
 
 The window moves on while a cut waits. So one that reaches back to the window's edge starts later by as much, and the command warns of that.

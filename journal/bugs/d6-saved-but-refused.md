@@ -19,11 +19,11 @@ A call that one origin refuses while the other is stopped, with its port open, f
 
 ## Tests
 
-`TestBugACallThatSavesWaitsForEveryOriginThatItHasReached` in virtual time, `TestBugACutIsConfirmedByASlowOriginThoughTheOtherLacksTheFootage`, and on real processes
-`TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull`.
+`TestACallThatSavesWaitsForEveryOriginThatItHasReached` in virtual time, `TestACutIsConfirmedByASlowOriginThoughTheOtherLacksTheFootage`, and on real processes
+`TestACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull`.
 
 ## Attacked
 
 An independent review broke it by pausing one origin for 2 s while the other's disk was full. An origin counted as reached only after its TLS handshake, which a paused process
 does not finish. So the cut failed after a second, and was saved a second later. A connection now counts from when it is accepted.
-`TestBugACutIsConfirmedByAnOriginThatWasPausedWhenTheOtherRefused` shows it.
+`TestACutIsConfirmedByAnOriginThatWasPausedWhenTheOtherRefused` shows it.

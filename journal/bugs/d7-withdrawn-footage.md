@@ -19,13 +19,13 @@ A withdrawn camera returns up to one segment later than it did. One with a `dela
 
 ## Tests
 
-`TestBugAWithdrawnCameraGoesOnWithItsNextSegment`, `TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped`, `TestBugALinkSyncsTheWithdrawalsThatItSaves`, and on real
-processes `TestBugAWithdrawnCamerasFootageDoesNotComeBack`.
+`TestAWithdrawnCameraGoesOnWithItsNextSegment`, `TestPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped`, `TestALinkSyncsTheWithdrawalsThatItSaves`, and on real
+processes `TestAWithdrawnCamerasFootageDoesNotComeBack`.
 
 ## Attacked
 
 An independent review broke it with a camera that has a `delay_ms`. With 5 s, the new take opened with 5 s of pictures from before the withdrawal. The camera now goes by when each
-segment began to be filmed, on a clock that cannot be set. `TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped` shows it. Another encoder must do the same for itself.
+segment began to be filmed, on a clock that cannot be set. `TestPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped` shows it. Another encoder must do the same for itself.
 
 A second review found that the camera might never hear of the withdrawal. If one origin refused a seq's last part and the other took it, the client began a new take without a word, and the camera
-sent what `delay_ms` had held back. The client now fails the next call if none has failed yet. `TestBugAnEncoderHearsOfAWithdrawalThoughTheOtherOriginTookThePart` shows it.
+sent what `delay_ms` had held back. The client now fails the next call if none has failed yet. `TestAnEncoderHearsOfAWithdrawalThoughTheOtherOriginTookThePart` shows it.

@@ -23,14 +23,14 @@ The top playlist differs at each request. A link remembers up to 48 segments for
 
 ## Tests
 
-`TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment` and `TestBugEachLedPlayerHasItsNameInEveryAddress`, with no clock, and
-`TestBugALedPlayerGetsAllPartsOfASegmentAtOneRung` on a real link.
+`TestNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment` and `TestEachLedPlayerHasItsNameInEveryAddress`, with no clock, and
+`TestALedPlayerGetsAllPartsOfASegmentAtOneRung` on a real link.
 
 ## Attacked
 
 An independent review mixed the rungs of two players with no name in three ways: across a restart of the link, after both had paused for 5 s so that the link let
-their ticket go, and by steering. All three are mended as above. `TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts` and
-`TestBugAPlayerWithNoNameIsNotSteeredToBeLedElsewhere` failed before.
+their ticket go, and by steering. All three are mended as above. `TestALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts` and
+`TestAPlayerWithNoNameIsNotSteeredToBeLedElsewhere` failed before.
 
 A link takes one name for one player. It cannot tell apart two that are given the same inner address, name and all, nor know what a client has fetched from another link
 by an address that it made up. Their requests are those of one honest player. Give players `index.m3u8`.

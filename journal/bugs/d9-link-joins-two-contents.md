@@ -98,15 +98,15 @@ So a move can cost one wait, more often than before, after which the player stay
 
 ffplay, mpv and GStreamer take whole segments anyway, and their redirects are as they were. They played on through two drains, with stills of up to 1.14 s, the longest of which came before the first.
 
-An independent review checked the replacement of `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent`. The old test gave its second link the very calls of one honest player with no name, which another test requires it to serve. The new one
+An independent review checked the replacement of `TestAStockPlayerIsNotSentTheRestOfAnothersContent`. The old test gave its second link the very calls of one honest player with no name, which another test requires it to serve. The new one
 fails if `ladder.m3u8` names nobody. It does not cover two players with no name whom an app, or a balancer of its own, moves between links.
 
 ## Tests
 
-`TestBugAStockPlayerIsNeverSentPartsOfTwoContents`,
-`TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
-`TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. For players that share a ticket: `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent` on two real links,
-`TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress` and `TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts`.
-For a player that comes back: `TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent`, whose two links now have different ids, and
-`TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart`, which walks a player at random among three links that drain and restart, and fails if any of the three refusals is taken out.
-Also `TestBugAPlayerThatIsHandedOverLosesNoPart`, `TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments` and `TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver`.
+`TestAStockPlayerIsNeverSentPartsOfTwoContents`,
+`TestALinkNeverJoinsThePartsOfTwoContents`, `TestAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
+`TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. For players that share a ticket: `TestAStockPlayerIsNotSentTheRestOfAnothersContent` on two real links,
+`TestEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress` and `TestALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts`.
+For a player that comes back: `TestAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent`, whose two links now have different ids, and
+`TestAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart`, which walks a player at random among three links that drain and restart, and fails if any of the three refusals is taken out.
+Also `TestAPlayerThatIsHandedOverLosesNoPart`, `TestAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments` and `TestOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver`.

@@ -18,4 +18,4 @@ One block of SHA-256 for each part. Such a segment is cut short, even in a repla
 
 ## Tests
 
-`TestBugAPhoneNeverJoinsThePartsOfTwoContents`, and the vectors that the TypeScript phone replays.
+`TestAPhoneNeverJoinsThePartsOfTwoContents`, and the vectors that the TypeScript phone replays.

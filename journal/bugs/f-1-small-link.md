@@ -19,7 +19,7 @@ A link with under 12 viewers has no allowance for a phone that lies about its de
 
 ## Tests
 
-`TestBugASmallLinkSaysThatItIsBusy`.
+`TestASmallLinkSaysThatItIsBusy`.
 
 ## Attacked
 

@@ -20,7 +20,7 @@ See below.
 
 ## Tests
 
-`TestBugWeakPhonesDoNotJamAnIdleLink`.
+`TestWeakPhonesDoNotJamAnIdleLink`.
 
 ## Attacked
 

@@ -36,7 +36,7 @@ Quality, in simulated halls of 450 seats on 3 links: `match-night` 0.923 to 0.92
 
 ## Tests
 
-`TestBugAPhoneDoesNotCountOnAFastPathToAFullLink`. Its hall holds on each of 18 networks. `TestBugAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor`.
+`TestAPhoneDoesNotCountOnAFastPathToAFullLink`. Its hall holds on each of 18 networks. `TestAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor`.
 
 ## Attacked
 

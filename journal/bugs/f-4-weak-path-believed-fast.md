@@ -29,7 +29,7 @@ A good path that stops for over a second is taken for a weak one until two sampl
 
 ## Tests
 
-`TestBugThePlanHearsOfAFadeOnALossyPath`, `TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain` and `TestBugAHallOfWeakPathsIsNotASlowWire`. `TestBugVeryWeakPathsAreNotHandedSecondsOfBytes` is expected to fail.
+`TestThePlanHearsOfAFadeOnALossyPath`, `TestAPathThatPassesNothingIsNotGivenAsMuchAgain` and `TestAHallOfWeakPathsIsNotASlowWire`. `TestVeryWeakPathsAreNotHandedSecondsOfBytes` is expected to fail.
 
 ## Attacked
 

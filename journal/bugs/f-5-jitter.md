@@ -20,7 +20,7 @@ That evening is worse.
 
 ## Tests
 
-`TestBugJitterIsNotASlowWire`. `TestBugASmallLinkUnderJitterSeesItsWireSag` is expected to fail.
+`TestJitterIsNotASlowWire`. `TestASmallLinkUnderJitterSeesItsWireSag` is expected to fail.
 
 ## Attacked
 

@@ -18,10 +18,10 @@ A link that comes back after dropping SYNs is found after 0.32 s on average, whe
 
 ## Tests
 
-`TestBugAPathWithALongRoundTripConnects`.
+`TestAPathWithALongRoundTripConnects`.
 
 ## Attacked
 
 An independent review found that a round trip of over 0.95 s never connected, though a phone plays over one of 1.9 s. Every twelfth unanswered dial now gets 1.95 s. TCP repeats its SYN after the first second,
 so the longest time between two SYNs is much as it was, and a link that comes back is found after 0.35 s on average, by reckoning. Beyond 2 s a phone taps anew before any answer can have come.
-`TestBugAPathWithARoundTripOfOverASecondConnectsAndPlays` shows it.
+`TestAPathWithARoundTripOfOverASecondConnectsAndPlays` shows it.

@@ -22,7 +22,7 @@ A link keeps a few kilobytes for 30 s longer for each fan who leaves.
 
 ## Tests
 
-`TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone` had 71 such segments on two networks. `TestFansWhoLoseTheirMainPathStallForUnderASecond` holds a true loss.
+`TestAPathThatFadedLongAgoDoesNotUnsettleAPhone` had 71 such segments on two networks. `TestFansWhoLoseTheirMainPathStallForUnderASecond` holds a true loss.
 `TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain` has the new time.
 
 ## Attacked

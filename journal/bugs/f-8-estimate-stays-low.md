@@ -38,7 +38,7 @@ A path that is still faded is now and then given more than it carries. A path ke
 
 ## Tests
 
-`TestBugAPathsEstimateRisesAgain`, `TestBugAPathThatHasHealedIsSoonUsedAgain` and `TestBugAPathThatPassesEachWriteWholeIsMeasured`.
+`TestAPathsEstimateRisesAgain`, `TestAPathThatHasHealedIsSoonUsedAgain` and `TestAPathThatPassesEachWriteWholeIsMeasured`.
 
 ## Attacked
 

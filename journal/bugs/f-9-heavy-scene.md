@@ -31,7 +31,7 @@ By the count at nominal sizes, more segments are two rungs under fair:
 
 ## Tests
 
-`TestBugAFanShedsWhereOneRungUnderFairDoesNotFit`, `TestBugALinkShedsWhereOneRungUnderFairDoesNotFit`, `TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry`, and the judge's `TestTwoRungsUnderFairAreExcusedOnlyWhereOneUnderDoesNotFit`.
+`TestAFanShedsWhereOneRungUnderFairDoesNotFit`, `TestALinkShedsWhereOneRungUnderFairDoesNotFit`, `TestAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry`, and the judge's `TestTwoRungsUnderFairAreExcusedOnlyWhereOneUnderDoesNotFit`.
 
 ## Attacked
 

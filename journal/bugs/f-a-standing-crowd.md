@@ -52,7 +52,7 @@ its queue may hide a sag from them. That was not tried.
 
 ## Tests
 
-`TestBugACrowdThatStandsUpIsNotASlowWire`. `TestWiresThatSagAreSeenInTime` and `TestProbesClearAWireButNotOfWhatItWasFoundToCarry` hold the other side.
+`TestACrowdThatStandsUpIsNotASlowWire`. `TestWiresThatSagAreSeenInTime` and `TestProbesClearAWireButNotOfWhatItWasFoundToCarry` hold the other side.
 
 ## Attacked
 

@@ -30,7 +30,7 @@ A wire that heals from a deep sag is used in full a few seconds later. On six ev
 
 ## Tests
 
-`TestBugFansStayFairWhileALinksWireStaysSlow`, `TestBugAPathsShareOfASlowWireIsNotItsRate` and `TestAWireThatHasHealedIsSoonUsedAgain`. `TestBugWeakPhonesKeepTheirShareOfASlowWire` is expected to fail.
+`TestFansStayFairWhileALinksWireStaysSlow`, `TestAPathsShareOfASlowWireIsNotItsRate` and `TestAWireThatHasHealedIsSoonUsedAgain`. `TestWeakPhonesKeepTheirShareOfASlowWire` is expected to fail.
 
 ## Attacked
 

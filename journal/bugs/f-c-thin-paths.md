@@ -41,5 +41,5 @@ A margin of a seventh on paths took that back, and gave 259 more segments instea
 
 ## Tests
 
-`TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase`, `TestBugAFanKeepsToABaseThatIsTight` and `TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung`.
-`TestBugPhonesThatNeedAllTheirWeakPathsStayFair` plays networks until one fails, and is marked as expected to fail.
+`TestAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase`, `TestAFanKeepsToABaseThatIsTight` and `TestAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung`.
+`TestPhonesThatNeedAllTheirWeakPathsStayFair` plays networks until one fails, and is marked as expected to fail.

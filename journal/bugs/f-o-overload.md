@@ -47,9 +47,9 @@ On an eighth of the time they are not: [N-supply-3](n-supply-3-hardly-any-proces
 
 ## Tests
 
-`TestBugFansWhoWaitStallNobodyAndAllRecover` plays the hall in virtual time, where a link's work now has a cost (`lab/sim/processor.go`). Of the link: `TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle`,
-`TestBugAFanWhoWaitsIsNotLetInByAPlanThatIsLate`, `TestBugALinkThatTurnedFansAwayRecoversOnABusyMachine`, `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader` and
-`TestBugAnOverloadedLinkBeginsOneHandshakeForEachTick`. Of the controller: `TestBugALeaderIsNotReplacedForTheLinksSilence`. The phone's are in `core/phone/rest_test.go`, with a dead link and a lying one.
+`TestFansWhoWaitStallNobodyAndAllRecover` plays the hall in virtual time, where a link's work now has a cost (`lab/sim/processor.go`). Of the link: `TestAFanWhoWaitsCostsAnOverloadedLinkLittle`,
+`TestAFanWhoWaitsIsNotLetInByAPlanThatIsLate`, `TestALinkThatTurnedFansAwayRecoversOnABusyMachine`, `TestALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader` and
+`TestAnOverloadedLinkBeginsOneHandshakeForEachTick`. Of the controller: `TestALeaderIsNotReplacedForTheLinksSilence`. The phone's are in `core/phone/rest_test.go`, with a dead link and a lying one.
 
 ## Attacked
 

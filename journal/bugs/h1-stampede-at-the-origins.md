@@ -52,10 +52,10 @@ An independent review held the test of 60 links to 5 s in every case (it had all
 With the first two mended, the drill's four faults took 0.9, 0, 4.8 and 0.1 s with the relay cut, and 0.7, 0, 1.9 and 0.7 s with it slow. With all three they took 1.0, 0, 4.1 and 0.5 s with it cut: every fan had a picture after 2.7 s, and one
 then stalled again for 0.7 s. Each ran once, and the last two on a machine that was full for some seconds.
 
-`TestBugLinksRecoverAfterTheOriginsHaveFallenBehind`, in virtual time, fails with the relay as it was: 95% of parts stay late. With six cameras at the full ladder, in virtual time, no part was late with one, two or eight of the top links dead. With
+`TestLinksRecoverAfterTheOriginsHaveFallenBehind`, in virtual time, fails with the relay as it was: 95% of parts stay late. With six cameras at the full ladder, in virtual time, no part was late with one, two or eight of the top links dead. With
 8 ms more for each receipt, eight were too many, and a fifth of the parts were late, though none of the lowest rung.
 
 ## Tests
 
-`TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds` has real processes. In virtual time, with the real queues and turns on narrow wires: `TestBugLinksRecoverAfterTheOriginsHaveFallenBehind`,
-`TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins`, `TestBugOriginsThatAreSlowForLongAreLeftAgainByEveryLink`, `TestBugAFetchThatNobodyWaitsForIsCancelled` and `TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds`. `make supply` is the drill of 60 links.
+`TestFansRecoverAfterTheOriginsStoodStillForTwoSeconds` has real processes. In virtual time, with the real queues and turns on narrow wires: `TestLinksRecoverAfterTheOriginsHaveFallenBehind`,
+`TestSixtyLinksRecoverFromAnyFaultOfTheOrigins`, `TestOriginsThatAreSlowForLongAreLeftAgainByEveryLink`, `TestAFetchThatNobodyWaitsForIsCancelled` and `TestALinkThatHearsNoOriginSaysSoAndServesWhatItHolds`. `make supply` is the drill of 60 links.

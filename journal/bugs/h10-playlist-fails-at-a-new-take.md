@@ -21,8 +21,8 @@ A segment that fills a hole late is not offered to stock players. For 10 s a wit
 
 ## Tests
 
-`TestBugAPlaylistNeverFailsOrGoesBackUnderAPlayer` and `TestBugANewPlayerWaitsForATakesFirstSegment` in virtual time. On real nodes, `TestBugAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed`,
-`TestBugAPlaylistCarriesOnWhenTheEncoderRestarts` and `TestBugFfmpegPlaysOnWhenTheEncoderRestarts`.
+`TestAPlaylistNeverFailsOrGoesBackUnderAPlayer` and `TestANewPlayerWaitsForATakesFirstSegment` in virtual time. On real nodes, `TestAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed`,
+`TestAPlaylistCarriesOnWhenTheEncoderRestarts` and `TestFfmpegPlaysOnWhenTheEncoderRestarts`.
 
 ## Attacked
 

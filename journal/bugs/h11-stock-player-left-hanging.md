@@ -21,10 +21,10 @@ The headers of a whole segment go out at once, for ffmpeg's sake. If the segment
 
 ## Tests
 
-`TestBugADownloadThatWasAcceptedOutlastsThePlan` and `TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung` in virtual time. On real nodes,
-`TestBugALedPlayerIsNotLeftHangingWhenThePlanExpires` and `TestBugAStockPlayersSegmentIsFinishedWhenTheControllersGo`.
+`TestADownloadThatWasAcceptedOutlastsThePlan` and `TestAnOverloadedLinkLeadsAStockPlayerToTheLowestRung` in virtual time. On real nodes,
+`TestALedPlayerIsNotLeftHangingWhenThePlanExpires` and `TestAStockPlayersSegmentIsFinishedWhenTheControllersGo`.
 
 ## Attacked
 
 An independent review read the lowering for a way to mix rungs within one player's segment, and found none.
-`TestBugADownloadThatWasAcceptedOutlastsThePlan` fails if every download is held to the plan.
+`TestADownloadThatWasAcceptedOutlastsThePlan` fails if every download is held to the plan.

@@ -18,7 +18,7 @@ An idle phone answers one small packet every 20 s.
 
 ## Tests
 
-`TestBugAnIdlePhoneThatHasVanishedIsDropped`, `TestBugAClosedPathIsLetGoWhileOthersAwaitItsSegment`.
+`TestAnIdlePhoneThatHasVanishedIsDropped`, `TestAClosedPathIsLetGoWhileOthersAwaitItsSegment`.
 
 ## Attacked
 

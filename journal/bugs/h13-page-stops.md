@@ -20,8 +20,8 @@ None.
 
 ## Tests
 
-In Chromium, `TestBugThePagePlaysOnAfterTheDecoderFails`, `TestBugThePageLeavesAnAngleThatHasBeenWithdrawn` and `TestBugAPageThatStartsHiddenGivesItsShareBack`.
-In `web/fan`, `TestBugAnAngleIsGivenUpThoughItsLeadIsListed`.
+In Chromium, `TestThePagePlaysOnAfterTheDecoderFails`, `TestThePageLeavesAnAngleThatHasBeenWithdrawn` and `TestAPageThatStartsHiddenGivesItsShareBack`.
+In `web/fan`, `TestAnAngleIsGivenUpThoughItsLeadIsListed`.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`TestBugASeekToTheEndOfAReplayEndsAndGivesItsShareBack`.
+`TestASeekToTheEndOfAReplayEndsAndGivesItsShareBack`.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ The gateway keeps up to eight segments while nobody watches. A replay that is as
 
 ## Tests
 
-`TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway` and `TestBugTheGatewayFindsAFeedByItsFullName`. On real nodes, `TestBugAGatewaysPlayerGoesOnAfterAPause` and `TestBugTheGatewayPlaysAReplayByItsFullName`.
+`TestTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway` and `TestTheGatewayFindsAFeedByItsFullName`. On real nodes, `TestAGatewaysPlayerGoesOnAfterAPause` and `TestTheGatewayPlaysAReplayByItsFullName`.
 
 ## Attacked
 

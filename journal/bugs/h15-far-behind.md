@@ -20,7 +20,7 @@ A viewing that has fallen that far behind now skips, where it used to catch up o
 
 ## Tests
 
-`TestBugANewTakeIsPlayedFromItsFirstSegment`, `TestBugAViewingThatCannotCatchUpReturnsToTheCamera`, `TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther` and `TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestBugAPhoneThatWasStoppedReturnsToTheCamera`.
+`TestANewTakeIsPlayedFromItsFirstSegment`, `TestAViewingThatCannotCatchUpReturnsToTheCamera`, `TestAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther` and `TestAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestAPhoneThatWasStoppedReturnsToTheCamera`.
 
 ## Attacked
 

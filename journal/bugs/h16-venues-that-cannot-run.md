@@ -19,8 +19,8 @@ While the venue's certificate is expired, no change can be applied until it is r
 
 ## Tests
 
-`TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded`, `TestBugInitRefusesAVenueThatCannotRun`, `TestBugInitRefusesACertificateThatBrowsersWould`.
+`TestALinkServesTheFanPageOnceItsKbpsIsReloaded`, `TestInitRefusesAVenueThatCannotRun`, `TestInitRefusesACertificateThatBrowsersWould`.
 
 ## Attacked
 
-An independent review found no fault in the fix. But with the share fixed at the start again, the first test still passed, slowly, on the least share. `TestBugThePagesShareFollowsAReload` fails then.
+An independent review found no fault in the fix. But with the share fixed at the start again, the first test still passed, slowly, on the least share. `TestThePagesShareFollowsAReload` fails then.

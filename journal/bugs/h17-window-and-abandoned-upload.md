@@ -18,4 +18,4 @@ A camera that runs over its bitrates may have a shorter window.
 
 ## Tests
 
-`TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge`, `TestBugAnAbandonedUploadIsNamedOnceAsUnlisted`, and on real processes `TestBugAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges`.
+`TestTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge`, `TestAnAbandonedUploadIsNamedOnceAsUnlisted`, and on real processes `TestAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges`.

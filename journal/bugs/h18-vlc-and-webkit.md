@@ -29,7 +29,7 @@ It does so with no Kestrel at all, on a finished playlist from a plain web serve
 The library puts `muted` back after each change of rate. `make players` no longer allows WebKitGTK sound.
 
 That was not all. Unmuting also pauses the element at once. It mostly plays on once it is muted again, but on full cores it twice did not, and the page took that for the fan's pause and stopped for good.
-So the library now starts an element again that a change of rate has paused (`TestBugAChangeOfRatePausesNoElement`). In one later run on full cores WebKitGTK took 12 s over the small seek that follows an underrun, and
+So the library now starts an element again that a change of rate has paused (`TestAChangeOfRatePausesNoElement`). In one later run on full cores WebKitGTK took 12 s over the small seek that follows an underrun, and
 then went on by itself. [That has not been mended](n-players-5-webkit-hangs-in-a-seek.md).
 
 ## What was tried
@@ -62,8 +62,8 @@ None.
 
 ## Tests
 
-`TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt` in `web/player`, and `TestBugWebKitGTKPlaysOnAfterAnUnderrun` in the browser itself.
-`TestBugVLCPlaysOnAtAChangeOfRung` is marked as expected to fail. It runs wherever VLC is installed.
+`TestAChangeOfRateLeavesTheSoundAsTheFanHadIt` in `web/player`, and `TestWebKitGTKPlaysOnAfterAnUnderrun` in the browser itself.
+`TestVLCPlaysOnAtAChangeOfRung` is marked as expected to fail. It runs wherever VLC is installed.
 `make players` and `make bugs` install both players, and the tests then fail if one is missing. `make bugs` also fails if any test skips itself.
 
 ## Attacked

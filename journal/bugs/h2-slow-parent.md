@@ -24,4 +24,4 @@ An independent review found that the links below a slow relay took over 5 s to r
 ## Tests
 
 `TestAParentThatSaysItIsWorkingCannotStretchASegment`, which a merge had lost, and `TestAParentThatSaysItIsWorkingIsLeftAfterASecond`, which now has parents that send slowly.
-`TestBugASlowParentThatAnswersItsProbesIsLeft` and `TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers` have real sockets.
+`TestASlowParentThatAnswersItsProbesIsLeft` and `TestALinkThatRelaysSlowlyStallsNoFanOfTheOthers` have real sockets.

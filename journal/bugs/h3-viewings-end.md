@@ -18,5 +18,5 @@ A fan who watches a camera that never returns stays in the plan until leaving.
 
 ## Tests
 
-`TestBugALiveViewingOutlastsOriginsThatHaveForgottenItsTake`, `TestBugAViewingOfAWithdrawnCameraGoesOnWithItsNextTake` and `TestBugAWordOnTheLastViewingDoesNotEndTheNext` in virtual time. With real processes,
-`TestBugALiveViewingOutlastsARestartOfOriginsAndEncoder`, `TestBugALiveViewingOutlastsARestartOfTheOriginsAndItsEncoder` and `TestBugThePageFindsACameraThatReturnsAfterTheOriginsRestart`.
+`TestALiveViewingOutlastsOriginsThatHaveForgottenItsTake`, `TestAViewingOfAWithdrawnCameraGoesOnWithItsNextTake` and `TestAWordOnTheLastViewingDoesNotEndTheNext` in virtual time. With real processes,
+`TestALiveViewingOutlastsARestartOfOriginsAndEncoder`, `TestALiveViewingOutlastsARestartOfTheOriginsAndItsEncoder` and `TestThePageFindsACameraThatReturnsAfterTheOriginsRestart`.

@@ -24,5 +24,5 @@ An independent review found that the first fix, which drained the link, turned a
 
 ## Tests
 
-`TestBugFansPlayOnBesideALinkThatHasLostTheOrigins` and `TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow` have real processes. In virtual time: `TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds`,
-`TestBugALinkKnowsWhenItsVideoComesSlowly`, `TestBugALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften` and `TestBugLinksThatGetNoVideoAreSetAsideUnlessMostGetNone`.
+`TestFansPlayOnBesideALinkThatHasLostTheOrigins` and `TestFansPlayOnBesideALinkWhoseBackhaulIsSlow` have real processes. In virtual time: `TestALinkThatHearsNoOriginSaysSoAndServesWhatItHolds`,
+`TestALinkKnowsWhenItsVideoComesSlowly`, `TestALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften` and `TestLinksThatGetNoVideoAreSetAsideUnlessMostGetNone`.

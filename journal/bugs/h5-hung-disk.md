@@ -18,7 +18,7 @@ For the first 8 s a hung controller still counts, so a restart just then stops p
 
 ## Tests
 
-`TestBugAControllerWhoseDiskHangsIsNotReady` and `TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs`. `TestRandomFaults` hangs disks.
+`TestAControllerWhoseDiskHangsIsNotReady` and `TestTwoGoodControllersGoOnBesideOneWhoseDiskHangs`. `TestRandomFaults` hangs disks.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`TestBugControllersStartAfterOneIsRemovedOrRenamed`.
+`TestControllersStartAfterOneIsRemovedOrRenamed`.
 
 ## Attacked
 

@@ -21,10 +21,10 @@ A segment whose last box claims more bytes than it has is now refused, even if t
 
 ## Tests
 
-`TestBugBoxesThatLieAboutTheirSizesAreRefused`, and on a real process `TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin`.
+`TestBoxesThatLieAboutTheirSizesAreRefused`, and on a real process `TestAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin`.
 
 ## Attacked
 
 An independent review found that the fix had moved one case from the origin to the gateway. An origin now accepts a header whatever its user data holds, and the gateway gave that header to the
-library as it was. 24 bytes took it past 1.3 GB. It now reads through `cmaf.ReadInit` and `ReadFragments`. `TestBugTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts` shows it.
+library as it was. 24 bytes took it past 1.3 GB. It now reads through `cmaf.ReadInit` and `ReadFragments`. `TestTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts` shows it.
 A reading of the library found no other unbounded path: `keys` boxes, which it parses wherever they are, need bytes for each entry.

@@ -18,4 +18,4 @@ The skip costs a stall of one round trip. Of over six gaps in one window, the ol
 
 ## Tests
 
-`TestBugARewoundViewingSkipsOnlyWhatTheOriginsHaveLost` and `TestBugAnOriginStatesWhichOfACamerasSeqsItLacks` in virtual time. With real processes, `TestBugARewoundViewingMovesPastFootageThatTheOriginsHaveLost` and `TestBugARewoundViewingPlaysOnPastLostFootage`.
+`TestARewoundViewingSkipsOnlyWhatTheOriginsHaveLost` and `TestAnOriginStatesWhichOfACamerasSeqsItLacks` in virtual time. With real processes, `TestARewoundViewingMovesPastFootageThatTheOriginsHaveLost` and `TestARewoundViewingPlaysOnPastLostFootage`.

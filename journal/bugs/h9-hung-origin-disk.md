@@ -19,8 +19,8 @@ A cut of more than 512 MB from the window's edge is refused as not saved if the 
 
 ## Tests
 
-`TestBugACutDoesNotWaitLongForADiskThatMakesNoProgress` with no clock, `TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays`, `TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo`,
-and on a real process `TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory`.
+`TestACutDoesNotWaitLongForADiskThatMakesNoProgress` with no clock, `TestWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays`, `TestFetchesThatWaitForAHungDiskHoldUpNoLiveVideo`,
+and on a real process `TestAnOriginWhoseDiskHangsKeepsWithinItsMemory`.
 
 ## Attacked
 

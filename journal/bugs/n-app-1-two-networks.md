@@ -12,4 +12,4 @@ Each network has a pool. A request goes over the one that answered last, and ove
 
 ## Test
 
-`TestBugEachRequestTakesARadioThatWorks`
+`TestEachRequestTakesARadioThatWorks`

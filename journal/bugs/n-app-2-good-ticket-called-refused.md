@@ -12,4 +12,4 @@ A network's refusal [never counts](T40-2-replay-thrown-away-off-the-wifi.md). Th
 
 ## Test
 
-`TestBugOnlyARefusalOfTheTicketIsCalledOne`
+`TestOnlyARefusalOfTheTicketIsCalledOne`

@@ -12,4 +12,4 @@ The first segment takes the number that the origins give it, which edges now tel
 
 ## Test
 
-`TestBugAGatewayThatRestartsAtOnceGivesNoNumberTwice`
+`TestAGatewayThatRestartsAtOnceGivesNoNumberTwice`

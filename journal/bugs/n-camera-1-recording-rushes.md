@@ -6,6 +6,6 @@ It was thought that deciding first would mean decoding that far. But the stamps 
 
 A camera by HTTP starts about 0.1 s later, or 1.1 s in a format other than MPEG-TS and FLV, and a second more if it has a store. It catches that up. A recording that comes at under 1.5 times its speed still passes for live, and plays at that speed until it is 12 s ahead.
 
-At first it also measured multipart JPEG whose server does not call it that. ffmpeg counts those pictures at 25 a second, so a camera with 50 passed for a recording. `TestBugAJPEGCameraPlaysAtItsOwnSpeed` showed it.
+At first it also measured multipart JPEG whose server does not call it that. ffmpeg counts those pictures at 25 a second, so a camera with 50 passed for a recording. `TestAJPEGCameraPlaysAtItsOwnSpeed` showed it.
 
-`TestBugARecordingOfUnknownLengthIsPacedFromItsStart`
+`TestARecordingOfUnknownLengthIsPacedFromItsStart`

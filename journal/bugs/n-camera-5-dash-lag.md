@@ -13,6 +13,6 @@ But for such a manifest ffmpeg picks segments by the clock, and jumps ahead when
 It works now that [the segments are relayed](T56-1-dash-in-jerks.md): dates were 0.08 and 0.09 s late with no window and with one of three. That costs 10 to 20 more requests a second, and the start of each segment twice.
 Of several periods the last is played, and a new one is a break that loses a segment or two.
 
-**Open** where no segment can be found by its number, or one appears before it has ended. Nothing then shows when it was filmed but the server's clock. Those play as before, in doubt. `TestBugDASHWithNoTimelineHasAKnownLag`
+**Open** where no segment can be found by its number, or one appears before it has ended. Nothing then shows when it was filmed but the server's clock. Those play as before, in doubt. `TestDASHWithNoTimelineHasAKnownLag`
 
-`TestBugLiveDASHHasAKnownLag`, `TestBugLiveDASHBeginsAtItsNewestSegment`, `TestBugDASHWithNoTimelineIsDatedByItsSegments`, `TestBugDASHWithSeveralPeriodsHasAKnownLag`
+`TestLiveDASHHasAKnownLag`, `TestLiveDASHBeginsAtItsNewestSegment`, `TestDASHWithNoTimelineIsDatedByItsSegments`, `TestDASHWithSeveralPeriodsHasAKnownLag`

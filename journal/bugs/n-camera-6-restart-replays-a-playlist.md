@@ -11,7 +11,7 @@ A review of the manual found it. Withdrawn footage returned with the rest.
 An encoder that never saw the playlist grow now asks when two of its last segments were stored. If they are as far apart as they were filmed, to 1.5 s, it was a camera's.
 So a camera's own recording needs `source_kind: recording` if its files keep their times, and so does one that happened to be encoded at just its own speed.
 
-**Open** if the server tells no times, or the playlist has under about 8 s. Then [nothing can show it](n-camera-what-cannot-be-told.md): `TestBugANewEncoderTakesNoEndedCameraForARecording` and `TestBugADeadCamerasPlaylistIsNotOpened` give it the same bytes, and want opposite answers.
+**Open** if the server tells no times, or the playlist has under about 8 s. Then [nothing can show it](n-camera-what-cannot-be-told.md): `TestANewEncoderTakesNoEndedCameraForARecording` and `TestADeadCamerasPlaylistIsNotOpened` give it the same bytes, and want opposite answers.
 A mark at the origins would not close it either, since the first encoder to connect may come after the end. It was not built.
 
-`TestBugARestartedEncoderTakesNoEndedCameraForARecording`, `TestBugAnEndedPlaylistThatWasStoredAsItWasFilmedIsNoRecording`
+`TestARestartedEncoderTakesNoEndedCameraForARecording`, `TestAnEndedPlaylistThatWasStoredAsItWasFilmedIsNoRecording`

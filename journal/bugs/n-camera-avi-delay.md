@@ -6,4 +6,4 @@ An independent test of video in found it.
 
 **Mend.** The decoder's delay, which ffprobe tells, is taken off.
 
-`TestBugReorderedPicturesStayInStepWithNoTimesToShowThemAt`
+`TestReorderedPicturesStayInStepWithNoTimesToShowThemAt`

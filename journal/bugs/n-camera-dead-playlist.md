@@ -6,4 +6,4 @@ An independent test of live cameras found it. A cut showed footage from 30 s ear
 
 **Mend.** [A playlist is opened only when it has been seen to grow](../camera-playlists.md). A camera comes on up to one segment later, its playlist is fetched ten times a second, and a discontinuity costs up to a segment. A new process still takes an ended playlist for a recording if it has no type and lists all from its first segment: nothing in it differs from one.
 
-`TestBugADeadCamerasPlaylistIsNotOpened`, `TestBugAPlaylistHasOneLagWheneverItIsOpened`, `TestBugABreakEndsAConnectionOnceAllBeforeItHasPlayed`
+`TestADeadCamerasPlaylistIsNotOpened`, `TestAPlaylistHasOneLagWheneverItIsOpened`, `TestABreakEndsAConnectionOnceAllBeforeItHasPlayed`

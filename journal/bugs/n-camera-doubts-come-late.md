@@ -4,4 +4,4 @@ A review of the design found it. Doubts were declared once a segment, after a se
 
 [The redesign](../capture-times.md) has the mend and its cost. It also doubts pictures that keep waiting for the encoder, which were dated late in silence.
 
-`TestBugADoubtReachesTheOriginsBeforeItsPart`, `TestBugACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts`, `TestBugACutWaitsForTheOutcomeOfLateParts`, `TestBugAReplayHasTheDoubtsAndCorrectionsOfItsFootage`, `TestBugFansAreToldOfDoubtsButNotOfHiccups`, `TestBugAFanIsToldOfADoubtInEitherOfACamerasTakes`, `TestBugPicturesThatKeepWaitingForTheEncoderAreDoubted`
+`TestADoubtReachesTheOriginsBeforeItsPart`, `TestACameraThatStillGainsOnItsFirstBacklogIsDoubtedAheadOfItsParts`, `TestACutWaitsForTheOutcomeOfLateParts`, `TestAReplayHasTheDoubtsAndCorrectionsOfItsFootage`, `TestFansAreToldOfDoubtsButNotOfHiccups`, `TestAFanIsToldOfADoubtInEitherOfACamerasTakes`, `TestPicturesThatKeepWaitingForTheEncoderAreDoubted`

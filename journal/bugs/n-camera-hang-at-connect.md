@@ -6,4 +6,4 @@ An independent test of live cameras found it.
 
 **Mend.** A read that waits for 5 s ends the connection. A relay that needs longer to start costs one or two reconnections, since the time doubles up to 20 s.
 
-`TestBugASourceThatHangsBeforeItsFirstPictureIsDropped`
+`TestASourceThatHangsBeforeItsFirstPictureIsDropped`

@@ -6,4 +6,4 @@ An independent test of video in found it.
 
 **Mend.** Both are settled at the first picture. MP4, Matroska, MXF and AVI cost one run of ffprobe, and HEVC a second start. A recording of H.264 by URL is not asked for its field order, to spare its server a second reader.
 
-`TestBugInterlacedPicturesOfAnySizeAndCodecAreDeinterlaced`
+`TestInterlacedPicturesOfAnySizeAndCodecAreDeinterlaced`

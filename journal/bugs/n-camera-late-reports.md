@@ -6,4 +6,4 @@ An independent test of live cameras found it.
 
 **Mend.** The relay, which sees the reports, says when they first come. For the next 10 s the stamps are believed, so a true jump of one track in that time is too.
 
-`TestBugTracksThatAreRelatedLateComeIntoStep`, `TestOnlyAReportAfterATrackHasBegunRelatesItLate`
+`TestTracksThatAreRelatedLateComeIntoStep`, `TestOnlyAReportAfterATrackHasBegunRelatesItLate`

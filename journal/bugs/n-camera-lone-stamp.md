@@ -4,4 +4,4 @@ An independent test saw it once, with MP2 in Matroska. ffmpeg stamps the first f
 
 One stamp that lies far from neighbours which leave just room for it is now put between them.
 
-`TestBugSoundOutlastsAChangeOfItsSampleRate`
+`TestSoundOutlastsAChangeOfItsSampleRate`

@@ -6,4 +6,4 @@ A review of the manual and the history listed it.
 
 **Mend.** The rest is searched while it plays, and it starts again or is refused if that finds more. That reads the file twice more.
 
-`TestBugALoopSkipsNoFileThatIsJoinedToIt`
+`TestALoopSkipsNoFileThatIsJoinedToIt`

@@ -6,4 +6,4 @@ A review of the manual and the history listed it.
 
 **Mend.** Other bytes before the packets, a break within a packet, and three lost pictures over 0.2 s are refused. So is a capture that was killed, with the command that mends it. [A clean cut stays open](n-camera-what-cannot-be-told.md).
 
-`TestBugAClipThatHasLostAnEndOrUnderASecondIsRefused`
+`TestAClipThatHasLostAnEndOrUnderASecondIsRefused`

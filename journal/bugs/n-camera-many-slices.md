@@ -6,4 +6,4 @@ An independent test of the origins found it.
 
 **Mend.** The units are parted here, up to 65,536.
 
-`TestBugAPictureMayHaveManySlices`
+`TestAPictureMayHaveManySlices`

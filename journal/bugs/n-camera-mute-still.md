@@ -6,4 +6,4 @@ An independent test of video in found it.
 
 **Mend.** With no track of sound, a step of up to a minute is one, unless MPEG-TS shows a join there. A published FLV whose header bears its stamps out keeps any. A true jump of that size in a mute recording now holds a picture.
 
-`TestBugAMuteRecordingKeepsItsStill`
+`TestAMuteRecordingKeepsItsStill`

@@ -6,4 +6,4 @@ An independent test of the players found it. A viewer who was watching a camera 
 
 **Mend.** A camera is `Missing` once every link in reach has left it out of its list of cameras for 8 s. The viewing still plays if it returns, and the gateway still answers 404 only for replays.
 
-`TestBugACameraThatNoLinkListsAnyMoreIsMissing`
+`TestACameraThatNoLinkListsAnyMoreIsMissing`

@@ -6,4 +6,4 @@ An independent test of video in found it.
 
 **Mend.** An ffmpeg that fails before any sound starts again with the first two channels, and then with none. A clip is refused instead of the last. That costs one or two starts of ffmpeg.
 
-`TestBugOddSoundCostsNoPicture`
+`TestOddSoundCostsNoPicture`

@@ -6,4 +6,4 @@ An independent test of live cameras found it.
 
 **Mend.** Every URL goes, and so do the password and each long piece of the path and the query, wherever they stand. The log no longer says which segment failed.
 
-`TestBugNoSecretOfASourceReachesTheLog`
+`TestNoSecretOfASourceReachesTheLog`

@@ -6,4 +6,4 @@ An independent test of live cameras found it. Cuts also showed another instant, 
 
 **Mend.** Each sender ends the client's last take of its feed. Phones change take at such a reload, as at a restart.
 
-`TestBugEachSenderHasATakeOfItsOwn`
+`TestEachSenderHasATakeOfItsOwn`

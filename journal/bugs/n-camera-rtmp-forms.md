@@ -6,4 +6,4 @@ An independent test of video in found it.
 
 **Mend.** Chunks are read here, and the library gets only the handshake and the commands. Bad RTMP is logged as that. The forms are from our knowledge of the specification, whose text was not at hand.
 
-`TestBugEveryFormOfRTMPIsRead`, `TestBugBadRTMPIsCalledThat`, `TestBugACameraSignsInOnAnyChunkStreamAndInAMF3`, `FuzzRelayRTMP`
+`TestEveryFormOfRTMPIsRead`, `TestBadRTMPIsCalledThat`, `TestACameraSignsInOnAnyChunkStreamAndInAMF3`, `FuzzRelayRTMP`

@@ -6,4 +6,4 @@ An independent test of live cameras found it.
 
 **Mend.** Tags are written whole, and a track keeps its sequence header. A new one of the sound restarts its decoder.
 
-`TestBugTheSoundOfFLVGoesOnAfterItsDecoderHasEnded`
+`TestTheSoundOfFLVGoesOnAfterItsDecoderHasEnded`

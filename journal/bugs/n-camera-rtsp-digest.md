@@ -6,4 +6,4 @@ An independent test of live cameras found it.
 
 **Mend.** The relay makes the digest anew. It costs one small library.
 
-`TestBugADigestCoversTheCamerasOwnAddress`
+`TestADigestCoversTheCamerasOwnAddress`

@@ -13,4 +13,4 @@ A review of the manual and the history listed it.
 | RTMP, 2 | 1.16 s | 0.24 s |
 | RTSP, 5 | 0.81 s | 0.29 s |
 
-`TestBugWhatHoldsASlowCamerasPicturesBackIsAllowedFor`
+`TestWhatHoldsASlowCamerasPicturesBackIsAllowedFor`

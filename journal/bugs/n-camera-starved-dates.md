@@ -8,7 +8,7 @@ A review of the manual and the history listed it. A first mend only put those da
 
 **Cost.** A loss that the stamps hide meanwhile is dated early until the encoder has caught up.
 
-`TestBugAStarvedEncoderDatesByTheStamps`
+`TestAStarvedEncoderDatesByTheStamps`
 
 ## If it starts so
 
@@ -21,4 +21,4 @@ MPEG-TS and FLV need not wait for that, since they are [dated by their bytes](n-
 
 **Cost.** That footage stays in doubt, and so does a relay's store of over 8 s.
 
-`TestBugAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly`
+`TestAnEncoderThatStartsStarvedIsDoubtedAndThenDatedRightly`

@@ -6,4 +6,4 @@ An independent test of video in found it. So did long subtitles.
 
 **Mend.** They come from ffprobe's JSON, and tags are taken out of the log before anything reads it. A length that is another track's gives way to that of the picture and the sound. A file with a track that ffprobe cannot open is refused.
 
-`TestBugAClipsLengthIsThatOfItsPictureAndSound`
+`TestAClipsLengthIsThatOfItsPictureAndSound`

@@ -6,4 +6,4 @@ An independent test of video in found it.
 
 **Mend.** If the first picture has one, or WebM says so, ffmpeg starts again and lays it on black. Alpha is taken to be straight, so the edges of a premultiplied graphic come out darker.
 
-`TestBugWhatIsTransparentComesOutBlack`
+`TestWhatIsTransparentComesOutBlack`

@@ -6,4 +6,4 @@ An independent test of live cameras found it.
 
 **Mend.** The take that follows a withdrawal asks for the withdrawn one's stamp. It costs nothing.
 
-`TestBugTheLaterEncoderKeepsTheFeedOverAWithdrawal`
+`TestTheLaterEncoderKeepsTheFeedOverAWithdrawal`

@@ -25,11 +25,11 @@ Always returning to the aim was tried: in a full hall with heavy scenes, the slo
 
 ## Tests
 
-`TestBugAViewingThatCannotCatchUpReturnsToTheCamera`, `TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall` and `TestBugAViewingOnAFullPathSettlesAtItsAimAfterATap` in virtual time. With real processes, `TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.
+`TestAViewingThatCannotCatchUpReturnsToTheCamera`, `TestAViewingOnAFullPathSettlesAtItsAimAfterAStall` and `TestAViewingOnAFullPathSettlesAtItsAimAfterATap` in virtual time. With real processes, `TestLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.
 
 ## Attacked
 
-An independent review found that the cut could itself break promise 5. A viewing that began far back, and had never stalled, left out up to 1.2 s at once (wild night 133 with 24 seats; `TestBugReturningToTheAimIsNoWaitOfASecond`).
+An independent review found that the cut could itself break promise 5. A viewing that began far back, and had never stalled, left out up to 1.2 s at once (wild night 133 with 24 seats; `TestReturningToTheAimIsNoWaitOfASecond`).
 The drill's judge counted that in the viewing's wait but not in promise 5, and the nights' judge not at all. Both now do, as the witness did.
 A viewing now leaves out at most two parts of a segment beyond its stalls, and no longer rounds up what its stalls have earned. So it can take a few segments longer to return.
 

@@ -18,4 +18,4 @@ That mend's.
 
 ## Tests
 
-`TestBugAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt`. `TestBugAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay` has its first origin again.
+`TestAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt`. `TestAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay` has its first origin again.

@@ -18,4 +18,4 @@ That mend's.
 
 ## Tests
 
-`TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain`.
+`TestAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain`.

@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`TestBugAFifthWeakPathDoesNotStallAFan` is expected to fail.
+`TestAFifthWeakPathDoesNotStallAFan` is expected to fail.

@@ -32,4 +32,4 @@ None.
 
 ## Tests
 
-`TestBugEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip` is expected to fail. N-security-2's test keeps its 0.6 s, as a bound on the wait.
+`TestEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip` is expected to fail. N-security-2's test keeps its 0.6 s, as a bound on the wait.

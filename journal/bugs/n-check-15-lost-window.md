@@ -28,4 +28,4 @@ None.
 
 ## Tests
 
-`TestBugSlowMotionStallsUnderASecondWhenTheOriginsLoseTheirWindows` is expected to fail. The night `BothOrigins` is not marked, and can fail for this.
+`TestSlowMotionStallsUnderASecondWhenTheOriginsLoseTheirWindows` is expected to fail. The night `BothOrigins` is not marked, and can fail for this.

@@ -20,4 +20,4 @@ A `Table` has one more flag, so that the link steers stock players to its neighb
 
 ## Tests
 
-`TestBugAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain` has real processes. In virtual time: `TestBugALinkIsSuppliedOnceItHearsAnOriginHoweverOftenItWasDeaf` and `TestBugALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther`.
+`TestAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain` has real processes. In virtual time: `TestALinkIsSuppliedOnceItHearsAnOriginHoweverOftenItWasDeaf` and `TestALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther`.

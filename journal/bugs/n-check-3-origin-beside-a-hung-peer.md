@@ -27,13 +27,13 @@ Links and peers have half as long to tell a starting origin of a withdrawn camer
 
 ## Tests
 
-`TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond` shows the first with no clock. `TestBugALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned` shows the second.
-`TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs` has real processes.
+`TestAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond` shows the first with no clock. `TestALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned` shows the second.
+`TestAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs` has real processes.
 
 ## Attacked
 
 An independent review had both origins hang and one go on. The link waited for up to 2.4 s more with the other, and now waits 0.4 s at most after a hang of over a second:
-`TestBugALinkTurnsAtOnceToTheOneOfTwoHungOriginsThatGoesOn`.
+`TestALinkTurnsAtOnceToTheOneOfTwoHungOriginsThatGoesOn`.
 
 It also traced the test with real processes. What follows the half second is mostly processor time, though a link may take 200 ms to ask again. With two halls on four cores, 30 runs took 0.62 to 0.85 s.
 With six halls, six took 0.88 to 1.18 s. The limit is 1.2 s, and `make test` gives the test four cores to itself.

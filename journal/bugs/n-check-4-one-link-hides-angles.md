@@ -21,7 +21,7 @@ A lying link can still make a change of camera start as a tap does, and not at t
 
 ## Tests
 
-`TestBugALinkThatIsAskedFirstHidesNoAngle` and `TestBugALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera` in `web/player`, and `TestOneLinkCannotHideAReplaysAngles` in Chromium, which `make promises RUNS=page` runs.
+`TestALinkThatIsAskedFirstHidesNoAngle` and `TestALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera` in `web/player`, and `TestOneLinkCannotHideAReplaysAngles` in Chromium, which `make promises RUNS=page` runs.
 
 ## Attacked
 

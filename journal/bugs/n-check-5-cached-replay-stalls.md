@@ -20,7 +20,7 @@ None. A rung between the two is not looked for. A segment leaves a cache 6 s aft
 
 ## Tests
 
-`TestBugAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost` is in virtual time, and `TestBugAReplayThatIsInTheCachesPlaysWithNoOrigin` has real processes.
+`TestAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost` is in virtual time, and `TestAReplayThatIsInTheCachesPlaysWithNoOrigin` has real processes.
 
 ## Attacked
 

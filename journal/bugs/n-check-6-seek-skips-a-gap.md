@@ -23,12 +23,12 @@ A seek waits up to 1 s for such footage. Before its first picture it skips nothi
 A seek into footage that is really lost waits for the slowest link. It waits 1 s if an origin that has since gone had stated that footage, and a rewound viewing that runs into it 0.5 s. While origins differ, a status can carry a second statement.
 
 The first version of the fix stalled a fan at the window's edge four times in the same night, for 1.0 to 1.5 s. A dissent seemed to hold footage that had since left both origins. It now counts only for as many seqs as it holds,
-back from the best statement's front (`TestBugSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft`, `TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld`).
+back from the best statement's front (`TestSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft`, `TestARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld`).
 
 ## Tests
 
-`TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled`, `TestBugASeekIsNotMovedByTheStatementOfAReturningOrigin` and `TestBugASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap` fail without the fix.
-`TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld` bounds the cost. `TestBugASeekIsNotMovedByAGapThatOnlyOneOriginHas` has real processes, and never showed the bug.
+`TestAStatementOfAGapIsOutdatedOnceTheGapIsFilled`, `TestASeekIsNotMovedByTheStatementOfAReturningOrigin` and `TestASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap` fail without the fix.
+`TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld` bounds the cost. `TestASeekIsNotMovedByAGapThatOnlyOneOriginHas` has real processes, and never showed the bug.
 `make promises RUNS=night-Random SEED=71003` is the run that did.
 
 ## Attacked

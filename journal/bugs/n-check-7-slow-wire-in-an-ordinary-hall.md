@@ -41,7 +41,7 @@ None.
 
 ## Tests
 
-`TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall` plays that hall, and is marked as expected to fail.
+`TestAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall` plays that hall, and is marked as expected to fail.
 
 ## With trials in place of probes
 
@@ -66,9 +66,9 @@ The traces show the path rated at 25 to 200 kbit/s in the collapse, and again wh
 | That, up to a quarter of the wire | 2 | 4 | 0 |
 | **That, only for paths that were slower than the wire still is** (`meter/jam.go`) | 4 | 13 | 0 |
 
-The two rows before the last failed `TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone`. There every path of a link really fades, the wire is taken for slow, and dead paths were given their old rates. On ten networks the quarter doubled the wait, from 0.15 to 0.31 s. The last row gives 0.18 s.
+The two rows before the last failed `TestAPathThatFadedLongAgoDoesNotUnsettleAPhone`. There every path of a link really fades, the wire is taken for slow, and dead paths were given their old rates. On ten networks the quarter doubled the wait, from 0.15 to 0.31 s. The last row gives 0.18 s.
 
 What is left is the wire's estimate. It stays a fifth to a half too high for up to 12 s while round trips grow past a second, which a trial should see.
 
 The last row is in the tree, with [N-meter-19](n-meter-19-standing-queue.md)'s mends. A jammed wire that is written to above its estimate is also tried after one measurement, since its busy spells are too short for two.
-`TestBugAWeakPathOutlastsTheJamOfASlowWire` holds the gain. The hall now breaks on about one network in twenty, and not nine in ten.
+`TestAWeakPathOutlastsTheJamOfASlowWire` holds the gain. The hall now breaks on about one network in twenty, and not nine in ten.

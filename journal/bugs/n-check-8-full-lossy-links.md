@@ -41,7 +41,7 @@ Two nights were mended and one, 40090, broke with one steady wait. Small halls o
 
 ## Tests
 
-`TestBugFansStayFairOnFullLossyLinksWhileAnotherHangs` plays that evening on 12 networks. `TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase` has a hall whose links are a tenth short.
+`TestFansStayFairOnFullLossyLinksWhileAnotherHangs` plays that evening on 12 networks. `TestAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase` has a hall whose links are a tenth short.
 
 ## Attacked
 

@@ -43,4 +43,4 @@ None.
 
 ## Tests
 
-`TestBugARoundTripLongerThanTheFirstTimeoutIsMeasured` and `TestBugFansPlayOverARoundTripOfASecond` show the simulator's mend. `TestBugFansOnVeryFarPathsDoNotWait` is marked as expected to fail.
+`TestARoundTripLongerThanTheFirstTimeoutIsMeasured` and `TestFansPlayOverARoundTripOfASecond` show the simulator's mend. `TestFansOnVeryFarPathsDoNotWait` is marked as expected to fail.

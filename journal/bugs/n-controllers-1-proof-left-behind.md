@@ -22,4 +22,4 @@ A change of that folder's owner, mode or label counts as a restart of the machin
 
 ## Tests
 
-`TestBugAProofFromBeforeARunWithoutItProvesNoBackup` and `TestBugControllersInContainersOnOneMachineKeepEachOthersProofs`.
+`TestAProofFromBeforeARunWithoutItProvesNoBackup` and `TestControllersInContainersOnOneMachineKeepEachOthersProofs`.

@@ -36,20 +36,20 @@ What is left is [N-controllers-3](n-controllers-3-machine-snapshot.md).
 
 ## Tests
 
-`TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume`, `TestBugAProofFromAStartThatWasCutShortProvesNoBackup`, `TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof`, and
-`TestBugNoMajorityBelievesANoteThatWasLeftBehind`, which tries every set of controllers that may be told. `TestAProofOutlastsALongStopBesideAControllerThatHasRun` holds the cost down.
+`TestAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume`, `TestAProofFromAStartThatWasCutShortProvesNoBackup`, `TestAControllerRemembersThatAnotherHasRunWithoutItsProof`, and
+`TestNoMajorityBelievesANoteThatWasLeftBehind`, which tries every set of controllers that may be told. `TestAProofOutlastsALongStopBesideAControllerThatHasRun` holds the cost down.
 In the random faults, a good majority may ask for `kestrel resume` in place of planning only if the test's own clock shows a long stop of every member, and it gives that reason.
 
 ## Attacked
 
 An independent review **broke it on five controllers.** Two of them run without their notes at the same time, and the fifth does not hear. Each counted the other as told, but had told only the new note. Both volumes are then
 rolled back, which is a minority, and the two old notes and the fifth are a majority in which nobody knows. Now, while any controller is untold, another new incarnation counts as untold too. That costs nothing
-where a majority plans and is reached. With one of five off and two machines restarted, `kestrel resume` now waits the 14 s. `TestBugTwoNewIncarnationsDoNotVouchForEachOther` shows it.
+where a majority plans and is reached. With one of five off and two machines restarted, `kestrel resume` now waits the 14 s. `TestTwoNewIncarnationsDoNotVouchForEachOther` shows it.
 
 It also found **a wait that was not recorded.** A new note had no time, and so showed a long stop until its first commit. If one controller died just as all three came back from a power cut, the other two
-needed an operator. A note now has the time of its making (`TestBugANewNoteHasHadNoLongStop`). A rolling upgrade of real controllers from v0.3.0 held, and so did one controller alone, and five restarting their machines in turn with one dead.
+needed an operator. A note now has the time of its making (`TestANewNoteHasHadNoLongStop`). A rolling upgrade of real controllers from v0.3.0 held, and so did one controller alone, and five restarting their machines in turn with one dead.
 
-The simulation knew nothing of incarnations, and now has them, with the notes, the long stops and `kestrel resume`. `TestBugNoRollbackBehindAHiddenNoteLosesAnEntry` plays random hidden runs and rollbacks on it, and
+The simulation knew nothing of incarnations, and now has them, with the notes, the long stops and `kestrel resume`. `TestNoRollbackBehindAHiddenNoteLosesAnEntry` plays random hidden runs and rollbacks on it, and
 `TestEveryMutantOfTheIncarnationsIsCaught` takes four rules out in turn. The simulation cuts a controller from all others or from none.
 
 The random faults excused a long stop for the rest of its round, though the rule forgets it at the next commit. They now excuse it only until that replica has caught up. Their 9 s are the 10 s above, less a second for a process to start.

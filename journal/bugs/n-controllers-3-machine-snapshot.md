@@ -53,7 +53,7 @@ The links' signed plans served as the marks, so the wire did not change. The lin
 | A drain with two links up | confirmed | **refused** |
 
 So it works, but with half of the links down or not yet started, one controller's crash ends all plans. Every fan on the other links then stays at the lowest rung, which breaks promise 5 for ordinary faults.
-Of ten existing tests that were run, eight failed, each on a drain that was never confirmed. `TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway` is one.
+Of ten existing tests that were run, eight failed, each on a drain that was never confirmed. `TestOneOldDiskLosesNothingWhileAnotherControllerIsAway` is one.
 
 ### Why the rest cannot be mended
 
@@ -74,8 +74,8 @@ even while the others plan, and if one of those two then dies the rest wait.
 
 ## Tests
 
-`TestBugASnapshotOfAWholeMachineShowsInItsWallClock`, `TestBugASnapshotOfAWholeMachineShowsAsALongStop` and `TestBugTheClocksTellASnapshotFromAStop` pass.
-So do `TestBugASnapshotOfAWholeMachineShowsInItsGeneration`, `TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges` and `TestBugAReplicaThatWaitsEndsAtARestore`. `TestBugASnapshotOfAWholeMachineLosesNoDrain` is marked as expected to fail.
+`TestASnapshotOfAWholeMachineShowsInItsWallClock`, `TestASnapshotOfAWholeMachineShowsAsALongStop` and `TestTheClocksTellASnapshotFromAStop` pass.
+So do `TestASnapshotOfAWholeMachineShowsInItsGeneration`, `TestARestoreEndsAProofAndWhatItsMemberAcknowledges` and `TestAReplicaThatWaitsEndsAtARestore`. `TestASnapshotOfAWholeMachineLosesNoDrain` is marked as expected to fail.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ One more call to each origin for a status. An origin that stays unready holds up
 
 ## Tests
 
-`TestBugAnOriginIsNotSparedWhileTheOtherTakesStock`, with real origins, and three cases of `TestCanStop`.
+`TestAnOriginIsNotSparedWhileTheOtherTakesStock`, with real origins, and three cases of `TestCanStop`.
 
 ## Attacked
 

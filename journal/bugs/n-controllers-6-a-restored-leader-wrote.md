@@ -21,7 +21,7 @@ One more read of the device for each write of the log.
 
 ## Tests
 
-`TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges` counts the writes.
+`TestARestoreEndsAProofAndWhatItsMemberAcknowledges` counts the writes.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ A controller that gains or loses the device between two runs counts once as if i
 
 ## Tests
 
-`TestBugAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt`.
+`TestAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt`.
 
 ## Attacked
 

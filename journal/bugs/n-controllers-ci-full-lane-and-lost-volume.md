@@ -11,6 +11,6 @@ Beside a second job on the same cores this came at the first try, in the set-up,
 **`TestAfterAPowerCutTwoServersGoOnAtAnOperatorsWordAndLoseNothing`.** Its clean-up unmounted the volumes before it killed the controllers. etcd panics if it then saves a snapshot, and the hall fails on any panic.
 The first snapshot comes at entry 102, and the test was seen to end at entries 84 to 107. With that moment drawn out, all three controllers panicked. The test as it was did not fail again, so this is the likeliest cause, and not a proven one.
 
-The controllers are now killed first. `TestBugVolumesOutlastTheirControllers`
+The controllers are now killed first. `TestVolumesOutlastTheirControllers`
 
-**`TestBugRevocationsThatAreMadeAtOnceAllSucceed`** failed later, in a loop of CI's jobs. Under the race detector its 96 handshakes held the controller up for over a second. The store held an election, and the calls rightly got 503. It now connects first, and then makes all calls at once, which is closer together than before.
+**`TestRevocationsThatAreMadeAtOnceAllSucceed`** failed later, in a loop of CI's jobs. Under the race detector its 96 handshakes held the controller up for over a second. The store held an election, and the calls rightly got 503. It now connects first, and then makes all calls at once, which is closer together than before.

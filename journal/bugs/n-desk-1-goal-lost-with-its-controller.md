@@ -21,4 +21,4 @@ A script that got into the page could now carry away the right to cut, until the
 
 ## Test
 
-`TestBugAGoalOutlivesTheConsolesController`, `TestADeskPassIsGoodForCutsAloneAndEndsWithItsSession`
+`TestAGoalOutlivesTheConsolesController`, `TestADeskPassIsGoodForCutsAloneAndEndsWithItsSession`

@@ -4,4 +4,4 @@ An independent test of the move noted it. The links knew of a plan that the new 
 
 **Fix.** It does not if the plan is of the old store's epochs, and this controller has seen every controller's copy arrive.
 
-**Test.** `TestBugACleanMoveReportsNoLoss`.
+**Test.** `TestACleanMoveReportsNoLoss`.

@@ -1,6 +1,6 @@
 # N-desk-13: a console stays at its form after another tab has signed in
 
-Found by a failure of `TestBugAGoalOutlivesTheConsolesController` in the full suite. The page showed the form for good, though the browser had a good session.
+Found by a failure of `TestAGoalOutlivesTheConsolesController` in the full suite. The page showed the form for good, though the browser had a good session.
 
 ## Cause
 
@@ -12,4 +12,4 @@ The page goes on asking behind the form, twice a second while it is visible.
 
 ## Test
 
-`TestBugAConsoleFollowsAnotherTabsSignIn`
+`TestAConsoleFollowsAnotherTabsSignIn`

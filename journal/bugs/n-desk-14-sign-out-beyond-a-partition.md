@@ -12,4 +12,4 @@ The third gets the same messages in both, and so gives the same answer.
 
 It takes a copy of the cookie or the pass, and ends when that controller has a majority again, or restarts.
 
-**Test.** `TestBugAControllerThatIsCutOffTakesNoSessionThatHasEndedSince`, which is marked.
+**Test.** `TestAControllerThatIsCutOffTakesNoSessionThatHasEndedSince`, which is marked.

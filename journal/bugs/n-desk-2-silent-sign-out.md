@@ -12,4 +12,4 @@ The page hides itself at once, says that it is not signed out yet, and keeps try
 
 ## Test
 
-`TestBugASignOutIsSeenThrough`
+`TestASignOutIsSeenThrough`

@@ -12,4 +12,4 @@ A cut's line follows the origins' list, and a drain's the status, each from an a
 
 ## Test
 
-`TestBugTheDeskSaysWhatFansHave`, `TestBugTheConsoleSaysWhatBecameOfADrain`, `TestBugTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow`
+`TestTheDeskSaysWhatFansHave`, `TestTheConsoleSaysWhatBecameOfADrain`, `TestTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow`

@@ -12,4 +12,4 @@ A second press within 2 s, with nothing changed, is the first. Drain is disabled
 
 ## Test
 
-`TestBugTheDeskSaysWhatFansHave`, `TestBugTheConsoleSaysWhatBecameOfADrain`, `TestBugTheConsoleFitsATablet`
+`TestTheDeskSaysWhatFansHave`, `TestTheConsoleSaysWhatBecameOfADrain`, `TestTheConsoleFitsATablet`

@@ -12,4 +12,4 @@ Every count takes the replays' titles from the origins' newest word. Controllers
 
 ## Test
 
-`TestBugTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow`
+`TestTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow`

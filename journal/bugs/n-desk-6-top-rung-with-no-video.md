@@ -12,4 +12,4 @@ A viewer that waits with an empty buffer is explained by its links' supply, the 
 
 ## Test
 
-`TestBugTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow`
+`TestTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow`

@@ -12,4 +12,4 @@ A lapsed edge is a doubt for every other node, but for an edge that no fan uses.
 
 ## Test
 
-`TestBugAnEdgeIsNotSparedForOneWhoseCertificateHasLapsed`
+`TestAnEdgeIsNotSparedForOneWhoseCertificateHasLapsed`

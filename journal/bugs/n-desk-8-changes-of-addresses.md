@@ -23,5 +23,5 @@ Nodes are apart for as long as their reloads are, and if that includes a majorit
 
 ## Test
 
-`TestBugAReloadChangesEveryPortWhileFansWatch`, `TestBugAControllerAndAnOriginMoveToAnotherMachineWhileFansWatch` and `TestBugANewOriginThatNobodyUsesYetHoldsUpNoOther`. With Ansible, `TestNodesAreAddedMovedAndRemovedWhileFansWatch`.
+`TestAReloadChangesEveryPortWhileFansWatch`, `TestAControllerAndAnOriginMoveToAnotherMachineWhileFansWatch` and `TestANewOriginThatNobodyUsesYetHoldsUpNoOther`. With Ansible, `TestNodesAreAddedMovedAndRemovedWhileFansWatch`.
 They replace a marked test that asked `can-stop` about a restart, which no longer happens.

@@ -6,4 +6,4 @@
 
 **Mend.** Both read subjects by `trust.Subjects`, which refuses what cannot be typed again. An edge also matches revocations to the trimmed subject, for a venue's own ticketing. Two subjects that differ only in such characters are revoked together.
 
-`TestBugSubjectsAreReadAsTheyLook`, `TestBugATicketIsRevokedByItsSubjectAsThatLooks`
+`TestSubjectsAreReadAsTheyLook`, `TestATicketIsRevokedByItsSubjectAsThatLooks`

@@ -6,6 +6,6 @@
 
 **Mend.** On a shared link, a ticket that its key or signer has marked as a stock player's stays one viewer. Any other has one guest for all edges. Addresses after a redirect are 87 bytes longer, and a compromised edge can pose as a stock player that it has served. Making every guest its holder was rejected, since that would open phones to it too. Links with their own addresses keep their guests.
 
-`TestBugOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart`, `TestAnEdgeCanVouchForAStockPlayerAsItselfButNotForAPhone`
+`TestOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart`, `TestAnEdgeCanVouchForAStockPlayerAsItselfButNotForAPhone`
 
-**Open.** A holder can leave the mark out, and so have two shares. Not redirecting such tickets closed that (2932ca8b), and was undone: a test of upgrades (T40-4) showed that v0.5.2's `--for` tickets then got no picture. `TestBugAHolderThatMakesItsOwnProofsHasOneShareOfALink`
+**Open.** A holder can leave the mark out, and so have two shares. Not redirecting such tickets closed that (2932ca8b), and was undone: a test of upgrades (T40-4) showed that v0.5.2's `--for` tickets then got no picture. `TestAHolderThatMakesItsOwnProofsHasOneShareOfALink`

@@ -6,4 +6,4 @@
 
 **Mend.** If a link cannot hold its holders, the solver offers places by tenure, counted up to two minutes. The test then passed 12 of 12. A new leader starts all tenures again. Pacing the tickets was tried first, and failed 6 of 6, with stalls of 18 s.
 
-`TestBugTheLastToComeLoseTheirPlacesFirst`, `TestAFloodOfTicketsIsBoundedAndPushesNobodyOff`
+`TestTheLastToComeLoseTheirPlacesFirst`, `TestAFloodOfTicketsIsBoundedAndPushesNobodyOff`

@@ -6,4 +6,4 @@
 
 **Mend.** One that hears no origin and has no plan puts its backup first. If all edges are so, players move once for nothing.
 
-`TestBugASenderThatHearsNoOtherServerSteersItsPlayersAway`
+`TestASenderThatHearsNoOtherServerSteersItsPlayersAway`

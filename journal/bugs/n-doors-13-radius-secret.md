@@ -6,4 +6,4 @@
 
 **Mend.** `--new-radius-secret`, and the secret is in the locator's fingerprint. The manual says that `skip` needs `stop_all`.
 
-`TestBugTheRadiusSecretIsReplacedWhenAskedAndChangesTheLocatorsFingerprint`
+`TestTheRadiusSecretIsReplacedWhenAskedAndChangesTheLocatorsFingerprint`

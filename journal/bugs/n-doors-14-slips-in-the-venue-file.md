@@ -6,4 +6,4 @@
 
 **Mend.** `misindented` finds the line that makes the file readable if it is moved. It finds nothing if the file has other mistakes too.
 
-`TestBugAStraySpaceIsBlamedOnItsOwnLine`, `TestBugADoorsAddressThatNobodyCanDialIsRefused`
+`TestAStraySpaceIsBlamedOnItsOwnLine`, `TestADoorsAddressThatNobodyCanDialIsRefused`

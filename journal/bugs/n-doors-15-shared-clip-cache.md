@@ -6,4 +6,4 @@
 
 **Mend.** Each draws into a folder of its own.
 
-`TestBugTwoFirstStartsCanFillOneCache`
+`TestTwoFirstStartsCanFillOneCache`

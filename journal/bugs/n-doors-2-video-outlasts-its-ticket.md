@@ -6,4 +6,4 @@
 
 **Mend.** Each request checks its pass every 0.25 s, and closes its connection. That costs a timer for each request.
 
-`TestBugAStockPlayersAnswerEndsWithItsTicket`
+`TestAStockPlayersAnswerEndsWithItsTicket`

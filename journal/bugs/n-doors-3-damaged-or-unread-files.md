@@ -7,4 +7,4 @@
 **Mend.** Package `edge/saved` reads each file until that works, and writes none before. The two unsigned files end in a checksum. With the revocations unknown and no controller, the edge admits nobody. With the withdrawals unread and an origin away, it hides replays. Damaged withdrawals, plans and statements fail their signatures, and are done without, since other nodes have them.
 A file of v0.5.2 has no checksum. It was first given version 0, and a test of upgrades (T37-3) showed a waiting controller's older list replacing it. It now yields only to the same version or a later one, unless its own is in the future.
 
-`TestBugNoFlippedBitChangesWhoIsRevoked`, `TestBugNoFlippedBitChangesASavedKey`, `TestBugAnEdgeThatCannotReadItsRevocationsAdmitsNobodyUntilItKnowsThem`, `TestBugALinkWhoseWithdrawalsAreUnreadOffersOnlyCamerasWhileAnOriginIsAway`
+`TestNoFlippedBitChangesWhoIsRevoked`, `TestNoFlippedBitChangesASavedKey`, `TestAnEdgeThatCannotReadItsRevocationsAdmitsNobodyUntilItKnowsThem`, `TestALinkWhoseWithdrawalsAreUnreadOffersOnlyCamerasWhileAnOriginIsAway`

@@ -6,4 +6,4 @@
 
 **Mend.** Saving has its own goroutine. Keys stand until a URL has answered, so moving away from a compromised URL to one that fails does not end them: emptying `jwks` does. A set with no usable key still ends the old keys, since it lacks them, and is reported.
 
-`TestBugKeysAreFollowedWhileTheDiskHangs`, `TestBugKeysStandUntilANewURLHasAnswered`, `TestBugASetWithNoUsableKeyIsReportedAsFailing`, `TestBugATicketThatHasJustBeenIssuedIsGoodAtAnEdgeWhoseClockIsBehind`
+`TestKeysAreFollowedWhileTheDiskHangs`, `TestKeysStandUntilANewURLHasAnswered`, `TestASetWithNoUsableKeyIsReportedAsFailing`, `TestATicketThatHasJustBeenIssuedIsGoodAtAnEdgeWhoseClockIsBehind`

@@ -6,4 +6,4 @@
 
 **Mend.** `init` keeps `authority/node-names`, and refuses a new name that is not there. It dates each name that leaves `revoked`, as it dates a closing of the doors. Ignoring letter case at the nodes was rejected: it would mend one slip of many.
 
-`TestBugInitRefusesToRevokeANameThatNoNodeHasHad`, `TestBugARevokedEdgesTicketsStayEndedWhenItIsLetBack`
+`TestInitRefusesToRevokeANameThatNoNodeHasHad`, `TestARevokedEdgesTicketsStayEndedWhenItIsLetBack`

@@ -6,4 +6,4 @@
 
 **Mend.** Replays are not listed on news, and the slice has room at its front. In the same case the edge now has live video at its first answer. An origin still queues a replay's news at once, ahead of later live news: an estimated 12 MB for 12 hours of six rungs.
 
-`TestBugNewsOfAReplaysSeqDoesNotHaveAllOfItListed`, `TestBugAReplayThatIsListedBackwardsIsNotMovedAtEachSeq`
+`TestNewsOfAReplaysSeqDoesNotHaveAllOfItListed`, `TestAReplayThatIsListedBackwardsIsNotMovedAtEachSeq`

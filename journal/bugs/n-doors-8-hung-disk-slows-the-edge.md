@@ -6,4 +6,4 @@
 
 **Mend.** A replay's segment counts only once it has begun to come. Origins send first parts first, so a slow backhaul still shows.
 
-`TestBugAReplayOnAHungDiskCostsTheCamerasNothing`
+`TestAReplayOnAHungDiskCostsTheCamerasNothing`

@@ -6,4 +6,4 @@
 
 **Mend.** `venue.ListenOn` keeps a host that is the machine's. `ops` always keeps its host, and the demo is on loopback. A name still stands for all interfaces at ports with a sign-in: binding it would lose IPv6 or forwarded callers, and would need DNS at every start. `public` was at first confined too, until a test (T40-5) added a doors' address by a reload, and was refused there. It is confined again now that a reload moves ports (N-desk-8).
 
-`TestBugNodesThatAreGivenOneAddressListenAtNoOther`, `TestBugTheDemoIsKeptToThisMachineUnlessAsked`
+`TestNodesThatAreGivenOneAddressListenAtNoOther`, `TestTheDemoIsKeptToThisMachineUnlessAsked`

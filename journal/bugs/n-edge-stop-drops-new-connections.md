@@ -10,4 +10,4 @@ A connection whose TCP handshake is under way at that instant was still reset. D
 The edge now first binds its listener to an interface that does not exist. The kernel then refuses new dials at once, and finishes the handshakes that have begun. The edge gives those 0.1 s, by which a stop is longer.
 One that takes over that, as after a lost packet, is still reset. So is any on a kernel before 5.7, where the call needs a capability that an edge lacks.
 
-`TestBugAnEdgeThatStopsFinishesAHandshakeAndRefusesNewOnes`, `TestBugAnEdgeThatStopsAnswersAConnectionThatItHasAccepted`, `TestBugAnEdgeThatStopsAnswersAConnectionInTheKernelsQueue`
+`TestAnEdgeThatStopsFinishesAHandshakeAndRefusesNewOnes`, `TestAnEdgeThatStopsAnswersAConnectionThatItHasAccepted`, `TestAnEdgeThatStopsAnswersAConnectionInTheKernelsQueue`

@@ -12,4 +12,4 @@ The page asks an edge about the replay on its screen once a second while that is
 
 ## Test
 
-`TestBugThePageLeavesAWithdrawnReplayAndSaysSo`
+`TestThePageLeavesAWithdrawnReplayAndSaysSo`

@@ -12,4 +12,4 @@ The page names a revocation, keeps the camera's last window, and puts titles bes
 
 ## Test
 
-`TestBugARevokedFanIsToldSo`, `TestBugAStoppedCameraCanBeRewoundAfterATapOnLive`, `TestBugAReplaysTitleShowsOnASmallScreen`
+`TestARevokedFanIsToldSo`, `TestAStoppedCameraCanBeRewoundAfterATapOnLive`, `TestAReplaysTitleShowsOnASmallScreen`

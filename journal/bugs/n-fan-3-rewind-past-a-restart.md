@@ -12,4 +12,4 @@ The list names each camera's earlier takes, with their dates and ends, and the p
 
 ## Test
 
-`TestBugAFanCanRewindPastAnEncodersRestart`
+`TestAFanCanRewindPastAnEncodersRestart`

@@ -8,4 +8,4 @@ Left over from [T45-2](T45-2-replaced-take-ends-now.md), which an independent te
 
 **Cost.** Two statements in each status, only for fans who are two takes back or more.
 
-**Test.** `TestBugAFanWhoRewindsPastSeveralRestartsPlaysEveryTake`. The vectors hold the port to it.
+**Test.** `TestAFanWhoRewindsPastSeveralRestartsPlaysEveryTake`. The vectors hold the port to it.

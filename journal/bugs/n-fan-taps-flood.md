@@ -1,6 +1,6 @@
 # N-fan-taps: links hung up on a page that changed camera too fast
 
-Found by tracing `TestBugThePageSaysWhereInTimeItIs`, which failed now and then on four cores.
+Found by tracing `TestThePageSaysWhereInTimeItIs`, which failed now and then on four cores.
 
 **Cause.** A change of camera costs a link about six messages, and it closes a connection that sends over 30 a second. In the test's 150 taps, links hung up 17 times. The last tap's picture then took 0.09 to 0.59 s, and the test allows 0.7.
 

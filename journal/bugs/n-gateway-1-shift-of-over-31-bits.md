@@ -6,4 +6,4 @@ Found by reading, when the client failed to compile for 32 bits. The gateway the
 
 **Mend.** It keeps 64 bits, which HLS allows. Lowering the shift at the origins was not built: an edge lists a standby by the old shift a moment before an origin names it, so numbers would go back.
 
-**Test.** `TestBugAShiftOfOver31BitsIsPassedOn`, as 32-bit code, which `make mobile` runs.
+**Test.** `TestAShiftOfOver31BitsIsPassedOn`, as 32-bit code, which `make mobile` runs.

@@ -31,5 +31,5 @@ The mend of [N-meter-6](n-meter-6-lost-link-skips.md) covers it. That acts only 
 
 ## Tests
 
-`TestBugASegmentThatAFallenGrantCannotBringBeginsAgain`. The evening of jitter now plays four networks with its limits unchanged. With neither mend it failed on 1 of 48
+`TestASegmentThatAFallenGrantCannotBringBeginsAgain`. The evening of jitter now plays four networks with its limits unchanged. With neither mend it failed on 1 of 48
 (`go test ./lab/sim -run Jitter -networks 48`).

@@ -20,7 +20,7 @@ The margin stays thin: the lossy evening wastes 3.9% on average, where it wasted
 
 ## Tests
 
-`TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess`. The lossy evening now plays four networks with its limits unchanged, and held on all of 48, with 4.6% and 1.48 s at most.
+`TestASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess`. The lossy evening now plays four networks with its limits unchanged, and held on all of 48, with 4.6% and 1.48 s at most.
 
 ## Attacked
 

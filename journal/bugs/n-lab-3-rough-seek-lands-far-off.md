@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-`TestBugASeekThatHasShownNothingIsStillAtItsPoint` and `TestBugARoughSeekThatHasToWaitLandsAtItsInstant`.
+`TestASeekThatHasShownNothingIsStillAtItsPoint` and `TestARoughSeekThatHasToWaitLandsAtItsInstant`.
 
 ## Attacked
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`TestBugARewoundViewingPlaysOnPastLostFootage` failed once in `make test`, as it set up, with "address already in use".
+`TestARewoundViewingPlaysOnPastLostFootage` failed once in `make test`, as it set up, with "address already in use".
 
 ## Cause
 
@@ -25,5 +25,5 @@ None.
 
 ## Tests
 
-`TestBugAPortIsFreeThoughAProcessStartsAsItIsChosen` failed in 5 of 5 runs before. `TestAPortIsHeldByOneAndServesAgainAfterARestart` holds the kernel to what this relies on.
-`TestBugANodeListensAgainThoughACopyOfItsSocketLingers` has the restart.
+`TestAPortIsFreeThoughAProcessStartsAsItIsChosen` failed in 5 of 5 runs before. `TestAPortIsHeldByOneAndServesAgainAfterARestart` holds the kernel to what this relies on.
+`TestANodeListensAgainThoughACopyOfItsSocketLingers` has the restart.

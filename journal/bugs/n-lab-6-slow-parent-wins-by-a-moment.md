@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`TestBugASlowParentThatAnswersItsProbesIsLeft/400ms` failed once on busy cores: a segment took 3.2 s, where it takes 1.8.
+`TestASlowParentThatAnswersItsProbesIsLeft/400ms` failed once on busy cores: a segment took 3.2 s, where it takes 1.8.
 
 ## Cause
 
@@ -19,7 +19,7 @@ While the origins themselves are behind, a link may ask them again sooner. The s
 
 ## Tests
 
-`TestBugAParentThatJustBeatsTheOriginGetsNoNewSecond`, in virtual time.
+`TestAParentThatJustBeatsTheOriginGetsNoNewSecond`, in virtual time.
 
 ## Attacked
 

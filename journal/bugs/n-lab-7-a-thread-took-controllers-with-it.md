@@ -19,4 +19,4 @@ None.
 
 ## Tests
 
-`TestBugVolumesEndNoOtherTestsController`.
+`TestVolumesEndNoOtherTestsController`.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-On cores that it shared with another job, `TestBugALateInitSegmentCostsAReplayNoSegment` found bytes in the decoder that were not the replay's, after ten that were.
+On cores that it shared with another job, `TestALateInitSegmentCostsAReplayNoSegment` found bytes in the decoder that were not the replay's, after ten that were.
 
 ## Cause
 
@@ -19,4 +19,4 @@ None.
 
 ## Tests
 
-`TestBugALateInitSegmentCostsAReplayNoSegment`.
+`TestALateInitSegmentCostsAReplayNoSegment`.

@@ -6,4 +6,4 @@ An independent test of places on a full link showed it. The change of leader cos
 
 **Fix.** A standby that has itself only just heard more edges gives the leader 1.5 s. An edge that can reach only that standby waits so much longer for plans.
 
-**Test.** `TestBugTheEndOfACutReplacesOnlyALeaderThatStillMissesTheEdge`.
+**Test.** `TestTheEndOfACutReplacesOnlyALeaderThatStillMissesTheEdge`.

@@ -65,7 +65,7 @@ Now two runs have stalls, as before the claims. But the longest is 0.69 s, where
 
 An edge that hears no other server cannot tell that from their death. [The argument](../bytes-beyond-a-partition.md) has a page of its own.
 
-Tests: those in `lab/sim/guest_test.go` that name the budget, of which `TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is open. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is the first evening.
+Tests: those in `lab/sim/guest_test.go` that name the budget, of which `TestCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is open. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is the first evening.
 
 ## Can guests do without the fifth slot, and without fractions?
 
@@ -91,7 +91,7 @@ The claims have not been drilled. Drilled once after the first mend, with 300 se
 
 Reading found that a sender with no plans forgot its [passes](T31-1-passes.md) when it restarted or lost its last origin, and then filled the link beside the phones that had left.
 It now keeps them while it is deaf, and saves them in the file `passes` within 250 ms of a change. That costs one synced write at each start. A damaged file is logged and ignored, since no safe guess serves anybody.
-`TestBugASenderThatRestartsWithNoPlansStillLeavesRoomForThoseWhoLeft` and `TestPassesOutlastARestartUnlessTheirFileIsDamaged` show it. It was not tried on real processes.
+`TestASenderThatRestartsWithNoPlansStillLeavesRoomForThoseWhoLeft` and `TestPassesOutlastARestartUnlessTheirFileIsDamaged` show it. It was not tried on real processes.
 
 ## A one-way cut
 

@@ -9,4 +9,4 @@ Between the two it waited 0.1 s, and then planned with whichever edge had spoken
 
 **Cost.** An edge that dies during such a stop holds up one plan by a second.
 
-**Tests.** `TestBugAControllerWaitsForTheEdgesThatAShortStopHasCutOff`, `TestAnEdgeThatDiesInAShortStopHoldsUpPlansOnlyOnce`
+**Tests.** `TestAControllerWaitsForTheEdgesThatAShortStopHasCutOff`, `TestAnEdgeThatDiesInAShortStopHoldsUpPlansOnlyOnce`

@@ -10,4 +10,4 @@ It was taken out: it keeps no promise, and leaves the fans of a last server almo
 **Open.** The rest is the sender's. It would have to keep to the lowest rung whenever any edge is silent, since it cannot know the size of the crowd there. One dead server would then break promise 5 for every fan whose fair rung is the third or higher.
 Going down by only one rung might pass this test, but would use up all that promise 5 allows. That was not built.
 
-**Test.** `TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget`
+**Test.** `TestACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget`

@@ -9,4 +9,4 @@ Goodbyes are dated, so any later silence counts, however late the goodbye is tol
 
 **Cost.** An app that is killed within a moment of its first report at some edge may count as silent, since that edge tells no goodbye for so young a connection.
 
-**Tests.** `TestAGoodbyeToAnEdgeThatThePhoneHadLeftExcusesNoLaterSilence`, `TestBugFansWhoLoseTheirLinkJustAfterAChangeOfEdgeAreCutOff`, `TestAGoodbyeCoversTheReportsThatItsEdgeHasYetToPassOn`
+**Tests.** `TestAGoodbyeToAnEdgeThatThePhoneHadLeftExcusesNoLaterSilence`, `TestFansWhoLoseTheirLinkJustAfterAChangeOfEdgeAreCutOff`, `TestAGoodbyeCoversTheReportsThatItsEdgeHasYetToPassOn`

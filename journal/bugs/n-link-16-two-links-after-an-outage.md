@@ -1,6 +1,6 @@
 # N-link-16: with no plans, watchers of two overfull links lose places after an outage
 
-**Found by** an engineer who played `TestBugAnOutageOfTheVideoFreesNoPlace` on other networks. Its case of two links failed on 9 of 12, so it had passed by luck.
+**Found by** an engineer who played `TestAnOutageOfTheVideoFreesNoPlace` on other networks. Its case of two links failed on 9 of 12, so it had passed by luck.
 
 **Causes.** The outage was only one trigger. The end of the plans alone did it too.
 
@@ -31,4 +31,4 @@ On 40 other evenings the old code failed on 38, for 1,249 s. The final code fail
 
 **Open.** The last watchers can still stall for a second or two. And fans who have moved to another edge take their share there, whatever their rank, which is [N-link-10](T41-1-too-many-places-with-no-plans.md).
 
-**Tests.** `TestBugWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo`, and the marked `TestBugNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace`
+**Tests.** `TestWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo`, and the marked `TestNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace`

@@ -6,4 +6,4 @@
 
 **Fix.** An edge is not waited for if its connection had closed before the last batch that came before the stop. One that dies later than that, or hangs, still costs the wait: it looks like one that the stop has cut off.
 
-**Test.** `TestBugAnEdgeThatDiedBeforeAShortStopHoldsUpNoPlan`
+**Test.** `TestAnEdgeThatDiedBeforeAShortStopHoldsUpNoPlan`

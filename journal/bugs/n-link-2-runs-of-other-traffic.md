@@ -7,4 +7,4 @@ A wider window borrows more time from the other traffic, and starves those phone
 
 [Serving the weakest early](../turns-on-radios.md), and having them wait alone when nothing else fits, made it rarer.
 
-Test: `TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung`.
+Test: `TestFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung`.

@@ -5,4 +5,4 @@ Its fair share may be a third of all time, and beside two bursts of other traffi
 
 Never going under the floors broke as many evenings, with more stalls. [The figures](../floors-on-radios.md). [Other causes](../turns-on-radios.md) have since been mended, which left under half as many such segments.
 
-Test: `TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic`.
+Test: `TestAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic`.

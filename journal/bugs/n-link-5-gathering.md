@@ -21,7 +21,7 @@ Twenty evenings for each, the same ones.
 | **Each roamer adds 4% of the time for 6 s, for places and deferring** | 3 | 10 | 2.26 | 0.862 |
 | That, and no covered viewer is ever deferred | 2 | 9 | 2.25 | 0.862 |
 
-The last made the strong phones of a full radio wait (`TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio`), and was taken out again.
+The last made the strong phones of a full radio wait (`TestOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio`), and was taken out again.
 
 That left 9 of 80 new evenings. In each, several roamers came within a second, each took a turn of every round, and the sender's window held only seven. On 60 of those evenings:
 
@@ -63,4 +63,4 @@ About one evening in 60 has a steady wait, and one in ten a segment two rungs un
 
 ## Tests
 
-`TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`, `TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung`, `TestBugARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung`. `TestBugNoGatheringStallsAWatcher` and `TestBugNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.
+`TestWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio`, `TestAPhoneWhoseRoundTripLeapsIsToldTheLowestRung`, `TestARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung`. `TestNoGatheringStallsAWatcher` and `TestNoGatheringPutsAWatcherTwoRungsUnderFair` are expected to fail.

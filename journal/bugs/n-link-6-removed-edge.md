@@ -31,8 +31,8 @@ Two processes with the same name on two hosts can still both hold grants for up 
 ## T39-5: a moved edge was dark
 
 An independent test moved a venue's only edge, and left the old process running. That kept the id, so newcomers were dark, and the status was good.
-A rival that calls from the listed host now displaces one that does not, and the status warns of any rival. With no other edge, the dismissed process may use the fifth slot, so that not all its fans go dark instead. At first they did (T47-2), since such orders name no sender. `TestBugTheOldProcessOfAVenuesOnlyEdgeServesAFifthOfTheLink`
+A rival that calls from the listed host now displaces one that does not, and the status warns of any rival. With no other edge, the dismissed process may use the fifth slot, so that not all its fans go dark instead. At first they did (T47-2), since such orders name no sender. `TestTheOldProcessOfAVenuesOnlyEdgeServesAFifthOfTheLink`
 
 ## Tests
 
-`TestBugARemovedEdgeSendsPhonesOnAndNoVideo`, `TestBugEdgesWhoseVenueFilesDifferShareALinkWithNoControllers`, `TestBugARenamedEdgeNeverHoldsGrantsUnderBothNames`, `TestBugAMovedEdgeDisplacesTheProcessOnItsOldMachine`.
+`TestARemovedEdgeSendsPhonesOnAndNoVideo`, `TestEdgesWhoseVenueFilesDifferShareALinkWithNoControllers`, `TestARenamedEdgeNeverHoldsGrantsUnderBothNames`, `TestAMovedEdgeDisplacesTheProcessOnItsOldMachine`.

@@ -12,4 +12,4 @@ A place now counts for the playing time that its viewer is sent. If that grows a
 
 **Cost.** With no plans a fan can now wait, where all used to stutter. A phone that comes from another edge and says that it was playing is believed.
 
-**Tests.** `TestBugWithNoControllersAPlaceCountsOnlyForWhatItTakes`, `TestBugWatchersKeepTheirPlacesWithNoControllers`, `TestPlacesThatFallFreeWithNoControllersAreGivenOut`, `TestAWireThatHealsWithNoControllersHasItsPlacesAgain`.
+**Tests.** `TestWithNoControllersAPlaceCountsOnlyForWhatItTakes`, `TestWatchersKeepTheirPlacesWithNoControllers`, `TestPlacesThatFallFreeWithNoControllersAreGivenOut`, `TestAWireThatHealsWithNoControllersHasItsPlacesAgain`.

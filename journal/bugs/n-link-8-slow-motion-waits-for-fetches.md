@@ -22,4 +22,4 @@ A hostile phone can cause twice as many requests, of which half bring nothing ne
 
 ## Tests
 
-`TestBugTriesForALostSegmentDoNotDelayTheNext`, `TestBugAFanWhoKeepsSeekingInSlowMotionNeverWaitsASecond`.
+`TestTriesForALostSegmentDoNotDelayTheNext`, `TestAFanWhoKeepsSeekingInSlowMotionNeverWaitsASecond`.

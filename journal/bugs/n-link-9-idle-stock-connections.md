@@ -8,4 +8,4 @@ Found by an independent record of clients under load. After one drain, phones st
 
 **Cost.** None known.
 
-**Test.** `TestBugAGuestBorrowsNothingForAConnectionThatNoLongerDownloads`.
+**Test.** `TestAGuestBorrowsNothingForAConnectionThatNoLongerDownloads`.

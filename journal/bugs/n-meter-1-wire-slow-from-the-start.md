@@ -31,7 +31,7 @@ Eight evenings with a standing crowd all hold. Wild night 61 has a few more brea
 
 ## Tests
 
-`TestBugAWireThatIsSlowFromTheStartIsSeen` and `TestBugAFewPhonesCannotOutvoteTheOthersProbes`.
+`TestAWireThatIsSlowFromTheStartIsSeen` and `TestAFewPhonesCannotOutvoteTheOthersProbes`.
 
 ## Attacked
 

@@ -63,8 +63,8 @@ The paths of a slow wire are polled every 16 ms. The meter has no fewer rules th
 
 ## Tests
 
-`TestBugASagIsSeenOverMixedPathsWithALittleLoss`, `TestBugATrialTellsASlowWireFromFadedPaths` and `TestBugAWireIsTriedThoughItsPathsSeemToExplainIt`.
-`TestBugAFewPhonesCannotSwayATrial` and `TestBugOnePhoneCannotHideASag` take the place of the tests of phones that outvote probes.
+`TestASagIsSeenOverMixedPathsWithALittleLoss`, `TestATrialTellsASlowWireFromFadedPaths` and `TestAWireIsTriedThoughItsPathsSeemToExplainIt`.
+`TestAFewPhonesCannotSwayATrial` and `TestOnePhoneCannotHideASag` take the place of the tests of phones that outvote probes.
 
 ## Attacked
 
@@ -81,4 +81,4 @@ An independent review played the following in simulation, with probes and with t
 - **Real sockets.** No trial ran in the tests of `internal/link`, in two of the drills of `cmd/kestrel-lab`, or among its hostile phones. One drill and the hostile phones were also run on cores that simulations kept full, with none either.
 
 The tests of phones that outvote probes had one liar among 20. Their successors had a liar that hid a sag only by being slow, and none for the first fans of an evening. So
-`TestBugThreePhonesCannotSwayASmallLink`, `TestBugOnePhoneThatStallsInTrialsCannotHideASag` and `TestBugFirstFansOnWeakPathsDoNotMakeAWireSeemSlow` were added.
+`TestThreePhonesCannotSwayASmallLink`, `TestOnePhoneThatStallsInTrialsCannotHideASag` and `TestFirstFansOnWeakPathsDoNotMakeAWireSeemSlow` were added.

@@ -37,7 +37,7 @@ Where nearly all paths fade at once, the link underrates its wire for longer: fo
 
 ## Tests
 
-`TestBugAnOrdinaryEveningOutlastsASilentSag`, on three networks, and `TestBugTheTrialOfADeepFallIsNotGivenUpAtOnce`.
+`TestAnOrdinaryEveningOutlastsASilentSag`, on three networks, and `TestTheTrialOfADeepFallIsNotGivenUpAtOnce`.
 
 ## Attacked
 

@@ -33,7 +33,7 @@ None that these runs, in which the median alone decided, can tell from chance. E
 
 ## Tests
 
-`TestBugOnePhoneCannotHideTheSagOfAVerySmallLink` and `TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink`.
+`TestOnePhoneCannotHideTheSagOfAVerySmallLink` and `TestTwoPhonesCannotHideTheSagOfAVerySmallLink`.
 
 ## Attacked
 

@@ -19,4 +19,4 @@ On 42 small halls with a sag, 6 broke promise 5 in place of 7, but with three st
 
 ## Tests
 
-`TestBugTwoPhonesCannotKeepAHealedWireSlow`.
+`TestTwoPhonesCannotKeepAHealedWireSlow`.

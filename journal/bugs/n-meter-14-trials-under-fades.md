@@ -36,7 +36,7 @@ A second review built each of these, and played that hall on 12 networks.
 | Every fall is announced only after the verdict | 0 | 0 |
 
 The last two were taken out, since true sags are then heard of too late, and a stall is worse than a rung. Both fail `TestOthersHearOfASagOrADeathButNotOfAStop`.
-With the first of them a fan waited 1.3 s in `TestBugASagIsSeenOverMixedPathsWithALittleLoss`. With the second, 16 evenings with a deep sag had 4 steady waits in place of none.
+With the first of them a fan waited 1.3 s in `TestASagIsSeenOverMixedPathsWithALittleLoss`. With the second, 16 evenings with a deep sag had 4 steady waits in place of none.
 
 ## Cost
 
@@ -44,4 +44,4 @@ None.
 
 ## Tests
 
-`TestBugTrialsOfAWholeWireCostFadedFansNoRung` plays that hall, and is marked as expected to fail.
+`TestTrialsOfAWholeWireCostFadedFansNoRung` plays that hall, and is marked as expected to fail.

@@ -39,4 +39,4 @@ None.
 
 ## Tests
 
-`TestBugAWholeWireIsNotUnderratedWhileEveryPathCrawls` is marked as expected to fail.
+`TestAWholeWireIsNotUnderratedWhileEveryPathCrawls` is marked as expected to fail.

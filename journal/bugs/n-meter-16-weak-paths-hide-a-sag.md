@@ -20,7 +20,7 @@ Phones that speed up on purpose in a trial can again have a whole wire called sl
 
 ## Tests
 
-`TestBugManyWeakPathsDoNotHideASag`.
+`TestManyWeakPathsDoNotHideASag`.
 
 ## Attacked
 

@@ -13,7 +13,7 @@ The liar hides the relief from the sum, and the weak paths hide it from the medi
 
 ## What was tried
 
-A sum that leaves out the twelfth of the paths that sped up least, and the twelfth that sped up most. It saw both of those sags, but not the first with two liars. With no liar it missed three of the four in `TestBugManyWeakPathsDoNotHideASag`, which is worse.
+A sum that leaves out the twelfth of the paths that sped up least, and the twelfth that sped up most. It saw both of those sags, but not the first with two liars. With no liar it missed three of the four in `TestManyWeakPathsDoNotHideASag`, which is worse.
 
 ## Cost
 
@@ -21,4 +21,4 @@ None.
 
 ## Tests
 
-`TestBugOnePhoneBesideManyWeakPathsCannotHideASag` is marked as expected to fail.
+`TestOnePhoneBesideManyWeakPathsCannotHideASag` is marked as expected to fail.

@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-`TestBugATwelfthOfThePhonesCannotSwayATrialOfFadedPaths` is marked as expected to fail.
+`TestATwelfthOfThePhonesCannotSwayATrialOfFadedPaths` is marked as expected to fail.

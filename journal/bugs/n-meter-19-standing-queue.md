@@ -36,5 +36,5 @@ A slow wire has a twentieth less for the plan, so one that is full at the lowest
 
 ## Tests
 
-`TestBugNoQueueStandsOnASlowWireThatWeakPathsNeed`, whose hall broke on 10 networks of 18 and now on none of 24. `TestBugASlowWireThatWasClearedWhileHardlyFullIsSoonTriedAgain`,
-`TestBugAPathsFirstStopOfASecondCostsNoTwoRungs`, `TestBugAPathThatIsHungUpOnBeforeItIsMeasuredLosesItsOldRate`, `TestBugAPathThatHasHealedIsSoonUsedAgain`.
+`TestNoQueueStandsOnASlowWireThatWeakPathsNeed`, whose hall broke on 10 networks of 18 and now on none of 24. `TestASlowWireThatWasClearedWhileHardlyFullIsSoonTriedAgain`,
+`TestAPathsFirstStopOfASecondCostsNoTwoRungs`, `TestAPathThatIsHungUpOnBeforeItIsMeasuredLosesItsOldRate`, `TestAPathThatHasHealedIsSoonUsedAgain`.

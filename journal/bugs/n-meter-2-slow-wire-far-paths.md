@@ -53,7 +53,7 @@ On wild night 61 a link restarts beside 90 very weak paths, and takes its wire f
 
 ## Tests
 
-`TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths`, `TestBugProbesShowAFullWireWhereRoundTripsBearThemOut`, `TestBugProbesWithNobodyAheadDoNotJamAWire` and `TestBugOthersHearOfADeepSagAsSoonAsItIsMeasured`.
+`TestAWireThatIsSlowFromTheStartIsSeenOverFarPaths`, `TestProbesShowAFullWireWhereRoundTripsBearThemOut`, `TestProbesWithNobodyAheadDoNotJamAWire` and `TestOthersHearOfADeepSagAsSoonAsItIsMeasured`.
 
 ## Attacked
 

@@ -12,4 +12,4 @@ The measured rate is told only while the path still has a late write (`could`, i
 
 ## Test
 
-`TestBugAPathThatHasCaughtUpIsNoLongerCalledWeak`.
+`TestAPathThatHasCaughtUpIsNoLongerCalledWeak`.

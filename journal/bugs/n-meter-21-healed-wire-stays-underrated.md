@@ -17,4 +17,4 @@ That one hall broke on 8 networks of 8, and now on none. Seed 31068 holds.
 
 **Cost.** A wire that has healed only in part is overbooked, by up to half, until it is found full again.
 
-**Test.** `TestBugAWireThatHealsInALightSceneIsSoonBookedAgain`.
+**Test.** `TestAWireThatHealsInALightSceneIsSoonBookedAgain`.

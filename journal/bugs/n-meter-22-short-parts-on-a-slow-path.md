@@ -15,4 +15,4 @@
 
 At most doubling the estimate, and counting slow spells too, gained nothing.
 
-**Tests.** `TestBugShortPartsDoNotMakeASlowPathSeemHealed`. `TestBugNoFanOnASlowPathClimbsIntoAWait` is expected to fail.
+**Tests.** `TestShortPartsDoNotMakeASlowPathSeemHealed`. `TestNoFanOnASlowPathClimbsIntoAWait` is expected to fail.

@@ -10,4 +10,4 @@
 
 **What is left.** That evening failed on 4 networks of 18, and now on 2. In both, a measurement during a move showed 5 Mbit/s, and a trial convicted the wire of that. The next sender saw a burst of twice as much, tripled it, and booked twice what the wire carries for about 3 s. Nothing was tried.
 
-**Tests.** `TestBugWhatOtherEdgesWereLentRaisesNoEstimate`. `TestBugNoHandoverMisleadsTheMeterOfASlowWire` is expected to fail.
+**Tests.** `TestWhatOtherEdgesWereLentRaisesNoEstimate`. `TestNoHandoverMisleadsTheMeterOfASlowWire` is expected to fail.

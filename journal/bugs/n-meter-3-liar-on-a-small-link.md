@@ -21,4 +21,4 @@ One more look along the queue in each review of a small link. A liar still sets 
 
 ## Tests
 
-`TestBugOneLyingPhoneLowersNoCeilingOnASmallLink` and `TestOneLyingPhoneInTwelveLowersNoCeiling`.
+`TestOneLyingPhoneLowersNoCeilingOnASmallLink` and `TestOneLyingPhoneInTwelveLowersNoCeiling`.

@@ -20,7 +20,7 @@ Each verdict searches a list of a third of the link's viewers. It was measured t
 
 ## Tests
 
-`TestBugOnePhoneCannotOutvoteOthersThatRestOnceASegment` and `TestBugAFewPhonesCannotOutvoteTheOthersProbes`.
+`TestOnePhoneCannotOutvoteOthersThatRestOnceASegment` and `TestAFewPhonesCannotOutvoteTheOthersProbes`.
 
 ## Attacked
 

@@ -32,4 +32,4 @@ Under jitter a tap can find up to 128 ms more of the last viewing in its way, an
 
 ## Tests
 
-`TestBugSocketsDoNotRunDryUnderLongJitter`. `TestBugStrongPathsAreUsedInFullUnderLongJitter` is expected to fail.
+`TestSocketsDoNotRunDryUnderLongJitter`. `TestStrongPathsAreUsedInFullUnderLongJitter` is expected to fail.

@@ -18,7 +18,7 @@ reads up to half too high.
 
 Reckoning with the new rung's bitrate instead wasted too much under loss. Merely waiting longer before giving up a segment made things worse.
 
-`TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry` also passed by luck: it stalled, for up to 0.56 s, at 9 of 20 other moments of the fade. The estimate of a fading path lags, so a phone
+`TestAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry` also passed by luck: it stalled, for up to 0.56 s, at 9 of 20 other moments of the fade. The estimate of a fading path lags, so a phone
 with under a third of its aim in hand now counts on only seven eighths of it. It then stalls at 5 of those moments, for 0.12 s at most.
 
 ## Cost

@@ -22,7 +22,7 @@ other link for the rest, which fills it for two seconds. A fan who has only four
 
 ## Tests
 
-`TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond`, marked as expected to fail.
+`TestFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond`, marked as expected to fail.
 
 ## Attacked
 

@@ -27,4 +27,4 @@ That of [N-meter-10](n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 
-`TestBugASagIsSeenOverFarLossyPaths`, on 100 networks. About half of them failed before.
+`TestASagIsSeenOverFarLossyPaths`, on 100 networks. About half of them failed before.

@@ -17,7 +17,7 @@ The wire of 22 Mbit/s is then rated at 7 for some seconds.
 
 ## Tests
 
-`TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow`, marked as expected to fail.
+`TestWeakPathsDoNotMakeARestartedLinkSeemSlow`, marked as expected to fail.
 
 ## With trials in place of probes
 

@@ -19,4 +19,4 @@ None.
 
 ## Tests
 
-`TestBugASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy`.
+`TestASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy`.

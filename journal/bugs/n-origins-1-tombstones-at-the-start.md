@@ -18,4 +18,4 @@ Those withdrawals have one record for 2 s longer.
 
 ## Tests
 
-`TestBugLoadWaitsForNoWrite` and `TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo`.
+`TestLoadWaitsForNoWrite` and `TestAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo`.

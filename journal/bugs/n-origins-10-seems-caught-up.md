@@ -24,10 +24,10 @@ To keep right dates, pictures would have to be dated as they enter ffmpeg, which
 
 ## Tests
 
-`TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` fails without the fix.
+`TestAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` fails without the fix.
 
 Two tests asked for the dates of short sources, which no rule can give without giving wrong ones too. They have the same sources as before, and each still allows only one answer.
-`TestBugASourceThatDropsAtOnceKeepsNoLateDate`, which was `...IsDatedByAllItsParts`, wants the origins to be told that it is undated. `TestASourceThatDropsKeepsItsDateOnlyIfThatIsSure` replaces `TestAShortSourceThatKeptPaceKeepsItsDate`.
+`TestASourceThatDropsAtOnceKeepsNoLateDate`, which was `...IsDatedByAllItsParts`, wants the origins to be told that it is undated. `TestASourceThatDropsKeepsItsDateOnlyIfThatIsSure` replaces `TestAShortSourceThatKeptPaceKeepsItsDate`.
 
 ## Review
 
@@ -35,4 +35,4 @@ An independent review found the two new tests as strict as the old, and saw all 
 that is put again: `TestOriginsEndWithTheCamerasDatesWheneverASourceDrops` and `TestASegmentIsNotPutAgainForItsDateAfterAWithdrawal`. Both held.
 
 It found one fault. If a cut's lead turned undated while the cut waited, its marks kept the footage that the provisional date had chosen, 2 s off, and the answer said nothing.
-Such a cut is now refused, as it would be a moment later. `TestBugMarksKeepNoFootageThatALostDateChose` fails without that.
+Such a cut is now refused, as it would be a moment later. `TestMarksKeepNoFootageThatALostDateChose` fails without that.

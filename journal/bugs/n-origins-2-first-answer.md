@@ -39,7 +39,7 @@ In simulated halls of 180 seats on six links, one seed each:
 
 ## Attacked
 
-Links at first limited challenges by ticket. A thief has the fan's, and could use them up on the honest link while it disputed the camera, so that no tap began. The limit is now by path (`TestBugAThiefWithTheFansTicketCannotUseUpItsChallenges`).
+Links at first limited challenges by ticket. A thief has the fan's, and could use them up on the honest link while it disputed the camera, so that no tap began. The limit is now by path (`TestAThiefWithTheFansTicketCannotUseUpItsChallenges`).
 
 A link that hears no origin gets no statements, whatever its parent has, and answers no tap on a camera after 0.9 s. A tap that it has answered begins with the first statement after an origin's return (`TestATapThatFindsNoOriginBeginsOnceOneIsBack`).
 
@@ -52,7 +52,7 @@ By reading, it found the nonces sound in the Go client, the gateway and the page
 
 ## Tests
 
-`TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt`, `TestBugATapShowsNothingOfAStandbyEncoder`, `TestBugALinkThatIsAwayBacksNoTake` and `TestAnAttestationCannotBeUsedAgain`.
+`TestALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt`, `TestATapShowsNothingOfAStandbyEncoder`, `TestALinkThatIsAwayBacksNoTake` and `TestAnAttestationCannotBeUsedAgain`.
 
 Of the cost: `TestNoOriginIsAskedWhileTheLinksAgree`, `TestALinkThatDisputesEveryTakeCostsATapOneRoundTripAndAViewingNothing`, `TestReplaysAndSeeksPlayFromTheCacheWithNoOrigin`, `TestForgedAttestationsCostTwoChecksForEachChallenge`,
 `TestManyChallengesCostTheOriginsFewSignatures` and `TestAStolenLinkGetsFewSignaturesOfAnOrigin`.

@@ -20,4 +20,4 @@ and a stolen origin that is still connected can give links one until its key is 
 
 ## Tests
 
-`TestBugOriginsShareTheirTimeAfterAThiefHasPushedItToTheLimit` and `TestBugALinkTakesNoTimeThatOriginsCannotReach`.
+`TestOriginsShareTheirTimeAfterAThiefHasPushedItToTheLimit` and `TestALinkTakesNoTimeThatOriginsCannotReach`.

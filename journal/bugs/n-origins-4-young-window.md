@@ -20,7 +20,7 @@ None beyond a dissent's own. Statements are as long as before.
 
 ## Tests
 
-`TestBugASeekFindsFootageThatOnlyARestartedOriginHolds`, `TestBugASeekFindsTheOldestFootageOfTwoYoungWindows` and `TestBugAnOriginStatesHowLongItsWindowIs`.
+`TestASeekFindsFootageThatOnlyARestartedOriginHolds`, `TestASeekFindsTheOldestFootageOfTwoYoungWindows` and `TestAnOriginStatesHowLongItsWindowIs`.
 
 ## Attacked
 

@@ -26,7 +26,7 @@ A cut does not wait if that would lose the start of its play from the window. It
 
 ## Tests
 
-`TestBugTwoCutsGiveOneSegmentOneDate`, `TestBugACutWaitsUntilItsFootageIsDatedForGood`, `TestBugADateThatIsFinalNeverMoves`, `TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate`
+`TestTwoCutsGiveOneSegmentOneDate`, `TestACutWaitsUntilItsFootageIsDatedForGood`, `TestADateThatIsFinalNeverMoves`, `TestACutOfTheNewestSegmentsGrowsNoLongerByALaterDate`
 and `TestACutWaitsForNoDateWhileItsStartLeavesTheWindow`.
 
 ## Attacked
@@ -34,9 +34,9 @@ and `TestACutWaitsForNoDateWhileItsStartLeavesTheWindow`.
 An independent review found two faults, and mended them.
 
 - A cut that could not wait kept the late date for good, and gave no warning. So did one that named its footage. An origin now passes each move of a camera's date on to the replays that it has cut by that date, and the answer names the camera.
-  While two links differ on those dates, a page lists the replay twice. `TestBugAReplayThatCouldNotWaitGetsItsCamerasFinalDate` and `TestBugACutThatCannotWaitForADateWarnsOfThatCamera`.
-- A cut that should have been refused crashed, beside a young camera whose encoder's clock read under 10 s of Unix time. `TestBugACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet`.
+  While two links differ on those dates, a page lists the replay twice. `TestAReplayThatCouldNotWaitGetsItsCamerasFinalDate` and `TestACutThatCannotWaitForADateWarnsOfThatCamera`.
+- A cut that should have been refused crashed, beside a young camera whose encoder's clock read under 10 s of Unix time. `TestACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet`.
 
-`TestBugACameraWhoseSoundStopsIsStillDatedRightly` had been changed to pass if any of 15 seqs was dated rightly. That is looser, so it is back as it was.
+`TestACameraWhoseSoundStopsIsStillDatedRightly` had been changed to pass if any of 15 seqs was dated rightly. That is looser, so it is back as it was.
 Outside the camera's own package, no test of `make test` cuts a camera that declares `final_at`, so none waits longer.
 The tests of that package need about a core between them, and one of them failed for dropped segments when they shared two cores with a compiler. `make test` now gives each a lane of its own.

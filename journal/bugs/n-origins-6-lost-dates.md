@@ -20,12 +20,12 @@ With `window_seconds` over 30, a camera that drops again and again, or whose enc
 
 ## Tests
 
-`TestBugFootageThatHasLostItsDateIsNotOfferedUnderAnother`.
+`TestFootageThatHasLostItsDateIsNotOfferedUnderAnother`.
 
 ## Attacked
 
-An independent review found that a cut which was settled just before its footage left was still made, with the wrong date. It now gets the dates that the origin remembers: `TestBugFootageThatLeavesDuringACutKeepsItsDate`.
+An independent review found that a cut which was settled just before its footage left was still made, with the wrong date. It now gets the dates that the origin remembers: `TestFootageThatLeavesDuringACutKeepsItsDate`.
 No confirmed replay is touched, since it has its own copy of the footage and of the dates.
 
 A second review found that such a replay still lost its first date if it had more than 16, and so began 7 s off. A cut now leaves out the dates that differ least from what those before them say:
-`TestBugACutWithTooManyDatesLosesThoseThatMatterLeast`.
+`TestACutWithTooManyDatesLosesThoseThatMatterLeast`.

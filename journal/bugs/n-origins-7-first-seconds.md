@@ -39,9 +39,9 @@ To declare the date with every part of the burst should remove the 0.3 s, though
 
 ## Tests
 
-`TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive` used to read the date inside the encoder. It cannot be right there: after 1.6 s of the burst, nothing says how much more is to come.
-It now reads a link's list, with the same parts and the same 100 ms, and allows "wait" for the first 8 s. `TestBugAChangeOfCameraWaitsForAProvisionalDate` has the page's part,
-and `TestBugASourceThatDropsAtOnceKeepsNoLateDate` the short source.
+`TestACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive` used to read the date inside the encoder. It cannot be right there: after 1.6 s of the burst, nothing says how much more is to come.
+It now reads a link's list, with the same parts and the same 100 ms, and allows "wait" for the first 8 s. `TestAChangeOfCameraWaitsForAProvisionalDate` has the page's part,
+and `TestASourceThatDropsAtOnceKeepsNoLateDate` the short source.
 
 ## Attacked
 

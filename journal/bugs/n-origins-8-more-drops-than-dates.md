@@ -21,7 +21,7 @@ Such a cut fails. If the camera is not the lead, its angle is left out and the a
 
 ## Tests
 
-`TestBugACutOverMoreDropsThanItCanDateIsRefused` tries every cut after every seq. It fails without either half of the fix.
+`TestACutOverMoreDropsThanItCanDateIsRefused` tries every cut after every seq. It fails without either half of the fix.
 
 ## Attacked
 

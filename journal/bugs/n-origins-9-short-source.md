@@ -36,12 +36,12 @@ A cut goes by the dated pictures of its footage. One by seconds alone, which wai
 
 ## Tests
 
-`TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` failed before. `TestMarksPassOverUndatedFootage`, `TestACutKeepsFootageThatLosesItsDate`,
+`TestASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` failed before. `TestMarksPassOverUndatedFootage`, `TestACutKeepsFootageThatLosesItsDate`,
 `TestAcrossUndatedSeqs` and `dates.test.ts` cover the rest. The desk's change has not been seen in a browser.
 
 ## Review
 
 An independent review pushed sources of 1 to 5 s through a real ffmpeg, on a busy machine. Four of five were undated, that of 5 s too, so the cost is not rare among short sources. It found two faults.
 
-- The source of 2 s stayed about 2 s late. It ended with a whole segment, so no part was left to take its last date to the origins until the camera returned. Now that segment is put again, with the date. `TestBugOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment`
-- A cut did not name a camera that was undated for the play and had returned, nor any camera if its lead was all undated. Now it does. `TestBugACutNamesTheAnglesThatItLacksForWantOfDates`
+- The source of 2 s stayed about 2 s late. It ended with a whole segment, so no part was left to take its last date to the origins until the camera returned. Now that segment is put again, with the date. `TestOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment`
+- A cut did not name a camera that was undated for the play and had returned, nor any camera if its lead was all undated. Now it does. `TestACutNamesTheAnglesThatItLacksForWantOfDates`

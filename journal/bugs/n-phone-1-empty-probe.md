@@ -18,7 +18,7 @@ At such a segment a path proves itself with a signed header alone. Its next wron
 
 ## Tests
 
-`TestBugAPathThatWasWrongOnceIsTrustedAgainAtASegmentThatEndsShort`.
+`TestAPathThatWasWrongOnceIsTrustedAgainAtASegmentThatEndsShort`.
 
 ## Attacked
 

@@ -39,5 +39,5 @@ A stolen origin key could stop every camera for good: [N-origins-3](n-origins-3-
 
 ## Tests
 
-`TestBugOldFootageStopsOnceAnHonestLinkIsBack`, `TestTheStatementsShowWhichTakeHasTheName`, `TestPuttingTheTimeForwardMakesNoOldTakeSeemNew`, `TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera`,
-`TestBugAFanPlaysOnBesideALinkWhoseOriginsTimeIsAhead`, `TestAnOriginCatchesUpWithTheOthersTime`, `TestACameraThatIsLateOrSendsWholeSegmentsIsNotTakenForOld` and `TestATicketMayOfferOneStatementASecond`.
+`TestOldFootageStopsOnceAnHonestLinkIsBack`, `TestTheStatementsShowWhichTakeHasTheName`, `TestPuttingTheTimeForwardMakesNoOldTakeSeemNew`, `TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera`,
+`TestAFanPlaysOnBesideALinkWhoseOriginsTimeIsAhead`, `TestAnOriginCatchesUpWithTheOthersTime`, `TestACameraThatIsLateOrSendsWholeSegmentsIsNotTakenForOld` and `TestATicketMayOfferOneStatementASecond`.

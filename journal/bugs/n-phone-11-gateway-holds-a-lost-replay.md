@@ -18,4 +18,4 @@ A replay that returns after that plays from its start.
 
 ## Tests
 
-`TestBugAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay`.
+`TestAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay`.

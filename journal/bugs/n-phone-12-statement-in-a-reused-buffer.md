@@ -19,4 +19,4 @@ About 150 bytes copied for each segment and path.
 
 ## Tests
 
-`TestBugAStatementOutlastsTheBufferThatItWasReadFrom`, and `TestAnEvening` under the race detector.
+`TestAStatementOutlastsTheBufferThatItWasReadFrom`, and `TestAnEvening` under the race detector.

@@ -20,7 +20,7 @@ Where that rule is needed, a link that lies or is cut off from the origins can n
 
 ## Tests
 
-`TestBugOldFootageFillsNoBreakBesideAnHonestLink`.
+`TestOldFootageFillsNoBreakBesideAnHonestLink`.
 
 ## Attacked
 

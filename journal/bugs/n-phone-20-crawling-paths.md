@@ -28,4 +28,4 @@ Under 93 kbit/s, a key frame comes in more pieces.
 
 ## Tests
 
-`TestBugACrawlingPathIsNotHandedSecondsOfBytes`, `TestBugAShortBacklogThatDoesNotMoveBoundsTheRate` and `TestALinkWithNoPlanStillRescuesAtTheLowestRung`. `TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait` is expected to fail.
+`TestACrawlingPathIsNotHandedSecondsOfBytes`, `TestAShortBacklogThatDoesNotMoveBoundsTheRate` and `TestALinkWithNoPlanStillRescuesAtTheLowestRung`. `TestFansWhoNeedSeveralCrawlingPathsDoNotWait` is expected to fail.

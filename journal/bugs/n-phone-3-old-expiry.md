@@ -20,7 +20,7 @@ A fan whose replay expires waits 2 s before it ends. A stolen link can go on ser
 
 ## Tests
 
-`TestBugAnOldExpiryEndsNoReplayThatStillPlays` and `TestAReplayThatHasExpiredEnds`.
+`TestAnOldExpiryEndsNoReplayThatStillPlays` and `TestAReplayThatHasExpiredEnds`.
 
 ## Attacked
 

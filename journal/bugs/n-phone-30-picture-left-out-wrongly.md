@@ -21,4 +21,4 @@ A lying link can keep a viewing from leaving anything out. It then stays up to 2
 
 ## Tests
 
-`TestBugALinkThatDatesTheCameraBackCostsNoPicture` and `TestBugAReplayThatTakesOverACamerasNameIsPlayedWhole`.
+`TestALinkThatDatesTheCameraBackCostsNoPicture` and `TestAReplayThatTakesOverACamerasNameIsPlayedWhole`.

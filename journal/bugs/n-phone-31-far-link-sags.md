@@ -25,4 +25,4 @@ That of [N-meter-10](n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 
-`TestBugFansWhoNeedAFarLinkOutlastItsSilentSag`.
+`TestFansWhoNeedAFarLinkOutlastItsSilentSag`.

@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`TestBugARescueByAnUnmeasuredPathDoesNotIdleTheMainOne`, marked as expected to fail.
+`TestARescueByAnUnmeasuredPathDoesNotIdleTheMainOne`, marked as expected to fail.

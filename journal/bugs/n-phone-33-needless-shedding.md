@@ -25,7 +25,7 @@ A scene that outlasts the buffers now costs a short stall before the rung falls.
 
 ## Tests
 
-`TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`. `TestBugNobodyShedsAtTheEndOfAHeavyScene`.
+`TestNobodyShedsForAHeavySceneThatBuffersOutlast`. `TestNobodyShedsAtTheEndOfAHeavyScene`.
 
 ## Attacked
 
@@ -40,4 +40,4 @@ An independent review found that the last fix doubled the waits of one night, wh
 | Both, with N-phone-51 and 52 mended, as now | 14, 168, 420, 36 | 2, 1, 1, 1 |
 | That, with [one forecast](n-meter-7-hang-before-a-segment.md#attacked), which was left out | 12, 134, 454, 45 | 2, 2, 1, 1 |
 
-So the hard nights have 33 more waits than before, and 105 fewer needless segments. `TestBugNobodyShedsAtTheEndOfAHeavyScene` fails without the fix.
+So the hard nights have 33 more waits than before, and 105 fewer needless segments. `TestNobodyShedsAtTheEndOfAHeavyScene` fails without the fix.

@@ -20,7 +20,7 @@ Each is one run of night 21158.
 | No eighth off | 1 | 18 |
 | The eighth only while a path is under its peak | 9 | 7 |
 
-The last changed none of these counts on eleven other wild nights. It was left out because `TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry` then stalls for 0.16 s: the peak follows a slow fade at once, so such a fade does not show.
+The last changed none of these counts on eleven other wild nights. It was left out because `TestAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry` then stalls for 0.16 s: the peak follows a slow fade at once, so such a fade does not show.
 
 ## Fix
 
@@ -41,9 +41,9 @@ The margin also refilled buffers, so that night has more steady waits again, tho
 
 ## Tests
 
-`TestBugAFanOnAWeakSteadyPathKeepsToItsFloor`. `TestBugFansOnWeakPathsShedNoMoreThanTheyMust` shows what is left, and is marked as expected to fail.
+`TestAFanOnAWeakSteadyPathKeepsToItsFloor`. `TestFansOnWeakPathsShedNoMoreThanTheyMust` shows what is left, and is marked as expected to fail.
 
 ## Attacked
 
 An independent review played [16 hard wild nights](n-phone-33-needless-shedding.md#attacked) with and without the fix. Needless segments fell from 141 to 34, of which 91 were on night 21158. Steady waits rose from 135 to 162:
-by 11 on that night, 9 on 30590 and 5 on 30064, which all have weak paths and were broken already. The fix was kept. `TestBugAFanOnAWeakSteadyPathKeepsToItsFloor` fails without it.
+by 11 on that night, 9 on 30590 and 5 on 30064, which all have weak paths and were broken already. The fix was kept. `TestAFanOnAWeakSteadyPathKeepsToItsFloor` fails without it.

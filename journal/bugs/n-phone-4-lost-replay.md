@@ -18,7 +18,7 @@ An app must look at `Missing` as well as `Ended`. While a link in reach does not
 
 ## Tests
 
-`TestBugAFanIsToldOfAReplayThatEveryLinkHasLost` and `TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost`.
+`TestAFanIsToldOfAReplayThatEveryLinkHasLost` and `TestAPlayerIsToldOfAReplayThatEveryLinkHasLost`.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ but all waits together rose from 116 to 119 s. With no `forestall` they are 127 
 
 ## Tests
 
-`TestBugSlowMotionBeginsNoSegmentAgainThatWouldComeInTime` fails without the fix. The shared vectors do not tell the TypeScript twin of this fix from its absence.
+`TestSlowMotionBeginsNoSegmentAgainThatWouldComeInTime` fails without the fix. The shared vectors do not tell the TypeScript twin of this fix from its absence.
 
 ## Attacked
 

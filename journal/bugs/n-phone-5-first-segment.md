@@ -25,9 +25,9 @@ which no link has shown it, starts once the phone has.
 An independent review dated the old take 8 s, 20 s and a minute back, where the tests had an hour. None was shown (`TestOldFootageIsNotShownThoughItIsOnlySecondsOld`). A younger one was: see [N-origins-2](n-origins-2-first-answer.md).
 
 It broke the fix for a phone that had connected before the filming, of a camera that had since stopped. The honest link had no later statement of that feed, so the footage played, and went on if that link had forgotten the take.
-A link that lacks the feed, or finds its camera stopped, now sends its latest statement once in each viewing. That costs about 150 bytes and one check on such a tap (`TestBugAPhoneThatWasIdleIsShownNoFootageOfACameraThatHasStopped`).
+A link that lacks the feed, or finds its camera stopped, now sends its latest statement once in each viewing. That costs about 150 bytes and one check on such a tap (`TestAPhoneThatWasIdleIsShownNoFootageOfACameraThatHasStopped`).
 
 ## Tests
 
-`TestBugATapShowsNoOldFootageThoughALiarAnswersFirst`, `TestBugATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle`, `TestBugOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave`,
-`TestBugOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected`, `TestATapOnACameraWaitsForNoSlowLink` and `TestALinksLatestStatementCostsOneCheckAndCountsOnlyIfSigned`.
+`TestATapShowsNoOldFootageThoughALiarAnswersFirst`, `TestATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle`, `TestOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave`,
+`TestOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected`, `TestATapOnACameraWaitsForNoSlowLink` and `TestALinksLatestStatementCostsOneCheckAndCountsOnlyIfSigned`.

@@ -20,7 +20,7 @@ A link of over 300 Mbit/s may take more memory: up to 267 MB of video for each G
 
 ## Tests
 
-`TestBugAFastLinkKeepsTheSegmentsThatItIsSending`.
+`TestAFastLinkKeepsTheSegmentsThatItIsSending`.
 
 ## Attacked
 

@@ -26,4 +26,4 @@ A few more segments are two rungs under fair, in scenes where no more would have
 
 ## Tests
 
-`TestBugAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall`.
+`TestAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall`.

@@ -21,4 +21,4 @@ An origin that starts with its clock far ahead gives the take on the air a high 
 
 ## Tests
 
-`TestBugATakeOutranksItsOldRivalAfterTheOriginsRestart`.
+`TestATakeOutranksItsOldRivalAfterTheOriginsRestart`.

@@ -18,4 +18,4 @@ One of the first paths that really crawls may be tried once more. A spare whose 
 
 ## Tests
 
-`TestBugAGoodPathThatWasSilentAtTheTapIsTakenUpAgain`.
+`TestAGoodPathThatWasSilentAtTheTapIsTakenUpAgain`.

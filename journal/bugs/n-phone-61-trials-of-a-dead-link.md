@@ -35,5 +35,5 @@ A phone has a fifth connection for up to 2 s at a time. A spare that keeps faili
 
 ## Tests
 
-`TestBugTrialsOfADeadLinkDoNotStallAFan`, `TestBugTrialsOfACorruptLinkDoNotStallAFan` and `TestBugNoPathIsGivenUpForASpareThatDoesNotAnswer`.
+`TestTrialsOfADeadLinkDoNotStallAFan`, `TestTrialsOfACorruptLinkDoNotStallAFan` and `TestNoPathIsGivenUpForASpareThatDoesNotAnswer`.
 The vectors now have 20 evenings with six to eight links in reach, which hold the TypeScript phone's spares to the Go phone's.

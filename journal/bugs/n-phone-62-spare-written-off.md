@@ -18,4 +18,4 @@ A spare that crawls is dialled again in every 6 s, while the phone's paths canno
 
 ## Tests
 
-`TestBugASpareThatFailedBeforeItHadShownARateIsTriedAgain`.
+`TestASpareThatFailedBeforeItHadShownARateIsTriedAgain`.

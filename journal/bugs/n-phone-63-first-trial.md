@@ -10,7 +10,7 @@ With [N-check-7](n-check-7-slow-wire-in-an-ordinary-hall.md)'s mend the hall bro
 
 - That status. The phone now ignores the guess from a link whose path it has timed.
 - A trial's last round was topped up, so the spare's first real parts waited behind a second of bytes.
-- A shaper lets a train pass at once. The link took the silence that pays for it for a rate of 20 to 50 kbit/s (`TestBugTheSilenceAfterATrainIsNotTakenForACrawl`).
+- A shaper lets a train pass at once. The link took the silence that pays for it for a rate of 20 to 50 kbit/s (`TestTheSilenceAfterATrainIsNotTakenForACrawl`).
 - A path kept the guess of 20 Mbit/s for 6 s while its wire was in doubt. Any sample now replaces it.
 
 That leaves 3 of 200. In the one that was traced, a fan whom its first seconds had put far behind gave up a segment that had begun to play.
@@ -58,4 +58,4 @@ None.
 
 ## Tests
 
-`TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan` passes. `TestBugAWeakSpareStallsNoFanOnAnyNetwork` plays more networks, and is expected to fail.
+`TestTheFirstTrialOfAWeakSpareDoesNotStallAFan` passes. `TestAWeakSpareStallsNoFanOnAnyNetwork` plays more networks, and is expected to fail.

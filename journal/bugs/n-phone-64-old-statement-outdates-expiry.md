@@ -20,7 +20,7 @@ Where one origin has let a replay expire and the other, cut off from it, has sin
 
 ## Tests
 
-`TestBugAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying` fails without the fix.
+`TestAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying` fails without the fix.
 
 ## Attacked
 

@@ -20,7 +20,7 @@ At a round trip of 1.2 s a spare is still not taken, and was of next to no use b
 
 ## Tests
 
-`TestBugAFarSpareIsTaken`.
+`TestAFarSpareIsTaken`.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ If an origin comes to hold the replay again just after one has attested its expi
 
 ## Tests
 
-`TestBugAStockOfStatementsUndoesNoAttestedExpiry` fails without the fix. `TestAReplayThatIsHeldAgainPlaysInANewViewing` guards its cost.
+`TestAStockOfStatementsUndoesNoAttestedExpiry` fails without the fix. `TestAReplayThatIsHeldAgainPlaysInANewViewing` guards its cost.
 
 ## Attacked
 

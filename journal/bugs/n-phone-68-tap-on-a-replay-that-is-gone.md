@@ -28,7 +28,7 @@ The gateway does not pass it on, since the name may be a camera's. If a feed goe
 
 ## Tests
 
-`TestBugATapOnAReplayThatIsGoneEndsOrSaysSo` and `TestATapIsMissingOnlyOnEveryLinksWordAndPlaysIfTheReplayReturns` fail without the fix. `TestATapOnAStoppedCameraOrWithNoPlaceIsNotMissing` holds it to its bounds.
+`TestATapOnAReplayThatIsGoneEndsOrSaysSo` and `TestATapIsMissingOnlyOnEveryLinksWordAndPlaysIfTheReplayReturns` fail without the fix. `TestATapOnAStoppedCameraOrWithNoPlaceIsNotMissing` holds it to its bounds.
 On real processes, a tap on a replay that the origins and links had lost said `Missing` after 8.0 s.
 
 ## Review

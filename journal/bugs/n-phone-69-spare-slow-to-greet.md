@@ -23,4 +23,4 @@ Only a phone that reaches over four links has spares. It stays with the four tha
 
 ## Tests
 
-`TestBugASpareThatIsSlowToGreetIsTaken` is marked. `TestALinkThatIsSlowToGreetIsUsed` has the same link among four.
+`TestASpareThatIsSlowToGreetIsTaken` is marked. `TestALinkThatIsSlowToGreetIsUsed` has the same link among four.

@@ -31,8 +31,8 @@ An independent review showed no old footage as live. [N-origins-2](n-origins-2-f
 
 ## Tests
 
-Of the origins' time: `TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestBugAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`
+Of the origins' time: `TestTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`
 and `TestALiveViewingOutlastsTheLossOfTheOriginsTime`.
 
-Of its loss: `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera`, `TestBugNoFootageFromBeforeTheClocksWereSetBackIsShownWheneverItComes`, `TestBugFootageFromBeforeTheClocksWereSetBackStopsThoughNoTakeReplacesIt`
-and `TestBugATapShowsNoFootageOfTheSameTakeFromBeforeTheClocksWereSetBack`.
+Of its loss: `TestATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera`, `TestNoFootageFromBeforeTheClocksWereSetBackIsShownWheneverItComes`, `TestFootageFromBeforeTheClocksWereSetBackStopsThoughNoTakeReplacesIt`
+and `TestATapShowsNoFootageOfTheSameTakeFromBeforeTheClocksWereSetBack`.

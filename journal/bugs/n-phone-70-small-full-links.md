@@ -33,4 +33,4 @@ None.
 
 ## Tests
 
-`TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier` is expected to fail.
+`TestFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier` is expected to fail.

@@ -36,4 +36,4 @@ None.
 
 ## Tests
 
-`TestBugFansWhomTheWindowOvertakesDoNotWait` is expected to fail. It shows the wait in slow motion. The loss at full speed has only those two nights.
+`TestFansWhomTheWindowOvertakesDoNotWait` is expected to fail. It shows the wait in slow motion. The loss at full speed has only those two nights.

@@ -31,4 +31,4 @@ None.
 
 ## Tests
 
-`TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan`.
+`TestAHeavyKeyFrameAfterALightSceneDoesNotStallAFan`.

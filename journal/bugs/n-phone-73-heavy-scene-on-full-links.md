@@ -16,4 +16,4 @@ Each of the last two drew one other pinned evening afresh so that it failed, and
 That was a wrong guess. [On 600 new wild nights](../phone-forecasts.md#with-and-without-the-third-forecast) the phone is no better without it, so it stays.
 Nor is it the whole cause: this night breaks on 10 networks of 20 with it, and on 5 without.
 
-`TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene` is expected to fail.
+`TestFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene` is expected to fail.

@@ -9,7 +9,7 @@ A fan tapped at 59.6 s, and started at segment 33. Segment 35 was then recorded 
 **Mend.** A choice counts for a segment only if it was made at most a segment's time before that segment's filming. Any later segment keeps the time and the grant of its own choice.
 That holds in both places where a link's word carries a choice over, in Go and in the browser.
 
-`TestALinkThatHearsATapLateDatesNoLaterSegmentByIt` fails without it. `TestBugOnlyATapsFirstSegmentsAreDatedByIt` passes on all 60 networks, of which it plays 48 only with `-slow`.
+`TestALinkThatHearsATapLateDatesNoLaterSegmentByIt` fails without it. `TestOnlyATapsFirstSegmentsAreDatedByIt` passes on all 60 networks, of which it plays 48 only with `-slow`.
 
 **It returned**, by 47 ms, when another change redrew those networks. The bound was the judge's own, with no slack for the phone's error in a camera's timing. It is now the second that holds for the viewing's own choices.
-`TestBugATapDatesNoLaterSegmentThoughTheFilmingSeemsEarlier`
+`TestATapDatesNoLaterSegmentThoughTheFilmingSeemsEarlier`

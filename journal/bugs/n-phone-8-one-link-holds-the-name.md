@@ -22,4 +22,4 @@ An independent review read the fix, and did not break it. Its test does not depe
 
 ## Tests
 
-`TestBugOneLinkCannotKeepTheNameFromComingBackToAnEarlierEncoder`.
+`TestOneLinkCannotKeepTheNameFromComingBackToAnEarlierEncoder`.

@@ -20,4 +20,4 @@ A dial now has a quarter more than the path's last round trip, up to 950 ms.
 
 ## Tests
 
-`TestBugAPhoneFindsTheOneEdgeThatIsNotPaused`, `TestBugAFarPhoneLetsItsFirstDialToTheBackupEnd`.
+`TestAPhoneFindsTheOneEdgeThatIsNotPaused`, `TestAFarPhoneLetsItsFirstDialToTheBackupEnd`.

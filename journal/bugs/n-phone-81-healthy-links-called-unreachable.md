@@ -8,4 +8,4 @@ Found by an independent test of upkeep. After a camera was withdrawn, the status
 
 **Cost.** Such a fan keeps its grant, as one who watches a stopped camera does.
 
-**Test.** `TestBugAPathIsNotCalledDownForVideoThatNoLinkHas`.
+**Test.** `TestAPathIsNotCalledDownForVideoThatNoLinkHas`.

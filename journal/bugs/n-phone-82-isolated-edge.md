@@ -16,4 +16,4 @@ When a whole venue loses its origins and its controllers together, its phones' f
 
 ## Test
 
-`TestBugAPhoneLeavesAnIsolatedEdgeBeforeItRunsDry` had stalls of up to 0.8 s, and has none.
+`TestAPhoneLeavesAnIsolatedEdgeBeforeItRunsDry` had stalls of up to 0.8 s, and has none.

@@ -16,4 +16,4 @@ None. A link that lies about the epoch gains no more than one that lies about th
 
 ## Tests
 
-`TestBugAPhoneDoesNotReturnToAnOlderEpochsGrant`, `TestAPhoneFollowsEpochsThatStartAgain`.
+`TestAPhoneDoesNotReturnToAnOlderEpochsGrant`, `TestAPhoneFollowsEpochsThatStartAgain`.

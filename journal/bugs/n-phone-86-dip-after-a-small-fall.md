@@ -5,6 +5,6 @@ Found by simulating ordinary Wi-Fi evenings (`any-wifi` 38). A reading went from
 **Cause.** A phone follows a fall of over an eighth only after a second. The small fall started that second, and at its end the peak became whatever the reading then was.
 
 **Fix.** It falls only to the highest reading since.
-The change was first taken out, since a fan then waited for 1.15 s on one network of 150 in `TestBugOnlyATapsFirstSegmentsAreDatedByIt`. That was the meter's error, [N-meter-22](n-meter-22-short-parts-on-a-slow-path.md).
+The change was first taken out, since a fan then waited for 1.15 s on one network of 150 in `TestOnlyATapsFirstSegmentsAreDatedByIt`. That was the meter's error, [N-meter-22](n-meter-22-short-parts-on-a-slow-path.md).
 
-**Test.** `TestBugADipAfterASmallFallCostsNoRung`.
+**Test.** `TestADipAfterASmallFallCostsNoRung`.

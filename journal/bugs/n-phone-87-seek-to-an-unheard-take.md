@@ -8,5 +8,5 @@ Found by `make random`, seed 5766. v0.5.2 has it too.
 
 **Cost.** A seek to a take that has gone shows nothing until its camera is on the air again.
 
-**Tests.** `TestBugASeekToATakeThatItsLinkHearsOfLateKeepsItsPoint`, and `TestASeekToATakeThatHasGoneWaitsOnlyForItsCamera` for the way out. Random use passes on seeds 5000 to 6999.
+**Tests.** `TestASeekToATakeThatItsLinkHearsOfLateKeepsItsPoint`, and `TestASeekToATakeThatHasGoneWaitsOnlyForItsCamera` for the way out. Random use passes on seeds 5000 to 6999.
 About one of those seeds in 100 had been failing for another reason: it seeks some 10 s ahead of a camera, and [such a seek waits](T53-11-change-to-a-slower-camera.md). The test now allows until 2 s after the point is filmed, and requires that point.

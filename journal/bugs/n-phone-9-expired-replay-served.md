@@ -23,4 +23,4 @@ An independent review read the fix, and did not break it. Its test now signs the
 
 ## Tests
 
-`TestBugAnExpiredReplayEndsThoughOneLinkGoesOnServingIt`, `TestAnOldExpiryEndsNoReplayBeforeASlowLinkHasAnswered` and `TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry`.
+`TestAnExpiredReplayEndsThoughOneLinkGoesOnServingIt`, `TestAnOldExpiryEndsNoReplayBeforeASlowLinkHasAnswered` and `TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry`.

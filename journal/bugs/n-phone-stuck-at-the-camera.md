@@ -11,7 +11,7 @@ A camera's gap, or an encoder's restart, does the same to all of its fans if it 
 
 | | Result |
 |---|---|
-| The plan lets a fan climb who has played for 5 s with a low buffer (effc1923) | Mends it, but also raises fans whose buffer is low because their links are full. The hall of `TestBugAPhoneDoesNotCountOnAFastPathToAFullLink` broke promise 5 on 8 of 60 networks, and on 2 without it |
+| The plan lets a fan climb who has played for 5 s with a low buffer (effc1923) | Mends it, but also raises fans whose buffer is low because their links are full. The hall of `TestAPhoneDoesNotCountOnAFastPathToAFullLink` broke promise 5 on 8 of 60 networks, and on 2 without it |
 | The phone reports more than it has | Not built: the console shows that figure |
 | The phone says that it has all that was filmed | Not built: a new field through phones, edges and seals, and the fan still has no buffer |
 | The phone plays slower | Not built: it counts as the same wait, and every player would have to follow |

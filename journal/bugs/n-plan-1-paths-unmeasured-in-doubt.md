@@ -20,4 +20,4 @@ On a wire that is truly slow, paths are more often measured at their share of it
 
 ## Tests
 
-`TestBugWeakPathsAreMeasuredWhileTheWireIsInDoubt`.
+`TestWeakPathsAreMeasuredWhileTheWireIsInDoubt`.

@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`TestBugWeakPathsAreNotReadTooHighUnderLongJitter` is expected to fail. The evening's heavy scenes break it too, so it will not pass by this mend alone.
+`TestWeakPathsAreNotReadTooHighUnderLongJitter` is expected to fail. The evening's heavy scenes break it too, so it will not pass by this mend alone.

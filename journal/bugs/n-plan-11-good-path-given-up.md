@@ -26,7 +26,7 @@ The console shows a spare's assumed rate as its signal for that moment.
 
 ## Tests
 
-`TestBugAGoodPathThatWasGivenUpForASpareIsTakenUpAgain` and `TestBugASpareIsNotReportedAsFastUntilItHasShownIt`.
+`TestAGoodPathThatWasGivenUpForASpareIsTakenUpAgain` and `TestASpareIsNotReportedAsFastUntilItHasShownIt`.
 
 ## Attacked
 

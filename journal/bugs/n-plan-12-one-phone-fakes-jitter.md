@@ -19,4 +19,4 @@ None. Five tickets together can still move the median, until other viewers conne
 
 ## Tests
 
-`TestBugOnePhoneCannotMakeAWireSeemToHaveJitter`.
+`TestOnePhoneCannotMakeAWireSeemToHaveJitter`.

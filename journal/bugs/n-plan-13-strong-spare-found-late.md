@@ -21,4 +21,4 @@ Up to 64 KB for each such trial, and what is on its way by then. The first 4 to 
 
 ## Tests
 
-`TestBugAStrongSpareIsFoundWithinTenSeconds`.
+`TestAStrongSpareIsFoundWithinTenSeconds`.

@@ -25,4 +25,4 @@ None.
 
 ## Tests
 
-`TestBugFansAreFairTenSecondsAfterABlackout` is expected to fail.
+`TestFansAreFairTenSecondsAfterABlackout` is expected to fail.

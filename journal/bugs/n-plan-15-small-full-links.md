@@ -26,7 +26,7 @@ Small links lose what the eighth gained in fairness, as night 42028 shows. A sta
 
 ## Tests
 
-`TestBugPhonesOnASmallFullLinkKeepARungToGiveUp`.
+`TestPhonesOnASmallFullLinkKeepARungToGiveUp`.
 
 ## Attacked
 

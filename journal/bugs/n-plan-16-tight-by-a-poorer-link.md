@@ -49,4 +49,4 @@ Fewer grants are tight, so a few more segments go two rungs under on extreme eve
 
 ## Tests
 
-`TestBugALinkThatMissesALowerRungDoesNotMakeAGrantTight`.
+`TestALinkThatMissesALowerRungDoesNotMakeAGrantTight`.

@@ -13,4 +13,4 @@ Counting no viewer beyond what its path could bring mended one of the two evenin
 
 ## Test
 
-`TestBugViewersWhomAnotherLinkHoldsBackLowerNobodysFloor` is expected to fail.
+`TestViewersWhomAnotherLinkHoldsBackLowerNobodysFloor` is expected to fail.

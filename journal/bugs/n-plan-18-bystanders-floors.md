@@ -28,4 +28,4 @@ v0.5.2 had waits at the same moment, in a drill whose machine stood for 1.4 s. E
 
 ## Tests
 
-`TestBugAViewerKeepsItsFloorWhileOthersLinksChangeHands`, `TestBugADeadEdgeLeavesTheViewersOfOthersFair`.
+`TestAViewerKeepsItsFloorWhileOthersLinksChangeHands`, `TestADeadEdgeLeavesTheViewersOfOthersFair`.

@@ -26,7 +26,7 @@ Under real jitter a weak path shows a backlog less often, and can read higher: s
 
 ## Tests
 
-`TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter` is expected to fail. It plays the same hall on up to 40 networks, the first two among them.
+`TestAPathThatHasHealedIsSoonUsedAgainUnderJitter` is expected to fail. It plays the same hall on up to 40 networks, the first two among them.
 
 ## Attacked
 

@@ -28,4 +28,4 @@ Such a viewing takes a tenth more of its links for a few segments. One on a full
 
 ## Tests
 
-`TestBugFansOnABusyLinkCatchUpWithoutLeavingOutPicture`.
+`TestFansOnABusyLinkCatchUpWithoutLeavingOutPicture`.

@@ -31,4 +31,4 @@ Drills of 90 seats on six links of 30 Mbit/s, one run each. They compare the cod
 
 ## Tests
 
-`TestBugAnEstimateThatIsALittleHighDoesNotConfirmItself` and `TestBugNoiseDoesNotRaiseAPathsEstimate`.
+`TestAnEstimateThatIsALittleHighDoesNotConfirmItself` and `TestNoiseDoesNotRaiseAPathsEstimate`.

@@ -28,4 +28,4 @@ That is open, as [N-plan-6](n-plan-6-fades-on-a-slow-wire.md) and [N-meter-10](n
 
 ## Tests
 
-`TestBugAFadeIsSeenOnASlowWireThatHasRoom`.
+`TestAFadeIsSeenOnASlowWireThatHasRoom`.

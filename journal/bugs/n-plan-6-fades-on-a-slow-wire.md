@@ -30,4 +30,4 @@ That of [N-meter-10](n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 
-`TestBugFansOutlastFadesOnASlowWire`.
+`TestFansOutlastFadesOnASlowWire`.

@@ -27,7 +27,7 @@ Letting the measurement follow the hope faster took back one of those, and doubl
 
 ## Tests
 
-`TestBugAPhoneIsNotToldWhatIsOnlyHopedOfAPath`, `TestBugAPathsMeasurementOutlastsAHangUpByAReport` and `TestBugAPathWhoseStatusesAreStaleIsDealtLittle`. `TestNoLinksPlanDrawsPartsFromAnHonestPath` has a link that dates its plan ahead, and one that has lost the leader.
+`TestAPhoneIsNotToldWhatIsOnlyHopedOfAPath`, `TestAPathsMeasurementOutlastsAHangUpByAReport` and `TestAPathWhoseStatusesAreStaleIsDealtLittle`. `TestNoLinksPlanDrawsPartsFromAnHonestPath` has a link that dates its plan ahead, and one that has lost the leader.
 
 ## Attacked
 

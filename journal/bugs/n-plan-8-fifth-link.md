@@ -20,7 +20,7 @@ A phone whose paths are fast and whose links are full tries none. The page holds
 
 ## Tests
 
-`TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold` and `TestASpareIsTriedWithNoStallUnlessALinkIsOverloaded`.
+`TestAFanFindsItsOneGoodPathAmongMoreThanItCanHold` and `TestASpareIsTriedWithNoStallUnlessALinkIsOverloaded`.
 
 ## Attacked
 

@@ -21,4 +21,4 @@ It seemed to make [N-check-9](n-check-9-very-far-paths.md) worse, but did so onl
 
 ## Tests
 
-`TestBugAFanWhoHasWaitedStartsWhereATapWould` and `TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom`. Night 22 of `TestWildNightsHoldEveryPromise` is the same hall.
+`TestAFanWhoHasWaitedStartsWhereATapWould` and `TestAFanWhoWaitsStartsWithinASecondOfThereBeingRoom`. Night 22 of `TestWildNightsHoldEveryPromise` is the same hall.

@@ -13,7 +13,7 @@ The share that a phone had been told was compared with the share as the slot beg
 
 A phone is told again only if it also holds more than its share now is.
 
-This was once undone, since one segment in `TestBugFansStayFairWhileALinksWireStaysSlow` then fell two rungs under its fair one. That happened on another seed without the change too.
+This was once undone, since one segment in `TestFansStayFairWhileALinksWireStaysSlow` then fell two rungs under its fair one. That happened on another seed without the change too.
 With the plan's and the meter's later mends the test holds, unchanged.
 
 ## Cost
@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`TestBugAShareThatIsWholeAgainIsNotToldOverAndOver`.
+`TestAShareThatIsWholeAgainIsNotToldOverAndOver`.

@@ -9,4 +9,4 @@ Our first guess, that the reset only dropped what the player had yet to read, me
 
 **Cost.** Such a player keeps its socket for a minute.
 
-`TestBugASegmentWaitsForAPlayerThatReadsItLater`, `TestBugAPlayerGetsAllThatWasSentOfASegmentThatIsGivenUp`
+`TestASegmentWaitsForAPlayerThatReadsItLater`, `TestAPlayerGetsAllThatWasSentOfASegmentThatIsGivenUp`

@@ -6,4 +6,4 @@ Found by an independent test of the players, in up to eight of eight.
 
 **Mend.** An edge keeps the init segments of a take that it has listed. They have no footage.
 
-`TestBugAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo`
+`TestAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo`

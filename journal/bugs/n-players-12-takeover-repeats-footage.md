@@ -8,4 +8,4 @@ Found as a lead by two independent tests of the cameras.
 
 **Cost.** Players can skip up to 2 s instead. A later encoder that begins with a backlog still repeats that, since its newest segment is old.
 
-`TestBugTheEncoderThatTakesOverRepeatsNoFootage`
+`TestTheEncoderThatTakesOverRepeatsNoFootage`

@@ -6,4 +6,4 @@ Found in [the trials of stock players](../players-stock.md). **Open.** With its 
 
 Nothing was built, since no running node has a way to reach that player. The gateway leaves a hung edge by itself.
 
-`TestBugAStockPlayerLeavesAnEdgeThatHangs`
+`TestAStockPlayerLeavesAnEdgeThatHangs`

@@ -10,4 +10,4 @@ Found in [the trials of stock players](../players-stock.md). **Open.** ffmpeg lo
 | The playlist ends at such a change | That ends every player that would have gone on. |
 | Origins refuse a take with other settings | Encoders that follow the manual would be off the air. |
 
-`TestBugFfmpegPlaysAnEncodersNewSettingsFromItsInitSegment`, and its control `TestFfmpegPlaysAnEncodersNewSettingsIfItsKeyFramesHaveThem`
+`TestFfmpegPlaysAnEncodersNewSettingsFromItsInitSegment`, and its control `TestFfmpegPlaysAnEncodersNewSettingsIfItsKeyFramesHaveThem`

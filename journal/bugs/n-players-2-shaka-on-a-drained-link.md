@@ -39,6 +39,6 @@ A second review read the redirects of playlists, and found no loop. Whether a pl
 
 ## Tests
 
-`TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext` and `TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering`, with no clock. `TestBugShakaLeavesADrainedLink` has
+`TestADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext` and `TestADrainingLinkRedirectsAPlayerThatIgnoresSteering`, with no clock. `TestShakaLeavesADrainedLink` has
 the real player, whose link is drained and then killed. Without the fix it stood for the last 12 s of that test.
-The review added `TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains`, `TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak` and `TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains`.
+The review added `TestAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains`, `TestADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak` and `TestAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains`.

@@ -20,7 +20,7 @@ Two system calls for each input of the Go client. A page misses a sleep of under
 ## Attacked
 
 An independent review found that the fix made a replay skip. After a sleep, or a step of the wall clock, all that the element had in hand was overdue, and it jumped to the end of that: 4 s in a test.
-A viewing that does not keep up with a camera now ignores the phone's times after a sleep, and has the phone time it anew at the next segment, as after a pause (`TestBugAReplaySkipsNothingWhenThePageSleeps`).
+A viewing that does not keep up with a camera now ignores the phone's times after a sleep, and has the phone time it anew at the next segment, as after a pause (`TestAReplaySkipsNothingWhenThePageSleeps`).
 
 The page's wall clock was then stepped in Chromium:
 
@@ -34,4 +34,4 @@ A second review found no fault in that mend at half and quarter speed, of a repl
 
 ## Tests
 
-`TestBugAGrantAgesWhileThePhoneSleeps` and `TestBugAGrantAgesWhileThePageSleeps`, with clocks of their own. No real device was suspended, and the code for Apple's systems has only been compiled.
+`TestAGrantAgesWhileThePhoneSleeps` and `TestAGrantAgesWhileThePageSleeps`, with clocks of their own. No real device was suspended, and the code for Apple's systems has only been compiled.

@@ -23,5 +23,5 @@ A low-latency player loses the rest of a segment if the choice of neighbour chan
 
 ## Tests
 
-`TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown`, `TestBugADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt`, `TestBugALinkKnowsItsSparesForAsLongAsItsPlanIsFresh` and,
-with a real controller, `TestBugALinkIsToldWhichNeighboursAreUpAndNotDraining`.
+`TestADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown`, `TestADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt`, `TestALinkKnowsItsSparesForAsLongAsItsPlanIsFresh` and,
+with a real controller, `TestALinkIsToldWhichNeighboursAreUpAndNotDraining`.

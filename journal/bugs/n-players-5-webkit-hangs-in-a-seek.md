@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores` is marked as a test that may fail. `make players` and `make bugs` run it.
+`TestWebKitGTKPlaysOnAfterAnUnderrunOnFullCores` is marked as a test that may fail. `make players` and `make bugs` run it.

@@ -24,7 +24,7 @@ the player then had its old name. Three times in three it got part 0 from the ol
 
 ## Tests
 
-`TestBugAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName`, with no clock.
+`TestAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName`, with no clock.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`TestBugThePauseButtonIsRightAsSoonAsThePageIsSeenAgain`, in Chromium.
+`TestThePauseButtonIsRightAsSoonAsThePageIsSeenAgain`, in Chromium.
 
 ## Attacked
 

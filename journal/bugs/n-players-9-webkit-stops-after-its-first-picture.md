@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In one run of `make players`, on a busy machine, `TestBugWebKitGTKPlaysOnAfterAnUnderrun` said that the page had never started.
+In one run of `make players`, on a busy machine, `TestWebKitGTKPlaysOnAfterAnUnderrun` said that the page had never started.
 
 ## Cause
 
@@ -24,4 +24,4 @@ None.
 
 ## Tests
 
-`TestBugWebKitGTKPlaysOnAfterItsFirstPicture` is marked as a test that may fail. `make players` and `make bugs` run it. The other tests of WebKitGTK are as they were, so this can still fail them.
+`TestWebKitGTKPlaysOnAfterItsFirstPicture` is marked as a test that may fail. `make players` and `make bugs` run it. The other tests of WebKitGTK are as they were, so this can still fail them.

@@ -19,4 +19,4 @@ The manual promises that on the first the replay is withdrawn for good. So it is
 
 **Cost.** One more kind of message. Such a withdrawal needs a second call.
 
-`TestBugAShortNameDeletesNothingWhileItMayMeanAnAbsentOriginsReplay`, `TestBugAShortNameDeletesNothingWhileNoRunningNodeKnowsItsOtherReplay`
+`TestAShortNameDeletesNothingWhileItMayMeanAnAbsentOriginsReplay`, `TestAShortNameDeletesNothingWhileNoRunningNodeKnowsItsOtherReplay`

@@ -8,4 +8,4 @@ Found by an independent test of the origins. It left the fans' list while both o
 
 This mend caused [T36-3](T36-3-expiry-during-a-backup.md).
 
-`TestBugAMissingFileIsReportedUntilItsReplayIsWithdrawn`, `TestBugADescriptionThatVanishesIsWrittenAgain`, `TestBugSeqsThatAFullDiskGivesUpDoNotPassForLost`
+`TestAMissingFileIsReportedUntilItsReplayIsWithdrawn`, `TestADescriptionThatVanishesIsWrittenAgain`, `TestSeqsThatAFullDiskGivesUpDoNotPassForLost`

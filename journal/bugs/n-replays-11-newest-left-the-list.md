@@ -6,4 +6,4 @@ Found by an independent test of the origins. The newest of 31 was listed last.
 
 **Mend.** [Lineages](../known-order.md) protect them, and no stamp is raised.
 
-`TestBugAReturningOriginsOlderReplaysAreListedAsOlder`
+`TestAReturningOriginsOlderReplaysAreListedAsOlder`

@@ -6,4 +6,4 @@ Found by an independent test of the origins, and one of their API (T34-8). Seq 1
 
 **Mend.** The limit is for cameras, the end is set with the seq, and the next rung of a dropped seq gets 412.
 
-`TestBugAnUploadMayLeapOverAnHourAhead`, `TestBugARefusedPartDoesNotShortenAnUpload`, `TestBugAnEncoderIsToldOfRungsThatWereDropped`
+`TestAnUploadMayLeapOverAnHourAhead`, `TestARefusedPartDoesNotShortenAnUpload`, `TestAnEncoderIsToldOfRungsThatWereDropped`

@@ -12,4 +12,4 @@ An origin could instead note the cutoffs that it knows when such a take is decla
 
 **Cost.** Such a take that begins within 30 s after a withdrawal, at an origin that has missed it, is withdrawn too, as any other encoder's is. An older test had one survive, and now begins it at an origin that knows. For those 30 s, only the origins' memory orders two new encoders.
 
-`TestBugACamerasWithdrawalCoversATakeFromAFastClock`, `TestBugACamerasWithdrawalCoversAFastClocksTakeThatHasOnlyItsStamp`, `TestBugAnEncoderKeepsItsPlaceThroughAWithdrawal`, `TestBugANewTakeMayBringTheStampOfAWithdrawnOne`
+`TestACamerasWithdrawalCoversATakeFromAFastClock`, `TestACamerasWithdrawalCoversAFastClocksTakeThatHasOnlyItsStamp`, `TestAnEncoderKeepsItsPlaceThroughAWithdrawal`, `TestANewTakeMayBringTheStampOfAWithdrawnOne`

@@ -6,4 +6,4 @@ Found by a record of clients' requests, and an independent test of the origins. 
 
 **Mend.** If the lists differ, the origins are asked what they have removed, which costs a round trip. A replay is saved only with its angles, and the key is always given.
 
-`TestBugNoListHasAReplayThatAnOriginWhichAnswersHasWithdrawn`, `TestBugAReplayIsSavedOnlyWhereAllItsAnglesAre`, `TestBugAReplayAndItsAnglesAreOneSoleCopy`
+`TestNoListHasAReplayThatAnOriginWhichAnswersHasWithdrawn`, `TestAReplayIsSavedOnlyWhereAllItsAnglesAre`, `TestAReplayAndItsAnglesAreOneSoleCopy`

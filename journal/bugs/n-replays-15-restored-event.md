@@ -6,4 +6,4 @@ Found by an independent test of disks, and one of upkeep. Offer again said yes, 
 
 **Mend.** Origins sign the event, and edges give it back. Controllers give back that of their report, and the backup has the reports. Drains and revocations are still in no backup.
 
-`TestBugOriginsThatHaveLostTheEventGetItBackFromAnEdge`, `TestBugTheReportsAndTheirEventOutlastARestore`
+`TestOriginsThatHaveLostTheEventGetItBackFromAnEdge`, `TestTheReportsAndTheirEventOutlastARestore`

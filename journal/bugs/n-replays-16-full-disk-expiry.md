@@ -6,4 +6,4 @@ Found by an audit of the code and the journal. It was by design, and the expiry 
 
 **Mend.** The rule is gone. Such an origin now confirms no more cuts, and `/readyz` says what to do. Giving up only copies that the peer is known to have would put that off. It was not built.
 
-`TestBugAFullDiskExpiresNothingByBoundsThatMayBeOld`
+`TestAFullDiskExpiresNothingByBoundsThatMayBeOld`

@@ -6,4 +6,4 @@ Found by an audit of the code and the journal, and an independent test of the op
 
 **Mend.** Links get a replay's own rungs, and then its highest again. Matching rungs by bitrate would give one name other bytes, so a rung that is added at the bottom makes old replays heavier than booked. A camera of the venue file may take a removed replay's name.
 
-`TestBugAReplayPlaysAfterTheLadderHasGainedOrLostARung`, `TestBugACameraOfTheVenueFileMayHaveTheNameOfAWithdrawnReplay`
+`TestAReplayPlaysAfterTheLadderHasGainedOrLostARung`, `TestACameraOfTheVenueFileMayHaveTheNameOfAWithdrawnReplay`

@@ -6,4 +6,4 @@ Found by an independent test of the console (T33-2), and an audit of the code an
 
 **Mend.** While an origin is unheard, a lack says so, also where the camera did drop. The venue file's cameras are expected. A cut that is refused without every origin is settled once more, which delays that refusal.
 
-`TestBugACutDoesNotBlameACameraForVideoThatAnUnheardOriginMayHave`, `TestBugACutSaysThatItLacksACameraOfWhichNoOriginHasATake`, `TestBugACutIsNotRefusedForGoodIfTheOriginWithItsFootageDiesOnceItIsSettled`
+`TestACutDoesNotBlameACameraForVideoThatAnUnheardOriginMayHave`, `TestACutSaysThatItLacksACameraOfWhichNoOriginHasATake`, `TestACutIsNotRefusedForGoodIfTheOriginWithItsFootageDiesOnceItIsSettled`

@@ -8,4 +8,4 @@ Found by the origins' simulation, in season 1042. An origin lost its disk, and m
 
 **Cost.** One more small file for such a withdrawal. A command that runs up to now has no such key, so a settled first run stays listed, as a replay of its own.
 
-`TestBugAWithdrawalThatOnlyEdgesKnowReachesASettledTwin`
+`TestAWithdrawalThatOnlyEdgesKnowReachesASettledTwin`

@@ -10,4 +10,4 @@ Only waiting for more nodes before confirming a withdrawal would narrow this, an
 
 Keeping withdrawals at the controllers too was not built. Where they share the edges' servers, those that knew would be down with them.
 
-`TestBugAnOriginThatMayHaveMissedAWithdrawalOffersNothing`
+`TestAnOriginThatMayHaveMissedAWithdrawalOffersNothing`

@@ -6,4 +6,4 @@ Found by reading.
 
 **Mend.** It is listed as held, and `kestrel offer` takes its full name.
 
-`TestBugAnAngleThatIsHeldAloneIsListed`, `TestAnAngleThatIsWithdrawnFromOneTryIsHeldInAnother`
+`TestAnAngleThatIsHeldAloneIsListed`, `TestAnAngleThatIsWithdrawnFromOneTryIsHeldInAnother`

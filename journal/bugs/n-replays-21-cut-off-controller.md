@@ -8,4 +8,4 @@ Found by a test of the replay desk.
 
 **Cost.** A script must repeat a cut that an outage of 2 to 8 s used to only delay.
 
-`TestBugACutThatReachesNoOriginIsSoonLeftToAnotherController`
+`TestACutThatReachesNoOriginIsSoonLeftToAnotherController`

@@ -6,4 +6,4 @@ Found in a long run of a small hall, on a busy machine.
 
 **Mend.** An origin says if it is only saving what has just come, with no write failed or stalled. The verdict passes over that. `/readyz` and `can-stop` still wait for the disk.
 
-`TestBugSavingIsNoFaultUnlessTheDiskStallsOrFails`, `TestBugOriginsThatAreOnlySavingAreNoTrouble`
+`TestSavingIsNoFaultUnlessTheDiskStallsOrFails`, `TestOriginsThatAreOnlySavingAreNoTrouble`

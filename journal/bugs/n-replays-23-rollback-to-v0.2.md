@@ -7,4 +7,4 @@ Its origin, run on a folder that today's `kestrel init` has written, exits at on
 **Why no mend exists.** That program cannot be changed, so only the replays' files could stop it. It lists the same extension as v0.4.0, and has the same `readLabel`. Each field of its description is in v0.4.0's with the same type, and it passes over the others.
 So it counts each angle that v0.4.0 can read, and a file that it cannot read is as bad for v0.4.0. [Hiding the angles from both was tried](O2-origin-from-the-past.md), and costs a rollback that the manual allows. Files that v0.4.0 to v0.5.2 wrote would also stay as they are.
 
-`TestBugVersion020TakesNoAngleForAReplay`
+`TestVersion020TakesNoAngleForAReplay`

@@ -8,4 +8,4 @@ Found by an audit of the code and the journal.
 
 **Cost.** A second look, in that case alone.
 
-`TestBugAnAngleOutlastsAPauseAfterItsCutWasSettled`
+`TestAnAngleOutlastsAPauseAfterItsCutWasSettled`

@@ -8,4 +8,4 @@ Found by an audit of the code and the journal. If the clocks had gone back, a ne
 
 **Cost.** If the later encoder died while all origins were down, the camera returns 3 s later.
 
-`TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart`, `TestBugAnEncoderThatStartsAfterTheClocksWentBackIsTheLaterOne`
+`TestAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart`, `TestAnEncoderThatStartsAfterTheClocksWentBackIsTheLaterOne`

@@ -6,4 +6,4 @@ Found by an independent test of the origins. A clip a fifth over its nominal siz
 
 **Mend.** `catalog/room.go` holds every upload to its room at each seq, and `kestrel publish` asks the origins. An upload can now be refused midway.
 
-`TestBugAnUploadIsHeldToItsRoomInRealBytes`, `TestBugLightReplaysLeaveTheirRoomFree`
+`TestAnUploadIsHeldToItsRoomInRealBytes`, `TestLightReplaysLeaveTheirRoomFree`

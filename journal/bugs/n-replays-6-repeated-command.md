@@ -6,4 +6,4 @@ Found by an independent test of the origins. `kestrel replay --seconds` was repe
 
 **Mend.** See [the design](../known-order.md), which has the costs.
 
-`TestBugARepeatOfAnyKindIsListedOnceAndStaysWithdrawn`, `TestBugAWithdrawalReachesAFirstTryFromBeforeARestart`, `TestBugAWithdrawalThatOnlyEdgesKnowReachesATwin`
+`TestARepeatOfAnyKindIsListedOnceAndStaysWithdrawn`, `TestAWithdrawalReachesAFirstTryFromBeforeARestart`, `TestAWithdrawalThatOnlyEdgesKnowReachesATwin`

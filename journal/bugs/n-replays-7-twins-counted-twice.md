@@ -6,4 +6,4 @@ Found by an independent test of the origins. With `max_replays: 3`, three replay
 
 **Mend.** Twins and their angles are one play. Both takes still count in bytes.
 
-`TestBugTheTakesOfOneCutCountOnceAndExpireTogether`
+`TestTheTakesOfOneCutCountOnceAndExpireTogether`

@@ -6,4 +6,4 @@ Found by an independent test of disks. After 30 s of slow reads the list was emp
 
 **Mend.** The venue's list, look-ups and new names are refused until the disk is read. A peer that has told all can vouch for names. Our first mend also answered encoders with 503, where they wait for a 404 to declare again.
 
-`TestBugAnOriginThatHasNotReadItsDiskDoesNotTakeItForEmpty`
+`TestAnOriginThatHasNotReadItsDiskDoesNotTakeItForEmpty`

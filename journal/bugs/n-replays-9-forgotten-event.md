@@ -6,4 +6,4 @@ Found by an independent test of disks. Both were ready in event 0, and fans were
 
 **Mend.** It is read until it is known, and its files count as unread meanwhile. Our first mend read nothing else until then, and a tester showed that one bad sector shut the whole disk (T36-1). While only the event is unreadable, and no node knows it, fans are offered earlier replays and the origin is unready.
 
-`TestBugTheEventOutlastsAPassingReadError`, `TestBugABadSectorUnderTheEventCostsNoReplay`
+`TestTheEventOutlastsAPassingReadError`, `TestABadSectorUnderTheEventCostsNoReplay`

@@ -7,4 +7,4 @@ A rerun on slower cores, where the kill came later, had 665.219 minutes before i
 
 **Fix.** A change is saved after a second, or after 50 times as long as the last save took, up to 15 s. That costs a small venue a write each second while fans watch.
 
-**Test.** `TestBugAPowerCutSoonAfterTheLastFanLosesNothing`.
+**Test.** `TestAPowerCutSoonAfterTheLastFanLosesNothing`.

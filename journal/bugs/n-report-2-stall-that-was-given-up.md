@@ -4,4 +4,4 @@ An independent test of the report found it. The phone told of the viewing's end 
 
 **Fix.** Each new connection is told once more of the last eight viewings that ended within 15 minutes. That is about 150 bytes.
 
-**Test.** `TestBugAStallThatTheFanGaveUpOnIsToldOnTheNextConnection`.
+**Test.** `TestAStallThatTheFanGaveUpOnIsToldOnTheNextConnection`.

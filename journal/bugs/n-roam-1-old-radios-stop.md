@@ -12,4 +12,4 @@ No Stop begins an association. Nor does the old radio's first update after a Sta
 
 ## Test
 
-`TestBugTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID`
+`TestTheOldRadioDoesNotMoveAPhoneThatHasRoamedUnderOneID`

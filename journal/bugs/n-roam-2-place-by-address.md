@@ -12,4 +12,4 @@ It is only a place. Of the two places of an address, the one that began last sta
 
 ## Test
 
-`TestBugThePlaceThatBeganLastStandsWhetherByAddressOrByMAC`
+`TestThePlaceThatBeganLastStandsWhetherByAddressOrByMAC`

@@ -12,4 +12,4 @@ An answer waits until an edge has the news, which takes up to 50 ms, or with no 
 
 ## Test
 
-`TestBugAccountingIsAnsweredFromItsAddressOnceAnEdgeHasTheNews`, `TestBugAFileThatCannotBeReadIsTriedAgainAndNotOverwritten`
+`TestAccountingIsAnsweredFromItsAddressOnceAnEdgeHasTheNews`, `TestAFileThatCannotBeReadIsTriedAgainAndNotOverwritten`

@@ -18,7 +18,7 @@ A few bytes in each challenge to an origin.
 
 ## Tests
 
-`TestBugAThiefThatRepeatsTheFansNonceDoesNotTakeItsAnswer`.
+`TestAThiefThatRepeatsTheFansNonceDoesNotTakeItsAnswer`.
 
 ## Attacked
 

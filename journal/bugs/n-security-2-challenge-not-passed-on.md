@@ -18,7 +18,7 @@ A link holds one challenge for each path. Beside a dead link, a fan who goes on 
 
 ## Tests
 
-`TestBugAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait` and `TestBugALinkThatConnectsAfterAChallengeIsAskedToo`.
+`TestAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait` and `TestALinkThatConnectsAfterAChallengeIsAskedToo`.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ One check of a signature, where the links have come to agree before the answer a
 
 ## Tests
 
-`TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne`.
+`TestAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne`.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ Such a link, if it is honest and has just had the news, is dealt nothing for up 
 
 ## Tests
 
-`TestBugATapShowsNothingOfAStandbyEncoder`.
+`TestATapShowsNothingOfAStandbyEncoder`.
 
 ## Attacked
 

@@ -49,10 +49,10 @@ A link's check takes about 0.1 ms for a path and 0.07 ms for an HLS request, whe
 
 ## Tests
 
-`TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink` and `TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink`. They used to let the thief in unchecked. Now the phone has a real ticket, and the thief gets in
+`TestAThiefWithTheFansTicketCannotPushItOffAnHonestLink` and `TestAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink`. They used to let the thief in unchecked. Now the phone has a real ticket, and the thief gets in
 if the honest link's check passes what the stolen link was shown, or that without its proof, or signed again. Both fail if the ticket has no key.
 
-`TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother` has each form, and `TestBugALinkRefusesWhatAPhoneHasShownAnother` a running link. The shared vectors hold the TypeScript phone to the same proofs.
+`TestWhatOneLinkIsShownOfATicketIsNoGoodAtAnother` has each form, and `TestALinkRefusesWhatAPhoneHasShownAnother` a running link. The shared vectors hold the TypeScript phone to the same proofs.
 
 ## Review
 

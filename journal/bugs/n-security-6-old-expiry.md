@@ -28,8 +28,8 @@ An attested time would not have done, since a thief can put the origins' time fo
 
 ## Tests
 
-These fail without the fix, in virtual time: `TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay` and `TestBugAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt`.
-`TestBugAnOldExpiryEndsNoReplayWheneverItComes` has the cases that the first attempt mended. `TestATrueExpiryEndsAViewingOnceAnOriginAttestsIt` and `TestAnOldAttestationOfAnExpiryEndsNoReplay` guard the new rule.
+These fail without the fix, in virtual time: `TestAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay` and `TestAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt`.
+`TestAnOldExpiryEndsNoReplayWheneverItComes` has the cases that the first attempt mended. `TestATrueExpiryEndsAViewingOnceAnOriginAttestsIt` and `TestAnOldAttestationOfAnExpiryEndsNoReplay` guard the new rule.
 `TestAnOriginAttestsTheExpiryThatALinkAsksAbout` has a real origin and a real cache. The theft itself was not played with real origins.
 
 ## Attacked

@@ -18,4 +18,4 @@ None.
 
 ## Tests
 
-`TestBugATapThatReturnsToTheCamerasTakeAsksTheLinkThatHasIt`.
+`TestATapThatReturnsToTheCamerasTakeAsksTheLinkThatHasIt`.

@@ -37,4 +37,4 @@ Links of v0.4.0 take tickets with keys, so a venue can replace its tickets first
 
 ## Tests
 
-`TestBugAThiefCannotPushOffAFanWhoseTicketHasNoKey`. It used to require that the honest link takes the fan's keyless ticket, which cannot hold beside refusing the thief's copy of it. It now requires that both are refused.
+`TestAThiefCannotPushOffAFanWhoseTicketHasNoKey`. It used to require that the honest link takes the fan's keyless ticket, which cannot hold beside refusing the thief's copy of it. It now requires that both are refused.

@@ -42,7 +42,7 @@ So a player that has moved its playlist either trusts that link with the ticket,
 
 ## Tests
 
-`TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`. `TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof` shows the mended part.
+`TestWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`. `TestVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof` shows the mended part.
 The night `Handovers` asks other links for a part that one has sent. It now does so with the player's own ticket, since they would refuse the address for its proof alone.
 
 ## Review
@@ -75,4 +75,4 @@ What is left is in the threat model. A thief is a guest at its two neighbours un
 And the first link still sees the key if the player's address has it, as does any link to which `playbin3` sends its `Referer`. `kestrel ticket --for` closes that, at the price of steering's spares while the link is well.
 The console does not find a guest under its ticket's `sub`.
 
-Tests: `TestBugALinkThatHasNoKeyCanSendOnOnlyAGuest`, `TestBugALinkThatWasShownNoKeyPassesOnOnlyAVoucher`, `TestALinkTakesOnlyItsNeighboursGuests`.
+Tests: `TestALinkThatHasNoKeyCanSendOnOnlyAGuest`, `TestALinkThatWasShownNoKeyPassesOnOnlyAVoucher`, `TestALinkTakesOnlyItsNeighboursGuests`.

@@ -8,4 +8,4 @@ Left over from a test of the report, and shown with the edge's and the controlle
 
 **Cost.** Such a fan is in the report 2 s later, and is missing if the edge dies meanwhile and the player goes nowhere else. If no controller gets the first tally, the start is still dated back.
 
-**Test.** `TestBugAPlayerThatComesJustAfterANewEventIsNotInTheLastReport`
+**Test.** `TestAPlayerThatComesJustAfterANewEventIsNotInTheLastReport`

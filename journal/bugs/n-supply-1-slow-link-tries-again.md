@@ -23,7 +23,7 @@ A slow link stays out for some seconds longer. It still tries again with all its
 
 ## Tests
 
-`TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow` has real processes. In virtual time: `TestBugALinkStaysSlowWhileItsNewsIsLate`.
+`TestFansPlayOnBesideALinkWhoseBackhaulIsSlow` has real processes. In virtual time: `TestALinkStaysSlowWhileItsNewsIsLate`.
 
 ## Attacked
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`TestBugFansWhoWaitStallNobodyAndAllRecover` holds on its own network. With 0.006 cores for each link it failed on 7 of the networks 1 to 120. On six, 53 to 55 of the 60 fans waited, where it allows 52.
+`TestFansWhoWaitStallNobodyAndAllRecover` holds on its own network. With 0.006 cores for each link it failed on 7 of the networks 1 to 120. On six, 53 to 55 of the 60 fans waited, where it allows 52.
 On one the epoch changed. On none did a fan stall after the hall had settled. With 0.008 cores it held on all of the networks 1 to 40. After later changes to phone and meter, the first from 41 on to fail was 103.
 
 ## Cause
@@ -44,7 +44,7 @@ A phone takes its path to such a link for down until the next status or piece. I
 
 ## Tests
 
-`TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom`. `TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` plays 160 networks, and
+`TestALinkWithVeryLongTicksWritesToIdlePathsSeldom`. `TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` plays 160 networks, and
 stays marked for what is left, since any change of a message draws them anew.
 
 ## Attacked

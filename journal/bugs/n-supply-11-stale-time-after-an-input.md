@@ -26,7 +26,7 @@ One more reading of the clock for each input.
 
 ## Tests
 
-`TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt`, in virtual time.
+`TestAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt`, in virtual time.
 
 ## Attacked
 

@@ -23,13 +23,13 @@ At 30 ms late some take 5.014 s, as may the first, on which this fix has no bear
 ## Cost
 
 In the simulation, 60 fans on two links with 0.012 to 0.05 cores had the same rungs and stalls before and after, in 40 evenings of two minutes on four networks. Half of those had four squeezes each.
-The squeeze of `TestBugFansWhoWaitStallNobodyAndAllRecover` held on 20 more networks. A link on a shared core that only just carries full service, and is tipped over now and then, now tries again after 1 s each time.
+The squeeze of `TestFansWhoWaitStallNobodyAndAllRecover` held on 20 more networks. A link on a shared core that only just carries full service, and is tipped over now and then, now tries again after 1 s each time.
 That was not measured on real shared cores, which the simulation does not model.
 
 ## Tests
 
-`TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads` fails without the fix. `TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb` checks that a link on a full core tries as seldom as before.
-`TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce` and `TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPhonesClimb` are marked as expected to fail.
+`TestALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads` fails without the fix. `TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb` checks that a link on a full core tries as seldom as before.
+`TestALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce` and `TestALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPhonesClimb` are marked as expected to fail.
 
 ## Attacked
 

@@ -41,7 +41,7 @@ A fan whose links hear no origin for 1.5 s takes the lowest rung from then on, a
 
 ## Tests
 
-`TestBugAPhoneWaitsOutALossOfTheOriginsAtTheLowestRung` and `TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp`, both in virtual time.
+`TestAPhoneWaitsOutALossOfTheOriginsAtTheLowestRung` and `TestALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp`, both in virtual time.
 
 ## Attacked
 

@@ -28,4 +28,4 @@ None.
 
 ## Tests
 
-`TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime` is marked as expected to fail.
+`TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime` is marked as expected to fail.

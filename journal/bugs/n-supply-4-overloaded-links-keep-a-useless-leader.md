@@ -24,4 +24,4 @@ Severe overload costs more epochs: 11 in 110 simulated squeezes, against 3 befor
 
 ## Tests
 
-`TestBugAnOverloadedLinkThatIsCutFromTheLeaderSaysSo` and `TestBugADeadLeaderIsReplacedThoughTheLinksStutter`.
+`TestAnOverloadedLinkThatIsCutFromTheLeaderSaysSo` and `TestADeadLeaderIsReplacedThoughTheLinksStutter`.

@@ -32,7 +32,7 @@ None was seen. Drills of 750 seats on 0.48 and on 0.7 cores, one each before and
 
 ## Tests
 
-`TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload` and `TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds`.
+`TestALinkThatIsUsuallyBusyRecoversFromAnOverload` and `TestALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds`.
 
 ## Attacked
 

@@ -18,4 +18,4 @@ None.
 
 ## Tests
 
-`TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate`.
+`TestAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate`.

@@ -22,8 +22,8 @@ The link takes its lock once more for each controller in each slot. Nothing chan
 
 ## Tests
 
-`TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire`. Its link now sends its batches when they are due and reads the answers, and has 1.75 s where it had 2. Without answers
-its inputs were those of `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader`, which asks for silence. `TestAnAnswerDoesNotMakeALinkThatWasStoppedBlameTheLeader` holds the other side.
+`TestACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire`. Its link now sends its batches when they are due and reads the answers, and has 1.75 s where it had 2. Without answers
+its inputs were those of `TestALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader`, which asks for silence. `TestAnAnswerDoesNotMakeALinkThatWasStoppedBlameTheLeader` holds the other side.
 
 ## Attacked
 

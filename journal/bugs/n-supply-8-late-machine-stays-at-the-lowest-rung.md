@@ -23,7 +23,7 @@ In the simulation, 60 fans on two links with 0.012 to 0.05 cores had the same ru
 
 ## Tests
 
-`TestBugALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload`, and `TestALinkWhoseLatenessIsNotItsMachinesTriesAgainEverLessOften`.
+`TestALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload`, and `TestALinkWhoseLatenessIsNotItsMachinesTriesAgainEverLessOften`.
 
 ## Attacked
 

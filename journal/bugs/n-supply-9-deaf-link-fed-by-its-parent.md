@@ -19,7 +19,7 @@ A fan who taps while no origin is heard, and whose rung will not come, turns to 
 
 ## Tests
 
-`TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings`.
+`TestALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings`.
 
 ## Attacked
 

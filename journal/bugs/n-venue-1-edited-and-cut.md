@@ -22,7 +22,7 @@ Nodes still read their own files of v0.3.0.
 
 ## Tests
 
-`TestBugInitRefusesAFileThatWasEditedAndCutShort`, `TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded`, `TestBugInitRefusesTheFirstPartOfItsLastFile` and `TestBugNoPartOfTheSamplePassesForWhole`.
+`TestInitRefusesAFileThatWasEditedAndCutShort`, `TestNoPartOfAnUnmarkedFileLosesWhatAnEditAdded`, `TestInitRefusesTheFirstPartOfItsLastFile` and `TestNoPartOfTheSamplePassesForWhole`.
 
 ## Attacked
 

@@ -20,4 +20,4 @@ A whole file of v0.3.0 for an outside etcd with TLS and no client certificate is
 
 ## Tests
 
-`TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates` and `TestWholeOlderFilesWithAnOutsideEtcdLoad`.
+`TestNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates` and `TestWholeOlderFilesWithAnOutsideEtcdLoad`.

@@ -14,7 +14,7 @@ A line of `---` or `...` ends a YAML document, and only the first was read.
 
 ## Tests
 
-`TestBugNoLineOfAnOperatorsFileGoesUnread`.
+`TestNoLineOfAnOperatorsFileGoesUnread`.
 
 ## Review
 

@@ -8,4 +8,4 @@
 
 **Cost.** A drain that two others follow before it is answered gets 503, and not 204. So does one that an earlier release follows. A revocation is tried again.
 
-**Test.** `TestBugAWriteThatTheStoreHasPassedOverIsNotConfirmed`
+**Test.** `TestAWriteThatTheStoreHasPassedOverIsNotConfirmed`

@@ -21,10 +21,10 @@ A request with a chunked body is the last on its connection. A request with over
 
 ## Tests
 
-`TestBugStrangersCannotFillALinksMemory`, `TestBugNoRequestOfManyFieldsReachesAHandler`, `TestBugAParentsAnswerHasABoundedHeader`, `TestStrangersWithinEveryBoundLeaveALinkItsMemory`.
+`TestStrangersCannotFillALinksMemory`, `TestNoRequestOfManyFieldsReachesAHandler`, `TestAParentsAnswerHasABoundedHeader`, `TestStrangersWithinEveryBoundLeaveALinkItsMemory`.
 
 ## Attacked
 
 An independent review found that the fix refused honest browsers. The commas and ampersands inside cookies' values counted, so a fan whose browser had many cookies from the venue's web site could not load the page.
-Nothing parses those values, so only a cookie line's semicolons count now (`TestBugABrowserWithManyCookiesGetsIn`). `FuzzServe` compares the server with a bare one, on pipelined requests, bodies and upgrades that
+Nothing parses those values, so only a cookie line's semicolons count now (`TestABrowserWithManyCookiesGetsIn`). `FuzzServe` compares the server with a bare one, on pipelined requests, bodies and upgrades that
 come in pieces of any size.

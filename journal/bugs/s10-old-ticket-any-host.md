@@ -19,7 +19,7 @@ Tickets must outlast the event. A player that reaches the gateway by another nam
 
 ## Tests
 
-`TestBugAPathEndsSoonAfterItsTicket`, `TestBugAPassEndsWithItsTicketOrItsKey`, `TestBugTheGatewayDoesNotAnswerAnotherSitesPage`.
+`TestAPathEndsSoonAfterItsTicket`, `TestAPassEndsWithItsTicketOrItsKey`, `TestTheGatewayDoesNotAnswerAnotherSitesPage`.
 
 ## Attacked
 

@@ -40,4 +40,4 @@ A machine now plays a smaller hall than it was asked to before.
 
 ## Tests
 
-`TestBugHostilePhonesAreJudgedInAHallThatFits`, and `make hostile` itself.
+`TestHostilePhonesAreJudgedInAHallThatFits`, and `make hostile` itself.

@@ -20,7 +20,7 @@ A fan at a quarter speed can make a link fetch one segment of its rung every 2 s
 
 ## Tests
 
-`TestBugAClaimOfSlowMotionEarnsNoMoreFetchesOrBurst`.
+`TestAClaimOfSlowMotionEarnsNoMoreFetchesOrBurst`.
 
 ## Attacked
 

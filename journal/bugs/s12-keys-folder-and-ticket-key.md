@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`TestBugTheKeysFolderIsIgnored`, `TestBugNoTicketIsSignedThatLinksWouldRefuse`.
+`TestTheKeysFolderIsIgnored`, `TestNoTicketIsSignedThatLinksWouldRefuse`.
 
 ## Attacked
 

@@ -19,7 +19,7 @@ A venue that had put in a shorter password of its own must replace it.
 
 ## Tests
 
-`TestBugAnEmptyKeyFileLetsNobodyIn`, `TestBugNoKeyFileThatIsCutShortLoads`, `TestBugTheOldCameraKeyOpensNothingAfterAReload`.
+`TestAnEmptyKeyFileLetsNobodyIn`, `TestNoKeyFileThatIsCutShortLoads`, `TestTheOldCameraKeyOpensNothingAfterAReload`.
 
 ## Attacked
 

@@ -18,7 +18,7 @@ An honest viewer at the lowest rung is charged 1 to 2% more, out of a headroom o
 
 ## Tests
 
-`TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire`.
+`TestPartsWithNoBytesEarnATicketNoMoreOfTheWire`.
 
 ## Attacked
 

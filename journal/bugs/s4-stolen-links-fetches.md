@@ -26,5 +26,5 @@ A link that it does refuse now counts as an orphan at the origins.
 
 ## Tests
 
-`TestBugAStolenLinksFetchesHoldUpNobodyElse`, `TestBugAStolenLinkCannotStallFansWhoDoNotReachIt`, `TestBugALinkFetchesNothingForALinkThatIsNotBelowIt`, `TestBugALinkBelowCanHaveOnlySoMuchFetched`,
-`TestBugAParentCannotMakeALinkHoldMoreThanItCounts` and `TestBugAStolenLinkCannotFillAnotherNodesMemory`.
+`TestAStolenLinksFetchesHoldUpNobodyElse`, `TestAStolenLinkCannotStallFansWhoDoNotReachIt`, `TestALinkFetchesNothingForALinkThatIsNotBelowIt`, `TestALinkBelowCanHaveOnlySoMuchFetched`,
+`TestAParentCannotMakeALinkHoldMoreThanItCounts` and `TestAStolenLinkCannotFillAnotherNodesMemory`.

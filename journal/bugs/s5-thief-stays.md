@@ -21,8 +21,8 @@ A venue with one wildcard certificate needs two, and a domain for its links, bef
 
 ## Tests
 
-`TestBugARevokedLinkIsSentNoMoreVideo`, `TestBugAStolenControllerCannotOperateOnceTheRootsAreReplaced`, `TestBugALinksKeysCannotPoseAsTheConsole`, `TestBugLinksAndConsolesShareNoCertificate`,
-`TestBugANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted`. `TestBugTheGuidesStepsLeaveAThiefNothing` follows the guide on real processes while fans play, and tries 22 things before and after.
+`TestARevokedLinkIsSentNoMoreVideo`, `TestAStolenControllerCannotOperateOnceTheRootsAreReplaced`, `TestALinksKeysCannotPoseAsTheConsole`, `TestLinksAndConsolesShareNoCertificate`,
+`TestANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted`. `TestTheGuidesStepsLeaveAThiefNothing` follows the guide on real processes while fans play, and tries 22 things before and after.
 
 ## Attacked
 

@@ -37,7 +37,7 @@ A seek to a point that is not yet filmed waits for every working link's answer, 
 
 ## Tests
 
-`TestBugALinkThatOwesNothingCannotLeadAViewingAway`, `TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay`, `TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying` and `TestBugAFalseCameraIsLeftOnceATrueOneIsOnTheAir`.
+`TestALinkThatOwesNothingCannotLeadAViewingAway`, `TestALinkThatNamesFalseTakesCannotStopATapOnAReplay`, `TestTheRandomLiesThatStopThePhoneLeaveItPlaying` and `TestAFalseCameraIsLeftOnceATrueOneIsOnTheAir`.
 `TestRandomLiesLeaveThePhonePlaying` plays each seed a second time with the liar 4 to 12 ms away, beside honest links at 8 ms, and excuses no liar. It holds on 3,000 seeds (`-liars 3000`).
 
 ## Attacked

@@ -20,7 +20,7 @@ A replay that the origins have lost, as an unconfirmed one after a power cut, ha
 
 ## Tests
 
-`TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink`, `TestBugOldStatementsOfTheRightTakeHoldNobodyInThePast`, `TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt`, `TestBugOneLinkCannotEndAViewingForGood`.
+`TestOldFootageIsNotShownAsLiveBesideAnHonestLink`, `TestOldStatementsOfTheRightTakeHoldNobodyInThePast`, `TestAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt`, `TestOneLinkCannotEndAViewingForGood`.
 `TestOldFootageIsNotShownWhileTheCameraIsOnTheAir` again wants the new take within 5 s. Every trial of a lie again allows two takes at most, a last segment within two of the newest, and one old segment, where it once allowed three.
 
 ## Attacked

@@ -19,7 +19,7 @@ A forged header of a part that is not wanted is dropped without blame.
 
 ## Tests
 
-`TestBugNoFloodMakesAPhoneCheckManySignatures` counts the checks. `TestBugOneFrameOfBadSignaturesDoesNotHoldUpThePage` and `TestBugAFloodOfBadSignaturesFromOneLinkDoesNotHoldUpAViewer` time them.
+`TestNoFloodMakesAPhoneCheckManySignatures` counts the checks. `TestOneFrameOfBadSignaturesDoesNotHoldUpThePage` and `TestAFloodOfBadSignaturesFromOneLinkDoesNotHoldUpAViewer` time them.
 
 ## Attacked
 

@@ -20,7 +20,7 @@ None that we could see. A stranger who dials hundreds of times within another ca
 
 ## Tests
 
-`TestBugAStrangerCannotLockOperatorsOut`, `TestBugAStrangerCannotKeepACameraOffTheAir`, `TestBugAStrangerCannotFillANodesMemoryByItsOpsPort`, `TestBugAStrangersWordSetsNoMemoryAside`, `TestBugAStolenLinkCannotFillAnotherNodesMemory`, and those of `internal/inbound`.
+`TestAStrangerCannotLockOperatorsOut`, `TestAStrangerCannotKeepACameraOffTheAir`, `TestAStrangerCannotFillANodesMemoryByItsOpsPort`, `TestAStrangersWordSetsNoMemoryAside`, `TestAStolenLinkCannotFillAnotherNodesMemory`, and those of `internal/inbound`.
 
 ## Attacked
 

@@ -40,7 +40,7 @@ func originsOnly(t *testing.T, edits ...func(*venue.Venue)) *arena {
 }
 
 // journal/promise-list.md: a malformed segment is refused with 422, "and the feed goes on". Every parser is bounded.
-func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
+func TestAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 	words := func(words ...uint32) (b []byte) {
 		for _, word := range words {
 			b = binary.BigEndian.AppendUint32(b, word)
@@ -78,7 +78,7 @@ func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 }
 
 // docs/video-in.md: the command names the origins that have it there, and warns of any other, and a full disk stops nothing.
-func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
+func TestACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
 	a := originsOnly(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
 	a.film("main")
 	rig.Must(t, unix.Prlimit(a.Pid("o0"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: unix.RLIM_INFINITY}, nil)) // no write to a file succeeds
@@ -99,7 +99,7 @@ func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testin
 
 // docs/install.md: an origin takes "window_mb and 1 GB". Its disk hangs, and three plays are cut from ten cameras. Those
 // film as fast as the origin takes it, so that the test need not wait for the window to move on.
-func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
+func TestAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 	const cameras = 10
 	a := originsOnly(t, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
 	// A pipe that nobody reads takes the place of the first file of video.
@@ -148,7 +148,7 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 }
 
 // docs/api.md: an upload leaves the fans' list if it is unfinished and gains no segment for 30 s. No camera is on air.
-func TestBugAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges(t *testing.T) {
+func TestAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges(t *testing.T) {
 	a := newArena(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
 	a.Open()
 	feed := ingest.Feed{Name: "goal", Length: 2, Inits: [][]byte{cmaftest.Header()}}

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugTwoFirstStartsCanFillOneCache(t *testing.T) {
+func TestTwoFirstStartsCanFillOneCache(t *testing.T) {
 	c := clips{dir: t.TempDir(), ladder: plan.Ladder{100}, say: io.Discard}
 	var starts sync.WaitGroup
 	for range 2 {

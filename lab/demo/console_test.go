@@ -86,7 +86,7 @@ func (c console) signal(t *testing.T, node string, signal syscall.Signal) {
 }
 
 // In each step c0 stays away until the replay is made, so nothing here depends on its return within the origins' window.
-func TestBugAGoalOutlivesTheConsolesController(t *testing.T) {
+func TestAGoalOutlivesTheConsolesController(t *testing.T) {
 	c := openConsole(t)
 	c.run(t, step{"it is paused", func(t *testing.T) {
 		c.signal(t, "c0", syscall.SIGSTOP)
@@ -130,7 +130,7 @@ func TestBugAGoalOutlivesTheConsolesController(t *testing.T) {
 	}})
 }
 
-func TestBugAConsoleFollowsAnotherTabsSignIn(t *testing.T) {
+func TestAConsoleFollowsAnotherTabsSignIn(t *testing.T) {
 	c := openConsole(t)
 	c.do(t, "eval", `fetch("api/v1/session", { method: "DELETE" }).then(() => 0)`)
 	c.await(t, `document.querySelector("main").hidden`)
@@ -141,7 +141,7 @@ func TestBugAConsoleFollowsAnotherTabsSignIn(t *testing.T) {
 }
 
 // Chromium may never end a seek to the last pictures before a camera dropped. That depends on where it dropped, so the test plays the browser's part.
-func TestBugAMonitorOutlastsASeekThatNeverEnds(t *testing.T) {
+func TestAMonitorOutlastsASeekThatNeverEnds(t *testing.T) {
 	c := openConsole(t)
 	c.do(t, "eval", `window.stuck = document.querySelector(".monitor video"), stuck.pause(), window.stuckAt = stuck.currentTime,`+
 		`Object.defineProperty(stuck, "seeking", { value: true, configurable: true }), stuck.onseeking = () => delete stuck.seeking, 0`)
@@ -149,7 +149,7 @@ func TestBugAMonitorOutlastsASeekThatNeverEnds(t *testing.T) {
 }
 
 // The test plays the origins' part: their dates say that the camera was off for 20 s before its second segment.
-func TestBugAMonitorHasNoPictureOfAHole(t *testing.T) {
+func TestAMonitorHasNoPictureOfAHole(t *testing.T) {
 	c := openConsole(t)
 	c.do(t, "eval", `window.ask = fetch, fetch = async (url, request) => {
 		const response = await ask(url, request);
@@ -165,7 +165,7 @@ func TestBugAMonitorHasNoPictureOfAHole(t *testing.T) {
 	c.await(t, `monitors.innerText.trim() === "Main"`)
 }
 
-func TestBugTheDeskSaysWhatFansHave(t *testing.T) {
+func TestTheDeskSaysWhatFansHave(t *testing.T) {
 	c := openConsole(t)
 	var goal string
 	cutGoal := func(t *testing.T, words string) {
@@ -213,7 +213,7 @@ func TestBugTheDeskSaysWhatFansHave(t *testing.T) {
 	}})
 }
 
-func TestBugTheConsoleSaysWhatBecameOfADrain(t *testing.T) {
+func TestTheConsoleSaysWhatBecameOfADrain(t *testing.T) {
 	c := openConsole(t)
 	c.do(t, "tap", "[data-name=L1]")
 	press := func(t *testing.T, words string) {
@@ -250,7 +250,7 @@ func TestBugTheConsoleSaysWhatBecameOfADrain(t *testing.T) {
 	}})
 }
 
-func TestBugASignOutIsSeenThrough(t *testing.T) {
+func TestASignOutIsSeenThrough(t *testing.T) {
 	c := openConsole(t)
 	c.hall.air.walk(c.address(0))
 	c.do(t, "tap", "#sign-out")
@@ -265,7 +265,7 @@ func TestBugASignOutIsSeenThrough(t *testing.T) {
 	c.signIn(t)
 }
 
-func TestBugTheConsoleFitsATablet(t *testing.T) {
+func TestTheConsoleFitsATablet(t *testing.T) {
 	c := openConsole(t)
 	for _, size := range []string{"1024x768", "820x1180", "1180x820", "390x844"} {
 		c.do(t, "resize", size)
@@ -283,7 +283,7 @@ func TestBugTheConsoleFitsATablet(t *testing.T) {
 	}
 }
 
-func TestBugTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow(t *testing.T) {
+func TestTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow(t *testing.T) {
 	c := openConsole(t)
 	fan := c.hall.rig.OpenFan(viewer.Config{Ticket: c.hall.rig.Ticket(77), Paths: c.hall.rig.Paths(0), OnPart: func(*viewer.Part) {}})
 	c.run(t, step{"the report has a replay's new title", func(t *testing.T) {

@@ -32,7 +32,7 @@ func (d *faultyDesk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = answer.Body.WriteTo(w) // it fails only if the browser has gone
 }
 
-func TestBugEachPressOfCutMakesOneReplay(t *testing.T) {
+func TestEachPressOfCutMakesOneReplay(t *testing.T) {
 	d := &faultyDesk{hall: openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 30_000})}
 	console, mux := *d.hall, http.NewServeMux()
 	mux.Handle("/", d.hall.Console())

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugThePageSaysThatADoubtedAngleMayBeOutOfStep(t *testing.T) {
+func TestThePageSaysThatADoubtedAngleMayBeOutOfStep(t *testing.T) {
 	const said = `news.textContent.includes("out of step")`
 	e := phonesOpen(t)
 	change := func() {

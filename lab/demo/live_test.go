@@ -19,7 +19,7 @@ func (b *browser) picture(t *testing.T, name string) {
 }
 
 // Two cameras film one clock, so how far behind the screen is can be read from its pixels.
-func TestBugThePageSaysWhereInTimeItIs(t *testing.T) {
+func TestThePageSaysWhereInTimeItIs(t *testing.T) {
 	h := openFarHall(t)
 	h.filmOneClock(t, "east", "west")
 	f := fan{h, h.openBrowser(t)}
@@ -36,7 +36,7 @@ func TestBugThePageSaysWhereInTimeItIs(t *testing.T) {
 	})
 }
 
-func TestBugThePageSaysThatALiveChangeHasGoneBack(t *testing.T) {
+func TestThePageSaysThatALiveChangeHasGoneBack(t *testing.T) {
 	h := openFarHall(t)
 	h.startFilming(t, "east", 0)
 	h.startFilming(t, "west", 10_000)
@@ -51,7 +51,7 @@ func TestBugThePageSaysThatALiveChangeHasGoneBack(t *testing.T) {
 	t.Log(eval[string](t, f.browser, "news.textContent"))
 }
 
-func TestBugThePageSaysThatAnAngleLacksTheInstant(t *testing.T) {
+func TestThePageSaysThatAnAngleLacksTheInstant(t *testing.T) {
 	h := openFarHall(t)
 	h.filmOneClock(t, "east")
 	f := fan{h, h.openBrowser(t)}

@@ -117,7 +117,7 @@ func (e *phonesEvening) wantPicture(t *testing.T, within time.Duration) {
 }
 
 // The fan has paused a camera, and scrubs while the origins are back and the encoder is not.
-func TestBugThePageFindsACameraThatReturnsAfterTheOriginsRestart(t *testing.T) {
+func TestThePageFindsACameraThatReturnsAfterTheOriginsRestart(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.do(t, "tap", "#pause")
@@ -165,7 +165,7 @@ func phonesFalseCamera(w http.ResponseWriter, r *http.Request) (answered bool) {
 }
 
 // The fan opens the page, from an honest link, before the cameras are on the air.
-func TestBugAFalseCameraIsLeftOnceATrueOneIsOnTheAir(t *testing.T) {
+func TestAFalseCameraIsLeftOnceATrueOneIsOnTheAir(t *testing.T) {
 	e := phonesOpen(t)
 	e.mu.Lock()
 	e.before = phonesFalseCamera

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugTheOperatorsCommandsWorkOutsideTheHallsNetwork(t *testing.T) {
+func TestTheOperatorsCommandsWorkOutsideTheHallsNetwork(t *testing.T) {
 	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Dir: t.TempDir(), Programs: t.TempDir(), Loopback: !emulate.Allowed()}
 	config.Cameras = []demo.Camera{{Name: "main"}}
 	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)

@@ -16,7 +16,7 @@ import (
 )
 
 // An angle can be withdrawn alone. Its lead is then still listed.
-func TestBugThePageLeavesAnAngleThatHasBeenWithdrawn(t *testing.T) {
+func TestThePageLeavesAnAngleThatHasBeenWithdrawn(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.cutGoal(t, "goal", 10)
@@ -31,7 +31,7 @@ func TestBugThePageLeavesAnAngleThatHasBeenWithdrawn(t *testing.T) {
 }
 
 // A page that was opened in a tab behind is hidden from its start, and so hears of no change.
-func TestBugAPageThatStartsHiddenGivesItsShareBack(t *testing.T) {
+func TestAPageThatStartsHiddenGivesItsShareBack(t *testing.T) {
 	e := phonesOpen(t)
 	e.mu.Lock()
 	e.prelude = `Object.defineProperties(document, { hidden: { get: () => true }, visibilityState: { get: () => "hidden" } })`
@@ -47,7 +47,7 @@ func TestBugAPageThatStartsHiddenGivesItsShareBack(t *testing.T) {
 }
 
 // A hidden page rests, and goes on when it is seen. If its button still said "Play" then, a tap on that would pause it.
-func TestBugThePauseButtonIsRightAsSoonAsThePageIsSeenAgain(t *testing.T) {
+func TestThePauseButtonIsRightAsSoonAsThePageIsSeenAgain(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.do(t, "eval", `window.away = true, Object.defineProperty(document, "hidden", { get: () => away }), 0`)
@@ -59,7 +59,7 @@ func TestBugThePauseButtonIsRightAsSoonAsThePageIsSeenAgain(t *testing.T) {
 
 // One link is slow to answer over HTTP, so each init segment comes from the next link, 250 ms late. A change of angle often
 // has one segment at a lower rung between two at the granted one, whose init segment the page has.
-func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
+func TestALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.mu.Lock()
@@ -88,7 +88,7 @@ func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
 }
 
 // Chromium pauses an element that has failed, as when its decoder is taken from it. Here one append is spoiled instead.
-func TestBugThePagePlaysOnAfterTheDecoderFails(t *testing.T) {
+func TestThePagePlaysOnAfterTheDecoderFails(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.do(t, "eval", `void (({ appendBuffer }) => (SourceBuffer.prototype.appendBuffer = function (bytes) {
@@ -99,7 +99,7 @@ func TestBugThePagePlaysOnAfterTheDecoderFails(t *testing.T) {
 	e.wantPicture(t, 10*time.Second)
 }
 
-func TestBugThePageFitsAPhoneThatIsTurned(t *testing.T) {
+func TestThePageFitsAPhoneThatIsTurned(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.cutGoal(t, "goal", 4)
@@ -113,7 +113,7 @@ func TestBugThePageFitsAPhoneThatIsTurned(t *testing.T) {
 }
 
 // Origins take a segment that begins up to 0.1 s early, as other encoders' may.
-func TestBugASeekToAnEarlyKeyFrameLosesNoPicture(t *testing.T) {
+func TestASeekToAnEarlyKeyFrameLosesNoPicture(t *testing.T) {
 	e, dir := phonesOpen(t), t.TempDir()
 	run(t, "ffmpeg -v error -f lavfi -i testsrc2=size=256x144:rate=30 -t 10 -b:v 120k -c:v libx264 -bf 0 -g 999 -sc_threshold 0 "+
 		"-force_key_frames expr:gte(t,n_forced*2-0.067) -f hls -hls_time 1 -hls_list_size 0 -hls_segment_type fmp4 %s/s.m3u8", dir)

@@ -164,7 +164,7 @@ func needPlayers(t *testing.T, patterns ...string) {
 }
 
 // With no controller the link leads a player from the top rung to the lowest, whose picture is smaller.
-func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
+func TestVLCPlaysOnAtAChangeOfRung(t *testing.T) {
 	if exec.Command("sh", "-c", "command -v vlc && command -v Xvfb").Run() != nil { // where they are installed, `make test` runs this too
 		needPlayers(t, "vlc")
 	}
@@ -182,13 +182,13 @@ func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
 }
 
 // The page has been catching up with the camera, at another rate, when its links go for longer than its buffer lasts.
-func TestBugWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
+func TestWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
 	needPlayers(t, miniBrowser)
 	underrunWebKitGTK(t, 0)
 }
 
 // It once took 12 s over the seek that follows the underrun.
-func TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
+func TestWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
 	needPlayers(t, miniBrowser)
 	if knownbug.MayFail(t, "N-players-5", "it started after") {
 		return
@@ -197,7 +197,7 @@ func TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
 }
 
 // The page once stopped for good just after its first picture, before anything had happened to its links.
-func TestBugWebKitGTKPlaysOnAfterItsFirstPicture(t *testing.T) {
+func TestWebKitGTKPlaysOnAfterItsFirstPicture(t *testing.T) {
 	needPlayers(t, miniBrowser)
 	if knownbug.MayFail(t, "N-players-9", "it started after") {
 		return
@@ -230,7 +230,7 @@ func underrunWebKitGTK(t *testing.T, busy int) {
 }
 
 // Shaka follows no steering to a link that the top playlist does not list. Its link is drained, and later switched off.
-func TestBugShakaLeavesADrainedLink(t *testing.T) {
+func TestShakaLeavesADrainedLink(t *testing.T) {
 	needPlayers(t, "chromium", "testdata/players/node_modules/shaka-player")
 	seen := playAlone(t, "Shaka", "ladder.m3u8", func(h *hall) {
 		h.drain(t, "L0")

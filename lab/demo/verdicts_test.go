@@ -52,7 +52,7 @@ func openScreens(t *testing.T) *screens {
 	return s
 }
 
-func TestBugBothPagesTellTheTruthInAFault(t *testing.T) {
+func TestBothPagesTellTheTruthInAFault(t *testing.T) {
 	s := openScreens(t)
 	s.tell(t, []step{
 		{"fans open on the venue file's first camera", s.opensInOrder},

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugThePageLeavesAWithdrawnReplayAndSaysSo(t *testing.T) {
+func TestThePageLeavesAWithdrawnReplayAndSaysSo(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	open := func(t *testing.T, name string) {
@@ -39,7 +39,7 @@ func TestBugThePageLeavesAWithdrawnReplayAndSaysSo(t *testing.T) {
 	}}})
 }
 
-func TestBugARevokedFanIsToldSo(t *testing.T) {
+func TestARevokedFanIsToldSo(t *testing.T) {
 	e := phonesOpen(t)
 	e.do(t, "goto", "https://"+e.public(0)+"/#ticket="+e.rig.Ticket(77))
 	e.awaitPlay(t, 1)
@@ -47,7 +47,7 @@ func TestBugARevokedFanIsToldSo(t *testing.T) {
 	e.await(t, `notice.innerText.includes("The venue has revoked it")`)
 }
 
-func TestBugAReplaysTitleShowsOnASmallScreen(t *testing.T) {
+func TestAReplaysTitleShowsOnASmallScreen(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.cutGoal(t, "goal", 4)
@@ -58,7 +58,7 @@ func TestBugAReplaysTitleShowsOnASmallScreen(t *testing.T) {
 	}
 }
 
-func TestBugAStoppedCameraCanBeRewoundAfterATapOnLive(t *testing.T) {
+func TestAStoppedCameraCanBeRewoundAfterATapOnLive(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.awaitPlay(t, 20)
@@ -73,7 +73,7 @@ func TestBugAStoppedCameraCanBeRewoundAfterATapOnLive(t *testing.T) {
 	}
 }
 
-func TestBugTheLibraryFollowsAPauseOfItsElement(t *testing.T) {
+func TestTheLibraryFollowsAPauseOfItsElement(t *testing.T) {
 	e := phonesOpen(t)
 	e.cutGoal(t, "goal", 10)
 	e.do(t, "goto", "https://"+e.public(0)+"/") // with no ticket, the page leaves its element alone
@@ -94,7 +94,7 @@ func TestBugTheLibraryFollowsAPauseOfItsElement(t *testing.T) {
 	}
 }
 
-func TestBugAFanCanRewindPastAnEncodersRestart(t *testing.T) {
+func TestAFanCanRewindPastAnEncodersRestart(t *testing.T) {
 	e := phonesOpen(t)
 	e.enter(t)
 	e.stop()

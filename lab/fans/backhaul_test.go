@@ -35,7 +35,7 @@ func fansStalled(phones []*fansPhone, from, to float64) (most float64, over1s in
 }
 
 // Promise 5. Every fan has a link that is well, and the three such links carry twice the lowest rung for everyone.
-func TestBugFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
+func TestFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
 	h := fansOpen(t, fansSetup{})
 	h.film("main")
 	h.until(4)
@@ -52,7 +52,7 @@ func TestBugFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
 }
 
 // Promise 5. The origins' wires carry three times what the venue needs, and each fan's links are well and half idle.
-func TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds(t *testing.T) {
+func TestFansRecoverAfterTheOriginsStoodStillForTwoSeconds(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 8, linkKbps: 24_000, ladder: plan.Ladder{800, 1400, 2400, 4000}})
 	cameras := []string{"a", "b", "c"}
 	for _, name := range cameras {
@@ -123,7 +123,7 @@ func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
 
 // Promise 5. No fan reaches the slow link, and their own links and both origins are well and idle. They are at the lowest rung:
 // above it a live viewing gives up the rest of each slow segment instead.
-func TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
+func TestALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
 	h := fansOpen(t, fansSetup{ladder: plan.Ladder{800}})
 	for _, child := range []string{"L1", "L2", "L3"} {
 		fansSlowDown(h, child, "L0", 700*time.Millisecond)
@@ -143,7 +143,7 @@ func TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
 }
 
 // Promise 5. L0's backhaul carries a third of what it would fetch, from origins and links together.
-func TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
+func TestFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
 	h := fansOpen(t, fansSetup{})
 	for _, name := range []string{"a", "b", "c"} {
 		h.film(name)
@@ -162,7 +162,7 @@ func TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
 }
 
 // A stock player has one link, and must play again as soon as that link's backhaul is well, however often it has failed.
-func TestBugAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
+func TestAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 3})
 	h.film("main")
 	h.until(5)
@@ -180,7 +180,7 @@ func TestBugAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
 }
 
 // journal/promise-list.md: after the loss of all origins, "replays that are in the caches play on". Both links have all of this one, at the lowest rung.
-func TestBugAReplayThatIsInTheCachesPlaysWithNoOrigin(t *testing.T) {
+func TestAReplayThatIsInTheCachesPlaysWithNoOrigin(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(13)

@@ -11,7 +11,7 @@ import (
 )
 
 // Each side of a partition gets a replay that the other has never heard of, and one side withdraws a third.
-func TestBugAPartitionHidesNoReplay(t *testing.T) {
+func TestAPartitionHidesNoReplay(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 8000})
 	h.filmGoal()
 	h.partition()
@@ -38,7 +38,7 @@ func TestBugAPartitionHidesNoReplay(t *testing.T) {
 	}
 }
 
-func TestBugAStockPlayerGetsAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
+func TestAStockPlayerGetsAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
 	if knownbug.Fails(t, "T9-9", "only at the edge on its side") {
 		return
 	}

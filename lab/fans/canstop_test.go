@@ -28,7 +28,7 @@ func (h *fansHall) awaitLeave(name string) {
 	})
 }
 
-func TestBugCanStopWantsTheOtherLinkToCarryTheFans(t *testing.T) {
+func TestCanStopWantsTheOtherLinkToCarryTheFans(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 3})
 	h.film("main")
 	h.until(3)
@@ -59,7 +59,7 @@ func TestBugCanStopWantsTheOtherLinkToCarryTheFans(t *testing.T) {
 	h.wantRefusal("L0", "renamed is out of service")
 }
 
-func TestBugCanStopWantsPhonesToReachTheOtherEdge(t *testing.T) {
+func TestCanStopWantsPhonesToReachTheOtherEdge(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 2})
 	h.film("main")
 	h.until(3)
@@ -75,7 +75,7 @@ func TestBugCanStopWantsPhonesToReachTheOtherEdge(t *testing.T) {
 	h.wantNoStall(fans, from)
 }
 
-func TestBugCanStopWantsTheOthersToHearWhatTheNodeHears(t *testing.T) {
+func TestCanStopWantsTheOthersToHearWhatTheNodeHears(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 2})
 	h.film("main")
 	h.until(3)
@@ -99,7 +99,7 @@ func TestBugCanStopWantsTheOthersToHearWhatTheNodeHears(t *testing.T) {
 }
 
 // c0 is the first that the commands ask.
-func TestBugAControllerThatDoesNotHearANodeDoesNotSpeakForIt(t *testing.T) {
+func TestAControllerThatDoesNotHearANodeDoesNotSpeakForIt(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 3})
 	h.film("main")
 	h.until(3)
@@ -121,7 +121,7 @@ func TestBugAControllerThatDoesNotHearANodeDoesNotSpeakForIt(t *testing.T) {
 	h.awaitLeave("L1")
 }
 
-func TestBugCanStopAsksAControllerThatHearsTheOrigin(t *testing.T) {
+func TestCanStopAsksAControllerThatHearsTheOrigin(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(6)
@@ -140,7 +140,7 @@ func TestBugCanStopAsksAControllerThatHearsTheOrigin(t *testing.T) {
 	h.wantRefusal("o1", "o1 has the only copy of 1")
 }
 
-func TestBugCanStopSparesNoOriginThatNobodyHears(t *testing.T) {
+func TestCanStopSparesNoOriginThatNobodyHears(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.awaitLeave("o1")
 	h.kill("o1")
@@ -151,7 +151,7 @@ func TestBugCanStopSparesNoOriginThatNobodyHears(t *testing.T) {
 	})
 }
 
-func TestBugCanStopSeesThatSomeFansReachNoOtherEdge(t *testing.T) {
+func TestCanStopSeesThatSomeFansReachNoOtherEdge(t *testing.T) {
 	if knownbug.MayFail(t, "N-desk-11", "can-stop e0 gives") {
 		return
 	}

@@ -130,7 +130,7 @@ func TestAVenueIsRestoredFromItsBackup(t *testing.T) {
 	}
 }
 
-func TestBugTheGatewayPlaysAReplayOfAnEarlierEventButDoesNotOfferIt(t *testing.T) {
+func TestTheGatewayPlaysAReplayOfAnEarlierEventButDoesNotOfferIt(t *testing.T) {
 	h := fansOpenDesk(t)
 	h.publish("goal")
 	h.wantOffered("L0", "goal")
@@ -144,7 +144,7 @@ func TestBugTheGatewayPlaysAReplayOfAnEarlierEventButDoesNotOfferIt(t *testing.T
 	}
 }
 
-func TestBugANewEventThatNoDiskTakesSaysThatItHasStartedAndKeepsItsReplays(t *testing.T) {
+func TestANewEventThatNoDiskTakesSaysThatItHasStartedAndKeepsItsReplays(t *testing.T) {
 	h := fansOpenDesk(t)
 	h.publish("goal")
 	h.publish("sponsor")

@@ -234,7 +234,7 @@ func TestAPageWithNoTicketGetsOneFromTheVenuesTicketing(t *testing.T) {
 	hall.awaitFrames("page", 60)
 }
 
-func TestBugAGatewayWhoseTicketIsRevokedTellsItsPlayer(t *testing.T) {
+func TestAGatewayWhoseTicketIsRevokedTellsItsPlayer(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1})
 	h.film("main")
 	h.until(3)

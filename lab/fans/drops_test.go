@@ -17,7 +17,7 @@ import (
 )
 
 // The camera hangs up early, midway and late in a segment. After each such segment the time stamps jump to the next one's.
-func TestBugStockPlayersPlayOnAfterEachDropOfTheCamera(t *testing.T) {
+func TestStockPlayersPlayOnAfterEachDropOfTheCamera(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 1, links: 1, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
 	_, port, err := net.SplitHostPort(freeport.Address(t))
 	rig.Must(t, err)
@@ -58,7 +58,7 @@ func TestBugStockPlayersPlayOnAfterEachDropOfTheCamera(t *testing.T) {
 	}
 }
 
-func TestBugAPartThatWasHintedAtAndNeverFilmedIsNotFound(t *testing.T) {
+func TestAPartThatWasHintedAtAndNeverFilmedIsNotFound(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1})
 	camera := h.film("main")
 	_, ticket, from := h.newFan()

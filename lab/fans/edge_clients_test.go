@@ -189,7 +189,7 @@ func TestStockPlayersPlayThroughAStoppedAndAKilledEdge(t *testing.T) {
 }
 
 // The limit is that of a killed edge.
-func TestBugAStockPlayerLeavesAnEdgeThatHangs(t *testing.T) {
+func TestAStockPlayerLeavesAnEdgeThatHangs(t *testing.T) {
 	if knownbug.Fails(t, "N-players-13", "it stood for") {
 		return
 	}
@@ -237,7 +237,7 @@ func TestAPlayerOfOneRungGetsItAtAnyEdge(t *testing.T) {
 	h.verdict()
 }
 
-func TestBugFfmpegGetsAReplayAtItsGrantedRung(t *testing.T) {
+func TestFfmpegGetsAReplayAtItsGrantedRung(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1, ladder: plan.Ladder{100, 180, 320}, realVideo: true})
 	h.filmPattern()
 	h.until(13)
@@ -261,7 +261,7 @@ func TestBugFfmpegGetsAReplayAtItsGrantedRung(t *testing.T) {
 }
 
 // The apps were given the address that the first edge had before its machine was replaced. Later ones reach it, so it keeps its links.
-func TestBugAppsLearnAnEdgesNewAddress(t *testing.T) {
+func TestAppsLearnAnEdgesNewAddress(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 2, linkKbps: 20_000})
 	h.film("main")
 	h.until(3)

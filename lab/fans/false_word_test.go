@@ -18,7 +18,7 @@ import (
 )
 
 // P13: controllers that wait say for what. These two run, and to empty their disks would lose a majority.
-func TestBugControllersWithFullDisksAreNotCalledAbsent(t *testing.T) {
+func TestControllersWithFullDisksAreNotCalledAbsent(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 2, dark: true})
 	h.smallDisk("c1", 400)
@@ -41,7 +41,7 @@ func TestBugControllersWithFullDisksAreNotCalledAbsent(t *testing.T) {
 }
 
 // P68: the status gives the true state of each node.
-func TestBugTheStatusTellsOfOriginsThatCanSaveNothing(t *testing.T) {
+func TestTheStatusTellsOfOriginsThatCanSaveNothing(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 1, dark: true})
 	h.smallDisk("o0", 8)
@@ -62,7 +62,7 @@ func TestBugTheStatusTellsOfOriginsThatCanSaveNothing(t *testing.T) {
 }
 
 // `kestrel replay` ends "now" by default. Here its camera has been dead for 45 s, and another has filmed the play.
-func TestBugACutOfADeadCameraIsNotConfirmedAsThePlay(t *testing.T) {
+func TestACutOfADeadCameraIsNotConfirmedAsThePlay(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 1})
 	main := h.film("main")
@@ -77,7 +77,7 @@ func TestBugACutOfADeadCameraIsNotConfirmedAsThePlay(t *testing.T) {
 }
 
 // A real camera has just come, and a cut waits for its date. Then the encoder dies for good, or restarts.
-func TestBugACutWhoseEncoderDiesKeepsNoProvisionalDate(t *testing.T) {
+func TestACutWhoseEncoderDiesKeepsNoProvisionalDate(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1, ladder: plan.Ladder{100, 180}, realVideo: true})
 	var right time.Duration // from the start of a push to its final date
 	for i, fault := range []string{"lives", "dies", "restarts", "lives", "dies", "restarts"} {

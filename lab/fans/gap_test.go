@@ -9,7 +9,7 @@ import (
 )
 
 // One origin is cut off for some seconds. As it returns, fans seek to what was filmed meanwhile, all of which the other has.
-func TestBugASeekIsNotMovedByAGapThatOnlyOneOriginHas(t *testing.T) {
+func TestASeekIsNotMovedByAGapThatOnlyOneOriginHas(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(4)

@@ -16,7 +16,7 @@ import (
 )
 
 // The gateway reaches its link through a proxy, at which two of every three requests for an init segment fail.
-func TestBugTheGatewayGivesAllOfAReplayThoughItsInitSegmentsFail(t *testing.T) {
+func TestTheGatewayGivesAllOfAReplayThoughItsInitSegmentsFail(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1})
 	h.film("main")
 	h.until(9)

@@ -47,7 +47,7 @@ func (h *fansHall) wantWhole(when, name string, parts []fansPlayed) {
 	}
 }
 
-func TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime(t *testing.T) {
+func TestTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(23)
@@ -62,7 +62,7 @@ func TestBugTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime(t *testing.T) {
 	h.verdict()
 }
 
-func TestBugTheGatewayServesNoWithdrawnReplay(t *testing.T) {
+func TestTheGatewayServesNoWithdrawnReplay(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)
@@ -80,7 +80,7 @@ func TestBugTheGatewayServesNoWithdrawnReplay(t *testing.T) {
 	}
 }
 
-func TestBugARestartedGatewaysNumbersGoOn(t *testing.T) {
+func TestARestartedGatewaysNumbersGoOn(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)
@@ -120,7 +120,7 @@ func TestFfmpegPlaysAReplayThroughTheGatewayWholeAndFromItsMiddle(t *testing.T) 
 	}
 }
 
-func TestBugAGatewayWhoseTicketIsRevokedRefusesAReplay(t *testing.T) {
+func TestAGatewayWhoseTicketIsRevokedRefusesAReplay(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1})
 	h.film("main")
 	h.until(5)

@@ -18,7 +18,7 @@ func openHalfCut(t *testing.T) *fansHall {
 	return h
 }
 
-func TestBugALinkThatMissesAnOriginDoesNotDenyThatOnesReplay(t *testing.T) {
+func TestALinkThatMissesAnOriginDoesNotDenyThatOnesReplay(t *testing.T) {
 	h := openHalfCut(t)
 	_, ticket, from := h.newFan()
 	if status, text, err := fansGet(h.ctx, h.web(from), h.url("L0")+"/hls/"+ticket+"/goal/index.m3u8"); err != nil || status == http.StatusNotFound {
@@ -26,7 +26,7 @@ func TestBugALinkThatMissesAnOriginDoesNotDenyThatOnesReplay(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatMissesAnOriginPlaysThatOnesReplay(t *testing.T) {
+func TestALinkThatMissesAnOriginPlaysThatOnesReplay(t *testing.T) {
 	if openHalfCut(t).fetchReplay("L0", "goal") == "" {
 		t.Error("it does not play, though a neighbour has it")
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 )
 
-func TestBugAnEdgeBeyondAPartitionAdmitsNoRevokedTicket(t *testing.T) {
+func TestAnEdgeBeyondAPartitionAdmitsNoRevokedTicket(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-5", "e0 still admits it") {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // One subject asks each edge for video with each kind of ticket that lacks its key.
-func TestBugOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart(t *testing.T) {
+func TestOneSubjectIsOneViewerOfASharedLinkWhereverItsPlayersStart(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1})
 	h.film("main")
 	web, newest := h.web(cluster.PhoneAddress(0, 55).AsSlice()), regexp.MustCompile(`(?s).*\n\.\./\.\./(main~\w+/0/\d+\.m4s)`)

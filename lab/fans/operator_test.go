@@ -122,7 +122,7 @@ func (h *fansHall) startOriginAlone(name string) {
 }
 
 // journal/origin-what-is-saved.md: "An origin that starts carries live video within a second, whatever its disk and its peers do."
-func TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs(t *testing.T) {
+func TestAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)

@@ -40,7 +40,7 @@ func (h *fansHall) wantPartitionOutlasted(fans []*fansPhone, unfed string) {
 }
 
 // Promise 5.
-func TestBugFansPlayOnWhenOnlyACutOffServerGetsTheCameras(t *testing.T) {
+func TestFansPlayOnWhenOnlyACutOffServerGetsTheCameras(t *testing.T) {
 	h, fans := openForPartition(t)
 	h.wantPartitionOutlasted(fans, "o1")
 	if granted := h.senders(h.now()-2, h.now()); len(granted) != h.links {
@@ -49,7 +49,7 @@ func TestBugFansPlayOnWhenOnlyACutOffServerGetsTheCameras(t *testing.T) {
 }
 
 // Promise 4.
-func TestBugWithNoControllerFansLeaveAServerThatIsCutOffWithItsOrigin(t *testing.T) {
+func TestWithNoControllerFansLeaveAServerThatIsCutOffWithItsOrigin(t *testing.T) {
 	h, fans := openForPartition(t)
 	h.kill(h.names('c')...)
 	h.wait(6)

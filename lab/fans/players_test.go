@@ -16,7 +16,7 @@ import (
 
 // Promise 4, which journal/players-stock.md gives to stock players too: with no controller "the link finishes the segment that the player
 // is in", and then sends the lowest rung.
-func TestBugAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
+func TestAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)
@@ -42,7 +42,7 @@ func TestBugAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
 }
 
 // docs/players.md: "Any HLS player" can watch through the gateway. A player waits for numbers that it has not passed.
-func TestBugAGatewaysPlayerGoesOnAfterAPause(t *testing.T) {
+func TestAGatewaysPlayerGoesOnAfterAPause(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)
@@ -59,7 +59,7 @@ func TestBugAGatewaysPlayerGoesOnAfterAPause(t *testing.T) {
 }
 
 // docs/video-in.md: a full name stands for one take for ever, and it is all that `kestrel replay` confirms while an origin is away.
-func TestBugTheGatewayPlaysAReplayByItsFullName(t *testing.T) {
+func TestTheGatewayPlaysAReplayByItsFullName(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)
@@ -77,7 +77,7 @@ func TestBugTheGatewayPlaysAReplayByItsFullName(t *testing.T) {
 }
 
 // journal/promise-list.md: under the short name a playlist "carries on when the encoder restarts".
-func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
+func TestAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
 	h.until(7)
@@ -95,7 +95,7 @@ func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
 }
 
 // journal/players-stock.md: across an encoder's restart ffmpeg "decodes on" if the take is switchable, as those of `kestrel camera` are.
-func TestBugFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
+func TestFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Fatal("this needs ffmpeg, which make deps installs")
 	}

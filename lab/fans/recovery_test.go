@@ -11,7 +11,7 @@ import (
 
 // docs/protocol.md: a live viewing that has fallen behind moves on, or catches up within about 20 s. These links are full, so no phone gets
 // more than its bitrate.
-func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
+func TestLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.wait(0.7)
@@ -32,7 +32,7 @@ func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
 }
 
 // Such fans start on the newest picture, so they have little in hand, however well they are served.
-func TestBugFansWhoWaitedForTheCameraClimbAgainAfterAnOutageOfTheControllers(t *testing.T) {
+func TestFansWhoWaitedForTheCameraClimbAgainAfterAnOutageOfTheControllers(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 2})
 	phones := h.seat(4, "main")

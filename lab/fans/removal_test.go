@@ -13,7 +13,7 @@ import (
 )
 
 // The manual removes a node from the venue file first, and stops it afterwards. Every phone of L0 dials e0 first.
-func TestBugARemovedEdgeSendsPhonesOnAndNoVideo(t *testing.T) {
+func TestARemovedEdgeSendsPhonesOnAndNoVideo(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 6000})
 	h.filmGoal()
 	for _, name := range []string{"c0", "c1", "c2", "e1", "e2"} {
@@ -53,7 +53,7 @@ func TestBugARemovedEdgeSendsPhonesOnAndNoVideo(t *testing.T) {
 }
 
 // Neither edge can tell whether e1 has been added or removed. Each has more stock players than the link carries.
-func TestBugEdgesWhoseVenueFilesDifferShareALinkWithNoControllers(t *testing.T) {
+func TestEdgesWhoseVenueFilesDifferShareALinkWithNoControllers(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 1, linkKbps: 2000})
 	h.filmGoal()
 	stale := h.venueOf("e0")

@@ -11,7 +11,7 @@ import (
 )
 
 // A revocation ends the ticket as its expiry would. A player quits at the first playlist that fails.
-func TestBugAnAppThatWalkedInPlaysOnWhenItsTicketEnds(t *testing.T) {
+func TestAnAppThatWalkedInPlaysOnWhenItsTicketEnds(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1, edit: openDoors})
 	h.film("main")
 	h.until(5)

@@ -98,7 +98,7 @@ func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
 	h.verdict()
 }
 
-func TestBugAPauseAcrossANewEventCountsNothingTwice(t *testing.T) {
+func TestAPauseAcrossANewEventCountsNothingTwice(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	standby := map[bool]string{false: "c2", true: "c1"}[h.leader() == "c2"]
 	h.signal(syscall.SIGSTOP, standby)

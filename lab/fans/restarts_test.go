@@ -19,7 +19,7 @@ func fansLastPart(p *fansPhone) (came float64, run int) {
 
 // journal/media-source.md: "When a camera's encoder restarts, the page, the library and the gateway go on with the new take by themselves."
 // docs/protocol.md: "A camera that is watched by its short name never ends."
-func TestBugALiveViewingOutlastsARestartOfOriginsAndEncoder(t *testing.T) {
+func TestALiveViewingOutlastsARestartOfOriginsAndEncoder(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
 	h.until(5)
@@ -58,7 +58,7 @@ func fansRewindAcross(t *testing.T, fault func(*fansHall)) (longest float64, who
 }
 
 // Promise 5. The links are idle and well, and the footage after the hole is at the origins.
-func TestBugARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
+func TestARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
 	for name, fault := range map[string]func(*fansHall){
 		"both origins restart": func(h *fansHall) {
 			h.kill("o0", "o1")
@@ -79,7 +79,7 @@ func TestBugARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
 }
 
 // journal/promise-list.md: an encoder's restart "stalls that feed's fans for up to about 3 s".
-func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) {
+func TestAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
 	h.until(5)
@@ -99,7 +99,7 @@ func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) 
 
 // journal/seeking.md: a live viewing that has nothing to play, and "is more than a segment behind where a new viewing would start",
 // goes there. Each gateway is one phone in a process of its own.
-func TestBugAPhoneThatWasStoppedReturnsToTheCamera(t *testing.T) {
+func TestAPhoneThatWasStoppedReturnsToTheCamera(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)

@@ -11,7 +11,7 @@ import (
 )
 
 // Controllers and origins lose their disks, and the edges restart. Only a controller's backup is restored, by the manual's own commands.
-func TestBugTheReportsAndTheirEventOutlastARestore(t *testing.T) {
+func TestTheReportsAndTheirEventOutlastARestore(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	manual, err := os.ReadFile("../../docs/operating.md")
 	rig.Must(t, err)

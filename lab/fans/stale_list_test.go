@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestBugAnEdgeThatHasYetToHearAnOriginSaysThatItsListIsStale(t *testing.T) {
+func TestAnEdgeThatHasYetToHearAnOriginSaysThatItsListIsStale(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1})
 	h.film("main")
 	h.until(3)

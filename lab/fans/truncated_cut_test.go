@@ -64,14 +64,14 @@ func cutAfter(t *testing.T, fault func(h *fansHall, encode func())) {
 
 func TestACutOfSoundCamerasIsWhole(t *testing.T) { cutAfter(t, func(*fansHall, func()) {}) }
 
-func TestBugACutOverAHoleSaysWhatItLacks(t *testing.T) {
+func TestACutOverAHoleSaysWhatItLacks(t *testing.T) {
 	cutAfter(t, func(h *fansHall, _ func()) {
 		defer h.cut([]string{node.EncoderFolder}, h.names('o'))()
 		h.wait(12)
 	})
 }
 
-func TestBugACutOverAnEncodersRestartSaysWhatItLacks(t *testing.T) {
+func TestACutOverAnEncodersRestartSaysWhatItLacks(t *testing.T) {
 	cutAfter(t, func(h *fansHall, encode func()) {
 		h.kill("main")
 		h.wait(0.5) // the unit's RestartSec

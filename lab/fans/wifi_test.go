@@ -94,7 +94,7 @@ func TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt(t *testing.T)
 	h.verdict()
 }
 
-func TestBugFansFollowTheirSubnetToAnotherLinkAtAReload(t *testing.T) {
+func TestFansFollowTheirSubnetToAnotherLinkAtAReload(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 4, ladder: plan.Ladder{200, 600}})
 	h.film("main")
 	h.until(3)

@@ -9,7 +9,7 @@ import (
 )
 
 // docs/video-in.md: withdrawing a camera drops its footage.
-func TestBugAWithdrawnCamerasFootageDoesNotComeBack(t *testing.T) {
+func TestAWithdrawnCamerasFootageDoesNotComeBack(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	began := h.now()
 	h.film("main")

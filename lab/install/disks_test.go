@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugThePlaybookKeepsTheDisksOfItsOwnMachine(t *testing.T) {
+func TestThePlaybookKeepsTheDisksOfItsOwnMachine(t *testing.T) {
 	h := threeServers(t)
 	h.use(older)
 	rig.Must(t, h.venue.Save(h.path("venue.yaml")))
@@ -30,7 +30,7 @@ func TestBugThePlaybookKeepsTheDisksOfItsOwnMachine(t *testing.T) {
 	rig.Must(t, err)
 }
 
-func TestBugStopAllLeavesNoOnlyDiskBehind(t *testing.T) {
+func TestStopAllLeavesNoOnlyDiskBehind(t *testing.T) {
 	h := threeServers(t)
 	h.use(older)
 	h.apply()
@@ -52,7 +52,7 @@ func TestBugStopAllLeavesNoOnlyDiskBehind(t *testing.T) {
 	rig.Eventually(t, func() error { return h.try("withdraw", "goal") })
 }
 
-func TestBugACameraOfTheLastVersionDoesNotStopTheVenueForAMove(t *testing.T) {
+func TestACameraOfTheLastVersionDoesNotStopTheVenueForAMove(t *testing.T) {
 	h := threeServers(t)
 	h.use(older)
 	h.apply()

@@ -101,7 +101,7 @@ func TestTheOptimumNeedsOneEdge(t *testing.T) {
 	}
 }
 
-func TestBugAFaultOfAnotherEdgeExcusesNoStall(t *testing.T) {
+func TestAFaultOfAnotherEdgeExcusesNoStall(t *testing.T) {
 	r := onEdges(t, `"edges": 2`, `"edges": 3`, `"node": "e0"`, `"node": "e2"`)
 	r.faults[1].Node = "e2"
 	r.stallBefore(11, 1.5)

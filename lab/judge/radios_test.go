@@ -93,7 +93,7 @@ func TestEachBreachOnARadioIsCaught(t *testing.T) {
 	}
 }
 
-func TestBugRoughRatesExcuseNoUnfairRung(t *testing.T) {
+func TestRoughRatesExcuseNoUnfairRung(t *testing.T) {
 	for name, blind := range map[string]func(*scenario.Scenario){
 		"no rate":      func(s *scenario.Scenario) { s.Locator.RateEveryS = 0 },
 		"a rough rate": func(s *scenario.Scenario) { s.Locator.RateError = 0.3 },

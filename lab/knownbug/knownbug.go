@@ -1,6 +1,6 @@
 // Package knownbug is for tests. It marks the test of a bug that is still open as expected to fail:
 //
-//	func TestBugSomethingHolds(t *testing.T) {
+//	func TestSomethingHolds(t *testing.T) {
 //		if knownbug.Fails(t, "D1", "stalled for") {
 //			return
 //		}

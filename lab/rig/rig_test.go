@@ -10,7 +10,7 @@ import (
 )
 
 // The copy of the socket stands for that of a process which another test has forked, and which has yet to run its program.
-func TestBugANodeListensAgainThoughACopyOfItsSocketLingers(t *testing.T) {
+func TestANodeListensAgainThoughACopyOfItsSocketLingers(t *testing.T) {
 	r := New(t, 1, nil)
 	for range 2 {
 		listening := make(chan error)

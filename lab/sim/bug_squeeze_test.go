@@ -7,17 +7,17 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-// With half the time of TestBugFansWhoWaitStallNobodyAndAllRecover, what the fans who wait still cost is nearly all that the links have.
-func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
+// With half the time of TestFansWhoWaitStallNobodyAndAllRecover, what the fans who wait still cost is nearly all that the links have.
+func TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 	if knownbug.Fails(t, "N-supply-3", "had no picture") {
 		return
 	}
 	squeezed(t, 1, 0.004, 0.003)
 }
 
-// This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 500.
+// This is the harder squeeze of TestFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 500.
 // Any change of a message draws them all anew, so the mark cannot count on one. A slightly harder squeeze does so on about one in 20.
-func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
+func TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
 	if knownbug.MayFail(t, "N-supply-10", "had no picture") {
 		return
 	}

@@ -62,7 +62,7 @@ func (h strays) play(t *testing.T) float64 {
 var cutFromControllers = []scenario.Event{{AtS: 10, Do: scenario.Cut, Node: "e1", From: scenario.FromControllers, ForS: 30}}
 
 // The wire would carry twice what the venue file allows, so nothing but the edges keeps the sum down.
-func TestBugGuestsAndTheSenderKeepToOneBudget(t *testing.T) {
+func TestGuestsAndTheSenderKeepToOneBudget(t *testing.T) {
 	t.Parallel()
 	for _, phones := range []int{12, 30, 60} {
 		strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 200_000}.play(t)
@@ -70,7 +70,7 @@ func TestBugGuestsAndTheSenderKeepToOneBudget(t *testing.T) {
 	strays{phones: 12, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
 }
 
-func TestBugHostilePhonesAtGuestsDoNotMakeFansWait(t *testing.T) {
+func TestHostilePhonesAtGuestsDoNotMakeFansWait(t *testing.T) {
 	t.Parallel()
 	for _, phones := range []int{3, 6, 60} {
 		if (strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 100_000}).play(t) > 0.5 {
@@ -79,12 +79,12 @@ func TestBugHostilePhonesAtGuestsDoNotMakeFansWait(t *testing.T) {
 	}
 }
 
-func TestBugACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget(t *testing.T) {
+func TestACrowdAtAnEdgeThatHearsNoPlansKeepsToTheSharedBudget(t *testing.T) {
 	t.Parallel()
 	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers}.play(t)
 }
 
-func TestBugACrowdAtASenderThatHasLostTheControllersKeepsToTheSharedBudget(t *testing.T) {
+func TestACrowdAtASenderThatHasLostTheControllersKeepsToTheSharedBudget(t *testing.T) {
 	t.Parallel()
 	for _, atS := range []float64{10, 23} {
 		cut := scenario.Event{AtS: atS, Do: scenario.Cut, Node: "e0", From: scenario.FromControllers}
@@ -93,7 +93,7 @@ func TestBugACrowdAtASenderThatHasLostTheControllersKeepsToTheSharedBudget(t *te
 }
 
 // The hostile phones come at 15 s, and tap again at 26 s.
-func TestBugACrowdAtGuestsKeepsToTheSharedBudgetWhileTheSenderFails(t *testing.T) {
+func TestACrowdAtGuestsKeepsToTheSharedBudgetWhileTheSenderFails(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []scenario.Event{
 		{AtS: 14.5, Do: scenario.Cut, From: scenario.FromControllers}, {AtS: 23, Do: scenario.Cut, From: scenario.FromControllers},
@@ -111,7 +111,7 @@ func noControllersFrom(atS float64) (kills []scenario.Event) {
 	return kills
 }
 
-func TestBugEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
+func TestEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
 	t.Parallel()
 	for _, phones := range []int{60, 120} {
 		strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 200_000, faults: noControllersFrom(10)}.play(t)
@@ -119,7 +119,7 @@ func TestBugEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
 }
 
 // Each side needs 88% of the link at the lowest rung, so no rule can pass this and keep promises 4 and 5 (journal/bytes-beyond-a-partition.md).
-func TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition(t *testing.T) {
+func TestCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-1", "over the shared budget") {
 		return
@@ -128,7 +128,7 @@ func TestBugCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition(t *testing.T)
 }
 
 // The link has the lowest rung for both sides. The sender would have to give up higher rungs whenever an edge is silent.
-func TestBugACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
+func TestACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-13", "over the shared budget") {
 		return
@@ -158,7 +158,7 @@ func TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach(t *testing.T) {
 }
 
 // The lowest rung takes 60% of the link. The sender can no longer reach some of its phones, or any, and still hears the controllers.
-func TestBugFansWhomTheirSenderCannotReachPlayOnAtTheBackup(t *testing.T) {
+func TestFansWhomTheirSenderCannotReachPlayOnAtTheBackup(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []int{13, 30} {
 		s := ring(1, 30, 10_000, 50)
@@ -217,24 +217,24 @@ func strand(t *testing.T, fans int, backupToo bool) {
 }
 
 // The lowest rung takes 79% of the wire.
-func TestBugGuestsOnATightWireGetTheLowestRung(t *testing.T) {
+func TestGuestsOnATightWireGetTheLowestRung(t *testing.T) {
 	t.Parallel()
 	strand(t, 26, false)
 	strand(t, 26, true)
 }
 
-func TestBugGuestsOnAnOverfullWireKeepTheirPlaces(t *testing.T) {
+func TestGuestsOnAnOverfullWireKeepTheirPlaces(t *testing.T) {
 	t.Parallel()
 	strand(t, 42, false)
 }
 
-func TestBugGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain(t *testing.T) {
+func TestGuestsAtTheThirdEdgeOfAFullWireDoNotStallAgain(t *testing.T) {
 	t.Parallel()
 	strand(t, 42, true)
 }
 
 // With every place that the link's offer has room for, fans would stall by a few milliseconds for each part.
-func TestBugAWireCarriesAllThePlacesThatItGives(t *testing.T) {
+func TestAWireCarriesAllThePlacesThatItGives(t *testing.T) {
 	t.Parallel()
 	_, gaps := playJudged(t, oneWire(42), 0.001, func(*world) {})
 	if gaps = stallsOfWatchers(gaps); len(gaps) > 0 {
@@ -243,7 +243,7 @@ func TestBugAWireCarriesAllThePlacesThatItGives(t *testing.T) {
 }
 
 // The lowest rung takes 76% of the wire. A guest's phones that tap all the time need far more than that rung.
-func TestBugGuestsWhoTapCostTheSendersFansNothing(t *testing.T) {
+func TestGuestsWhoTapCostTheSendersFansNothing(t *testing.T) {
 	t.Parallel()
 	const lost = 11
 	s := oneWire(25)
@@ -265,7 +265,7 @@ func TestBugGuestsWhoTapCostTheSendersFansNothing(t *testing.T) {
 }
 
 // Three wires are half full at the lowest rung. The first one's sender loses the 12 fans who have no other, and keeps 36 who have all three.
-func TestBugGuestsAreLentRoomBesideFansWithSeveralLinks(t *testing.T) {
+func TestGuestsAreLentRoomBesideFansWithSeveralLinks(t *testing.T) {
 	t.Parallel()
 	const lost = 12
 	for _, faults := range [][]scenario.Event{nil, noControllersFrom(10)} {
@@ -303,7 +303,7 @@ func (f *fan) lose(edge plan.EdgeID) {
 }
 
 // The lowest rung takes 76% of the wire.
-func TestBugASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
+func TestASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
 	t.Parallel()
 	for _, atS := range []float64{15, 15.1, 15.2, 15.3, 15.4} {
 		_, gaps := playJudged(t, oneWire(25), 0.3, func(w *world) {
@@ -319,7 +319,7 @@ func TestBugASenderThatLosesAllItsPhonesStallsNone(t *testing.T) {
 	}
 }
 
-func TestBugGuestsOnAnOverfullRadioStallNoWatcher(t *testing.T) {
+func TestGuestsOnAnOverfullRadioStallNoWatcher(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "T16-3", "stalls:") {
 		return

@@ -24,7 +24,7 @@ func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 }
 
 // The estimate comes down from a first guess that is far too high, and must not stop short of the 1,435 kbit/s of payload.
-func TestBugAnEstimateThatIsALittleHighDoesNotConfirmItself(t *testing.T) {
+func TestAnEstimateThatIsALittleHighDoesNotConfirmItself(t *testing.T) {
 	t.Parallel()
 	var sum, readings plan.Kbps
 	for seed := range uint64(40) {

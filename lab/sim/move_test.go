@@ -60,7 +60,7 @@ func TestFullLinksChangeHandsWithinOneBudgetAndWithNoStall(t *testing.T) {
 	passFullLinksRound(t, 1)
 }
 
-func TestBugNoHandoverMisleadsTheMeterOfASlowWire(t *testing.T) {
+func TestNoHandoverMisleadsTheMeterOfASlowWire(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-meter-23", "handovers cost") {
 		return
@@ -92,7 +92,7 @@ func passFullLinksRound(t *testing.T, network uint64) {
 	}
 }
 
-func TestBugAPlannedMoveOnAnOverfullWireCostsNoWatcherAPlace(t *testing.T) {
+func TestAPlannedMoveOnAnOverfullWireCostsNoWatcherAPlace(t *testing.T) {
 	t.Parallel()
 	w, gaps := playJudged(t, oneWire(42), 0.1, func(w *world) {
 		for atS := 20.0; atS < 65; atS += 8 {

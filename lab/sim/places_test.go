@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-func TestBugWatchersKeepTheirPlacesWithNoControllers(t *testing.T) {
+func TestWatchersKeepTheirPlacesWithNoControllers(t *testing.T) {
 	t.Parallel()
 	for name, othersComeS := range map[string]float64{"others were waiting": 0, "others come later": 15} {
 		s := oneWire(48)
@@ -66,7 +66,7 @@ func TestAWireThatHealsWithNoControllersHasItsPlacesAgain(t *testing.T) {
 	}
 }
 
-func TestBugWithNoControllersAPlaceCountsOnlyForWhatItTakes(t *testing.T) {
+func TestWithNoControllersAPlaceCountsOnlyForWhatItTakes(t *testing.T) {
 	t.Parallel()
 	const late = 20
 	for name, first := range map[string]func(*scenario.Viewer, *scenario.Event){

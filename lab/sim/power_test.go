@@ -177,7 +177,7 @@ func (p powerCuts) order(c *controller) {
 
 func TestAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, false) }
 
-func TestBugACopyThatLooksLikeAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, true) }
+func TestACopyThatLooksLikeAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, true) }
 
 func playPowerCuts(t *testing.T, copiesAtOnce bool) {
 	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally powerTally, _ error) {
@@ -197,7 +197,7 @@ func playPowerCuts(t *testing.T, copiesAtOnce bool) {
 
 // A minority of machines is copied with its memory, and put back beside those that were behind. A write quorum of witnesses had every
 // plan, but any of them may stay off.
-func TestBugASnapshotWithItsMemoryLosesNoWitnessedPlan(t *testing.T) {
+func TestASnapshotWithItsMemoryLosesNoWitnessedPlan(t *testing.T) {
 	seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (int, error) {
 		p := newPowerCuts(seed, story)
 		all, edge := slices.Clone(p.controllers), &p.edges[0].process
@@ -231,7 +231,7 @@ func TestBugASnapshotWithItsMemoryLosesNoWitnessedPlan(t *testing.T) {
 }
 
 // A disk is copied just after another controller has stopped. The two restart and claim some epochs, the power fails, and the copy is put back.
-func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
+func TestARestoredControllerClaimsNoEpochTwice(t *testing.T) {
 	p := newPowerCuts(4468, nil)
 	old, absent, behind, edge := p.controllers[0], p.controllers[1], p.controllers[2], &p.edges[0].process
 	p.play(3*time.Second, 4*time.Second)
@@ -257,7 +257,7 @@ func TestBugARestoredControllerClaimsNoEpochTwice(t *testing.T) {
 
 // The two return just as their stop becomes a long one, so that only one of them may resume on the proofs. Plans must then come at once,
 // or as soon after an operator's word as they ever do.
-func TestBugPlansResumeSoonAfterAStopOfAnyLength(t *testing.T) {
+func TestPlansResumeSoonAfterAStopOfAnyLength(t *testing.T) {
 	for stop := 11 * time.Second; stop < 13*time.Second; stop += 20 * ms {
 		p := newPowerCuts(1, nil)
 		p.play(3*time.Second, 4*time.Second)

@@ -13,7 +13,7 @@ import (
 )
 
 // The links have too little processor time for even the lowest rung. Some fans are to wait, so that the others play.
-func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 1, 0.008, 0.006) }
+func TestFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 1, 0.008, 0.006) }
 
 // squeezed gives each of two links so much of a core for a while.
 func squeezed(t *testing.T, network uint64, shares ...float64) {

@@ -94,7 +94,7 @@ func (r rollbacks) round() {
 	}
 }
 
-func TestBugNoRollbackBehindAHiddenNoteLosesAnEntry(t *testing.T) {
+func TestNoRollbackBehindAHiddenNoteLosesAnEntry(t *testing.T) {
 	seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (entries uint64, err error) {
 		hall := &scenario.Scenario{Ladder: plan.Ladder{64}, Controllers: 3 + 2*rand.New(rand.NewPCG(seed, 1)).IntN(2)}
 		r := rollbacks{newWorld(hall, seed, storm{}, "")}

@@ -11,7 +11,7 @@ import (
 
 // All servers lose power. Two come back, and their controllers take 16 s more. Fans meanwhile go to either edge, though one is drained,
 // and give up looking for plans.
-func TestBugAfterAPowerCutEveryFanSoonFindsTheSender(t *testing.T) {
+func TestAfterAPowerCutEveryFanSoonFindsTheSender(t *testing.T) {
 	t.Parallel()
 	const cutAtS, plansAtS, withinS = 8, 28, 8
 	unheard := scenario.Event{Do: scenario.Cut, From: scenario.FromLinks}

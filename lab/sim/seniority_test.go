@@ -55,14 +55,14 @@ func (want watched) losses(t *testing.T, s *scenario.Scenario, events ...scenari
 	return lostS
 }
 
-func TestBugARushWithNoControllersStallsNoWatcher(t *testing.T) {
+func TestARushWithNoControllersStallsNoWatcher(t *testing.T) {
 	t.Parallel()
 	for _, links := range []int{1, 2} {
 		watched{watchers: 12 * links, overS: 0.3, fromS: 15}.play(t, crowded(links, 12*links, 50*links, 20), noControllersFrom(12)...)
 	}
 }
 
-func TestBugAnOutageOfTheVideoFreesNoPlace(t *testing.T) {
+func TestAnOutageOfTheVideoFreesNoPlace(t *testing.T) {
 	t.Parallel()
 	heldUp := [2]time.Duration{zero + 22*time.Second, zero + 30*time.Second}
 	for links, overS := range map[int]float64{1: 0.3, 2: 1} {
@@ -78,7 +78,7 @@ func afterOutage(t *testing.T, evening int) map[plan.ViewerID]float64 {
 	return watched{watchers: 40, overS: 1, fromS: 36, heldUp: heldUp}.losses(t, crowded(2, 40, 80, comeS), noControllersFrom(15)...)
 }
 
-func TestBugWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo(t *testing.T) {
+func TestWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo(t *testing.T) {
 	t.Parallel()
 	var bad []map[plan.ViewerID]float64
 	for evening := range 16 {
@@ -91,7 +91,7 @@ func TestBugWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo(t *testing.T) {
 	}
 }
 
-func TestBugNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace(t *testing.T) {
+func TestNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-16", "these watchers stall") {
 		return
@@ -103,7 +103,7 @@ func TestBugNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace(t *testing.T) {
 	}
 }
 
-func TestBugFansWhoRoamOntoARadioWithNoControllersStallNoWatcher(t *testing.T) {
+func TestFansWhoRoamOntoARadioWithNoControllersStallNoWatcher(t *testing.T) {
 	t.Parallel()
 	const each = 20
 	s, events := crowded(2, 2*each, 0, 0), noControllersFrom(12)
@@ -120,7 +120,7 @@ func TestBugFansWhoRoamOntoARadioWithNoControllersStallNoWatcher(t *testing.T) {
 }
 
 // The lowest rung takes three quarters of three links, which every fan reaches. All come within a second, and later all tap a replay.
-func TestBugNoBurstCostsAPlaceOnLinksWithRoomAndNoControllers(t *testing.T) {
+func TestNoBurstCostsAPlaceOnLinksWithRoomAndNoControllers(t *testing.T) {
 	t.Parallel()
 	const fans = 68
 	s := crowded(3, 0, fans, 10)
@@ -145,7 +145,7 @@ func failEdge(t *testing.T, links int, how scenario.Action, faults []scenario.Ev
 	watched{watchers: 24 * links, overS: 1, fromS: 33}.play(t, crowded(links, 24*links, 24*links, 9), append(faults, scenario.Event{AtS: 25, Do: how, Node: "e0"})...)
 }
 
-func TestBugWatchersKeepTheirPlacesWhenTheEdgeOfAnOverfullLinkDies(t *testing.T) {
+func TestWatchersKeepTheirPlacesWhenTheEdgeOfAnOverfullLinkDies(t *testing.T) {
 	t.Parallel()
 	for _, how := range []scenario.Action{scenario.Kill, scenario.Pause} {
 		failEdge(t, 1, how, nil)
@@ -155,7 +155,7 @@ func TestBugWatchersKeepTheirPlacesWhenTheEdgeOfAnOverfullLinkDies(t *testing.T)
 	}
 }
 
-func TestBugWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControllers(t *testing.T) {
+func TestWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControllers(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-10", "these watchers stall") {
 		return
@@ -164,7 +164,7 @@ func TestBugWatchersOfTwoOverfullLinksKeepTheirPlacesWhenAnEdgeDiesWithNoControl
 	failEdge(t, 2, scenario.Pause, noControllersFrom(0))
 }
 
-func TestBugARadioCarriesAllThePlacesThatItGives(t *testing.T) {
+func TestARadioCarriesAllThePlacesThatItGives(t *testing.T) {
 	t.Parallel()
 	s := oneWire(36)
 	s.Links[0].Kbps, s.Links[0].Air, s.Locator = 1_000_000, 0.88, scenario.Locator{AfterS: 1, RateEveryS: 1}
@@ -175,14 +175,14 @@ func TestBugARadioCarriesAllThePlacesThatItGives(t *testing.T) {
 }
 
 // The wire would carry twice what the venue file allows.
-func TestBugHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget(t *testing.T) {
+func TestHonestFansOfASenderThatIsCutOffKeepToTheSharedBudget(t *testing.T) {
 	t.Parallel()
 	for step := range 8 {
 		cutOffSender(t, crowded(1, 24, 60, 9), step, 2)
 	}
 }
 
-func TestBugASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits(t *testing.T) {
+func TestASenderThatIsCutOffKeepsToTheSharedBudgetWhereNobodyWaits(t *testing.T) {
 	t.Parallel()
 	for step := range 4 {
 		cutOffSender(t, crowded(1, 27, 0, 0), 2*step, 2)
@@ -201,7 +201,7 @@ func cutOffSender(t *testing.T, s *scenario.Scenario, step int, width plan.Kbps)
 	return gaps
 }
 
-func TestBugNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff(t *testing.T) {
+func TestNoWatcherStallsWhenTheSenderOfAnOverfullWireIsCutOff(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "T52-1", "a watcher stalls") {
 		return

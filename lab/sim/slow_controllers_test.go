@@ -7,7 +7,7 @@ import (
 )
 
 // Every solve takes longer than a slot, or even than a grant lasts. The simulation holds all promises meanwhile.
-func TestBugControllersOnTooFewCoresStillDeliverPlans(t *testing.T) {
+func TestControllersOnTooFewCoresStillDeliverPlans(t *testing.T) {
 	const fromS, settledS, toS = 3, 15, 55
 	for _, slowBy := range []time.Duration{700 * ms, 1200 * ms, 3000 * ms} {
 		for seed := range uint64(3) {

@@ -48,7 +48,7 @@ test("a replay with no picture is given up only when no link lists it and it has
   assert.equal(withdrawn(camera, [], 60_000), false);
 });
 
-test("TestBugAnAngleIsGivenUpThoughItsLeadIsListed", () => {
+test("TestAnAngleIsGivenUpThoughItsLeadIsListed", () => {
   const angle = { name: "goal.b~000000000002", take: 2, title: "b", length: 5, endMs: 0, dates: [] };
   const replay = { ...cameras("goal")[0], length: 5 };
   assert.equal(withdrawn(angle, [replay], 2000), true);
@@ -56,7 +56,7 @@ test("TestBugAnAngleIsGivenUpThoughItsLeadIsListed", () => {
 });
 
 // The side camera dropped in seq 19, and returned with seq 20 at the instant 47 000. Its encoder says 49 300 at first.
-test("TestBugAChangeOfCameraWaitsForAProvisionalDate", () => {
+test("TestAChangeOfCameraWaitsForAProvisionalDate", () => {
   const [a, b] = cameras("main", "side");
   const main = { ...a, dates: [{ seq: 0, filmed: 1000 }] };
   const returned = (filmed: number) => [...main.dates, { seq: 20, filmed }];
@@ -79,7 +79,7 @@ const filming = (name: string, take: number, ...dates: [seq: number, filmed: num
   dates: dates.map(([seq, filmed]) => ({ seq, filmed })),
 });
 
-test("TestBugAnInstantOutlivesItsEncodersRestart", () => {
+test("TestAnInstantOutlivesItsEncodersRestart", () => {
   const [earlier, net, main] = [new EarlierTakes(), filming("net", 5, [0, 101_000]), filming("main", 2, [0, 130_000])];
   for (const listed of [filming("main", 1, [0, 100_000]), filming("main", 1), main]) earlier.note([listed, net]);
   assert.deepEqual(earlier.across({ take: 1, atMs: 22_500 }, main, net), { take: 5, atMs: 21_500 });
@@ -87,7 +87,7 @@ test("TestBugAnInstantOutlivesItsEncodersRestart", () => {
   assert.deepEqual(earlier.across({ take: 5, atMs: 31_000 }, net, main), { take: 2, atMs: 2000 });
 });
 
-test("TestBugAPictureFromBeforeAnOutageIsNotLive", () => {
+test("TestAPictureFromBeforeAnOutageIsNotLive", () => {
   const camera = filming("main", 1, [0, 100_000], [10, 145_000]);
   assert.deepEqual(
     [19_000, 20_500].map((atMs) => offAirSinceMs(camera, { take: 1, atMs })),
@@ -95,13 +95,13 @@ test("TestBugAPictureFromBeforeAnOutageIsNotLive", () => {
   );
 });
 
-test("TestBugACameraThatHasJustComeHasNotStopped", () => {
+test("TestACameraThatHasJustComeHasNotStopped", () => {
   const off = { ...cameras("side")[0], offAir: true };
   const come = { ...off, provisional: [{ seq: 0, filmed: 1000 }] };
   assert.deepEqual([hasStopped(off), hasStopped(come), hasStopped(come, 3000)], [true, false, true]);
 });
 
-test("TestBugAFanIsToldOfADoubtInEitherOfACamerasTakes", () => {
+test("TestAFanIsToldOfADoubtInEitherOfACamerasTakes", () => {
   const [earlier, main] = [new EarlierTakes(), filming("main", 2, [0, 130_000])];
   earlier.note([{ ...filming("main", 1, [0, 100_000]), doubts: [{ fromMs: 4000, toMs: 6000 }] }]);
   earlier.note([main]);
@@ -110,7 +110,7 @@ test("TestBugAFanIsToldOfADoubtInEitherOfACamerasTakes", () => {
   assert.deepEqual(doubted(2), [false, false, false]);
 });
 
-test("TestBugTheScrubberReachesAcrossAnEncodersRestarts", () => {
+test("TestTheScrubberReachesAcrossAnEncodersRestarts", () => {
   const before = [
     { ...filming("main", 2, [10, 112_000]), endMs: 24_000 },
     { ...filming("main", 1, [0, 100_000]), endMs: 8000 },
@@ -129,7 +129,7 @@ test("TestBugTheScrubberReachesAcrossAnEncodersRestarts", () => {
   assert.deepEqual([4500, 25_000].map(from(1)), ["1@4500", "3@4000"]);
 });
 
-test("TestBugAChangeIntoACamerasHoleKnowsWhatItSkips", () => {
+test("TestAChangeIntoACamerasHoleKnowsWhatItSkips", () => {
   const [net, main] = [filming("net", 5, [0, 100_000]), filming("main", 1, [0, 100_000], [2, 114_000])];
   const earlier = new EarlierTakes();
   const skipped = [3000, 6000, 15_000].map((atMs) => {
@@ -139,7 +139,7 @@ test("TestBugAChangeIntoACamerasHoleKnowsWhatItSkips", () => {
   assert.deepEqual(skipped, [0, 8000, 0]);
 });
 
-test("TestBugAHoleDuringAPauseIsNotCountedTwice", () => {
+test("TestAHoleDuringAPauseIsNotCountedTwice", () => {
   const main = filming("main", 1, [0, 100_000], [2, 114_000]);
   assert.deepEqual(
     [3000, 4000, 6000].map((heardMs) => uncountedMs(main, { take: 1, heardMs }, 1000)),

@@ -7,7 +7,7 @@ const holding = (kept: string | null) => ({
   setItem: (_: string, ticket: string) => (kept = ticket),
 });
 
-test("TestBugADamagedTicketLeavesTheKeptOne", () => {
+test("TestADamagedTicketLeavesTheKeptOne", () => {
   const store = holding("good");
   const tickets = new Tickets("damaged", store);
   assert.equal(tickets.current, "damaged");

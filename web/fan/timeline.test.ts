@@ -41,7 +41,7 @@ test("a change of angle keeps the instant, though the lead camera dropped out fo
   assert.deepEqual([1000, 4000, 9000].map(there), [1700, 10_700, 15_700]);
 });
 
-test("TestBugTheTimeShownCountsACamerasHole", () => {
+test("TestTheTimeShownCountsACamerasHole", () => {
   const span = { fromMs: 0, toMs: 30_000, camera: true, offAirSinceMs: (atMs: number) => (atMs < 9000 ? 10_000 : 0) };
   assert.deepEqual([words(span, 6000)[0], words(span, 10_000)[0]], ["−34 s", "−20 s"]);
 });

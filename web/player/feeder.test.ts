@@ -19,7 +19,7 @@ const part = (seq: number, rung: number, index: number): Part => ({
 });
 
 // A seek or a change of angle starts at a low rung, and goes on at the granted one, whose init segment the page has already.
-test("TestBugASegmentWaitsForAnInitSegmentThatIsOnItsWay", async () => {
+test("TestASegmentWaitsForAnInitSegmentThatIsOnItsWay", async () => {
   const given: Chunk[] = [];
   const player = { add: (chunk: Chunk) => void given.push(chunk), end() {}, close() {} };
   const inits = new Inits(

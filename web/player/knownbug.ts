@@ -2,7 +2,7 @@ import type { TestContext } from "node:test";
 
 /**
  * For tests. Marks the test of an open bug as expected to fail, as lab/knownbug does in Go: it runs, and fails the build only if
- * it passes, so that the mark goes with the fix. Write `test("TestBug...", knownBug("D10", async () => { ... }))`.
+ * it passes, so that the mark goes with the fix. Write `test("...", knownBug("D10", async () => { ... }))`.
  */
 export function knownBug(id: string, shows: string, body: (t: TestContext) => unknown) {
   return async (t: TestContext) => {

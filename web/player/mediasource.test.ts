@@ -16,7 +16,7 @@ class Video extends EventTarget {
   }
 }
 
-test("TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt", () => {
+test("TestAChangeOfRateLeavesTheSoundAsTheFanHadIt", () => {
   for (const muted of [true, false]) {
     const video = Object.assign(new Video(), { muted });
     const player = new MediaSourcePlayer(video as unknown as HTMLVideoElement);
@@ -29,7 +29,7 @@ test("TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt", () => {
 });
 
 // The page takes an element that it finds paused for the fan's wish, and stops for good.
-test("TestBugAChangeOfRatePausesNoElement", () => {
+test("TestAChangeOfRatePausesNoElement", () => {
   /** Like WebKitGTK's before the fan's first tap, it pauses when it gains sound, and does not play with it. */
   class Untapped extends EventTarget {
     muted = true;

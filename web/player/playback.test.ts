@@ -56,7 +56,7 @@ function sleepThrough(t: TestContext, length: number) {
 }
 
 // Promise 19.
-test("TestBugAReplaySkipsNothingWhenThePageSleeps", (t) => {
+test("TestAReplaySkipsNothingWhenThePageSleeps", (t) => {
   assert.deepEqual(sleepThrough(t, 8), { atS: 0, taps: [[6000, 6]] });
 });
 
@@ -83,7 +83,7 @@ function onCamera(t: TestContext) {
 }
 
 for (const heard of [true, false]) {
-  test(`TestBugQuickChangesOfCameraStayLive, ${heard ? "after" : "before"} a link answers`, (t) => {
+  test(`TestQuickChangesOfCameraStayLive, ${heard ? "after" : "before"} a link answers`, (t) => {
     const { page, play } = onCamera(t);
     let playback = play({ point: { take: 1, atMs: page.ms - 2500 }, live: true }, true);
     const behindMs = [];
@@ -98,7 +98,7 @@ for (const heard of [true, false]) {
   });
 }
 
-test("TestBugAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
+test("TestAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
   const { page, play } = onCamera(t);
   const playback = play({ point: { take: 1, atMs: 60_000 } }, true);
   page.ms += 20_000;
@@ -108,7 +108,7 @@ test("TestBugAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
   assert.deepEqual([playback.skippedMs(), playback.skippedMs()], [30_000, 0]);
 });
 
-test("TestBugALiveChangeToASlowerCameraIsSaidToGoBack", (t) => {
+test("TestALiveChangeToASlowerCameraIsSaidToGoBack", (t) => {
   const { page, play } = onCamera(t);
   const beginAt = (seq: number) => {
     const playback = play({ point: { take: 1, atMs: 97_500 }, live: true }, true);
@@ -130,7 +130,7 @@ test("a step is one frame at the venue's rate", (t) => {
   }
 });
 
-test("TestBugThePhoneHearsOfSlowMotionInAShortLastSegment", () => {
+test("TestThePhoneHearsOfSlowMotionInAShortLastSegment", () => {
   const [init, taps] = [new Uint8Array(), [] as Cue[]];
   let player!: Player;
   const playback = new Playback(new Video() as unknown as HTMLVideoElement, {
@@ -152,7 +152,7 @@ test("TestBugThePhoneHearsOfSlowMotionInAShortLastSegment", () => {
   );
 });
 
-test("TestBugAPausedTakeKeepsItsWindowWhenTheEncoderRestarts", () => {
+test("TestAPausedTakeKeepsItsWindowWhenTheEncoderRestarts", () => {
   const playback = new Playback(new Video() as unknown as HTMLVideoElement, { start() {}, goOn() {}, rest() {} });
   playback.start({ point: { take: 1, atMs: 9000 }, paused: true });
   for (const take of [1, 2]) playback.heard({ ...NO_FEED, take, kind: Kind.Live, end: 50, endAt: now() }, 0);

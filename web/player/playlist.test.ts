@@ -81,7 +81,7 @@ test("after a long wait for an init segment, playing starts at a key frame", asy
   assert.deepEqual(await v.bytes("part/0"), [1, 10]);
 });
 
-test("TestBugAReplayWaitsForAPlayerThatIsPaused", async () => {
+test("TestAReplayWaitsForAPlayerThatIsPaused", async () => {
   let [next, resting] = [0, false];
   const playlist = new Playlist({
     rest: () => (resting = true),

@@ -52,7 +52,7 @@ test("a bad link hides nothing, and what it adds goes with it", async (t) => {
   assert.equal(await say(0, { version: "4", feeds: [feed("late")] }), "main goal");
 });
 
-test("TestBugTheListOfALinkThatIsDownOrHearsNoOriginGivesWayToAnother", async (t) => {
+test("TestTheListOfALinkThatIsDownOrHearsNoOriginGivesWayToAnother", async (t) => {
   const down = { then: (_: unknown, fail: () => void) => fail() } as unknown as Answer;
   for (const trouble of [down, { version: "2", parts: [{ count: 2 }], stale: true }]) {
     const { programme, say } = open(t);
@@ -64,7 +64,7 @@ test("TestBugTheListOfALinkThatIsDownOrHearsNoOriginGivesWayToAnother", async (t
   }
 });
 
-test("TestBugALinkThatHearsNoOriginIsPreferredToOneThatIsDown", async (t) => {
+test("TestALinkThatHearsNoOriginIsPreferredToOneThatIsDown", async (t) => {
   const { say } = open(t);
   for (const id of [0, 1]) await say(id, { version: "1", feeds: [feed("main"), feed("bad")] });
   await say(0, { then: (_: unknown, fail: () => void) => fail() } as unknown as Answer);
@@ -73,7 +73,7 @@ test("TestBugALinkThatHearsNoOriginIsPreferredToOneThatIsDown", async (t) => {
   assert.match(await say(1, { version: "restarted", feeds: [], stale: true }), /main/);
 });
 
-test("TestBugTheListThatWasCurrentLastStands", async (t) => {
+test("TestTheListThatWasCurrentLastStands", async (t) => {
   const { say } = open(t);
   for (const id of [0, 1]) await say(id, { version: "1", feeds: [feed("bad")] });
   await say(1, { version: "2", feeds: [feed("bad")], stale: true });
@@ -96,13 +96,13 @@ async function shownOf(lists: Feed[][]): Promise<Feed[]> {
 
 const net = { name: "goal.net", take: 1, title: "Net", length: 8, endMs: 0, dates: [] };
 
-test("TestBugALinkThatIsAskedFirstHidesNoAngle", async () => {
+test("TestALinkThatIsAskedFirstHidesNoAngle", async () => {
   const shown = await shownOf([[feed("goal")], [{ ...feed("goal"), angles: [net] }]]);
   assert.ok(shown.some((feed) => feed.angles?.some(({ name }) => name === "goal.net")));
   assert.equal(shown.length, 1);
 });
 
-test("TestBugALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera", async () => {
+test("TestALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera", async () => {
   const dates = [{ seq: 0, filmed: 5000 }];
   const goal = { ...feed("goal"), endMs: 15_000, dates, camera: "Main", picture: true, angles: [{ ...net, dates }] };
   const camera = { ...feed("main"), length: 0, dates };
@@ -157,13 +157,13 @@ test("a camera is provisional only if both links say so", async () => {
   }
 });
 
-test("TestBugACameraIsInDoubtIfEitherLinkSaysSo", async () => {
+test("TestACameraIsInDoubtIfEitherLinkSaysSo", async () => {
   const [sure, doubts] = [{ ...feed("main"), length: 0 }, [{ fromMs: 200, toMs: 800 }]];
   assert.deepEqual((await shownOf([[sure], [{ ...sure, doubts }]]))[0].doubts, doubts);
   assert.deepEqual((await shownOf([[{ ...sure, doubts }], [sure]]))[0].doubts, doubts);
 });
 
-test("TestBugTheFirstCameraIsOneThatIsOnTheAir", async () => {
+test("TestTheFirstCameraIsOneThatIsOnTheAir", async () => {
   const camera = (name: string, offAir: boolean) => ({ name, take: 1, title: name, length: 0, created: "", offAir });
   const links = [0, 1].map((id) => ({ id, name: "", url: "" }));
   let told: string[][] = [];
@@ -178,7 +178,7 @@ test("TestBugTheFirstCameraIsOneThatIsOnTheAir", async () => {
   assert.deepEqual(told, [["dead"], ["main", "dead"]]);
 });
 
-test("TestBugASilentEdgesListIsAsOldAsItsLastAnswer", async (t) => {
+test("TestASilentEdgesListIsAsOldAsItsLastAnswer", async (t) => {
   let [ms, shown] = [0, [] as string[]];
   t.mock.method(performance, "now", () => ms);
   t.mock.timers.enable({ apis: ["setTimeout"] });
@@ -204,7 +204,7 @@ test("TestBugASilentEdgesListIsAsOldAsItsLastAnswer", async (t) => {
   programme.follow([]);
 });
 
-test("TestBugAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne", async (t) => {
+test("TestAPartitionHidesNoFeedAndBringsBackNoWithdrawnOne", async (t) => {
   const { programme, asked, say } = open(t);
   const statement = (name: string, signature: number) => {
     const numbers = [HEADER_FORMAT, 1, Kind.Replay, 0, 0, 0, 0, 0, ...Array(64).fill(0)];

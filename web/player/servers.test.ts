@@ -44,7 +44,7 @@ test("a page learns of an edge that has been added, and lets no edge move anothe
   );
 });
 
-test("TestBugAPageLearnsTheNewAddressOfItsLinksSender", async (t) => {
+test("TestAPageLearnsTheNewAddressOfItsLinksSender", async (t) => {
   let ms = 0;
   t.mock.method(performance, "now", () => ms);
   const sockets: Socket[] = [];
@@ -80,7 +80,7 @@ test("TestBugAPageLearnsTheNewAddressOfItsLinksSender", async (t) => {
   assert.deepEqual([asked.length, venue.edges[1].url, dial()], [1, "https://new.example", "new.example"]);
 });
 
-test("TestBugAPageAsksForItsBackupsAddressBeforeItNeedsIt", async (t) => {
+test("TestAPageAsksForItsBackupsAddressBeforeItNeedsIt", async (t) => {
   let [ms, backup, asked] = [0, 1, 0];
   t.mock.method(performance, "now", () => ms);
   const viewer = {

@@ -17,7 +17,7 @@ import (
 )
 
 // Each camera has jitter and a stall in its first seconds, and may have a store. Its decoder starts late, stops once, and works off the backlog.
-func TestBugCountedPicturesKeepTheirTimesThroughARoughStart(t *testing.T) {
+func TestCountedPicturesKeepTheirTimesThroughARoughStart(t *testing.T) {
 	const counted = time.Second / 25
 	zero := time.Unix(0, 0)
 	for seed := range uint64(2000) {
@@ -55,7 +55,7 @@ func TestBugCountedPicturesKeepTheirTimesThroughARoughStart(t *testing.T) {
 }
 
 // The camera sends 50 pictures a second, where ffmpeg counts 25.
-func TestBugACamerasFirstCountedPicturesHaveTheirOwnRate(t *testing.T) {
+func TestACamerasFirstCountedPicturesHaveTheirOwnRate(t *testing.T) {
 	const each, judged = time.Second / 50, 50
 	for name, c := range map[string]struct {
 		format, begins, contentType string

@@ -10,7 +10,7 @@ import (
 )
 
 // The lags are as measured against the time of filming (journal/bugs/n-camera-slow-pictures.md).
-func TestBugWhatHoldsASlowCamerasPicturesBackIsAllowedFor(t *testing.T) {
+func TestWhatHoldsASlowCamerasPicturesBackIsAllowedFor(t *testing.T) {
 	const frame, slow = time.Second / 30, time.Second/2 - time.Second/30
 	for args, want := range map[string]struct {
 		lag     time.Duration
@@ -22,7 +22,7 @@ func TestBugWhatHoldsASlowCamerasPicturesBackIsAllowedFor(t *testing.T) {
 	}
 }
 
-func TestBugCountedPicturesAreDoubtedUntilTheirRateIsKnown(t *testing.T) {
+func TestCountedPicturesAreDoubtedUntilTheirRateIsKnown(t *testing.T) {
 	if !factsOf(t, "60 -f h264").Unsure.Load() {
 		t.Error("they are not")
 	}

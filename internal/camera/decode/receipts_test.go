@@ -18,7 +18,7 @@ type discarded struct{ io.Writer }
 func (discarded) Close() error { return nil }
 
 // The camera sends 3 s. All is read ahead, and split only a minute later.
-func TestBugAStreamsBytesTellWhenItWasFilmed(t *testing.T) {
+func TestAStreamsBytesTellWhenItWasFilmed(t *testing.T) {
 	const first, step = 100 * time.Second, time.Second / 25
 	for _, format := range []string{"mpegts -mpegts_copyts 1", "flv"} {
 		args := "-v error -f lavfi -i testsrc2=160x90:d=3 -c:v libx264 -tune zerolatency -output_ts_offset 100 -f " + format + " -"

@@ -64,7 +64,7 @@ func TestCountedPicturesKeepToTheClock(t *testing.T) {
 }
 
 // What was stored before the first picture came has no time to go by.
-func TestBugCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
+func TestCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
 	if knownbug.Fails(t, "T28-3", "it drifts by") {
 		return
 	}
@@ -75,7 +75,7 @@ func TestBugCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
 	}
 }
 
-func TestBugARateNearTheCountedOneIsFollowed(t *testing.T) {
+func TestARateNearTheCountedOneIsFollowed(t *testing.T) {
 	const counted, minute = time.Second / 25, 60 * 25
 	for _, each := range []time.Duration{counted * 99 / 100, counted * 101 / 100} {
 		var r restamper

@@ -18,7 +18,7 @@ func (do onRead) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-func TestBugTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
+func TestTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
 	flv, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i sine=d=4:r=48000 -c:a aac -f flv -")...).Output()
 	if err != nil {
 		t.Fatal(err)

@@ -73,7 +73,7 @@ func wantLag(t *testing.T, start Start, err error, filmed time.Time) {
 }
 
 // The sound's segments appear a second before the pictures'.
-func TestBugDASHIsDatedByItsPicturesAndRelayedInOrder(t *testing.T) {
+func TestDASHIsDatedByItsPicturesAndRelayedInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, zero := packaging(func(since time.Duration) string { return dynamic(set("audio", (since+s)/s/2), set("video", since/s/2)) }, nil)
 		time.Sleep(200*s + s/2)
@@ -134,7 +134,7 @@ func TestDASHPlaysWhileItsSoundIsAway(t *testing.T) {
 }
 
 // The server's clock is wrong. Its camera dies after 40 s.
-func TestBugDASHWithNoTimelineIsDatedByItsSegments(t *testing.T) {
+func TestDASHWithNoTimelineIsDatedByItsSegments(t *testing.T) {
 	for _, wrong := range []time.Duration{0, -1500 * time.Millisecond, 7 * s, -15 * s} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now().Add(wrong).Format(time.RFC3339Nano)
@@ -169,7 +169,7 @@ func TestDASHWhoseSegmentsAreNotFoundIsLeftToFfmpeg(t *testing.T) {
 }
 
 // A second period begins after 20 s.
-func TestBugDASHWithSeveralPeriodsHasAKnownLag(t *testing.T) {
+func TestDASHWithSeveralPeriodsHasAKnownLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, zero := packaging(func(since time.Duration) string {
 			if since < 22*s {
@@ -204,7 +204,7 @@ func FuzzManifest(f *testing.F) {
 	})
 }
 
-func TestBugDASHWithNoTimelineGoesOnPastLostSegments(t *testing.T) {
+func TestDASHWithNoTimelineGoesOnPastLostSegments(t *testing.T) {
 	for lost, want := range map[string]string{"13": "/live/12 /live/14 /live/15", "13 14": "/live/12 /live/15"} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now().Format(time.RFC3339)
@@ -224,7 +224,7 @@ func TestBugDASHWithNoTimelineGoesOnPastLostSegments(t *testing.T) {
 	}
 }
 
-func TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg(t *testing.T) {
+func TestDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, zero := packaging(func(since time.Duration) string {
 			return dynamic(strings.Replace(set("video", since/s/2), `media="`, `media="100%`, 1))
@@ -237,9 +237,9 @@ func TestBugDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg(t *testing.T) {
 	})
 }
 
-func TestBugAnEarlierRunsSegmentsAreNotTakenForNew(t *testing.T) { wantNoLeftovers(t, true) }
+func TestAnEarlierRunsSegmentsAreNotTakenForNew(t *testing.T) { wantNoLeftovers(t, true) }
 
-func TestBugAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes(t *testing.T) {
+func TestAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes(t *testing.T) {
 	if knownbug.Fails(t, "T64-6", "its playlist has a break") {
 		return
 	}
@@ -272,7 +272,7 @@ func wantNoLeftovers(t *testing.T, tellsTimes bool) {
 }
 
 // ffmpeg asks for a segment only when that is due.
-func TestBugASegmentOutlastsAShortOutageOfItsServer(t *testing.T) {
+func TestASegmentOutlastsAShortOutageOfItsServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := packaging(func(since time.Duration) string { return dynamic(set("video", since/s/2)) }, nil)
 		time.Sleep(9 * s)
@@ -292,7 +292,7 @@ func TestBugASegmentOutlastsAShortOutageOfItsServer(t *testing.T) {
 }
 
 // The packager has run for 20 s, and no earlier run has left anything.
-func TestBugDASHPlaysThoughItsServersTimesAreWrong(t *testing.T) {
+func TestDASHPlaysThoughItsServersTimesAreWrong(t *testing.T) {
 	for name, stored := range map[string]func(began time.Time, at *url.URL) time.Time{
 		"all has one time":          func(began time.Time, _ *url.URL) time.Time { return began.Add(-s) },
 		"its clock is an hour slow": func(time.Time, *url.URL) time.Time { return time.Now().Add(-time.Hour) },

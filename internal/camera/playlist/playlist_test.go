@@ -35,7 +35,7 @@ func following(playlist func(since time.Duration) string) (*Follower, time.Time)
 
 var master = &url.URL{Path: "/master"}
 
-func TestBugADeadCamerasPlaylistIsNotOpened(t *testing.T) {
+func TestADeadCamerasPlaylistIsNotOpened(t *testing.T) {
 	const end = "#EXT-X-ENDLIST\n"
 	for text, want := range map[string]error{
 		`<MPD type="static"><T startNumber="9"/></MPD>`: ErrEnded,
@@ -56,7 +56,7 @@ func TestBugADeadCamerasPlaylistIsNotOpened(t *testing.T) {
 	}
 }
 
-func TestBugAShortPlaylistThatWasSeenLiveIsNoRecording(t *testing.T) {
+func TestAShortPlaylistThatWasSeenLiveIsNoRecording(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := following(func(since time.Duration) string {
 			return sliding(min(3, int(since/s/2))) + strings.Repeat("#EXT-X-ENDLIST\n", int(since/s/7))
@@ -70,7 +70,7 @@ func TestBugAShortPlaylistThatWasSeenLiveIsNoRecording(t *testing.T) {
 	})
 }
 
-func TestBugAPlaylistHasOneLagWheneverItIsOpened(t *testing.T) {
+func TestAPlaylistHasOneLagWheneverItIsOpened(t *testing.T) {
 	for _, opened := range []time.Duration{0, 2500 * time.Millisecond, 20 * s, 21900 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			f, zero := following(func(since time.Duration) string { return sliding(int(since / s / 2)) })
@@ -85,7 +85,7 @@ func TestBugAPlaylistHasOneLagWheneverItIsOpened(t *testing.T) {
 }
 
 // The camera stops after 20 s. Nothing from before may be played with what follows.
-func TestBugABreakEndsAConnectionOnceAllBeforeItHasPlayed(t *testing.T) {
+func TestABreakEndsAConnectionOnceAllBeforeItHasPlayed(t *testing.T) {
 	for name, after := range map[string]func(since time.Duration) string{
 		"marked": func(d time.Duration) string {
 			return sliding(10) + strings.Repeat("#EXT-X-DISCONTINUITY\n#EXTINF:2,\nb.ts\n", int(d/s/3))
@@ -128,7 +128,7 @@ func TestALagThatHasMovedIsDoubted(t *testing.T) {
 	}
 }
 
-func TestBugEachSegmentIsDueWhileItIsListed(t *testing.T) {
+func TestEachSegmentIsDueWhileItIsListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := following(func(since time.Duration) string {
 			return strings.Replace(sliding(9+int(since/s/2)), "DURATION:2", "DURATION:5", 1)
@@ -139,7 +139,7 @@ func TestBugEachSegmentIsDueWhileItIsListed(t *testing.T) {
 	})
 }
 
-func TestBugASpliceIsNoBreak(t *testing.T) {
+func TestASpliceIsNoBreak(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := following(func(since time.Duration) string {
 			return strings.ReplaceAll(sliding(9+int(since/s/2)), "#EXTINF", "#EXT-X-DISCONTINUITY\n#EXTINF")
@@ -154,7 +154,7 @@ func TestBugASpliceIsNoBreak(t *testing.T) {
 	})
 }
 
-func TestBugLiveDASHHasAKnownLag(t *testing.T) {
+func TestLiveDASHHasAKnownLag(t *testing.T) {
 	const timeline = `<SegmentTemplate timescale="90000"><SegmentTimeline><S t="9000000" d="180000" r="%d"/></SegmentTimeline></SegmentTemplate>`
 	for _, set := range []string{`contentType="video">` + timeline, `><Representation mimeType="video/mp4">` + timeline + `</Representation>`} {
 		synctest.Test(t, func(t *testing.T) {
@@ -175,7 +175,7 @@ func TestBugLiveDASHHasAKnownLag(t *testing.T) {
 }
 
 // Its manifest does not say where its segments are.
-func TestBugDASHWithNoTimelineHasAKnownLag(t *testing.T) {
+func TestDASHWithNoTimelineHasAKnownLag(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-5", "Lag:0s") {
 		return
 	}
@@ -188,7 +188,7 @@ func TestBugDASHWithNoTimelineHasAKnownLag(t *testing.T) {
 }
 
 // Its packager lists every segment and states no type, and its server does not tell when they were stored.
-func TestBugANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
+func TestANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	if knownbug.Fails(t, "N-camera-6", "got <nil>") {
 		return
 	}
@@ -215,7 +215,7 @@ func misdating(t *testing.T, length time.Duration, lost func(since time.Duration
 	return worst, doubted, err
 }
 
-func TestBugAPlaylistsDriftIsFollowed(t *testing.T) {
+func TestAPlaylistsDriftIsFollowed(t *testing.T) {
 	for _, sign := range []time.Duration{-1, 0, 1} {
 		worst, doubted, err := misdating(t, 10*time.Minute, func(since time.Duration) time.Duration { return sign * since / mostDrift })
 		if worst > lookEvery+lookEvery/2+10*time.Millisecond || doubted || errors.Is(err, ErrBreak) {
@@ -231,7 +231,7 @@ func TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew(t *testing.T) {
 }
 
 // Each News holds for what is shown until the next, which was filmed a lag earlier.
-func TestBugAShortHiddenLossInAPlaylistIsDatedOrDoubted(t *testing.T) {
+func TestAShortHiddenLossInAPlaylistIsDatedOrDoubted(t *testing.T) {
 	for loss := time.Duration(0); loss <= 320*time.Millisecond; loss += 20 * time.Millisecond {
 		for opened := time.Duration(0); opened < lookEvery; opened += 33 * time.Millisecond {
 			synctest.Test(t, func(t *testing.T) {

@@ -45,7 +45,7 @@ var chunkForms = map[string]struct{ chunks, want string }{
 	"an aggregate":     {"\x04\x00\x00\x05\x00\x00\x21\x16\x01\x00\x00\x00" + tag(9, 900, "ab") + tag(8, 920, "c"), tag(9, 5, "ab") + tag(8, 25, "c")},
 }
 
-func TestBugEveryFormOfRTMPIsRead(t *testing.T) {
+func TestEveryFormOfRTMPIsRead(t *testing.T) {
 	for name, c := range chunkForms {
 		if got, err := relayed(c.chunks); got != c.want || !errors.Is(err, io.EOF) {
 			t.Errorf("%s gives %q: %v", name, got, err)
@@ -53,7 +53,7 @@ func TestBugEveryFormOfRTMPIsRead(t *testing.T) {
 	}
 }
 
-func TestBugBadRTMPIsCalledThat(t *testing.T) {
+func TestBadRTMPIsCalledThat(t *testing.T) {
 	for _, chunks := range []string{
 		"\xc4a", chunksOf1[:15] + "\x00", chunksOf1 + "\x04" + videoAt5 + "a\x04" + videoAt5, "\x04\x00\x00\x05\xff\xff\xff" + videoAt5[6:],
 		"\x04\x00\x00\x05\x00\x00\x0c\x16\x01\x00\x00\x00" + tag(9, 0, "ab"),
@@ -64,7 +64,7 @@ func TestBugBadRTMPIsCalledThat(t *testing.T) {
 	}
 }
 
-func TestBugACameraSignsInOnAnyChunkStreamAndInAMF3(t *testing.T) {
+func TestACameraSignsInOnAnyChunkStreamAndInAMF3(t *testing.T) {
 	greeting := rtmpGreeting(t, "/live/"+key)
 	said := append(bytes.Clone(greeting[:handshakeBytes]), chunksOf1[:13]+"\x01\x00\x00"...)
 	for in := newChunkReader(bytes.NewReader(greeting[handshakeBytes:]), signInBytes); ; {

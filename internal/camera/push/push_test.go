@@ -72,7 +72,7 @@ func FuzzSignIn(f *testing.F) {
 }
 
 // Someone with no key opens a few hundred connections from one address, and says nothing on them.
-func TestBugAStrangerCannotKeepACameraOffTheAir(t *testing.T) {
+func TestAStrangerCannotKeepACameraOffTheAir(t *testing.T) {
 	const cameraKey = "K3Y5EVENTEEN"
 	address := freeport.Address(t)
 	port, err := Listen(t.Context(), &url.URL{Scheme: "rtsp", Host: address}, func() string { return cameraKey })
@@ -108,7 +108,7 @@ func (p *patient) Read([]byte) (int, error) {
 }
 
 // RTMP's reader sets aside whatever a chunk says that it has, and holds that while it waits.
-func TestBugAStrangersWordSetsNoMemoryAside(t *testing.T) {
+func TestAStrangersWordSetsNoMemoryAside(t *testing.T) {
 	const handshake = 1 + 2*1536
 	chunksOf10MB := []byte{2, 0, 0, 0, 0, 0, 4, 1, 0, 0, 0, 0, 0, 0xa0, 0, 0}
 	commandOf10MB := []byte{3, 0, 0, 0, 0xa0, 0, 0, 20, 0, 0, 0, 0}
@@ -118,7 +118,7 @@ func TestBugAStrangersWordSetsNoMemoryAside(t *testing.T) {
 	}
 }
 
-func TestBugTheDialToFFmpegIsNotTakenByAChildsCopyOfTheListener(t *testing.T) {
+func TestTheDialToFFmpegIsNotTakenByAChildsCopyOfTheListener(t *testing.T) {
 	meeting, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)

@@ -13,7 +13,7 @@ import (
 )
 
 // ffmpeg relates the tracks by RTP-Info only if that names them as its own requests did.
-func TestBugRTPInfoNamesTracksAsFfmpegKnowsThem(t *testing.T) {
+func TestRTPInfoNamesTracksAsFfmpegKnowsThem(t *testing.T) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +52,7 @@ func TestBugRTPInfoNamesTracksAsFfmpegKnowsThem(t *testing.T) {
 	}
 }
 
-func TestBugAModeMayBeInCapitalsOrQuotes(t *testing.T) {
+func TestAModeMayBeInCapitalsOrQuotes(t *testing.T) {
 	const setUp = "SETUP rtsp://hall/key RTSP/1.0\r\nTransport: RTP/AVP/TCP;unicast;interleaved=0-1;%s\r\n\r\n"
 	for _, mode := range []string{"mode=RECORD", `mode="RECORD"`, "mode=record"} {
 		var got strings.Builder
@@ -63,7 +63,7 @@ func TestBugAModeMayBeInCapitalsOrQuotes(t *testing.T) {
 	}
 }
 
-func TestBugACameraIsAnsweredWithAModeThatItKnows(t *testing.T) {
+func TestACameraIsAnsweredWithAModeThatItKnows(t *testing.T) {
 	const answer = "RTSP/1.0 200 OK\r\nCSeq: 3\r\nTransport: RTP/AVP/TCP;unicast;mode=%s;interleaved=0-1\r\n\r\n"
 	var got strings.Builder
 	_ = new(Pushed).Answers(&got, strings.NewReader(fmt.Sprintf(answer, "receive"))) // it ends with its input

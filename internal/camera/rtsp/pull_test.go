@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestBugADigestCoversTheCamerasOwnAddress(t *testing.T) {
+func TestADigestCoversTheCamerasOwnAddress(t *testing.T) {
 	const local, own = "rtsp://127.0.0.1:40000", "rtsp://camera"
 	sum := func(text string) string { return fmt.Sprintf("%x", md5.Sum([]byte(text))) }
 	for fields, signed := range map[string]string{"": "", `, algorithm="MD5", qop="auth", cnonce="c", nc=0000000a`: "0000000a:c:auth:"} {

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestBugACameraThatOffersUDPIsAskedForTCP(t *testing.T) {
+func TestACameraThatOffersUDPIsAskedForTCP(t *testing.T) {
 	const (
 		udp     = "SETUP rtsp://host/KEY RTSP/1.0\r\nCSeq: 3\r\nTransport: RTP/AVP;unicast;client_port=5000-5001\r\n\r\n"
 		tcp     = "SETUP rtsp://host/KEY RTSP/1.0\r\nCSeq: 4\r\ntransport: RTP/AVP/TCP;interleaved=0-1\r\n\r\n"

@@ -36,7 +36,7 @@ func (f ffmpeg) take(passed []byte) {
 	}
 }
 
-func TestBugAStepOfTheClockReachesAllTracksAtOnce(t *testing.T) {
+func TestAStepOfTheClockReachesAllTracksAtOnce(t *testing.T) {
 	for _, by := range []time.Duration{-time.Minute, -900 * ms, -50 * ms, 50 * ms, 150 * ms, 600 * ms, time.Hour} {
 		for stepAt := 2500 * ms; stepAt < 30*time.Second; stepAt += time.Second {
 			r, f := reports{tracks: map[byte]*track{}}, ffmpeg{}

@@ -90,7 +90,7 @@ func examples(t testing.TB) map[string][]byte {
 	}
 }
 
-func TestBugTracksAreFollowedAsTheyComeAndChange(t *testing.T) {
+func TestTracksAreFollowedAsTheyComeAndChange(t *testing.T) {
 	for want, stream := range examples(t) {
 		for _, in := range []io.Reader{bytes.NewReader(stream), iotest.OneByteReader(bytes.NewReader(stream))} {
 			if got, err := story(t, in); got != want || err != nil || !Splits(stream) {

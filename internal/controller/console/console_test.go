@@ -84,7 +84,7 @@ func TestALeaderThatHasDiedIsNoLeader(t *testing.T) {
 }
 
 // An origin lists what it has before it has taken stock of the other. Here it cannot finish that until the other is back.
-func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
+func TestAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
 	s := serveStadium(t, 0, 6, 20)
 	s.Stop("o0")
 	s.Stop("o1")
@@ -105,7 +105,7 @@ func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
 	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "o0", away) })
 }
 
-func TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers(t *testing.T) {
+func TestAWitnessThatIsDownIsNamedAndHoldsUpTheOthers(t *testing.T) {
 	s := serveStadium(t, 0, 6, 20)
 	s.stadium.snapshot.Witnesses = map[string]error{"c0": nil, "o0": nil, "o1": nil, "encoder": errors.New("connection refused")}
 	client, away := s.operator(t), []string{"c2", "L1"}
@@ -121,7 +121,7 @@ func TestBugAWitnessThatIsDownIsNamedAndHoldsUpTheOthers(t *testing.T) {
 	}
 }
 
-func TestBugAWitnessMustBeReachedByTheControllersThatRemain(t *testing.T) {
+func TestAWitnessMustBeReachedByTheControllersThatRemain(t *testing.T) {
 	s := serveStadium(t, 0, 6, 20)
 	client, away := s.operator(t), []string{"c2", "L1"}
 	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "o0", away) })
@@ -193,7 +193,7 @@ func BenchmarkAStadiumsStatus(b *testing.B) {
 	}
 }
 
-func TestBugALinkThatHasNeverHadASenderIsNotDownWhileFansPlayOnIt(t *testing.T) {
+func TestALinkThatHasNeverHadASenderIsNotDownWhileFansPlayOnIt(t *testing.T) {
 	s := snapshot{venue: venue.Default()}
 	s.Links = []controller.Link{{Name: "used", GuestPhones: 3}, {Name: "unheard"}}
 	if links := s.links(); links[0].State != operator.NoPlan || links[0].Phones != 3 || links[1].State != operator.Down {

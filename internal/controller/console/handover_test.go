@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAnEdgeIsNotSparedForOneWhoseCertificateHasLapsed(t *testing.T) {
+func TestAnEdgeIsNotSparedForOneWhoseCertificateHasLapsed(t *testing.T) {
 	s := serveStadium(t, 2, 6, 20)
 	edges := s.stadium.snapshot.Edges
 	edges[0].HearsPhones, edges[1].HearsPhones = true, true

@@ -18,7 +18,7 @@ func (*overloaded) Snapshot(context.Context) controller.Snapshot {
 	return controller.Snapshot{}
 }
 
-func TestBugAScrapeDoesNotWaitForAnOverloadedController(t *testing.T) {
+func TestAScrapeDoesNotWaitForAnOverloadedController(t *testing.T) {
 	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {

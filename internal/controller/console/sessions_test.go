@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugACookieIsWorthNothingAfterSignOut(t *testing.T) {
+func TestACookieIsWorthNothingAfterSignOut(t *testing.T) {
 	store := newConsoles(t)
 	start := store.start
 	ask := func(at *console, method, path string, cookies ...*http.Cookie) *http.Response {
@@ -47,7 +47,7 @@ func TestBugACookieIsWorthNothingAfterSignOut(t *testing.T) {
 	want("a cookie that was signed out with no majority", false, alone, mine)
 }
 
-func TestBugASignedOutCookieDoesNotReturnAtAFailover(t *testing.T) {
+func TestASignedOutCookieDoesNotReturnAtAFailover(t *testing.T) {
 	store, session := &stadium{records: map[string]register.Record{}}, trust.SignIn{ID: "mine", Until: time.Now().Add(time.Hour)}
 	var leader, standby sessions
 	if !standby.stands(t.Context(), store.Register(), session) {
@@ -60,7 +60,7 @@ func TestBugASignedOutCookieDoesNotReturnAtAFailover(t *testing.T) {
 	}
 }
 
-func TestBugAControllerThatIsCutOffTakesNoSessionThatHasEndedSince(t *testing.T) {
+func TestAControllerThatIsCutOffTakesNoSessionThatHasEndedSince(t *testing.T) {
 	if knownbug.Fails(t, "N-desk-14", "still takes") {
 		return
 	}

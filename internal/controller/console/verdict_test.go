@@ -55,7 +55,7 @@ func (s *snapshot) drainAll() {
 	}
 }
 
-func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
+func TestTheVerdictIsTrueInAFault(t *testing.T) {
 	const unknown = "viewers and links are not known yet: this controller "
 	for _, c := range []struct {
 		fault func(*snapshot)
@@ -120,7 +120,7 @@ func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
 	}
 }
 
-func TestBugAFanWhoPlaysIsNotSaidToWaitForCapacity(t *testing.T) {
+func TestAFanWhoPlaysIsNotSaidToWaitForCapacity(t *testing.T) {
 	s := wellHall()
 	s.drainAll()
 	s.Reports[1].BufferMs = 0
@@ -131,7 +131,7 @@ func TestBugAFanWhoPlaysIsNotSaidToWaitForCapacity(t *testing.T) {
 	}
 }
 
-func TestBugTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
+func TestTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
 	status := wellHall().status()
 	status.Cameras = camerasOf(&venue.Venue{Feeds: []venue.Feed{{Name: "main"}, {Name: "absent"}}}, [][]ingest.Status{
 		{{Name: "bench", LastOnAir: 1, SilentMs: 90_400}, {Name: "main", LastOnAir: 1, SilentMs: 9000}, {Name: "goal", Length: 8}},
@@ -143,7 +143,7 @@ func TestBugTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
 	}
 }
 
-func TestBugACutOffServerDoesNotSayThatTheCamerasAreDead(t *testing.T) {
+func TestACutOffServerDoesNotSayThatTheCamerasAreDead(t *testing.T) {
 	for _, c := range []struct {
 		cutOff, o1Answers bool
 		want              string
@@ -165,7 +165,7 @@ func TestBugACutOffServerDoesNotSayThatTheCamerasAreDead(t *testing.T) {
 	}
 }
 
-func TestBugASharedLinkThatIsAFansOnlyOneCannotBeSpared(t *testing.T) {
+func TestASharedLinkThatIsAFansOnlyOneCannotBeSpared(t *testing.T) {
 	s := wellHall()
 	s.venue.Links = []venue.Link{{Name: "L0", Subnets: []string{"10.20.0.0/24"}}, {Name: "L1", ID: 1, Subnets: []string{"10.20.1.0/24"}}}
 	if spare, only := s.doubtsOfStranding(s.Links[0]), s.doubtsOfStranding(s.Links[1]); len(spare) != 0 || len(only) != 1 {
@@ -189,7 +189,7 @@ func TestRadiosAreShownAndOrderedByTheirTime(t *testing.T) {
 	}
 }
 
-func TestBugAControllerThatAloneHearsNoLinkBlamesNoOther(t *testing.T) {
+func TestAControllerThatAloneHearsNoLinkBlamesNoOther(t *testing.T) {
 	s := snapshot{controller.Snapshot{Deaf: true, Replicas: []controller.Replica{{Answers: true, Deaf: true}, {}, {Answers: true}}}, venue.Default()}
 	if got := s.replicas()[1]; got.State != operator.NotKnown || got.Healthy {
 		t.Errorf("it says %+v", got)

@@ -70,7 +70,7 @@ func (z *zapper) play(rng *rand.Rand) (tapped int64) {
 }
 
 // For 20 minutes the venue splits and heals at random, and fans come, go and move between its sides. A new event begins on one side.
-func TestBugNoSplitLosesOrRepeatsWhatAnyControllerHasHeard(t *testing.T) {
+func TestNoSplitLosesOrRepeatsWhatAnyControllerHasHeard(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { splitEvening(t, seed) }) })
 	}
@@ -136,7 +136,7 @@ func splitEvening(t *testing.T, seed uint64) {
 	}
 }
 
-func TestBugAnEventThatEndsInASplitGetsTheFansOfBothSides(t *testing.T) {
+func TestAnEventThatEndsInASplitGetsTheFansOfBothSides(t *testing.T) {
 	tr := newTrio(match)
 	tr.counters[0].hear(sent(0, 61), match)
 	tr.counters[2].hear(played(60, 2, 0, 60), match)
@@ -175,7 +175,7 @@ func TestALedgerStaysSmallWhileOneControllerIsAway(t *testing.T) {
 	})
 }
 
-func TestBugFansOfAnUnnamedFeedAreCopiedToo(t *testing.T) {
+func TestFansOfAnUnnamedFeedAreCopiedToo(t *testing.T) {
 	tr := newTrio(match)
 	tr.counters[0].take(sent(0, 61), datedEvent{}, audience.Venue{Ladder: hall.Ladder})
 	tr.catchUp(t, 0)

@@ -55,7 +55,7 @@ func (c *Counter) copyFrom(t *testing.T, other *Counter) {
 	}
 }
 
-func TestBugAFaultAcrossANewEventChangesNeitherReport(t *testing.T) {
+func TestAFaultAcrossANewEventChangesNeitherReport(t *testing.T) {
 	for name, fault := range map[string]func(c *Counter){
 		"paused": func(c *Counter) {
 			c.hear(sent(40, 80), concert)
@@ -91,7 +91,7 @@ func TestBugAFaultAcrossANewEventChangesNeitherReport(t *testing.T) {
 }
 
 // The venue has been installed anew, and so is in no event, when a backup brings last week's.
-func TestBugARestoredEventLeavesTonightsReportWhole(t *testing.T) {
+func TestARestoredEventLeavesTonightsReportWhole(t *testing.T) {
 	c := counting(media.Event{})
 	c.hear(sent(0, 61), media.Event{})
 	before := c.current().Summary().All.Minutes
@@ -113,7 +113,7 @@ func played(second int, fan plan.ViewerID, viewing, seconds int) []arrival {
 	return []arrival{{kickOff.Add(time.Duration(second) * time.Second), []plan.Tally{tally}}}
 }
 
-func TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin(t *testing.T) {
+func TestAnEdgeThatMissesANewEventLetsNoDeafControllerWin(t *testing.T) {
 	whole, deaf := counting(concert), counting(concert)
 	for second := 6; second <= 60; second += 6 {
 		whole.hear(played(61+second, 1, 0, second), concert)
@@ -128,7 +128,7 @@ func TestBugAnEdgeThatMissesANewEventLetsNoDeafControllerWin(t *testing.T) {
 	wantAll(t, 2, 2, whole, deaf)
 }
 
-func TestBugTalliesThatAnAdoptedCountHasAlreadyAreNoProgress(t *testing.T) {
+func TestTalliesThatAnAdoptedCountHasAlreadyAreNoProgress(t *testing.T) {
 	whole, deaf := counting(match), counting(match)
 	whole.hear(sent(0, 61), match)
 	deaf.copyFrom(t, whole)
@@ -138,7 +138,7 @@ func TestBugTalliesThatAnAdoptedCountHasAlreadyAreNoProgress(t *testing.T) {
 	}
 }
 
-func TestBugControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
+func TestControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
 	one, other := counting(match), counting(match)
 	for second := 6; second <= 300; second += 6 {
 		one.hear(played(second, 1, 0, second), match)
@@ -158,7 +158,7 @@ func TestBugControllersThatHeardDifferentEdgesKeepEveryFan(t *testing.T) {
 	}
 }
 
-func TestBugControllersThatWereApartKeepAFansEarlierViewings(t *testing.T) {
+func TestControllersThatWereApartKeepAFansEarlierViewings(t *testing.T) {
 	one, other := counting(match), counting(match)
 	one.hear(sent(0, 61), match)
 	other.hear(append(played(30, 2, 0, 30), played(60, 2, 1, 30)...), match)
@@ -176,7 +176,7 @@ func wantAll(t *testing.T, fans int64, minutes float64, counters ...*Counter) {
 	}
 }
 
-func TestBugAReportThatAnotherControllerMayHaveIsNotDenied(t *testing.T) {
+func TestAReportThatAnotherControllerMayHaveIsNotDenied(t *testing.T) {
 	for _, unheard := range [][]string{nil, {"c1"}, {"c1", "c2"}} {
 		if _, err := counting(match).render(5, false, unheard); err == nil || errors.Is(err, ErrNoEvent) != (unheard == nil) {
 			t.Errorf("without %v: %v", unheard, err)

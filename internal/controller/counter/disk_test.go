@@ -28,7 +28,7 @@ func restarted(t *testing.T, n *node.Node, c *Counter, rounds func()) *Counter {
 }
 
 // After a quiet time two controllers restart, and count a fan while the third is away.
-func TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted(t *testing.T) {
+func TestAControllerThatWasAwayDoesNotOutrankThoseThatRestarted(t *testing.T) {
 	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {
@@ -62,7 +62,7 @@ func TestBugAControllerThatWasAwayDoesNotOutrankThoseThatRestarted(t *testing.T)
 	})
 }
 
-func TestBugARestoredReportIsRemovedOnceItIsSaved(t *testing.T) {
+func TestARestoredReportIsRemovedOnceItIsSaved(t *testing.T) {
 	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {

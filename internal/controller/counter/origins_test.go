@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugAnEventBeginsByTheControllersClock(t *testing.T) {
+func TestAnEventBeginsByTheControllersClock(t *testing.T) {
 	for _, skews := range [][]time.Duration{{0, 0}, {-time.Hour, 0}, {0, -time.Hour}, {time.Hour, 0}, {0, time.Hour}, {-time.Hour, -time.Hour}} {
 		began := time.Now().Add(-time.Minute)
 		var answers []*datedEvent

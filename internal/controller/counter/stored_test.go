@@ -40,7 +40,7 @@ func TestTheReportsOfAnEarlierReleaseOpenWhole(t *testing.T) {
 	}
 }
 
-func TestBugAPowerCutSoonAfterTheLastFanLosesNothing(t *testing.T) {
+func TestAPowerCutSoonAfterTheLastFanLosesNothing(t *testing.T) {
 	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {
@@ -56,7 +56,7 @@ func TestBugAPowerCutSoonAfterTheLastFanLosesNothing(t *testing.T) {
 	})
 }
 
-func TestBugABackupAddsToAnEventThatHasEndedSince(t *testing.T) {
+func TestABackupAddsToAnEventThatHasEndedSince(t *testing.T) {
 	backup, c := counting(lastWeek), counting(lastWeek)
 	backup.hear(played(-3600, 1, 0, 60), lastWeek)
 	c.hear(played(30, 2, 0, 60), concert)
@@ -71,7 +71,7 @@ func TestBugABackupAddsToAnEventThatHasEndedSince(t *testing.T) {
 	}
 }
 
-func TestBugAControllerWhoseNewestFileIsDamagedCountsOn(t *testing.T) {
+func TestAControllerWhoseNewestFileIsDamagedCountsOn(t *testing.T) {
 	for _, whole := range []bool{true, false} {
 		before, c := counting(match), counting(media.Event{})
 		before.hear(sent(0, 61), concert)
@@ -86,7 +86,7 @@ func TestBugAControllerWhoseNewestFileIsDamagedCountsOn(t *testing.T) {
 }
 
 // An earlier release reads only the sums of each file.
-func TestBugAStopLeavesEachReportWholeInItsOwnFile(t *testing.T) {
+func TestAStopLeavesEachReportWholeInItsOwnFile(t *testing.T) {
 	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {
@@ -104,7 +104,7 @@ func TestBugAStopLeavesEachReportWholeInItsOwnFile(t *testing.T) {
 	})
 }
 
-func TestBugABackupsEventGetsNoFanOfALaterOne(t *testing.T) {
+func TestABackupsEventGetsNoFanOfALaterOne(t *testing.T) {
 	backup, c := counting(lastWeek), counting(match)
 	backup.hear(played(-3600, 1, 0, 60), lastWeek)
 	c.hear(played(40, 2, 0, 30), concert)
@@ -137,13 +137,13 @@ func restoredLate(t *testing.T) *Counter {
 	return c
 }
 
-func TestBugALateRestoreGivesTheNextEventNothing(t *testing.T) {
+func TestALateRestoreGivesTheNextEventNothing(t *testing.T) {
 	if r, err := restoredLate(t).render(0, false, nil); err != nil || r.All.Minutes != 0 {
 		t.Errorf("nobody watched, and it has %+v: %v", r.All, err)
 	}
 }
 
-func TestBugALateRestoreKeepsTheFansSinceTheLoss(t *testing.T) {
+func TestALateRestoreKeepsTheFansSinceTheLoss(t *testing.T) {
 	if knownbug.Fails(t, "T54-8", "of 3 fans") {
 		return
 	}
@@ -152,7 +152,7 @@ func TestBugALateRestoreKeepsTheFansSinceTheLoss(t *testing.T) {
 	}
 }
 
-func TestBugALateRestoreGivesTheNextEventNothingOnTheOtherControllers(t *testing.T) {
+func TestALateRestoreGivesTheNextEventNothingOnTheOtherControllers(t *testing.T) {
 	for rounds := 5; rounds < 20; rounds++ {
 		backup, all := counting(match), []*Counter{counting(match), counting(match)}
 		backup.hear(sent(0, 601), match)

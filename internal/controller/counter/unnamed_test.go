@@ -15,7 +15,7 @@ func inNoEvent() *Counter {
 	return c
 }
 
-func TestBugARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst(t *testing.T) {
+func TestARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst(t *testing.T) {
 	heard, away, restarted := inNoEvent(), inNoEvent(), counting(media.Event{})
 	heard.hear(sent(61, 121), lastWeek)
 	away.copyFrom(t, heard)
@@ -51,7 +51,7 @@ func TestReportsThatARestoreHasSplitStayAsTheyAre(t *testing.T) {
 	}
 }
 
-func TestBugAReportFollowsItsEventsNumber(t *testing.T) {
+func TestAReportFollowsItsEventsNumber(t *testing.T) {
 	c, better, raised := counting(match), counting(match), match
 	raised.Number = 4
 	better.hear(sent(0, 61), match)
@@ -61,7 +61,7 @@ func TestBugAReportFollowsItsEventsNumber(t *testing.T) {
 	}
 }
 
-func TestBugAControllerThatMissesARestoredEventDoesNotCountItsNightTwice(t *testing.T) {
+func TestAControllerThatMissesARestoredEventDoesNotCountItsNightTwice(t *testing.T) {
 	heard, away := inNoEvent(), inNoEvent()
 	heard.hear(nil, lastWeek)
 	heard.hear(nil, concert)

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugAReportThatCannotBeReadIsNotOverwritten(t *testing.T) {
+func TestAReportThatCannotBeReadIsNotOverwritten(t *testing.T) {
 	n, err := node.Open(rig.New(t, 1, nil).Dir("c0"), "")
 	rig.Must(t, err)
 	synctest.Test(t, func(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
-var flips = flag.Int("flips", 300, "how many bits of each file TestBugNoFlippedBitIsBelieved flips")
+var flips = flag.Int("flips", 300, "how many bits of each file TestNoFlippedBitIsBelieved flips")
 
 // busyDisk is a stopped replica's folder with enough plans for its database to have a tree of pages.
 func busyDisk(t *testing.T) (dir string) {
@@ -51,7 +51,7 @@ func content(dir string) (revisions []string, log raftLog, err error) {
 }
 
 // A damaged disk must fail, or hold what it held. Only the end of its log may seem torn off, and the proof notices that.
-func TestBugNoFlippedBitIsBelieved(t *testing.T) {
+func TestNoFlippedBitIsBelieved(t *testing.T) {
 	dir, random := busyDisk(t), rand.New(rand.NewPCG(1, 1))
 	wantRevisions, wantLog, err := content(dir)
 	if err != nil {
@@ -74,7 +74,7 @@ func TestBugNoFlippedBitIsBelieved(t *testing.T) {
 	}
 }
 
-func TestBugAPageThatPointsToItselfIsRefused(t *testing.T) {
+func TestAPageThatPointsToItselfIsRefused(t *testing.T) {
 	dir := busyDisk(t)
 	path := datadir.ToBackendFileName(dir)
 	db := must(openToRead(path))
@@ -89,7 +89,7 @@ func TestBugAPageThatPointsToItselfIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugACopyThatWasAlteredOnItsWayIsRefused(t *testing.T) {
+func TestACopyThatWasAlteredOnItsWayIsRefused(t *testing.T) {
 	_, copied := twoImages(t)
 	copied.Database = bytes.ReplaceAll(copied.Database, []byte(headName), []byte("state/heae"))
 	if err := pair.write(t.TempDir(), copied, 0, "lineage"); !errors.Is(err, errAltered) {
@@ -97,7 +97,7 @@ func TestBugACopyThatWasAlteredOnItsWayIsRefused(t *testing.T) {
 	}
 }
 
-func TestBugABitThatFlipsUnderARunningReplicaStopsIt(t *testing.T) {
+func TestABitThatFlipsUnderARunningReplicaStopsIt(t *testing.T) {
 	s, etcd, disk := openStore(t)
 	claim(t, s)
 	m := etcd.member()
@@ -118,7 +118,7 @@ func TestBugABitThatFlipsUnderARunningReplicaStopsIt(t *testing.T) {
 }
 
 // An existing etcd has no checksum of ours.
-func TestBugAClaimOutlastsAPlanThatCannotBeRead(t *testing.T) {
+func TestAClaimOutlastsAPlanThatCannotBeRead(t *testing.T) {
 	s, _, _ := openStore(t)
 	reign, epoch := claim(t, s)
 	must(commit(t, reign, makePlan(epoch, 1, 5)))

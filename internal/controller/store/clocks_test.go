@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestBugTheClocksTellASnapshotFromAStop(t *testing.T) {
+func TestTheClocksTellASnapshotFromAStop(t *testing.T) {
 	then := clocks{time.Hour, time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()}
 	for name, c := range map[string]struct {
 		sinceBoot, byDate time.Duration
@@ -27,7 +27,7 @@ func TestBugTheClocksTellASnapshotFromAStop(t *testing.T) {
 }
 
 // Otherwise two controllers that start again after a power cut would need an operator if the third died before their first commit.
-func TestBugANewNoteHasHadNoLongStop(t *testing.T) {
+func TestANewNoteHasHadNoLongStop(t *testing.T) {
 	d := disk(filepath.Join(t.TempDir(), "data"))
 	p := openProof(d, "c0", string(d))
 	t.Cleanup(func() { p.close(); _ = os.Remove(p.path) })

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugACertificateOfEtcdThatIsRefusedIsNamed(t *testing.T) {
+func TestACertificateOfEtcdThatIsRefusedIsNamed(t *testing.T) {
 	stranger := httptest.NewUnstartedServer(nil)
 	stranger.EnableHTTP2 = true
 	stranger.StartTLS()

@@ -62,7 +62,7 @@ type countingTransport struct {
 
 func (c *countingTransport) Send([]*raftpb.Message) { c.sends++ }
 
-func TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges(t *testing.T) {
+func TestARestoreEndsAProofAndWhatItsMemberAcknowledges(t *testing.T) {
 	for name, c := range map[string]struct {
 		flags uint64
 		event func(*vmclock)
@@ -113,7 +113,7 @@ func TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges(t *testing.T) {
 }
 
 // A hypervisor counts from zero.
-func TestBugAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt(t *testing.T) {
+func TestAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt(t *testing.T) {
 	change := standInHypervisor(t, vmclock{Flags: 1 << 8})
 	d, log := disk(filepath.Join(t.TempDir(), "data")), rejoin.Log{End: rejoin.Position{Term: 1, Index: 1}}
 	first := openProof(d, "c0", string(d))
@@ -132,7 +132,7 @@ func TestBugAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt(t *testing.T)
 	}
 }
 
-func TestBugAReplicaThatWaitsEndsAtARestore(t *testing.T) {
+func TestAReplicaThatWaitsEndsAtARestore(t *testing.T) {
 	change, dir, v := standInHypervisor(t, vmclock{Flags: 1 << 8}), t.TempDir(), venue.Default()
 	for _, name := range []string{"c0", "c1", "c2"} {
 		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: name + ":1", Peer: freeport.Address(t)})

@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-var seasons = flag.Uint64("seasons", 12, "how many seeds of TestBugTheLaterWishStandsWhereverCopiesMeet")
+var seasons = flag.Uint64("seasons", 12, "how many seeds of TestTheLaterWishStandsWhereverCopiesMeet")
 
 // wishes is the model: for each link and ticket, the number of the last wish that a store or a copy has heard of. An undo is negative.
 type wishes map[string]int
@@ -117,7 +117,7 @@ func (s *season) check() {
 }
 
 // Any copy that a controller ever had may come back: with that controller, as a backup, or as the whole store.
-func TestBugTheLaterWishStandsWhereverCopiesMeet(t *testing.T) {
+func TestTheLaterWishStandsWhereverCopiesMeet(t *testing.T) {
 	etcd, _, _ := openStore(t)
 	for seed := range *seasons {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -160,7 +160,7 @@ func TestBugTheLaterWishStandsWhereverCopiesMeet(t *testing.T) {
 }
 
 // The absent controller has the only copy of one revocation, and both lists have had one write.
-func TestBugAReturningControllersRevocationJoinsThoseOfAStoreThatBeganAgain(t *testing.T) {
+func TestAReturningControllersRevocationJoinsThoseOfAStoreThatBeganAgain(t *testing.T) {
 	etcd, _, _ := openStore(t)
 	s := &season{t: t, m: &Mover{store: etcd}}
 	for _, outside := range []bool{false, true} {
@@ -181,7 +181,7 @@ func TestBugAReturningControllersRevocationJoinsThoseOfAStoreThatBeganAgain(t *t
 	}
 }
 
-func TestBugAnOldCopyThatIsSavedAgainDoesNotOutrankABackup(t *testing.T) {
+func TestAnOldCopyThatIsSavedAgainDoesNotOutrankABackup(t *testing.T) {
 	etcd, _, _ := openStore(t)
 	s := &season{t: t, m: &Mover{store: etcd}}
 	s.begin("embedded")
@@ -206,7 +206,7 @@ func TestABackupFromTheFutureUndoesNoDrain(t *testing.T) {
 	}
 }
 
-func TestBugAStoreThatWasLeftGivesNoOldDrains(t *testing.T) {
+func TestAStoreThatWasLeftGivesNoOldDrains(t *testing.T) {
 	if knownbug.Fails(t, "T54-2", "still answers") {
 		return
 	}
@@ -223,7 +223,7 @@ func TestBugAStoreThatWasLeftGivesNoOldDrains(t *testing.T) {
 	}
 }
 
-func TestBugACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot(t *testing.T) {
+func TestACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot(t *testing.T) {
 	etcd, _, _ := openStore(t)
 	s := &season{t: t, m: &Mover{store: etcd}}
 	s.begin("etcd")
@@ -238,7 +238,7 @@ func TestBugACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot(t *testing.T) {
 	}
 }
 
-func TestBugABackupUndoesNoDrainThatHasNoDate(t *testing.T) {
+func TestABackupUndoesNoDrainThatHasNoDate(t *testing.T) {
 	s, _, _ := openStore(t)
 	must(records{s}.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})) // perhaps in a rollback since
 	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, AtMs: 5}}}

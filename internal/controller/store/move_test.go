@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
+func TestTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s}
 	m.has.Store(&carried{Store: "etcd"})
@@ -40,7 +40,7 @@ func wantRefusal(t *testing.T, s *Store, c carried) {
 	}
 }
 
-func TestBugACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
+func TestACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
 	old := carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{"drain/1": {Version: 2}}}
 	for name, movedAt := range map[string]plan.Epoch{"before the copy's last leader": 2, "in the copy's epoch": 3, "later": 5, "by an earlier release": 0} {
 		s, _, _ := openStore(t)
@@ -58,7 +58,7 @@ func TestBugACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
 	}
 }
 
-func TestBugAnotherVenuesMoveDoesNotPassForThisOnes(t *testing.T) {
+func TestAnotherVenuesMoveDoesNotPassForThisOnes(t *testing.T) {
 	s, _, _ := openStore(t)
 	copyOf := func(history string, drain register.Record) carried {
 		return carried{Store: "embedded", Epoch: 3, Records: map[string]register.Record{historyKey: {Version: 1, Value: history}, "drain/1": drain}}
@@ -67,7 +67,7 @@ func TestBugAnotherVenuesMoveDoesNotPassForThisOnes(t *testing.T) {
 	wantRefusal(t, s, copyOf("own", register.Record{Version: 1, Value: drained}))
 }
 
-func TestBugAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
+func TestAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
 	for _, since := range []map[string]register.Record{{"drain/1": {Version: 2}}, nil} { // with witnesses, and without
 		s, _, _ := openStore(t)
 		rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Epoch: 9, Records: since}))
@@ -75,7 +75,7 @@ func TestBugAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
 	}
 }
 
-func TestBugADrainOnTheOldSideOfAForcedMoveIsKept(t *testing.T) {
+func TestADrainOnTheOldSideOfAForcedMoveIsKept(t *testing.T) {
 	s, _, _ := openStore(t)
 	rig.Must(t, bring(t, s, carried{Store: "old", Epoch: 3}))
 	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
@@ -98,7 +98,7 @@ func TestAStoreThatHasNothingOfItsOwnTakesAMove(t *testing.T) {
 	}
 }
 
-func TestBugAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack(t *testing.T) {
+func TestAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s, outside: true}
 	m.has.Store(&carried{Store: "etcd", Records: map[string]register.Record{"list": {Version: 3, Value: "a b c"}}})
@@ -110,7 +110,7 @@ func TestBugAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack(t *testing.T) {
 	rig.Must(t, s.Register().Write(t.Context(), "list", 3, "a b c d"))
 }
 
-func TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
+func TestABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	s, _, _ := openStore(t)
 	witnessed := map[string]register.Record{"drain/1": {Version: 2}, "drain/2": {Version: 1, Value: drained}, "drain/3": {Version: 4}}
 	backup := map[string]register.Record{"drain/2": {Version: 2}}
@@ -129,7 +129,7 @@ func TestBugABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	}
 }
 
-func TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testing.T) {
+func TestACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testing.T) {
 	old := carried{Store: "etcd", Records: map[string]register.Record{historyKey: {Version: 1, Value: "old"}, "drain/1": {Version: 4}, "drain/2": {Version: 1, Value: drained}}}
 	for _, written := range []bool{false, true} {
 		s, _, _ := openStore(t)
@@ -144,7 +144,7 @@ func TestBugACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testin
 	}
 }
 
-func TestBugABackupsDrainOverrulesAnOlderDisk(t *testing.T) {
+func TestABackupsDrainOverrulesAnOlderDisk(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s, disk: disk(t.TempDir())}
 	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
@@ -164,7 +164,7 @@ func TestBugABackupsDrainOverrulesAnOlderDisk(t *testing.T) {
 	}
 }
 
-func TestBugACopyOverwritesNoStoreThatWasLedAfterIt(t *testing.T) {
+func TestACopyOverwritesNoStoreThatWasLedAfterIt(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s}
 	left := carried{Store: "etcd", Epoch: 5, Records: must(m.readNamed(t.Context()))}
@@ -174,7 +174,7 @@ func TestBugACopyOverwritesNoStoreThatWasLedAfterIt(t *testing.T) {
 	wantRefusal(t, s, left)
 }
 
-func TestBugARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
+func TestARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
 	s, _, _ := openStore(t)
 	rig.Must(t, bring(t, s, carried{Store: "embedded", Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}))
 	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}, SavedMs: 1}
@@ -184,7 +184,7 @@ func TestBugARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
 	}
 }
 
-func TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
+func TestWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
 	s, _, _ := openStore(t)
 	rig.Must(t, s.Restore(t.Context(), "drain/1", nil, Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}}))
 	if must(s.Register().Store.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})).Value == drained {
@@ -192,7 +192,7 @@ func TestBugWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
 	}
 }
 
-func TestBugABackupOverrulesAnOlderCopy(t *testing.T) {
+func TestABackupOverrulesAnOlderCopy(t *testing.T) {
 	s, _, _ := openStore(t)
 	rig.Must(t, bring(t, s, carried{Store: "etcd", SavedMs: 1, Records: map[string]register.Record{"drain/1": {Version: 1}}}))
 	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, Value: drained}}, SavedMs: 2}

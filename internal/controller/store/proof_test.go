@@ -9,7 +9,7 @@ import (
 )
 
 // The next process sees the proof as it is at any moment, since this one may be killed.
-func TestBugTheNoteProvesOnlyADiskWithAllThatWasAcknowledged(t *testing.T) {
+func TestTheNoteProvesOnlyADiskWithAllThatWasAcknowledged(t *testing.T) {
 	s, etcd, disk := openStore(t)
 	reign, epoch := claim(t, s)
 	running := etcd.backend.(*replica)
@@ -50,7 +50,7 @@ func TestAProofDoesNotOutlastAChangeOfTheControllers(t *testing.T) {
 }
 
 // Each container sees only its own folder, and all may know it by the same name.
-func TestBugControllersInContainersOnOneMachineKeepEachOthersProofs(t *testing.T) {
+func TestControllersInContainersOnOneMachineKeepEachOthersProofs(t *testing.T) {
 	d, log := disk(filepath.Join(t.TempDir(), "data")), rejoin.Log{End: rejoin.Position{Term: 1, Index: 1}}
 	cluster := []string{string(d) + " c0", string(d) + " c1"}
 	start := func(i int) *proof {

@@ -9,7 +9,7 @@ import (
 )
 
 // Each folder was written by one of that release's three controllers. Link 1 was drained, and then another controller restarted.
-func TestBugAStoreWhoseLogAddsMembersIsRead(t *testing.T) {
+func TestAStoreWhoseLogAddsMembersIsRead(t *testing.T) {
 	for release, last := range map[string]plan.ID{"v0.1.0": {Epoch: 2, Slot: 17}, "v0.2.0": {Epoch: 1, Slot: 16}} {
 		t.Run(release, func(t *testing.T) {
 			files := must(zip.OpenReader("testdata/" + release + ".zip"))

@@ -189,7 +189,7 @@ func TestRestatementsSpareCommitsTheWholePlan(t *testing.T) {
 	}
 }
 
-func TestBugAMemberThatStopsEndsItsCalls(t *testing.T) {
+func TestAMemberThatStopsEndsItsCalls(t *testing.T) {
 	_, etcd, _ := openStore(t)
 	m, began, ended := etcd.member(), make(chan struct{}), make(chan struct{})
 	go func() {
@@ -305,7 +305,7 @@ func TestTheWishesOfVersion040KeepTheirVersions(t *testing.T) {
 	}
 }
 
-func TestBugWishesThatWereMadeAfterARollbackStand(t *testing.T) {
+func TestWishesThatWereMadeAfterARollbackStand(t *testing.T) {
 	s, _, _ := openStore(t)
 	for link, drain := range []bool{false, true, true} {
 		if err := s.Drain(t.Context(), OfLink(plan.LinkID(link)), Wish{Drain: drain}); err != nil {

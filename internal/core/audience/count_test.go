@@ -163,7 +163,7 @@ func TestANewEventCountsOnlyWhatFollows(t *testing.T) {
 	}
 }
 
-func TestBugAViewingThatGoesOnAddsNoWaitOfZero(t *testing.T) {
+func TestAViewingThatGoesOnAddsNoWaitOfZero(t *testing.T) {
 	c := New()
 	take := func(seconds int, session uint32, v plan.Viewing) {
 		v.Feed = camera
@@ -280,7 +280,7 @@ func TestALiarGainsNothingFromMerging(t *testing.T) {
 	}
 }
 
-func TestBugAViewingGetsItsFeedsNameHoweverLate(t *testing.T) {
+func TestAViewingGetsItsFeedsNameHoweverLate(t *testing.T) {
 	var reports []string
 	for namedFrom := range 3 {
 		c := New()
@@ -309,7 +309,7 @@ func TestAFanWhoseSecondScreenHasGoneStillWatches(t *testing.T) {
 	}
 }
 
-func TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
+func TestAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
 	hall := hall
 	hall.Feeds = map[plan.FeedKey]Label{camera: {Name: "main", Kind: "camera"}, goal: {Name: "goal", Kind: "replay"}}
 	for name, c := range map[string]struct {
@@ -352,7 +352,7 @@ func TestBugAPlayerOfOneRungKeepsItsViewingWhenItsEdgeIsKilled(t *testing.T) {
 }
 
 // The fan's edge is cut off for ten minutes, in which it taps every 30 s. Its running tally comes first, and the ends that the edge has kept follow.
-func TestBugEndsThatComeAfterALongOutageCountInFull(t *testing.T) {
+func TestEndsThatComeAfterALongOutageCountInFull(t *testing.T) {
 	c := New()
 	take := func(seconds, number, playedMs int, ended bool) {
 		c.Take(at(seconds), plan.Tally{Viewer: 7, Session: 1, First: number, Viewings: []plan.Viewing{{Feed: camera, Ended: ended, PlayedMs: []int{playedMs}}}}, hall)

@@ -17,7 +17,7 @@ func reportsOf(l *Ledger) (all []Report) {
 }
 
 // Each side of a split hears half of the fans for ten minutes. Only the smaller hears of a new event.
-func TestBugASplitChangesNoFigure(t *testing.T) {
+func TestASplitChangesNoFigure(t *testing.T) {
 	for seed := range uint64(5) {
 		tallies, _ := evening(rand.New(rand.NewPCG(seed, 0)), 20, 600)
 		whole, sides := New(), []*Ledger{New(), New()}
@@ -73,7 +73,7 @@ func TestFansWhoAreMergedAfterTheirTimeWasFoldedCountAndLeaveADoubt(t *testing.T
 	}
 }
 
-func TestBugABackupAddsToWhatWasCountedSince(t *testing.T) {
+func TestABackupAddsToWhatWasCountedSince(t *testing.T) {
 	backup, since := New(), New()
 	backup.begin(-10)
 	backup.watch(1, 0, 600).watch(2, 0, 600).settle(at(900))
@@ -86,7 +86,7 @@ func TestBugABackupAddsToWhatWasCountedSince(t *testing.T) {
 	}
 }
 
-func TestBugARegularsVisitThatOneControllerMissedIsMerged(t *testing.T) {
+func TestARegularsVisitThatOneControllerMissedIsMerged(t *testing.T) {
 	away, other := New(), New()
 	for visit := range 2 * maxSessions {
 		if other.watch(1, 10*visit, 10*visit+6); visit != 2*maxSessions-3 {
@@ -102,7 +102,7 @@ func TestBugARegularsVisitThatOneControllerMissedIsMerged(t *testing.T) {
 	}
 }
 
-func TestBugViewingsThatAreToldAfterAnOutageMakeNoPeak(t *testing.T) {
+func TestViewingsThatAreToldAfterAnOutageMakeNoPeak(t *testing.T) {
 	l := New()
 	for fan := range 8 {
 		l.watch(plan.ViewerID(fan), 10*fan, 10*fan+4)

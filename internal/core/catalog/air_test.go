@@ -47,7 +47,7 @@ func TestADeadCameraIsNotOnTheAirForAnOriginThatHasJustCopiedIt(t *testing.T) {
 	}
 }
 
-func TestBugEndingASegmentShortDoesNotPutACameraBackOnTheAir(t *testing.T) {
+func TestEndingASegmentShortDoesNotPutACameraBackOnTheAir(t *testing.T) {
 	c, d := alone(), run(1, now)
 	whole := onlySeq(d.ID())
 	begun := media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.ID().Ref(0, 0), 0, nil, [][]byte{whole[0].Parts[0].Video})
@@ -59,7 +59,7 @@ func TestBugEndingASegmentShortDoesNotPutACameraBackOnTheAir(t *testing.T) {
 }
 
 // An encoder that gives a camera up sends the parts that were waiting for their sound.
-func TestBugTheLastPartsOfADeadCameraDoNotPutItBackOnTheAir(t *testing.T) {
+func TestTheLastPartsOfADeadCameraDoNotPutItBackOnTheAir(t *testing.T) {
 	c, d, givenUp := alone(), run(1, now), now.Add(5*time.Second)
 	parts := func(seq, count int) []*media.Segment {
 		videos := slices.Repeat([][]byte{make([]byte, media.PartAlign)}, count)

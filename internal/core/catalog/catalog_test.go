@@ -257,7 +257,7 @@ func TestOriginsThatMeetAfterALongSplitDoNotFloodALink(t *testing.T) {
 	}
 }
 
-func TestBugReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload(t *testing.T) {
+func TestReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload(t *testing.T) {
 	c := alone()
 	c.config.Limits.Replays, c.config.Limits.ReplayBytes = 10, 5*seqBytes
 	for i, name := range []string{"a", "b", "c", "d", "e", "f"} {
@@ -290,7 +290,7 @@ func TestWhatCannotBeSyncedPlaysAndIsNotConfirmed(t *testing.T) {
 }
 
 // Its file could not be read at first, so the seq was copied from a peer. The disk is full, and newer replays need the memory.
-func TestBugASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy(t *testing.T) {
+func TestASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy(t *testing.T) {
 	c, full := alone(), errors.New("no space left on device")
 	id := media.ID{Feed: "goal", Take: 1}
 	if err := put(c, id.Feed, 1, now, full); err != nil {
@@ -305,7 +305,7 @@ func TestBugASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy(t *testing.T) {
 	}
 }
 
-func TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond(t *testing.T) {
+func TestAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond(t *testing.T) {
 	config := alone().config
 	config.Peers = []string{"o1"}
 	c := loaded(config)

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-func TestBugThousandsOfEdgesGetFairSharesOfBoundedRounds(t *testing.T) {
+func TestThousandsOfEdgesGetFairSharesOfBoundedRounds(t *testing.T) {
 	const edges = 2500
 	var q Challenges[int]
 	answers := make([]int, edges)

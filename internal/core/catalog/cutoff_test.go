@@ -12,7 +12,7 @@ func run(take media.Take, began time.Time) media.Description {
 	return media.Description{Feed: "main", Take: take, Kind: media.Live, Stamps: media.Stamps{High: uint64(began.UnixMilli())}}
 }
 
-func TestBugEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet(t *testing.T) {
+func TestEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet(t *testing.T) {
 	c, later := loaded(paired()), now.Add(time.Minute)
 	err := c.Declare(now, run(1, now))
 	var onDisk []media.Description
@@ -58,7 +58,7 @@ func TestBugEachWithdrawalOfACameraCoversTheTakesThatAreNotKnownYet(t *testing.T
 }
 
 // Take 2 began 1 s before the withdrawal, at a peer whose clock is 5 s fast and which has restarted since.
-func TestBugACamerasWithdrawalCoversAFastClocksTakeThatHasOnlyItsStamp(t *testing.T) {
+func TestACamerasWithdrawalCoversAFastClocksTakeThatHasOnlyItsStamp(t *testing.T) {
 	c := loaded(paired())
 	_ = c.Declare(now, run(1, now.Add(-time.Minute)))
 	_, _ = c.Withdraw(now, media.ID{Feed: "main"})
@@ -71,7 +71,7 @@ func TestBugACamerasWithdrawalCoversAFastClocksTakeThatHasOnlyItsStamp(t *testin
 	}
 }
 
-func TestBugAReplacedTakeCanBeCutForAsLongAsTheWindowIs(t *testing.T) {
+func TestAReplacedTakeCanBeCutForAsLongAsTheWindowIs(t *testing.T) {
 	c := alone()
 	limits := c.config.Limits
 	limits.WindowSeqs, limits.WindowBytes = 60, 1<<20

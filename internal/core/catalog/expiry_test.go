@@ -36,7 +36,7 @@ func wantKept(t *testing.T, c *Catalog, want string) {
 	}
 }
 
-func TestBugReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin(t *testing.T) {
+func TestReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin(t *testing.T) {
 	for name, test := range map[string]struct {
 		peer media.Bounds
 		kept string
@@ -57,7 +57,7 @@ func TestBugReplaysExpireOnlyByTheNewestBoundsOfAnyOrigin(t *testing.T) {
 	}
 }
 
-func TestBugAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard(t *testing.T) {
+func TestAnOriginThatIsCutOffDoesNotGoByTheBoundsThatItLastHeard(t *testing.T) {
 	c := overBounds(t)
 	c.Bounded(0, c.config.Limits.Bounds())
 	meet(t, c)
@@ -78,7 +78,7 @@ func TestOnlyNewerBoundsApplyAtAReloadWhileThePeerIsAway(t *testing.T) {
 	}
 }
 
-func TestBugAFullDiskExpiresNothingByBoundsThatMayBeOld(t *testing.T) {
+func TestAFullDiskExpiresNothingByBoundsThatMayBeOld(t *testing.T) {
 	c := overBounds(t)
 	c.Probed(0, nil)
 	if wantKept(t, c, "abcdef"); !strings.Contains(fmt.Sprint(c.Ready()), "lower replays_mb") {
@@ -97,7 +97,7 @@ func TestAFullDiskExpiresNothingThatNewerBoundsKeep(t *testing.T) {
 	wantKept(t, c, "abcdef")
 }
 
-func TestBugRaisingTheBoundsDeletesNothingWhileAPeerIsAway(t *testing.T) {
+func TestRaisingTheBoundsDeletesNothingWhileAPeerIsAway(t *testing.T) {
 	var replays []media.Description
 	for i, name := range "abcdef" {
 		replays = append(replays, stamped(string(name), uint64(i+1), media.Settled))

@@ -66,7 +66,7 @@ func TestAnglesWithNoLeadPushNothingOutAndExpireInTheirTurn(t *testing.T) {
 	}
 }
 
-func TestBugAnAngleDoesNotExpireWhileItsLeadCannotBeRead(t *testing.T) {
+func TestAnAngleDoesNotExpireWhileItsLeadCannotBeRead(t *testing.T) {
 	c := alone()
 	c.Loaded(now, true, []Unread{{Feed: "goal", Err: errors.New("input/output error")}})
 	putAngle(t, c, "goal", "net")
@@ -81,7 +81,7 @@ func TestBugAnAngleDoesNotExpireWhileItsLeadCannotBeRead(t *testing.T) {
 	}
 }
 
-func TestBugACutDoesNotWaitLongForADiskThatMakesNoProgress(t *testing.T) {
+func TestACutDoesNotWaitLongForADiskThatMakesNoProgress(t *testing.T) {
 	c, camera := alone(), media.Description{Feed: "main", Take: 1, Kind: media.Live}
 	film := func(seq int) {
 		if err := errors.Join(c.Declare(now, camera), c.Publish(now, oneRung(camera.ID().Ref(seq, 0), make([]byte, seqBytes)))); err != nil {
@@ -112,7 +112,7 @@ func TestBugACutDoesNotWaitLongForADiskThatMakesNoProgress(t *testing.T) {
 }
 
 // Three cameras fill window_mb. Then a fourth joins, and one more seq of each comes before the cut does.
-func TestBugWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory(t *testing.T) {
+func TestWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory(t *testing.T) {
 	const window = 12
 	c, cameras := alone(), []string{"a", "b", "c", "d"}
 	c.config.Limits.WindowSeqs, c.config.Limits.WindowBytes = 60, 3*window*seqBytes
@@ -161,7 +161,7 @@ func TestBugWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory(t *test
 }
 
 // The window is a long one. The camera dropped once, and its encoder has since changed its date with every seq.
-func TestBugFootageThatHasLostItsDateIsNotOfferedUnderAnother(t *testing.T) {
+func TestFootageThatHasLostItsDateIsNotOfferedUnderAnother(t *testing.T) {
 	const seqs, dropAt = 40, 5
 	for off, oldest := range map[media.Instant]int{7000: dropAt, 0: 0} {
 		c, d := alone(), media.Description{Take: 1}
@@ -187,7 +187,7 @@ func TestBugFootageThatHasLostItsDateIsNotOfferedUnderAnother(t *testing.T) {
 }
 
 // The camera dropped for 7 s after its first seq. That seq's date is pushed out between the two calls that make a cut.
-func TestBugFootageThatLeavesDuringACutKeepsItsDate(t *testing.T) {
+func TestFootageThatLeavesDuringACutKeepsItsDate(t *testing.T) {
 	const began = media.Instant(1e12)
 	c, d := alone(), media.Description{Take: 1}
 	limits := c.config.Limits
@@ -204,7 +204,7 @@ func TestBugFootageThatLeavesDuringACutKeepsItsDate(t *testing.T) {
 }
 
 // The window is a long one, and the camera drops for 7 s after every seq. Any of its footage may have been settled on for a cut.
-func TestBugACutOverMoreDropsThanItCanDateIsRefused(t *testing.T) {
+func TestACutOverMoreDropsThanItCanDateIsRefused(t *testing.T) {
 	filmed := func(seq int) media.Instant { return media.Instant(1e12 + 9000*seq) }
 	c, d := alone(), media.Description{Take: 1}
 	limits := c.config.Limits

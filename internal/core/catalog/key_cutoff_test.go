@@ -17,7 +17,7 @@ func recallWithdrawal(to *Catalog, take media.Description) {
 	}
 }
 
-func TestBugAWithdrawalThatOnlyEdgesKnowReachesASettledTwin(t *testing.T) {
+func TestAWithdrawalThatOnlyEdgesKnowReachesASettledTwin(t *testing.T) {
 	for kept, twin := range map[string]func(media.Take, time.Time) (_, _ media.Description){"g": twin, "": exactTwin} {
 		first, _ := twin(1, now)
 		repeat, _ := twin(2, now.Add(time.Minute))
@@ -41,7 +41,7 @@ func TestLastWeeksWithdrawalLeavesASettledCutOfTheSameKey(t *testing.T) {
 	wantOffered(t, c, link, true, tonight)
 }
 
-func TestBugAHeldReplayAndItsAnglesAreSavedAndPassedOnAsWithheld(t *testing.T) {
+func TestAHeldReplayAndItsAnglesAreSavedAndPassedOnAsWithheld(t *testing.T) {
 	lead, angle := twin(1, now)
 	c, peer, disk := restored(lead, angle), &recorder{last: map[media.ID]media.Description{}}, map[media.ID]bool{}
 	linkOf(c)

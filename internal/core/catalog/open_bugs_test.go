@@ -8,7 +8,7 @@ import (
 )
 
 // The origin that took the withdrawal is down, and so is every edge that heard of it.
-func TestBugAnOriginThatMayHaveMissedAWithdrawalOffersNothing(t *testing.T) {
+func TestAnOriginThatMayHaveMissedAWithdrawalOffersNothing(t *testing.T) {
 	if knownbug.Fails(t, "N-replays-2", "a new edge is offered") {
 		return
 	}
@@ -18,7 +18,7 @@ func TestBugAnOriginThatMayHaveMissedAWithdrawalOffersNothing(t *testing.T) {
 }
 
 // The operator means the replay of the origin that is away, and no edge that runs has heard of it.
-func TestBugAShortNameDeletesNothingWhileNoRunningNodeKnowsItsOtherReplay(t *testing.T) {
+func TestAShortNameDeletesNothingWhileNoRunningNodeKnowsItsOtherReplay(t *testing.T) {
 	if knownbug.Fails(t, "N-replays-1", "it is deleted") {
 		return
 	}

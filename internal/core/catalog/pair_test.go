@@ -54,7 +54,7 @@ func flush(c *Catalog) {
 	}
 }
 
-func TestBugAnOriginVouchesForNoFileThatItHasNotReadBack(t *testing.T) {
+func TestAnOriginVouchesForNoFileThatItHasNotReadBack(t *testing.T) {
 	for _, damage := range []error{nil, errors.New("it is cut short")} {
 		c := restored(stamped(goal.Feed, 1, media.Settled))
 		meet(t, c)
@@ -72,7 +72,7 @@ func TestBugAnOriginVouchesForNoFileThatItHasNotReadBack(t *testing.T) {
 	}
 }
 
-func TestBugAReplayThatIsPendingInABackupKeepsItsAge(t *testing.T) {
+func TestAReplayThatIsPendingInABackupKeepsItsAge(t *testing.T) {
 	old, newer := stamped("old", 1, media.Pending), stamped("newer", 2, media.Settled)
 	for name, listed := range map[string][]media.Description{
 		"settled since": {newer, stamped("old", 1, media.Settled)},
@@ -86,7 +86,7 @@ func TestBugAReplayThatIsPendingInABackupKeepsItsAge(t *testing.T) {
 	}
 }
 
-func TestBugAReplayOfAnotherLadderIsCopiedCountedAndOffered(t *testing.T) {
+func TestAReplayOfAnotherLadderIsCopiedCountedAndOffered(t *testing.T) {
 	rungs := append(onlySeq(goal), oneRung(goal.Ref(0, 1), make([]byte, seqBytes))...)
 	c := loaded(paired())
 	meet(t, c, stamped(goal.Feed, 1, media.Settled))
@@ -112,7 +112,7 @@ func TestBugAReplayOfAnotherLadderIsCopiedCountedAndOffered(t *testing.T) {
 	}
 }
 
-func TestBugTheTwoTakesOfOneCutAreNoRivals(t *testing.T) {
+func TestTheTwoTakesOfOneCutAreNoRivals(t *testing.T) {
 	short := stamped("goal", 1, media.Pending)
 	short.Shot, short.Dates = media.Shot{End: 1, Key: media.ExactKey("one request")}, media.Dates{{Filmed: media.InstantOf(now)}}
 	long := short

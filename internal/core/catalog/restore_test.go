@@ -45,7 +45,7 @@ func (l life) save(names string) []Status {
 	return l.Statuses()
 }
 
-func TestBugReplaysThatComeBackPushOutNoneMadeWithoutThem(t *testing.T) {
+func TestReplaysThatComeBackPushOutNoneMadeWithoutThem(t *testing.T) {
 	snapshot := startOn(t, now, nil).save("a")
 	backup := startOn(t, now.Add(time.Hour), snapshot).save("bcdefg")
 	tonight, wrong := now.Add(2*time.Hour), now.AddDate(-1, 0, 0)
@@ -81,7 +81,7 @@ func TestBugReplaysThatComeBackPushOutNoneMadeWithoutThem(t *testing.T) {
 	}
 }
 
-func TestBugABackupsPendingReplaysExpireBeforeTonights(t *testing.T) {
+func TestABackupsPendingReplaysExpireBeforeTonights(t *testing.T) {
 	var tonight []media.Description
 	for i, name := range []string{"x", "y", "z"} {
 		d := stamped(name, uint64(now.UnixMilli())+uint64(i), media.Settled)
@@ -103,7 +103,7 @@ func TestBugABackupsPendingReplaysExpireBeforeTonights(t *testing.T) {
 	wantKept(t, c, "xyz")
 }
 
-func TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
+func TestANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
 	old, newer, name := startOn(t, now).save("g"), startOn(t, now.Add(time.Hour)).save("g"), media.ID{Feed: "g"}
 	for _, disks := range [][][]Status{{old, newer}, {newer, old}} {
 		l := startOn(t, now.Add(2*time.Hour), disks...)
@@ -122,7 +122,7 @@ func TestBugANameThatWasConfirmedForTwoReplaysWithdrawsNeither(t *testing.T) {
 	}
 }
 
-func TestBugAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay(t *testing.T) {
+func TestAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay(t *testing.T) {
 	old := startOn(t, now).save("ag")
 	angle := &old[0]
 	angle.Feed, angle.Shot.Lead = "g.bench", old[1].ID()
@@ -136,7 +136,7 @@ func TestBugAnOldReplaysAngleDoesNotGoByTheNameOfANewerReplay(t *testing.T) {
 }
 
 // The same two disks result whether the backup came first and the clocks were then set back, or it came second. So neither may give way.
-func TestBugReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem(t *testing.T) {
+func TestReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem(t *testing.T) {
 	backup, wrong := startOn(t, now).save("efg"), now.AddDate(-1, 0, 0)
 	l := startOn(t, wrong, startOn(t, wrong).save("xy"), backup)
 	wantKept(t, l.Catalog, "xyefg")
@@ -146,14 +146,14 @@ func TestBugReplaysFromAheadOfTheClocksPushOutNoneFromBehindThem(t *testing.T) {
 	wantKept(t, l.Catalog, "zuv")
 }
 
-func TestBugReplaysThatComeBackPushOutNoneThoughNoNodeKnowsTheTime(t *testing.T) {
+func TestReplaysThatComeBackPushOutNoneThoughNoNodeKnowsTheTime(t *testing.T) {
 	backup, wrong := startOn(t, now).save("efg"), now.AddDate(-1, 0, 0)
 	l := startOn(t, now.Add(time.Hour), startOn(t, wrong).save("xy"), backup)
 	l.Probed(0, errors.New("no space left"))
 	wantKept(t, l.Catalog, "xyefg")
 }
 
-func TestBugAReturningOriginsOlderReplaysAreListedAsOlder(t *testing.T) {
+func TestAReturningOriginsOlderReplaysAreListedAsOlder(t *testing.T) {
 	c := loaded(paired())
 	if err := put(c, "w", 1, now, nil); err != nil {
 		t.Fatal(err)

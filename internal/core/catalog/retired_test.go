@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugACameraThatHasLeftTheVenueFileIsNotListed(t *testing.T) {
+func TestACameraThatHasLeftTheVenueFileIsNotListed(t *testing.T) {
 	c := alone()
 	tick := func(after time.Duration, cameras ...string) {
 		limits := c.config.Limits
@@ -29,7 +29,7 @@ func TestBugACameraThatHasLeftTheVenueFileIsNotListed(t *testing.T) {
 	wantKept(t, c, "a")
 }
 
-func TestBugACameraOfTheVenueFileMayHaveTheNameOfAWithdrawnReplay(t *testing.T) {
+func TestACameraOfTheVenueFileMayHaveTheNameOfAWithdrawnReplay(t *testing.T) {
 	c, camera := alone(), media.Description{Feed: goal.Feed, Take: 2, Kind: media.Live}
 	err := put(c, goal.Feed, 1, now, nil)
 	_, _ = c.Withdraw(now, goal)

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugSavingIsNoFaultUnlessTheDiskStallsOrFails(t *testing.T) {
+func TestSavingIsNoFaultUnlessTheDiskStallsOrFails(t *testing.T) {
 	c := alone()
 	if err := errors.Join(c.Declare(now, stamped(goal.Feed, 1, media.Pending)), c.Publish(now, onlySeq(goal))); err != nil {
 		t.Fatal(err)

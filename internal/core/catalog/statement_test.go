@@ -62,7 +62,7 @@ func filmSeq(t *testing.T, c *Catalog, d media.Description, seq int) {
 	}
 }
 
-func TestBugAnOriginStatesWhichOfACamerasSeqsItLacks(t *testing.T) {
+func TestAnOriginStatesWhichOfACamerasSeqsItLacks(t *testing.T) {
 	c, link := heardByALink()
 	for _, seq := range []int{2, 3, 4, 8, 9} {
 		filmSeq(t, c, media.Description{Take: 1}, seq)
@@ -100,7 +100,7 @@ func TestAnOriginStatesAReplaysLengthAndItsExpiry(t *testing.T) {
 
 // The name has come back to the first encoder. The origins then restart in turn, so each learns of that take from the other,
 // with the time at which it was first declared, and nothing of its rival. A stolen link has kept the rival's statements.
-func TestBugATakeOutranksItsOldRivalAfterTheOriginsRestart(t *testing.T) {
+func TestATakeOutranksItsOldRivalAfterTheOriginsRestart(t *testing.T) {
 	c, before := heardByALink()
 	first := media.Description{Take: 1, Created: now, Stamps: media.Stamps{High: uint64(now.UnixMilli())}}
 	filmSeq(t, c, first, 0)
@@ -112,7 +112,7 @@ func TestBugATakeOutranksItsOldRivalAfterTheOriginsRestart(t *testing.T) {
 }
 
 // The origin's clock has been set back by an hour, and it remembers nothing.
-func TestBugAnOriginSignsNothingEarlierThanWhatItIsShown(t *testing.T) {
+func TestAnOriginSignsNothingEarlierThanWhatItIsShown(t *testing.T) {
 	kept := &media.Statement{ID: media.ID{Feed: "main", Take: 9}, Kind: media.Live, Order: 1 << 50, AsOf: media.InstantOf(now.Add(time.Hour))}
 	signed := kept.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	for name, show := range map[string]func(*Catalog){
@@ -168,7 +168,7 @@ func TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry(t *testing.T) 
 }
 
 // A thief with an origin's key has put the time as far forward as it goes. The origin then signs with a new key, and restarts.
-func TestBugOriginsShareTheirTimeAfterAThiefHasPushedItToTheLimit(t *testing.T) {
+func TestOriginsShareTheirTimeAfterAThiefHasPushedItToTheLimit(t *testing.T) {
 	for _, pushed := range []media.Instant{media.MaxInstant, media.MostAsOf(now), media.MaxOrder} {
 		c, before := heardByALink()
 		c.Shown(now, &media.Statement{AsOf: pushed})
@@ -182,7 +182,7 @@ func TestBugOriginsShareTheirTimeAfterAThiefHasPushedItToTheLimit(t *testing.T) 
 }
 
 // The origin was cut off for seqs 8 and 9. Its window is as long with that gap as without.
-func TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled(t *testing.T) {
+func TestAStatementOfAGapIsOutdatedOnceTheGapIsFilled(t *testing.T) {
 	c, link := heardByALink()
 	for _, seq := range []int{4, 5, 6, 7, 10} {
 		filmSeq(t, c, media.Description{Take: 1}, seq)
@@ -195,7 +195,7 @@ func TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled(t *testing.T) {
 	}
 }
 
-func TestBugAnOriginStatesHowLongItsWindowIs(t *testing.T) {
+func TestAnOriginStatesHowLongItsWindowIs(t *testing.T) {
 	c, link := heardByALink()
 	limits := c.config.Limits
 	limits.WindowSeqs, limits.WindowBytes = 10, 20*seqBytes

@@ -24,7 +24,7 @@ func restart(c *Catalog) *Catalog {
 	return c
 }
 
-func TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart(t *testing.T) {
+func TestAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart(t *testing.T) {
 	before := alone()
 	if err := errors.Join(sendSeq(before, now, 1, 0), sendSeq(before, now, 2, 1)); err != nil {
 		t.Fatal(err)
@@ -41,7 +41,7 @@ func TestBugAnEarlierEncoderDoesNotGetTheFeedWhenTheOriginsRestart(t *testing.T)
 	}
 }
 
-func TestBugAnEncoderThatStartsAfterTheClocksWentBackIsTheLaterOne(t *testing.T) {
+func TestAnEncoderThatStartsAfterTheClocksWentBackIsTheLaterOne(t *testing.T) {
 	before := alone()
 	earlier := began(t, before, 1, now, 0)
 	if err := before.Publish(now, onlySeq(earlier.ID())); err != nil {
@@ -53,7 +53,7 @@ func TestBugAnEncoderThatStartsAfterTheClocksWentBackIsTheLaterOne(t *testing.T)
 }
 
 // Two encoders restart from any seq, pause and resume, while the origin restarts from what it has saved.
-func TestBugNoHLSNumberGoesBackWhateverEncodersAndOriginsDo(t *testing.T) {
+func TestNoHLSNumberGoesBackWhateverEncodersAndOriginsDo(t *testing.T) {
 	type encoder struct {
 		take        media.Take
 		seq, paused int
@@ -122,7 +122,7 @@ func TestOriginsThatShiftATakeByOtherAmountsComeToAgree(t *testing.T) {
 	}
 }
 
-func TestBugAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge(t *testing.T) {
+func TestAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge(t *testing.T) {
 	c, late := alone(), now.Add(media.Abandoned)
 	c.Numbered(late, &media.Statement{ID: media.ID{Feed: "main", Take: 1}, Kind: media.Live}, media.Numbering{Breaks: 1, Shift: 1800})
 	if err := sendSeq(c, late, 1, 0); err != nil {
@@ -134,7 +134,7 @@ func TestBugAnOriginWithAnEmptyDiskTakesTheNumbersFromALateEdge(t *testing.T) {
 }
 
 // The origin has numbered two takes by itself before an edge tells of an earlier one. The edge then says the same again and again.
-func TestBugALateEdgesNumbersCountOnceAndTakeNoneBack(t *testing.T) {
+func TestALateEdgesNumbersCountOnceAndTakeNoneBack(t *testing.T) {
 	for _, told := range []struct {
 		front int
 		media.Numbering

@@ -50,7 +50,7 @@ func wantOffered(t *testing.T, c *Catalog, link *recorder, offered bool, takes .
 	}
 }
 
-func TestBugLastWeeksWithdrawalOnlyHoldsTonightsCutOfTheSameRequest(t *testing.T) {
+func TestLastWeeksWithdrawalOnlyHoldsTonightsCutOfTheSameRequest(t *testing.T) {
 	old, _ := twin(1, now.AddDate(0, 0, -7))
 	tonight, _ := twin(2, now)
 	old.Merge(media.Description{Removal: media.Withdrawn})
@@ -63,7 +63,7 @@ func TestBugLastWeeksWithdrawalOnlyHoldsTonightsCutOfTheSameRequest(t *testing.T
 	wantOffered(t, c, link, true, tonight)
 }
 
-func TestBugAWithdrawalDeletesOnlyExactTwinsAndHoldsAnyOther(t *testing.T) {
+func TestAWithdrawalDeletesOnlyExactTwinsAndHoldsAnyOther(t *testing.T) {
 	at := media.InstantOf(now)
 	for _, filmed := range []media.Instant{at.Add(media.PartTime / 2), at.Add(time.Hour), at.Add(-time.Hour), media.Undated} {
 		for kept, twin := range map[string]func(media.Take, time.Time) (_, _ media.Description){"g": twin, "": exactTwin} {
@@ -83,7 +83,7 @@ func TestBugAWithdrawalDeletesOnlyExactTwinsAndHoldsAnyOther(t *testing.T) {
 	}
 }
 
-func TestBugARepeatAfterARestoreIsAnsweredWithTonightsPlay(t *testing.T) {
+func TestARepeatAfterARestoreIsAnsweredWithTonightsPlay(t *testing.T) {
 	old, _ := twin(2, now.Add(-time.Minute))
 	tonight, _ := twin(1, now)
 	for _, c := range []*Catalog{restored(old, tonight), restored(tonight, old)} {
@@ -93,7 +93,7 @@ func TestBugARepeatAfterARestoreIsAnsweredWithTonightsPlay(t *testing.T) {
 	}
 }
 
-func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.T) {
+func TestATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.T) {
 	lead, angle := exactTwin(1, now)
 	late, lateAngle := exactTwin(2, now)
 	c := restored(lead, angle)
@@ -106,7 +106,7 @@ func TestBugATwinThatIsHeardOfLaterUndoesNoTitleAndBringsBackNoAngle(t *testing.
 	}
 }
 
-func TestBugAWithdrawalReachesAFirstTryFromBeforeARestart(t *testing.T) {
+func TestAWithdrawalReachesAFirstTryFromBeforeARestart(t *testing.T) {
 	unheard, angle := twin(1, now.Add(-10*time.Second))
 	repeat, _ := twin(2, now)
 	c := restored(repeat)
@@ -121,7 +121,7 @@ func TestBugAWithdrawalReachesAFirstTryFromBeforeARestart(t *testing.T) {
 	wantOffered(t, c, link, true, unheard, angle)
 }
 
-func TestBugAWithdrawalThatOnlyEdgesKnowReachesATwin(t *testing.T) {
+func TestAWithdrawalThatOnlyEdgesKnowReachesATwin(t *testing.T) {
 	unheard, angle := exactTwin(1, now)
 	c := restored(unheard, angle)
 	link := linkOf(c)
@@ -153,7 +153,7 @@ func TestARivalThatTheOperatorWasListedOutlastsAWithdrawal(t *testing.T) {
 	wantOffered(t, c, link, true, rival)
 }
 
-func TestBugTheTakesOfOneCutCountOnceAndExpireTogether(t *testing.T) {
+func TestTheTakesOfOneCutCountOnceAndExpireTogether(t *testing.T) {
 	c := loaded(paired())
 	err := errors.Join(put(c, "a", 1, now, nil), put(c, "b", 1, now, nil))
 	first, _ := twin(1, now)
@@ -170,7 +170,7 @@ func TestBugTheTakesOfOneCutCountOnceAndExpireTogether(t *testing.T) {
 	wantKept(t, c, "xyz")
 }
 
-func TestBugTheSameWordsOnAnotherNightMakeAnotherReplay(t *testing.T) {
+func TestTheSameWordsOnAnotherNightMakeAnotherReplay(t *testing.T) {
 	old, _ := twin(1, now.AddDate(0, 0, -7))
 	tonight, _ := twin(2, now)
 	c := restored(old, tonight)
@@ -179,7 +179,7 @@ func TestBugTheSameWordsOnAnotherNightMakeAnotherReplay(t *testing.T) {
 	wantOffered(t, c, link, true, old)
 }
 
-func TestBugAnUploadThatWasGivenUpHoldsNoCutOnceTheOriginsMeet(t *testing.T) {
+func TestAnUploadThatWasGivenUpHoldsNoCutOnceTheOriginsMeet(t *testing.T) {
 	cut, _ := twin(1, now)
 	stump := media.Description{Feed: cut.Feed, Take: 2, Kind: media.Replay, Removal: media.Withdrawn}
 	c := restored(cut)

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugAnOriginThatHasNotReadItsDiskDoesNotTakeItForEmpty(t *testing.T) {
+func TestAnOriginThatHasNotReadItsDiskDoesNotTakeItForEmpty(t *testing.T) {
 	c, name := New(now, paired()), media.ID{Feed: goal.Feed}
 	c.Connected(0)
 	c.CaughtUp(now.Add(hungAfter), 0, false)

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugAnAbandonedUploadIsDescribedAsBrokenUntilItIsFinished(t *testing.T) {
+func TestAnAbandonedUploadIsDescribedAsBrokenUntilItIsFinished(t *testing.T) {
 	c, d := alone(), media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2}
 	upload := func(seq int) {
 		if err := errors.Join(c.Declare(now, d), c.Publish(now, oneRung(d.ID().Ref(seq, 0), make([]byte, seqBytes)))); err != nil {
@@ -29,7 +29,7 @@ func TestBugAnAbandonedUploadIsDescribedAsBrokenUntilItIsFinished(t *testing.T) 
 	want(time.Hour, false)
 }
 
-func TestBugNobodyWaitsForTheRestOfAnAbandonedReplay(t *testing.T) {
+func TestNobodyWaitsForTheRestOfAnAbandonedReplay(t *testing.T) {
 	c, d := alone(), media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2}
 	if err := c.Declare(now, d); err != nil {
 		t.Fatal(err)
@@ -42,7 +42,7 @@ func TestBugNobodyWaitsForTheRestOfAnAbandonedReplay(t *testing.T) {
 	}
 }
 
-func TestBugAnUnfinishedUploadIsBrokenFromTheMomentOfARestart(t *testing.T) {
+func TestAnUnfinishedUploadIsBrokenFromTheMomentOfARestart(t *testing.T) {
 	d := media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2, Created: now}
 	for saved := range d.Length + 1 {
 		c := New(now, alone().config)
@@ -57,7 +57,7 @@ func TestBugAnUnfinishedUploadIsBrokenFromTheMomentOfARestart(t *testing.T) {
 	}
 }
 
-func TestBugAnUploadThatIsDeclaredBrokenIsSoUntilItIsWhole(t *testing.T) {
+func TestAnUploadThatIsDeclaredBrokenIsSoUntilItIsWhole(t *testing.T) {
 	c, d := alone(), media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2, Broken: true}
 	for seq := range d.Length {
 		err := errors.Join(c.Declare(now, d), c.Publish(now, oneRung(d.ID().Ref(seq, 0), make([]byte, seqBytes))))

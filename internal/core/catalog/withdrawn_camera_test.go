@@ -18,7 +18,7 @@ func began(t *testing.T, c *Catalog, take media.Take, wall time.Time, place uint
 	return c.find(d.ID()).Description
 }
 
-func TestBugACamerasWithdrawalCoversATakeFromAFastClock(t *testing.T) {
+func TestACamerasWithdrawalCoversATakeFromAFastClock(t *testing.T) {
 	c := loaded(paired())
 	began(t, c, 1, now.Add(-time.Minute), 0)
 	other := began(t, loaded(paired()), 2, now.Add(4*time.Second), 0)
@@ -31,7 +31,7 @@ func TestBugACamerasWithdrawalCoversATakeFromAFastClock(t *testing.T) {
 	}
 }
 
-func TestBugAnEncoderKeepsItsPlaceThroughAWithdrawal(t *testing.T) {
+func TestAnEncoderKeepsItsPlaceThroughAWithdrawal(t *testing.T) {
 	c := alone()
 	earlier, later := began(t, c, 1, now, 0), began(t, c, 2, now, 0)
 	_, _ = c.Withdraw(now, media.ID{Feed: "main"})
@@ -42,7 +42,7 @@ func TestBugAnEncoderKeepsItsPlaceThroughAWithdrawal(t *testing.T) {
 	}
 }
 
-func TestBugATakeMayNotBeginWithPicturesFromBeforeAWithdrawal(t *testing.T) {
+func TestATakeMayNotBeginWithPicturesFromBeforeAWithdrawal(t *testing.T) {
 	c := alone()
 	began(t, c, 1, now.Add(-time.Minute), 0)
 	_, _ = c.Withdraw(now, media.ID{Feed: "main"})

@@ -38,7 +38,7 @@ func (d Decision) String() string {
 	return strings.Join(words, " ")
 }
 
-func TestBugTheLastEightSecondsAfterEachFaultOfTheLead(t *testing.T) {
+func TestTheLastEightSecondsAfterEachFaultOfTheLead(t *testing.T) {
 	side := take("side1", 25, 26, 27, 28, 29)
 	for name, c := range map[string]struct {
 		origin Origin
@@ -75,7 +75,7 @@ func TestBugTheLastEightSecondsAfterEachFaultOfTheLead(t *testing.T) {
 	}
 }
 
-func TestBugACutDoesNotLoseItsStartWhileItWaitsForALateAngle(t *testing.T) {
+func TestACutDoesNotLoseItsStartWhileItWaitsForALateAngle(t *testing.T) {
 	c := &Cutter{Request: Request{Feed: "main", From: kickOff + 52_000, To: kickOff + 60_000}}
 	side := take("side1", 26, 27, 28)
 	if d := c.Look([]Origin{{take("main1", 26, 27, 28, 29), side}}, 0); !d.Wait {
@@ -97,7 +97,7 @@ func TestACutWaitsForOriginsToCopyWhatEachLacks(t *testing.T) {
 }
 
 // The lead died 14 s after kickOff and returned at 56 s. It drops again while the cut waits for its date, or just before the cut.
-func TestBugALeadThatLosesItsDateGivesNoOldFootageAndCostsNoAngle(t *testing.T) {
+func TestALeadThatLosesItsDateGivesNoOldFootageAndCostsNoAngle(t *testing.T) {
 	side := take("side1", 25, 26, 27, 28, 29)
 	lead := func(returned media.Instant) Take {
 		return take("main1", 3, 4, 5, 6, 7, 8).but(func(t *Take) {
@@ -115,7 +115,7 @@ func TestBugALeadThatLosesItsDateGivesNoOldFootageAndCostsNoAngle(t *testing.T) 
 }
 
 // The lead's newest picture has only just arrived, and is 4 s old.
-func TestBugALatePictureIsNotTakenForNow(t *testing.T) {
+func TestALatePictureIsNotTakenForNow(t *testing.T) {
 	const now = kickOff + 60_000
 	late := func(name string) Take { return take(name, 24, 25, 26, 27).but(func(t *Take) { t.Silence = 0 }) }
 	prompt := func(name string) Take { return take(name, 24, 25, 26, 27, 28, 29) }
@@ -139,7 +139,7 @@ func TestBugALatePictureIsNotTakenForNow(t *testing.T) {
 	}
 }
 
-func TestBugACutThatStoodStillGoesByWhatIsLeft(t *testing.T) {
+func TestACutThatStoodStillGoesByWhatIsLeft(t *testing.T) {
 	c := &Cutter{Request: Request{Feed: "main", From: kickOff + 52_000, To: kickOff + 60_000}}
 	c.Look([]Origin{{take("main1", 26, 27, 28, 29), take("side1", 26, 27, 28)}}, 0)
 	const want = "main1:29+10 side1:29+10 [main 52-58: the origins hold nothing older] [side 52-58: the origins hold nothing older]"
@@ -148,7 +148,7 @@ func TestBugACutThatStoodStillGoesByWhatIsLeft(t *testing.T) {
 	}
 }
 
-func TestBugAVenuesCameraThatHasNoTakeLeavesTheLeadToAnother(t *testing.T) {
+func TestAVenuesCameraThatHasNoTakeLeavesTheLeadToAnother(t *testing.T) {
 	origin := Origin{take("net1", 28, 29), take("side1", 25, 26, 27, 28, 29), take("dead1", 1, 2)}
 	for inVenue, want := range map[bool]string{true: "side1:26+40 net1:28+20 [main 52.1-60: it was off the air]", false: "there is no feed"} {
 		if got := (&Cutter{Request: Request{Feed: "main", InVenue: inVenue, Seconds: 8}}).Look([]Origin{origin}, 0).String(); !strings.HasPrefix(got, want) {

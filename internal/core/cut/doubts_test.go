@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugACutWaitsForTheOutcomeOfLateParts(t *testing.T) {
+func TestACutWaitsForTheOutcomeOfLateParts(t *testing.T) {
 	const warned = "main1:26+40 [main 59.4-60: " + string(Doubted) + "]"
 	for _, c := range []struct {
 		doubts media.Doubts

@@ -211,7 +211,7 @@ func judgeLacks(play interval, lacks []Lack, kept, held map[media.Instant]bool) 
 	return nil
 }
 
-func TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks(t *testing.T) {
+func TestACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks(t *testing.T) {
 	reasons, spliced := map[Reason]int{}, 0
 	for seed := range uint64(2000) {
 		e := newEvening(seed)
@@ -232,7 +232,7 @@ func TestBugACutKeepsAllThatWasFilmedAndSaysExactlyWhatItLacks(t *testing.T) {
 }
 
 // However long the lead has been dead, the last 16 s are of the last 16 s, but for a stall that is too short to notice and the key frames.
-func TestBugNowMeansNow(t *testing.T) {
+func TestNowMeansNow(t *testing.T) {
 	const now = kickOff + partMs*lastTick
 	for seed := range uint64(2000) {
 		e := newEvening(seed)

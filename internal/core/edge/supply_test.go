@@ -58,7 +58,7 @@ func (h *halfTime) Feed(string) proto.Feed {
 	return proto.Feed{EndAt: -time.Minute}
 }
 
-func TestBugAnEmptiedEdgeStaysSlowUntilACameraCanShowOtherwise(t *testing.T) {
+func TestAnEmptiedEdgeStaysSlowUntilACameraCanShowOtherwise(t *testing.T) {
 	store := &halfTime{}
 	w := edge.NewWorker(0, edge.Config{Edge: here, Ladder: ladder, Store: store}, edge.Settings{Topology: shared(100_000)})
 	w.Obey(0, &proto.Orders{})

@@ -242,7 +242,7 @@ func TestLinksAreDealtToTheWorkerWithTheLeastAndStayThere(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatChangesWorkerOffersItsWholeWire(t *testing.T) {
+func TestALinkThatChangesWorkerOffersItsWholeWire(t *testing.T) {
 	from, to := newBench(here), newBench()
 	from.Give(0, to.Worker)
 	from.statuses()

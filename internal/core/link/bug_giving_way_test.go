@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce(t *testing.T) {
+func TestALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-supply-12", "it offers all of its wire") {
 		return

@@ -149,7 +149,7 @@ func TestALinkNeverHonoursTwoLeadersAtOnce(t *testing.T) {
 
 // Promise 1: "no link is granted more than its declared capacity in any slot, even across failover". A link lowers what it declares
 // just as the leader fails. This adds up the grants that it goes on telling its phones, as the witness does.
-func TestBugALinkThatLowersItsDeclarationTellsNoGrantsAboveIt(t *testing.T) {
+func TestALinkThatLowersItsDeclarationTellsNoGrantsAboveIt(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	var phones []*ear
@@ -182,7 +182,7 @@ func TestBugALinkThatLowersItsDeclarationTellsNoGrantsAboveIt(t *testing.T) {
 	}
 }
 
-func TestBugAShrunkShareIsToldAsTheNextSlotBegins(t *testing.T) {
+func TestAShrunkShareIsToldAsTheNextSlotBegins(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 4)
@@ -198,7 +198,7 @@ func TestBugAShrunkShareIsToldAsTheNextSlotBegins(t *testing.T) {
 	}
 }
 
-func TestBugAShareThatIsWholeAgainIsNotToldOverAndOver(t *testing.T) {
+func TestAShareThatIsWholeAgainIsNotToldOverAndOver(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 4)
@@ -218,7 +218,7 @@ func TestBugAShareThatIsWholeAgainIsNotToldOverAndOver(t *testing.T) {
 }
 
 // The phone's last report, by another link, still calls the path up. With no measurement the plan would take it for 20 Mbit/s.
-func TestBugAPathsMeasurementOutlastsAHangUpByAReport(t *testing.T) {
+func TestAPathsMeasurementOutlastsAHangUpByAReport(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 3)

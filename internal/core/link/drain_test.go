@@ -13,7 +13,7 @@ func (b *bench) drain(grants []plan.Grant) {
 	_ = b.Control(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now, Tables: []proto.Table{{Drain: true, Grants: grants}}})
 }
 
-func TestBugADrainedLinkOffersPlacesAndKeepsTheirPhonesUntilItStops(t *testing.T) {
+func TestADrainedLinkOffersPlacesAndKeepsTheirPhonesUntilItStops(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.wait(ms)
@@ -40,7 +40,7 @@ func TestADrainedRadioThatIsFullKeepsItsTimeForThoseWithPlaces(t *testing.T) {
 	}
 }
 
-func TestBugADrainedLinkKeepsToItsSpareAndHasItsPlayersCountedBeforeItTakesAnother(t *testing.T) {
+func TestADrainedLinkKeepsToItsSpareAndHasItsPlayersCountedBeforeItTakesAnother(t *testing.T) {
 	t.Parallel()
 	b, id := newBench(t), plan.ID{Epoch: 1, Slot: 1}
 	b.wait(ms)

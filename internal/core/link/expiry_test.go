@@ -19,7 +19,7 @@ func (b *bench) player(id plan.ViewerID, e *ear) *stock.Conn {
 }
 
 // A player of index.m3u8 has one variant, so a refusal ends its viewing. The link picks its rung, and must pick one that it serves.
-func TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
+func TestAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(8, 2)
@@ -39,7 +39,7 @@ func TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
 }
 
 // A link with no fresh plan begins no segment above the lowest rung. This one waits in the queue as the plan expires.
-func TestBugAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired(t *testing.T) {
+func TestAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 1)
@@ -60,7 +60,7 @@ func TestBugAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired(t *t
 }
 
 // The plan expires after a stock player's request has been accepted, and before the segment is filmed.
-func TestBugADownloadThatWasAcceptedOutlastsThePlan(t *testing.T) {
+func TestADownloadThatWasAcceptedOutlastsThePlan(t *testing.T) {
 	t.Parallel()
 	for led, want := range map[bool]plan.Rung{true: 0, false: 2} {
 		for _, count := range []int{1, media.Parts} {

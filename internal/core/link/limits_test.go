@@ -409,7 +409,7 @@ func TestGreedyPhonesPushOutNothingThatAFanIsWatching(t *testing.T) {
 }
 
 // Most replays end inside a segment, whose last parts then have no bytes. Each piece of those still costs a signed header on the wire.
-func TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
+func TestPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
 	t.Parallel()
 	const fans, hostile, span = 20, 20, 30 * time.Second
 	// run returns the video that the fans got, and all that went on the wire to one more ticket, which wishes for the same again and again.
@@ -479,7 +479,7 @@ func TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
 
 // No link can check a phone's speed. This one has said that it plays at a quarter, so that the plan has given it two rungs more than its
 // neighbour for fewer bytes. It then walks through a replay as fast as it can, on connections enough to get no idle capacity.
-func TestBugAClaimOfSlowMotionEarnsNoMoreFetchesOrBurst(t *testing.T) {
+func TestAClaimOfSlowMotionEarnsNoMoreFetchesOrBurst(t *testing.T) {
 	t.Parallel()
 	run := func(rung plan.Rung, speed plan.Speed) (fetched, sent int) {
 		b := newBench(t)

@@ -314,7 +314,7 @@ func FuzzPath(f *testing.F) {
 }
 
 // A camera has stopped, so its next part never comes. One ticket keeps a connection waiting for it, and opens and closes others.
-func TestBugAClosedPathIsLetGoWhileOthersAwaitItsSegment(t *testing.T) {
+func TestAClosedPathIsLetGoWhileOthersAwaitItsSegment(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, relaytest.Live(take, -time.Minute, -10*time.Second))
 	b.govern(1, 0)

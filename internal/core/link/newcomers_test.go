@@ -9,7 +9,7 @@ import (
 )
 
 // Eight times as many come as the link has room for, and the plan takes three slots to turn them away.
-func TestBugAFloodOfNewcomersDoesNotStallAViewerWithAGrant(t *testing.T) {
+func TestAFloodOfNewcomersDoesNotStallAViewerWithAGrant(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 1)

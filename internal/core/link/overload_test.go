@@ -125,7 +125,7 @@ func TestALinkThatCannotSendTheLowestRungOffersWhatItCan(t *testing.T) {
 
 // An overloaded link's time goes on writes. One to a fan who waits takes as long as one to a fan who plays, so turning fans away frees
 // time only if they are seldom written to.
-func TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle(t *testing.T) {
+func TestAFanWhoWaitsCostsAnOverloadedLinkLittle(t *testing.T) {
 	t.Parallel()
 	const span = 12 * time.Second
 	b := newBench(t)
@@ -148,7 +148,7 @@ func TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle(t *testing.T) {
 	}
 }
 
-func TestBugAFanWhoWaitsIsNotLetInByAPlanThatIsLate(t *testing.T) {
+func TestAFanWhoWaitsIsNotLetInByAPlanThatIsLate(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(8, 0)
@@ -166,7 +166,7 @@ func TestBugAFanWhoWaitsIsNotLetInByAPlanThatIsLate(t *testing.T) {
 }
 
 // A standby replaces a leader whose plans do not reach the links.
-func TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader(t *testing.T) {
+func TestALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*bench){
 		"overloaded": func(b *bench) { b.crawl(4*time.Second, func() {}) },
@@ -186,7 +186,7 @@ func TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader(t *testing.T) {
 }
 
 // A machine that keeps up can run each tick some milliseconds late.
-func TestBugALinkThatTurnedFansAwayRecoversOnABusyMachine(t *testing.T) {
+func TestALinkThatTurnedFansAwayRecoversOnABusyMachine(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(3, 0)
@@ -240,7 +240,7 @@ func TestFansWhoWaitAreNotAllWrittenToInOneTick(t *testing.T) {
 }
 
 // With no plan a link can turn nobody away, so its overload may never end by itself.
-func TestBugAnOverloadedLinkThatIsCutFromTheLeaderSaysSo(t *testing.T) {
+func TestAnOverloadedLinkThatIsCutFromTheLeaderSaysSo(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		runs   func(*bench)
@@ -265,7 +265,7 @@ func TestBugAnOverloadedLinkThatIsCutFromTheLeaderSaysSo(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload(t *testing.T) {
+func TestALinkThatIsUsuallyBusyRecoversFromAnOverload(t *testing.T) {
 	t.Parallel()
 	for _, percent := range []int{10, 30, 45} {
 		recoversToBusy(t, 100*ms, percent, 5*time.Second)
@@ -275,7 +275,7 @@ func TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload(t *testing.T) {
 	recoversToBusy(t, 600*ms, 45, 12*time.Second)
 }
 
-func TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds(t *testing.T) {
+func TestALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
 	recoversToBusy(t, 600*ms, 45, 5*time.Second)
 }
@@ -321,7 +321,7 @@ func recoversToBusy(t *testing.T, tick time.Duration, percent int, within time.D
 }
 
 // A player that is neither sent video nor refused cannot know to try a neighbour.
-func TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
+func TestAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(8, 0)
@@ -338,7 +338,7 @@ func TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
 }
 
 // Another controller is to lead before the grants expire, and none has a reason to until the links say that plans are overdue.
-func TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire(t *testing.T) {
+func TestACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(8, 0)
@@ -360,7 +360,7 @@ func TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire(t *testing.T) {
 }
 
 // The machine always wakes the link 10 ms late. That alone is no overload, and the link has all the processor time that it wants.
-func TestBugALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload(t *testing.T) {
+func TestALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	asUsual := func(when string) {
@@ -415,7 +415,7 @@ func TestAnAnswerDoesNotMakeALinkThatWasStoppedBlameTheLeader(t *testing.T) {
 }
 
 // A round of statuses is then all that a tick does, and lasts so long that the next is due at once. The link's batches would come too late.
-func TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom(t *testing.T) {
+func TestALinkWithVeryLongTicksWritesToIdlePathsSeldom(t *testing.T) {
 	t.Parallel()
 	const fans, span, tick = 40, 12 * time.Second, 600 * ms
 	b := newBench(t)
@@ -453,7 +453,7 @@ func TestALinkRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) 
 	recoversEachTime(t, 4*ms, 10*time.Second)
 }
 
-func TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
+func TestALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
 	t.Parallel()
 	recoversEachTime(t, 10*ms, 10*time.Second)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugASenderThatRestartsWithNoPlansStillLeavesRoomForThoseWhoLeft(t *testing.T) {
+func TestASenderThatRestartsWithNoPlansStillLeavesRoomForThoseWhoLeft(t *testing.T) {
 	t.Parallel()
 	b, _, camera := partedBench(t, false)
 	gone := goBeyond(camera)

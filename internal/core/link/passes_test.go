@@ -59,7 +59,7 @@ func goBeyond(ears []*ear) (standbys []*ear) {
 	return standbys
 }
 
-func TestBugASenderAndThePhonesThatLeaveItTakeNoMoreThanTheLink(t *testing.T) {
+func TestASenderAndThePhonesThatLeaveItTakeNoMoreThanTheLink(t *testing.T) {
 	t.Parallel()
 	for _, planned := range []bool{true, false} {
 		b, replay, camera := partedBench(t, planned)
@@ -78,7 +78,7 @@ func TestBugASenderAndThePhonesThatLeaveItTakeNoMoreThanTheLink(t *testing.T) {
 	}
 }
 
-func TestBugOnAFullLinkOnlyFansWithPlacesGoBeyondAPartition(t *testing.T) {
+func TestOnAFullLinkOnlyFansWithPlacesGoBeyondAPartition(t *testing.T) {
 	t.Parallel()
 	b, _, camera := partedBench(t, true)
 	waits := func(e *ear) bool { return !e.cutOff }
@@ -105,7 +105,7 @@ func TestBugOnAFullLinkOnlyFansWithPlacesGoBeyondAPartition(t *testing.T) {
 	}
 }
 
-func TestBugAFanWhoStopsWatchingAndHangsUpGivesUpThePass(t *testing.T) {
+func TestAFanWhoStopsWatchingAndHangsUpGivesUpThePass(t *testing.T) {
 	t.Parallel()
 	for _, planned := range []bool{true, false} {
 		b, _, camera := partedBench(t, planned)
@@ -131,7 +131,7 @@ func offersAgain(t *testing.T, leave func(*bench, []*ear)) bool {
 	return b.Batch(b.now).Status.BookableKbps >= before*9/10
 }
 
-func TestBugAPhoneThatFallsSilentGivesUpItsPass(t *testing.T) {
+func TestAPhoneThatFallsSilentGivesUpItsPass(t *testing.T) {
 	t.Parallel()
 	silence := func(b *bench, ears []*ear) {
 		for _, e := range ears {
@@ -144,7 +144,7 @@ func TestBugAPhoneThatFallsSilentGivesUpItsPass(t *testing.T) {
 	}
 }
 
-func TestBugAnAppThatIsKilledWithNoPlansGivesUpItsPass(t *testing.T) {
+func TestAnAppThatIsKilledWithNoPlansGivesUpItsPass(t *testing.T) {
 	t.Parallel()
 	if !knownbug.Fails(t, "N-link-11", "still set aside") && !offersAgain(t, func(*bench, []*ear) {}) {
 		t.Error("their places are still set aside")

@@ -23,7 +23,7 @@ func (e *ear) report(phase plan.Phase) {
 
 func (e *ear) waits() bool { return e.statuses[len(e.statuses)-1].Granted.Grant.Waiting }
 
-func TestBugAWatcherWhoHasTriedAnotherEdgeIsAsSeniorOnItsReturn(t *testing.T) {
+func TestAWatcherWhoHasTriedAnotherEdgeIsAsSeniorOnItsReturn(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	first := b.arrive(0, plan.Starting)
@@ -42,7 +42,7 @@ func TestBugAWatcherWhoHasTriedAnotherEdgeIsAsSeniorOnItsReturn(t *testing.T) {
 	}
 }
 
-func TestBugTheOldProcessOfAVenuesOnlyEdgeServesAFifthOfTheLink(t *testing.T) {
+func TestTheOldProcessOfAVenuesOnlyEdgeServesAFifthOfTheLink(t *testing.T) {
 	t.Parallel()
 	b, alone := newBench(t), settings(benchKbps)
 	alone.Shared, alone.Edges = true, 1
@@ -68,7 +68,7 @@ func (b *bench) follow(id plan.ViewerID, phase plan.Phase) *ear {
 }
 
 // The watcher had also tapped here once, before it found its sender.
-func TestBugThoseWhoWaitedAtAnotherEdgeYieldToAWatcherWhoFollowsLate(t *testing.T) {
+func TestThoseWhoWaitedAtAnotherEdgeYieldToAWatcherWhoFollowsLate(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	watcher := b.arrive(0, plan.Starting)
@@ -94,7 +94,7 @@ func besideSilentEdge(t *testing.T, fans plan.ViewerID) *bench {
 	return b
 }
 
-func TestBugASilentEdgesPlacesAreKeptForItsFansForAWhile(t *testing.T) {
+func TestASilentEdgesPlacesAreKeptForItsFansForAWhile(t *testing.T) {
 	t.Parallel()
 	b := besideSilentEdge(t, plan.ViewerID(benchKbps/ladder[0]))
 	waited := b.follow(0, plan.Starting)

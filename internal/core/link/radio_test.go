@@ -22,7 +22,7 @@ func radioBench(t *testing.T, takes ...*relaytest.Take) *bench {
 }
 
 // A plan that grants nothing on a drained link has every viewer there waiting.
-func TestBugADrainedRadioServesThoseWhoHaveNoOtherLink(t *testing.T) {
+func TestADrainedRadioServesThoseWhoHaveNoOtherLink(t *testing.T) {
 	t.Parallel()
 	for _, drained := range []bool{true, false} {
 		b := radioBench(t)
@@ -51,7 +51,7 @@ func TestARadioGathersSmallPartsUnlessTheyAreSoonDue(t *testing.T) {
 }
 
 // The phone hears nothing for a second, as in a roam of which the locator has yet to tell.
-func TestBugAPhoneThatRunsDryWhileItIsSilentIsToldTheLowestRung(t *testing.T) {
+func TestAPhoneThatRunsDryWhileItIsSilentIsToldTheLowestRung(t *testing.T) {
 	t.Parallel()
 	for lead, want := range map[time.Duration]plan.Rung{time.Second: 0, 4 * time.Second: 4} {
 		b := radioBench(t)
@@ -68,7 +68,7 @@ func TestBugAPhoneThatRunsDryWhileItIsSilentIsToldTheLowestRung(t *testing.T) {
 }
 
 // The phone keeps that grant until the next sender's comes.
-func TestBugPhonesAreToldTheTrueDateOfAFinalPlan(t *testing.T) {
+func TestPhonesAreToldTheTrueDateOfAFinalPlan(t *testing.T) {
 	t.Parallel()
 	b, s := newBench(t), settings(benchKbps)
 	s.Shared = true
@@ -137,7 +137,7 @@ func TestARadioQueuesLessWhileAPhoneThatUsesEveryTurnFallsBehind(t *testing.T) {
 }
 
 // A segment that begins again at a lower rung is due at once, though the phone has the rest of the last one in hand.
-func TestBugOneLatePathIsToldItsFloorAndNoLess(t *testing.T) {
+func TestOneLatePathIsToldItsFloorAndNoLess(t *testing.T) {
 	t.Parallel()
 	b := radioBench(t)
 	b.govern(1, 3)
@@ -148,7 +148,7 @@ func TestBugOneLatePathIsToldItsFloorAndNoLess(t *testing.T) {
 }
 
 // The phone has roamed onto a busy radio, and lost no packet. Its own radio has no queue.
-func TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung(t *testing.T) {
+func TestAPhoneWhoseRoundTripLeapsIsToldTheLowestRung(t *testing.T) {
 	t.Parallel()
 	for rtt, lowest := range map[time.Duration]bool{100 * ms: false, 400 * ms: true} {
 		b := radioBench(t)
@@ -166,7 +166,7 @@ func TestBugAPhoneWhoseRoundTripLeapsIsToldTheLowestRung(t *testing.T) {
 }
 
 // What was measured while a write was late would put the phone under its floor.
-func TestBugAPathThatHasCaughtUpIsNoLongerCalledWeak(t *testing.T) {
+func TestAPathThatHasCaughtUpIsNoLongerCalledWeak(t *testing.T) {
 	t.Parallel()
 	b := radioBench(t)
 	b.govern(1, 3)

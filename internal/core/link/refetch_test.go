@@ -9,7 +9,7 @@ import (
 )
 
 // A fan seeks footage that the origins have lost, and its phone soon turns to the next that they have.
-func TestBugTriesForALostSegmentDoNotDelayTheNext(t *testing.T) {
+func TestTriesForALostSegmentDoNotDelayTheNext(t *testing.T) {
 	t.Parallel()
 	for _, speed := range []plan.Speed{plan.FullSpeed, plan.QuarterSpeed} {
 		camera := relaytest.Live(take, -time.Minute, 0)

@@ -25,7 +25,7 @@ func TestAControllerIsSentOnlyWhatItLacksOfTheRoster(t *testing.T) {
 	}
 }
 
-func TestBugControllersAreSentNoTickets(t *testing.T) {
+func TestControllersAreSentNoTickets(t *testing.T) {
 	const ticket = "header.claims.signature.proof"
 	l := New(0, Config{Ladder: plan.Ladder{800}, Governor: overload.New(0)}, Settings{Kbps: 10_000})
 	l.Open(0, 7, &proto.Hello{Ticket: ticket}, nil)

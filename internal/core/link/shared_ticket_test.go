@@ -9,7 +9,7 @@ import (
 )
 
 // Every plan has all of the ticket's grant on another link.
-func TestBugATicketThatIsGrantedElsewhereRunsNoSecondScreen(t *testing.T) {
+func TestATicketThatIsGrantedElsewhereRunsNoSecondScreen(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-trust-6", "a second screen gets") {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 // Three fans want more at once than the wire carries in the time. Their signals are five times the wire's rate.
-func TestBugASmallLinkSaysThatItIsBusy(t *testing.T) {
+func TestASmallLinkSaysThatItIsBusy(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(meter.LeastWitnesses, 3)
@@ -30,7 +30,7 @@ func TestBugASmallLinkSaysThatItIsBusy(t *testing.T) {
 }
 
 // Five phones take 400 kbit/s each, and are far behind. The wire has ten times that to spare.
-func TestBugWeakPhonesDoNotJamAnIdleLink(t *testing.T) {
+func TestWeakPhonesDoNotJamAnIdleLink(t *testing.T) {
 	t.Parallel()
 	const weakKbps plan.Kbps = 400
 	b := newBench(t)
@@ -53,7 +53,7 @@ func TestBugWeakPhonesDoNotJamAnIdleLink(t *testing.T) {
 }
 
 // Seven grants fill 84% of the wire, and every phone has two segments in hand. One says that its next is overdue.
-func TestBugOneLyingPhoneLowersNoCeilingOnASmallLink(t *testing.T) {
+func TestOneLyingPhoneLowersNoCeilingOnASmallLink(t *testing.T) {
 	t.Parallel()
 	if honest, lied := lowCeilings(t, 7, 2, false), lowCeilings(t, 7, 2, true); lied > honest {
 		t.Errorf("fans were told %d times to take less than their grants, and %d times with no liar", lied, honest)

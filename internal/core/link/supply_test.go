@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds(t *testing.T) {
+func TestALinkThatHearsNoOriginSaysSoAndServesWhatItHolds(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(2, 1)
@@ -45,7 +45,7 @@ type slowStore struct {
 
 func (s slowStore) Trouble() (deaf, slow bool) { return false, s.slow() }
 
-func TestBugALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften(t *testing.T) {
+func TestALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 1)
@@ -69,7 +69,7 @@ func TestBugALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften(t *test
 	}
 }
 
-func TestBugALinkIsSuppliedOnceItHearsAnOriginHoweverOftenItWasDeaf(t *testing.T) {
+func TestALinkIsSuppliedOnceItHearsAnOriginHoweverOftenItWasDeaf(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 1)
@@ -89,7 +89,7 @@ type deafStore struct{ link.Store }
 
 func (deafStore) Trouble() (deaf, slow bool) { return true, false }
 
-func TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings(t *testing.T) {
+func TestALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 2)

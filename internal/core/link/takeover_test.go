@@ -11,7 +11,7 @@ import (
 )
 
 // The last sender had two watchers, and they come one after the other.
-func TestBugNoRoomIsKeptForAWatcherWhoHasCome(t *testing.T) {
+func TestNoRoomIsKeptForAWatcherWhoHasCome(t *testing.T) {
 	for name, come := range map[string]func(*Link, plan.ViewerID){
 		"stock players": func(l *Link, id plan.ViewerID) { l.Attach(0, id, nil, anyPart{}, 1) },
 		"phones with two links": func(l *Link, id plan.ViewerID) {

@@ -26,7 +26,7 @@ func (b *bench) tapEachSlot(first, taps, slots int) (ended []int) {
 	return ended
 }
 
-func TestBugViewingsThatEndUnheardAreToldWhenPlansReturn(t *testing.T) {
+func TestViewingsThatEndUnheardAreToldWhenPlansReturn(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(1, 0)
@@ -51,7 +51,7 @@ func TestBugViewingsThatEndUnheardAreToldWhenPlansReturn(t *testing.T) {
 	}
 }
 
-func TestBugAViewingOfTheLastEventIsNotRepeatedInTheNext(t *testing.T) {
+func TestAViewingOfTheLastEventIsNotRepeatedInTheNext(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.tapEachSlot(0, 3, 8)

@@ -41,7 +41,7 @@ func servedUnplaced(t *testing.T, fans int, phase plan.Phase) int {
 	return len(slices.DeleteFunc(ears, func(e *ear) bool { return videoOf([]*ear{e}) == had[e] }))
 }
 
-func TestBugAWireThatThePlanHasNotFilledServesNoMoreFansThanFit(t *testing.T) {
+func TestAWireThatThePlanHasNotFilledServesNoMoreFansThanFit(t *testing.T) {
 	t.Parallel()
 	places := int(benchKbps / ladder[0])
 	for _, phase := range []plan.Phase{plan.Starting, plan.Playing} {
@@ -54,7 +54,7 @@ func TestBugAWireThatThePlanHasNotFilledServesNoMoreFansThanFit(t *testing.T) {
 	}
 }
 
-func TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn(t *testing.T) {
+func TestAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn(t *testing.T) {
 	t.Parallel()
 	b := oneOfThree(t)
 	var ears []*ear
@@ -78,7 +78,7 @@ func TestBugAnEdgeThatHearsNoOtherGivesAwayNoPlaceOfAWatcherWhoHasJustMovedOn(t 
 	}
 }
 
-func TestBugWeakPathsThatLeaveAWireIdleCrowdOutNoFan(t *testing.T) {
+func TestWeakPathsThatLeaveAWireIdleCrowdOutNoFan(t *testing.T) {
 	t.Parallel()
 	b, ears := allWaiting(t, int(2*benchKbps/ladder[0]), plan.Starting)
 	healed := ears[len(ears)-1:]
@@ -92,7 +92,7 @@ func TestBugWeakPathsThatLeaveAWireIdleCrowdOutNoFan(t *testing.T) {
 	}
 }
 
-func TestBugAnEdgeThatHasLongBeenAloneFreesThePlacesOfKilledAppsAtOnce(t *testing.T) {
+func TestAnEdgeThatHasLongBeenAloneFreesThePlacesOfKilledAppsAtOnce(t *testing.T) {
 	t.Parallel()
 	b := oneOfThree(t)
 	var ears []*ear

@@ -53,7 +53,7 @@ func TestDatesMergeAlikeInAnyOrder(t *testing.T) {
 }
 
 // An origin may know more of a camera's dates than a description holds. This camera dropped for 7 s after its first seq, and then drifted.
-func TestBugACutWithTooManyDatesLosesThoseThatMatterLeast(t *testing.T) {
+func TestACutWithTooManyDatesLosesThoseThatMatterLeast(t *testing.T) {
 	var camera Dates
 	for seq := range MaxDates + 2 {
 		camera = append(camera, Date{seq, Instant(50_000 + 2020*seq + 7000*min(seq, 1))})

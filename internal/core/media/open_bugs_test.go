@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugOriginsSignWhichReplayAnAngleIsOf(t *testing.T) {
+func TestOriginsSignWhichReplayAnAngleIsOf(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-4", "one statement") {
 		return
 	}

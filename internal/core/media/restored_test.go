@@ -9,7 +9,7 @@ type restored struct{ Description }
 
 func (r *restored) Candidacy() (*Description, time.Time) { return &r.Description, time.Time{} }
 
-func TestBugOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder(t *testing.T) {
+func TestOfTwoSettledReplaysTheLaterHasTheNameInAnyOrder(t *testing.T) {
 	old := &restored{Description{Take: 2, Kind: Replay, Claim: Settled, Stamps: Stamps{1, 1}}}
 	later := &restored{Description{Take: 1, Kind: Replay, Claim: Settled, Stamps: Stamps{9, 9}}}
 	for removal, want := range map[Removal]*restored{Kept: later, Withdrawn: nil} {

@@ -123,7 +123,7 @@ func TestAGrantThatIsTooHighCostsNoStallBesideAFullLink(t *testing.T) {
 }
 
 // The path fades, and the plan does not follow. The floor of the grant is more than it now carries.
-func TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry(t *testing.T) {
+func TestAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, live(1, 0, 0))
 	h.grant = plan.Grant{Rung: 3, Base: 3, Split: []plan.Share{{Kbps: ladder[3]}}}
@@ -140,7 +140,7 @@ func TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry(t *testing.T) {
 }
 
 // Its own link seems jammed, so parts go to one that has none of the split, and which never comes to them.
-func TestBugAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor(t *testing.T) {
+func TestAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, 0))
 	h.grant.Split = []plan.Share{{Kbps: ladder[2]}}
@@ -153,7 +153,7 @@ func TestBugAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor(t *testing.T)
 }
 
 // One path's statuses are as old as if they had waited for 4 s in its queue, and still have it fast. The other could carry all.
-func TestBugAPathWhoseStatusesAreStaleIsDealtLittle(t *testing.T) {
+func TestAPathWhoseStatusesAreStaleIsDealtLittle(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, 0))
 	h.links[0].lie = says(func(m *proto.Status) { m.Granted.Born -= 4 * time.Second })

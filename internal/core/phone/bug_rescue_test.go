@@ -9,7 +9,7 @@ import (
 )
 
 // The main path is at its limit, and falls behind for a while. The other has none of the split, has never been measured, and is very slow.
-func TestBugARescueByAnUnmeasuredPathDoesNotIdleTheMainOne(t *testing.T) {
+func TestARescueByAnUnmeasuredPathDoesNotIdleTheMainOne(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-32", "it stalls for") {
 		return

@@ -9,7 +9,7 @@ import (
 
 // The camera restarts while the links hear no origin. The fan has learnt of the new take from elsewhere. One link hears of it 4 s after the seek,
 // and may hang until then. Any other stays behind.
-func TestBugASeekToATakeThatItsLinkHearsOfLateKeepsItsPoint(t *testing.T) {
+func TestASeekToATakeThatItsLinkHearsOfLateKeepsItsPoint(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		links int

@@ -11,7 +11,7 @@ import (
 )
 
 // Beside a dead link a tap may take one more round trip and 50 ms. The first three of these take 64 ms.
-func TestBugEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip(t *testing.T) {
+func TestEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-check-14", "taps: a start in") {
 		return
@@ -24,7 +24,7 @@ func TestBugEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip(t *testing.T) {
 }
 
 // A seek that names the take ends at once. The Go client's Watch names none.
-func TestBugATapOnAReplayThatIsGoneEndsOrSaysSo(t *testing.T) {
+func TestATapOnAReplayThatIsGoneEndsOrSaysSo(t *testing.T) {
 	t.Parallel()
 	withdraw := func(h *hall, _ ...*node) {
 		h.takes[0].Withdrawn = true
@@ -141,7 +141,7 @@ func TestATapIsNotMissingOnTheWordOfLinksThatRest(t *testing.T) {
 }
 
 // The phone knows a camera's timing only as well as the links' clocks.
-func TestBugATapDatesNoLaterSegmentThoughTheFilmingSeemsEarlier(t *testing.T) {
+func TestATapDatesNoLaterSegmentThoughTheFilmingSeemsEarlier(t *testing.T) {
 	t.Parallel()
 	for tap := time.Second; tap < time.Second+plan.SegmentTime; tap += 200 * ms {
 		take := live(1, 0, forEver)

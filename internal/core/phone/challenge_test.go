@@ -16,7 +16,7 @@ import (
 
 // The origins have lost everything while their clocks were set back, so the camera's take has a lower order than one that the liar has kept.
 // Every honest link has lost its disk too, so the origins' time goes through the same readings again.
-func TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera(t *testing.T) {
+func TestATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera(t *testing.T) {
 	t.Parallel()
 	for name, until := range map[string]time.Duration{"shown as live": 0, "only named": opens - 20*time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -36,7 +36,7 @@ func TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera(t *testi
 
 // The other take is a standby encoder's, or was filmed until just now. Or it is older, and was filmed while the phone was idle, and the
 // honest link is slow.
-func TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt(t *testing.T) {
+func TestALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt(t *testing.T) {
 	t.Parallel()
 	t.Run("a take of the last seconds", func(t *testing.T) {
 		if h := tapBesideAnotherTake(t, 3*time.Second, 0); len(h.takesPlayed()) > 1 {
@@ -61,7 +61,7 @@ func TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt(t *test
 }
 
 // The thief's take has the higher order, and its times are level with the camera's or ahead. The origins never catch up with them.
-func TestBugNoFootageFromBeforeTheClocksWereSetBackIsShownWheneverItComes(t *testing.T) {
+func TestNoFootageFromBeforeTheClocksWereSetBackIsShownWheneverItComes(t *testing.T) {
 	t.Parallel()
 	for _, ahead := range []time.Duration{0, time.Hour} {
 		for _, when := range []string{"idle", "connecting", "honest link away", "playing"} {
@@ -94,7 +94,7 @@ func TestBugNoFootageFromBeforeTheClocksWereSetBackIsShownWheneverItComes(t *tes
 }
 
 // The camera is not in use. The phone reaches only the thief at first, and then an honest link too.
-func TestBugFootageFromBeforeTheClocksWereSetBackStopsThoughNoTakeReplacesIt(t *testing.T) {
+func TestFootageFromBeforeTheClocksWereSetBackStopsThoughNoTakeReplacesIt(t *testing.T) {
 	t.Parallel()
 	kept := live(9, 0, 0)
 	h := newHall(t, 2, named("other", live(rightTake, 0, 0)))
@@ -111,7 +111,7 @@ func TestBugFootageFromBeforeTheClocksWereSetBackStopsThoughNoTakeReplacesIt(t *
 }
 
 // The encoder has run on through the loss, so the thief's footage is of the camera's own take, and its time is level with the camera's.
-func TestBugATapShowsNoFootageOfTheSameTakeFromBeforeTheClocksWereSetBack(t *testing.T) {
+func TestATapShowsNoFootageOfTheSameTakeFromBeforeTheClocksWereSetBack(t *testing.T) {
 	t.Parallel()
 	for _, idle := range []time.Duration{0, 9 * time.Second} {
 		h := newHall(t, 2, live(rightTake, 0, 0))
@@ -126,7 +126,7 @@ func TestBugATapShowsNoFootageOfTheSameTakeFromBeforeTheClocksWereSetBack(t *tes
 }
 
 // The honest link listed the first encoder's take, and was away when the name passed to the second's.
-func TestBugALinkThatIsAwayBacksNoTake(t *testing.T) {
+func TestALinkThatIsAwayBacksNoTake(t *testing.T) {
 	t.Parallel()
 	standby := live(3, 0, 0)
 	h := newHall(t, 2, standby, live(rightTake, opens+5*time.Second, 0))
@@ -142,7 +142,7 @@ func TestBugALinkThatIsAwayBacksNoTake(t *testing.T) {
 }
 
 // Both encoders are filming. The thief's origin attests the truth: that the standby's take does not have the name.
-func TestBugATapShowsNothingOfAStandbyEncoder(t *testing.T) {
+func TestATapShowsNothingOfAStandbyEncoder(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		for _, idle := range []time.Duration{0, 9 * time.Second} {
@@ -263,7 +263,7 @@ func TestATapThatFindsNoOriginBeginsOnceOneIsBack(t *testing.T) {
 }
 
 // The thief disputes the camera's take, and shows the fan's ticket to the honest link, with as many challenges as that allows.
-func TestBugAThiefWithTheFansTicketCannotUseUpItsChallenges(t *testing.T) {
+func TestAThiefWithTheFansTicketCannotUseUpItsChallenges(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(rightTake, 0, 0))
 	h.tells(1, "no cameras", "no feed", "no attestation")
@@ -300,7 +300,7 @@ func TestForgedAttestationsCostTwoChecksForEachChallenge(t *testing.T) {
 }
 
 // The thief is sent the same nonce as the honest link, and is nearer to that than the phone is. It shows the fan's ticket there.
-func TestBugAThiefThatRepeatsTheFansNonceDoesNotTakeItsAnswer(t *testing.T) {
+func TestAThiefThatRepeatsTheFansNonceDoesNotTakeItsAnswer(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(rightTake, 0, 0))
 	h.tells(1, "no cameras", "no feed", "no attestation")
@@ -328,7 +328,7 @@ func (h *hall) onChallenge(link plan.LinkID, f func(*proto.Challenge)) {
 }
 
 // No link lies. One is dead, so every tap is a challenge, and they come faster than a link passes them on.
-func TestBugAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait(t *testing.T) {
+func TestAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait(t *testing.T) {
 	t.Parallel()
 	for taps := 1; taps <= 16; taps++ {
 		if h := flickBesideADeadLink(t, taps); h.startedIn() > plan.Slot+100*ms {
@@ -351,7 +351,7 @@ func flickBesideADeadLink(t *testing.T, taps int) *hall {
 }
 
 // The thief brings the camera's true statement, and then disputes it. The honest link connects after the challenge, and has no newer one.
-func TestBugALinkThatConnectsAfterAChallengeIsAskedToo(t *testing.T) {
+func TestALinkThatConnectsAfterAChallengeIsAskedToo(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		h := newHall(t, 2, live(rightTake, 0, 0))
@@ -369,7 +369,7 @@ func TestBugALinkThatConnectsAfterAChallengeIsAskedToo(t *testing.T) {
 
 // The thief has each challenge answered first, with an older nonce of the phone's. That is a true word, but lapses just after the honest
 // link's answer has come. Its statement from before the clocks were set back makes the camera seem old for good.
-func TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne(t *testing.T) {
+func TestAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne(t *testing.T) {
 	t.Parallel()
 	camera, kept := live(rightTake, 0, 0), live(9, 0, 0)
 	camera.Order, kept.Ago = 1, -time.Hour
@@ -401,7 +401,7 @@ func TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne(t *testing.T) {
 }
 
 // The thief answers second, with a take of a higher order. The viewing goes to that while both are disputed, and comes back.
-func TestBugATapThatReturnsToTheCamerasTakeAsksTheLinkThatHasIt(t *testing.T) {
+func TestATapThatReturnsToTheCamerasTakeAsksTheLinkThatHasIt(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		kept := live(3, 0, 0)

@@ -104,7 +104,7 @@ func TestTheGreetingShowsNoSecretAndCarriesTheTap(t *testing.T) {
 	}
 }
 
-func TestBugAPathWithALongRoundTripConnects(t *testing.T) {
+func TestAPathWithALongRoundTripConnects(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{260 * ms, 500 * ms, 900 * ms} {
 		if now := dialsUntilAnswered(roundTrip); now > time.Second+roundTrip {
@@ -114,7 +114,7 @@ func TestBugAPathWithALongRoundTripConnects(t *testing.T) {
 }
 
 // Beyond 2 s a phone taps anew before any answer can have come.
-func TestBugAPathWithARoundTripOfOverASecondConnectsAndPlays(t *testing.T) {
+func TestAPathWithARoundTripOfOverASecondConnectsAndPlays(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{1100 * ms, 1900 * ms} {
 		at := dialsUntilAnswered(roundTrip)
@@ -140,7 +140,7 @@ func dialsUntilAnswered(roundTrip time.Duration) (now time.Duration) {
 	return now
 }
 
-func TestBugALinkThatWasDarkForSecondsIsFoundAtOnce(t *testing.T) {
+func TestALinkThatWasDarkForSecondsIsFoundAtOnce(t *testing.T) {
 	t.Parallel()
 	for dark := 2200 * ms; dark < 9*time.Second; dark += 330 * ms {
 		h := newHall(t, 1, live(1, 0, 0))

@@ -345,7 +345,7 @@ func TestTwoAddressesOnOneLinkAreOnePath(t *testing.T) {
 	}
 }
 
-func TestBugAPhoneFindsTheOneEdgeThatHasTheControllers(t *testing.T) {
+func TestAPhoneFindsTheOneEdgeThatHasTheControllers(t *testing.T) {
 	t.Parallel()
 	eachVenue(t, "two edges are cut from them", func(t *testing.T, v *venue) {
 		for _, n := range v.links {
@@ -371,7 +371,7 @@ func TestWithNoControllersAPhoneSeldomLooksForThem(t *testing.T) {
 	v.wantSettled()
 }
 
-func TestBugWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins(t *testing.T) {
+func TestWithNoControllersAPhoneLeavesAnEdgeThatHasLostTheOrigins(t *testing.T) {
 	t.Parallel()
 	v := watchingVenue(t, 1, 10*time.Second)
 	v.epoch = 0
@@ -444,7 +444,7 @@ func TestASlowElectionCostsNoDial(t *testing.T) {
 }
 
 // The edge has been taken out of the venue, and runs on. It names no sender from one plan to the next, and its successor answers within a second.
-func TestBugAPhoneLeavesAnEdgeThatHasBeenRemoved(t *testing.T) {
+func TestAPhoneLeavesAnEdgeThatHasBeenRemoved(t *testing.T) {
 	t.Parallel()
 	eachVenue(t, "removed", func(_ *testing.T, v *venue) {
 		v.senders[0] = plan.Sender{Edge: 11, Backup: 12}
@@ -455,7 +455,7 @@ func TestBugAPhoneLeavesAnEdgeThatHasBeenRemoved(t *testing.T) {
 }
 
 // The phone has looked for plans at every edge, and rests. Then one names another sender, which may be the edge that it tried last.
-func TestBugAPhoneThatHasGivenUpLookingFollowsTheFirstPlan(t *testing.T) {
+func TestAPhoneThatHasGivenUpLookingFollowsTheFirstPlan(t *testing.T) {
 	t.Parallel()
 	for _, sender := range edges[1:] {
 		for away := 8 * time.Second; away <= 12*time.Second; away += 2 * time.Second {
@@ -502,7 +502,7 @@ func TestPhonesWithVideoInHandDialAfterThoseWhoseFansWait(t *testing.T) {
 }
 
 // On a jammed radio every packet waits, TCP's answer to a dial too.
-func TestBugAPhoneBehindAQueueReachesItsSenderAtTheFirstDial(t *testing.T) {
+func TestAPhoneBehindAQueueReachesItsSenderAtTheFirstDial(t *testing.T) {
 	t.Parallel()
 	v := watchingVenue(t, 1, 10*time.Second)
 	for delay := 20 * ms; delay <= 180*ms; delay += 20 * ms {

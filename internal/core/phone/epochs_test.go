@@ -6,7 +6,7 @@ import (
 )
 
 // One link misses a new leader's first plan, and the other dies just after it has passed that on.
-func TestBugAPhoneDoesNotReturnToAnOlderEpochsGrant(t *testing.T) {
+func TestAPhoneDoesNotReturnToAnOlderEpochsGrant(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, 0))
 	h.tap("main")

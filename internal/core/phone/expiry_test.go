@@ -29,7 +29,7 @@ func (h *hall) runRestating(span time.Duration, n *node, take *relaytest.Take) {
 	}
 }
 
-func TestBugAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
+func TestAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
 	t.Parallel()
 	take := replay(rightTake, 10)
 	expiry := expiryOf(take, time.Hour)
@@ -41,7 +41,7 @@ func TestBugAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
 	}
 }
 
-func TestBugAnOldExpiryEndsNoReplayWheneverItComes(t *testing.T) {
+func TestAnOldExpiryEndsNoReplayWheneverItComes(t *testing.T) {
 	t.Parallel()
 	for _, from := range []time.Duration{0, 20 * ms, 300 * ms, 2 * time.Second, 5100 * ms} {
 		for _, delay := range []time.Duration{4 * ms, 100 * ms} {
@@ -65,7 +65,7 @@ func TestBugAnOldExpiryEndsNoReplayWheneverItComes(t *testing.T) {
 }
 
 // The thief has kept an expiry from every ten seconds, and shows the next before the origins can have outdone the last.
-func TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
+func TestAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
 	t.Parallel()
 	take := replay(rightTake, 10)
 	h := newHall(t, 2, take)
@@ -78,7 +78,7 @@ func TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay(t *testin
 }
 
 // No origin outdoes this one: its time has passed the expiry's by itself, or the honest link is away and cannot show it.
-func TestBugAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt(t *testing.T) {
+func TestAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt(t *testing.T) {
 	t.Parallel()
 	for _, away := range []time.Duration{0, 12 * time.Second} {
 		take := replay(rightTake, 10)
@@ -143,7 +143,7 @@ func TestAnOldAttestationOfAnExpiryEndsNoReplay(t *testing.T) {
 }
 
 // Here the thief has kept a statement that the replay is held, from before the loss. The replay has expired since, at an earlier time.
-func TestBugAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying(t *testing.T) {
+func TestAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{4 * ms, 300 * ms} {
 		take := replay(1, 40)
@@ -164,7 +164,7 @@ func TestBugAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying(
 }
 
 // The thief has a stock of those, and shows the next as soon as the expiry has been attested. It never answers the tap, so the phone waits for its word.
-func TestBugAStockOfStatementsUndoesNoAttestedExpiry(t *testing.T) {
+func TestAStockOfStatementsUndoesNoAttestedExpiry(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{4 * ms, 300 * ms} {
 		take := replay(1, 40)

@@ -15,7 +15,7 @@ import (
 // No link lies in these tests.
 
 // The origins come back with nothing, so the links forget the take. The encoder is the last to return, perhaps with its clock set back.
-func TestBugALiveViewingOutlastsOriginsThatHaveForgottenItsTake(t *testing.T) {
+func TestALiveViewingOutlastsOriginsThatHaveForgottenItsTake(t *testing.T) {
 	t.Parallel()
 	for _, order := range []uint64{0, 1} {
 		for _, cue := range []phone.Cue{{Live: true}, {Take: 9, At: opens - 10*time.Second}} {
@@ -36,7 +36,7 @@ func TestBugALiveViewingOutlastsOriginsThatHaveForgottenItsTake(t *testing.T) {
 	}
 }
 
-func TestBugAViewingOfAWithdrawnCameraGoesOnWithItsNextTake(t *testing.T) {
+func TestAViewingOfAWithdrawnCameraGoesOnWithItsNextTake(t *testing.T) {
 	t.Parallel()
 	for name, want := range map[string][]media.Take{"main": {9, 4}, media.ID{Feed: "main", Take: 9}.String(): {9}} {
 		h := newHall(t, 2, live(9, 0, opens+5*time.Second), live(4, opens+15*time.Second, 0))
@@ -58,7 +58,7 @@ func TestTheNameComesBackToAnEarlierEncoderWhenALaterOneStops(t *testing.T) {
 	}
 }
 
-func TestBugARewoundViewingSkipsOnlyWhatTheOriginsHaveLost(t *testing.T) {
+func TestARewoundViewingSkipsOnlyWhatTheOriginsHaveLost(t *testing.T) {
 	t.Parallel()
 	take := live(1, 0, 0)
 	take.Lost = []int{23, 24, 25, 27}
@@ -79,7 +79,7 @@ func TestBugARewoundViewingSkipsOnlyWhatTheOriginsHaveLost(t *testing.T) {
 }
 
 // An encoder that numbers its segments by the time of day begins a take at a high seq.
-func TestBugANewTakeIsPlayedFromItsFirstSegment(t *testing.T) {
+func TestANewTakeIsPlayedFromItsFirstSegment(t *testing.T) {
 	t.Parallel()
 	const first, begins = 40, opens + 7*time.Second
 	next := live(4, begins-first*plan.SegmentTime, 0)
@@ -101,7 +101,7 @@ func TestBugANewTakeIsPlayedFromItsFirstSegment(t *testing.T) {
 }
 
 // It wakes to what had come before, plays that, and so never finds itself with nothing to play.
-func TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera(t *testing.T) {
+func TestAPhoneThatWakesToOldPiecesReturnsToTheCamera(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		h := watching(t, live(1, 0, 0))
@@ -115,7 +115,7 @@ func TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera(t *testing.T) {
 	}
 }
 
-func TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther(t *testing.T) {
+func TestAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		h := watching(t, live(1, 0, 0))
@@ -131,7 +131,7 @@ func TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther(t *test
 }
 
 // An encoder has given two origins different bytes for one segment, and each link has them from another.
-func TestBugAPhoneNeverJoinsThePartsOfTwoContents(t *testing.T) {
+func TestAPhoneNeverJoinsThePartsOfTwoContents(t *testing.T) {
 	t.Parallel()
 	for _, take := range []*relaytest.Take{replay(1, 6), live(1, opens-3*time.Second, 0)} {
 		h := newHall(t, 2, take)
@@ -152,7 +152,7 @@ func TestBugAPhoneNeverJoinsThePartsOfTwoContents(t *testing.T) {
 }
 
 // On full links it could never catch up. The phone is stopped for just long enough to be over a segment too far back.
-func TestBugAViewingThatCannotCatchUpReturnsToTheCamera(t *testing.T) {
+func TestAViewingThatCannotCatchUpReturnsToTheCamera(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		h := watching(t, live(1, 0, 0))
@@ -195,7 +195,7 @@ func TestAReplayThatHasExpiredEnds(t *testing.T) {
 }
 
 // Nothing signed says that it is gone, and it may be on an origin that is away. So the viewing does not end, but the fan is told.
-func TestBugAFanIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
+func TestAFanIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
 	t.Parallel()
 	h := watching(t, replay(1, 30))
 	want := func(after time.Duration, missing bool) {
@@ -239,7 +239,7 @@ func TestAnUntroubledLiveViewingSkipsNothing(t *testing.T) {
 }
 
 // Its path carries its bitrate and little more, so it never has enough in hand to play faster.
-func TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall(t *testing.T) {
+func TestAViewingOnAFullPathSettlesAtItsAimAfterAStall(t *testing.T) {
 	for phase := range time.Duration(10) {
 		h := newHall(t, 1, live(1, 0, 0))
 		h.grant = plan.Grant{Split: []plan.Share{{Kbps: ladder[0]}}}
@@ -255,7 +255,7 @@ func TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall(t *testing.T) {
 }
 
 // It has hardly stalled, but a tap can begin two seconds too far back.
-func TestBugAViewingOnAFullPathSettlesAtItsAimAfterATap(t *testing.T) {
+func TestAViewingOnAFullPathSettlesAtItsAimAfterATap(t *testing.T) {
 	for phase := range time.Duration(10) {
 		take := live(1, 0, 0)
 		h := newHall(t, 1, take)
@@ -271,7 +271,7 @@ func TestBugAViewingOnAFullPathSettlesAtItsAimAfterATap(t *testing.T) {
 }
 
 // Picture that no stall has earned is a wait, and waits within 2 s of picture add up.
-func TestBugReturningToTheAimIsNoWaitOfASecond(t *testing.T) {
+func TestReturningToTheAimIsNoWaitOfASecond(t *testing.T) {
 	for phase := range time.Duration(10) {
 		take := live(1, 0, 0)
 		h := newHall(t, 1, take)

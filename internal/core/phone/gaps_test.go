@@ -29,7 +29,7 @@ func (h *hall) hearsReturningOrigin(n *node, take *relaytest.Take, ahead int, la
 	n.origin.Relay.State(n.origin.Relay.Take(take.ID), relaytest.Sign(s))
 }
 
-func TestBugASeekIsNotMovedByTheStatementOfAReturningOrigin(t *testing.T) {
+func TestASeekIsNotMovedByTheStatementOfAReturningOrigin(t *testing.T) {
 	t.Parallel()
 	for name, lacks := range map[string]func(int) bool{
 		"it was cut off":   func(seq int) bool { return 26 <= seq && seq < 29 },
@@ -59,7 +59,7 @@ func TestBugASeekIsNotMovedByTheStatementOfAReturningOrigin(t *testing.T) {
 	}
 }
 
-func TestBugASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap(t *testing.T) {
+func TestASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap(t *testing.T) {
 	t.Parallel()
 	whole, gapped := live(rightTake, 0, 0), live(rightTake, 0, 0)
 	gapped.Lost = []int{26, 27, 28}
@@ -90,7 +90,7 @@ func TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld(t *testing.T) {
 }
 
 // The returning origin's window reached further back while it had a gap. That footage has since left both origins.
-func TestBugSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft(t *testing.T) {
+func TestSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft(t *testing.T) {
 	t.Parallel()
 	take := live(rightTake, 0, 0)
 	h := newHall(t, 2, take)
@@ -111,7 +111,7 @@ func TestBugSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft(t *testing.T)
 }
 
 // The origin that had the footage has gone since it said so.
-func TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *testing.T) {
+func TestARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *testing.T) {
 	t.Parallel()
 	take := live(rightTake, 0, 0)
 	h := newHall(t, 2, take)
@@ -125,7 +125,7 @@ func TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *t
 }
 
 // Both origins restart and lose their windows, under a fan at half speed. Each of its paths alone could carry the lowest rung.
-func TestBugSlowMotionStallsUnderASecondWhenTheOriginsLoseTheirWindows(t *testing.T) {
+func TestSlowMotionStallsUnderASecondWhenTheOriginsLoseTheirWindows(t *testing.T) {
 	t.Parallel()
 	for _, kbps := range []plan.Kbps{80, 70, 60, 50} {
 		take := live(rightTake, 0, 0)
@@ -164,7 +164,7 @@ func seekIntoAYoungWindow(t *testing.T, lacks func(seq int) bool) {
 	}
 }
 
-func TestBugASeekFindsFootageThatOnlyARestartedOriginHolds(t *testing.T) {
+func TestASeekFindsFootageThatOnlyARestartedOriginHolds(t *testing.T) {
 	t.Parallel()
 	seekIntoAYoungWindow(t, func(seq int) bool { return 26 <= seq && seq < 29 })
 }
@@ -209,7 +209,7 @@ func TestAnOldStatementDelaysOnlyASeekToFootageThatHasGone(t *testing.T) {
 }
 
 // Neither origin's window is full, so what they hold does not show how long a window is.
-func TestBugASeekFindsTheOldestFootageOfTwoYoungWindows(t *testing.T) {
+func TestASeekFindsTheOldestFootageOfTwoYoungWindows(t *testing.T) {
 	t.Parallel()
 	seekIntoAYoungWindow(t, func(seq int) bool { return seq < 29 })
 }

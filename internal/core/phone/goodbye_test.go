@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-func TestBugAGoodbyeThatWentIntoADeadConnectionIsSaidAgain(t *testing.T) {
+func TestAGoodbyeThatWentIntoADeadConnectionIsSaidAgain(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 30))
 	h.tap("main")
@@ -34,7 +34,7 @@ func TestBugAGoodbyeThatWentIntoADeadConnectionIsSaidAgain(t *testing.T) {
 	}
 }
 
-func TestBugAStallThatTheFanGaveUpOnIsToldOnTheNextConnection(t *testing.T) {
+func TestAStallThatTheFanGaveUpOnIsToldOnTheNextConnection(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 30))
 	h.tap("main")
@@ -51,7 +51,7 @@ func TestBugAStallThatTheFanGaveUpOnIsToldOnTheNextConnection(t *testing.T) {
 	}
 }
 
-func TestBugAViewingsEndIsToldAgainOnTheNextConnection(t *testing.T) {
+func TestAViewingsEndIsToldAgainOnTheNextConnection(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 30))
 	h.tap("main")

@@ -202,7 +202,7 @@ func TestANewcomerIsToldToWaitAndStartsOnceThereIsRoom(t *testing.T) {
 }
 
 // Room comes at any moment of two segments' time.
-func TestBugAFanWhoHasWaitedStartsWhereATapWould(t *testing.T) {
+func TestAFanWhoHasWaitedStartsWhereATapWould(t *testing.T) {
 	t.Parallel()
 	for wait := 10 * time.Second; wait < 14*time.Second; wait += plan.Slot {
 		h := newHall(t, 1, live(1, 0, 0))
@@ -256,7 +256,7 @@ func TestAKeyFrameThatTwoLinksRefuseIsDealtToTheThird(t *testing.T) {
 	}
 }
 
-func TestBugALinksOwnWordOnItsShareHolds(t *testing.T) {
+func TestALinksOwnWordOnItsShareHolds(t *testing.T) {
 	t.Parallel()
 	h := watching(t, live(1, 0, 0))
 	h.links[0].lie = says(func(m *proto.Status) {
@@ -269,7 +269,7 @@ func TestBugALinksOwnWordOnItsShareHolds(t *testing.T) {
 }
 
 // Its links ask for the lowest rung, but the rung under its base may be two under fair.
-func TestBugAFanKeepsToABaseThatIsTight(t *testing.T) {
+func TestAFanKeepsToABaseThatIsTight(t *testing.T) {
 	t.Parallel()
 	for _, tight := range []bool{false, true} {
 		h := newSeat(t)
@@ -285,7 +285,7 @@ func TestBugAFanKeepsToABaseThatIsTight(t *testing.T) {
 }
 
 // The hall fills just after a segment has been chosen. The link then has no room for it, and brings it at the new share.
-func TestBugASegmentThatAFallenGrantCannotBringBeginsAgain(t *testing.T) {
+func TestASegmentThatAFallenGrantCannotBringBeginsAgain(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, live(1, 0, 0))
 	h.grant = plan.Grant{Rung: 3, Base: 3, Split: []plan.Share{{Kbps: ladder[3]}}}
@@ -302,7 +302,7 @@ func TestBugASegmentThatAFallenGrantCannotBringBeginsAgain(t *testing.T) {
 }
 
 // Where places are short, all who have one are at the lowest rung.
-func TestBugAFanWhoseReplayHasEndedGivesUpAPlaceAtTheLowestRung(t *testing.T) {
+func TestAFanWhoseReplayHasEndedGivesUpAPlaceAtTheLowestRung(t *testing.T) {
 	t.Parallel()
 	for rung, phase := range map[plan.Rung]plan.Phase{0: plan.Idle, 2: plan.Playing} {
 		h := newHall(t, 1, replay(1, 4))
@@ -315,7 +315,7 @@ func TestBugAFanWhoseReplayHasEndedGivesUpAPlaceAtTheLowestRung(t *testing.T) {
 }
 
 // One link has yet to hear that the grant has risen by a rung. The links' ceilings are low.
-func TestBugAGrantThatRisesDoesNotLowerTheFloor(t *testing.T) {
+func TestAGrantThatRisesDoesNotLowerTheFloor(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, 0))
 	h.links[0].lie = says(func(m *proto.Status) { m.Ceiling = 0 })

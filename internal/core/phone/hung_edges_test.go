@@ -10,7 +10,7 @@ import (
 )
 
 // A paused edge's kernel still accepts connections, so a dial to it neither fails nor ends.
-func TestBugAPhoneFindsTheOneEdgeThatIsNotPaused(t *testing.T) {
+func TestAPhoneFindsTheOneEdgeThatIsNotPaused(t *testing.T) {
 	t.Parallel()
 	pause := func(n *node) { n.paused, n.accepts = true, true }
 	for name, apart := range map[string]time.Duration{"together": 0, "in turn": 3 * time.Second} {
@@ -25,7 +25,7 @@ func TestBugAPhoneFindsTheOneEdgeThatIsNotPaused(t *testing.T) {
 	}
 }
 
-func TestBugAFarPhoneLetsItsFirstDialToTheBackupEnd(t *testing.T) {
+func TestAFarPhoneLetsItsFirstDialToTheBackupEnd(t *testing.T) {
 	t.Parallel()
 	v := newVenue(t, 1, live(1, 0, 0))
 	for _, n := range v.links {
@@ -45,7 +45,7 @@ func TestBugAFarPhoneLetsItsFirstDialToTheBackupEnd(t *testing.T) {
 }
 
 // The edge has lost the other servers, but still answers phones. How soon a phone dials goes by its seed.
-func TestBugAPhoneLeavesAnIsolatedEdgeBeforeItRunsDry(t *testing.T) {
+func TestAPhoneLeavesAnIsolatedEdgeBeforeItRunsDry(t *testing.T) {
 	t.Parallel()
 	for seed := range uint32(8) {
 		v := newSeededVenue(t, seed<<29, 1, live(1, 0, 0))

@@ -8,7 +8,7 @@ import (
 )
 
 // Operators are paged for links whose paths are down.
-func TestBugAPathIsNotCalledDownForVideoThatNoLinkHas(t *testing.T) {
+func TestAPathIsNotCalledDownForVideoThatNoLinkHas(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, replay(1, 40))
 	h.tap("main")

@@ -14,7 +14,7 @@ import (
 
 // These are about the origins' time, by which a phone tells an old statement from a new one.
 
-func TestBugATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
+func TestATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
 	t.Parallel()
 	old := live(oldTake, opens-10*time.Second, 0)
 	h := newHall(t, 2, live(rightTake, 0, 0))
@@ -28,7 +28,7 @@ func TestBugATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
 }
 
 // The footage was filmed after the phone had connected, so it is later than any statement that the phone has seen.
-func TestBugATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle(t *testing.T) {
+func TestATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(rightTake, 0, 0))
 	h.run(50 * time.Second)
@@ -43,7 +43,7 @@ func TestBugATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle(t *testing.T) {
 }
 
 // The camera is not in use today, so the honest link has nothing to say of it. Later that link is gone.
-func TestBugOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave(t *testing.T) {
+func TestOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave(t *testing.T) {
 	t.Parallel()
 	old := live(oldTake, opens-10*time.Second, 0)
 	h := newHall(t, 2, named("other", live(rightTake, 0, 0)))
@@ -61,7 +61,7 @@ func TestBugOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave(t *testing.
 }
 
 // The fan taps as the phone connects, so the liar may answer before the honest link has said anything at all.
-func TestBugOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected(t *testing.T) {
+func TestOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{0, 300 * ms} {
 		old := live(oldTake, opens-10*time.Second, 0)
@@ -76,7 +76,7 @@ func TestBugOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected(t *testi
 }
 
 // The phone connected before the filming. The camera has stopped since, and the honest link has its take or has forgotten it.
-func TestBugAPhoneThatWasIdleIsShownNoFootageOfACameraThatHasStopped(t *testing.T) {
+func TestAPhoneThatWasIdleIsShownNoFootageOfACameraThatHasStopped(t *testing.T) {
 	t.Parallel()
 	for _, forgotten := range []bool{false, true} {
 		camera, other := live(rightTake, opens+2*time.Second, opens+30*time.Second), named("other", live(9, 0, 0))
@@ -186,7 +186,7 @@ func TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera(t *testing.T) {
 }
 
 // The fan comes within reach of a link whose origin is years ahead, and which does not have the camera.
-func TestBugAFanPlaysOnBesideALinkWhoseOriginsTimeIsAhead(t *testing.T) {
+func TestAFanPlaysOnBesideALinkWhoseOriginsTimeIsAhead(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		camera, other := live(rightTake, 0, 0), named("other", live(9, 0, 0))
@@ -243,7 +243,7 @@ func TestALiveViewingOutlastsTheLossOfTheOriginsTime(t *testing.T) {
 
 // The origins have lost everything with their clocks set back, and the liar has kept a take of a higher order. The honest link
 // has kept that take's last statement.
-func TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers(t *testing.T) {
+func TestATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers(t *testing.T) {
 	t.Parallel()
 	for name, until := range map[string]time.Duration{"shown as live": 0, "only named": opens - 20*time.Second} {
 		camera, kept := live(rightTake, 0, 0), live(9, 0, until)
@@ -299,7 +299,7 @@ func TestALinksLatestStatementCostsOneCheckAndCountsOnlyIfSigned(t *testing.T) {
 }
 
 // The second encoder stops. The first one's origin never heard of it, so that take's order stays the lower. Link 0 is well.
-func TestBugOneLinkCannotKeepTheNameFromComingBackToAnEarlierEncoder(t *testing.T) {
+func TestOneLinkCannotKeepTheNameFromComingBackToAnEarlierEncoder(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*hall){
 		"it lies":    func(h *hall) { h.tells(1, "withdrawn") },
@@ -317,7 +317,7 @@ func TestBugOneLinkCannotKeepTheNameFromComingBackToAnEarlierEncoder(t *testing.
 	}
 }
 
-func TestBugAnExpiredReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
+func TestAnExpiredReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
 	t.Parallel()
 	h := watching(t, replay(1, 40))
 	h.lied = true
@@ -328,7 +328,7 @@ func TestBugAnExpiredReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
 }
 
 // The camera is away, and the honest link's connection breaks for a second. It then names the camera's last take again.
-func TestBugOldFootageStopsOnceAnHonestLinkIsBack(t *testing.T) {
+func TestOldFootageStopsOnceAnHonestLinkIsBack(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(9, 0, opens+5*time.Second))
 	h.tap("main")

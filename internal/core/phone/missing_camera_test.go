@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestBugACameraThatNoLinkListsAnyMoreIsMissing(t *testing.T) {
+func TestACameraThatNoLinkListsAnyMoreIsMissing(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(rightTake, 0, 0))
 	want := func(after time.Duration, missing bool) {

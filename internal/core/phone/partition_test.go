@@ -58,7 +58,7 @@ func (v *venue) wantPlaysOn(span time.Duration) {
 	}
 }
 
-func TestBugAPhoneFindsTheOnlyEdgeWithVideoThoughOthersHaveThePlans(t *testing.T) {
+func TestAPhoneFindsTheOnlyEdgeWithVideoThoughOthersHaveThePlans(t *testing.T) {
 	t.Parallel()
 	for i, supplied := range edges {
 		eachPartition(t, slices.Delete(slices.Clone(edges), i, i+1), []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
@@ -82,7 +82,7 @@ func TestBugAPhoneFindsTheOnlyEdgeWithVideoThoughOthersHaveThePlans(t *testing.T
 	}
 }
 
-func TestBugWithNoControllerAPhoneLeavesAnEdgeWhoseOriginHasNoVideo(t *testing.T) {
+func TestWithNoControllerAPhoneLeavesAnEdgeWhoseOriginHasNoVideo(t *testing.T) {
 	t.Parallel()
 	eachPartition(t, edges[:1], []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
 		v.epoch = 0
@@ -97,7 +97,7 @@ func TestBugWithNoControllerAPhoneLeavesAnEdgeWhoseOriginHasNoVideo(t *testing.T
 	})
 }
 
-func TestBugAPhoneFindsAnEncoderThatRestartsBeyondAPartition(t *testing.T) {
+func TestAPhoneFindsAnEncoderThatRestartsBeyondAPartition(t *testing.T) {
 	t.Parallel()
 	for _, taps := range []bool{false, true} {
 		eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, partsAt), live(2, partsAt+6*time.Second, 0)}, func(v *venue) {
@@ -112,7 +112,7 @@ func TestBugAPhoneFindsAnEncoderThatRestartsBeyondAPartition(t *testing.T) {
 	}
 }
 
-func TestBugAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
+func TestAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
 	t.Parallel()
 	eachPartition(t, edges[:2], []*relaytest.Take{live(1, partsAt+6*time.Second, 0)}, func(v *venue) {
 		v.run(15 * time.Second)
@@ -120,7 +120,7 @@ func TestBugAPhoneFindsACameraThatFirstCameOnBeyondAPartition(t *testing.T) {
 	})
 }
 
-func TestBugAPhonePlaysAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
+func TestAPhonePlaysAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
 	t.Parallel()
 	goal := replay(1, 40)
 	for _, name := range []string{goal.Feed, goal.ID.String()} {
@@ -152,7 +152,7 @@ func (v *venue) restartApart(informed bool) {
 	}
 }
 
-func TestBugAPhoneStaysWithTheVideoWhenItsSenderRestartsInAPartition(t *testing.T) {
+func TestAPhoneStaysWithTheVideoWhenItsSenderRestartsInAPartition(t *testing.T) {
 	t.Parallel()
 	for _, informed := range []bool{true, false} {
 		eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
@@ -170,7 +170,7 @@ func TestBugAPhoneStaysWithTheVideoWhenItsSenderRestartsInAPartition(t *testing.
 	}
 }
 
-func TestBugANewcomerFindsTheCameraThatARestartedSenderDoesNotList(t *testing.T) {
+func TestANewcomerFindsTheCameraThatARestartedSenderDoesNotList(t *testing.T) {
 	t.Parallel()
 	eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, 0)}, func(v *venue) {
 		v.tap("")
@@ -182,7 +182,7 @@ func TestBugANewcomerFindsTheCameraThatARestartedSenderDoesNotList(t *testing.T)
 	})
 }
 
-func TestBugACameraThatWasLongOffIsFoundBeyondAPartitionWithinAMinute(t *testing.T) {
+func TestACameraThatWasLongOffIsFoundBeyondAPartitionWithinAMinute(t *testing.T) {
 	t.Parallel()
 	const returns = partsAt + 4*time.Minute
 	eachPartition(t, edges[:2], []*relaytest.Take{live(1, 0, partsAt), live(2, returns, 0)}, func(v *venue) {
@@ -247,7 +247,7 @@ func TestNoEdgeDrawsPhonesWithoutNewerVideo(t *testing.T) {
 
 // Three servers are all cut apart, so there are no plans. One gets the camera, another has an origin without it, and the third hears no origin.
 // The plans end up to 2 s before the video.
-func TestBugAPhoneFindsTheOnlyEdgeWithVideoAmongThreeThatAreApart(t *testing.T) {
+func TestAPhoneFindsTheOnlyEdgeWithVideoAmongThreeThatAreApart(t *testing.T) {
 	t.Parallel()
 	for seed := range uint32(240) {
 		supplied, deaf := edges[seed%3], edges[(seed+1+seed/3%2)%3]

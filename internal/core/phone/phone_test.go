@@ -254,7 +254,7 @@ func TestALiveViewingPlaysOnWhenItsCameraHasPaused(t *testing.T) {
 }
 
 // The plan lets nobody climb on a low buffer, and playing never adds to one.
-func TestBugAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb(t *testing.T) {
+func TestAGapOfAnyLengthLeavesALiveViewingEnoughInHandToClimb(t *testing.T) {
 	t.Parallel()
 	for gap := time.Second; gap < 5*time.Second; gap += 130 * ms {
 		h := newHall(t, 2, live(1, 0, opens+20*time.Second))

@@ -30,7 +30,7 @@ func turnedAway(t *testing.T) (h *hall, granted plan.Grant) {
 	return h, granted
 }
 
-func TestBugAFanWhoWaitsAtOverloadedLinksKeepsQuietAndComesBack(t *testing.T) {
+func TestAFanWhoWaitsAtOverloadedLinksKeepsQuietAndComesBack(t *testing.T) {
 	t.Parallel()
 	h, granted := turnedAway(t)
 	const span = 20 * time.Second
@@ -66,7 +66,7 @@ func TestAPhoneThatRestsStillNoticesADeadLink(t *testing.T) {
 	}
 }
 
-func TestBugAPhoneDoesNotHangUpOnAnOverloadedLinkThatIsLate(t *testing.T) {
+func TestAPhoneDoesNotHangUpOnAnOverloadedLinkThatIsLate(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, live(rightTake, 0, 0))
 	h.tap("main")

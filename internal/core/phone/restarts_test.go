@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
-func TestBugAFanWhoRewindsPastSeveralRestartsPlaysEveryTake(t *testing.T) {
+func TestAFanWhoRewindsPastSeveralRestartsPlaysEveryTake(t *testing.T) {
 	t.Parallel()
 	const s = time.Second
 	h := newHall(t, 2, live(1, 0, opens+2*s), live(2, opens+3*s, opens+9*s), live(3, opens+10*s, opens+14*s), live(4, opens+15*s, 0))
@@ -30,7 +30,7 @@ func TestBugAFanWhoRewindsPastSeveralRestartsPlaysEveryTake(t *testing.T) {
 }
 
 // The fan has paused on one camera, and changes to another whose pictures come 10 s later.
-func TestBugARewoundChangeToASlowerCameraWaitsForItsInstant(t *testing.T) {
+func TestARewoundChangeToASlowerCameraWaitsForItsInstant(t *testing.T) {
 	t.Parallel()
 	h := watching(t, live(1, 0, 0))
 	at := h.now.Truncate(ms) - liveDelay + 10*time.Second

@@ -11,7 +11,7 @@ import (
 )
 
 // The path only just carries the floor, and does not fade. A pause of its link has left the fan with little in hand.
-func TestBugAFanOnAWeakSteadyPathKeepsToItsFloor(t *testing.T) {
+func TestAFanOnAWeakSteadyPathKeepsToItsFloor(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		h := newHall(t, 1, live(1, 0, 0))
@@ -33,7 +33,7 @@ func TestBugAFanOnAWeakSteadyPathKeepsToItsFloor(t *testing.T) {
 }
 
 // The link's reading falls by a quarter, and 0.7 s later a loss makes it dip under the floor for half a second.
-func TestBugADipAfterASmallFallCostsNoRung(t *testing.T) {
+func TestADipAfterASmallFallCostsNoRung(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {
 		h := newHall(t, 1, live(1, 0, 0))

@@ -10,7 +10,7 @@ import (
 )
 
 // At quarter speed each segment costs a viewer four fetches of its allowance.
-func TestBugAFanWhoKeepsSeekingInSlowMotionNeverWaitsASecond(t *testing.T) {
+func TestAFanWhoKeepsSeekingInSlowMotionNeverWaitsASecond(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, relaytest.Replay(1, 60))
 	h.links[0].kbps = 50_000

@@ -145,7 +145,7 @@ func TestARewoundFanOutlivesALinkAndFollowsANewTake(t *testing.T) {
 }
 
 // The encoder restarts, or a second one that has long been filming takes over.
-func TestBugARewoundFanStaysAsFarBehindInANewTake(t *testing.T) {
+func TestARewoundFanStaysAsFarBehindInANewTake(t *testing.T) {
 	t.Parallel()
 	for from, seq := range map[time.Duration]int{opens + 9*time.Second: 0, opens - 11*time.Second: 9} {
 		first := live(1, 0, opens+8*time.Second)
@@ -162,7 +162,7 @@ func TestBugARewoundFanStaysAsFarBehindInANewTake(t *testing.T) {
 	}
 }
 
-func TestBugAFanWhoRewindsPastARestartPlaysOnFromTheNextTakesStart(t *testing.T) {
+func TestAFanWhoRewindsPastARestartPlaysOnFromTheNextTakesStart(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, opens+2*time.Second), live(2, opens+3*time.Second, 0))
 	h.run(16 * time.Second)
@@ -218,7 +218,7 @@ func (h *hall) onScreen() (at time.Duration, playing bool) {
 
 // A replay that is cut ends with its mark's part, so its last segment is short nine times in ten. Pause, a change of speed and a change of angle
 // all go on from Showing.
-func TestBugShowingFollowsTheScreenBeforeASegmentThatEndsShort(t *testing.T) {
+func TestShowingFollowsTheScreenBeforeASegmentThatEndsShort(t *testing.T) {
 	t.Parallel()
 	for name, short := range map[string]map[int]int{"the replay's last segment": {5: 1}, "one in which the camera dropped": {3: 2}} {
 		take := replay(1, 6)
@@ -242,7 +242,7 @@ func TestBugShowingFollowsTheScreenBeforeASegmentThatEndsShort(t *testing.T) {
 }
 
 // That is where a pause in a replay's last moment, or a change to an angle that is a little shorter, goes on from.
-func TestBugASeekToTheEndOfAReplayEndsAndGivesItsShareBack(t *testing.T) {
+func TestASeekToTheEndOfAReplayEndsAndGivesItsShareBack(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, replay(1, 3))
 	h.run(time.Second)
@@ -256,7 +256,7 @@ func TestBugASeekToTheEndOfAReplayEndsAndGivesItsShareBack(t *testing.T) {
 }
 
 // The path carries the lower rungs at half speed, though none at full speed.
-func TestBugSlowMotionBeginsNoSegmentAgainThatWouldComeInTime(t *testing.T) {
+func TestSlowMotionBeginsNoSegmentAgainThatWouldComeInTime(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, live(rightTake, 0, 0))
 	h.move(90)
@@ -274,7 +274,7 @@ func TestBugSlowMotionBeginsNoSegmentAgainThatWouldComeInTime(t *testing.T) {
 }
 
 // The picture has stood still for so long that a live seek to it is given up. Before another has come, the fan chooses slow motion.
-func TestBugASeekThatHasShownNothingIsStillAtItsPoint(t *testing.T) {
+func TestASeekThatHasShownNothingIsStillAtItsPoint(t *testing.T) {
 	t.Parallel()
 	h := watching(t, live(rightTake, 0, 0))
 	still := h.phone.Showing(h.now)

@@ -11,7 +11,7 @@ import (
 )
 
 // Of six links in reach only one has a good path, and that fails or fades for a while.
-func TestBugAGoodPathThatWasGivenUpForASpareIsTakenUpAgain(t *testing.T) {
+func TestAGoodPathThatWasGivenUpForASpareIsTakenUpAgain(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*node){
 		"dies":  func(n *node) { n.dead = true },
@@ -38,7 +38,7 @@ func TestBugAGoodPathThatWasGivenUpForASpareIsTakenUpAgain(t *testing.T) {
 
 // The fifth link's signal cannot be read. A plan that took it for the usual first guess would grant the top rung. It hears only of a
 // spare that is better than one of the four.
-func TestBugASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
+func TestASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
 	t.Parallel()
 	for kbps, fast := range map[plan.Kbps]bool{10: false, 70: false, 2000: true} {
 		h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
@@ -68,7 +68,7 @@ func TestBugASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
 }
 
 // The fifth link welcomes the phone, and stops for 5 s before it has sent any video.
-func TestBugASpareThatFailedBeforeItHadShownARateIsTriedAgain(t *testing.T) {
+func TestASpareThatFailedBeforeItHadShownARateIsTriedAgain(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
 	h.grant = plan.Grant{}
@@ -88,7 +88,7 @@ func TestBugASpareThatFailedBeforeItHadShownARateIsTriedAgain(t *testing.T) {
 }
 
 // The fifth link has the best signal, and is dead.
-func TestBugNoPathIsGivenUpForASpareThatDoesNotAnswer(t *testing.T) {
+func TestNoPathIsGivenUpForASpareThatDoesNotAnswer(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
 	h.grant = plan.Grant{}
@@ -125,7 +125,7 @@ func TestALinkThatIsSlowToGreetIsUsed(t *testing.T) {
 	slowToGreet(t, plan.MaxPaths-1)
 }
 
-func TestBugASpareThatIsSlowToGreetIsTaken(t *testing.T) {
+func TestASpareThatIsSlowToGreetIsTaken(t *testing.T) {
 	t.Parallel()
 	slowToGreet(t, plan.MaxPaths)
 }

@@ -18,7 +18,7 @@ import (
 // owesNothing has the liar ask for no share, so that it never owes a part and is never found late.
 var owesNothing = []string{"slow", "draining", "no bytes"}
 
-func TestBugALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
+func TestALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"a tap on a camera", "a tap on a replay", "a seek in a camera", "a seek in a replay"} {
 		const tries = 20
@@ -54,7 +54,7 @@ func TestBugALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay(t *testing.T) {
+func TestALinkThatNamesFalseTakesCannotStopATapOnAReplay(t *testing.T) {
 	t.Parallel()
 	const tries = 20
 	for liar := range 2 {
@@ -75,7 +75,7 @@ func TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay(t *testing.T) {
 }
 
 // These are the trials of TestRandomLiesLeaveThePhonePlaying that fail among its first 3,000 seeds.
-func TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying(t *testing.T) {
+func TestTheRandomLiesThatStopThePhoneLeaveItPlaying(t *testing.T) {
 	t.Parallel()
 	for _, c := range []trial{
 		{lies: []string{"far future", "any status", "top rung"}, links: 2, liar: 1, first: true, lasts: forEver, seed: 1098},
@@ -89,7 +89,7 @@ func TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying(t *testing.T) {
 }
 
 // The liar answers the tap first, with a take that is over. The honest link tells of the camera's present take twice a second.
-func TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink(t *testing.T) {
+func TestOldFootageIsNotShownAsLiveBesideAnHonestLink(t *testing.T) {
 	t.Parallel()
 	old := live(oldTake, opens-10*time.Second, 0)
 	h := newHall(t, 2, live(rightTake, 0, 0))
@@ -104,7 +104,7 @@ func TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink(t *testing.T) {
 	}
 }
 
-func TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
+func TestAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, replay(rightTake, 40))
 	h.lied = true
@@ -119,7 +119,7 @@ func TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
 }
 
 // The honest link is away for 20 s, or the camera is. Nothing has been withdrawn.
-func TestBugOneLinkCannotEndAViewingForGood(t *testing.T) {
+func TestOneLinkCannotEndAViewingForGood(t *testing.T) {
 	t.Parallel()
 	t.Run("a replay, while the honest link restarts", func(t *testing.T) {
 		h := newHall(t, 2, replay(rightTake, 15))
@@ -146,7 +146,7 @@ func TestBugOneLinkCannotEndAViewingForGood(t *testing.T) {
 }
 
 // The liar has kept every statement and segment of the camera's present take, and shows them as they were some time ago.
-func TestBugOldStatementsOfTheRightTakeHoldNobodyInThePast(t *testing.T) {
+func TestOldStatementsOfTheRightTakeHoldNobodyInThePast(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{7 * time.Second, 20 * time.Second, 50 * time.Second} {
 		for _, cue := range []phone.Cue{{Live: true}, {Take: rightTake, At: opens - 3*time.Second}} {
@@ -163,7 +163,7 @@ func TestBugOldStatementsOfTheRightTakeHoldNobodyInThePast(t *testing.T) {
 	}
 }
 
-func TestBugAWithdrawalEndsNoViewingOfAnotherTake(t *testing.T) {
+func TestAWithdrawalEndsNoViewingOfAnotherTake(t *testing.T) {
 	t.Parallel()
 	rival := replay(oldTake, 20)
 	stated := rival.Description().Proof
@@ -178,7 +178,7 @@ func TestBugAWithdrawalEndsNoViewingOfAnotherTake(t *testing.T) {
 }
 
 // A signature takes a browser milliseconds, during which it does nothing else.
-func TestBugNoFloodMakesAPhoneCheckManySignatures(t *testing.T) {
+func TestNoFloodMakesAPhoneCheckManySignatures(t *testing.T) {
 	t.Parallel()
 	take, old := live(rightTake, 0, 0), live(oldTake, 0, 0)
 	forged := func(signed []byte) []byte {
@@ -243,7 +243,7 @@ func TestEachLieLeavesASeekPlaying(t *testing.T) {
 }
 
 // The liar's word is the furthest that fits the statement, and has the camera stop long ago.
-func TestBugOneLinkCannotMakeASeekWaitForACameraThatIsOnTheAir(t *testing.T) {
+func TestOneLinkCannotMakeASeekWaitForACameraThatIsOnTheAir(t *testing.T) {
 	t.Parallel()
 	h := watching(t, live(rightTake, 0, 0))
 	h.lied, h.links[1].lie = true, says(func(m *proto.Status) {
@@ -256,7 +256,7 @@ func TestBugOneLinkCannotMakeASeekWaitForACameraThatIsOnTheAir(t *testing.T) {
 }
 
 // The camera is away for 25 s. The honest link goes on naming its last take, or has forgotten it with the origins.
-func TestBugOldFootageFillsNoBreakBesideAnHonestLink(t *testing.T) {
+func TestOldFootageFillsNoBreakBesideAnHonestLink(t *testing.T) {
 	t.Parallel()
 	for _, forgotten := range []bool{false, true} {
 		h := newHall(t, 2, live(9, 0, opens+5*time.Second), live(4, opens+30*time.Second, 0))
@@ -274,7 +274,7 @@ func TestBugOldFootageFillsNoBreakBesideAnHonestLink(t *testing.T) {
 }
 
 // An origin that crashes may forget that a replay had expired. The liar has kept the proof.
-func TestBugAnOldExpiryEndsNoReplayThatStillPlays(t *testing.T) {
+func TestAnOldExpiryEndsNoReplayThatStillPlays(t *testing.T) {
 	t.Parallel()
 	take := replay(rightTake, 10)
 	expiry := relaytest.Sign(&media.Statement{ID: take.ID, Kind: media.Replay, Removal: media.Expired})
@@ -290,7 +290,7 @@ func TestBugAnOldExpiryEndsNoReplayThatStillPlays(t *testing.T) {
 }
 
 // The Go client uses a message's buffer again at once unless it has video, and a statement may wait 200 ms for its check.
-func TestBugAStatementOutlastsTheBufferThatItWasReadFrom(t *testing.T) {
+func TestAStatementOutlastsTheBufferThatItWasReadFrom(t *testing.T) {
 	t.Parallel()
 	take := live(rightTake, 0, 0)
 	h := newHall(t, 1, take)

@@ -8,7 +8,7 @@ import (
 )
 
 // The main path waits for TCP to repair a packet that was lost twice. The other link has room only for the grants.
-func TestBugAPathsFirstStopOfASecondCostsNoTwoRungs(t *testing.T) {
+func TestAPathsFirstStopOfASecondCostsNoTwoRungs(t *testing.T) {
 	t.Parallel()
 	for at := 21250 * ms; at <= 22500*ms; at += 250 * ms { // at other moments the next segment cannot wait
 		h := newHall(t, 2, live(1, 0, 0))

@@ -9,7 +9,7 @@ import (
 )
 
 // The fan is granted rung 2. Other fans keep the replay in the caches, at that rung or at the lowest.
-func TestBugAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost(t *testing.T) {
+func TestAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost(t *testing.T) {
 	t.Parallel()
 	const length = 8
 	for _, cached := range []plan.Rung{0, 2} {
@@ -36,7 +36,7 @@ func TestBugAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost(t *testing.T
 }
 
 // When the origins are back, every link has to catch up at once. What phones wished for meanwhile is the first that they fetch.
-func TestBugAPhoneWaitsOutALossOfTheOriginsAtTheLowestRung(t *testing.T) {
+func TestAPhoneWaitsOutALossOfTheOriginsAtTheLowestRung(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(rightTake, 0, 0))
 	h.tap("main")

@@ -199,7 +199,7 @@ func named(feed string, take *relaytest.Take) *relaytest.Take {
 }
 
 // A fan leaves a replay that has been withdrawn, and taps a camera. The links' last words on the replay are still on their way.
-func TestBugAWordOnTheLastViewingDoesNotEndTheNext(t *testing.T) {
+func TestAWordOnTheLastViewingDoesNotEndTheNext(t *testing.T) {
 	t.Parallel()
 	for links := 1; links <= 3; links++ {
 		const tries = 50
@@ -227,7 +227,7 @@ func TestBugAWordOnTheLastViewingDoesNotEndTheNext(t *testing.T) {
 }
 
 // The part with which the only path must prove itself has no bytes.
-func TestBugAPathThatWasWrongOnceIsTrustedAgainAtASegmentThatEndsShort(t *testing.T) {
+func TestAPathThatWasWrongOnceIsTrustedAgainAtASegmentThatEndsShort(t *testing.T) {
 	t.Parallel()
 	take := replay(1, 6)
 	take.Short = map[int]int{0: 1}

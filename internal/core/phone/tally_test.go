@@ -79,7 +79,7 @@ func TestLivePictureThatIsSkippedCountsAsWait(t *testing.T) {
 }
 
 // The page slows down what it has in hand, and has the phone go on from there.
-func TestBugSlowingDownIsNoWait(t *testing.T) {
+func TestSlowingDownIsNoWait(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 10))
 	told, _ := h.tallied()
@@ -96,7 +96,7 @@ func TestBugSlowingDownIsNoWait(t *testing.T) {
 }
 
 // The page's button goes to a quarter by way of a half.
-func TestBugSlowingDownTwiceIsNoWait(t *testing.T) {
+func TestSlowingDownTwiceIsNoWait(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 10))
 	told, _ := h.tallied()
@@ -116,7 +116,7 @@ func TestBugSlowingDownTwiceIsNoWait(t *testing.T) {
 }
 
 // Such a phone gives up its place, and so stops reporting, as soon as it has the last part.
-func TestBugTheEndOfAReplayOnTheLowestRungIsTallied(t *testing.T) {
+func TestTheEndOfAReplayOnTheLowestRungIsTallied(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 10))
 	h.grant.Rung = 0
@@ -128,7 +128,7 @@ func TestBugTheEndOfAReplayOnTheLowestRungIsTallied(t *testing.T) {
 	}
 }
 
-func TestBugSlowMotionAtAReplaysEndIsTallied(t *testing.T) {
+func TestSlowMotionAtAReplaysEndIsTallied(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, replay(1, 4))
 	told, _ := h.tallied()

@@ -66,12 +66,12 @@ func robbedHall(t *testing.T, keyed bool) (h *hall, admitted bool) {
 	return h, admitted
 }
 
-func TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink(t *testing.T) {
+func TestAThiefWithTheFansTicketCannotPushItOffAnHonestLink(t *testing.T) {
 	t.Parallel()
 	pushOff(t, true)
 }
 
-func TestBugAThiefCannotPushOffAFanWhoseTicketHasNoKey(t *testing.T) {
+func TestAThiefCannotPushOffAFanWhoseTicketHasNoKey(t *testing.T) {
 	t.Parallel()
 	pushOff(t, false)
 }
@@ -90,7 +90,7 @@ func pushOff(t *testing.T, keyed bool) {
 }
 
 // The thief needs only one connection. It asks there for old segments, with the fan's entitlement.
-func TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink(t *testing.T) {
+func TestAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink(t *testing.T) {
 	t.Parallel()
 	h, admitted := robbedHall(t, true)
 	honest, thief := h.links[0].core, &conn{}

@@ -30,7 +30,7 @@ func leftOut(parts []phone.Part) time.Duration {
 }
 
 // It also claims the newest part, so that its word is taken.
-func TestBugALinkThatDatesTheCameraBackCostsNoPicture(t *testing.T) {
+func TestALinkThatDatesTheCameraBackCostsNoPicture(t *testing.T) {
 	t.Parallel()
 	for liar := range 2 {
 		for _, by := range []time.Duration{4 * time.Second, time.Hour} {
@@ -46,7 +46,7 @@ func TestBugALinkThatDatesTheCameraBackCostsNoPicture(t *testing.T) {
 	}
 }
 
-func TestBugAReplayThatTakesOverACamerasNameIsPlayedWhole(t *testing.T) {
+func TestAReplayThatTakesOverACamerasNameIsPlayedWhole(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(20) {
 		stop := opens + 30*time.Second + phase*700*ms

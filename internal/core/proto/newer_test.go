@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestBugAStatusOfALaterVersionIsReadWithOrWithoutAPlacement(t *testing.T) {
+func TestAStatusOfALaterVersionIsReadWithOrWithoutAPlacement(t *testing.T) {
 	for _, placement := range []*Placement{nil, {Link: 3, Edge: 10, Backup: 11}} {
 		frame, read := append(Append(nil, &Status{Placement: placement}), 7, 7), 0
 		frame[1] += 2 // its length

@@ -67,7 +67,7 @@ func TestAClockNeverRunsAheadOfItsPeer(t *testing.T) {
 	}
 }
 
-func TestBugNoSleepOfAPhoneMakesAGrantSeemYounger(t *testing.T) {
+func TestNoSleepOfAPhoneMakesAGrantSeemYounger(t *testing.T) {
 	for sleep := time.Duration(0); sleep < 3*time.Second; sleep += 100 * time.Millisecond {
 		var c proto.PhoneClock
 		c.Observe(time.Minute, time.Hour)

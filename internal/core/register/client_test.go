@@ -28,7 +28,7 @@ func (m *memory) Advance(_ context.Context, key string, r Record) (Record, error
 }
 
 // Two writes have crossed, and neither has ended. A witness takes 50 ms for each sync, and a read begins every 30 ms.
-func TestBugReadsDoNotKeepAWriteUnfinished(t *testing.T) {
+func TestReadsDoNotKeepAWriteUnfinished(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second := Proposal{Round: 1, Record: Record{Version: 1, Value: "drained"}}, Proposal{Round: 2, Record: Record{Version: 1}}
 		var disks []chan Votes
@@ -69,7 +69,7 @@ func TestBugReadsDoNotKeepAWriteUnfinished(t *testing.T) {
 	})
 }
 
-func TestBugAWriteThatAnotherHasFollowedIsNotRefused(t *testing.T) {
+func TestAWriteThatAnotherHasFollowedIsNotRefused(t *testing.T) {
 	store, votes := &memory{}, Votes{}
 	client := Client{Store: store, Witnesses: 4, FirstRound: 1, Sign: func(string, Proposal) string { return "" }}
 	client.Ask = func(_ context.Context, message Votes) iter.Seq[Votes] {
@@ -83,7 +83,7 @@ func TestBugAWriteThatAnotherHasFollowedIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestBugAWriteThatTheStoreHasPassedOverIsNotConfirmed(t *testing.T) {
+func TestAWriteThatTheStoreHasPassedOverIsNotConfirmed(t *testing.T) {
 	for _, passed := range []Record{Record{Version: 2}.following(Record{Version: 1, Value: "another"}), {Version: 7}} {
 		store, votes := &memory{}, Votes{}
 		client := Client{Store: store, Witnesses: 4, FirstRound: 1, Sign: func(string, Proposal) string { return "" }}

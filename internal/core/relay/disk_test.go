@@ -10,7 +10,7 @@ import (
 )
 
 // The origins have announced the replay, and never send it. A fan on each link waits for it, and the others watch a camera.
-func TestBugAReplayOnAHungDiskCostsTheCamerasNothing(t *testing.T) {
+func TestAReplayOnAHungDiskCostsTheCamerasNothing(t *testing.T) {
 	t.Parallel()
 	camera, goal := relaytest.Live(1, 0, 0), &relaytest.Take{ID: media.ID{Feed: "goal", Take: 1}, Length: 8, From: time.Hour}
 	b := newBackhaul(t, 5, 1<<30, camera, goal)

@@ -21,7 +21,7 @@ func otherContent(parts []*media.Part) (others []*media.Part) {
 	return others
 }
 
-func TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn(t *testing.T) {
+func TestAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn(t *testing.T) {
 	t.Parallel()
 	camera := relaytest.Live(1, 0, 0)
 	b, ref := newBackhaul(t, 1, 1<<30, camera), camera.Ref(30, 0)
@@ -66,7 +66,7 @@ func TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused(t *testing.T) {
 	}
 }
 
-func TestBugALinkBelowCanHaveOnlySoMuchFetched(t *testing.T) {
+func TestALinkBelowCanHaveOnlySoMuchFetched(t *testing.T) {
 	t.Parallel()
 	goal := relaytest.Replay(1, 400)
 	b := newBackhaul(t, 2, 1<<30, goal)
@@ -79,7 +79,7 @@ func TestBugALinkBelowCanHaveOnlySoMuchFetched(t *testing.T) {
 	}
 }
 
-func TestBugAFetchThatNobodyWaitsForIsCancelled(t *testing.T) {
+func TestAFetchThatNobodyWaitsForIsCancelled(t *testing.T) {
 	t.Parallel()
 	camera := relaytest.Live(1, 0, 0)
 	b := newBackhaul(t, 20, 1<<30, camera)

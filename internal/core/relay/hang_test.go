@@ -11,7 +11,7 @@ import (
 )
 
 // Both origins hang while a segment is owed, so the link stays ever longer with each. The one that goes on has a pulse due at once.
-func TestBugALinkTurnsAtOnceToTheOneOfTwoHungOriginsThatGoesOn(t *testing.T) {
+func TestALinkTurnsAtOnceToTheOneOfTwoHungOriginsThatGoesOn(t *testing.T) {
 	t.Parallel()
 	both := []relay.Source{{Origin: true}, {Origin: true, Place: 1}}
 	for _, resumes := range both {

@@ -11,7 +11,7 @@ import (
 )
 
 // Two fans wait for a seq that the origin which is left expects, and will never get. All others watch a camera.
-func TestBugVideoThatNoOriginHasIsNotTakenForSlowSupply(t *testing.T) {
+func TestVideoThatNoOriginHasIsNotTakenForSlowSupply(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		length, toldSeq int

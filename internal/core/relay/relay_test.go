@@ -269,7 +269,7 @@ func TestOriginsThatAreSlowAreNotAskedByEveryLink(t *testing.T) {
 
 // At 1 s links do ask the origins as well, since they cannot tell this from a slow parent. But they get each part as soon as the tree
 // can bring it, and leave the origins again once those are prompt.
-func TestBugOriginsThatAreSlowForLongAreLeftAgainByEveryLink(t *testing.T) {
+func TestOriginsThatAreSlowForLongAreLeftAgainByEveryLink(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{time.Second, 1500 * ms, 3 * time.Second} {
 		h := newHouse(t, 60, 3)
@@ -343,7 +343,7 @@ func TestAParentThatSaysItIsWorkingCannotStretchASegment(t *testing.T) {
 }
 
 // The parent holds each part back until the link has turned to an origin, whose own copy then comes a moment too late.
-func TestBugAParentThatJustBeatsTheOriginGetsNoNewSecond(t *testing.T) {
+func TestAParentThatJustBeatsTheOriginGetsNoNewSecond(t *testing.T) {
 	t.Parallel()
 	camera, parent := relaytest.Live(1, 0, 0), relay.Source{Place: 1}
 	b := newBackhaul(t, 2, 1<<30, camera)
@@ -526,7 +526,7 @@ func FuzzSupply(f *testing.F) {
 }
 
 // One origin is down, and the other hangs while it owes a part. The first is back a second later, with that part.
-func TestBugALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned(t *testing.T) {
+func TestALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned(t *testing.T) {
 	camera := relaytest.Live(1, 0, 0)
 	b := newBackhaul(t, 1, 1<<30, camera)
 	returning, hung := relay.Source{Origin: true}, relay.Source{Origin: true, Place: 1}

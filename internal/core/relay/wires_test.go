@@ -185,7 +185,7 @@ func (h *house) play(span time.Duration) (p played) {
 
 // Each origin's wire carries six times what the tree asks of it, as a gigabit does in the full hall. For 4 s both carry only half of
 // what is asked, which leaves a backlog that they could clear in under a second. The links must then be well again (promise 5).
-func TestBugLinksRecoverAfterTheOriginsHaveFallenBehind(t *testing.T) {
+func TestLinksRecoverAfterTheOriginsHaveFallenBehind(t *testing.T) {
 	t.Parallel()
 	h := newHouse(t, 40, 6)
 	usual := h.play(8 * time.Second)
@@ -205,7 +205,7 @@ func TestBugLinksRecoverAfterTheOriginsHaveFallenBehind(t *testing.T) {
 
 // The wires carry three times what the tree asks. The first link is at the top of its stripe, with ten links below it. These fans never
 // take a lower rung, as real ones do at once.
-func TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
+func TestSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
 	t.Parallel()
 	relays := map[string]func(*house){
 		"all relays well":              func(*house) {},
@@ -251,7 +251,7 @@ func TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
 	}
 }
 
-func TestBugALinkKnowsWhenItsVideoComesSlowly(t *testing.T) {
+func TestALinkKnowsWhenItsVideoComesSlowly(t *testing.T) {
 	t.Parallel()
 	h := newHouse(t, 20, 3)
 	troubled := func() (deaf, slow int) {
@@ -292,7 +292,7 @@ func TestBugALinkKnowsWhenItsVideoComesSlowly(t *testing.T) {
 }
 
 // On a slow backhaul the origins' news waits behind video. The link has nothing to fetch, but is in no state to take its fans back.
-func TestBugALinkStaysSlowWhileItsNewsIsLate(t *testing.T) {
+func TestALinkStaysSlowWhileItsNewsIsLate(t *testing.T) {
 	t.Parallel()
 	for _, wasSlow := range []bool{true, false} {
 		h := newHouse(t, 4, 3)

@@ -38,12 +38,12 @@ func wantPlacesBack(t *testing.T, newLeaderAt uint64) {
 	}
 }
 
-func TestBugWatchersWhoWereNotHeardGetTheirPlacesBack(t *testing.T) {
+func TestWatchersWhoWereNotHeardGetTheirPlacesBack(t *testing.T) {
 	wantPlacesBack(t, 0)
 	wantPlacesBack(t, 20)
 }
 
-func TestBugWatchersWhoWereNotHeardOutlastAChangeOfLeader(t *testing.T) {
+func TestWatchersWhoWereNotHeardOutlastAChangeOfLeader(t *testing.T) {
 	if !knownbug.Fails(t, "T42-1", "a watcher waits") {
 		wantPlacesBack(t, 30)
 	}

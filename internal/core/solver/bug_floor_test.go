@@ -8,7 +8,7 @@ import (
 )
 
 // The first viewer's link has room for its fair rung, which is 4, and a short buffer holds it at 3. The others reach that link only by weak paths.
-func TestBugViewersWhomAnotherLinkHoldsBackLowerNobodysFloor(t *testing.T) {
+func TestViewersWhomAnotherLinkHoldsBackLowerNobodysFloor(t *testing.T) {
 	if knownbug.Fails(t, "N-plan-17", "has the floor 2") {
 		return
 	}

@@ -24,7 +24,7 @@ func (h *hall) stays(g plan.Grant) bool {
 }
 
 // Link 1 has 35 places. 30 fans reach only that, and 30 reach the drained link too.
-func TestBugADrainTakesNoPlaceOnAnotherLink(t *testing.T) {
+func TestADrainTakesNoPlaceOnAnotherLink(t *testing.T) {
 	for name, drained := range map[string]plan.Status{"wire": {BookableKbps: 35 * ladder[0]}, "radio": aRadio(0, 800_000)} {
 		h := newHall(1, ladder, 0, 35*ladder[0])
 		h.links[0] = drained
@@ -56,7 +56,7 @@ func TestBugADrainTakesNoPlaceOnAnotherLink(t *testing.T) {
 	}
 }
 
-func TestBugADrainedLinkGivesTheLowestRungToThoseWithNoOther(t *testing.T) {
+func TestADrainedLinkGivesTheLowestRungToThoseWithNoOther(t *testing.T) {
 	for _, drained := range []plan.Status{{BookableKbps: 50_000}, aRadio(0, 800_000)} {
 		h := newHall(1, ladder, 0, 50_000)
 		h.links[0] = drained

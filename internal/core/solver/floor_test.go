@@ -7,7 +7,7 @@ import (
 )
 
 // In each hall the base is rung 1, of 1,400 kbit/s. The next rung takes 2,400.
-func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
+func TestAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
 	onPaths := func(kbps, linkKbps plan.Kbps) *hall {
 		h := newHall(1, ladder, linkKbps, linkKbps)
 		for range 40 {
@@ -67,7 +67,7 @@ func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
 }
 
 // The link is a tenth short of the next rung, and an eighth of it would not carry one viewer.
-func TestBugPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
+func TestPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
 	h := newHall(1, plan.Ladder{800, 1400, 2400}, 8700)
 	for range 4 {
 		h.add(2, []plan.Path{{MeasuredKbps: 50_000}})
@@ -80,7 +80,7 @@ func TestBugPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
 
 // Two full links have 40 viewers each. The first just carries rung 2 for all of its own, and the second just misses that. Rung 3 is far out
 // of everyone's reach, so a viewer at rung 2 may go down to 1, whether or not it reaches the second link too.
-func TestBugALinkThatMissesALowerRungDoesNotMakeAGrantTight(t *testing.T) {
+func TestALinkThatMissesALowerRungDoesNotMakeAGrantTight(t *testing.T) {
 	h := newHall(1, ladder, 100_000, 92_000)
 	h.add(ladder.Top(), []plan.Path{{Link: 0, MeasuredKbps: 50_000}, {Link: 1, MeasuredKbps: 50_000}})
 	for i := range 79 {

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugAViewerKeepsItsFloorWhileOthersLinksChangeHands(t *testing.T) {
+func TestAViewerKeepsItsFloorWhileOthersLinksChangeHands(t *testing.T) {
 	for name, c := range map[string]struct {
 		movable bool
 		floor   plan.Rung
@@ -36,7 +36,7 @@ func TestBugAViewerKeepsItsFloorWhileOthersLinksChangeHands(t *testing.T) {
 }
 
 // Both links are full at the lowest rung. The fans who came first reach both, and are slow to find the second one's new sender.
-func TestBugWatchersKeepTheirPlacesWhileAnotherLinkChangesHands(t *testing.T) {
+func TestWatchersKeepTheirPlacesWhileAnotherLinkChangesHands(t *testing.T) {
 	const both, bystanders, others, waiting = 12, 22, 10, 10
 	h := newHall(1, ladder, 20_000, 20_000)
 	h.links[0].Movable, h.links[1].Movable = true, true

@@ -130,7 +130,7 @@ func TestEmptyRadiosGiveAnUnlocatedViewerNoMore(t *testing.T) {
 }
 
 // Other traffic has been heavy for some seconds, one phone's grant has run out, and another's path has just lost packets.
-func TestBugNoFloorOnARadioIsUnderWhatItsUsualTimePromises(t *testing.T) {
+func TestNoFloorOnARadioIsUnderWhatItsUsualTimePromises(t *testing.T) {
 	reports, radio := onRadio(20_000, 60_000, 60_000, 100_000, 100_000, 200_000, 200_000, 200_000), aRadio(0, 400_000)
 	radio.Radio.Usual = 600_000
 	fair, s := equalTime(reports, 0.6), New(radioLadder)
@@ -151,7 +151,7 @@ func TestBugNoFloorOnARadioIsUnderWhatItsUsualTimePromises(t *testing.T) {
 }
 
 // The other screens want no more than they have, so the equal time would be nearly all of it if the weak phone's reading counted.
-func TestBugALowReadingOfAWeakPathMovesNoFloor(t *testing.T) {
+func TestALowReadingOfAWeakPathMovesNoFloor(t *testing.T) {
 	floors := func(measured plan.Kbps) (all []plan.Rung) {
 		reports := onRadio(12_000, 130_000, 130_000, 130_000, 130_000, 130_000, 130_000, 130_000)
 		reports[0].Paths[0].MeasuredKbps = measured
@@ -166,7 +166,7 @@ func TestBugALowReadingOfAWeakPathMovesNoFloor(t *testing.T) {
 }
 
 // Rung 2 is just fair for a phone of 100 Mbit/s, which its new access point rates a quarter too low.
-func TestBugARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung(t *testing.T) {
+func TestARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung(t *testing.T) {
 	reports, links := onRadio(slices.Repeat([]plan.Kbps{100_000}, 30)...), []plan.Status{aRadio(0, 730_000), aRadio(1, 730_000)}
 	if fair := equalTime(reports, 0.73)[0]; fair != 2 {
 		t.Fatalf("rung %d is fair", fair)

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugAPhoneOnARadioIsGrantedItsIdleSecondLink(t *testing.T) {
+func TestAPhoneOnARadioIsGrantedItsIdleSecondLink(t *testing.T) {
 	reports := onRadio(slices.Repeat([]plan.Kbps{30_000}, 16)...)
 	reports[0].Paths = append(reports[0].Paths, plan.Path{Link: 1, MeasuredKbps: 20_000})
 	links := []plan.Status{aRadio(0, 850_000), {Link: 1, BookableKbps: 50_000}}
@@ -40,7 +40,7 @@ func TestPhonesThatAllReachARadioAndAWireSettleOnBoth(t *testing.T) {
 }
 
 // Four apps have moved to the wire when 13 fans come who have nothing else. It has 14 places.
-func TestBugAppsReturnToTheirRadioWhenTheWireFills(t *testing.T) {
+func TestAppsReturnToTheirRadioWhenTheWireFills(t *testing.T) {
 	reports, wire := onRadio(slices.Repeat([]plan.Kbps{20_000}, 16+13)...), plan.Path{Link: 1, MeasuredKbps: 20_000}
 	for i := range reports {
 		if i < 4 {

@@ -2,7 +2,7 @@ package solver
 
 import "testing"
 
-func TestBugTheLastToComeLoseTheirPlacesFirst(t *testing.T) {
+func TestTheLastToComeLoseTheirPlacesFirst(t *testing.T) {
 	for watched := 4; watched < 1200; watched += 97 { // at any point of the rotation
 		h := newHall(1, ladder, 16*ladder[0])
 		run := func(slots int) {

@@ -8,7 +8,7 @@ import (
 )
 
 // Its sender leaves unused all that a guest asks for.
-func TestBugAGuestBorrowsNothingForAConnectionThatNoLongerDownloads(t *testing.T) {
+func TestAGuestBorrowsNothingForAConnectionThatNoLongerDownloads(t *testing.T) {
 	b := newStockBench(t)
 	b.Set(link.Settings{Kbps: settings.Kbps, BookPercent: 98, Shared: true, Edges: 2})
 	b.download(wholeSegment(0, 0, Hints{}))

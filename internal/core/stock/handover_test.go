@@ -12,7 +12,7 @@ import (
 )
 
 // A player begins a segment on one link, begins it again on another that has another content, and returns to the first for the rest.
-func TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing.T) {
+func TestAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing.T) {
 	d, no, yes := Download{Ref: media.Ref{Feed: "main", Take: 1}, Player: 1}, false, true
 	left, right := newStockBench(t), newStockBench(t)
 	left.Store, right.Store = twoContents{second: &no}, twoContents{second: &yes}
@@ -65,7 +65,7 @@ func (r *roamer) part(at, spare plan.LinkID, name Player, seq, index int) (from 
 }
 
 // Links drain, restart and redirect at random. The player asks any of them, and goes back to any address at which it was redirected.
-func TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart(t *testing.T) {
+func TestAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart(t *testing.T) {
 	continued := 0
 	for seed := range uint64(2000) {
 		rng, r, story := rand.New(rand.NewPCG(seed, 9)), &roamer{names: 1}, ""
@@ -109,7 +109,7 @@ func TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart(t
 }
 
 // Shaka asks for the next segment before it has all of the last, and its playlist follows in mid-segment.
-func TestBugAPlayerThatIsHandedOverLosesNoPart(t *testing.T) {
+func TestAPlayerThatIsHandedOverLosesNoPart(t *testing.T) {
 	r, name := &roamer{}, NewPlayer(0, 1)
 	r.restart(t, 0)
 	r.restart(t, 1)

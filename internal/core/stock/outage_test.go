@@ -17,7 +17,7 @@ func (stoppedCamera) Feed(string) proto.Feed {
 	return proto.Feed{Take: 1, Kind: media.Live, End: media.Parts}
 }
 
-func TestBugAPlayerKeepsItsPlaceWhileItsCameraIsOff(t *testing.T) {
+func TestAPlayerKeepsItsPlaceWhileItsCameraIsOff(t *testing.T) {
 	for _, closesAt := range []time.Duration{0, 2 * time.Minute} {
 		b := newStockBench(t)
 		b.Store = stoppedCamera{}

@@ -100,7 +100,7 @@ type oneReplay struct{ linktest.OneCamera }
 func (oneReplay) Feed(string) proto.Feed { return proto.Feed{Take: 1, Kind: media.Replay} }
 
 // A full link serves each request just as it is due.
-func TestBugAFullLinkFeedsALivePlayerAsFastAsItPlays(t *testing.T) {
+func TestAFullLinkFeedsALivePlayerAsFastAsItPlays(t *testing.T) {
 	b := newStockBench(t)
 	for seq := range 5 {
 		if due := b.download(wholeSegment(seq, 0, Hints{})); due >= plan.SegmentTime || seq > 1 && due < margin {
@@ -205,7 +205,7 @@ func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing
 }
 
 // One player begins a segment at rung 2. The plan expires, and another on the same ticket begins it at the lowest.
-func TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment(t *testing.T) {
+func TestNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment(t *testing.T) {
 	for _, c := range []struct {
 		one, other Download
 		want       string
@@ -229,7 +229,7 @@ func TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment(t *testing.
 }
 
 // Two players with no name share a ticket. One begins seq 3 at rung 2, as soon as it is filmed, and the other begins it later.
-func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *testing.T) {
+func TestALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *testing.T) {
 	const filmed = 3 * plan.SegmentTime
 	for name, c := range map[string]struct {
 		restarts bool
@@ -296,7 +296,7 @@ func (s twoContents) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part,
 	return parts, true
 }
 
-func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T) {
+func TestAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T) {
 	b, second := newStockBench(t), false
 	b.Store = twoContents{second: &second}
 	d := wholeSegment(0, 0, Hints{})
@@ -328,7 +328,7 @@ func (b *stockBench) ask(d Download, index int) (sent bool) {
 	return sent
 }
 
-func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
+func TestAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 	for _, d := range []Download{{}, {Led: true, Player: 1}} {
 		d.Ref = media.Ref{Feed: "main", Take: 1}
 		b, second := newStockBench(t), false
@@ -353,7 +353,7 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 }
 
 // Two players with no name share a ticket. One has part 0 when the link restarts, or lets the ticket go, and the other then begins another content.
-func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *testing.T) {
+func TestALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *testing.T) {
 	for _, pause := range []time.Duration{0, 5 * time.Second, 25 * time.Second} {
 		b, second, d := newStockBench(t), false, Download{Ref: media.Ref{Feed: "main", Take: 1}}
 		b.Store = twoContents{second: &second}
@@ -373,7 +373,7 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *t
 	}
 }
 
-func TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testing.T) {
+func TestADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testing.T) {
 	b, slot := newStockBench(t, plan.Grant{Split: []plan.Share{{Kbps: 800}}}), uint64(1)
 	drain := func(on bool) {
 		slot++
@@ -406,7 +406,7 @@ func TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testin
 }
 
 // A player of a replay asks for one segment until it has it, and for an earlier one again when the fan seeks back.
-func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
+func TestAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
 	b := newStockBench(t, plan.Grant{})
 	for slot, step := range []struct {
 		drain bool
@@ -423,7 +423,7 @@ func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
 	}
 }
 
-func TestBugALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
+func TestALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
 	b := newStockBench(t, plan.Grant{})
 	b.Follow(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 2}, Tables: []proto.Table{{Drain: true, Spares: []plan.LinkID{3}}}})
 	if fresh, stale := b.Standing(0, 0).Spares, b.Standing(plan.GrantLife+1, 0).Spares; len(fresh) != 1 || stale != nil {
@@ -455,7 +455,7 @@ func TestAPlayersTallyHasWhatItWasSentOfEachFeed(t *testing.T) {
 	}
 }
 
-func TestBugTwoScreensOnOneTicketAreTwoViewings(t *testing.T) {
+func TestTwoScreensOnOneTicketAreTwoViewings(t *testing.T) {
 	b := newStockBench(t)
 	var last plan.Tally
 	for round := range 20 {
@@ -474,7 +474,7 @@ func TestBugTwoScreensOnOneTicketAreTwoViewings(t *testing.T) {
 	}
 }
 
-func TestBugAScreenThatReturnsRevivesNoViewingThatHasEnded(t *testing.T) {
+func TestAScreenThatReturnsRevivesNoViewingThatHasEnded(t *testing.T) {
 	b := newStockBench(t)
 	var last plan.Tally
 	for round := range 20 {
@@ -493,7 +493,7 @@ func TestBugAScreenThatReturnsRevivesNoViewingThatHasEnded(t *testing.T) {
 	}
 }
 
-func TestBugAPlayerThatFollowsAHandoverIsNotRefusedBeforeThePlanHearsOfIt(t *testing.T) {
+func TestAPlayerThatFollowsAHandoverIsNotRefusedBeforeThePlanHearsOfIt(t *testing.T) {
 	d := wholeSegment(0, 0, Hints{})
 	d.HandedOver = true
 	if _, err := newStockBench(t, plan.Grant{Waiting: true}).path.Download(0, d); err != nil {
@@ -512,7 +512,7 @@ func (c heavyCamera) Parts(now time.Duration, ref media.Ref) ([]*media.Part, boo
 	return parts, true
 }
 
-func TestBugTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays(t *testing.T) {
+func TestTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays(t *testing.T) {
 	b := newStockBench(t)
 	b.Store = heavyCamera{}
 	b.Link = link.New(0, b.Config, link.Settings{Kbps: 25_000, BookPercent: 98, Shared: true, Edges: 3})
@@ -570,7 +570,7 @@ func TestAControllerHearsWhetherATallysPlayerHasAName(t *testing.T) {
 	}
 }
 
-func TestBugANamelessPlayerThatIsALittleLateKeepsItsViewing(t *testing.T) {
+func TestANamelessPlayerThatIsALittleLateKeepsItsViewing(t *testing.T) {
 	b := newStockBench(t)
 	for seq := range 2 {
 		b.now += reportFor

@@ -10,7 +10,7 @@ import (
 )
 
 // The player comes a second into the event, and fills its buffer at once.
-func TestBugAPlayerThatComesJustAfterANewEventIsNotInTheLastReport(t *testing.T) {
+func TestAPlayerThatComesJustAfterANewEventIsNotInTheLastReport(t *testing.T) {
 	began, ledger := time.Date(2031, 5, 1, 20, 0, 0, 0, time.UTC), audience.New()
 	ledger.Begin(media.Event{Started: began}, began, began)
 	b := newStockBench(t)

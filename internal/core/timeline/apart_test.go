@@ -22,7 +22,7 @@ func (f feed) outOfStep() (silently, needlessly time.Duration) {
 	return silently, needlessly
 }
 
-func TestBugSoundAfterAStepOfOneTrackIsInStepOrSaidToBeApart(t *testing.T) {
+func TestSoundAfterAStepOfOneTrackIsInStepOrSaidToBeApart(t *testing.T) {
 	for _, by := range []time.Duration{-2 * s, -500 * ms, -150 * ms, -80 * ms, -60 * ms, 60 * ms, 80 * ms, 150 * ms, 500 * ms, 2 * s} {
 		for _, lag := range []time.Duration{0, 500 * ms} {
 			stepped := track{delay: lag, jumps: []jump{{16 * s, by}}}

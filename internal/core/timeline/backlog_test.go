@@ -6,7 +6,7 @@ import (
 )
 
 // A busy machine, or a relay's store, makes all of a source's first pictures late. The one after a gap is then the promptest so far.
-func TestBugAGapKeepsItsLengthThoughAllBeforeItCameLate(t *testing.T) {
+func TestAGapKeepsItsLengthThoughAllBeforeItCameLate(t *testing.T) {
 	for _, lost := range []time.Duration{300 * ms, 1200 * ms, 3 * s} {
 		gap := span{3400 * ms, 3400*ms + lost}
 		for _, speed := range []float64{0.85, 0.97, 1.03, 1.1, 1.3, 2, 20} {
@@ -19,7 +19,7 @@ func TestBugAGapKeepsItsLengthThoughAllBeforeItCameLate(t *testing.T) {
 	}
 }
 
-func TestBugAGapKeepsItsLengthThoughItEndsASteadyDelay(t *testing.T) {
+func TestAGapKeepsItsLengthThoughItEndsASteadyDelay(t *testing.T) {
 	for from, most := range map[time.Duration]time.Duration{3400 * ms: 700 * ms, 20 * s: 450 * ms} {
 		gap := span{from, from + 1200*ms}
 		for _, late := range []time.Duration{66 * ms, 133 * ms, most} {

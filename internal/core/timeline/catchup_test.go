@@ -14,7 +14,7 @@ func shedding(lag time.Duration) track {
 	return track{delay: lag, lost: gap, promptFrom: gap.to}
 }
 
-func TestBugATrackThatDropsFramesToCatchUpStaysInStep(t *testing.T) {
+func TestATrackThatDropsFramesToCatchUpStaysInStep(t *testing.T) {
 	for _, lag := range []time.Duration{300 * ms, 500 * ms, 900 * ms, 1500 * ms} {
 		for name, c := range map[string]source{
 			"pictures": {picture: shedding(lag)},
@@ -42,7 +42,7 @@ func TestAJumpThatReachesTheLaggingTrackFirstEndsInStep(t *testing.T) {
 	}
 }
 
-func TestBugALaggingTrackWhoseStampsAloneJumpByItsLagStaysInStep(t *testing.T) {
+func TestALaggingTrackWhoseStampsAloneJumpByItsLagStaysInStep(t *testing.T) {
 	if knownbug.Fails(t, "T19-1", "the sound of") {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // From some time on, a machine that is short of processor time loses 0.3 s every 2 s.
-func TestBugASourceThatIsLateAgainAndAgainIsPausedOnceAtMost(t *testing.T) {
+func TestASourceThatIsLateAgainAndAgainIsPausedOnceAtMost(t *testing.T) {
 	for from, want := range map[time.Duration]int{2 * time.Second: 0, 12 * time.Second: 1} {
 		line, pauses := Timeline{FrameRate: 30, Live: true}, 0
 		var late time.Duration

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestBugEachRoundOfALoopHasItsOwnSoundWithNoWait(t *testing.T) {
+func TestEachRoundOfALoopHasItsOwnSoundWithNoWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		pictures, sound, trail time.Duration
 		flushed                bool // the decoder gives up the last of the sound only when the file has been read

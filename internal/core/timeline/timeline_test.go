@@ -202,7 +202,7 @@ func (f feed) want(t *testing.T, offClock, missing time.Duration) {
 	}
 }
 
-func TestBugAJumpOfAnySizeTakesNoTime(t *testing.T) {
+func TestAJumpOfAnySizeTakesNoTime(t *testing.T) {
 	for _, by := range []time.Duration{600 * ms, 2 * s, 9 * s, time.Minute, wrap} {
 		for _, at := range []time.Duration{300 * ms, 20 * s} {
 			for _, recording := range []bool{false, true} {
@@ -217,7 +217,7 @@ func TestBugAJumpOfAnySizeTakesNoTime(t *testing.T) {
 	}
 }
 
-func TestBugSoundStaysWithItsPicture(t *testing.T) {
+func TestSoundStaysWithItsPicture(t *testing.T) {
 	gap := span{10 * s, 13 * s}
 	for name, c := range map[string]struct {
 		source
@@ -265,7 +265,7 @@ func TestBugSoundStaysWithItsPicture(t *testing.T) {
 	}
 }
 
-func TestBugAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack(t *testing.T) {
+func TestAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack(t *testing.T) {
 	short, long := span{10 * s, 14 * s}, span{10 * s, 25 * s}
 	for held := range 6 {
 		for name, c := range map[string]source{
@@ -282,7 +282,7 @@ func TestBugAGapKeepsItsLengthThoughTheDecoderHoldsPicturesBack(t *testing.T) {
 	}
 }
 
-func TestBugAGapKeepsItsLengthThoughTheTracksAreSentFarApart(t *testing.T) {
+func TestAGapKeepsItsLengthThoughTheTracksAreSentFarApart(t *testing.T) {
 	gap, long := span{14300 * ms, 16 * s}, span{14300 * ms, 17300 * ms}
 	gapped := func(c *source) { c.picture.lost, c.sound.lost = gap, gap }
 	for name, c := range map[string]source{
@@ -308,13 +308,13 @@ func TestBugAGapKeepsItsLengthThoughTheTracksAreSentFarApart(t *testing.T) {
 }
 
 // An RTSP camera's clock is set, and each track's stamps follow at its own next report.
-func TestBugSoundStaysInStepThoughItsStampsJumpSecondsAfterThePictures(t *testing.T) {
+func TestSoundStaysInStepThoughItsStampsJumpSecondsAfterThePictures(t *testing.T) {
 	for _, by := range []time.Duration{-900 * ms, -300 * ms, 300 * ms, 500 * ms} {
 		source{picture: track{jumps: []jump{{10 * s, by}}}, sound: track{jumps: []jump{{15 * s, by}}}}.play(t).want(t, ms, 100*ms)
 	}
 }
 
-func TestBugASmallStepOfOnlyTheSoundsStampsLeavesItInStep(t *testing.T) {
+func TestASmallStepOfOnlyTheSoundsStampsLeavesItInStep(t *testing.T) {
 	for _, by := range []time.Duration{-900 * ms, -500 * ms, -150 * ms, 150 * ms, 200 * ms, 500 * ms, 900 * ms} {
 		t.Run(fmt.Sprint(by), func(t *testing.T) {
 			t.Parallel()

@@ -105,7 +105,7 @@ func TestAStolenLinkGetsFewSignaturesOfAnOrigin(t *testing.T) {
 	}
 }
 
-func TestBugOneSignatureAnswersSeveralEdges(t *testing.T) {
+func TestOneSignatureAnswersSeveralEdges(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 3, nil)
 	r.StartOrigins()

@@ -14,7 +14,7 @@ import (
 )
 
 // The origin that is away, and the link's disk, may know that the replay has been withdrawn.
-func TestBugALinkWhoseWithdrawalsAreUnreadOffersOnlyCamerasWhileAnOriginIsAway(t *testing.T) {
+func TestALinkWhoseWithdrawalsAreUnreadOffersOnlyCamerasWhileAnOriginIsAway(t *testing.T) {
 	t.Parallel()
 	for name, fault := range savedtest.Faults {
 		t.Run(name, func(t *testing.T) {

@@ -41,7 +41,7 @@ func linksListed(t *testing.T, l rig.Link, feed string, seq int) {
 
 // A relaying link that answers its probes, and sends a part every 0.4 or 0.9 s, is slower than the video plays. The origins are well,
 // so the link below must go round it, or every fan there stalls (promise 5).
-func TestBugASlowParentThatAnswersItsProbesIsLeft(t *testing.T) {
+func TestASlowParentThatAnswersItsProbesIsLeft(t *testing.T) {
 	t.Parallel()
 	for _, every := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond} {
 		t.Run(every.String(), func(t *testing.T) {
@@ -128,7 +128,7 @@ func linksFlood(ctx context.Context, r *rig.Rig, address string, role trust.Role
 
 // The threat model lets a stolen link worsen service only for the phones that reach it, and for the links below it. This one is nobody's
 // parent, and makes no node send more than a few Mbit/s.
-func TestBugAStolenLinksFetchesHoldUpNobodyElse(t *testing.T) {
+func TestAStolenLinksFetchesHoldUpNobodyElse(t *testing.T) {
 	for _, victim := range []string{"the origins", "another link"} {
 		t.Run(victim, func(t *testing.T) {
 			r := rig.New(t, 2, nil)
@@ -190,7 +190,7 @@ func TestBugAStolenLinksFetchesHoldUpNobodyElse(t *testing.T) {
 
 // A link fetches "nothing on a guess", and a ticket can have only two segments a second fetched. A stolen link needs no more than
 // 30 bytes to have any other link fetch any segment, so it can load the origins with every link's wire, and flush every cache.
-func TestBugALinkFetchesNothingForALinkThatIsNotBelowIt(t *testing.T) {
+func TestALinkFetchesNothingForALinkThatIsNotBelowIt(t *testing.T) {
 	t.Parallel()
 	const seqs = 16
 	r := rig.New(t, 24, nil) // L8 fetches for L9 to L15 alone
@@ -218,7 +218,7 @@ func TestBugALinkFetchesNothingForALinkThatIsNotBelowIt(t *testing.T) {
 
 // cache_mb bounds the video that a link holds. But a part keeps alive the whole frame that it came in, of up to 32 MB, and a
 // frame may have messages of unknown kinds in it. So a stolen link can fill the memory of the links below it.
-func TestBugAParentCannotMakeALinkHoldMoreThanItCounts(t *testing.T) {
+func TestAParentCannotMakeALinkHoldMoreThanItCounts(t *testing.T) {
 	const seqs, padding = 16, 2 << 20
 	r := rig.New(t, 2, nil)
 	r.StartOrigins()

@@ -21,7 +21,7 @@ import (
 )
 
 // A statement from a day ahead is one from before the clocks were set back by a day.
-func TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks(t *testing.T) {
+func TestTheOriginsTimeOutlastsTheirDisksAndTheirClocks(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 2, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
 	r.Start("o0", origin.Run)
@@ -64,7 +64,7 @@ func TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks(t *testing.T) {
 }
 
 // A phone brings it, signed with a stolen key. The link would show it to every phone, and no origin could catch up.
-func TestBugALinkTakesNoTimeThatOriginsCannotReach(t *testing.T) {
+func TestALinkTakesNoTimeThatOriginsCannotReach(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()

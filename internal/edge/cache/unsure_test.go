@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-func TestBugALinkIsUnsureOfANameUntilItHasHeardEveryOrigin(t *testing.T) {
+func TestALinkIsUnsureOfANameUntilItHasHeardEveryOrigin(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	upload := func(name, to string) {

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
-func TestBugASenderThatHearsNoOtherServerSteersItsPlayersAway(t *testing.T) {
+func TestASenderThatHearsNoOtherServerSteersItsPlayersAway(t *testing.T) {
 	for _, c := range []struct {
 		deaf, planned bool
 		first         string

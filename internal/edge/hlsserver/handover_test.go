@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 )
 
-func TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments(t *testing.T) {
+func TestAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments(t *testing.T) {
 	m := &model{}
 	get := m.open()
 	m.list(1, media.Entry{Seq: 5, Parts: media.Parts}, media.Entry{Seq: 6, Parts: 2, Open: true})
@@ -33,7 +33,7 @@ func TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments(t *testing.T) 
 	}
 }
 
-func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
+func TestOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 	for _, c := range []struct {
 		path, want string
 		playlist   bool
@@ -59,7 +59,7 @@ func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 	}
 }
 
-func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
+func TestVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
 	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: stock.ErrElsewhere}
 	get, public := m.open(), proto.PublicHalf("key")
 	m.publish(1, 5)
@@ -76,7 +76,7 @@ func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatWasShownNoKeyPassesOnOnlyAVoucher(t *testing.T) {
+func TestALinkThatWasShownNoKeyPassesOnOnlyAVoucher(t *testing.T) {
 	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: stock.ErrElsewhere}
 	get := m.open()
 	m.publish(1, 5)
@@ -100,7 +100,7 @@ func TestAFanCannotAskForVouchers(t *testing.T) {
 
 // hls.js reloads a playlist at its first address, and gives up the link if a segment is then called anything else than it was, but for the query.
 // Shaka asks for what the neighbour's playlist lists by that first address too, where it must not be sent parts.
-func TestBugAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName(t *testing.T) {
+func TestAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName(t *testing.T) {
 	const folder = "good/camera/2_10000000a/"
 	m := &model{}
 	get := m.open()

@@ -173,7 +173,7 @@ func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
 
 var playerName = regexp.MustCompile("_1[0-9a-f]{8}") // of link 1
 
-func TestBugEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
+func TestEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
 	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
 	get := m.open()
 	m.publish(1, 5)
@@ -198,7 +198,7 @@ func TestBugEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
 }
 
 // Another link could take it for another player of its ticket, who has begun the same segment there at another rung.
-func TestBugAPlayerWithNoNameIsNotSteeredToBeLedElsewhere(t *testing.T) {
+func TestAPlayerWithNoNameIsNotSteeredToBeLedElsewhere(t *testing.T) {
 	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
 	get := m.open()
 	for _, query := range []string{"", "?folder=granted"} {
@@ -208,7 +208,7 @@ func TestBugAPlayerWithNoNameIsNotSteeredToBeLedElsewhere(t *testing.T) {
 	}
 }
 
-func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) {
+func TestEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) {
 	m := &model{init: cmaftest.Header()}
 	get := m.open()
 	m.publish(1, 5)
@@ -235,7 +235,7 @@ func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) 
 
 var bothNeighbours = []plan.LinkID{2, 0}
 
-func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
+func TestADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 	const folder, there = "good/camera/2_10000000a/", "https://l2/hls/good/camera/2_10000000a/"
 	for _, c := range []struct {
 		path        string
@@ -265,7 +265,7 @@ func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 }
 
 // In a rolling restart the neighbour is drained next. Shaka goes on reloading the address at which it last got its playlist.
-func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) {
+func TestAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) {
 	m := &model{}
 	get := m.open()
 	m.publish(1, 5)
@@ -281,7 +281,7 @@ func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) 
 
 // The neighbour may be down, and ffmpeg takes one failed reload for the end of the stream. One that has started since the encoder's
 // seqs went back has the same numbers.
-func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) {
+func TestADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) {
 	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}}
 	get := m.open()
 	m.publish(1, 5)
@@ -299,7 +299,7 @@ func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) 
 }
 
 // The link has not been told that link 2 is up. A player whose redirect fails asks again.
-func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing.T) {
+func TestADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing.T) {
 	m := &model{standing: link.Standing{Draining: true}, refusal: stock.ErrElsewhere}
 	get := m.open()
 	m.publish(1, 5)
@@ -311,7 +311,7 @@ func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing
 	t.Error("it is sent to link 2 however often it comes back")
 }
 
-func TestBugADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt(t *testing.T) {
+func TestADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt(t *testing.T) {
 	for want, spares := range map[string][]plan.LinkID{"307 l2": {2}, "307 l0": {0}, "200 ": nil} {
 		m := &model{standing: link.Standing{Draining: true, Spares: spares}, refusal: stock.ErrElsewhere}
 		get := m.open()
@@ -432,7 +432,7 @@ func TestALivePlaylistListsItsNewestParts(t *testing.T) {
 	}
 }
 
-func TestBugALivePlaylistHasADateAndReportsTheOtherRungs(t *testing.T) {
+func TestALivePlaylistHasADateAndReportsTheOtherRungs(t *testing.T) {
 	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header()), dates: media.Dates{{Seq: 5, Filmed: 1500}}}
 	get := m.open()
 	reports := regexp.MustCompile(`RENDITION-REPORT:URI="../(\d)_10000000a/index.m3u8",LAST-MSN=(\d+),LAST-PART=(\d+)`)
@@ -454,7 +454,7 @@ func TestBugALivePlaylistHasADateAndReportsTheOtherRungs(t *testing.T) {
 	}
 }
 
-func TestBugARequestThatNamesAPartOfNoSegmentIsRefused(t *testing.T) {
+func TestARequestThatNamesAPartOfNoSegmentIsRefused(t *testing.T) {
 	m := &model{}
 	get := m.open()
 	m.publish(1, 5)
@@ -520,7 +520,7 @@ func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
 	}
 }
 
-func TestBugAPlaylistNeverFailsOrGoesBackUnderAPlayer(t *testing.T) {
+func TestAPlaylistNeverFailsOrGoesBackUnderAPlayer(t *testing.T) {
 	whole := func(seq int) media.Entry { return media.Entry{Seq: seq, Parts: media.Parts} }
 	open := func(seq int) media.Entry { return media.Entry{Seq: seq, Parts: 2, Open: true} }
 	numbers := regexp.MustCompile(`SEQUENCE:(\d+)(?s:.*)HINT.*0(\d)/0/([\d.]+)\.m4s`)
@@ -558,7 +558,7 @@ func TestBugAPlaylistNeverFailsOrGoesBackUnderAPlayer(t *testing.T) {
 	})
 }
 
-func TestBugANewPlayerWaitsForATakesFirstSegment(t *testing.T) {
+func TestANewPlayerWaitsForATakesFirstSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, answered := &model{}, make(chan int)
 		get := m.open()

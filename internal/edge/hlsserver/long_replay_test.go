@@ -21,7 +21,7 @@ func (r *oneReplay) Listing(string) media.Listing {
 	return media.Listing{Kind: media.Replay}
 }
 
-func TestBugNewsOfAReplaysSeqDoesNotHaveAllOfItListed(t *testing.T) {
+func TestNewsOfAReplaysSeqDoesNotHaveAllOfItListed(t *testing.T) {
 	r := &oneReplay{model: &model{}}
 	if New(r, r, plan.Ladder{800}).Published("match"); r.listings > 0 {
 		t.Errorf("it was listed %d times", r.listings)

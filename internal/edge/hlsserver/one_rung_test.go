@@ -9,7 +9,7 @@ import (
 )
 
 // hls.js changes edge only by Content Steering.
-func TestBugAPlayerOnASingleRungIsToldOfOtherEdges(t *testing.T) {
+func TestAPlayerOnASingleRungIsToldOfOtherEdges(t *testing.T) {
 	if knownbug.Fails(t, "T34-2", "it is given only") {
 		return
 	}

@@ -80,7 +80,7 @@ func TestFfmpegPlaysAnEncodersNewSettingsIfItsKeyFramesHaveThem(t *testing.T) {
 	}
 }
 
-func TestBugFfmpegPlaysAnEncodersNewSettingsFromItsInitSegment(t *testing.T) {
+func TestFfmpegPlaysAnEncodersNewSettingsFromItsInitSegment(t *testing.T) {
 	if knownbug.MayFail(t, "N-players-14", "no picture of the second take") {
 		return
 	}

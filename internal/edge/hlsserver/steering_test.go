@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
-func TestBugASpareEdgeSendsNoPlayerBackToTheSenderThatHasFailedIt(t *testing.T) {
+func TestASpareEdgeSendsNoPlayerBackToTheSenderThatHasFailedIt(t *testing.T) {
 	m := &model{shared: true, standing: link.Standing{Draining: true, Sender: new(plan.EdgeID(2))}, refusal: stock.ErrElsewhere}
 	get := m.open()
 	m.publish(1, 5)
@@ -36,7 +36,7 @@ func TestBugASpareEdgeSendsNoPlayerBackToTheSenderThatHasFailedIt(t *testing.T) 
 	}
 }
 
-func TestBugAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame(t *testing.T) {
+func TestAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame(t *testing.T) {
 	m := &model{shared: true, refusal: stock.ErrNotBegun}
 	get := m.open()
 	m.publish(1, 5)
@@ -49,7 +49,7 @@ func TestBugAPlayerThatIsSteeredInTheMiddleOfASegmentGetsItFromItsKeyFrame(t *te
 	}
 }
 
-func TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts(t *testing.T) {
+func TestASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{shared: true}
 		get := m.open()
@@ -68,7 +68,7 @@ func TestBugASteeredPlayerThatAsksForNothingIsNoLongerOfferedOldParts(t *testing
 	})
 }
 
-func TestBugNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered(t *testing.T) {
+func TestNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered(t *testing.T) {
 	const ms, steering = time.Millisecond, "steering.json?folder=0_10000000a&as="
 	for _, c := range []struct {
 		path        string
@@ -105,7 +105,7 @@ func TestBugNoVideoOfTheOldPathwayEndsAsAPlayerIsSteered(t *testing.T) {
 	}
 }
 
-func TestBugAnEdgeThatMayBeBehindLeavesPlaylistsToTheSender(t *testing.T) {
+func TestAnEdgeThatMayBeBehindLeavesPlaylistsToTheSender(t *testing.T) {
 	for _, c := range []struct {
 		link model
 		path string
@@ -128,7 +128,7 @@ func TestBugAnEdgeThatMayBeBehindLeavesPlaylistsToTheSender(t *testing.T) {
 	}
 }
 
-func TestBugTheNewPathwayOpensWithNoSegmentThatBeganAfterTheHandover(t *testing.T) {
+func TestTheNewPathwayOpensWithNoSegmentThatBeganAfterTheHandover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{shared: true, change: SenderChange{time.Now(), time.Now()}}
 		get := m.open()
@@ -143,7 +143,7 @@ func TestBugTheNewPathwayOpensWithNoSegmentThatBeganAfterTheHandover(t *testing.
 	})
 }
 
-func TestBugAPlayerOfOneRungIsNoNewViewAtAHandover(t *testing.T) {
+func TestAPlayerOfOneRungIsNoNewViewAtAHandover(t *testing.T) {
 	for since, goesOn := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
 		m := &model{shared: true, change: SenderChange{Made: time.Now().Add(-since)}}
 		if m.open()("good/camera/1/5.m4s"); m.last.GoesOn != goesOn {

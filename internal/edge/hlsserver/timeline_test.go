@@ -11,7 +11,7 @@ import (
 )
 
 // Two encoders number by the clock. The standby may begin within the first one's segment, and the first one's listing reaches back into the standby's time.
-func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T) {
+func TestAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T) {
 	for _, standbyFrom := range []int{101, 102} {
 		old, restarted := &model{}, &model{}
 		get, getRestarted := old.open(), restarted.open()
@@ -32,7 +32,7 @@ func TestBugAStandbyEncoderLeavesTheNumbersAsARestartedEdgeHasThem(t *testing.T)
 }
 
 // Take 2 is paused, and returns five seqs behind take 1, which stood in for it.
-func TestBugARestartedEdgeNumbersATakeThatWentBackLikeTheOthers(t *testing.T) {
+func TestARestartedEdgeNumbersATakeThatWentBackLikeTheOthers(t *testing.T) {
 	old, restarted := &model{}, &model{}
 	get, getRestarted := old.open(), restarted.open()
 	old.publish(2, 95, 96, 97)
@@ -66,7 +66,7 @@ func TestAnEdgeFollowsOriginsThatHaveLostCount(t *testing.T) {
 }
 
 // The standby was slow to start, so its seqs were filmed 3 s after the first encoder's.
-func TestBugTheEncoderThatTakesOverRepeatsNoFootage(t *testing.T) {
+func TestTheEncoderThatTakesOverRepeatsNoFootage(t *testing.T) {
 	m := &model{dates: media.Dates{{Seq: 100, Filmed: 1_003_000}}}
 	get := m.open()
 	m.publish(2, 100, 101)

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
+func TestAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
 	const take = "good/camera~000000000001/0/"
 	m := &model{init: []byte("header")}
 	get := m.open()
@@ -24,7 +24,7 @@ func TestBugAWithdrawnTakeKeepsItsInitSegmentAndLosesItsVideo(t *testing.T) {
 	}
 }
 
-func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
+func TestAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
 	for _, file := range []string{"index.m3u8", "ladder.m3u8", "0/index.m3u8"} {
 		synctest.Test(t, func(t *testing.T) {
 			m := &model{}
@@ -57,7 +57,7 @@ func TestBugAPlayerThatIsOpenedJustAfterAWithdrawalWaitsForTheCamera(t *testing.
 	}
 }
 
-func TestBugAnEdgeThatStartsJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
+func TestAnEdgeThatStartsJustAfterAWithdrawalWaitsForTheCamera(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{gone: true, withdrawals: []media.Description{{Feed: "camera", Take: 1, Kind: media.Cutoff}, {Feed: "goal", Take: 1, Kind: media.Replay}}}
 		get := m.open()

@@ -84,7 +84,7 @@ func oneKey(kid string) jose.JSONWebKeySet {
 	return jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: public, KeyID: kid}}}
 }
 
-func TestBugKeysAreFollowedWhileTheDiskHangs(t *testing.T) {
+func TestKeysAreFollowedWhileTheDiskHangs(t *testing.T) {
 	o := newOffice(t)
 	o.file = saved.New(t.TempDir()+"/jwks", o.restore, func(string) error { <-t.Context().Done(); return nil })
 	o.publish("/keys", oneKey("a"))
@@ -94,7 +94,7 @@ func TestBugKeysAreFollowedWhileTheDiskHangs(t *testing.T) {
 	o.await("b", false, false)
 }
 
-func TestBugKeysStandUntilANewURLHasAnswered(t *testing.T) {
+func TestKeysStandUntilANewURLHasAnswered(t *testing.T) {
 	o := newOffice(t)
 	o.publish("/old", oneKey("a"))
 	o.run()
@@ -109,7 +109,7 @@ func TestBugKeysStandUntilANewURLHasAnswered(t *testing.T) {
 	o.await("", false, false)
 }
 
-func TestBugASetWithNoUsableKeyIsReportedAsFailing(t *testing.T) {
+func TestASetWithNoUsableKeyIsReportedAsFailing(t *testing.T) {
 	o := newOffice(t)
 	o.publish("/keys", oneKey("a"))
 	o.run()
@@ -118,7 +118,7 @@ func TestBugASetWithNoUsableKeyIsReportedAsFailing(t *testing.T) {
 	o.await("", true, false)
 }
 
-func TestBugKeysAreOverdueAtTheStartAndAfterAStandstill(t *testing.T) {
+func TestKeysAreOverdueAtTheStartAndAfterAStandstill(t *testing.T) {
 	o := newOffice(t)
 	if o.Overdue() {
 		t.Error("an edge with no doors.jwks waits for keys")
@@ -134,7 +134,7 @@ func TestBugKeysAreOverdueAtTheStartAndAfterAStandstill(t *testing.T) {
 	}
 }
 
-func TestBugNoFlippedBitChangesASavedKey(t *testing.T) {
+func TestNoFlippedBitChangesASavedKey(t *testing.T) {
 	o, keys := newOffice(t), oneKey("a")
 	o.publish("/keys", keys)
 	rig.Must(t, o.fetch(t.Context(), o.url))

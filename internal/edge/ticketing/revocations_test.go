@@ -14,7 +14,7 @@ var confirmed = proto.Revocations{Version: 1_700_000_000_000, List: []proto.Revo
 // fileOf052 is as v0.5.2 saved that list.
 const fileOf052 = `{"version":1700000000000,"list":[{"viewer":"4711","at":1700000000}]}`
 
-func TestBugNoFlippedBitChangesWhoIsRevoked(t *testing.T) {
+func TestNoFlippedBitChangesWhoIsRevoked(t *testing.T) {
 	var list []proto.Revocation
 	restored := func(text []byte) *Revocations {
 		list = nil

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-func TestBugALinkThatRestartsRefusesOlderPlansIfItCanProveItsOwn(t *testing.T) {
+func TestALinkThatRestartsRefusesOlderPlansIfItCanProveItsOwn(t *testing.T) {
 	dir, v := t.TempDir(), venue.Default()
 	v.Controllers = []venue.Controller{{Name: "c0", Address: "unused:1", Peer: "unused:2"}}
 	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: "unused:3"}}, []venue.Link{{Name: "L0", Public: "unused:4"}}

@@ -103,7 +103,7 @@ func FuzzServe(f *testing.F) {
 
 // A link's host is often under the domain of the venue's web site, and so gets that site's cookies. Chrome keeps up to 180,
 // and those of consent banners and trackers hold queries and lists of their own.
-func TestBugABrowserWithManyCookiesGetsIn(t *testing.T) {
+func TestABrowserWithManyCookiesGetsIn(t *testing.T) {
 	cookies := `consent=` + strings.Repeat("k=v&", 20) + `; visits={` + strings.Repeat(`"k":1,`, 30) + `}` + strings.Repeat("; _ga_0=GS1.1.17", 178)
 	request := "GET /?utm_source=a&utm_medium=b HTTP/1.1\r\nHost: h\r\nConnection: keep-alive\r\n" +
 		`sec-ch-ua: "Chromium";v="140", "Not=A?Brand";v="24", "Google Chrome";v="140"` + "\r\nsec-ch-ua-mobile: ?1\r\nsec-ch-ua-platform: \"Android\"\r\n" +

@@ -68,7 +68,7 @@ func TestAFullPortClosesTheOldestOfWhoeverHasTheMost(t *testing.T) {
 	}
 }
 
-func TestBugANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted(t *testing.T) {
+func TestANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted(t *testing.T) {
 	dir := t.TempDir()
 	authority, folders := must(trust.NewAuthority(dir)), map[string]string{}
 	issue := func(name string) *trust.Keys {
@@ -121,7 +121,7 @@ func TestBugANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted(t *testing.T) {
 	}
 }
 
-func TestBugOneAddressGetsOnlySoManyHandshakes(t *testing.T) {
+func TestOneAddressGetsOnlySoManyHandshakes(t *testing.T) {
 	l := listen(t, Port{Strangers: 4, TLS: &tls.Config{}})
 	go func() { _, _ = l.Accept() }()
 	heard := func(from byte) bool { // a handshake that has begun answers plain HTTP
@@ -156,7 +156,7 @@ func TestALongHandshakeIsNotGathered(t *testing.T) {
 	}
 }
 
-func TestBugNoRequestOfManyFieldsReachesAHandler(t *testing.T) {
+func TestNoRequestOfManyFieldsReachesAHandler(t *testing.T) {
 	l := listen(t, Port{Strangers: 64})
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)

@@ -9,7 +9,7 @@ import (
 )
 
 // A parent may be stolen. This one answers with a megabyte of tiny fields, which would take 25 to parse.
-func TestBugAParentsAnswerHasABoundedHeader(t *testing.T) {
+func TestAParentsAnswerHasABoundedHeader(t *testing.T) {
 	parent := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		for i := range 100_000 {
 			w.Header().Set(fmt.Sprint("F", i), "")

@@ -13,7 +13,7 @@ import (
 )
 
 // The two have one name, as an edge's old and new process do after a move.
-func TestBugTwoProcessesOfOneEdgeKeepTheirConnections(t *testing.T) {
+func TestTwoProcessesOfOneEdgeKeepTheirConnections(t *testing.T) {
 	if knownbug.Fails(t, "T59-3", "throw each other off") {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // The manual's tar has stored one description, and waits for its reader. Another is then written again, in that one's inode.
-func TestBugTheManualsBackupKeepsADescriptionInAReusedInode(t *testing.T) {
+func TestTheManualsBackupKeepsADescriptionInAReusedInode(t *testing.T) {
 	must := func(errs ...error) {
 		t.Helper()
 		if err := errors.Join(errs...); err != nil {

@@ -21,7 +21,7 @@ func savedFile(t *testing.T, dir string, d media.Description) []byte {
 }
 
 // The backup has its description from before it expired, and its seq was gone when its turn came.
-func TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
+func TestAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
 	own, restored, d := t.TempDir(), t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, WasWhole: true}
 	if err := os.WriteFile(filepath.Join(restored, d.ID().String()+extension), savedFile(t, own, d), 0o600); err != nil {
 		t.Fatal(err)
@@ -33,7 +33,7 @@ func TestBugAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
 	}
 }
 
-func TestBugAnEarlierReleaseFindsNoReplayInAWithheldOnesFile(t *testing.T) {
+func TestAnEarlierReleaseFindsNoReplayInAWithheldOnesFile(t *testing.T) {
 	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Hold: media.Held, Withheld: true}
 	var earlier struct{ Feed, Set, Event any }
 	if err := json.Unmarshal(savedFile(t, dir, d)[headBytes:], &earlier); err != nil || earlier.Feed != nil {
@@ -44,7 +44,7 @@ func TestBugAnEarlierReleaseFindsNoReplayInAWithheldOnesFile(t *testing.T) {
 	}
 }
 
-func TestBugSeqsAreNotReportedOnceTheirDamagedDescriptionIsDeleted(t *testing.T) {
+func TestSeqsAreNotReportedOnceTheirDamagedDescriptionIsDeleted(t *testing.T) {
 	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1}
 	s, file := New(OS{}, dir), filepath.Join(dir, d.ID().String()+extension)
 	if err := errors.Join(os.WriteFile(file, savedFile(t, dir, d)[:10], 0o600), s.SaveSet(media.Announcement{ID: d.ID()}, nil)); err != nil {

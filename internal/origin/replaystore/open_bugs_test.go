@@ -9,7 +9,7 @@ import (
 )
 
 // That release counts each description that it can read against max_replays.
-func TestBugVersion020TakesNoAngleForAReplay(t *testing.T) {
+func TestVersion020TakesNoAngleForAReplay(t *testing.T) {
 	if knownbug.Fails(t, "N-replays-23", "it counts") {
 		return
 	}

@@ -11,7 +11,7 @@ type fullDisk struct{ OS }
 
 func (fullDisk) Create(string) (File, error) { return nil, syscall.ENOSPC }
 
-func TestBugSeqsThatAFullDiskGivesUpDoNotPassForLost(t *testing.T) {
+func TestSeqsThatAFullDiskGivesUpDoNotPassForLost(t *testing.T) {
 	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, WasWhole: true}
 	if err := New(OS{}, dir).SaveTake(d); err != nil {
 		t.Fatal(err)

@@ -88,7 +88,7 @@ func (d badSectors) Rename(from, to string) error {
 	return d.OS.Rename(from, to)
 }
 
-func TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy(t *testing.T) {
+func TestAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
 	for _, name := range []string{"goal", "goal~000000000001"} { // an earlier release's, and today's
 		t.Run(name, func(t *testing.T) { givesWayOnlyToItsOwnCopy(t, name+extension, name+"@0"+extension) })
@@ -140,7 +140,7 @@ func givesWayOnlyToItsOwnCopy(t *testing.T, description, seq string) {
 	}
 }
 
-func TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo(t *testing.T) {
+func TestAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
 	for _, name := range []string{"injury", "injury~000000000001"} {
 		dir, disk := t.TempDir(), badSectors{bad: map[string]bool{}}
@@ -171,7 +171,7 @@ func (d unwritable) Create(path string) (File, error) {
 	return nil, syscall.EIO
 }
 
-func TestBugLoadWaitsForNoWrite(t *testing.T) {
+func TestLoadWaitsForNoWrite(t *testing.T) {
 	dir := t.TempDir()
 	must(t, New(OS{}, dir).save(label{Feed: &media.Description{Feed: "injury", Take: 1, Kind: media.Replay, Length: 1, Removal: media.Withdrawn}}, nil))
 	if takes, _, _, err := New(unwritable{t: t}, dir).Load(); err != nil || len(takes) != 1 {

@@ -45,7 +45,7 @@ func folderWith(t *testing.T, d media.Description) string {
 	return s.dir
 }
 
-func TestBugNoReleasesBackupWritesOverANewerReplayOfTheSameName(t *testing.T) {
+func TestNoReleasesBackupWritesOverANewerReplayOfTheSameName(t *testing.T) {
 	backups := map[string]string{"today": folderWith(t, goal(1))}
 	for _, release := range releases {
 		backups[release] = folderOf(t, release)
@@ -84,7 +84,7 @@ func TestAReplayThatABackupBringsAgainIsReadFromEitherFileAndWithdrawnFromBoth(t
 	}
 }
 
-func TestBugABackupDoesNotUndoANewerEvent(t *testing.T) {
+func TestABackupDoesNotUndoANewerEvent(t *testing.T) {
 	backup, dir, tonight := t.TempDir(), t.TempDir(), time.Unix(1e9, 0).UTC()
 	must(t, New(OS{}, backup).SaveEvent(media.Event{Number: 7, Title: "last week", Started: tonight.AddDate(0, 0, -7)}))
 	must(t, New(OS{}, dir).SaveEvent(media.Event{Number: 1, Title: "tonight", Started: tonight}))

@@ -13,7 +13,7 @@ import (
 
 // The first time that a Go program starts a process, it makes a trial clone of itself, which takes no lock and holds a copy of
 // every socket for a moment. So each try needs a new process.
-func TestBugAPortIsFreeThoughAProcessStartsAsItIsChosen(t *testing.T) {
+func TestAPortIsFreeThoughAProcessStartsAsItIsChosen(t *testing.T) {
 	const child = "FREEPORT_CHILD"
 	if os.Getenv(child) == "" {
 		for range 100 {

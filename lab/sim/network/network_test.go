@@ -211,7 +211,7 @@ func TestAResetThatIsLostIsRepeatedWhenTheOtherEndSpeaks(t *testing.T) {
 }
 
 // The first segment is sent again after a second, and the first copy's acknowledgement comes just after that.
-func TestBugARoundTripLongerThanTheFirstTimeoutIsMeasured(t *testing.T) {
+func TestARoundTripLongerThanTheFirstTimeoutIsMeasured(t *testing.T) {
 	for _, roundTrip := range []time.Duration{firstTimeout, 1400 * ms} {
 		w := newWire(300_000, Weather{RoundTrip: roundTrip})
 		c := dial(t, w, 20_000)

@@ -249,7 +249,7 @@ func run(t *testing.T, snapshot func(*world) (restore func())) {
 }
 
 // At worst the whole store goes back with the machine.
-func TestBugOneMachineThatIsPutBackLosesNoRecord(t *testing.T) {
+func TestOneMachineThatIsPutBackLosesNoRecord(t *testing.T) {
 	run(t, func(w *world) func() {
 		votes, stored := maps.Clone(w.witnesses[0]), w.stored
 		return func() { w.witnesses[0], w.stored = maps.Clone(votes), stored }

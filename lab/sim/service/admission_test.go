@@ -8,7 +8,7 @@ import (
 )
 
 // Three links of 1.4 Mbit/s, under long jitter, have room for eight fans of twelve. One waits until others leave.
-func TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
+func TestAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
 	t.Parallel()
 	s, err := evening.Make(evening.WildNight, evening.Options{Seats: 12, Links: 3, DurationS: 40, Seed: 22})
 	rig.Must(t, err)

@@ -24,7 +24,7 @@ func wildNight(t *testing.T, seed uint64) hall {
 }
 
 // Most phones have only weak paths, and need their share of a link whose wire has fallen to a fifteenth.
-func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
+func TestWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "F-B", "no steady") {
 		return
@@ -37,7 +37,7 @@ func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 }
 
 // In an ordinary hall, one wire falls silently from 107 to 6 Mbit/s. Fan 32 needs it, and its one other weak path, for the fair rung.
-func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
+func TestAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-check-7", "no steady") {
 		return
@@ -50,7 +50,7 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 }
 
 // Each fan has one strong path to an idle link, with a round trip of 1 s or 1.4 s.
-func TestBugFansOnVeryFarPathsDoNotWait(t *testing.T) {
+func TestFansOnVeryFarPathsDoNotWait(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-check-9", "two rungs under its fair one") {
 		return
@@ -66,7 +66,7 @@ func TestBugFansOnVeryFarPathsDoNotWait(t *testing.T) {
 
 // Every path is weak, so each fan needs all of its own for its fair rung. The wires are so small that waiting for them makes a path
 // up to a quarter slower. Most networks show that.
-func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
+func TestPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "F-C", "no steady wait") {
 		return
@@ -78,7 +78,7 @@ func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 }
 
 // Every path is a few times the lowest rung at most, loses 4% of its packets, and is first taken to carry far more.
-func TestBugVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
+func TestVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "F-4", "no steady wait") {
 		return
@@ -87,7 +87,7 @@ func TestBugVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
 }
 
 // Links of about 22 Mbit/s sag silently, under 99 ms of jitter.
-func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
+func TestASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "F-5", "no steady wait") {
 		return
@@ -99,7 +99,7 @@ func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 }
 
 // A link hangs, and is known to have only as the next segment begins to play. The other link then cannot bring the rest of that to all.
-func TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.T) {
+func TestFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.T) {
 	t.Parallel()
 	for network := uint64(1); network <= 300 && !t.Failed(); network++ { // about one in twenty shows it
 		loseMainPath(t, scenario.Pause, 15.3, 30_000, 20_000, network)
@@ -108,7 +108,7 @@ func TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.
 
 // Ten fans have paths of 28 Mbit/s to an idle link. Up to 90 ms are added to each round trip of 20 ms, and packets are lost. BBR's window then
 // lets through less than half of that for seconds at a time.
-func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
+func TestStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-meter-5", "two rungs under its fair one") {
 		return
@@ -121,7 +121,7 @@ func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 }
 
 // Some fans need two or three paths of under 200 kbit/s each for the lowest rung. They have little to spare for statuses and headers.
-func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
+func TestFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-20", "no steady wait") {
 		return
@@ -133,7 +133,7 @@ func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 }
 
 // Fans are 0.8 s behind the camera, on weak paths with 86 ms of jitter, and some scenes are nearly twice nominal.
-func TestBugWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
+func TestWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-plan-10", "no steady wait") {
 		return
@@ -145,7 +145,7 @@ func TestBugWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
 }
 
 // Paths fade and heal under long jitter. A link that took that for a backlog would find their rates again only step by step.
-func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
+func TestAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-plan-2", "two rungs under fair") {
 		return
@@ -158,7 +158,7 @@ func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
 }
 
 // The ladder is fine, and every path is weak.
-func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
+func TestFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-34", "two rungs under fair") {
 		return
@@ -169,7 +169,7 @@ func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 }
 
 // A link restarts beside very weak paths, under 82 ms of jitter.
-func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
+func TestWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-meter-9", "no steady") {
 		return
@@ -181,7 +181,7 @@ func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
 }
 
 // Nearly every path of a lossy link fades within a second, to between 330 kbit/s and 3 Mbit/s. Its wire is whole, and with no trials the hall holds.
-func TestBugTrialsOfAWholeWireCostFadedFansNoRung(t *testing.T) {
+func TestTrialsOfAWholeWireCostFadedFansNoRung(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-meter-14", "two rungs under its fair one") {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 // Every fan's good path all but stops for 1 to 2 s, on lossy links.
-func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
+func TestFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-plan-14", "two rungs under its fair one") {
 		return
@@ -49,7 +49,7 @@ func weakSpares() hall {
 	return h
 }
 
-func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
+func TestTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
 	h := weakSpares()
 	for network := uint64(1); network <= 20 && !t.Failed(); network++ { // most show it
@@ -57,7 +57,7 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	}
 }
 
-func TestBugAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
+func TestAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-63", "no steady wait") {
 		return
@@ -69,7 +69,7 @@ func TestBugAWeakSpareStallsNoFanOnAnyNetwork(t *testing.T) {
 }
 
 // The fans need four of their paths for the lowest rung, and seldom have a steady wait if they reach only four.
-func TestBugAFifthWeakPathDoesNotStallAFan(t *testing.T) {
+func TestAFifthWeakPathDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
 	h := fiveLinks(60, 500)
 	h.Viewers, h.Events = nil, nil

@@ -15,7 +15,7 @@ import (
 var slow = flag.Bool("slow", false, "play every network of the longer tests, as make test does")
 
 // Thirty-one fans fill three far links of 4.5 Mbit/s, and the picture grows a quarter heavier. No link fails.
-func TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T) {
+func TestFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-70", "no steady wait") {
 		return
@@ -27,7 +27,7 @@ func TestBugFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T
 }
 
 // Three fans on weak paths to an idle link watch at quarter speed, until the origins' window overtakes them.
-func TestBugFansWhomTheWindowOvertakesDoNotWait(t *testing.T) {
+func TestFansWhomTheWindowOvertakesDoNotWait(t *testing.T) {
 	t.Parallel()
 	h := newHall(60, scenario.Link{ID: "L0", Kbps: 30_000, DelayMs: 5})
 	for i := range 3 {
@@ -39,7 +39,7 @@ func TestBugFansWhomTheWindowOvertakesDoNotWait(t *testing.T) {
 
 // Four fans have lossy paths with little room over their rung. A light segment is followed by one of over twice the nominal size,
 // and most of that is its key frame. The lowest rung would have come in time.
-func TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan(t *testing.T) {
+func TestAHeavyKeyFrameAfterALightSceneDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
 	h := newHall(26, scenario.Link{ID: "L0", Kbps: 30_000, DelayMs: 5, LossPercent: 5})
 	h.Ladder = plan.Ladder{800, 1650, 3000}
@@ -52,7 +52,7 @@ func TestBugAHeavyKeyFrameAfterALightSceneDoesNotStallAFan(t *testing.T) {
 }
 
 // Small, far links are full, the fans are near the camera, and a scene of twice the size follows a light one.
-func TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
+func TestFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-73", "no steady wait") {
 		return
@@ -64,7 +64,7 @@ func TestBugFansOnSmallFullLinksDoNotAllBeginAgainInAHeavyScene(t *testing.T) {
 }
 
 // A fan taps while one of its two paths crawls.
-func TestBugOnlyATapsFirstSegmentsAreDatedByIt(t *testing.T) {
+func TestOnlyATapsFirstSegmentsAreDatedByIt(t *testing.T) {
 	t.Parallel()
 	h, networks := wildNight(t, 940480), uint64(12)
 	if *slow {

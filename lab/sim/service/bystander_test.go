@@ -30,7 +30,7 @@ func goalAndDeadEdge(seed uint64) hall {
 	return h
 }
 
-func TestBugADeadEdgeLeavesTheViewersOfOthersFair(t *testing.T) {
+func TestADeadEdgeLeavesTheViewersOfOthersFair(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		goalAndDeadEdge(seed).holds(t, 1)

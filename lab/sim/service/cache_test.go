@@ -8,7 +8,7 @@ import (
 )
 
 // A link of nearly twice the usual rate is full, and each of its fans watches another camera. No fault happens, so nobody should stall for more than a moment.
-func TestBugAFastLinkKeepsTheSegmentsThatItIsSending(t *testing.T) {
+func TestAFastLinkKeepsTheSegmentsThatItIsSending(t *testing.T) {
 	t.Parallel()
 	h := newHall(24, scenario.Link{ID: "L0", Kbps: 520_000, DelayMs: 10})
 	h.SizeFactors, h.Feeds = []float64{1, 1, 1, 1.3, 1.3, 1.3}, nil

@@ -26,7 +26,7 @@ func gathering(seed uint64) hall {
 }
 
 // Three evenings in four broke promise 5 when the radio took the roamers' last seconds for lasting traffic.
-func TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
+func TestWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
 	t.Parallel()
 	const evenings = 8
 	broken := 0
@@ -41,7 +41,7 @@ func TestBugWatchersKeepTheirPlacesWhenOthersRoamOntoTheirRadio(t *testing.T) {
 }
 
 // Roamers whom the locator has yet to tell of can take two thirds of the radio's time.
-func TestBugNoGatheringStallsAWatcher(t *testing.T) {
+func TestNoGatheringStallsAWatcher(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-5", "steady waits") {
 		return
@@ -54,7 +54,7 @@ func TestBugNoGatheringStallsAWatcher(t *testing.T) {
 }
 
 // Their bytes pass for other traffic, which lowers the radio's usual time and so its floors.
-func TestBugNoGatheringPutsAWatcherTwoRungsUnderFair(t *testing.T) {
+func TestNoGatheringPutsAWatcherTwoRungsUnderFair(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-5", "two rungs under fair") {
 		return

@@ -9,7 +9,7 @@ import (
 )
 
 // One wire falls silently from 107 to 6 Mbit/s, and a fan with weak paths needs it.
-func TestBugAWeakPathOutlastsTheJamOfASlowWire(t *testing.T) {
+func TestAWeakPathOutlastsTheJamOfASlowWire(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/slow-wire.json")
 	rig.Must(t, err)
@@ -24,7 +24,7 @@ func TestBugAWeakPathOutlastsTheJamOfASlowWire(t *testing.T) {
 }
 
 // A wire stays at a fifth of its rate. One fan in five has a weak path to it, and next to nothing else.
-func TestBugNoQueueStandsOnASlowWireThatWeakPathsNeed(t *testing.T) {
+func TestNoQueueStandsOnASlowWireThatWeakPathsNeed(t *testing.T) {
 	t.Parallel()
 	h := newHall(40, scenario.Link{ID: "L0", Kbps: 200_000, DelayMs: 2, JitterMs: 1}, scenario.Link{ID: "L1", Kbps: 62_000, DelayMs: 3, JitterMs: 1})
 	h.Ladder = plan.Ladder{800, 1300, 2100, 3600}

@@ -13,13 +13,13 @@ import (
 var keyFrameFirst = []float64{0.28, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08}
 
 // The paths are far, and an estimate that has fallen is confirmed by the little that the path is then given. That alone puts fans two rungs under fair.
-func TestBugAPathsEstimateRisesAgain(t *testing.T) {
+func TestAPathsEstimateRisesAgain(t *testing.T) {
 	t.Parallel()
 	wildNight(t, 293).alwaysHolds(t)
 }
 
 // Each fan needs all of its three paths for its fair rung, with nothing to spare. The plan often grants one under that.
-func TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung(t *testing.T) {
+func TestAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung(t *testing.T) {
 	t.Parallel()
 	var links []scenario.Link
 	for _, id := range []string{"L0", "L1", "L2"} {
@@ -34,7 +34,7 @@ func TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung(t *testing.T
 }
 
 // Each fan's good path fades to a trickle, and later heals. Its radio notices neither. The plan then gives that path next to nothing.
-func TestBugAPathThatHasHealedIsSoonUsedAgain(t *testing.T) {
+func TestAPathThatHasHealedIsSoonUsedAgain(t *testing.T) {
 	t.Parallel()
 	healingHall(8, 3).staysFair(t)
 }
@@ -62,7 +62,7 @@ func healingHall(delayMs, jitterMs float64) hall {
 
 // No phone can read its signal, and the paths are all far weaker than the first guess, on a wire with room for all. The link doubts its wire.
 // If it then measured no path, the bytes that it gave them by that guess would keep it in doubt.
-func TestBugWeakPathsAreMeasuredWhileTheWireIsInDoubt(t *testing.T) {
+func TestWeakPathsAreMeasuredWhileTheWireIsInDoubt(t *testing.T) {
 	t.Parallel()
 	h := newHall(30, scenario.Link{ID: "L0", Kbps: 200_000, DelayMs: 2, JitterMs: 1, LossPercent: 0.1})
 	h.Ladder = plan.Ladder{120, 240, 460, 900, 1800, 3500, 6800, 9500}
@@ -74,7 +74,7 @@ func TestBugWeakPathsAreMeasuredWhileTheWireIsInDoubt(t *testing.T) {
 }
 
 // Ten fans have paths of 28 Mbit/s to an idle link, and up to 96 ms are added to each round trip of 2 ms. Acknowledgements come in bunches.
-func TestBugSocketsDoNotRunDryUnderLongJitter(t *testing.T) {
+func TestSocketsDoNotRunDryUnderLongJitter(t *testing.T) {
 	t.Parallel()
 	h := newHall(30, scenario.Link{ID: "L0", Kbps: 600_000, DelayMs: 1, JitterMs: 96})
 	for range 10 {
@@ -84,7 +84,7 @@ func TestBugSocketsDoNotRunDryUnderLongJitter(t *testing.T) {
 }
 
 // Each fan reaches six links, and cannot read its signal. Only one path can carry the lowest rung, and for some it is not among the first four.
-func TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold(t *testing.T) {
+func TestAFanFindsItsOneGoodPathAmongMoreThanItCanHold(t *testing.T) {
 	t.Parallel()
 	var links []scenario.Link
 	for _, id := range []string{"L0", "L1", "L2", "L3", "L4", "L5"} {
@@ -117,7 +117,7 @@ func fiveLinks(durationS float64, weak plan.Kbps) hall {
 }
 
 // The link goes silent after the fans have connected, and before their paths to it have shown any rate.
-func TestBugAGoodPathThatWasSilentAtTheTapIsTakenUpAgain(t *testing.T) {
+func TestAGoodPathThatWasSilentAtTheTapIsTakenUpAgain(t *testing.T) {
 	t.Parallel()
 	h := fiveLinks(40, 500)
 	h.add(scenario.Event{AtS: 0.45, Do: scenario.Pause, Node: "L0", ForS: 3})
@@ -125,7 +125,7 @@ func TestBugAGoodPathThatWasSilentAtTheTapIsTakenUpAgain(t *testing.T) {
 }
 
 // Each fan reaches six links, and cannot read its signal. Its one strong path is the fifth or the sixth, and the ladder is fine.
-func TestBugAStrongSpareIsFoundWithinTenSeconds(t *testing.T) {
+func TestAStrongSpareIsFoundWithinTenSeconds(t *testing.T) {
 	t.Parallel()
 	var links []scenario.Link
 	for i := range 6 {
@@ -147,7 +147,7 @@ func TestBugAStrongSpareIsFoundWithinTenSeconds(t *testing.T) {
 }
 
 // The fans' good link dies for good. They need all four of their other paths for the lowest rung.
-func TestBugTrialsOfADeadLinkDoNotStallAFan(t *testing.T) {
+func TestTrialsOfADeadLinkDoNotStallAFan(t *testing.T) {
 	t.Parallel()
 	h := fiveLinks(60, 240)
 	h.add(scenario.Event{AtS: 12, Do: scenario.Kill, Node: "L0", Disk: scenario.DiskKept})
@@ -155,7 +155,7 @@ func TestBugTrialsOfADeadLinkDoNotStallAFan(t *testing.T) {
 }
 
 // The same, but the link still answers. It sends wrong bytes.
-func TestBugTrialsOfACorruptLinkDoNotStallAFan(t *testing.T) {
+func TestTrialsOfACorruptLinkDoNotStallAFan(t *testing.T) {
 	t.Parallel()
 	h := fiveLinks(60, 300)
 	h.add(scenario.Event{AtS: 12, Do: scenario.Corrupt, Node: "L0"})
@@ -163,7 +163,7 @@ func TestBugTrialsOfACorruptLinkDoNotStallAFan(t *testing.T) {
 }
 
 // Each fan's good link is its fifth, and stops for 3 s while some of them have it on trial.
-func TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain(t *testing.T) {
+func TestAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain(t *testing.T) {
 	t.Parallel()
 	h := fiveLinks(40, 500)
 	h.Viewers, h.Events = nil, nil
@@ -175,7 +175,7 @@ func TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain(t *testing.T) {
 }
 
 // Each fan has one strong path to an idle link, with a round trip of 1 s. It takes them long to climb to their fair rung.
-func TestBugFansPlayOverARoundTripOfASecond(t *testing.T) {
+func TestFansPlayOverARoundTripOfASecond(t *testing.T) {
 	t.Parallel()
 	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60000, DelayMs: 500})
 	for range 3 {
@@ -189,7 +189,7 @@ func TestBugFansPlayOverARoundTripOfASecond(t *testing.T) {
 }
 
 // The next segment must be asked for a round trip before the last has come.
-func TestBugFansDoNotWaitOverARoundTripOfASecondAndAHalf(t *testing.T) {
+func TestFansDoNotWaitOverARoundTripOfASecondAndAHalf(t *testing.T) {
 	t.Parallel()
 	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60000, DelayMs: 700})
 	for range 2 {
@@ -203,7 +203,7 @@ func TestBugFansDoNotWaitOverARoundTripOfASecondAndAHalf(t *testing.T) {
 }
 
 // Each fan's only link that works is its fifth, and far away.
-func TestBugAFarSpareIsTaken(t *testing.T) {
+func TestAFarSpareIsTaken(t *testing.T) {
 	t.Parallel()
 	for _, roundTripMs := range []float64{500, 900} {
 		h := fiveLinks(30, 500)
@@ -232,7 +232,7 @@ func slowPathWaits(t *testing.T, network uint64) float64 {
 	return h.play(t, network).Measures["long_stalls_steady"]
 }
 
-func TestBugShortPartsDoNotMakeASlowPathSeemHealed(t *testing.T) {
+func TestShortPartsDoNotMakeASlowPathSeemHealed(t *testing.T) {
 	t.Parallel()
 	var waits float64
 	for network := range uint64(32) {
@@ -243,7 +243,7 @@ func TestBugShortPartsDoNotMakeASlowPathSeemHealed(t *testing.T) {
 	}
 }
 
-func TestBugNoFanOnASlowPathClimbsIntoAWait(t *testing.T) {
+func TestNoFanOnASlowPathClimbsIntoAWait(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-meter-22", "steady waits") {
 		return

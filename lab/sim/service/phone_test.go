@@ -10,7 +10,7 @@ import (
 )
 
 // Each fan's second path has faded to next to nothing long ago. Its phone hangs up on it again and again, which is no news.
-func TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone(t *testing.T) {
+func TestAPathThatFadedLongAgoDoesNotUnsettleAPhone(t *testing.T) {
 	t.Parallel()
 	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: 60_000, DelayMs: 8})
 	h.SizeFactors = []float64{0.7, 0.7, 0.7, 1.3, 1.3, 1.3}
@@ -48,14 +48,14 @@ func TestFansWhoLoseTheirMainPathStallForUnderASecond(t *testing.T) {
 }
 
 // Paths lose so many packets that they fall silent now and then. No link fails.
-func TestBugAPathThatOftenStopsIsNotTakenForAFailedLink(t *testing.T) {
+func TestAPathThatOftenStopsIsNotTakenForAFailedLink(t *testing.T) {
 	t.Parallel()
 	wildNight(t, 920125).staysFair(t)
 }
 
 // In a scene of twice the nominal size, one rung under the fair one does not fit the path. The fan should get a lower one, and not stall.
 // So only the waits count here.
-func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
+func TestAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
 	t.Parallel()
 	h := newHall(70, scenario.Link{ID: "L0", Kbps: 300_000, DelayMs: 3})
 	h.Ladder = plan.Ladder{800, 1400, 2400, 3200, 3400, 3600}
@@ -67,7 +67,7 @@ func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
 }
 
 // The same, where it is the link that has no room. Every promise holds, so nobody goes under the highest rung that fits.
-func TestBugALinkShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
+func TestALinkShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
 	t.Parallel()
 	h := newHall(50, scenario.Link{ID: "L0", Kbps: 48_000, DelayMs: 3})
 	h.Ladder = plan.Ladder{800, 1400, 2400, 3200, 3400, 3600}
@@ -79,7 +79,7 @@ func TestBugALinkShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
 }
 
 // Two dozen fans have a path of 14 Mbit/s to an idle link, and a much faster one to a full link. In a heavy scene one rung less would fit the first.
-func TestBugAPhoneDoesNotCountOnAFastPathToAFullLink(t *testing.T) {
+func TestAPhoneDoesNotCountOnAFastPathToAFullLink(t *testing.T) {
 	t.Parallel()
 	h := newHall(50,
 		scenario.Link{ID: "L0", Kbps: 1_000_000, DelayMs: 21, JitterMs: 10, LossPercent: 1},
@@ -97,7 +97,7 @@ func TestBugAPhoneDoesNotCountOnAFastPathToAFullLink(t *testing.T) {
 }
 
 // On a fine ladder, scenes of a few segments are heavier than a step. The buffers outlast them one rung under fair.
-func TestBugNobodyShedsForAHeavySceneThatBuffersOutlast(t *testing.T) {
+func TestNobodyShedsForAHeavySceneThatBuffersOutlast(t *testing.T) {
 	t.Parallel()
 	h := newHall(40, scenario.Link{ID: "L0", Kbps: 21_000, DelayMs: 3})
 	h.Ladder = plan.Ladder{250, 370, 550, 650, 760, 810, 920}
@@ -114,7 +114,7 @@ func TestBugNobodyShedsForAHeavySceneThatBuffersOutlast(t *testing.T) {
 
 // The link is full, so it sends each part just in time and nobody has half of the aim in hand. Some taps begin too far back.
 // The evening is long enough for their first 20 s to be under 1% of it.
-func TestBugFansOnABusyLinkCatchUpWithoutLeavingOutPicture(t *testing.T) {
+func TestFansOnABusyLinkCatchUpWithoutLeavingOutPicture(t *testing.T) {
 	t.Parallel()
 	h := newHall(300, scenario.Link{ID: "L0", Kbps: 63_000, DelayMs: 3})
 	h.Ladder, h.SizeFactors = plan.Ladder{800, 1400}, []float64{1.1}
@@ -129,13 +129,13 @@ func TestBugFansOnABusyLinkCatchUpWithoutLeavingOutPicture(t *testing.T) {
 }
 
 // Links are so scarce that most fans wait. One makes three seeks within a second, the last two rough and in slow motion.
-func TestBugARoughSeekThatHasToWaitLandsAtItsInstant(t *testing.T) {
+func TestARoughSeekThatHasToWaitLandsAtItsInstant(t *testing.T) {
 	t.Parallel()
 	wildNight(t, 30248).holds(t, 1)
 }
 
 // Heavy scenes on a fine ladder end just before the buffers would run dry, one rung under fair.
-func TestBugNobodyShedsAtTheEndOfAHeavyScene(t *testing.T) {
+func TestNobodyShedsAtTheEndOfAHeavyScene(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 3 && !t.Failed(); seed++ {
 		if n := wildNight(t, 21029).holds(t, seed)["two_under_fair"]; n > 0 {
@@ -145,7 +145,7 @@ func TestBugNobodyShedsAtTheEndOfAHeavyScene(t *testing.T) {
 }
 
 // Six nearly full links lose 1% of their packets, and one hangs for 25 s. Fans who do not use it must stay fair. With too little doubt of a full link, most networks showed that they did not.
-func TestBugFansStayFairOnFullLossyLinksWhileAnotherHangs(t *testing.T) {
+func TestFansStayFairOnFullLossyLinksWhileAnotherHangs(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/lossy-hall.json.gz")
 	rig.Must(t, err)

@@ -20,7 +20,7 @@ func oneRadio(durationS, busyPercent float64, solos ...plan.Kbps) hall {
 }
 
 // The lowest rung for all just fits, until the picture grows a third heavier. Three phones take a quarter of the radio.
-func TestBugOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene(t *testing.T) {
+func TestOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene(t *testing.T) {
 	t.Parallel()
 	h := oneRadio(50, 0, append(slices.Repeat([]plan.Kbps{75_000}, 54), 12_000, 12_000, 12_000)...)
 	h.SizeFactors = append(slices.Repeat([]float64{1}, 12), slices.Repeat([]float64{1.35}, 20)...)
@@ -30,7 +30,7 @@ func TestBugOnlyTheDearestWaitWhenARadioCannotCarryAHeavyScene(t *testing.T) {
 }
 
 // The lowest rung for all takes the whole of what other traffic leaves on average, and a mean of 20 s shows a run of it too late.
-func TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio(t *testing.T) {
+func TestOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio(t *testing.T) {
 	t.Parallel()
 	h := oneRadio(60, 25, append(slices.Repeat([]plan.Kbps{110_000}, 40), slices.Repeat([]plan.Kbps{21_000}, 8)...)...)
 	const networks = 10
@@ -44,7 +44,7 @@ func TestBugOnlyTheDearestWaitInARunOfOtherTrafficOnAFullRadio(t *testing.T) {
 }
 
 // Other traffic takes a third of the time on average, and the lowest rung for all takes nine tenths of the rest.
-func TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung(t *testing.T) {
+func TestFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-2", "no steady wait") {
 		return
@@ -56,7 +56,7 @@ func TestBugFansOutlastARunOfOtherTrafficOnARadioThatIsNearlyFullAtTheLowestRung
 }
 
 // One of four phones needs a third of the radio for the rung under its fair one, and gets only an equal turn beside each burst of other traffic.
-func TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
+func TestAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-3", "no steady") {
 		return
@@ -68,7 +68,7 @@ func TestBugAWeakPhoneOnAnEmptyRadioStaysFairBesideOtherTraffic(t *testing.T) {
 }
 
 // Three fans of ten walk to where they get an eighth of their rate, and the Wi-Fi does not say so.
-func TestBugFansWhoFadeUnreportedLeaveTheOthersFair(t *testing.T) {
+func TestFansWhoFadeUnreportedLeaveTheOthersFair(t *testing.T) {
 	t.Parallel()
 	h := oneRadio(56, 0, slices.Repeat([]plan.Kbps{100_000}, 10)...)
 	h.Locator = scenario.Locator{AfterS: 1000, RateEveryS: 3600}
@@ -93,7 +93,7 @@ func TestFansWhoseSignalReturnsUnreportedAreSoonFair(t *testing.T) {
 }
 
 // Eight fans of 24 fall to a quarter of their rate.
-func TestBugManyFansWhoFadeTogetherLeaveTheOthersFair(t *testing.T) {
+func TestManyFansWhoFadeTogetherLeaveTheOthersFair(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-4", "two rungs under its fair one") {
 		return

@@ -57,7 +57,7 @@ func fansSag(t *testing.T, seed uint64, kbps, weak int) (breaches []judge.Breach
 
 // Promise 5, with strong paths, no loss and one fault. The link finds that its wire is slow, and its phones leave it. If it took
 // its idleness for a sign that the wire is whole again, the plan would book thirty times what it carries.
-func TestBugFansStayFairWhileALinksWireStaysSlow(t *testing.T) {
+func TestFansStayFairWhileALinksWireStaysSlow(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 5} {
 		for _, breach := range fansSag(t, seed, 3000, 0) {
@@ -67,7 +67,7 @@ func TestBugFansStayFairWhileALinksWireStaysSlow(t *testing.T) {
 }
 
 // A far wire falls silently to a quarter for 9 s. It heals during a light scene, which asks it for no more than its estimate, and a heavy one follows.
-func TestBugAWireThatHealsInALightSceneIsSoonBookedAgain(t *testing.T) {
+func TestAWireThatHealsInALightSceneIsSoonBookedAgain(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/healed-wire.json.gz")
 	rig.Must(t, err)

@@ -28,7 +28,7 @@ func mixedSag(kbps plan.Kbps) hall {
 }
 
 // The wire falls to a third, and nothing else happens. The evening holds if the link is told.
-func TestBugASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
+func TestASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
 	t.Parallel()
 	h := mixedSag(40_000)
 	for network := uint64(1); network <= 10 && !t.Failed(); network++ {
@@ -37,7 +37,7 @@ func TestBugASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
 }
 
 // The wire falls to an eighth, and later seven of the paths on it fade too. The evening holds without the fades, or if the link is told of its wire.
-func TestBugFansOutlastFadesOnASlowWire(t *testing.T) {
+func TestFansOutlastFadesOnASlowWire(t *testing.T) {
 	t.Parallel()
 	h := mixedSag(15_000)
 	for i, v := range h.Viewers {
@@ -58,7 +58,7 @@ func TestBugFansOutlastFadesOnASlowWire(t *testing.T) {
 }
 
 // Both wires sag silently to about a third, under a round trip of 120 ms and 2% loss.
-func TestBugASagIsSeenOverFarLossyPaths(t *testing.T) {
+func TestASagIsSeenOverFarLossyPaths(t *testing.T) {
 	t.Parallel()
 	far := scenario.Link{ID: "L0", Kbps: 70_000, DelayMs: 60, JitterMs: 20, LossPercent: 2}
 	other := far
@@ -79,7 +79,7 @@ func TestBugASagIsSeenOverFarLossyPaths(t *testing.T) {
 }
 
 // A far, lossy link sags silently to an eighth. Three of its fans have next to nothing else.
-func TestBugFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
+func TestFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 	t.Parallel()
 	h := newHall(36,
 		scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 23, JitterMs: 10, LossPercent: 1},
@@ -99,7 +99,7 @@ func TestBugFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 }
 
 // An ordinary evening of 410 fans on nine links, of which one silently falls to 12.7 Mbit/s for 16 s.
-func TestBugAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
+func TestAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/any-night-31102.json.gz")
 	rig.Must(t, err)

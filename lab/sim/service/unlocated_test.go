@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugUnlocatedPhonesGetTheirFairRungs(t *testing.T) {
+func TestUnlocatedPhonesGetTheirFairRungs(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-check-20", "segments were two rungs under fair") {
 		return

@@ -19,7 +19,7 @@ func twoLinks(durationS float64) hall {
 }
 
 // Seven fans in eight stand up, and their bodies block their strong paths. The wires stay as they were.
-func TestBugACrowdThatStandsUpIsNotASlowWire(t *testing.T) {
+func TestACrowdThatStandsUpIsNotASlowWire(t *testing.T) {
 	t.Parallel()
 	h := twoLinks(32)
 	h.LiveDelayS = 1
@@ -46,7 +46,7 @@ func TestWiresThatSagAreSeenInTime(t *testing.T) {
 }
 
 // The wire carries three times what the fans need. Up to 80 ms are added to each round trip of 10 ms.
-func TestBugJitterIsNotASlowWire(t *testing.T) {
+func TestJitterIsNotASlowWire(t *testing.T) {
 	t.Parallel()
 	h := newHall(60, scenario.Link{ID: "L0", Kbps: 240_000, DelayMs: 5, JitterMs: 80})
 	h.Ladder, h.PartShares = plan.Ladder{500, 800}, []float64{0.55, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05}
@@ -76,7 +76,7 @@ func TestAWireThatHasHealedIsSoonUsedAgain(t *testing.T) {
 }
 
 // Every path has a long queue of its own, and no phone can read its signal.
-func TestBugAHallOfWeakPathsIsNotASlowWire(t *testing.T) {
+func TestAHallOfWeakPathsIsNotASlowWire(t *testing.T) {
 	t.Parallel()
 	h := newHall(50, scenario.Link{ID: "L0", Kbps: 40_000, DelayMs: 3})
 	h.Ladder = plan.Ladder{150, 250, 400, 650, 1000, 2000}
@@ -89,13 +89,13 @@ func TestBugAHallOfWeakPathsIsNotASlowWire(t *testing.T) {
 }
 
 // Both wires carry under a third of what the links are told, from before the first fan comes. So they fill little by little.
-func TestBugAWireThatIsSlowFromTheStartIsSeen(t *testing.T) {
+func TestAWireThatIsSlowFromTheStartIsSeen(t *testing.T) {
 	t.Parallel()
 	slowFromTheStart(15, 1).alwaysHolds(t)
 }
 
 // Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.
-func TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
+func TestAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
 	t.Parallel()
 	h := slowFromTheStart(38, 0)
 	for i := range h.Viewers { // eight come in a second

@@ -59,7 +59,7 @@ func (e *evening) pass(d time.Duration, alive ...plan.LinkID) {
 	}
 }
 
-func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
+func TestFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 	for name, c := range map[string]struct {
 		then func(*evening)
 		want int
@@ -104,7 +104,7 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 	}
 }
 
-func TestBugAFanWhoIsCutOffStillCountsForItsLinks(t *testing.T) {
+func TestAFanWhoIsCutOffStillCountsForItsLinks(t *testing.T) {
 	e := newEvening()
 	if e.pass(5*time.Second, 2); e.CutOffFrom(0) != 1 || e.CutOffFrom(1) != 1 || e.CutOffFrom(2) != 0 {
 		t.Error(e.Silent(e.now))
@@ -141,7 +141,7 @@ func (e *evening) watch(d time.Duration, edge plan.EdgeID, viewers plan.ViewerID
 	}
 }
 
-func TestBugFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
+func TestFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
 	const e0, e1, long = 100, 101, time.Minute
 	restart := func(e *evening) { e.pass(5 * time.Second); e.ForgetRosters(e0); e.watch(long, e0, 0) }
 	for name, c := range map[string]struct {
@@ -173,7 +173,7 @@ func TestBugFansStayCutOffUntilSomethingShowsAWayBack(t *testing.T) {
 	}
 }
 
-func TestBugACrowdThatHangsUpIsNotCutOff(t *testing.T) {
+func TestACrowdThatHangsUpIsNotCutOff(t *testing.T) {
 	const e0, e1, soon = 100, 101, 5 * time.Second
 	hangUp := func(e *evening) { e.goodbye(0, 0, 1, 2, 3, 4, 5) }
 	for name, then := range map[string]func(*evening){
@@ -198,7 +198,7 @@ func TestBugACrowdThatHangsUpIsNotCutOff(t *testing.T) {
 	}
 }
 
-func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
+func TestAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 	const e0, e1, e2, soon, long = 100, 101, 102, reportLife + time.Second, time.Minute
 	four := []plan.ViewerID{0, 1, 2, 3}
 	join := func(e *evening, edge plan.EdgeID, link plan.LinkID) {
@@ -244,7 +244,7 @@ func TestBugAPhoneThatIsHeardOfIsNoLongerCutOff(t *testing.T) {
 	}
 }
 
-func TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo(t *testing.T) {
+func TestFansWhoLeaveAsTheirEdgeFailsAreLetGo(t *testing.T) {
 	const e0, e1, long = 100, 101, time.Minute
 	for name, c := range map[string]struct {
 		then func(*evening)
@@ -264,7 +264,7 @@ func TestBugFansWhoLeaveAsTheirEdgeFailsAreLetGo(t *testing.T) {
 }
 
 // The link works for a moment now and then, in which some phones get a report through, and others only a new connection.
-func TestBugPhonesThatDialAgainOverALinkThatFlapsStayCutOff(t *testing.T) {
+func TestPhonesThatDialAgainOverALinkThatFlapsStayCutOff(t *testing.T) {
 	e, four := new(evening), []plan.ViewerID{6, 7, 8, 9}
 	e.watch(time.Minute, 100, 10)
 	for through := range plan.ViewerID(10) {
@@ -277,7 +277,7 @@ func TestBugPhonesThatDialAgainOverALinkThatFlapsStayCutOff(t *testing.T) {
 	}
 }
 
-func TestBugNoSilentFanLeavesTheStatusUnheard(t *testing.T) {
+func TestNoSilentFanLeavesTheStatusUnheard(t *testing.T) {
 	e := new(evening)
 	e.watch(time.Minute, 100, 300)
 	for _, step := range []struct {

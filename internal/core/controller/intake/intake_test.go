@@ -111,7 +111,7 @@ func TestSettling(t *testing.T) {
 }
 
 // The controller runs for 50 ms of each second, and then reads one edge's batch before the other's.
-func TestBugAControllerThatRunsInBurstsSettlesOnceItHasHeardAll(t *testing.T) {
+func TestAControllerThatRunsInBurstsSettlesOnceItHasHeardAll(t *testing.T) {
 	var in Intake
 	for now := time.Second; now < 10*time.Second; now += time.Second {
 		in.take(now, in.from(0, now), nil)

@@ -32,7 +32,7 @@ func TestAGoodbyeToAnEdgeThatThePhoneHadLeftExcusesNoLaterSilence(t *testing.T) 
 	}
 }
 
-func TestBugFansWhoLoseTheirLinkJustAfterAChangeOfEdgeAreCutOff(t *testing.T) {
+func TestFansWhoLoseTheirLinkJustAfterAChangeOfEdgeAreCutOff(t *testing.T) {
 	cutOffAfterMove(t, plan.Slot, false)
 	cutOffAfterMove(t, plan.Slot, true)
 }

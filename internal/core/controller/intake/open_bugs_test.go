@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugAnEdgeThatSpeaksFirstTakesNoStockPlayerFromItsLink(t *testing.T) {
+func TestAnEdgeThatSpeaksFirstTakesNoStockPlayerFromItsLink(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-3", "is planned on") {
 		return
 	}

@@ -17,7 +17,7 @@ func afterAStop() *Intake {
 	return in
 }
 
-func TestBugAControllerWaitsForTheEdgesThatAShortStopHasCutOff(t *testing.T) {
+func TestAControllerWaitsForTheEdgesThatAShortStopHasCutOff(t *testing.T) {
 	in := afterAStop()
 	if in.Summary(6800*ms, 2).Settled {
 		t.Error("it plans while an edge dials again")
@@ -40,7 +40,7 @@ func TestAnEdgeThatDiesInAShortStopHoldsUpPlansOnlyOnce(t *testing.T) {
 }
 
 // Edge 0 is killed, edge 1 sends one more batch, and then the machine stands still.
-func TestBugAnEdgeThatDiedBeforeAShortStopHoldsUpNoPlan(t *testing.T) {
+func TestAnEdgeThatDiedBeforeAShortStopHoldsUpNoPlan(t *testing.T) {
 	for _, diedBefore := range []time.Duration{100 * ms, 400 * ms, 900 * ms, 2900 * ms} {
 		in := new(Intake)
 		for now := time.Second; now <= 6*time.Second; now += 500 * ms {

@@ -12,7 +12,7 @@ func (e *evening) merge(other *evening) {
 	e.MergeSilences(e.now, e.now, other.TellSilences(other.now, time.Hour), func(plan.LinkID) int { return leastQuota })
 }
 
-func TestBugFansWhoAreCutOffOutlastARestartOfEachControllerInTurn(t *testing.T) {
+func TestFansWhoAreCutOffOutlastARestartOfEachControllerInTurn(t *testing.T) {
 	last := new(evening)
 	last.watch(time.Hour, 100, 10)
 	last.watch(time.Minute, 100, 5)
@@ -69,7 +69,7 @@ func TestFansWhomAnotherControllerHearsAreNotCutOff(t *testing.T) {
 }
 
 // The stand has emptied, or has lost its access point, while the controller did not hear its edge. Only the edge can say which.
-func TestBugAnEdgeThatWasUnheardSaysWhoHasLeft(t *testing.T) {
+func TestAnEdgeThatWasUnheardSaysWhoHasLeft(t *testing.T) {
 	for name, away := range map[string]func(*evening){
 		"cut off with another edge": func(e *evening) { e.pass(time.Minute, 2) },
 		"paused":                    func(e *evening) { e.now += time.Minute },

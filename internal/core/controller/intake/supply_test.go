@@ -25,7 +25,7 @@ func setAside(unsupplied func(link plan.LinkID, now time.Duration) bool) []time.
 	return spans
 }
 
-func TestBugLinksThatGetNoVideoAreSetAsideUnlessMostGetNone(t *testing.T) {
+func TestLinksThatGetNoVideoAreSetAsideUnlessMostGetNone(t *testing.T) {
 	const s = time.Second
 	some := setAside(func(link plan.LinkID, now time.Duration) bool { return link < 3 && now >= 10*s && now < 20*s })
 	if want := []time.Duration{9 * s, 9 * s, 9 * s, 0, 0, 0}; !slices.Equal(some, want) {
@@ -39,7 +39,7 @@ func TestBugLinksThatGetNoVideoAreSetAsideUnlessMostGetNone(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther(t *testing.T) {
+func TestALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther(t *testing.T) {
 	in := Intake{SealKey: func() string { return "key" }}
 	paths := func(unsupplied bool, fromS, toS time.Duration) (states []plan.PathState) {
 		for now := fromS * time.Second; now <= toS*time.Second; now += plan.Slot {
@@ -67,7 +67,7 @@ func TestBugALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther(t *testing.T) {
 	}
 }
 
-func TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp(t *testing.T) {
+func TestALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp(t *testing.T) {
 	var in Intake
 	for now := plan.Slot; now < 14*time.Second; now += plan.Slot {
 		back := now > 10*time.Second
@@ -80,7 +80,7 @@ func TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp(t *testing
 	}
 }
 
-func TestBugADrainMovesNobodyToALinkThatIsSetAside(t *testing.T) {
+func TestADrainMovesNobodyToALinkThatIsSetAside(t *testing.T) {
 	for offer, want := range map[plan.Kbps]plan.PathState{1000: plan.Down, 0: plan.Up} {
 		in := Intake{SealKey: func() string { return "key" }}
 		for now := time.Second; now <= 5*time.Second; now += plan.Slot {

@@ -149,7 +149,7 @@ func TestOneLinkCostsFewElections(t *testing.T) {
 }
 
 // No controller plans while every link is silent. When they speak again, one may be ready a batch before another.
-func TestBugALeaderIsNotReplacedForTheLinksSilence(t *testing.T) {
+func TestALeaderIsNotReplacedForTheLinksSilence(t *testing.T) {
 	m, v := New("me", []string{"me"}, 0), healthy()
 	const speak = 3 * time.Second
 	for now := time.Duration(0); now < speak+plan.Slot-20*ms; now += 10 * ms {
@@ -164,7 +164,7 @@ func TestBugALeaderIsNotReplacedForTheLinksSilence(t *testing.T) {
 }
 
 // Links that stutter together are silent for a while before each batch, and count as heard only for a part of the time between.
-func TestBugADeadLeaderIsReplacedThoughTheLinksStutter(t *testing.T) {
+func TestADeadLeaderIsReplacedThoughTheLinksStutter(t *testing.T) {
 	for _, every := range []time.Duration{850 * ms, time.Second, 1400 * ms} {
 		m, v := New("me", []string{"me"}, 0), healthy()
 		dies := 5*every + 200*ms

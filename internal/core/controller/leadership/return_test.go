@@ -6,7 +6,7 @@ import (
 )
 
 // An edge that no controller heard returns, with no plan.
-func TestBugTheEndOfACutReplacesOnlyALeaderThatStillMissesTheEdge(t *testing.T) {
+func TestTheEndOfACutReplacesOnlyALeaderThatStillMissesTheEdge(t *testing.T) {
 	const heals = 10 * time.Second
 	for _, reachesLeader := range []time.Duration{heals + time.Second, time.Hour} {
 		m, v, claimed := New("me", []string{"me"}, 0), healthy(), false

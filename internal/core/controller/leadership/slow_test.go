@@ -114,7 +114,7 @@ func (o *overload) longestGap(until time.Duration) (gap time.Duration) {
 	return gap
 }
 
-func TestBugSlowControllersPlanLessOftenAndDoNotEvictEachOther(t *testing.T) {
+func TestSlowControllersPlanLessOftenAndDoNotEvictEachOther(t *testing.T) {
 	for _, costs := range []map[Action]time.Duration{
 		{Claim: 300 * ms, Solve: 900 * ms},
 		{Claim: 2000 * ms, Solve: 600 * ms},

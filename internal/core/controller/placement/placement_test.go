@@ -382,7 +382,7 @@ func BenchmarkStadium(b *testing.B) {
 	}
 }
 
-func TestBugTheEdgeThatIsLastToRecoverFromACommonOutageKeepsItsLinks(t *testing.T) {
+func TestTheEdgeThatIsLastToRecoverFromACommonOutageKeepsItsLinks(t *testing.T) {
 	for name, set := range map[string]func(*Edge, bool){
 		"no origin":  func(e *Edge, on bool) { e.Deaf = on },
 		"late video": func(e *Edge, on bool) { e.Lagging = on },
@@ -407,7 +407,7 @@ func TestBugTheEdgeThatIsLastToRecoverFromACommonOutageKeepsItsLinks(t *testing.
 	}
 }
 
-func TestBugOneOfTwoEdgesIsEmptiedAsSoonAsOneOfThree(t *testing.T) {
+func TestOneOfTwoEdgesIsEmptiedAsSoonAsOneOfThree(t *testing.T) {
 	slots := map[int]int{}
 	for _, edges := range []int{2, 3} {
 		l := newLeader(edges, 60, 100, 1)
@@ -422,7 +422,7 @@ func TestBugOneOfTwoEdgesIsEmptiedAsSoonAsOneOfThree(t *testing.T) {
 }
 
 // Every phone of edge 0 reports that it is at another edge.
-func TestBugWhoseWordMovesTheLinksOfAnEdgeThatPhonesDoNotReach(t *testing.T) {
+func TestWhoseWordMovesTheLinksOfAnEdgeThatPhonesDoNotReach(t *testing.T) {
 	for name, c := range map[string]struct {
 		seal            plan.Seal
 		arriving, moves bool

@@ -8,7 +8,7 @@ import (
 )
 
 // The store was founded again after the clocks had gone back, so a disk from before that has the highest term. No link is heard.
-func TestBugAnOldDiskDoesNotOutrankAPlanThatAMajorityHasApplied(t *testing.T) {
+func TestAnOldDiskDoesNotOutrankAPlanThatAMajorityHasApplied(t *testing.T) {
 	old := holding("a", 5)
 	old.Log.End.Term, old.Log.Term = 9000, 9000
 	current := func(name string, slot uint64) Replica {
@@ -22,7 +22,7 @@ func TestBugAnOldDiskDoesNotOutrankAPlanThatAMajorityHasApplied(t *testing.T) {
 }
 
 // The same, but only c and a witness know of the newest plan.
-func TestBugAnOldDiskDoesNotOutrankAPlanThatAWitnessKnows(t *testing.T) {
+func TestAnOldDiskDoesNotOutrankAPlanThatAWitnessKnows(t *testing.T) {
 	old := holding("a", 5)
 	old.Log.End.Term, old.Log.Term = 9000, 9000
 	s := survey("abc", Links{}, old, holding("b", 4), holding("c", 90))

@@ -9,7 +9,7 @@ import (
 
 // a runs without its note, and tells some of the others. Those that it does not tell either run, cut off, or are down for as long as it
 // calls. If it may take part, then no majority may afterwards go on with its old note, unless an operator was wrong about the absent.
-func TestBugNoMajorityBelievesANoteThatWasLeftBehind(t *testing.T) {
+func TestNoMajorityBelievesANoteThatWasLeftBehind(t *testing.T) {
 	for _, all := range []string{"ab", "abc", "abcd", "abcde"} {
 		names := strings.Split(all, "")
 		some := func(set int, replica func(i int) Replica) (present []Replica) {
@@ -72,7 +72,7 @@ func TestWhoNeedsToBeToldOfAnIncarnation(t *testing.T) {
 }
 
 // If a and b took part, their old notes and e would be a majority in which nobody has heard of either.
-func TestBugTwoNewIncarnationsDoNotVouchForEachOther(t *testing.T) {
+func TestTwoNewIncarnationsDoNotVouchForEachOther(t *testing.T) {
 	both := Incarnations{"a": 2, "b": 2}
 	fresh := func(name string) Replica { return Replica{Name: name, FirstStart: true, Incarnations: both} }
 	led := func(name string) Replica { return Replica{Name: name, Led: true, Incarnations: both} }

@@ -155,7 +155,7 @@ func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
 
 // The venue was once founded again, after its clocks had been put back by an hour. Now one disk of three is put back to a copy from
 // before that. Every controller answers, and the other two and the links all have the newest plan, so promise 3 covers it.
-func TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid(t *testing.T) {
+func TestOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid(t *testing.T) {
 	const date, hour = 1_800_000_000_000, 3_600_000
 	newest := plan.ID{Epoch: 4, Slot: 900}
 	old := Replica{Name: "a", Log: Log{End: Position{Term: date + hour, Index: 30}, Term: date + hour, Plan: plan.ID{Epoch: 1, Slot: 5}}}
@@ -179,7 +179,7 @@ func TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid(t *testing.
 }
 
 // Each of the others is silent, running with a fault, or present with an empty, an unproven or a proven disk.
-func TestBugNoAdviceEmptiesADiskOrCallsARunningControllerAbsent(t *testing.T) {
+func TestNoAdviceEmptiesADiskOrCallsARunningControllerAbsent(t *testing.T) {
 	const states = 5
 	waits := 0
 	for hall := range states * states * states * states {

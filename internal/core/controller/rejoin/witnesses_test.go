@@ -23,7 +23,7 @@ func afterAPowerCut(heard [3]uint64, present ...Replica) Survey {
 	return s
 }
 
-func TestBugWitnessesNeverStandInForAProof(t *testing.T) {
+func TestWitnessesNeverStandInForAProof(t *testing.T) {
 	for name, s := range map[string]Survey{
 		"both were running":           afterAPowerCut([3]uint64{9, 9, 9}, holding("a", 9), holding("b", 9)),
 		"one machine has stayed up":   afterAPowerCut([3]uint64{9, 9, 9}, holding("a", 9), kept("b", 9)),
@@ -46,7 +46,7 @@ func TestBugWitnessesNeverStandInForAProof(t *testing.T) {
 	}
 }
 
-func TestBugProofsNeedTheWitnessesToo(t *testing.T) {
+func TestProofsNeedTheWitnessesToo(t *testing.T) {
 	restarted := func(heard [3]uint64, present ...Replica) Survey {
 		s := survey("abc", Links{}, present...)
 		s.Testimony = afterAPowerCut(heard, holding("a", 0)).Testimony
@@ -88,7 +88,7 @@ func TestGoingOnWithoutAReplicaFencesItWhateverTheClockSays(t *testing.T) {
 	}
 }
 
-func TestBugReplicasThatHaveOnlyBeenApartNeedNoWitness(t *testing.T) {
+func TestReplicasThatHaveOnlyBeenApartNeedNoWitness(t *testing.T) {
 	for name, c := range map[string]struct {
 		change  func(b *Replica)
 		resumes bool

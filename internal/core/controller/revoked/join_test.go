@@ -63,9 +63,9 @@ func wantTheAbsentRevocation(t *testing.T, firstIsRevoked bool) {
 	}
 }
 
-func TestBugManyLaterRevocationsHideNoneOfAnotherLine(t *testing.T) { wantTheAbsentRevocation(t, true) }
+func TestManyLaterRevocationsHideNoneOfAnotherLine(t *testing.T) { wantTheAbsentRevocation(t, true) }
 
-func TestBugAForgottenUndoHidesNoRevocationOfAnotherLine(t *testing.T) {
+func TestAForgottenUndoHidesNoRevocationOfAnotherLine(t *testing.T) {
 	if knownbug.Fails(t, "T62-3", "and one more make") {
 		return
 	}

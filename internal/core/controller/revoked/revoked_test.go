@@ -14,7 +14,7 @@ import (
 
 // Every call is confirmed, and some of its tries arrive again at any later time. Clocks step both ways, and some seeds have more
 // viewers than the record remembers.
-func TestBugNoLateTryChangesTheList(t *testing.T) {
+func TestNoLateTryChangesTheList(t *testing.T) {
 	for seed := range uint64(12) {
 		random, viewers := rand.New(rand.NewPCG(seed, 0)), []uint64{3, 40, 3 * mostChanges}[seed%3]
 		var r Record
@@ -78,7 +78,7 @@ func TestAFullListTakesOnlyUndos(t *testing.T) {
 	}
 }
 
-func TestBugABackupOverrulesAWitnessThatIsBehindIt(t *testing.T) {
+func TestABackupOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	now := time.Unix(10, 0)
 	after := func(r Record, calls ...int) Record { // a negative number is an undo
 		for _, n := range calls {

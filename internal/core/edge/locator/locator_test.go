@@ -103,7 +103,7 @@ func TestTablesThatHeardDifferentNewsComeToAgree(t *testing.T) {
 	}
 }
 
-func TestBugARadioThatWasNotListedIsNoDeparture(t *testing.T) {
+func TestARadioThatWasNotListedIsNoDeparture(t *testing.T) {
 	unlisted, listed := News{Address: four, Place: &Place{Name: "new"}, Since: at(1)}, News{Address: four, Place: on(0, 0), Since: at(1)}
 	if !told(unlisted, listed).Find(four).Known || !told(listed, unlisted).Find(four).Known {
 		t.Error("a table that does not list the radio overrules one that does")
@@ -186,7 +186,7 @@ func BenchmarkAfter(b *testing.B) {
 	}
 }
 
-func TestBugAnAliasMayMoveToAnyOtherRadio(t *testing.T) {
+func TestAnAliasMayMoveToAnyOtherRadio(t *testing.T) {
 	named := func(radio plan.LinkID) News {
 		return News{Address: four, Place: &Place{Known: true, Radio: radio, Name: "ap-7"}, Since: at(1)}
 	}

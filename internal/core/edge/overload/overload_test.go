@@ -40,7 +40,7 @@ func TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb(t *testing.T) 
 }
 
 // The machine is always 10 ms late. Each overload has a cause of its own, and comes 10 s after the link has offered all of its wire.
-func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPhonesClimb(t *testing.T) {
+func TestALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPhonesClimb(t *testing.T) {
 	if knownbug.Fails(t, "N-supply-12", "it offers all of its wire") {
 		return
 	}

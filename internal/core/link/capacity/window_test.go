@@ -81,7 +81,7 @@ func TestALinkThatWasDeadIsSoonTakenAtItsWordAgain(t *testing.T) {
 }
 
 // Floors go by the usual time, and promise 5 by what other traffic leaves on average.
-func TestBugARunOfOtherTrafficIsNotTakenForTheUsual(t *testing.T) {
+func TestARunOfOtherTrafficIsNotTakenForTheUsual(t *testing.T) {
 	p := pipe{Window: New(0, declared), roundTrip: tick}
 	p.run(time.Minute, 600_000)
 	if p.run(4*time.Second, 150_000); p.Usual() < 500_000 {

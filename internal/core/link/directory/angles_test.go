@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem(t *testing.T) {
+func TestTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem(t *testing.T) {
 	lead := media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1}
 	angle := media.Description{Feed: "goal.net", Take: 2, Kind: media.Replay, Length: 1, Shot: media.Shot{Lead: lead.ID()}}
 	other := media.Description{Feed: "foul.net", Take: 3, Kind: media.Replay, Length: 1, Shot: media.Shot{Lead: media.ID{Feed: "foul", Take: 4}}}
@@ -28,7 +28,7 @@ func TestBugTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem(t *testing.T) {
 }
 
 // A backup has brought back an older "goal", which has an angle that tonight's lacks.
-func TestBugAnAnglesShortNameFollowsItsReplays(t *testing.T) {
+func TestAnAnglesShortNameFollowsItsReplays(t *testing.T) {
 	settled := func(feed string, take media.Take, lead media.ID) media.Description {
 		stamps := media.Stamps{Low: uint64(take), High: uint64(take)}
 		return media.Description{Feed: feed, Take: take, Kind: media.Replay, Length: 1, Claim: media.Settled, Stamps: stamps, Shot: media.Shot{Lead: lead}}

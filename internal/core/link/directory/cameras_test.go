@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugACameraIsListedAsOffTheAirWhileItIsSilent(t *testing.T) {
+func TestACameraIsListedAsOffTheAirWhileItIsSilent(t *testing.T) {
 	d, now := New(1), time.Unix(1e9, 0)
 	d.Describe(now, "o0", media.Description{Feed: "main", Take: 1, Kind: media.Live})
 	take := d.Find("main")
@@ -32,7 +32,7 @@ func TestBugACameraIsListedAsOffTheAirWhileItIsSilent(t *testing.T) {
 	want("silent", true, true)
 }
 
-func TestBugCamerasAreShownInTheOrderGiven(t *testing.T) {
+func TestCamerasAreShownInTheOrderGiven(t *testing.T) {
 	d := New(1)
 	for _, feed := range []string{"bench", "main"} {
 		d.Describe(time.Time{}, "o0", media.Description{Feed: feed, Take: 1, Kind: media.Live})
@@ -44,7 +44,7 @@ func TestBugCamerasAreShownInTheOrderGiven(t *testing.T) {
 	}
 }
 
-func TestBugAReplacedTakeIsKeptForAsLongAsTheOriginsWindow(t *testing.T) {
+func TestAReplacedTakeIsKeptForAsLongAsTheOriginsWindow(t *testing.T) {
 	d, now := New(1), time.Unix(1e9, 0)
 	for take := range media.Take(2) {
 		d.Describe(now, "o0", media.Description{Feed: "main", Take: take + 1, Kind: media.Live, Stamps: media.Stamps{High: uint64(take + 1)}})

@@ -59,7 +59,7 @@ func TestAnglesAreShownJustBeforeTheirLeadAndNeverWithoutIt(t *testing.T) {
 	wantShown("save ")
 }
 
-func TestBugAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended(t *testing.T) {
+func TestAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended(t *testing.T) {
 	d, goal := New(1), media.ID{Feed: "goal", Take: 1}
 	say := func(origin string, broken, want bool) {
 		t.Helper()
@@ -79,7 +79,7 @@ func TestBugAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended(t *testing.T) 
 	say("o1", false, false)
 }
 
-func TestBugAnAbandonedUploadIsNamedOnceAsUnlisted(t *testing.T) {
+func TestAnAbandonedUploadIsNamedOnceAsUnlisted(t *testing.T) {
 	d, now := New(1), time.Unix(1e9, 0)
 	d.Describe(now, "o0", media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 2})
 	for i, want := range [][]string{nil, nil, {"goal"}, nil} {

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing.T) {
+func TestACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing.T) {
 	d, now := New(1), time.Unix(1e9, 0)
 	first := media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Shot: media.Shot{Key: "one title"}}
 	d.Describe(now, "o0", first)
@@ -21,7 +21,7 @@ func TestBugACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing
 	}
 }
 
-func TestBugAWithdrawnTakeOfACameraSaysNothingOfItsNext(t *testing.T) {
+func TestAWithdrawnTakeOfACameraSaysNothingOfItsNext(t *testing.T) {
 	d := New(1)
 	d.Describe(time.Unix(1e9, 0), "", media.Description{Feed: "main", Take: 1, Kind: media.Live, Removal: media.Withdrawn})
 	if d.HeardOf(media.ID{Feed: "main"}) || !d.HeardOf(media.ID{Feed: "main", Take: 1}) {

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-func TestBugAReplayThatIsListedBackwardsIsNotMovedAtEachSeq(t *testing.T) {
+func TestAReplayThatIsListedBackwardsIsNotMovedAtEachSeq(t *testing.T) {
 	const length = 2048
 	backwards, random := make([]int, length), rand.New(rand.NewPCG(1, 2))
 	for i := range backwards {

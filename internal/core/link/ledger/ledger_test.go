@@ -88,7 +88,7 @@ func TestALinkTurnsAwayOnlyWhenNobodyCanGiveWay(t *testing.T) {
 	}
 }
 
-func TestBugAnOddRungThatIsLessThanAPlaceLeavesALinkFull(t *testing.T) {
+func TestAnOddRungThatIsLessThanAPlaceLeavesALinkFull(t *testing.T) {
 	for share, full := range map[plan.Kbps]bool{1400: true, 1600: false} {
 		l, p := New(7, 0, 3000), part(1, 1, share, 800)
 		l.Fence(1)

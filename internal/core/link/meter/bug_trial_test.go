@@ -8,7 +8,7 @@ import (
 )
 
 // The wire is whole throughout. Ten seconds after the fade, the link still offers the plan a small part of it.
-func TestBugAWholeWireIsNotUnderratedWhileEveryPathCrawls(t *testing.T) {
+func TestAWholeWireIsNotUnderratedWhileEveryPathCrawls(t *testing.T) {
 	if knownbug.Fails(t, "N-meter-15", "the wire is") {
 		return
 	}
@@ -23,7 +23,7 @@ func TestBugAWholeWireIsNotUnderratedWhileEveryPathCrawls(t *testing.T) {
 }
 
 // Half of the paths are weak. One phone of the others takes all that it can, and next to nothing whenever the link holds back.
-func TestBugOnePhoneBesideManyWeakPathsCannotHideASag(t *testing.T) {
+func TestOnePhoneBesideManyWeakPathsCannotHideASag(t *testing.T) {
 	if knownbug.Fails(t, "N-meter-17", "the wire is") {
 		return
 	}
@@ -46,7 +46,7 @@ func TestBugOnePhoneBesideManyWeakPathsCannotHideASag(t *testing.T) {
 }
 
 // Every path fades, and the wire is whole. A twelfth of the phones acknowledge late on purpose, and at once whenever the link holds back.
-func TestBugATwelfthOfThePhonesCannotSwayATrialOfFadedPaths(t *testing.T) {
+func TestATwelfthOfThePhonesCannotSwayATrialOfFadedPaths(t *testing.T) {
 	if knownbug.Fails(t, "N-meter-18", "the wire is") {
 		return
 	}

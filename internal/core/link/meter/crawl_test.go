@@ -36,7 +36,7 @@ func (c *crawler) carry(kbps plan.Kbps, span time.Duration, full bool) (most int
 }
 
 // A phone that is sent no whole frame for 2 s hangs up, and a grant that waits so long has expired.
-func TestBugACrawlingPathIsNotHandedSecondsOfBytes(t *testing.T) {
+func TestACrawlingPathIsNotHandedSecondsOfBytes(t *testing.T) {
 	const kbps plan.Kbps = 24
 	c := newCrawler()
 	c.Signal(0, 2*kbps)
@@ -47,7 +47,7 @@ func TestBugACrawlingPathIsNotHandedSecondsOfBytes(t *testing.T) {
 }
 
 // The path has faded for good, and is given nothing. Only the plan may hear that it could have healed.
-func TestBugAPhoneIsNotToldWhatIsOnlyHopedOfAPath(t *testing.T) {
+func TestAPhoneIsNotToldWhatIsOnlyHopedOfAPath(t *testing.T) {
 	c := newCrawler()
 	c.carry(2000, 5*time.Second, true)
 	c.carry(64, 20*time.Second, true)
@@ -59,7 +59,7 @@ func TestBugAPhoneIsNotToldWhatIsOnlyHopedOfAPath(t *testing.T) {
 }
 
 // The lowest rung's parts are short, so a path can stand still with far less than a train on its way.
-func TestBugAShortBacklogThatDoesNotMoveBoundsTheRate(t *testing.T) {
+func TestAShortBacklogThatDoesNotMoveBoundsTheRate(t *testing.T) {
 	c := newCrawler()
 	c.Wrote(0, 4*packetBytes)
 	for now := 10 * ms; now < 1800*ms; now += 10 * ms {

@@ -8,7 +8,7 @@ import (
 )
 
 // The path has lost a packet, and its congestion control keeps it free of a queue. So nothing but its samples can show the fade.
-func TestBugThePlanHearsOfAFadeOnALossyPath(t *testing.T) {
+func TestThePlanHearsOfAFadeOnALossyPath(t *testing.T) {
 	p := Path{Wire: NewWire(0, 300_000)}
 	p.Signal(0, 0)
 	var now time.Duration
@@ -27,7 +27,7 @@ func TestBugThePlanHearsOfAFadeOnALossyPath(t *testing.T) {
 }
 
 // A train takes longer to pass than the phone waits, so the connection ends with no sample. Another path shows whether the wire is to blame.
-func TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain(t *testing.T) {
+func TestAPathThatPassesNothingIsNotGivenAsMuchAgain(t *testing.T) {
 	redialled := func(wireIsDead bool) plan.Kbps {
 		w := NewWire(0, 300_000)
 		p, other, next := Path{Wire: w}, Path{Wire: w}, Path{Wire: w}
@@ -55,7 +55,7 @@ func TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain(t *testing.T) {
 }
 
 // Each write is one train, which waits for the last to be paid for and then arrives whole. So no arrival ever leaves a backlog behind.
-func TestBugAPathThatPassesEachWriteWholeIsMeasured(t *testing.T) {
+func TestAPathThatPassesEachWriteWholeIsMeasured(t *testing.T) {
 	p := Path{Wire: NewWire(0, 300_000)}
 	p.Signal(0, 550)
 	for now, free := time.Duration(0), time.Duration(0); now < 5*time.Second; now += 4 * ms {
@@ -83,7 +83,7 @@ func carrier(p *Path) func(kbps plan.Kbps, queue time.Duration) {
 }
 
 // Each path has been measured alone, and gets a small part of that once the wire has sagged. The queue is the wire's, and is the same for all.
-func TestBugAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
+func TestAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
 	w := NewWire(0, 90_000)
 	p := Path{Wire: w}
 	p.Signal(0, 0)
@@ -99,7 +99,7 @@ func TestBugAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
 }
 
 // The wire was once found slow, but is now all but idle. So it holds nobody up.
-func TestBugAFadeIsSeenOnASlowWireThatHasRoom(t *testing.T) {
+func TestAFadeIsSeenOnASlowWireThatHasRoom(t *testing.T) {
 	w := NewWire(0, 300_000)
 	p := Path{Wire: w}
 	p.Signal(0, 0)
@@ -111,7 +111,7 @@ func TestBugAFadeIsSeenOnASlowWireThatHasRoom(t *testing.T) {
 }
 
 // Bytes arrive in long trains, which polls see early or late by up to a third of their time.
-func TestBugNoiseDoesNotRaiseAPathsEstimate(t *testing.T) {
+func TestNoiseDoesNotRaiseAPathsEstimate(t *testing.T) {
 	const kbps, train plan.Kbps = 6000, 16 * packetBytes
 	p := Path{Wire: NewWire(0, 300_000)}
 	p.Signal(0, kbps)

@@ -8,7 +8,7 @@ import (
 )
 
 // An edge that was cut off has measured its own fault, and still remembers the path when its link comes back.
-func TestBugAnInheritedRateReplacesAnOlderMeasurementButNoNewerOne(t *testing.T) {
+func TestAnInheritedRateReplacesAnOlderMeasurementButNoNewerOne(t *testing.T) {
 	p := Path{Wire: NewWire(0, 100_000)}
 	p.Signal(0, 0)
 	p.set(time.Second, 136)
@@ -22,7 +22,7 @@ func TestBugAnInheritedRateReplacesAnOlderMeasurementButNoNewerOne(t *testing.T)
 }
 
 // Another edge is lent a third of a slow wire, and sends none of it.
-func TestBugWhatOtherEdgesWereLentRaisesNoEstimate(t *testing.T) {
+func TestWhatOtherEdgesWereLentRaisesNoEstimate(t *testing.T) {
 	b := newBench()
 	b.run(2 * time.Second)
 	b.wireKbps = 60_000

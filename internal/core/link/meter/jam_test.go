@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugASlowWireThatWasClearedWhileHardlyFullIsSoonTriedAgain(t *testing.T) {
+func TestASlowWireThatWasClearedWhileHardlyFullIsSoonTriedAgain(t *testing.T) {
 	b := newBench()
 	b.run(2 * time.Second)
 	b.wireKbps = 60_000
@@ -22,7 +22,7 @@ func TestBugASlowWireThatWasClearedWhileHardlyFullIsSoonTriedAgain(t *testing.T)
 }
 
 // The shaper of a path of 200 kbit/s lets two trains pass at once.
-func TestBugTheSilenceAfterATrainIsNotTakenForACrawl(t *testing.T) {
+func TestTheSilenceAfterATrainIsNotTakenForACrawl(t *testing.T) {
 	w := NewWire(0, 300_000)
 	p := Path{Wire: w}
 	p.Signal(0, 0)

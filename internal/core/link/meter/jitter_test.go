@@ -8,7 +8,7 @@ import (
 )
 
 // One phone connects again and again, and holds up each handshake. Honest weak paths' own queues would then pass for jitter.
-func TestBugOnePhoneCannotMakeAWireSeemToHaveJitter(t *testing.T) {
+func TestOnePhoneCannotMakeAWireSeemToHaveJitter(t *testing.T) {
 	w := NewWire(0, 300_000)
 	connect := func(viewer plan.ViewerID, handshake time.Duration) {
 		p := &Path{Wire: w, Viewer: viewer}

@@ -322,7 +322,7 @@ func TestAFewFalseSignalsAreNotTheWire(t *testing.T) {
 }
 
 // Bytes never stop arriving, so there is no stop to wait out.
-func TestBugOthersHearOfADeepSagAsSoonAsItIsMeasured(t *testing.T) {
+func TestOthersHearOfADeepSagAsSoonAsItIsMeasured(t *testing.T) {
 	b := newBench()
 	b.run(time.Second)
 	for b.wireKbps = 60_000; b.wire.carried > 100_000; {

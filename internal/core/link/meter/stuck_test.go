@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func TestBugAPathThatIsHungUpOnBeforeItIsMeasuredLosesItsOldRate(t *testing.T) {
+func TestAPathThatIsHungUpOnBeforeItIsMeasuredLosesItsOldRate(t *testing.T) {
 	for handshake, want := range map[time.Duration]plan.Kbps{20 * ms: 38_000, 90 * ms: 131} {
 		w := NewWire(0, 300_000)
 		first, second := Path{Wire: w}, Path{Wire: w}

@@ -8,7 +8,7 @@ import (
 )
 
 // In both halls the link comes to deliver 60 Mbit/s, an equal share to each phone. Only holding back tells them apart.
-func TestBugATrialTellsASlowWireFromFadedPaths(t *testing.T) {
+func TestATrialTellsASlowWireFromFadedPaths(t *testing.T) {
 	for _, fade := range []bool{false, true} {
 		b := newBench()
 		b.run(2 * time.Second)
@@ -28,7 +28,7 @@ func TestBugATrialTellsASlowWireFromFadedPaths(t *testing.T) {
 }
 
 // The wire was never seen whole, and each path is rated at its share from the start. So nothing falls, and no path wants more.
-func TestBugAWireIsTriedThoughItsPathsSeemToExplainIt(t *testing.T) {
+func TestAWireIsTriedThoughItsPathsSeemToExplainIt(t *testing.T) {
 	b := newBench()
 	b.wireKbps = 60_000
 	for _, p := range b.phones {
@@ -39,7 +39,7 @@ func TestBugAWireIsTriedThoughItsPathsSeemToExplainIt(t *testing.T) {
 }
 
 // One phone in twenty acknowledges late on purpose, and at once whenever the link holds back.
-func TestBugAFewPhonesCannotSwayATrial(t *testing.T) {
+func TestAFewPhonesCannotSwayATrial(t *testing.T) {
 	b := newBench()
 	for range 1000 {
 		for _, p := range b.phones[:6] {
@@ -53,7 +53,7 @@ func TestBugAFewPhonesCannotSwayATrial(t *testing.T) {
 }
 
 // One phone is as slow whatever the link does.
-func TestBugOnePhoneCannotHideASag(t *testing.T) {
+func TestOnePhoneCannotHideASag(t *testing.T) {
 	b := newBench()
 	b.phones, b.phones[0].trueKbps = b.phones[:20], 200
 	b.run(2 * time.Second)
@@ -63,7 +63,7 @@ func TestBugOnePhoneCannotHideASag(t *testing.T) {
 }
 
 // What had arrived before the fall was still in the link's recent mean, and was taken for the wire's recovery.
-func TestBugTheTrialOfADeepFallIsNotGivenUpAtOnce(t *testing.T) {
+func TestTheTrialOfADeepFallIsNotGivenUpAtOnce(t *testing.T) {
 	b := newBench()
 	b.run(2 * time.Second)
 	b.wireKbps = 20_000
@@ -77,7 +77,7 @@ func TestBugTheTrialOfADeepFallIsNotGivenUpAtOnce(t *testing.T) {
 }
 
 // The first fans of the evening come one by one, and each has a weak path that cannot read its signal.
-func TestBugFirstFansOnWeakPathsDoNotMakeAWireSeemSlow(t *testing.T) {
+func TestFirstFansOnWeakPathsDoNotMakeAWireSeemSlow(t *testing.T) {
 	b := newBench()
 	all := b.phones
 	for i := range 200 {
@@ -91,7 +91,7 @@ func TestBugFirstFansOnWeakPathsDoNotMakeAWireSeemSlow(t *testing.T) {
 }
 
 // Three phones of twenty acknowledge late on purpose, and at once whenever the link holds back.
-func TestBugThreePhonesCannotSwayASmallLink(t *testing.T) {
+func TestThreePhonesCannotSwayASmallLink(t *testing.T) {
 	b := newBench()
 	b.phones = b.phones[:20]
 	for range 1000 {
@@ -106,7 +106,7 @@ func TestBugThreePhonesCannotSwayASmallLink(t *testing.T) {
 }
 
 // One phone takes all that it can, and next to nothing whenever the link holds back.
-func TestBugOnePhoneThatStallsInTrialsCannotHideASag(t *testing.T) {
+func TestOnePhoneThatStallsInTrialsCannotHideASag(t *testing.T) {
 	b := newBench()
 	b.phones = b.phones[:20]
 	b.run(2 * time.Second)
@@ -121,7 +121,7 @@ func TestBugOnePhoneThatStallsInTrialsCannotHideASag(t *testing.T) {
 }
 
 // A sag is over, and the honest phones are at rest. Two others acknowledge late on purpose, and at once whenever the link holds back.
-func TestBugTwoPhonesCannotKeepAHealedWireSlow(t *testing.T) {
+func TestTwoPhonesCannotKeepAHealedWireSlow(t *testing.T) {
 	b := newBench()
 	b.run(2 * time.Second)
 	b.wireKbps = 60_000
@@ -139,7 +139,7 @@ func TestBugTwoPhonesCannotKeepAHealedWireSlow(t *testing.T) {
 }
 
 // One phone of eight takes all that it can, and next to nothing whenever the link holds back.
-func TestBugOnePhoneCannotHideTheSagOfAVerySmallLink(t *testing.T) {
+func TestOnePhoneCannotHideTheSagOfAVerySmallLink(t *testing.T) {
 	b := newBench()
 	b.phones = b.phones[:8]
 	b.wire.Tell(48_000)
@@ -155,7 +155,7 @@ func TestBugOnePhoneCannotHideTheSagOfAVerySmallLink(t *testing.T) {
 }
 
 // Two phones of six do likewise, and get more or less while they stall.
-func TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink(t *testing.T) {
+func TestTwoPhonesCannotHideTheSagOfAVerySmallLink(t *testing.T) {
 	for _, stalled := range []plan.Kbps{100, 600, 1100} {
 		b := newBench()
 		b.phones = b.phones[:6]
@@ -175,7 +175,7 @@ func TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink(t *testing.T) {
 }
 
 // Most paths are too weak for the slow wire to hold them up, so only the others speed up in a trial.
-func TestBugManyWeakPathsDoNotHideASag(t *testing.T) {
+func TestManyWeakPathsDoNotHideASag(t *testing.T) {
 	for _, c := range []struct {
 		phones, weak       int
 		weakKbps, wireKbps plan.Kbps

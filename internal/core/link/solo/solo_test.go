@@ -66,7 +66,7 @@ func TestAnAccessPointsWordIsSmoothedUntilThePhoneMoves(t *testing.T) {
 	}
 }
 
-func TestBugOtherTrafficDoesNotOutvoteASteadyAccessPoint(t *testing.T) {
+func TestOtherTrafficDoesNotOutvoteASteadyAccessPoint(t *testing.T) {
 	r, l := &Rate{}, &Learner{tickedAt: 30 * time.Second}
 	for i, told := range []plan.Kbps{100_000, 110_000, 95_000, 105_000} {
 		r.Tell(time.Duration(i)*10*time.Second, told)
@@ -80,7 +80,7 @@ func TestBugOtherTrafficDoesNotOutvoteASteadyAccessPoint(t *testing.T) {
 	}
 }
 
-func TestBugAnOldWordDoesNotHoldARateUp(t *testing.T) {
+func TestAnOldWordDoesNotHoldARateUp(t *testing.T) {
 	r, l := &Rate{}, &Learner{tickedAt: 30 * time.Second}
 	r.Tell(0, 100_000)
 	for now := 30*time.Second + tick; now < 40*time.Second; now += tick { // the fan has walked away since
@@ -93,7 +93,7 @@ func TestBugAnOldWordDoesNotHoldARateUp(t *testing.T) {
 }
 
 // An access point's first word has shown no wobble yet, and a run of other traffic took a third off it.
-func TestBugOtherTrafficDoesNotOutvoteAFirstWord(t *testing.T) {
+func TestOtherTrafficDoesNotOutvoteAFirstWord(t *testing.T) {
 	r, l := &Rate{}, &Learner{}
 	r.Tell(0, 100_000)
 	for now := tick; now < 10*time.Second; now += tick {

@@ -14,7 +14,7 @@ func carrying(kbps, granted plan.Kbps) abr.Rates {
 }
 
 // The lower rung takes a third of the bytes, and a part is late.
-func TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess(t *testing.T) {
+func TestASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess(t *testing.T) {
 	for _, c := range []struct {
 		parts  int // that have come
 		inHand time.Duration
@@ -58,7 +58,7 @@ func TestAKeyFrameInHandIsNotGivenUpJustBeforeItPlays(t *testing.T) {
 }
 
 // The paths have dipped just under the floor's rate, and the fan is far from running dry.
-func TestBugAnOldStallDoesNotTakeAFanUnderItsFloor(t *testing.T) {
+func TestAnOldStallDoesNotTakeAFanUnderItsFloor(t *testing.T) {
 	s := abr.Situation{
 		Ladder: plan.Ladder{800, 1400, 2400}, Room: 2, Floor: 1, Settled: true, Rates: carrying(1500, 2400),
 		InHand: 1600 * time.Millisecond, Aim: 3500 * time.Millisecond, Extra: time.Second, Parts: media.Parts,
@@ -69,7 +69,7 @@ func TestBugAnOldStallDoesNotTakeAFanUnderItsFloor(t *testing.T) {
 }
 
 // The segment is of its nominal size, and the paths carry a third more.
-func TestBugAHeavyKeyFrameAmongLightPartsTakesNobodyUnderTheFloor(t *testing.T) {
+func TestAHeavyKeyFrameAmongLightPartsTakesNobodyUnderTheFloor(t *testing.T) {
 	s := abr.Situation{
 		Ladder: plan.Ladder{800, 1650, 3150}, Weight: abr.Weight{360, -80, -80, -80, -80, -80, -80, -80, -80, -80}, Room: 2, Floor: 2, Settled: true,
 		Rates: carrying(4200, 3150), InHand: 1200 * time.Millisecond, Aim: 2500 * time.Millisecond, Parts: media.Parts,
@@ -92,7 +92,7 @@ func TestALostPathTakesOnlyAFanWithLittleInHandUnderTheFloor(t *testing.T) {
 }
 
 // The path carries half of the segment's bitrate, so that its first two parts come in time and its last does not.
-func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
+func TestASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 	for parts, want := range map[int]plan.Rung{media.Parts: 0, 2: 1} {
 		s := abr.Situation{
 			Ladder: plan.Ladder{300, 2000}, Rates: carrying(1000, 300), InHand: time.Second, Aim: 3 * time.Second,
@@ -105,7 +105,7 @@ func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 }
 
 // The picture is 2.3 times as heavy as usual, and the link is full. Rung 4 would still stall the fan a little, and rung 3 fits its share.
-func TestBugAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall(t *testing.T) {
+func TestAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall(t *testing.T) {
 	for inHand, want := range map[time.Duration]plan.Rung{time.Second: 5, media.PartTime: 3} {
 		s := abr.Situation{
 			Ladder: plan.Ladder{390, 460, 630, 700, 920, 1100, 1630}, Room: 2, Floor: 5, Settled: true, Rates: carrying(20_000, 1630),
