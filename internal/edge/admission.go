@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
@@ -213,7 +213,7 @@ func (a *admission) spend(playlists *rate.Limiter, bytes int) bool {
 	if playlists == nil || !playlists.AllowN(time.Now(), max(bytes, leastAnswerBytes)) {
 		return false
 	}
-	a.unpaced.Add(int64(meter.Cost(bytes)))
+	a.unpaced.Add(int64(pathrate.Cost(bytes)))
 	return true
 }
 
@@ -244,7 +244,7 @@ func (a *admission) awaitTurn(c *caller, before uint64, bytes int) error {
 		}
 		time.Sleep(wait)
 	}
-	a.unpaced.Add(int64(meter.Cost(bytes)))
+	a.unpaced.Add(int64(pathrate.Cost(bytes)))
 	return nil
 }
 
@@ -252,7 +252,7 @@ func (a *admission) awaitTurn(c *caller, before uint64, bytes int) error {
 func (a *admission) allowNow(c *caller, bytes int) bool {
 	_, ok := a.reserve(c, bytes, 0)
 	if ok {
-		a.unpaced.Add(int64(meter.Cost(bytes)))
+		a.unpaced.Add(int64(pathrate.Cost(bytes)))
 	}
 	return ok
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -214,7 +214,7 @@ func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chunk, chunks = 32 << 10, 5
 		d, allowance := newAdmission(newRefusals()), newPageAllowance(0)
-		allowance.bytes = rate.NewLimiter(rate.Limit(10*meter.Cost(chunk+answerHeadBytes)), meter.Cost(chunk+answerHeadBytes))
+		allowance.bytes = rate.NewLimiter(rate.Limit(10*pathrate.Cost(chunk+answerHeadBytes)), pathrate.Cost(chunk+answerHeadBytes))
 		writer := func(from netip.Addr) *pageWriter {
 			s := &socket{link: &link{admission: d}, caller: d.enter(from, &closable{})}
 			return &pageWriter{ResponseWriter: &httptest.ResponseRecorder{}, request: t.Context(), allowance: allowance, socket: s, patience: longestFileWait}

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 )
 
@@ -69,7 +69,7 @@ func (s *detachedSocket) flush() {
 	}
 }
 
-func (s *detachedSocket) poll() (meter.Reading, error) {
+func (s *detachedSocket) poll() (pathrate.Reading, error) {
 	s.flush()
 	r, err := readMeter(s.fd, s.written, s.bbr)
 	if s.held != nil {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 )
 
 const (
@@ -114,9 +114,9 @@ func (w *pageWriter) pay(ctx context.Context, bytes int) error {
 	if w.urgent && admission.allowNow(caller, bytes) {
 		return nil
 	}
-	fromVideo, err := w.allowance.await(ctx, caller.pageTurn, meter.Cost(bytes))
+	fromVideo, err := w.allowance.await(ctx, caller.pageTurn, pathrate.Cost(bytes))
 	if err == nil && fromVideo {
-		admission.unpaced.Add(int64(meter.Cost(bytes)))
+		admission.unpaced.Add(int64(pathrate.Cost(bytes)))
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -56,7 +56,7 @@ func (c *stockConn) send(send core.Send) {
 	c.signal()
 }
 
-func (c *stockConn) poll() (meter.Reading, error) { return c.socket.poll() }
+func (c *stockConn) poll() (pathrate.Reading, error) { return c.socket.poll() }
 
 // close keeps the connection for the player's next request, unless a body is unfinished. A reset would also drop what the player has yet
 // to read, and ffmpeg never recovers from half a part. So there is one only if video is still waiting for the wire.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/web"
 )
@@ -72,7 +72,7 @@ type pictureWriter struct {
 }
 
 func (w pictureWriter) Write(b []byte) (int, error) {
-	cost := meter.Cost(max(len(b)+answerHeadBytes, leastAnswerBytes))
+	cost := pathrate.Cost(max(len(b)+answerHeadBytes, leastAnswerBytes))
 	if err := w.socket.caller.pictureTurn.take(w.request, func() error { return w.limit.WaitN(w.request, cost) }); err != nil {
 		return 0, err
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 )
@@ -128,7 +128,7 @@ func (s *socket) Write(b []byte) (int, error) {
 // promise says that so many bytes are about to be written, and that the link's budget has covered them.
 func (s *socket) promise(bytes int) { s.promised.Add(int64(bytes)) }
 
-func (s *socket) poll() (r meter.Reading, err error) {
+func (s *socket) poll() (r pathrate.Reading, err error) {
 	err = s.Use(func(fd rawsock.FD) (err error) {
 		r, err = readMeter(fd, s.written.Load(), s.bbr)
 		return err
@@ -153,13 +153,13 @@ func (s *socket) abort() {
 }
 
 // readMeter asks the kernel about a connection that has been given so many bytes.
-func readMeter(fd rawsock.FD, written int64, bbr bool) (meter.Reading, error) {
+func readMeter(fd rawsock.FD, written int64, bbr bool) (pathrate.Reading, error) {
 	var info unix.TCPInfo
 	if err := fd.Info(&info); err != nil {
-		return meter.Reading{}, err
+		return pathrate.Reading{}, err
 	}
 	unacked, unsent := max(0, int(written-int64(info.Bytes_acked))), int(info.Notsent_bytes)
-	r := meter.Reading{
+	r := pathrate.Reading{
 		Unsent: unsent, InFlight: max(0, unacked-unsent-int(info.Sacked*info.Snd_mss)), Resent: int(info.Bytes_retrans),
 		RTT:  min(time.Duration(info.Rtt)*time.Microsecond, time.Second),
 		Kbps: plan.Kbps(info.Delivery_rate / 125), LeastRTT: min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -115,9 +115,9 @@ func TestManyPhonesAtOnceEachGetTheirBytesInOrder(t *testing.T) {
 // notedConn notes what a link does with it.
 type notedConn struct{ sent, closed bool }
 
-func (c *notedConn) send(core.Send)             { c.sent = true }
-func (*notedConn) poll() (meter.Reading, error) { return meter.Reading{}, nil }
-func (c *notedConn) close()                     { c.closed = true }
+func (c *notedConn) send(core.Send)                { c.sent = true }
+func (*notedConn) poll() (pathrate.Reading, error) { return pathrate.Reading{}, nil }
+func (c *notedConn) close()                        { c.closed = true }
 
 func TestAPhoneThatComesWhileALinkStopsIsSentNothing(t *testing.T) {
 	n := benchNode(t)
@@ -249,7 +249,7 @@ func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
 		if err := w.read(); err != nil {
 			t.Fatal(err)
 		}
-		granted := l.core.Advance(l.now(), meter.Ticks{}).Sends[0].Messages[1].(*proto.Status).Granted
+		granted := l.core.Advance(l.now(), pathrate.Ticks{}).Sends[0].Messages[1].(*proto.Status).Granted
 		if granted.Plan.Epoch != 1 || granted.Born > 0 {
 			t.Errorf("a plan of time 0 was passed on as %+v", granted)
 		}

@@ -10,7 +10,7 @@ import (
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
@@ -22,7 +22,7 @@ import (
 type conn interface {
 	// If send fails, so does the next poll.
 	send(core.Send)
-	poll() (meter.Reading, error)
+	poll() (pathrate.Reading, error)
 	close()
 }
 
@@ -192,7 +192,7 @@ func (w *worker) tick() (slots []endedSlot) {
 }
 
 // serve is one link's part of a tick.
-func (w *worker) serve(l *link, c *core.Link, ticks meter.Ticks) []ledger.Slot {
+func (w *worker) serve(l *link, c *core.Link, ticks pathrate.Ticks) []ledger.Slot {
 	c.Overhead(int(l.admission.unpaced.Swap(0)))
 	for _, p := range c.Polls(w.now()) {
 		if reading, err := p.Conn.(conn).poll(); err == nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -123,7 +123,7 @@ func (w *Worker) Grown(now time.Duration, ref media.Ref) {
 }
 
 // Begin begins a tick, and returns what each link's Advance is to be given in it.
-func (w *Worker) Begin(now time.Duration) meter.Ticks {
+func (w *Worker) Begin(now time.Duration) pathrate.Ticks {
 	w.turn(now)
 	return w.Governor.Woke(now)
 }

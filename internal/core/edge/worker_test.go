@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -62,7 +62,7 @@ func (b *bench) run(span, every time.Duration) {
 		ticks := b.Begin(b.now)
 		for _, l := range b.Links() {
 			for _, p := range l.Polls(b.now) {
-				l.Polled(b.now, p, meter.Reading{})
+				l.Polled(b.now, p, pathrate.Reading{})
 			}
 			work := l.Advance(b.now, ticks)
 			for _, send := range work.Sends {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -66,7 +66,7 @@ func (b *bench) tick() {
 	}
 	for _, p := range b.Polls(b.now) {
 		e := p.Conn.(*ear)
-		b.Polled(b.now, p, meter.Reading{Unsent: e.unacked, RTT: e.rtt, Choked: e.deaf && e.unacked > 0})
+		b.Polled(b.now, p, pathrate.Reading{Unsent: e.unacked, RTT: e.rtt, Choked: e.deaf && e.unacked > 0})
 	}
 	work := b.Advance(b.now)
 	for _, slot := range work.Slots {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/linktest"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -32,7 +32,7 @@ func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 		sends := 0
 		for end := now + 100*time.Millisecond; now < end; now += TickEvery {
 			for _, p := range l.Polls(now) {
-				l.Polled(now, p, meter.Reading{})
+				l.Polled(now, p, pathrate.Reading{})
 			}
 			sends += len(l.tick(now).Sends)
 		}

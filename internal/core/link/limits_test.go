@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -446,7 +446,7 @@ func TestPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
 				l.Grown(now, ref)
 			}
 			for _, p := range l.Polls(now) {
-				l.Polled(now, p, meter.Reading{})
+				l.Polled(now, p, pathrate.Reading{})
 			}
 			for _, send := range l.Advance(now).Sends {
 				id := send.Path.Conn.(int)

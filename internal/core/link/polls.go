@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 )
 
 // inFlight stands for a path that has bytes that have not arrived. Every tick counts them all, and to read a Path costs several cache misses.
@@ -12,7 +12,7 @@ import (
 type inFlight struct {
 	path   *Path
 	pollAt time.Duration
-	share  meter.Share
+	share  pathrate.Share
 }
 
 // track renews the path's entry among those in flight, or adds or removes it.
@@ -57,7 +57,7 @@ func (l *Link) Polls(now time.Duration) []*Path {
 		if due {
 			l.polls = append(l.polls, p)
 		}
-		if due && f.share != (meter.Share{}) {
+		if due && f.share != (pathrate.Share{}) {
 			l.wire.Count(&p.meter)
 		} else {
 			l.wire.CountShare(f.share)
@@ -67,7 +67,7 @@ func (l *Link) Polls(now time.Duration) []*Path {
 }
 
 // Polled takes in what the kernel says of a path's connection.
-func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
+func (l *Link) Polled(now time.Duration, p *Path, reading pathrate.Reading) {
 	p.rtt = reading.RTT
 	if p.greeting {
 		return

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -13,9 +13,9 @@ import (
 func TestASmallLinkSaysThatItIsBusy(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
-	b.govern(meter.LeastWitnesses, 3)
+	b.govern(pathrate.LeastWitnesses, 3)
 	var ears []*ear
-	for id := range plan.ViewerID(meter.LeastWitnesses) {
+	for id := range plan.ViewerID(pathrate.LeastWitnesses) {
 		ears = append(ears, b.open(id))
 		ears[id].subscribe()
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -372,7 +372,7 @@ func (h *hall) tick(n *node) {
 		n.core.Grown(h.now, ref)
 	}
 	for _, p := range n.core.Polls(h.now) {
-		reading := meter.Reading{RTT: 2*n.delay + ms, LeastRTT: 2*n.delay + ms}
+		reading := pathrate.Reading{RTT: 2*n.delay + ms, LeastRTT: 2*n.delay + ms}
 		for _, f := range p.Conn.(*conn).unsent {
 			reading.Unsent += f.left
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/linktest"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -63,7 +63,7 @@ func (b *stockBench) download(d Download) time.Duration {
 	due, video := b.path.due-b.now, 0
 	for end := b.now + 100*time.Millisecond; b.now < end; b.now += link.TickEvery {
 		for _, p := range b.Polls(b.now) {
-			b.Polled(b.now, p, meter.Reading{})
+			b.Polled(b.now, p, pathrate.Reading{})
 		}
 		for _, send := range b.tick(b.now).Sends {
 			for _, m := range send.Messages {
@@ -321,7 +321,7 @@ func (b *stockBench) ask(d Download, index int) (sent bool) {
 	}
 	for end := b.now + 100*time.Millisecond; b.now < end; b.now += link.TickEvery {
 		for _, p := range b.Polls(b.now) {
-			b.Polled(b.now, p, meter.Reading{})
+			b.Polled(b.now, p, pathrate.Reading{})
 		}
 		sent = len(b.tick(b.now).Sends) > 0 || sent
 	}
@@ -539,7 +539,7 @@ func TestTheLastSenderFinishesAStockPlayersSegmentAsFastAsItPlays(t *testing.T) 
 			hear(1)
 		}
 		for _, p := range b.Polls(b.now) {
-			b.Polled(b.now, p, meter.Reading{})
+			b.Polled(b.now, p, pathrate.Reading{})
 		}
 		for _, send := range b.tick(b.now).Sends {
 			for _, m := range send.Messages {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/hold"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -26,10 +26,10 @@ const (
 	// A worker is overloaded from when it is usually late by twice what a socket's unsent bytes last. It is surely relieved once that is
 	// down to a quarter: on a busy machine that keeps up, a worker is late by up to 7 ms. Between the two the lateness may be the machine's
 	// own, which no shedding will end, so the worker finds out by trying (Hold).
-	overloadedAbove, relievedBelow = 2 * meter.UnsentTime, meter.UnsentTime / 2
+	overloadedAbove, relievedBelow = 2 * pathrate.UnsentTime, pathrate.UnsentTime / 2
 	// mostTickTime bounds a tick. Each long one would otherwise leave more for the next to write, and nothing else in the process runs
 	// meanwhile. It is over overloadedAbove, so that the bound hides no overload.
-	mostTickTime = 3 * meter.UnsentTime
+	mostTickTime = 3 * pathrate.UnsentTime
 	// A worker with ticks of crawlingTick cannot write to every path as often as phones expect: a single round of statuses takes all its time.
 	crawlingTick = plan.Slot / 2
 	// patientSlots is how long a worker fails at the lowest rung before it has anybody wait. The segments that had begun at higher
@@ -96,14 +96,14 @@ func (g *Governor) NextTick() time.Duration {
 }
 
 // Woke begins a tick, and returns what the links' meters are to allow for in it.
-func (g *Governor) Woke(now time.Duration) meter.Ticks {
+func (g *Governor) Woke(now time.Duration) pathrate.Ticks {
 	passed, due := now-g.wokeAt, g.NextTick()
 	if !g.held {
 		g.backlog = 0
 	}
 	g.wokeAt, g.held = now, false
 	g.woke(now, passed, passed-due)
-	return meter.Ticks{Late: g.mayBeLate(), Most: g.tickTime(passed), Thrifty: g.thrifty, Overloaded: g.overloaded}
+	return pathrate.Ticks{Late: g.mayBeLate(), Most: g.tickTime(passed), Thrifty: g.thrifty, Overloaded: g.overloaded}
 }
 
 // BusyPercent is how much of the last slot the worker's ticks took.
@@ -235,9 +235,9 @@ func (g *Governor) judge(slot usage) {
 	}
 }
 
-// acquit ends a try once the worker has offered all its wire, and its phones have stopped climbing, for settleTime. It has then carried
-// all that the try brought, so the next overload has another cause.
-func (g *Governor) acquit() {
+// resetBackoff ends a capacity probe once the worker has offered all its wire, and its phones have stopped climbing, for settleTime. It has then carried
+// all that the probe brought, so the next overload has another cause.
+func (g *Governor) resetBackoff() {
 	if g.thrifty || g.sent > g.plateau+g.plateau/8 {
 		g.plateau, g.steady = g.sent, 0
 	} else if g.steady += plan.Slot; g.steady >= settleTime {
@@ -257,7 +257,7 @@ func (g *Governor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool) 
 	slot.sent, g.sent = sent, g.sent+(sent-g.sent)/3
 	g.slot, g.lastSlot = usage{}, slot
 	g.judge(slot)
-	g.acquit()
+	g.resetBackoff()
 	busy := max(time.Millisecond, (slot.busy+last.busy)/2)
 	// A full house takes about twice what the lowest rung does, so a worker that can serve one may be busy for up to half of its time.
 	// That takes a plan: without one, it would let in all who wait.

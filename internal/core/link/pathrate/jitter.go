@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"slices"
@@ -53,5 +53,5 @@ func (p *Path) jitter() time.Duration {
 		return 0
 	}
 	late := max(p.roundTrip()-least, min(usual, p.usualRTT-least))
-	return 3 * max(0, min(late, mostJitter/3)-max(p.kbps, p.hope.mostKbps).Time(3*packetBytes))
+	return 3 * max(0, min(late, mostJitter/3)-max(p.kbps, p.over.mostKbps).Time(3*packetBytes))
 }

@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"time"
@@ -40,7 +40,7 @@ func (p *Path) outlastJam(now time.Duration) {
 	switch j := &p.jam; {
 	case now < p.Wire.jammedUntil:
 		if j.on = j.beforeKbps <= p.Wire.carried; j.on {
-			p.hope.kbps = max(p.hope.kbps, j.beforeKbps)
+			p.over.kbps = max(p.over.kbps, j.beforeKbps)
 		}
 	case j.on:
 		if j.on = false; j.beforeKbps > p.kbps {

@@ -1,5 +1,5 @@
-// Package meter estimates what a link's wire carries (wire.go, capacity.go, trial.go),
-// and what each path over it carries (path.go, sample.go, writes.go, hope.go, jam.go, stuck.go, jitter.go).
+// Package pathrate estimates what a link's wire carries (wire.go, capacity.go, trial.go),
+// and what each path over it carries (path.go, sample.go, writes.go, overestimate.go, jam.go, stuck.go, jitter.go).
 //
 // The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
@@ -10,7 +10,7 @@
 // and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
 //
 // Times are readings of the link's monotonic clock.
-package meter
+package pathrate
 
 import (
 	"time"
@@ -88,7 +88,7 @@ type Path struct {
 	// countedIn is the wire's last count that had it. A viewer has one path in each, and so one vote in a trial.
 	countedIn int
 	sampler
-	hope      hope
+	over      overestimate
 	jam       jam
 	stuck     stuck
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
@@ -103,7 +103,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 	}
 	if guess != p.guess {
 		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
-		p.peakKbps, p.hope, p.known, p.jam = 0, hope{}, false, jam{}
+		p.peakKbps, p.over, p.known, p.jam = 0, overestimate{}, false, jam{}
 	}
 }
 
@@ -112,13 +112,13 @@ func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
 // Measured is what the plan is told, or zero while there is only the first guess. On a path that loses packets the estimate dips
 // with each run of losses. A plan that followed it down would leave the path parts too short to show that it carries more. So the plan
-// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit. It also hears what is only hoped (hope.go),
+// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit. It also hears what is only hoped (overestimate.go),
 // and no dip that a slow wire may have caused (jam.go).
 func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {
 		return 0
 	}
-	kbps := max(p.kbps, p.hope.kbps)
+	kbps := max(p.kbps, p.over.kbps)
 	if p.reading.Resent > 0 {
 		kbps = max(kbps, p.peak(p.polled))
 	}
@@ -132,7 +132,7 @@ func (p *Path) Measured() plan.Kbps {
 // a phone dials again, and its first guess would choke it again.
 func (p *Path) Resume(earlier *Path) {
 	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
-	p.hope, p.jam, p.stuck = earlier.hope, earlier.jam, earlier.ending()
+	p.over, p.jam, p.stuck = earlier.over, earlier.jam, earlier.ending()
 }
 
 // Inherit takes another edge's measurement, if there is one, in place of the first guess or of one from before it came.

@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"testing"
@@ -15,7 +15,7 @@ func TestASlowWireThatWasClearedWhileHardlyFullIsSoonTriedAgain(t *testing.T) {
 	calm := spell{time: measureTime, delivered: 1, arrived: 1, backlogs: 10 * measureTime}
 	for range 2 {
 		b.wire.trial = trial{kbps: 60_000, earlier: 60_000, before: calm, during: calm}
-		b.wire.acquit(b.now)
+		b.wire.clearWire(b.now)
 	}
 	b.run(1500 * ms)
 	within(t, "the wire", b.wire.Kbps(), 52_000, 65_000)

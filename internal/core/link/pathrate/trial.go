@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"math"
@@ -177,7 +177,7 @@ func (w *Wire) observe(now time.Duration, tick spell) {
 		w.found = 0
 		w.rise(now, 2*w.carried)
 	default:
-		w.acquit(now)
+		w.clearWire(now)
 	}
 }
 
@@ -188,8 +188,8 @@ func (w *Wire) convict(now time.Duration) {
 	w.hold(now)
 }
 
-// acquit ends a trial that has not. A trial can err, so a wire that the last one convicted is only given a little more, and tried again.
-func (w *Wire) acquit(now time.Duration) {
+// clearWire ends a trial that did not find the wire slow. A trial can err, so a wire that the last one found slow is only given a little more, and tried again.
+func (w *Wire) clearWire(now time.Duration) {
 	relief, kbps, starved, last := w.trial.relief(), w.trial.kbps, w.trial.before.starved(), w.verdict
 	w.release(now)
 	w.verdict = verdict{prior: min(relief, (unsure+mostPrior)/2), cleared: kbps, clearedAt: now, starved: starved}

@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"time"
@@ -109,13 +109,13 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 		p.wasBacklogged, p.resent, p.lastArrived = backlogged, r.Resent, arrived
 	}
 
-	if earned := p.hope.count(now, arrived); earned > p.kbps && !backlogged {
+	if earned := p.over.count(now, arrived); earned > p.kbps && !backlogged {
 		p.set(now, earned)
 	}
 	if backlogged {
-		p.hope.wait(now, p.queued(p.reading) || p.Quiet() > r.LeastRTT+longQueue)
+		p.over.wait(now, p.queued(p.reading) || p.Quiet() > r.LeastRTT+longQueue)
 	} else {
-		p.hope.raise(now, p.kbps, p.guess, p.measured)
+		p.over.raise(now, p.kbps, p.guess, p.measured)
 	}
 
 	switch {
@@ -123,8 +123,8 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 		// Its phone may hang up before there are two samples, so the silence must serve: not even the longest train has passed.
 		// On a path that has never carried much, trains are no longer than what is in flight. A strong one may only have stopped for a moment.
 		// A shaper lets a train pass at once, and the silence then pays for that.
-		train := min(max(r.InFlight, p.lastArrived, 2*packetBytes, p.hope.mostKbps.Bytes(took)/16), 2*trainBytes)
-		p.lastSample, p.peakKbps, p.hope.kbps = plan.RateOf(train, took), 0, 0
+		train := min(max(r.InFlight, p.lastArrived, 2*packetBytes, p.over.mostKbps.Bytes(took)/16), 2*trainBytes)
+		p.lastSample, p.peakKbps, p.over.kbps = plan.RateOf(train, took), 0, 0
 		p.set(now, max(min(p.kbps, p.lastSample), floorKbps))
 	case p.sampleTime >= leastSampleTime && max(p.sampleBytes, p.kbps.Bytes(p.sampleTime)) >= leastSampleBytes:
 		p.endSample(now, r)
@@ -156,7 +156,7 @@ func (p *Path) endSample(now time.Duration, r Reading) {
 		}
 	}
 	if sample < p.kbps {
-		p.hope.kbps = 0
+		p.over.kbps = 0
 	}
 	// Losses make some samples low. A fade makes them all low.
 	if p.lowFor += p.sampleTime; 2*sample > p.peak(now) {

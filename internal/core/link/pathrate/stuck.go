@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"cmp"
@@ -29,7 +29,7 @@ func (p *Path) ending() stuck {
 // judgeHandshake takes a connection's first reading.
 func (p *Path) judgeHandshake(now time.Duration, r Reading) {
 	if p.stuck.ended && r.RTT > p.stuck.firstRTT+2*UnsentTime && now >= p.Wire.verdict.provenUntil {
-		p.lastSample, p.hope.kbps = min(p.kbps, plan.RateOf(trainBytes, longRepair)), 0
+		p.lastSample, p.over.kbps = min(p.kbps, plan.RateOf(trainBytes, longRepair)), 0
 		p.set(now, p.lastSample)
 	}
 }

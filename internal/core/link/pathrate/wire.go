@@ -1,4 +1,4 @@
-package meter
+package pathrate
 
 import (
 	"math"
@@ -69,7 +69,7 @@ type Wire struct {
 	jammedUntil time.Duration // see jam.go
 }
 
-// NewWire returns the meter of a wire that is said to carry told.
+// NewWire returns the estimator of a wire that is said to carry told.
 func NewWire(now time.Duration, told plan.Kbps) *Wire {
 	w := &Wire{filledAt: now, tickedAt: now, endedAt: now}
 	w.Tell(told)
