@@ -33,6 +33,9 @@ func (i Instant) Sub(other Instant) time.Duration { return time.Duration(i-other
 type Date struct {
 	Seq    int     `json:"seq"`
 	Filmed Instant `json:"filmed"`
+	// Stated says that the source itself gave that time. Any other is an estimate from when the video arrived, and is late by any delay
+	// that the venue file does not declare.
+	Stated bool `json:"stated,omitempty"`
 }
 
 // Undated is the Filmed of a date which says that nobody knows when the seqs from it up to the next date were filmed. It is earlier
@@ -61,15 +64,23 @@ const (
 
 // FilmedAt is the instant of a media time, or zero if that is undated.
 func (ds Dates) FilmedAt(mediaTime time.Duration) Instant {
-	for i, d := range slices.Backward(ds) {
-		if i == 0 || d.mediaTime() <= mediaTime {
-			if d.Filmed == Undated {
-				return 0
-			}
-			return d.Filmed.Add(mediaTime - d.mediaTime())
-		}
+	if d := ds.over(mediaTime); d.Filmed > Undated {
+		return d.Filmed.Add(mediaTime - d.mediaTime())
 	}
 	return 0
+}
+
+// StatedAt tells whether the source itself gave the instant of a media time.
+func (ds Dates) StatedAt(mediaTime time.Duration) bool { return ds.over(mediaTime).Stated }
+
+// over is the date that holds at a media time, or zero.
+func (ds Dates) over(mediaTime time.Duration) Date {
+	for i, d := range slices.Backward(ds) {
+		if i == 0 || d.mediaTime() <= mediaTime {
+			return d
+		}
+	}
+	return Date{}
 }
 
 // During is when the first dated picture between two media times was filmed, and when the last ends. Both are zero if there is none.
@@ -106,7 +117,7 @@ func (ds Dates) MediaTime(filmed Instant) time.Duration {
 
 // Explains tells whether a date adds nothing to these.
 func (ds Dates) Explains(d Date) bool {
-	return len(ds) > 0 && ds.FilmedAt(d.mediaTime()).Sub(d.Filmed).Abs() <= DateError
+	return len(ds) > 0 && ds.StatedAt(d.mediaTime()) == d.Stated && ds.FilmedAt(d.mediaTime()).Sub(d.Filmed).Abs() <= DateError
 }
 
 // Merge returns the newest dates of both. Of two for one seq the earlier holds, since video can only be seen late. The
@@ -117,6 +128,11 @@ func (ds Dates) Merge(other Dates) Dates {
 	}
 	all := slices.Concat(ds, other)
 	slices.SortFunc(all, func(a, b Date) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Filmed, b.Filmed)) })
+	for i := len(all) - 1; i > 0; i-- {
+		if a, b := &all[i-1], all[i]; a.Seq == b.Seq && a.Filmed == b.Filmed {
+			a.Stated = a.Stated || b.Stated
+		}
+	}
 	all = slices.CompactFunc(all, func(a, b Date) bool { return a.Seq == b.Seq })
 	return all[max(0, len(all)-MaxDates):]
 }
@@ -126,10 +142,11 @@ func (ds Dates) Cut(first, length int) Dates {
 	if len(ds) == 0 {
 		return nil
 	}
-	cut := Dates{{0, cmp.Or(ds.FilmedAt(Date{Seq: first}.mediaTime()), Undated)}}
+	start := Date{Seq: first}.mediaTime()
+	cut := Dates{{Filmed: cmp.Or(ds.FilmedAt(start), Undated), Stated: ds.StatedAt(start)}}
 	for _, d := range ds[1:] {
 		if first < d.Seq && d.Seq < first+length {
-			cut = append(cut, Date{d.Seq - first, d.Filmed})
+			cut = append(cut, Date{d.Seq - first, d.Filmed, d.Stated})
 		}
 	}
 	for len(cut) > MaxDates {
@@ -140,6 +157,7 @@ func (ds Dates) Cut(first, length int) Dates {
 				least = i
 			}
 		}
+		cut[least-1].Stated = cut[least-1].Stated && cut[least].Stated
 		cut = slices.Delete(cut, least, least+1)
 	}
 	return cut

@@ -8,7 +8,7 @@ import (
 )
 
 // dropped is a camera that began at seq 100, was off for 7 s, and came back at seq 103. web/player/dates.test.ts has it too.
-var dropped = Dates{{100, 50_000}, {103, 63_000}}
+var dropped = Dates{{100, 50_000, true}, {103, 63_000, false}}
 
 func TestDatesGoBothWays(t *testing.T) {
 	for mediaMs, filmed := range map[time.Duration]Instant{199_000: 49_000, 200_000: 50_000, 205_999: 55_999, 206_000: 63_000, 300_000: 157_000} {
@@ -23,7 +23,7 @@ func TestDatesGoBothWays(t *testing.T) {
 }
 
 func TestAReplayKeepsItsCamerasInstants(t *testing.T) {
-	if cut, want := dropped.Cut(101, 4), (Dates{{0, 52_000}, {2, 63_000}}); !slices.Equal(cut, want) {
+	if cut, want := dropped.Cut(101, 4), (Dates{{0, 52_000, true}, {2, 63_000, false}}); !slices.Equal(cut, want) {
 		t.Errorf("it is dated %v, want %v", cut, want)
 	}
 	if cut := dropped.Cut(101, 2); len(cut) != 1 || Dates(nil).Cut(0, 1) != nil {
@@ -35,7 +35,7 @@ func TestDatesMergeAlikeInAnyOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var heard []Date
 	for range 4 * MaxDates {
-		heard = append(heard, Date{random.IntN(2 * MaxDates), Instant(random.IntN(1000))})
+		heard = append(heard, Date{random.IntN(2 * MaxDates), Instant(random.IntN(4)), random.IntN(2) == 0})
 	}
 	var first Dates
 	for round := range 20 {
@@ -56,7 +56,7 @@ func TestDatesMergeAlikeInAnyOrder(t *testing.T) {
 func TestACutWithTooManyDatesLosesThoseThatMatterLeast(t *testing.T) {
 	var camera Dates
 	for seq := range MaxDates + 2 {
-		camera = append(camera, Date{seq, Instant(50_000 + 2020*seq + 7000*min(seq, 1))})
+		camera = append(camera, Date{Seq: seq, Filmed: Instant(50_000 + 2020*seq + 7000*min(seq, 1))})
 	}
 	replay := Dates(nil).Merge(camera.Cut(0, len(camera))) // as a description takes them in
 	for _, d := range camera {

@@ -127,6 +127,7 @@ func (m *Described) code(c *coder) {
 	list(c, (*[]media.Date)(&d.Dates), media.MaxDates, func(c *coder, date *media.Date) {
 		upTo(c, &date.Seq, media.MaxSeq)
 		upTo(c, &date.Filmed, media.MaxInstant)
+		flag(c, &date.Stated)
 	})
 	upTo(c, &d.FinalAt, media.MaxSeq)
 	text(c, &d.Shot.Camera, 1024)
