@@ -49,6 +49,9 @@ func live(take media.Take, from, until time.Duration) *relaytest.Take {
 // controller grants what the test says, for as long as reports reach it. A test fails as soon as the phone plays a byte that
 // was not filmed, a part out of order or, while no link lies, a rung that was not granted.
 type hall struct {
+	// Before busyUntil the phone only takes inputs and plays, as viewer.Viewer has it while a path has bytes unread.
+	busyUntil time.Duration
+
 	t         *testing.T
 	now, wake time.Duration
 	phone     *phone.Phone
@@ -187,7 +190,12 @@ func (h *hall) tap(name string) {
 
 // work follows every event of the phone's.
 func (h *hall) work() {
-	work := h.phone.Advance(h.now)
+	var work phone.Work
+	if h.now < h.busyUntil {
+		work = phone.Work{Parts: h.phone.Play(h.now), Wake: h.now + ms}
+	} else {
+		work = h.phone.Advance(h.now)
+	}
 	if h.watch != nil {
 		h.watch(work)
 	}

@@ -144,8 +144,12 @@ func (ps *Set) hangUp(a *Path) {
 	ps.disconnected(a)
 }
 
+// disconnected regrades the path at once, since more inputs may come before the next Regrade. A path that is not Down always has a ladder.
 func (ps *Set) disconnected(a *Path) {
-	a.connection = connection{}
+	a.connection, a.Grade, ps.Best = connection{}, Down, Down
+	for _, other := range ps.All {
+		ps.Best = min(ps.Best, other.Grade)
+	}
 	ps.fetcher.Withdraw(a, 0)
 }
 

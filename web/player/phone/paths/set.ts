@@ -72,6 +72,8 @@ export class Paths {
 
   protected disconnected(a: Path): void {
     a.forgetConnection();
+    a.grade = Grade.Down;
+    this.best = Math.min(Grade.Down, ...this.all.map(({ grade }) => grade));
     this.fetcher().withdraw(a, 0);
   }
 
