@@ -1,9 +1,11 @@
 package camera
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -13,7 +15,7 @@ import (
 // shortSource has ffmpeg hold the first 2.5 s of a source back. The source drops after so many parts, and then fails to come again.
 func shortSource(t *testing.T, parts media.Position) *sender {
 	t.Helper()
-	began, s := time.UnixMilli(1e12), &sender{queue: make(chan parcel, queueLength)}
+	began, s := time.UnixMilli(1e12), newSender()
 	for at := range parts {
 		f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 		if err := s.sendLive(f, began.Add(max(2500*time.Millisecond, media.Position(0).Until(at+1)))); err != nil {
@@ -22,18 +24,25 @@ func shortSource(t *testing.T, parts media.Position) *sender {
 	}
 	s.endShort()
 	s.endShort()
-	close(s.queue)
 	return s
 }
 
 func TestASegmentIsNotPutAgainForItsDateAfterAWithdrawal(t *testing.T) {
 	for refused := 1; refused <= media.Parts+1; refused++ {
 		puts := 0
-		shortSource(t, media.Parts).deliver(t.Context(), func(parcel) error {
-			if puts++; puts == refused {
-				return ingest.Refuse(http.StatusGone, "withdrawn")
+		synctest.Test(t, func(t *testing.T) {
+			out := ingest.NewOutbox(t.Context(), func(context.Context, ingest.Parcel) error {
+				if puts++; puts == refused {
+					return ingest.Refuse(http.StatusGone, "withdrawn")
+				}
+				return nil
+			}, 15)
+			time.Sleep(time.Until(time.UnixMilli(1e12).Add(time.Minute))) // it has all been filmed by then
+			for _, p := range shortSource(t, media.Parts).posted() {
+				out.Post(p)
+				synctest.Wait()
 			}
-			return nil
+			out.Close()
 		})
 		if puts != refused {
 			t.Errorf("it made %d puts, though put %d was refused", puts, refused)
@@ -45,11 +54,11 @@ func TestOriginsEndWithTheCamerasDatesWheneverASourceDrops(t *testing.T) {
 	for parts := media.Position(1); parts <= 6*media.Parts; parts++ {
 		s, told, again := shortSource(t, parts), media.Dates(nil), 0
 		var doubts media.Doubts
-		for p := range s.queue {
-			if p.sent() == 0 {
-				told, doubts = told.Merge(p.feed.Dates), p.feed.Doubts
+		for i, p := range s.posted() {
+			if p.Sent == 0 {
+				told, doubts = told.Merge(p.Feed.Dates), p.Feed.Doubts
 			}
-			if p.again {
+			if s.posted().again(i) {
 				again++
 			}
 		}

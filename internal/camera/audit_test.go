@@ -33,7 +33,7 @@ type shoot struct {
 }
 
 func newShoot() *shoot {
-	return &shoot{sender: sender{queue: make(chan parcel, 1<<15)}, now: seqZero, came: seqZero, truth: map[media.Position]time.Time{}}
+	return &shoot{sender: sender{out: new(posted)}, now: seqZero, came: seqZero, truth: map[media.Position]time.Time{}}
 }
 
 // film sends parts that are at least so late.
@@ -103,9 +103,8 @@ func TestDriftHiccupsAndDropsBringNoDoubt(t *testing.T) {
 			}
 			s.film(t, 1, 800*time.Millisecond)
 		}
-		close(s.queue)
-		for p := range s.queue {
-			d, at := p.feed.Doubts, media.PositionOf(p.seq, len(p.parts)-1)
+		for _, p := range s.posted() {
+			d, at := p.Feed.Doubts, media.PositionOf(p.Seq, len(p.Parts)-1)
 			if len(d.Stretches) > 0 || d.Pending != 0 && at >= d.Pending+hiccupParts {
 				t.Fatalf("with a drift of %v a part, its doubts at %d are %v", drift, at, d)
 			}

@@ -30,12 +30,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-const (
-	// restartPause is short, since a camera that pushes by SRT is turned away while no ffmpeg listens.
-	restartPause = 250 * time.Millisecond
-	// queueLength is how many parts may wait for the origins. The encoder is never held up: older ones are dropped.
-	queueLength = 3 * media.Parts
-)
+// restartPause is short, since a camera that pushes by SRT is turned away while no ffmpeg listens.
+const restartPause = 250 * time.Millisecond
 
 // Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is

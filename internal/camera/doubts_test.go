@@ -31,19 +31,18 @@ func TestADoubtReachesTheOriginsBeforeItsPart(t *testing.T) {
 			}
 			s.film(t, 5+random.IntN(70), sometimes())
 		}
-		close(s.queue)
 		var told media.Description
 		sure := map[media.Position]media.Instant{}
-		for p := range s.queue {
-			if p.sent() == 0 || p.feed.Revised {
-				told.Merge(media.Description{Dates: p.feed.Dates, Doubts: p.feed.Doubts, FinalAt: p.feed.FinalAt})
+		for i, p := range s.posted() {
+			if p.Sent == 0 || p.Feed.Revised {
+				told.Merge(media.Description{Dates: p.Feed.Dates, Doubts: p.Feed.Doubts, FinalAt: p.Feed.FinalAt})
 			}
-			at := media.PositionOf(p.seq, len(p.parts)-1)
+			at := media.PositionOf(p.Seq, len(p.Parts)-1)
 			date := told.Dates.FilmedAt(media.Position(0).Until(at))
 			wrong := date.Sub(media.InstantOf(s.truth[at])).Abs() > mostError
 			switch {
-			case s.truth[at].IsZero(), date == 0, p.again:
-			case p.seq < told.FinalAt, slices.ContainsFunc(told.Doubts.All(), func(s media.Stretch) bool { return s.Has(at) }):
+			case s.truth[at].IsZero(), date == 0, s.posted().again(i):
+			case p.Seq < told.FinalAt, slices.ContainsFunc(told.Doubts.All(), func(s media.Stretch) bool { return s.Has(at) }):
 				if wrong {
 					misdated++
 				}
@@ -88,7 +87,7 @@ func TestACameraThatDropsAfterSixSecondsIsDated(t *testing.T) {
 	s := newShoot()
 	s.film(t, 3*media.Parts, 0)
 	s.endShort()
-	if _, _, doubted := judgeDates(s.last.feed, s.truth); s.last.feed.Dates.FilmedAt(0) != media.InstantOf(seqZero) || doubted != 6*time.Second {
+	if _, _, doubted := judgeDates(s.last.Feed, s.truth); s.last.Feed.Dates.FilmedAt(0) != media.InstantOf(seqZero) || doubted != 6*time.Second {
 		t.Errorf("its dates are %v, and %v are doubted", s.feed.Dates, doubted)
 	}
 }
@@ -215,10 +214,10 @@ func TestASourceWhosePartsWereNeverPromptIsDatedByItsBytes(t *testing.T) {
 			s.film(t, 1, 2500*time.Millisecond+time.Duration(part)*(c.each-media.PartTime))
 		}
 		s.endShort()
-		misdated, _, doubted := judgeDates(s.last.feed, s.truth)
+		misdated, _, doubted := judgeDates(s.last.Feed, s.truth)
 		if c.parts < datingParts && !c.prompt { // it may be a store
-			if s.last.feed.Dates.FilmedAt(0) != 0 {
-				t.Errorf("%+v has the dates %v", c, s.last.feed.Dates)
+			if s.last.Feed.Dates.FilmedAt(0) != 0 {
+				t.Errorf("%+v has the dates %v", c, s.last.Feed.Dates)
 			}
 		} else if misdated > 0 || doubted != time.Duration(c.parts)*media.PartTime {
 			t.Errorf("%+v: %v are misdated, and %v doubted", c, misdated, doubted)

@@ -66,7 +66,7 @@ func (p pause) film(t *testing.T) (_ *sender, _ map[media.Position]time.Time, ho
 		}
 		return nil
 	}}
-	s, truth := &sender{queue: make(chan parcel, 1000)}, map[media.Position]time.Time{}
+	s, truth := newSender(), map[media.Position]time.Time{}
 	tr := transcoder{fps: rate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), outages: new(outages)}
 	use := tr.outages.around(s, func(f *footage) error {
 		_, filmed, arrived := pictureAt(time.Duration(len(truth)) * media.PartTime)

@@ -53,17 +53,16 @@ func TestAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &sender{queue: make(chan parcel, 1000)}
+			s := newSender()
 			tr := transcoder{fps: frameRate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), outages: new(outages)}
 			use := tr.outages.around(s, func(f *footage) error {
 				late := time.Duration(s.next.Seq()/6) * time.Minute // so only the stamps can tell the new date
 				return s.send(f, seqZero.Add(late+media.Position(0).Until(s.next+1)))
 			})
 			rig.Must(t, tr.run(t.Context(), interrupted(c.from, c.to, c.soundGoesOn), func(stream io.Reader) error { return cut(stream, frameRate, use) }))
-			close(s.queue)
 			before, after, parts := movie(slices.Clone(s.feed.Inits[0])), movie(slices.Clone(s.feed.Inits[0])), 0
-			for p := range s.queue {
-				if video := p.parts[len(p.parts)-1][0]; p.seq < 6 {
+			for _, p := range s.posted() {
+				if video := p.Parts[len(p.Parts)-1][0]; p.Seq < 6 {
 					before, parts = append(before, video...), parts+min(len(video), 1)
 				} else {
 					after = append(after, video...)
@@ -82,7 +81,7 @@ func TestAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 // The last part before a gap of 0.7 s has waited for its sound, and 1.8 s of filler and a part of new pictures have come behind it.
 func TestFillerDoesNotMakeThePartBeforeAnOutageSeemEarly(t *testing.T) {
 	const gap, filler = 700 * time.Millisecond, 1800 * time.Millisecond
-	s, ahead := &sender{queue: make(chan parcel, 1)}, new(outages)
+	s, ahead := newSender(), new(outages)
 	ahead.add(outage{from: 1, to: media.Parts, later: gap - filler})
 	f := &footage{fps: frameRate, parameters: [][]byte{nil}}
 	f.frames = [][][]byte{slices.Repeat([][]byte{{1}}, f.framesIn(filler+2*media.PartTime))}
@@ -119,7 +118,7 @@ func misdating(t *testing.T, shown, heldUp time.Duration) (worst time.Duration) 
 		}
 		return nil
 	}}
-	s := &sender{queue: make(chan parcel, 1000)}
+	s := newSender()
 	tr := transcoder{fps: rate, ladder: oneRung, preset: "ultrafast", log: slog.Default(), outages: new(outages)}
 	use := tr.outages.around(s, func(f *footage) error {
 		return s.send(f, arrived(media.Position(0).Until(s.next)).Add(media.PartTime))

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
@@ -27,7 +25,8 @@ import (
 func TestARelaysStoreBringsNoWithdrawnFootageBack(t *testing.T) {
 	for _, stored := range []time.Duration{0, 5 * time.Second, 15 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			zero, s, filmed := time.Now(), &sender{queue: make(chan parcel, queueLength)}, [100]time.Duration{}
+			zero, filmed := time.Now(), [100]time.Duration{}
+			s, seqs := withdrawnAt(t, zero.Add(20*time.Second))
 			connection := func(from, to time.Duration) {
 				defer s.endShort()
 				for at := from; at < to; at += media.PartTime {
@@ -38,24 +37,12 @@ func TestARelaysStoreBringsNoWithdrawnFootageBack(t *testing.T) {
 					_ = s.sendLive(onePart(), time.Now()) // which is well-formed
 				}
 			}
-			go func() {
-				defer close(s.queue)
-				connection(0, 20400*time.Millisecond)
-				time.Sleep(time.Second)
-				connection(21400*time.Millisecond-stored, 40*time.Second)
-			}()
-			var gone bool
-			var after []time.Duration
-			s.deliver(t.Context(), func(p parcel) error {
-				if gone {
-					after = append(after, filmed[p.seq])
-				} else if gone = time.Since(zero) >= 20*time.Second; gone {
-					return ingest.Refuse(http.StatusGone, "withdrawn")
-				}
-				return nil
-			})
-			if after[0] < 20*time.Second || after[0] > 29*time.Second {
-				t.Errorf("with %v in store, the new take begins at %v", stored, after[0])
+			connection(0, 20400*time.Millisecond)
+			time.Sleep(time.Second)
+			connection(21400*time.Millisecond-stored, 40*time.Second)
+			s.stop()
+			if first := filmed[(*seqs)[0]]; first < 20*time.Second || first > 29*time.Second {
+				t.Errorf("with %v in store, the new take begins at %v", stored, first)
 			}
 		})
 	}
@@ -148,7 +135,7 @@ func TestBareVideoByHTTPPlaysAtItsOwnSpeed(t *testing.T) {
 }
 
 func TestFootageThatItsSourceCannotDateIsDoubted(t *testing.T) {
-	s := &sender{queue: make(chan parcel, queueLength)}
+	s := newSender()
 	for at := range media.PositionOf(8, 0) {
 		s.audit.unsure = at.Seq() == 6
 		rig.Must(t, s.send(onePart(), seqZero.Add(media.Position(0).Until(at+1))))

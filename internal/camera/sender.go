@@ -24,61 +24,25 @@ type sender struct {
 	parts []ingest.Part // of the segment that is being filmed
 	dater dater
 	audit audit
-	queue chan parcel
-	done  chan struct{}
+	out   outbox
 	began time.Time     // the earliest at which the first picture of those parts can have been filmed
-	last  parcel        // the newest that was posted
+	last  ingest.Parcel // the newest that was posted
 	ahead time.Duration // see outages.later
 	// flushing says that the source has ended. What ffmpeg held of it then comes early, which proves nothing of its dates.
 	flushing bool
 }
 
-// parcel is a segment up to its newest part.
-type parcel struct {
-	feed  ingest.Feed
-	seq   int
-	parts []ingest.Part
-	began time.Time
-	again bool // it has been posted before, with other dates or doubts
-}
-
-// sent is how many of the parts need not be put again. Dates go with a seq's first part, and the last of a source may have moved one.
-func (p parcel) sent() int {
-	if p.again || p.feed.FinalAt > p.seq && len(p.parts[len(p.parts)-1][0]) == 0 {
-		return 0
-	}
-	return len(p.parts) - 1
+// outbox is an ingest.Outbox.
+type outbox interface {
+	Post(ingest.Parcel)
+	Close()
 }
 
 // startSender begins a new take. Only the sender that has numbered, dated and doubted a take's parts knows how to go on with it.
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
 	client.EndTake(feed.Name)
-	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
-	go func() {
-		defer close(s.done)
-		s.deliver(ctx, func(p parcel) error {
-			p.feed.Began = p.began
-			return client.PutParts(ctx, p.feed, p.seq, p.parts, p.sent())
-		})
-	}()
-	return s
-}
-
-// deliver puts the queue's parcels until it is closed. When the feed is withdrawn, it drops every seq that began to be filmed before it
-// heard of that: those in the queue, and those whose pictures are still on their way from the camera.
-func (s *sender) deliver(ctx context.Context, put func(parcel) error) {
-	var withdrawn time.Time
-	for p := range s.queue {
-		if p.began.Before(withdrawn) {
-			continue
-		}
-		if err := put(p); ingest.Gone(err) {
-			withdrawn = time.Now()
-			slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.feed.Name)
-		} else if err != nil && ctx.Err() == nil {
-			slog.Error("no origin took a part", "feed", p.feed.Name, "seq", p.seq, "part", len(p.parts)-1, "error", err)
-		}
-	}
+	first := media.PositionOf(firstSeq(ctx, client, feed.Name), 0)
+	return &sender{next: first, feed: feed, out: ingest.NewOutbox(ctx, client.PutParcel, client.Window())}
 }
 
 // seqZero is the date from which cameras count. Seqs last for 68 years from it.
@@ -183,37 +147,21 @@ func (s *sender) endSegment() {
 	if s.review(); len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
 	} else if s.feed.Revised { // no part is left to take that to the origins
-		s.last.feed, s.last.again = s.feed, true
-		s.enqueue(s.last)
+		s.last.Feed, s.last.Feed.Began, s.last.Sent = s.feed, s.began, 0
+		s.out.Post(s.last)
 	}
 }
 
 func (s *sender) post(part ingest.Part, next media.Position) {
-	s.last = parcel{feed: s.feed, seq: s.next.Seq(), parts: append(s.parts, part), began: s.began}
-	if s.next, s.parts = next, s.last.parts; next.Index() == 0 {
+	s.last = ingest.Parcel{Feed: s.feed, Seq: s.next.Seq(), Parts: append(s.parts, part), Sent: len(s.parts)}
+	s.last.Feed.Began = s.began
+	if s.feed.FinalAt > s.last.Seq && len(part[0]) == 0 { // dates go with a seq's first part, and the last of a source may have moved one
+		s.last.Sent = 0
+	}
+	if s.next, s.parts = next, s.last.Parts; next.Index() == 0 {
 		s.parts = nil
 	}
-	s.enqueue(s.last)
+	s.out.Post(s.last)
 }
 
-func (s *sender) enqueue(p parcel) {
-	for {
-		select {
-		case s.queue <- p:
-			return
-		default:
-		}
-		select {
-		case late := <-s.queue:
-			if len(late.parts) == media.Parts { // a later parcel makes up for any other
-				slog.Error("dropping a segment that the origins are too late for", "feed", s.feed.Name, "seq", late.seq)
-			}
-		default:
-		}
-	}
-}
-
-func (s *sender) stop() {
-	close(s.queue)
-	<-s.done
-}
+func (s *sender) stop() { s.out.Close() }

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,32 +12,38 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
-// The origins were out of reach for two and a half segments, and the feed was withdrawn meanwhile.
-func TestPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
-	s := &sender{queue: make(chan parcel, queueLength)}
-	film := func(parts int) {
-		for range parts {
-			s.post(ingest.Part{{1}}, s.next+1)
-		}
-	}
-	film(24)
-	var seqs []int
-	s.queue <- parcel{seq: 3, parts: []ingest.Part{{{1}}}, began: time.Now().Add(time.Hour)} // filmed after the refusal
-	close(s.queue)
-	s.deliver(t.Context(), func(p parcel) error {
-		if seqs = append(seqs, p.seq); len(seqs) == 1 {
+// posted is an outbox that only keeps what it is given.
+type posted []ingest.Parcel
+
+func (l *posted) Post(p ingest.Parcel) { *l = append(*l, p) }
+func (l *posted) Close()               {}
+
+func newSender() *sender { return &sender{out: new(posted)} }
+
+// posted is all that a newSender has posted.
+func (s *sender) posted() posted { return *s.out.(*posted) }
+
+// again tells whether a parcel has no part that the one before it lacked.
+func (l posted) again(i int) bool {
+	return i > 0 && l[i].Seq == l[i-1].Seq && len(l[i].Parts) == len(l[i-1].Parts)
+}
+
+// withdrawnAt makes a sender whose first call from some time on is refused for a withdrawal. It lists the seqs that are put after that.
+func withdrawnAt(t *testing.T, at time.Time) (_ *sender, seqs *[]int) {
+	gone, seqs := false, new([]int)
+	return &sender{out: ingest.NewOutbox(t.Context(), func(_ context.Context, p ingest.Parcel) error {
+		if gone {
+			*seqs = slices.Compact(append(*seqs, p.Seq))
+		} else if gone = !time.Now().Before(at); gone {
 			return ingest.Refuse(http.StatusGone, "withdrawn")
 		}
 		return nil
-	})
-	if !slices.Equal(seqs, []int{0, 3}) {
-		t.Errorf("it put parts of the seqs %v", seqs)
-	}
+	}, 15)}, seqs
 }
 
 func TestAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
 	began := time.UnixMilli(1e12)
-	s := &sender{queue: make(chan parcel, queueLength)}
+	s := newSender()
 	f := &footage{fps: frameRate, frames: [][][]byte{nil}, parameters: [][]byte{nil}, soundID: 2}
 	for frame := range 20 * frameRate {
 		for f.frames[0] = append(f.frames[0], []byte{1}); f.ready(false); {
@@ -54,30 +61,17 @@ func TestAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
 func TestPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 5 * time.Second
-		began, s := time.Now(), &sender{queue: make(chan parcel, queueLength)}
-		go func() {
-			defer close(s.queue)
-			time.Sleep(delay)
-			for range 7 * media.Parts {
-				time.Sleep(media.PartTime)
-				f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
-				if err := s.sendLive(f, time.Now().Add(-delay)); err != nil {
-					t.Error(err)
-				}
+		s, seqs := withdrawnAt(t, time.Now().Add(9*time.Second))
+		time.Sleep(delay)
+		for range 7 * media.Parts {
+			time.Sleep(media.PartTime)
+			f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+			if err := s.sendLive(f, time.Now().Add(-delay)); err != nil {
+				t.Error(err)
 			}
-		}()
-		var gone bool
-		var seqs []int
-		s.deliver(t.Context(), func(p parcel) error {
-			if gone {
-				seqs = append(seqs, p.seq)
-			} else if gone = time.Since(began) >= 9*time.Second; gone {
-				return ingest.Refuse(http.StatusGone, "withdrawn")
-			}
-			return nil
-		})
-		if seqs = slices.Compact(seqs); !slices.Equal(seqs, []int{5, 6}) {
-			t.Errorf("the new take has the seqs %v", seqs)
+		}
+		if s.stop(); !slices.Equal(*seqs, []int{5, 6}) {
+			t.Errorf("the new take has the seqs %v", *seqs)
 		}
 	})
 }
@@ -87,7 +81,7 @@ func TestPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testing.
 func TestASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
 	began := time.UnixMilli(1e12)
 	for parts := media.Position(13); parts < 2*media.Parts; parts++ {
-		s := &sender{queue: make(chan parcel, queueLength)}
+		s := newSender()
 		for at := range parts {
 			f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
 			if err := s.sendLive(f, began.Add(max(2500*time.Millisecond, media.Position(0).Until(at+1)))); err != nil {
@@ -95,11 +89,10 @@ func TestASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
 			}
 		}
 		s.endShort()
-		close(s.queue)
 		var told media.Dates
-		for p := range s.queue {
-			if p.sent() == 0 {
-				told = told.Merge(p.feed.Dates)
+		for _, p := range s.posted() {
+			if p.Sent == 0 {
+				told = told.Merge(p.Feed.Dates)
 			}
 		}
 		if want := (media.Dates{{Seq: 0, Filmed: media.Undated}}); !slices.Equal(told, want) {
@@ -112,7 +105,7 @@ func TestASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
 // What the origins are told should date the source rightly or not at all.
 func wantNoLateDate(t *testing.T, parts media.Position, each, stall time.Duration) {
 	t.Helper()
-	began, s := time.UnixMilli(1e12), &sender{queue: make(chan parcel, queueLength)}
+	began, s := time.UnixMilli(1e12), newSender()
 	left := began.Add(2500 * time.Millisecond)
 	for at := range parts {
 		if left = left.Add(each); at == parts-1 {
@@ -124,11 +117,10 @@ func wantNoLateDate(t *testing.T, parts media.Position, each, stall time.Duratio
 		}
 	}
 	s.endShort()
-	close(s.queue)
 	var told media.Dates
-	for p := range s.queue {
-		if p.sent() == 0 {
-			told = told.Merge(p.feed.Dates)
+	for _, p := range s.posted() {
+		if p.Sent == 0 {
+			told = told.Merge(p.Feed.Dates)
 		}
 	}
 	if filmed := told.FilmedAt(0); filmed != 0 && filmed.Sub(media.InstantOf(began)).Abs() > media.DateError {
@@ -152,33 +144,21 @@ func TestAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated(t *testing.T) {
 func TestPicturesThatAStallHeldUpOverAWithdrawalAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalled, healed, transit = 11 * time.Second, 15800 * time.Millisecond, 300 * time.Millisecond
-		began, s := time.Now(), &sender{queue: make(chan parcel, queueLength)}
-		go func() {
-			defer close(s.queue)
-			for at := range media.PositionOf(11, 0) {
-				leaves := media.Position(0).Until(at + 1)
-				if leaves > stalled {
-					leaves = max(leaves, healed)
-				}
-				time.Sleep(max(10*time.Millisecond, time.Until(began.Add(leaves+transit))))
-				f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
-				if err := s.sendLive(f, time.Now()); err != nil {
-					t.Error(err)
-				}
+		began := time.Now()
+		s, seqs := withdrawnAt(t, began.Add(healed))
+		for at := range media.PositionOf(11, 0) {
+			leaves := media.Position(0).Until(at + 1)
+			if leaves > stalled {
+				leaves = max(leaves, healed)
 			}
-		}()
-		var gone bool
-		var seqs []int
-		s.deliver(t.Context(), func(p parcel) error {
-			if gone {
-				seqs = append(seqs, p.seq)
-			} else if gone = time.Since(began) >= healed; gone {
-				return ingest.Refuse(http.StatusGone, "withdrawn")
+			time.Sleep(max(10*time.Millisecond, time.Until(began.Add(leaves+transit))))
+			f := &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+			if err := s.sendLive(f, time.Now()); err != nil {
+				t.Error(err)
 			}
-			return nil
-		})
-		if seqs = slices.Compact(seqs); !slices.Equal(seqs, []int{9, 10}) {
-			t.Errorf("the new take has the seqs %v", seqs)
+		}
+		if s.stop(); !slices.Equal(*seqs, []int{9, 10}) {
+			t.Errorf("the new take has the seqs %v", *seqs)
 		}
 	})
 }

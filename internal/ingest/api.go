@@ -87,6 +87,8 @@ type Status struct {
 	// zero if it has none.
 	LastOnAir media.Instant `json:"last_on_air,omitempty"`
 	SilentMs  int64         `json:"silent_ms,omitempty"`
+	// LostMs is how much of a live take the window has passed before it came. A gap in Seqs may still be filled.
+	LostMs int64 `json:"lost_ms,omitempty"`
 	// These are of a replay. Retitled is as in an Edit, and Earlier says that fans are not offered it, since it is of an earlier event.
 	Created  media.Instant `json:"created,omitempty"`
 	LengthMs int64         `json:"length_ms,omitempty"`

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +80,9 @@ func (c *Client) Follow(newest func() *venue.Venue) { c.venue = newest }
 
 func (c *Client) origins() []venue.Origin { return c.venue().Origins }
 
+// Window is how many seqs of each camera the origins keep.
+func (c *Client) Window() int { return c.venue().Window().Window(len(c.venue().Feeds)) }
+
 // DialWith makes the client reach the origins through dial. It must come before any call.
 func (c *Client) DialWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
 	c.http.Transport.(*http.Transport).DialContext = dial
@@ -140,7 +142,7 @@ func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	if seq != noSeq && seq < r.first {
 		return r.id, Refuse(http.StatusGone, "%s has been withdrawn, and goes on at seq %d", f.Name, r.first)
 	}
-	if f.Dates, f.FinalAt, f.Doubts, f.Began, f.Revised = nil, 0, (media.Doubts{}), (time.Time{}), false; !reflect.DeepEqual(r.feed, f) {
+	if !r.feed.sameTake(f) {
 		r.feed, r.id = f, media.ID{Feed: f.Name, Take: NewTake()}
 		c.ranks[r.id], r.place = rank{place: r.place}, 0
 	}
@@ -194,7 +196,6 @@ func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration,
 	return err
 }
 
-// declare gives up a take's doubts if an origin refuses them. They only add a warning to cuts, and video that is refused is lost for good.
 func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) error {
 	c.mu.Lock()
 	known := c.ranks[id]
@@ -202,10 +203,6 @@ func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Fee
 	f.Stamp, f.Ladder = known.stamp, c.ladder
 	var declared Declared
 	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String())+known.query(f.Began), f, &declared)
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusBadRequest && f.Doubts.Revision != 0 {
-		f.Doubts = media.Doubts{}
-		return c.declare(ctx, o, id, f)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known = c.ranks[id]; declared.Stamp != 0 {

@@ -254,7 +254,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		status.Name = s.Feed
 	}
 	if !s.Newest.IsZero() {
-		status.SilentMs = now.Sub(s.Newest).Milliseconds()
+		status.SilentMs, status.LostMs = now.Sub(s.Newest).Milliseconds(), int64(s.Lost)*plan.SegmentTime.Milliseconds()
 		status.OnAir, status.LastOnAir = s.OnAir(now), media.InstantOf(now).Add(s.Newest.Sub(now))
 	}
 	return status

@@ -69,12 +69,12 @@ func RunPackager(ctx context.Context, players, dir string, beat time.Time, line 
 	if err != nil {
 		return err
 	}
-	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, parts []ingest.Part, _ int) error {
-		if len(parts) < scenario.Parts {
+	return studio.Play(ctx, s, func(_ context.Context, parcel ingest.Parcel) error {
+		if len(parcel.Parts) < scenario.Parts {
 			return nil
 		}
-		return p.put(feed.Name, feed.Length, seq, parts)
-	}, beat, line)
+		return p.put(parcel.Feed.Name, parcel.Feed.Length, parcel.Seq, parcel.Parts)
+	}, liveWindow, beat, line)
 }
 
 // RunCrowd plays one part of the crowd of the drill in dir.

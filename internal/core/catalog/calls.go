@@ -150,8 +150,8 @@ func (c *Catalog) admitsAll(now time.Time, rungs []*media.Segment) (published bo
 
 func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
 	a := media.Announce(rungs)
-	a.Born = now
 	t := c.find(a.ID)
+	a.Born = t.bornAt(now, a.Seq)
 	if begun := t.begun[a.Seq]; begun.bringsNoNews(a) {
 		a.Born = begun.Born
 	}
@@ -342,6 +342,8 @@ type Status struct {
 	Filmed media.Position
 	// Partial has the number of parts with video in each of a live take's seqs that ended short, or is unfinished.
 	Partial map[int]int
+	// Lost counts a live take's seqs that the window has passed before they came.
+	Lost int
 }
 
 // Status describes a take, by its short or its full name.
@@ -365,7 +367,7 @@ func (c *Catalog) status(t *take) Status {
 	s.Seqs = t.heldSeqs()
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
-		s.Partial = t.partial()
+		s.Partial, s.Lost = t.partial(), t.lost
 	}
 	if begun := t.begun[t.front]; begun != nil {
 		s.Filmed = media.PositionOf(t.front, begun.Parts())

@@ -112,6 +112,7 @@ type take struct {
 	size  int // the bytes of all sets
 	front int // a live take's highest seq, begun or whole
 	floor int // a live take's seqs under this have left the window
+	lost  int // how many of those no origin ever had whole
 	// cramped says that the last of them left for its bytes or its date, before the window was full.
 	cramped bool
 	// lostDates has the dates of seqs in the window, or leaving it, for which its description no longer has room.

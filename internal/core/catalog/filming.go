@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // A live seq is published part by part. Until its last part it is only begun: links hear of it, but it is not in the
@@ -100,6 +101,16 @@ func (b *begunSeq) parts() int {
 		return 0
 	}
 	return b.Parts()
+}
+
+// bornAt is when a seq that comes now counts as published. One that fills a hole is as old as its place, so that no fan is started there
+// and no camera seems to be on the air for it.
+func (t *take) bornAt(now time.Time, seq int) time.Time {
+	if !isLive(t) || seq >= t.front {
+		return now
+	}
+	_, newest := announced{t}.Candidacy()
+	return newest.Add(-time.Duration(t.front-seq-1) * plan.SegmentTime)
 }
 
 // stir notes that a live take has gained video.

@@ -27,16 +27,14 @@ const (
 	Lead = 3 * plan.SegmentTime
 	// A replay is generated this long before it is due.
 	makeAheadS = 3
-	// A segment that no origin has taken in this time is given up.
+	// A replay's segment that no origin has taken in this time is given up.
 	patience = time.Minute
 )
 
-// Put publishes a seq's parts so far, of which the first so many were given before. A replay's all come at once.
-type Put func(ctx context.Context, feed ingest.Feed, seq int, parts []ingest.Part, sent int) error
-
 type studio struct {
 	scenario *scenario.Scenario
-	put      Put
+	put      ingest.Put
+	window   int  // how many seqs a camera keeps while they cannot be put
 	seeks    bool // fans will name takes, which no link lists for generated video
 }
 
@@ -58,13 +56,13 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 			return err
 		}
 	}
-	return Play(ctx, s, client.PutParts, beat, line)
+	return Play(ctx, s, client.PutParcel, client.Window(), beat, line)
 }
 
 // Play is Run for feeds that go somewhere other than the origins.
-func Play(ctx context.Context, s *scenario.Scenario, put Put, beat time.Time, line cue.Line) error {
+func Play(ctx context.Context, s *scenario.Scenario, put ingest.Put, window int, beat time.Time, line cue.Line) error {
 	seeks := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Seek })
-	return studio{s, put, seeks}.run(ctx, cue.Clock{Zero: beat}, line)
+	return studio{s, put, window, seeks}.run(ctx, cue.Clock{Zero: beat}, line)
 }
 
 // Filming is when each live feed's camera began on seq 0. They are spread evenly over the 2 s that follow beat. A studio
@@ -88,7 +86,7 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 			later = append(later, feed)
 		default:
 			for seq := range feed.Segments {
-				s.send(ctx, feed, seq, s.generate(feed, seq), 0)
+				s.upload(ctx, feed, seq, s.generate(feed, seq))
 			}
 		}
 	}
@@ -114,21 +112,23 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 // film sends each part of a live feed when its time is over. It calls onAir when an origin has taken one, or at the end.
 func (s studio) film(ctx context.Context, feed scenario.Feed, began time.Time, onAir func()) {
 	defer onAir()
+	out := ingest.NewOutbox(ctx, func(ctx context.Context, p ingest.Parcel) error {
+		err := s.put(ctx, p)
+		if err == nil {
+			onAir()
+		}
+		return err
+	}, s.window)
+	defer out.Close()
+	camera := s.declaration(feed)
 	for seq := int(max(0, time.Since(began)) / plan.SegmentTime); ; seq++ {
 		parts := s.generate(feed, seq)
-		filmedAt := func(index int) time.Time { return began.Add(media.Position(0).Until(media.PositionOf(seq, index+1))) }
-		for sent := 0; sent < len(parts); {
-			if !sleep.For(ctx, time.Until(filmedAt(sent))) {
+		camera.Began = began.Add(time.Duration(seq) * plan.SegmentTime)
+		for index := range parts {
+			if !sleep.For(ctx, time.Until(began.Add(media.Position(0).Until(media.PositionOf(seq, index+1))))) {
 				return
 			}
-			filmed := sent + 1
-			for filmed < len(parts) && time.Since(filmedAt(filmed)) >= 0 { // those that have piled up go together
-				filmed++
-			}
-			if s.send(ctx, feed, seq, parts[:filmed], sent) {
-				onAir()
-			}
-			sent = filmed
+			out.Post(ingest.Parcel{Feed: camera, Seq: seq, Parts: parts[:index+1], Sent: index})
 		}
 	}
 }
@@ -147,23 +147,25 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 	for seq, parts := range segments {
 		// Each goes out ahead of the next, but a slow disk's confirmation holds up none.
 		confirmed, stop := context.WithCancel(ctx)
-		go func() { s.send(ctx, feed, seq, parts, 0); stop() }()
+		go func() { s.upload(ctx, feed, seq, parts); stop() }()
 		sleep.For(confirmed, plan.Slot)
 	}
 }
 
-func (s studio) send(ctx context.Context, feed scenario.Feed, seq int, parts []ingest.Part, sent int) (taken bool) {
+func (s studio) upload(ctx context.Context, feed scenario.Feed, seq int, parts []ingest.Part) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if err := s.put(ctx, ingest.Parcel{Feed: s.declaration(feed), Seq: seq, Parts: parts}); err != nil {
+		slog.Warn("no origin took a replay's segment", "feed", feed.ID, "seq", seq, "error", err)
+	}
+}
+
+func (s studio) declaration(feed scenario.Feed) ingest.Feed {
 	name := feed.ID
 	if s.seeks {
 		name = media.ID{Feed: name, Take: scenario.Take}.String()
 	}
-	err := s.put(ctx, ingest.Feed{Name: name, Title: feed.ID, Length: feed.Segments}, seq, parts, sent)
-	if err != nil {
-		slog.Warn("no origin took a part", "feed", feed.ID, "seq", seq, "part", sent, "error", err)
-	}
-	return err == nil
+	return ingest.Feed{Name: name, Title: feed.ID, Length: feed.Segments}
 }
 
 // generate makes a seq's parts at every rung.
