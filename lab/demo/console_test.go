@@ -302,8 +302,8 @@ func TestTheConsoleKnowsTitlesReportsAndWhatItDoesNotKnow(t *testing.T) {
 		}
 		// An event that lasts under a slot may have no report.
 		kept := eval[int](t, c.browser, `fetch("api/v1/report").then((r) => r.json()).then((report) => report.earlier)`)
-		c.await(t, `earlier.querySelectorAll("a").length === %d`, kept)
-		if page := eval[string](t, c.browser, `fetch(earlier.querySelector("a:last-child").href).then((r) => r.text())`); !strings.Contains(page, "replay-") {
+		c.await(t, `earlier.querySelectorAll("p").length === %d`, kept)
+		if page := eval[string](t, c.browser, `fetch(earlier.querySelector("p:last-child a").href).then((r) => r.text())`); !strings.Contains(page, "replay-") {
 			t.Errorf("the oldest report lacks the replay:\n%s", page)
 		}
 	}}, step{"both origins are down", func(t *testing.T) {

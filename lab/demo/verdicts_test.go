@@ -242,6 +242,6 @@ func (s *screens) losesOrigins(t *testing.T) {
 	for _, origin := range s.Venue.Origins {
 		rig.Must(t, s.Kill(origin.Name))
 	}
-	s.console.await(t, deskIsDark+` && monitors.innerText.includes("no word from the origins") && nodes.innerText.includes("not known yet")`)
+	s.console.await(t, deskIsDark+` && monitors.innerText.includes("out of this page's reach") && nodes.innerText.includes("not known yet")`)
 	s.awaitVerdict(t, "o1 unwell")
 }

@@ -187,6 +187,26 @@ export const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve
 /** How long an answer is waited for. */
 const READ_MS = 3000;
 export const CHANGE_MS = 25_000;
+/** How long a controller that runs takes to say so. */
+const PROBE_MS = 1500;
+
+/** Whether the controller at an address still runs. That takes no other node. */
+export const runs = (base = "") =>
+  fetch(`${base}icon.svg`, {
+    method: "HEAD",
+    mode: "no-cors",
+    cache: "no-store",
+    signal: AbortSignal.timeout(PROBE_MS),
+  }).then(
+    () => true,
+    () => false,
+  );
+
+/** The failure of a call that a controller has held up though it runs. It is then waiting for the nodes that it must ask. */
+export function overdue(path: string): Refusal {
+  const others = /^(replays|event|cameras)/.test(path) ? "the origins" : "other nodes";
+  return new Refusal(504, `the controller runs, but ${others} do not answer it in time`);
+}
 
 export async function call<T = void>(method: string, path: string, body?: object): Promise<T> {
   const response = await send(method, path, body);
@@ -195,7 +215,11 @@ export async function call<T = void>(method: string, path: string, body?: object
 
 export function send(method: string, path: string, body?: object): Promise<Response> {
   const signal = AbortSignal.timeout(method === "GET" ? READ_MS : CHANGE_MS);
-  return answerTo(`api/v1/${path}`, { method, body: body && JSON.stringify(body), signal });
+  return answerTo(`api/v1/${path}`, { method, body: body && JSON.stringify(body), signal }).catch(
+    async (error: unknown) => {
+      throw signal.aborted && (await runs()) ? overdue(path) : error;
+    },
+  );
 }
 
 export async function answerTo(url: string, request: RequestInit): Promise<Response> {

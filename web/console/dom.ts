@@ -47,3 +47,6 @@ export const counted = (n: number, thing: string) => `${count(n)} ${thing}${n ==
 export function rate(kbps: number): string {
   return kbps >= 1e6 ? `${(kbps / 1e6).toFixed(1)} Gbit/s` : `${(kbps / 1e3).toFixed(kbps >= 1e5 ? 0 : 1)} Mbit/s`;
 }
+
+export const dateOf = (time: number | string) =>
+  new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });

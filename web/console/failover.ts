@@ -1,11 +1,10 @@
 // The ways to the origins that a cut can take: the page's own controller, and then each of the others.
 // internal/controller/console/failover.go says how those know the page.
-import { CHANGE_MS, type Replay, type Status, answerTo, call, pause } from "./api";
+import { CHANGE_MS, type Replay, type Status, answerTo, call, overdue, pause, runs } from "./api";
 import { onListing } from "./listing";
 
-/** A cut can rightly take many seconds. So its controller is asked this often whether it still runs, and has this long to say so. */
+/** A cut can rightly take many seconds. So its controller is asked this often whether it still runs. */
 const PROBE_EVERY_MS = 500;
-const PROBE_MS = 1500;
 
 /** Another controller's console. */
 export interface Console {
@@ -57,8 +56,7 @@ async function abortWhenSilent(base: string, over: AbortController) {
   for (const until = performance.now() + CHANGE_MS; performance.now() < until;) {
     await pause(PROBE_EVERY_MS);
     if (over.signal.aborted) return;
-    const signal = AbortSignal.timeout(PROBE_MS);
-    await fetch(`${base}icon.svg`, { method: "HEAD", mode: "no-cors", signal }).catch(() => over.abort());
+    if (!(await runs(base))) return over.abort();
   }
-  over.abort();
+  over.abort(overdue("replays"));
 }

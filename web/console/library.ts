@@ -1,7 +1,7 @@
 // The replays that the origins hold, and the event: retitle, withdraw, offer again, and start anew.
 import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call, whyNotOffered } from "./api";
 import { seconds } from "./cuts";
-import { count, find, make, report, say } from "./dom";
+import { count, dateOf, find, make, report, say } from "./dom";
 import { onListing, refreshListing } from "./listing";
 
 const MOST_ROWS = 50;
@@ -14,12 +14,13 @@ let rows = new Map<string, Row>();
 let replays: ListedReplay[] = [];
 let origins: string[] = [];
 
-const dateOf = (time: number | string) =>
-  new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
-
+/** The line stays on the screen, so it says only what stays true. */
 function savedOn(names: string[]): string {
   const absent = origins.filter((name) => !names.includes(name));
-  return `Saved on ${names.join(" and ")}${absent.length ? `, but not yet on ${absent.join(" or ")}` : ""}.`;
+  const later = absent.length
+    ? ` ${absent.join(" and ")} did not confirm it then: an origin catches up by itself.`
+    : "";
+  return `Saved on ${names.join(" and ")}.${later}`;
 }
 
 async function act(change: string, action: () => Promise<string>) {

@@ -12,8 +12,10 @@ const SEGMENT_MS = PARTS * PART_MS;
 export const IN_HAND_MS = 3 * PART_MS;
 /** A playing picture that is further than this from where it should be jumps. A nearer one changes its speed. */
 const JUMP_MS = 500;
-/** The origins are asked several times a second, so a word on a camera that is this old says nothing of it now. */
+/** The origins are asked several times a second, so news of a camera that is this old says nothing of it now. */
 const STALE_MS = 2000;
+/** With no new part for this long, a live picture has used up what it had in hand. */
+const RUN_OUT_MS = IN_HAND_MS + PART_MS;
 /** A seek is left this long to end. One to the last pictures before a gap may never do so. */
 const SEEK_MS = 1000;
 
@@ -31,6 +33,8 @@ export class Monitor {
   private fetching = false;
   private heardAt = performance.now();
   private soughtAt = 0;
+  /** Whether its encoder has been seen to send a part at a time, and not only whole segments. */
+  private sendsParts = false;
 
   constructor(public camera: Camera) {
     const first = camera.seqs[0] ?? seqOf(camera.end);
@@ -47,10 +51,31 @@ export class Monitor {
     return this.window[1] !== 0;
   }
 
+  /** Whether the page has lost touch with the origins. The camera may well be filming. */
+  get unheard(): boolean {
+    return performance.now() - this.heardAt > STALE_MS;
+  }
+
   /** Why its newest picture is not of now, or "" if it is. */
   get outage(): string {
-    if (performance.now() - this.heardAt > STALE_MS) return "no word from the origins";
+    if (this.unheard) return "out of this page's reach";
     return this.camera.on_air ? "" : "off the air";
+  }
+
+  /** How long ago its newest known part reached an origin. */
+  private get silentMs(): number {
+    return (this.camera.silent_ms ?? 0) + performance.now() - this.heardAt;
+  }
+
+  /** The venue's time by this camera. It runs on when no more pictures come, whether the camera or the controller has failed. */
+  get now(): number {
+    return this.window[1] + this.silentMs;
+  }
+
+  /** Whether its live picture has stopped for want of video. */
+  get stopped(): boolean {
+    const usualMs = this.sendsParts ? 0 : SEGMENT_MS;
+    return performance.now() - this.heardAt > RUN_OUT_MS || this.silentMs > usualMs + RUN_OUT_MS;
   }
 
   /** Whether the browser has given up on its video. */
@@ -81,15 +106,16 @@ export class Monitor {
     this.buffer = buffer;
   }
 
-  /** Takes in the origins' latest word on the camera, and fetches what is new. */
+  /** Takes in the origins' latest news of the camera, and fetches what is new. */
   async follow(camera: Camera): Promise<void> {
     [this.camera, this.heardAt] = [camera, performance.now()];
+    this.sendsParts ||= indexOf(camera.end) > 0;
     if (!this.buffer || this.fetching) return;
     this.fetching = true;
     try {
       while (this.next < this.camera.end) await this.fetchNext(this.buffer);
     } catch {
-      // The next word may name another origin.
+      // The next answer may name another origin.
     }
     this.fetching = false;
   }

@@ -1,6 +1,7 @@
-// The report of the night in brief, with links to the whole of it.
-import { call } from "./api";
-import { count, counted, find, link, make, say } from "./dom";
+// The report of the night in brief, with links to the whole of it. A link names its event, so a new event does not change what it gives.
+import { type VenueEvent, call } from "./api";
+import { count, counted, dateOf, find, link, make, say } from "./dom";
+import { onListing } from "./listing";
 
 const REFRESH_MS = 5000;
 const SHOWN_FEEDS = 5;
@@ -16,13 +17,22 @@ interface Row {
 }
 
 interface Report {
-  earlier: number;
+  event: VenueEvent;
+  /** The newest first. */
+  earlier_events?: VenueEvent[];
   doubts?: string[];
   all: Row;
   feeds: Row[];
 }
 
 let askedAt = -Infinity;
+let shown: VenueEvent | undefined;
+/** The events that the links are for. They are remade only when those change, and so hold still under the pointer. */
+let linked = "";
+
+onListing(({ event }) => {
+  if (event && shown && event.started !== shown.started) askedAt = -Infinity;
+});
 
 /** Is called with each status, and keeps the last figures while the controller gives no new ones. */
 export function showNight() {
@@ -31,19 +41,31 @@ export function showNight() {
   call<Report>("GET", "report?brief").then(show, () => {});
 }
 
-function offerEarlier(reports: number) {
-  const list = find("#earlier p");
-  find("#earlier").hidden = reports === 0;
-  if (list.children.length === reports) return;
-  const back = (n: number) => link(n === 1 ? "Last event" : `${n} events ago`, `api/v1/report?format=html&back=${n}`);
-  list.replaceChildren(...Array.from({ length: reports }, (_, i) => back(i + 1)));
+function nameOf({ number, title, started }: VenueEvent): string {
+  return started ? `Event ${number}${title && `, “${title}”`}, from ${dateOf(started)}` : "Before the first event";
 }
 
-function show({ all, feeds, doubts, earlier }: Report) {
+function downloads(event: VenueEvent, name: string): HTMLElement {
+  const address = `api/v1/report?started=${event.started ? Date.parse(event.started) : 0}&format=`;
+  const file = (format: string) => Object.assign(link(format.toUpperCase(), address + format), { download: "" });
+  return make("p", "", make("span", "", name), link("Page", `${address}html`), file("csv"), file("json"));
+}
+
+function offerDownloads(event: VenueEvent, earlier: VenueEvent[]) {
+  const [list, events] = [find<HTMLDetailsElement>("#earlier"), JSON.stringify([event, earlier])];
+  if (events === linked) return;
+  list.hidden = earlier.length === 0;
+  list.open ||= shown !== undefined && shown.started !== event.started; // the report that has just ended is the one that is wanted
+  [shown, linked] = [event, events];
+  find("#current").replaceChildren(downloads(event, event.started ? nameOf(event) : "So far"));
+  find("#earlier div").replaceChildren(...earlier.map((one) => downloads(one, nameOf(one))));
+}
+
+function show({ event, earlier_events = [], all, feeds, doubts }: Report) {
   const house = `${counted(all.fans ?? 0, "fan")}, ${count(all.peak)} at the peak.`;
   const words = [`${house} The slowest 1% waited ${all.wait_p99_s.toFixed(2)} s.`, ...(doubts ?? [])];
   say(find("#night > p"), words.join(" "), doubts ? "warn" : "");
-  offerEarlier(earlier);
+  offerDownloads(event, earlier_events);
   find("#night table").replaceChildren(
     ...[{ ...all, title: "All" }, ...feeds.slice(0, SHOWN_FEEDS)].map((row) =>
       make(

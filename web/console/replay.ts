@@ -1,16 +1,16 @@
 // The replay desk: every camera at one instant, two marks, and the button that cuts. Times are as in monitor.ts.
 import { type Camera, call, pause, reason, whyNotOffered } from "./api";
-import { Cuts, DOUBLE_MS, USUAL_S, playOf, seconds, timeOfDay } from "./cuts";
+import { Cuts, DOUBLE_MS, type Play, USUAL_S, playOf, seconds, timeOfDay } from "./cuts";
 import { find, say } from "./dom";
 import { onListing } from "./listing";
 import { IN_HAND_MS, Monitor, windowOf } from "./monitor";
 
 const ASK_MS = 200;
 const DRAW_MS = 50;
-/** A live picture that is this far behind the venue's time has stopped. One that comes in whole segments is up to 2.6 s behind. */
-const STOPPED_MS = 3000;
 /** A camera that is this far behind the others is taken to be off air, and they do not wait for it. */
 const OFF_AIR_MS = 1500;
+/** Where the tab keeps the play that is being marked, for after a reload. */
+const DRAFT = "draft";
 
 const desk = find<HTMLDetailsElement>("#desk");
 const form = find<HTMLFormElement>("#replay");
@@ -26,7 +26,6 @@ let shown = 0;
 let motion: "live" | "playing" | "paused" = "live";
 let marks: { from?: number; to?: number } = {};
 let drawnAt = 0;
-let listedAt = 0;
 /** What to say while there is no monitor. */
 let noCamera = "";
 
@@ -38,7 +37,7 @@ const inUse = () => desk.open && !document.hidden && !find("main").hidden;
 
 function follow(cameras: Camera[]) {
   usual = cameras.find((camera) => camera.on_air)?.name ?? usual;
-  [listedAt, noCamera] = [performance.now(), "No camera is on air."];
+  noCamera = "No camera is on air.";
   for (const [name, monitor] of monitors) {
     if (!monitor.failed && cameras.some((camera) => camera.full_name === monitor.camera.full_name)) continue;
     monitor.close();
@@ -55,23 +54,29 @@ function follow(cameras: Camera[]) {
   });
 }
 
+/** The monitors that the live picture waits for. */
+function pacers(): Monitor[] {
+  const latest = Math.max(...[...monitors.values()].map(({ window }) => window[1]));
+  return [...monitors.values()].filter(({ window }) => window[1] > latest - OFF_AIR_MS);
+}
+
 /** The newest instant that every camera on air can play. */
-function newest(): number {
-  const ends = [...monitors.values()].map((monitor) => monitor.window[1]);
-  return Math.min(...ends.filter((end) => end > Math.max(...ends) - OFF_AIR_MS)) - IN_HAND_MS;
+const newest = () => Math.min(...pacers().map(({ window }) => window[1])) - IN_HAND_MS;
+
+/**
+ * The instant that the operator means by a press. That is the picture on the screen, unless it should be live and has stopped: the play goes
+ * on meanwhile. It is then the venue's time, which for a start is taken as early as a moving picture would show it.
+ */
+function meant(which: keyof typeof marks): number {
+  if (motion !== "live" || !pacers().some((monitor) => monitor.stopped)) return shown;
+  const now = Math.max(...pacers().map((monitor) => monitor.now));
+  return Math.max(shown, which === "from" ? now - IN_HAND_MS : now);
 }
 
-/** Where a play ends if that is not marked: at the picture on the screen, or now if the live pictures have stopped. */
-function unmarkedEnd(): number {
-  const listed = [...monitors.values()].map(({ window, camera }) => window[1] + (camera.silent_ms ?? 0));
-  const now = Math.max(...listed) + performance.now() - listedAt;
-  return motion === "live" && now - shown > STOPPED_MS ? now : shown;
-}
-
-/** The oldest instant that the origins hold, of any take of the cameras that have filmed since another. */
+/** The oldest instant that the origins hold, of any take of the cameras that may have filmed since another. */
 function oldestBefore(instant: number): number {
   const windows = [...monitors.values()]
-    .filter(({ window }) => window[1] >= instant)
+    .filter(({ window, unheard }) => unheard || window[1] >= instant)
     .flatMap(({ camera }) => [camera, ...(camera.other_takes ?? [])].map(windowOf));
   return Math.min(...windows.map(([oldest]) => oldest || Infinity));
 }
@@ -84,6 +89,8 @@ function offer(from: number, to: number) {
   const end = marks.to || to !== shown ? timeOfDay(to) : "this picture";
   const words = marks.from ? `${timeOfDay(held)} up to ${end}: ${length}` : `${length} up to ${end}`;
   if (held > from) say(find("#marked"), `${words}. The origins hold nothing older.`, "warn");
+  else if (lead().unheard)
+    say(find("#marked"), `${words}. No pictures reach this page, so marks go by the clock.`, "warn");
   else say(find("#marked"), words, "");
 }
 
@@ -106,7 +113,7 @@ function draw() {
   }
 
   const share = (instant: number) => Math.max(0, Math.min((instant - oldest) / (now - oldest), 1));
-  const to = marks.to ?? unmarkedEnd();
+  const to = marks.to ?? meant("to");
   const from = marks.from ?? to - 1000 * USUAL_S;
   Object.assign(slider, { min: oldest, max: now }).value = String(shown);
   Object.assign(find("#timeline i").style, { left: `${100 * share(from)}%`, right: `${100 - 100 * share(to)}%` });
@@ -116,7 +123,7 @@ function draw() {
     "aria-pressed",
     String(motion === "live" && [...monitors.values()].some((m) => !m.outage)),
   );
-  say(find("#clock"), camera.dated ? timeOfDay(shown) : "");
+  say(find("#clock"), camera.dated ? timeOfDay(meant("from")) : "");
   if (!camera.dated) return say(find("#marked"), `The last ${USUAL_S} s. This camera's encoder gives no dates.`, "dim");
   offer(from, to);
 }
@@ -127,7 +134,7 @@ function goTo(instant: number) {
 
 /** A mark that crosses the other one replaces both. */
 function mark(which: keyof typeof marks) {
-  marks = { ...marks, [which]: Math.round(shown) };
+  marks = { ...marks, [which]: Math.round(meant(which)) };
   if (marks.from! >= marks.to!) marks = { [which]: marks[which] };
 }
 
@@ -172,7 +179,7 @@ form.onsubmit = async (event) => {
   const play = { title: typed.trim() || "Replay", feed: camera.camera.name };
   const untouched = !typed && !marks.from && !marks.to && motion === "live" && play.feed === cleared.feed;
   if (untouched && performance.now() - cleared.at < DOUBLE_MS) return;
-  const times = camera.dated ? { from: marks.from, to: marks.to ?? Math.round(unmarkedEnd()) } : {};
+  const times = camera.dated ? { from: marks.from, to: marks.to ?? Math.round(meant("to")) } : {};
   const pressed = { at: performance.now(), feed: play.feed };
   if (!(await cuts.press({ ...play, ...times }, marks.to !== undefined || motion === "paused"))) return;
   cleared = pressed;
@@ -187,9 +194,13 @@ onListing(({ replays, failure, unheard }) => {
   say(find("#replays"), failure ? "The replays are not known just now." : known);
 });
 
-/** Any site can link here, so a play that comes in the address only fills the desk in. */
+function keepDraft() {
+  sessionStorage.setItem(DRAFT, JSON.stringify({ feed: chosen, title: caption.value, ...marks }));
+}
+
+/** Fills the desk in from the address, or as it was before a reload. Any site can link here, so nothing is cut without a press. */
 function takePlay() {
-  const play = playOf(location.hash);
+  const play: Play | null = playOf(location.hash) ?? JSON.parse(sessionStorage.getItem(DRAFT) ?? "null");
   if (!play) return;
   [chosen, caption.value, marks] = [play.feed, play.title, { from: play.from, to: play.to }];
   history.replaceState(null, "", location.pathname);
@@ -198,6 +209,7 @@ function takePlay() {
 /** Keeps the monitors fed for as long as the page is open. */
 export async function runDesk(): Promise<never> {
   takePlay();
+  addEventListener("pagehide", keepDraft);
   setInterval(() => inUse() && draw(), DRAW_MS);
   const unknown = (error: unknown) => (noCamera = `The cameras are not known just now: ${reason(error)}`);
   for (;;) {

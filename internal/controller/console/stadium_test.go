@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/controller/counter"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -120,7 +121,7 @@ func (s *stadium) Summary() audience.Report {
 	return count.Counts(time.Now())[0].Report()
 }
 
-func (s *stadium) Report(context.Context, int, bool) (audience.Report, error) {
+func (s *stadium) Report(context.Context, counter.Choice, bool) (audience.Report, error) {
 	return s.Summary(), nil
 }
 

@@ -35,8 +35,23 @@ const (
 	restFactor = 50
 )
 
-// ErrNoEvent means that no report is kept of an event so far back.
-var ErrNoEvent = errors.New("no report goes back so many events")
+// ErrNoEvent means that no report is kept of the event that was asked for.
+var ErrNoEvent = errors.New("that event has no report")
+
+// Choice finds one event's place among those that are kept, the earliest first. It is negative if that event is not there.
+type Choice func(kept []*audience.Count) int
+
+// Back chooses the current event, or the one so many before it.
+func Back(events int) Choice {
+	return func(kept []*audience.Count) int { return len(kept) - 1 - events }
+}
+
+// StartedAt chooses an event by its start, which a new event does not change. Zero is the time before the first.
+func StartedAt(start media.Instant) Choice {
+	return func(kept []*audience.Count) int {
+		return slices.IndexFunc(kept, func(c *audience.Count) bool { return c.Event.Start() == start })
+	}
+}
 
 // Counter is safe for concurrent use.
 type Counter struct {
@@ -195,13 +210,13 @@ func (c *Counter) counts(stale bool) []*audience.Count {
 
 // Summary is this controller's own of the current event, and so may be incomplete.
 func (c *Counter) Summary() audience.Report {
-	r, _ := c.render(0, true, nil) // there is always a current one
+	r, _ := c.render(Back(0), true, nil) // there is always a current one
 	return r
 }
 
-// Report is that of the current event, or of one so many back. It first catches up with the origins and the other controllers.
+// Report is that of one event. It first catches up with the origins and the other controllers.
 // A brief one is only its Summary, and is asked for often. So it may lack what only another controller has heard in the last mergeEvery.
-func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Report, error) {
+func (c *Counter) Report(ctx context.Context, choice Choice, brief bool) (audience.Report, error) {
 	var maxAge time.Duration
 	if brief {
 		maxAge = mergeEvery
@@ -212,7 +227,7 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 		unheard = append(unheard, "its own disk")
 	}
 	c.retitle()
-	r, err := c.render(back, brief, unheard)
+	r, err := c.render(choice, brief, unheard)
 	if err != nil {
 		return r, err
 	}
@@ -223,17 +238,17 @@ func (c *Counter) Report(ctx context.Context, back int, brief bool) (audience.Re
 }
 
 // render denies that a report exists only if none is unheard, since a single controller may have counted a whole event.
-func (c *Counter) render(back int, brief bool, unheard []string) (audience.Report, error) {
+func (c *Counter) render(choice Choice, brief bool, unheard []string) (audience.Report, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	kept := c.counts(brief)
 	if len(kept) > 1 && len(kept[0].Periods) == 0 { // nobody watched before the first event
 		kept = kept[1:]
 	}
-	earlier := len(kept) - 1 - back
+	earlier := choice(kept)
 	if earlier < 0 && len(unheard) > 0 {
 		return audience.Report{}, fmt.Errorf("this controller has %d reports before the current one, and cannot ask %s for more", len(kept)-1, strings.Join(unheard, " or "))
-	} else if back < 0 || earlier < 0 {
+	} else if earlier < 0 {
 		return audience.Report{}, fmt.Errorf("%w: %d are kept before the current one", ErrNoEvent, len(kept)-1)
 	}
 	render := kept[earlier].Report
@@ -241,6 +256,10 @@ func (c *Counter) render(back int, brief bool, unheard []string) (audience.Repor
 		render = kept[earlier].Summary
 	}
 	r := render()
-	r.Earlier = earlier
+	if r.Earlier = earlier; brief {
+		for _, count := range slices.Backward(kept[:earlier]) {
+			r.EarlierEvents = append(r.EarlierEvents, count.Event)
+		}
+	}
 	return r, nil
 }

@@ -178,7 +178,7 @@ func wantAll(t *testing.T, fans int64, minutes float64, counters ...*Counter) {
 
 func TestAReportThatAnotherControllerMayHaveIsNotDenied(t *testing.T) {
 	for _, unheard := range [][]string{nil, {"c1"}, {"c1", "c2"}} {
-		if _, err := counting(match).render(5, false, unheard); err == nil || errors.Is(err, ErrNoEvent) != (unheard == nil) {
+		if _, err := counting(match).render(Back(5), false, unheard); err == nil || errors.Is(err, ErrNoEvent) != (unheard == nil) {
 			t.Errorf("without %v: %v", unheard, err)
 		}
 	}

@@ -65,7 +65,7 @@ func TestABackupAddsToAnEventThatHasEndedSince(t *testing.T) {
 	}
 	for range 2 {
 		c.copyFrom(t, backup)
-		if r, err := c.render(1, false, nil); r.All.Fans != 2 || r.All.Minutes != 2 {
+		if r, err := c.render(Back(1), false, nil); r.All.Fans != 2 || r.All.Minutes != 2 {
 			t.Errorf("it has %+v: %v", r.All, err)
 		}
 	}
@@ -115,7 +115,7 @@ func TestABackupsEventGetsNoFanOfALaterOne(t *testing.T) {
 	}
 	c.copyFrom(t, backup)
 	for back, want := range []float64{0, 0.5, 1} {
-		if r, err := c.render(back, false, nil); err != nil || r.All.Minutes != want {
+		if r, err := c.render(Back(back), false, nil); err != nil || r.All.Minutes != want {
 			t.Errorf("%d back has %+v: %v", back, r.All, err)
 		}
 	}
@@ -138,7 +138,7 @@ func restoredLate(t *testing.T) *Counter {
 }
 
 func TestALateRestoreGivesTheNextEventNothing(t *testing.T) {
-	if r, err := restoredLate(t).render(0, false, nil); err != nil || r.All.Minutes != 0 {
+	if r, err := restoredLate(t).render(Back(0), false, nil); err != nil || r.All.Minutes != 0 {
 		t.Errorf("nobody watched, and it has %+v: %v", r.All, err)
 	}
 }
@@ -147,7 +147,7 @@ func TestALateRestoreKeepsTheFansSinceTheLoss(t *testing.T) {
 	if knownbug.Fails(t, "T54-8", "of 3 fans") {
 		return
 	}
-	if r, _ := restoredLate(t).render(1, false, nil); r.All.Fans != 3 || r.All.Minutes != 14 {
+	if r, _ := restoredLate(t).render(Back(1), false, nil); r.All.Fans != 3 || r.All.Minutes != 14 {
 		t.Errorf("it has %d of 3 fans, and %v of 14 minutes", r.All.Fans, r.All.Minutes)
 	}
 }
@@ -170,7 +170,7 @@ func TestALateRestoreGivesTheNextEventNothingOnTheOtherControllers(t *testing.T)
 			c := all[1-turn%2]
 			c.copyFrom(t, all[turn%2])
 			for back, want := range []float64{0, 11} {
-				if r, err := c.render(back, false, nil); err != nil || r.All.Minutes != want {
+				if r, err := c.render(Back(back), false, nil); err != nil || r.All.Minutes != want {
 					t.Errorf("after %d rounds and %d turns, %d back has %v minutes: %v", rounds, turn, back, r.All.Minutes, err)
 				}
 			}

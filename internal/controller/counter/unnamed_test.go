@@ -27,7 +27,7 @@ func TestARestoredEventSplitsNoReportWhicheverControllerHearsOfItFirst(t *testin
 	heard.copyFrom(t, restarted)
 	wantAll(t, 1, 2, heard, away, restarted)
 	for i, c := range []*Counter{heard, away, restarted} {
-		if r, err := c.render(0, true, nil); err != nil || r.Earlier != 0 {
+		if r, err := c.render(Back(0), true, nil); err != nil || r.Earlier != 0 {
 			t.Errorf("controller %d has %d earlier reports: %v", i, r.Earlier, err)
 		}
 	}
@@ -45,7 +45,7 @@ func TestReportsThatARestoreHasSplitStayAsTheyAre(t *testing.T) {
 	c.hear(played(120, 0, 0, 60), lastWeek)
 	c.adopt(first)
 	for back := range 2 {
-		if r, err := c.render(back, true, nil); r.All.Minutes != 1 {
+		if r, err := c.render(Back(back), true, nil); r.All.Minutes != 1 {
 			t.Errorf("%d back has %v minutes: %v", back, r.All.Minutes, err)
 		}
 	}
@@ -67,7 +67,7 @@ func TestAControllerThatMissesARestoredEventDoesNotCountItsNightTwice(t *testing
 	heard.hear(nil, concert)
 	away.hear(nil, concert)
 	away.copyFrom(t, heard)
-	if r, err := away.render(1, true, nil); err != nil || r.Earlier != 0 || r.All.Minutes != 1 {
+	if r, err := away.render(Back(1), true, nil); err != nil || r.Earlier != 0 || r.All.Minutes != 1 {
 		t.Errorf("the night has %v minutes, and %d reports before it: %v", r.All.Minutes, r.Earlier, err)
 	}
 }

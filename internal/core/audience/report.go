@@ -18,6 +18,8 @@ type Report struct {
 	Event media.Event `json:"event"`
 	// Earlier counts the events before this one whose reports are kept.
 	Earlier int `json:"earlier"`
+	// EarlierEvents has those, the newest first. Only a brief report lists them.
+	EarlierEvents []media.Event `json:"earlier_events,omitempty"`
 	// Doubts says why figures may be missing.
 	Doubts []string `json:"doubts,omitempty"`
 
