@@ -67,7 +67,7 @@ func fillAll(v *venue.Venue, out string, issue issuer) (*trust.Authority, error)
 	var group errgroup.Group
 	group.SetLimit(8 * runtime.GOMAXPROCS(0)) // they mostly wait for the disk
 	for _, m := range members(v) {
-		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, issue, text, founding) })
+		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, issue, v, founding) })
 	}
 	if err := group.Wait(); err != nil || !slices.ContainsFunc(v.Links, venue.Link.IsRadio) {
 		return authority, err
@@ -77,13 +77,10 @@ func fillAll(v *venue.Venue, out string, issue issuer) (*trust.Authority, error)
 
 // InitSome fills only the named folders, from an authority that exists. With founding, they get their marks.
 func InitSome(v *venue.Venue, out string, authority *trust.Authority, founding bool, names ...string) error {
-	text, err := v.Text()
-	if err != nil {
-		return err
-	}
+	var err error
 	for _, m := range members(v) {
 		if slices.Contains(names, m.Name) {
-			err = errors.Join(err, m.fill(filepath.Join(out, m.Name), authority, (*trust.Authority).Issue, text, founding))
+			err = errors.Join(err, m.fill(filepath.Join(out, m.Name), authority, (*trust.Authority).Issue, v, founding))
 		}
 	}
 	if slices.Contains(names, LocatorFolder) && err == nil {
@@ -163,7 +160,7 @@ func members(v *venue.Venue) []member {
 	return all
 }
 
-func (m member) fill(dir string, authority *trust.Authority, issue issuer, venueText []byte, founding bool) error {
+func (m member) fill(dir string, authority *trust.Authority, issue issuer, v *venue.Venue, founding bool) error {
 	if err := issue(authority, filepath.Join(dir, KeysFolder), m.Identity, m.hosts()...); err != nil {
 		return err
 	}
@@ -172,7 +169,11 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 			return err
 		}
 	}
-	if err := atomicfile.WriteDurably(filepath.Join(dir, VenueFile), venueText); err != nil {
+	text, err := v.For(venue.Needs{Sources: m.Role == trust.Encoder, KeySet: m.Role == trust.Link}).Text()
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.WriteDurably(filepath.Join(dir, VenueFile), text); err != nil {
 		return err
 	}
 	if err := atomicfile.MakeFolder(filepath.Join(dir, DataFolder)); err != nil {
