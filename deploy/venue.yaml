@@ -78,8 +78,7 @@ feeds:
     title: Main camera # what fans see
     host: encoder.hall.example # the machine that encodes it; leave it out, and the playbook installs no encoder for it
     # An srt, rtmp or rtsp URL, a file to play on a loop, or `pattern`. With the host 0.0.0.0 it waits for the camera
-    # to push, with the key in encoder/keys/camera-key. Every node gets this file, so give a URL that holds a password
-    # to --source instead.
+    # to push, with the key that `kestrel camera-key` prints. Only the encoders are given it, so it may hold a password.
     source: srt://0.0.0.0:9000
     # Whether an http or tcp URL is `live` or a `recording`. Left empty, the encoder goes by how the source behaves. Say `live`
     # for an HLS camera, whose ended playlist can look just like a recording.

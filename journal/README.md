@@ -100,6 +100,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole.
+- [Cameras' keys and passwords](cameras-keys.md): each role gets only its secrets, each camera its own key, and why SRT moved to gosrt.
 - [Capture times](capture-times.md): a date is right or in doubt, and the doubt goes before its part.
 - [Playlists as cameras](camera-playlists.md): only a playlist that grows is live, and it plays at a fixed lag.
 - [Titles, events and clips](events-and-edits.md): changes that origins can merge, in whatever order they come.

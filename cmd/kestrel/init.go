@@ -47,7 +47,7 @@ type initCmd struct {
 	NewTicketKey    bool `help:"Sign tickets with a new key from now on. Older tickets stay good."`
 	NewSealKey      bool `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
 	NewPassword     bool `help:"Replace the console's password."`
-	NewCameraKey    bool `help:"Replace the key that cameras push with."`
+	NewCameraKey    bool `help:"Replace the cameras' master key, and so each camera's own."`
 	NewRadiusSecret bool `help:"Replace the secret with which access points account to the locator, if the venue has radios."`
 	NewRoots        bool `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
 	DropOldRoots    bool `xor:"roots" help:"Stop trusting the old roots, once every node has been restarted under the new."`

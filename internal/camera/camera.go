@@ -17,7 +17,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +26,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -34,8 +34,8 @@ import (
 const restartPause = 250 * time.Millisecond
 
 // Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
-// Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
-// 0.0.0.0 waits for the camera to push, and to show the key.
+// Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. A source that is venue.Keyed waits for the
+// camera to push, and to show the master key that key gives, or its own.
 func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop) error {
 	return run(ctx, client, v, feed, key, loop, "")
 }
@@ -44,7 +44,8 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	loop.Rest()
 	log := slog.With("feed", feed.Name)
 	rate := fps(v.FrameRate)
-	take, err := open(ctx, feed.Source, v.Ladder, rate, key, log)
+	keys := func() []string { return trust.CameraKeys(key(), feed.Name) }
+	take, err := open(ctx, feed.Source, v.Ladder, rate, keys, log)
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 		return s.sendLive(f, time.Now().Add(time.Duration(t.facts.Drift.Load())-lag))
 	}
 	for logged := ""; ; {
-		first, shown := s.next, key()
+		first, shown := s.next, keys()
 		err := take(ctx, func(in input) error {
 			defer loop.Rest()
 			defer s.endShort()
@@ -81,7 +82,7 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 		if ctx.Err() != nil {
 			return nil
 		}
-		if why := strings.NewReplacer(shown, "KEY", key(), "KEY").Replace(redact(err, feed.Source)); s.next != first || why != logged {
+		if why := redact(err, feed.Source, append(shown, keys()...)...); s.next != first || why != logged {
 			log.Warn("no picture from the camera", "why", why)
 			logged = why
 		}

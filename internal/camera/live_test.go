@@ -25,6 +25,8 @@ import (
 
 const testKey = "the-key-of-the-cameras"
 
+func testKeys() []string { return []string{testKey} }
+
 // logbook keeps what is logged.
 type logbook struct {
 	mu   sync.Mutex
@@ -56,7 +58,7 @@ func film(t *testing.T, source, camera string, seconds int) (<-chan movie, *logb
 	fill := strings.NewReplacer("PORT", port, "KEY", testKey).Replace
 	book, filmed := new(logbook), make(chan movie, 1)
 	log := slog.New(slog.NewTextHandler(book, nil))
-	take, err := open(t.Context(), fill(source), oneRung, frameRate, func() string { return testKey }, log)
+	take, err := open(t.Context(), fill(source), oneRung, frameRate, testKeys, log)
 	rig.Must(t, err)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -139,7 +141,8 @@ func TestTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
 		toRTMP    = " rtmp://127.0.0.1:PORT/live/KEY"
 	)
 	for words, c := range map[string]struct{ source, camera string }{
-		"passphrase is not the cameras' key": {srt, camera + "-f mpegts srt://127.0.0.1:PORT?passphrase=another-passphrase"},
+		"passphrase is not the camera's key": {srt, camera + "-f mpegts srt://127.0.0.1:PORT?passphrase=another-passphrase"},
+		"tlpktdrop":                          {srt, camera + "-f mpegts srt://127.0.0.1:PORT?tlpktdrop=0&passphrase=KEY"},
 		"no SRT passphrase":                  {srt, camera + "-f mpegts srt://127.0.0.1:PORT"},
 		"AV1":                                {rtmp, "-f data -i " + enhanced(t, fileOf(t, "flv", flashes+"-t 5"+x264), "av01") + " -map 0 -c copy -f data" + toRTMP},
 	} {
@@ -156,7 +159,7 @@ func TestAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	source := "srt://" + strings.Replace(freeport.Address(t), "127.0.0.1", "0.0.0.0", 1)
-	take, err := open(ctx, source, oneRung, frameRate, func() string { return testKey }, slog.Default())
+	take, err := open(ctx, source, oneRung, frameRate, testKeys, slog.Default())
 	rig.Must(t, err)
 	if err := take(ctx, func(input) error { return errors.New("it is read, though nobody has called") }); !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)

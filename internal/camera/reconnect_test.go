@@ -85,7 +85,7 @@ func TestASourceThatHangsBeforeItsFirstPictureIsDropped(t *testing.T) {
 	for source, words := range sources {
 		address := freeport.Address(t)
 		source = strings.NewReplacer("HOST", address, "PORT", address[strings.Index(address, ":")+1:]).Replace(source)
-		take, err := open(t.Context(), source, oneRung, frameRate, func() string { return testKey }, slog.Default())
+		take, err := open(t.Context(), source, oneRung, frameRate, testKeys, slog.Default())
 		rig.Must(t, err)
 		connect := func() (net.Conn, error) { return net.Dial("tcp", address) }
 		if !strings.Contains(source, "0.0.0.0") {

@@ -14,14 +14,14 @@ const leastToken = 8
 
 var anyURL = regexp.MustCompile(`['"]?[a-zA-Z][\w+.-]*://\S*`)
 
-// redact words why a source ended, without its secrets. ffmpeg derives further URLs from the source's, and a server may quote a piece
+// redact words why a source ended, without its secrets or any of the keys. ffmpeg derives further URLs from the source's, and a server may quote a piece
 // of it or hand out keys of its own. So no URL is kept at all, nor any piece of the source's that may be a secret.
-func redact(err error, source string) string {
+func redact(err error, source string, keys ...string) string {
 	why := cmp.Or(err, errors.New("the source ended")).Error()
 	if strings.Contains(source, "://") {
 		why = strings.ReplaceAll(why, source, "the source")
 	}
-	for _, secret := range secretsOf(source) {
+	for _, secret := range append(keys, secretsOf(source)...) {
 		edge := `(^|$|[^[:alnum:]])`
 		if len(secret) >= leastToken {
 			edge = `()`

@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.
@@ -76,24 +77,43 @@ func (s span) end(lastPicture time.Duration) time.Duration {
 // A take waits for a source to come, and gives it to read.
 type take func(ctx context.Context, read func(input) error) error
 
-// open prepares a source for any number of takes, until ctx ends. A camera that pushes must show the key.
-func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, key func() string, log *slog.Logger) (take, error) {
+// open prepares a source for any number of takes, until ctx ends. A camera that pushes must show one of the keys.
+func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, keys push.Keys, log *slog.Logger) (take, error) {
 	in, err := inputOf(source, ladder, rate)
 	if err != nil {
 		return nil, err
 	}
-	u, err := url.Parse(source)
-	switch {
-	case err != nil || u.Hostname() != "0.0.0.0":
-	case u.Scheme == "srt":
-		return newSRTPort(u, key, log).take, nil
-	default:
-		port, err := push.Listen(ctx, u, key)
+	entry, err := venue.EntryOf(source)
+	if err != nil {
+		return nil, fmt.Errorf("the source %w", err)
+	}
+	switch u, _ := url.Parse(source); { // inputOf has parsed any URL
+	case entry == venue.Keyed && u.Scheme == "srt":
+		port, err := push.ListenSRT(ctx, u, keys, log)
+		stalls := new(stall.Watch)
+		return func(ctx context.Context, read func(input) error) error {
+			return port.Next(ctx, func(stream io.ReadCloser) error { return read(srtInput(stream, stalls)) })
+		}, err
+	case entry == venue.Keyed:
+		port, err := push.Listen(ctx, u, keys, log)
 		return func(ctx context.Context, read func(input) error) error {
 			return port.Next(ctx, func(camera push.Camera) error { return read(pushedInput(u.Scheme, port, camera)) })
 		}, err
+	case entry == venue.OwnPassphrase:
+		in = streamInput(true, in.stalls, "-mode", "listener", "-latency", "20000", "-i", source) // the URL's own options outrank these
+		in.pushed = true
+	case entry == venue.Keyless:
+		log.Warn("the source's protocol has no sign-in, so whoever can reach its port can go on the air: keep it to the production network")
 	}
 	return func(_ context.Context, read func(input) error) error { return read(in) }, nil
+}
+
+func srtInput(stream io.ReadCloser, stalls *stall.Watch) input {
+	hangUp := func() { _ = stream.Close() } // a pipe's never fails
+	return input{live: true, pushed: true, stalls: stalls, decode: func(ctx context.Context, d *decode.Decoder) error {
+		defer context.AfterFunc(ctx, hangUp)()
+		return d.Stream(ctx, stalls.Guard(stream, hangUp))
+	}}
 }
 
 // inputOf says how to fetch a source.

@@ -1,30 +1,12 @@
 package trust
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
-
-func TestOneCamerasKeyOpensNoOtherEncoder(t *testing.T) {
-	if knownbug.Fails(t, "N-trust-2", "the same key") {
-		return
-	}
-	a := must(NewAuthority(t.TempDir()))
-	keyOf := func(name string) string {
-		dir := filepath.Join(t.TempDir(), "keys")
-		if err := a.Issue(dir, Identity{Role: Encoder, Name: name}); err != nil {
-			t.Fatal(err)
-		}
-		return must(Load(dir)).CameraKey()
-	}
-	if keyOf("north") == keyOf("south") {
-		t.Error("both take the same key")
-	}
-}
 
 func TestAStockPlayersAddressDoesNotStandForItsFansPhone(t *testing.T) {
 	if knownbug.Fails(t, "N-trust-8", "passes for the fan") {

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"fmt"
 	"strings"
 	"time"
@@ -105,5 +106,17 @@ func RotateCameraKey(dir string) error {
 	return writeFiles(dir, map[string][]byte{cameraKeyFile: []byte(rand.Text() + "\n")})
 }
 
-// CameraKey is what a camera must show to push. Only the encoder knows.
+// CameraKeys gives the keys that open a feed: first its own, which tells nothing of any other, and then the master key that it is derived
+// from. With no master key there are none.
+func CameraKeys(master, feed string) []string {
+	if master == "" {
+		return nil
+	}
+	const keyBytes = 15 // some cameras take 32 characters at most
+	mac := hmac.New(sha256.New, []byte(master))
+	mac.Write([]byte("camera " + feed))
+	return []string{base32.StdEncoding.EncodeToString(mac.Sum(nil)[:keyBytes]), master}
+}
+
+// CameraKey is the cameras' master key. Only the encoder knows.
 func (k *Keys) CameraKey() string { return strings.TrimSpace(string(k.current.Load().cameraKey)) }

@@ -73,7 +73,7 @@ const (
 	planKeysFile    = "plan-keys.pem"     // the public keys of those signatures
 	ticketsFile     = "ticket-keys.pem"   // the public keys of tickets
 	passwordFile    = "password"          // the operator's, for the console
-	cameraKeyFile   = "camera-key"        // the encoder's: what a camera must show to push
+	cameraKeyFile   = "camera-key"        // the encoder's: the master key, from which each camera's is derived
 	sealKeyFile     = "seal-key"          // controllers: gives the secret of every ticket
 	doorSealKeyFile = "door-seal-key"     // edges: gives the secrets of the tickets that this one makes
 	signInFile      = "sign-in-key"       // controllers: the password's hash

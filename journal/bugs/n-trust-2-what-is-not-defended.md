@@ -5,7 +5,7 @@
 
 | | Cause | A mend would take |
 |---|---|---|
-| N-trust-2 | The authority has one key for cameras. | A key for each feed, and a change to every installed camera. |
+| N-trust-2 | The authority has one key for cameras. | [Mended](../cameras-keys.md). |
 | N-trust-3 | A stock player seals nothing, so the first edge to report for it keeps it. The test shows only this of what such an edge can do. | Plans that list one viewer once for each edge. |
 | N-trust-4 | A statement covers neither a replay's lead nor its capture times. | A new signed format, in every client. |
 | N-trust-5 | Only controllers tell of revocations. | None beyond a whole partition, given promise 4. Other edges could tell one that has lost only the controllers. |

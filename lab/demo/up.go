@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
@@ -69,8 +70,8 @@ func Up(ctx context.Context, o Options, say io.Writer) error {
 	if err := d.invite(say, door.Addr().(*net.TCPAddr), console.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
-	if strings.Contains(o.Source, "://0.0.0.0") {
-		fmt.Fprintf(say, "Your camera needs the key %s: as its SRT passphrase, or at the end of its RTMP or RTSP URL.\n", d.CameraKey())
+	if entry, _ := venue.EntryOf(o.Source); entry == venue.Keyed {
+		fmt.Fprintf(say, "Your camera needs the key %s: as its SRT passphrase, or at the end of its RTMP or RTSP URL.\n", trust.CameraKeys(d.CameraKey(), config.Cameras[0].Name)[0])
 	}
 	<-d.life.Done()
 	fmt.Fprintln(say, "\nClosing the hall.")

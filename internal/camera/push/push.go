@@ -1,8 +1,9 @@
-// Package push signs in cameras that push by RTMP or RTSP. ffmpeg's own listeners take anyone, so this package
-// listens, and passes on over loopback only the video of a camera whose URL ends in the key.
+// Package push signs in cameras that push by SRT, RTMP or RTSP. ffmpeg's own listeners take anyone, or know only one key. So this
+// package listens, and passes on only the video of a camera that has shown a key: as its SRT passphrase, or at the end of its URL.
 package push
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"net/url"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +28,11 @@ const (
 	signInTime  = 10 * time.Second
 	signInBytes = 64 << 10
 	maxCallers  = 64
+	warnEvery   = 10 * time.Second
 )
+
+// Keys gives those that open a port now: first the camera's own, and then the master key. It is asked at each sign-in.
+type Keys func() []string
 
 // A greeting reads a caller's first words. It returns the URL that the caller pushes to, and how to hand the rest to ffmpeg.
 type greeting func(camera io.ReadWriter) (*url.URL, relay, error)
@@ -51,10 +57,12 @@ type Port struct {
 	Stalls stall.Watch
 
 	scheme   string
-	key      func() string
+	keys     Keys
+	log      *slog.Logger
 	listener net.Listener
 	waiting  chan caller
 	refusals rate.Sometimes
+	exposed  sync.Once
 }
 
 // caller has signed in.
@@ -74,23 +82,19 @@ type Camera struct {
 	News      *rtsp.News
 }
 
-// Listen opens the port of an rtmp or rtsp URL until ctx ends. key is asked at each sign-in.
-func Listen(ctx context.Context, source *url.URL, key func() string) (*Port, error) {
+// Listen opens the port of an rtmp or rtsp URL until ctx ends.
+func Listen(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger) (*Port, error) {
 	protocol, ok := protocols[source.Scheme]
 	if !ok {
 		return nil, errors.New("only srt, rtmp and rtsp can wait for a camera, since no other has a sign-in")
 	}
-	port := source.Port()
-	if port == "" {
-		port = protocol.port
-	}
-	listener, err := inbound.Port{Strangers: maxCallers}.Listen(":" + port)
+	listener, err := inbound.Port{Strangers: maxCallers}.Listen(addressOf(source, protocol.port))
 	if err != nil {
 		return nil, err
 	}
 	p := &Port{
-		scheme: source.Scheme, key: key, listener: listener,
-		waiting: make(chan caller), refusals: rate.Sometimes{Interval: 10 * time.Second},
+		scheme: source.Scheme, keys: keys, log: log, listener: listener,
+		waiting: make(chan caller), refusals: rate.Sometimes{Interval: warnEvery},
 	}
 	context.AfterFunc(ctx, func() { _ = p.listener.Close() })
 	go func() {
@@ -101,15 +105,28 @@ func Listen(ctx context.Context, source *url.URL, key func() string) (*Port, err
 	return p, nil
 }
 
+// addressOf is where to listen. 0.0.0.0 stands for IPv6 too.
+func addressOf(source *url.URL, usualPort string) string {
+	host := source.Hostname()
+	if net.ParseIP(host).IsUnspecified() {
+		host = ""
+	}
+	return net.JoinHostPort(host, cmp.Or(source.Port(), usualPort))
+}
+
 func (p *Port) admit(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, signInTime)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	_ = conn.SetDeadline(deadline) // a closed connection fails the greeting
-	key, via := p.key(), &readWriter{conn, conn}
-	relay, err := signIn(via, protocols[p.scheme].greet, key)
+	keys, via := p.keys(), &readWriter{conn, conn}
+	key, relay, err := signIn(via, protocols[p.scheme].greet, keys)
 	if err == nil {
-		inbound.SignedIn(conn)
+		if inbound.SignedIn(conn); key != keys[0] {
+			p.exposed.Do(func() {
+				p.log.Warn("a camera has sent the master key in the clear: give it its own, which kestrel camera-key prints, and run init --new-camera-key")
+			})
+		}
 		select {
 		case p.waiting <- caller{conn, key, relay, via}:
 			return
@@ -117,7 +134,7 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 			err = errors.New("another camera is on air")
 		}
 	}
-	p.refusals.Do(func() { slog.Warn("turned away a camera", "from", conn.RemoteAddr().String(), "why", err) })
+	p.refusals.Do(func() { p.log.Warn("turned away a camera", "from", conn.RemoteAddr().String(), "why", err) })
 	_ = conn.Close()
 }
 
@@ -126,18 +143,19 @@ type readWriter struct {
 	io.Writer
 }
 
-// signIn's errors never quote the caller, whose words may hold the key.
-func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
+// signIn returns the key that was shown. Its errors never quote the caller, whose words may hold the key.
+func signIn(camera io.ReadWriter, greet greeting, keys []string) (string, relay, error) {
 	heard := &io.LimitedReader{R: camera, N: signInBytes}
 	to, relay, err := greet(readWriter{heard, camera})
-	switch {
-	case err != nil:
-		return nil, errors.New("it did not offer video in this port's protocol")
-	case key == "" || !hmac.Equal([]byte(path.Base(to.Path)), []byte(key)):
-		return nil, errors.New("its URL does not end in the cameras' key")
+	if err != nil {
+		return "", nil, errors.New("it did not offer video in this port's protocol")
+	}
+	shown := path.Base(to.Path) // which is never empty
+	if !slices.ContainsFunc(keys, func(key string) bool { return hmac.Equal([]byte(shown), []byte(key)) }) {
+		return "", nil, errors.New("its URL does not end in the camera's key")
 	}
 	heard.N = 1 << 62
-	return relay, nil
+	return shown, relay, nil
 }
 
 // Next waits for a camera, and calls read with it. It hangs up when read returns.
@@ -159,8 +177,8 @@ func (p *Port) Next(ctx context.Context, read func(Camera) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	if camera.key != p.key() {
-		return errors.New("the cameras' key was replaced while one signed in")
+	if !slices.Contains(p.keys(), camera.key) {
+		return errors.New("the camera's key was replaced while it signed in")
 	}
 	if err := camera.SetDeadline(time.Time{}); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/url"
 	"slices"
@@ -45,7 +46,7 @@ type saying struct {
 }
 
 func signsIn(scheme string, said []byte) bool {
-	_, err := signIn(saying{bytes.NewReader(said), io.Discard}, protocols[scheme].greet, key)
+	_, _, err := signIn(saying{bytes.NewReader(said), io.Discard}, protocols[scheme].greet, []string{key})
 	return err == nil
 }
 
@@ -75,7 +76,7 @@ func FuzzSignIn(f *testing.F) {
 func TestAStrangerCannotKeepACameraOffTheAir(t *testing.T) {
 	const cameraKey = "K3Y5EVENTEEN"
 	address := freeport.Address(t)
-	port, err := Listen(t.Context(), &url.URL{Scheme: "rtsp", Host: address}, func() string { return cameraKey })
+	port, err := Listen(t.Context(), &url.URL{Scheme: "rtsp", Host: address}, func() []string { return []string{cameraKey} }, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,7 +114,7 @@ func TestAStrangersWordSetsNoMemoryAside(t *testing.T) {
 	chunksOf10MB := []byte{2, 0, 0, 0, 0, 0, 4, 1, 0, 0, 0, 0, 0, 0xa0, 0, 0}
 	commandOf10MB := []byte{3, 0, 0, 0, 0xa0, 0, 0, 20, 0, 0, 0, 0}
 	said, rest := slices.Concat(rtmpGreeting(t, "/live/main")[:handshake], chunksOf10MB, commandOf10MB), &patient{}
-	if _, err := signIn(saying{io.MultiReader(bytes.NewReader(said), rest), io.Discard}, greetRTMP, key); err == nil || rest.awaited {
+	if _, _, err := signIn(saying{io.MultiReader(bytes.NewReader(said), rest), io.Discard}, greetRTMP, []string{key}); err == nil || rest.awaited {
 		t.Errorf("it waited for the rest: %v, and then said: %v", rest.awaited, err)
 	}
 }

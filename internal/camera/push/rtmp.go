@@ -2,6 +2,7 @@ package push
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/bluenviron/gortmplib"
+	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
@@ -49,7 +51,7 @@ func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
 			return err
 		}
 		defer ffmpeg.Close()
-		if err := conn.AcceptAction(); err != nil {
+		if err := cmp.Or(conn.Write(&message.UserControlStreamBegin{StreamID: 1}), conn.AcceptAction()); err != nil {
 			return err
 		}
 		in.room += maxHeldBytes
@@ -57,16 +59,73 @@ func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
 	}, nil
 }
 
-// nextMessage answers pings on its way.
+// nextMessage answers pings and calls on its way.
 func nextMessage(in *chunkReader, answer func(message.Message) error) (rtmpMessage, error) {
 	m, err := in.next(func(bytes uint32) error { return answer(&message.Acknowledge{Value: bytes}) })
 	if err == nil && m.kind == message.TypeUserControl && len(m.body) == 6 && message.UserControlType(bigEndian(m.body[:2])) == message.UserControlTypePingRequest {
 		err = answer(&message.UserControlPingResponse{ServerTime: bigEndian(m.body[2:])})
 	}
+	if m.kind == message.TypeCommandAMF3 { // which begins in AMF0, after one byte
+		m.kind, m.body = message.TypeCommandAMF0, bytes.TrimPrefix(m.body, []byte{0})
+	}
+	if err == nil && m.kind == message.TypeCommandAMF0 {
+		for _, a := range answersTo(m.body) {
+			err = cmp.Or(err, answer(a))
+		}
+	}
 	return m, err
 }
 
-// commands reads as a caller that sends nothing else, and those in AMF0.
+// libraryCommands are those that the library answers.
+var libraryCommands = []string{"connect", "createStream", "publish", "play"}
+
+// readCommand gives the arguments only if it can read them all.
+func readCommand(body []byte) (name string, transaction float64, arguments amf0.Data) {
+	const stringHeader, numberBytes = 3, 9
+	arguments, err := amf0.Unmarshal(body)
+	if err != nil && len(body) >= stringHeader {
+		arguments, _ = amf0.Unmarshal(body[:min(len(body), stringHeader+int(bigEndian(body[1:stringHeader]))+numberBytes)]) // or it has no name
+	}
+	if len(arguments) < 2 {
+		return "", 0, nil
+	}
+	name, _ = arguments[0].(string)
+	transaction, _ = arguments[1].(float64)
+	return name, transaction, arguments[2:]
+}
+
+// answersTo gives what a sender may wait for after a command that the library passes over. By the specification, any call whose transaction
+// is not 0 awaits a result. Encoders also await the notices that Adobe's servers send. None of this lets a caller in.
+func answersTo(body []byte) (answers []message.Message) {
+	name, transaction, arguments := readCommand(body)
+	add := func(name string, transaction float64, arguments ...any) {
+		answers = append(answers, &message.CommandAMF0{ChunkStreamID: 3, Name: name, CommandID: int(transaction), Arguments: arguments})
+	}
+	var stream string
+	if len(arguments) > 1 {
+		stream, _ = arguments[1].(string)
+	}
+	status := func(code string) amf0.Object {
+		return amf0.Object{{Key: "level", Value: "status"}, {Key: "code", Value: code}, {Key: "description", Value: stream}}
+	}
+	if slices.Contains(libraryCommands, name) || slices.Contains([]string{"", "_result", "_error", "deleteStream", "closeStream"}, name) {
+		return nil
+	}
+	if transaction != 0 {
+		add("_result", transaction, nil, nil)
+	}
+	switch name {
+	case "FCPublish":
+		add("onFCPublish", 0, nil, status("NetStream.Publish.Start"))
+	case "FCUnpublish":
+		add("onFCUnpublish", 0, nil, status("NetStream.Unpublish.Success"))
+	case "checkbw", "_checkbw", "checkBandwidth":
+		add("onBWDone", 0, nil)
+	}
+	return answers
+}
+
+// commands reads as a caller that sends only libraryCommands, and those in AMF0.
 type commands struct {
 	next   func() (rtmpMessage, error)
 	unread bytes.Buffer
@@ -78,10 +137,7 @@ func (c *commands) Read(b []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if m.kind == message.TypeCommandAMF3 { // which begins in AMF0, after one byte
-			m.kind, m.body = message.TypeCommandAMF0, bytes.TrimPrefix(m.body, []byte{0})
-		}
-		if m.kind == message.TypeCommandAMF0 {
+		if name, _, _ := readCommand(m.body); m.kind == message.TypeCommandAMF0 && slices.Contains(libraryCommands, name) {
 			c.unread.Write(m.plainChunks())
 		}
 	}

@@ -1,0 +1,134 @@
+package push
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// leastLatency leaves the choice to the camera, since SRT takes the longer of the two ends' latencies.
+	leastLatency = 20 * time.Millisecond
+	// srtTurnTime is for how long a caller waits for the last one's take to end. Callers give up after a second or more.
+	srtTurnTime = 500 * time.Millisecond
+	// heldPackets is how many may wait for a decoder that is behind: about 4 s at 20 Mbit/s. SRT drops what is not read.
+	heldPackets = 8192
+)
+
+// SRTPort is where one feed's camera calls by SRT, with a key for its passphrase. It has one camera on air at a time.
+type SRTPort struct {
+	open     context.Context
+	listener srt.Listener
+	keys     Keys
+	log      *slog.Logger
+	waiting  chan srt.ConnRequest
+	refusals rate.Sometimes
+}
+
+// ListenSRT opens the port of an srt URL until ctx ends. Of its options, only the latency counts.
+func ListenSRT(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger) (*SRTPort, error) {
+	p := &SRTPort{open: ctx, keys: keys, log: log, waiting: make(chan srt.ConnRequest), refusals: rate.Sometimes{Interval: warnEvery}}
+	config := srt.DefaultConfig()
+	config.ReceiverLatency, config.PeerLatency, config.Logger = leastLatency, leastLatency, srt.NewLogger([]string{"handshake:recv:error"})
+	for _, option := range []string{"latency", "tsbpddelay", "rcvlatency"} {
+		if micros, err := strconv.ParseUint(source.Query().Get(option), 10, 32); err == nil {
+			config.ReceiverLatency = time.Duration(micros) * time.Microsecond
+		}
+	}
+	config.ListenerControl = func(_, _ string, raw syscall.RawConn) error { // or else a second encoder would take the port over in silence
+		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 0) })
+	}
+	listener, err := srt.Listen("srt", addressOf(source, ""), config)
+	if err != nil {
+		return nil, err
+	}
+	p.listener = listener
+	context.AfterFunc(ctx, listener.Close)
+	go func() {
+		for request, err := listener.Accept2(); err == nil; request, err = listener.Accept2() {
+			p.admit(request)
+		}
+	}()
+	go p.reportHandshakes(ctx, config.Logger)
+	return p, nil
+}
+
+// reportHandshakes logs the callers that the library itself turns away.
+func (p *SRTPort) reportHandshakes(ctx context.Context, failures srt.Logger) {
+	for {
+		select {
+		case failure := <-failures.Listen():
+			if strings.Contains(failure.Message, "required flags") {
+				failure.Message = "it has tlpktdrop, nakreport or tsbpd off: turn them on, or add passphrase= with its key to the feed's source"
+			}
+			p.refusals.Do(func() { p.log.Warn("turned away a camera", "why", failure.Message) })
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *SRTPort) admit(request srt.ConnRequest) {
+	why, code := "another camera is on air", packet.REJX_CONFLICT
+	switch {
+	case !request.IsEncrypted():
+		why, code = "it has no SRT passphrase, which must be the camera's key", packet.REJ_UNSECURE
+	case !slices.ContainsFunc(p.keys(), func(key string) bool { return key != "" && request.SetPassphrase(key) == nil }):
+		why, code = "its SRT passphrase is not the camera's key", packet.REJ_BADSECRET
+	default:
+		select {
+		case p.waiting <- request:
+			return
+		case <-time.After(srtTurnTime):
+		}
+	}
+	p.refusals.Do(func() { p.log.Warn("turned away a camera", "from", request.RemoteAddr().String(), "why", why) })
+	request.Reject(code)
+}
+
+// Next waits for a camera, and calls read with what it sends. It hangs up when read returns.
+func (p *SRTPort) Next(ctx context.Context, read func(io.ReadCloser) error) error {
+	defer func() {
+		if p.open.Err() != nil { // so that a feed which is restarted finds its port free
+			p.listener.Close()
+		}
+	}()
+	var request srt.ConnRequest
+	select {
+	case request = <-p.waiting:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	conn, err := request.Accept()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, out := io.Pipe()
+	defer stream.Close()
+	packets := make(chan packet.Packet, heldPackets)
+	go func() {
+		defer close(packets)
+		for p, err := conn.ReadPacket(); err == nil; p, err = conn.ReadPacket() {
+			packets <- p
+		}
+	}()
+	go func() {
+		defer out.Close()
+		for p := range packets {
+			_, _ = out.Write(p.Data()) // once the reader has gone, the rest is dropped
+			p.Decommission()
+		}
+	}()
+	return read(stream)
+}
