@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// dismissal is what the edge keeps of orders that dismiss it (core/link/dismissal.go), for a restart with no controllers. It is saved as the passes are.
+// dismissal is what the edge keeps of orders that dismiss it (core/link/admission/dismissal.go), for a restart with no controllers. It is saved as the passes are.
 // It stands until the next orders, unless the edge starts with other edges in its venue file.
 type dismissal struct {
 	Dismissed bool

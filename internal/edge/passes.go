@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// holders are the viewers whom each link has let go beyond a partition (core/link/passes.go).
+// holders are the viewers whom each link has let go beyond a partition (core/link/admission/passes.go).
 type holders map[plan.LinkID][]plan.ViewerID
 
 // savedPasses keeps them across a restart, as a line of JSON and one with its digest.

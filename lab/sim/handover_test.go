@@ -73,9 +73,9 @@ func TestEveryMutantOfTheHandoverIsCaught(t *testing.T) {
 		{"a new leader is told of too short a wait", handover, "h.expiresAt - now", "(h.expiresAt - now) / 4"},
 		{"final grants need not be accepted", handover, "in.Edges[last.Edge].Accepted == in.LastPlan", "true"},
 		{"final grants need not have ended", handover, "now >= hs.datedBy+expiry(plan.Final)", "now > 0"},
-		{"final grants last as long as others", core + "link/handover.go", "sender.Stage.GrantLife()", "plan.Steady.GrantLife()"},
+		{"final grants last as long as others", core + "link/admission/handover.go", "sender.Stage.GrantLife()", "plan.Steady.GrantLife()"},
 		{"grants are dated from the claim", core + "controller/placement/placement.go", "max(p.handovers.datedBy, dated)", "min(p.handovers.datedBy, dated)"},
-		{"an edge that lets a link go keeps its grants", core + "link/control.go", "	l.Turn(now)\n	l.ledger.Fence(", "	if table.Withheld { return }; l.Turn(now)\n	l.ledger.Fence("},
+		{"an edge that lets a link go keeps its grants", core + "link/control.go", "	l.Turn(now)\n	l.admission.Follow(", "	if table.Withheld { return }; l.Turn(now)\n	l.admission.Follow("},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			mutant.MustFail(t, m.file, m.rule, m.without, "promise 1: booked twice", "NoHandover", 500)

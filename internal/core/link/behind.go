@@ -17,13 +17,14 @@ func (l *Link) behind() plan.Behind {
 			continue
 		}
 		p := v.paths[len(v.paths)-1]
-		ws := &p.wishes
-		if !p.isPhone() || ws.rewound || len(ws.list) == 0 || ws.take == 0 {
+		sub := &p.sched.Subscription
+		seq, _, plays, asks := sub.Seqs()
+		if !p.sched.IsPhone() || sub.Rewound || !asks {
 			continue
 		}
-		if feed, w := l.Store.Feed(ws.feed), &ws.list[0]; feed.Kind == media.Live && feed.Take == ws.take {
-			filmed := feed.EndAt + feed.End.Until(media.PositionOf(ws.ref(w).Seq, 0))
-			delays = append(delays, int(min(max(w.Plays-filmed, 0), time.Minute).Milliseconds()))
+		if feed := l.Store.Feed(sub.Feed); feed.Kind == media.Live && feed.Take == sub.Take {
+			filmed := feed.EndAt + feed.End.Until(media.PositionOf(seq, 0))
+			delays = append(delays, int(min(max(plays-filmed, 0), time.Minute).Milliseconds()))
 		}
 	}
 	if len(delays) == 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -64,16 +65,16 @@ func (cs *challenges) send(now time.Duration, l *Link) {
 	var nonces [][]byte
 	var replays []media.ID
 	for _, p := range cs.waiting {
-		if p.closed || p.challenges.TokensAt(dated(now)) < 1 {
+		if p.closed || p.challenges.TokensAt(schedule.Date(now)) < 1 {
 			continue
 		}
-		if s := media.ReadStatement(l.Store.Statement(p.wishes.id())); s != nil && s.Removal == media.Expired && !slices.Contains(replays, s.ID) {
+		if s := media.ReadStatement(l.Store.Statement(p.sched.Subscription.ID())); s != nil && s.Removal == media.Expired && !slices.Contains(replays, s.ID) {
 			if len(replays) == proto.MaxInquired {
 				continue
 			}
 			replays = append(replays, s.ID)
 		}
-		p.challenges.AllowN(dated(now), 1)
+		p.challenges.AllowN(schedule.Date(now), 1)
 		all, nonces, p.challenge = append(all, challenge{*p.challenge, p}), append(nonces, p.challenge.Nonce), nil
 	}
 	cs.waiting = slices.DeleteFunc(cs.waiting, func(p *Path) bool { return p.closed || p.challenge == nil })
@@ -104,35 +105,7 @@ func (b *challengeBatch) answer(now time.Duration, m *proto.Attestation) {
 	for place, c := range b.all {
 		if p := c.from; p != nil && !p.closed {
 			siblings := append(b.tree.Siblings(place), m.Siblings...)
-			p.link.Overhead(p.write(now, &proto.Attestation{Challenge: c.Challenge, Siblings: siblings, List: m.List, Signed: m.Signed}))
+			p.say(now, &proto.Attestation{Challenge: c.Challenge, Siblings: siblings, List: m.List, Signed: m.Signed})
 		}
-	}
-}
-
-// reviewCameras tells every phone of a change of take. A link that has yet to hear an origin has nothing to say.
-func (l *Link) reviewCameras(now time.Duration) {
-	if !l.Store.Informed() {
-		return
-	}
-	told := l.cameras
-	l.cameras, l.missesOrigin = &proto.Cameras{Takes: l.Store.Cameras()}, l.missesAnOrigin(now)
-	l.cameras.CutOff = l.cutOff(now, l.cameras.Takes)
-	l.reviewPasses(now, l.reviewUnknown())
-	changed := told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool {
-		return a.ID == b.ID && told.CutOff.Has(a.Feed) == l.cameras.CutOff.Has(b.Feed)
-	})
-	for _, p := range l.paths {
-		if changed || p.roamed || p.told.cutOff != (p.cutOff(now) != nil) || p.told.cutOff && p.told.unknown != p.viewer.unknown {
-			p.tellCameras(now)
-		}
-		p.roamed = false
-	}
-}
-
-func (p *Path) tellCameras(now time.Duration) {
-	if l := p.link; l.cameras != nil && p.isPhone() {
-		m := &proto.Cameras{Takes: l.cameras.Takes, CutOff: p.cutOff(now)}
-		p.told.cutOff, p.told.unknown = m.CutOff != nil, p.viewer.unknown
-		l.Overhead(p.write(now, m))
 	}
 }

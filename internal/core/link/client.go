@@ -1,39 +1,28 @@
 package link
 
 import (
+	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// Client runs on the edge, and subscribes and reports for a viewer that does not speak the protocol. Its path is in the same queue
-// and budget as a phone's, but is sent only pieces. A phone would learn the rest from statuses; a client reads its Standing, and is
-// asked during a tick about what cannot wait.
-type Client interface {
-	// MayLower tells whether a wish of which nothing has been sent may fall to the lowest rung. Lowered says that it has.
-	MayLower() bool
-	Lowered()
-	// Takes tells whether the viewer may be sent a part, which follows those before it in the store. If not, the path is closed.
-	Takes(now time.Duration, before []*media.Part, part *media.Part) bool
-}
+// Client runs on the edge for a viewer that does not speak the protocol. What a phone would learn from statuses, it reads in its Standing.
+type Client = schedule.Client
 
 // Attach starts a client's path, for a viewer whose ticket has been checked. One that has mostPaths already loses its oldest.
 func (l *Link) Attach(now time.Duration, id plan.ViewerID, conn any, client Client, mostPaths int) *Path {
-	p := l.open(now, id, conn, mostPaths)
-	p.client = client
-	return p
+	return l.open(now, id, conn, client, mostPaths)
 }
-
-func (p *Path) isPhone() bool { return p.client == nil }
 
 // longestUnread is how long a client's viewer may leave its video unread. ffmpeg asks for a segment ahead, and reads none of it while it
 // waits out a gap in the video.
 const longestUnread = time.Minute
 
 // Unread tells whether the path is a client's, whose viewer has stopped reading.
-func (p *Path) Unread() bool { return !p.isPhone() && p.meter.Choked() }
+func (p *Path) Unread() bool { return !p.sched.IsPhone() && p.sched.Rate.Choked() }
 
 // patience is how long the path may deliver nothing of what it has been given.
 func (p *Path) patience() time.Duration {
@@ -43,21 +32,22 @@ func (p *Path) patience() time.Duration {
 	return proto.GiveUpAfter
 }
 
-// wantsVideo tells whether the path has a subscription that stands. A phone ends its own. A client's is its last download, and its connection
-// may stay open long after that, as when all its requests are redirected.
-func (p *Path) wantsVideo(now time.Duration) bool {
-	if p.viewer.seat.idle && p.link.givesPlaces(now) { // its replay has ended
-		return false
+// endSilencedDownloads closes the clients' paths at an edge that may send no more, since they would otherwise wait for ever.
+func (l *Link) endSilencedDownloads(now time.Duration) {
+	if !l.admission.Silenced(now) {
+		return
 	}
-	return p.wishes.feed != "" && (p.isPhone() || p.next.part != nil || now < p.wishes.heardAt+plan.SegmentTime+plan.Slot)
+	for _, p := range slices.Clone(l.scheduler.Queue()) {
+		if !p.IsPhone() {
+			l.Closed(pathOf(p))
+		}
+	}
 }
 
-// Rung is that of the path's first wish. It is settled once a piece has been sent.
+// Rung is that of the path's first request. It is settled once a piece has been sent.
 func (p *Path) Rung() plan.Rung {
-	if len(p.wishes.list) == 0 {
-		return 0
-	}
-	return p.wishes.list[0].Rung
+	rung, _ := p.sched.Subscription.Rung()
+	return rung
 }
 
 // Expect keeps a viewer in the roster until some time, whether or not it has a path.
@@ -90,15 +80,15 @@ type Standing struct {
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, granted := l.ledger.Grant(now, id)
 	v := l.viewers[id]
-	grant.Waiting = grant.Waiting || v != nil && (v.waits || l.refusesPlace(now, v))
+	grant.Waiting = grant.Waiting || v != nil && l.admission.Waits(now, &v.Seat)
 	standing := Standing{
-		Grant: grant, Granted: granted, Planned: l.servesAllRungs(now), Draining: l.leaving(now) || l.supply.setAside && l.supply.unsupplied(),
+		Grant: grant, Granted: granted, Planned: l.isSound(now) && !l.supply.catchingUp, Draining: l.leaving(now) || l.supply.setAside && l.supply.unsupplied(),
 	}
 	if l.ledger.Fresh(now) {
 		standing.Spares = l.control.spares
 	}
-	if l.sentElsewhere(now) || l.dismissal.is && l.control.placement != nil {
-		standing.Sender = &l.control.placement.Edge
+	if l.admission.SentElsewhere(now) || l.admission.Dismissed() && l.admission.Placement() != nil {
+		standing.Sender = &l.admission.Placement().Edge
 	}
 	return standing
 }

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/admission"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/linktest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -47,9 +49,9 @@ func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
 	l := New(0, Config{Ladder: plan.Ladder{800}, Store: linktest.OneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 100})
 	l.Closed(l.Open(0, 7, &proto.Hello{}, nil))
-	for now := time.Duration(0); now < returnsWithin+proto.HangUpAfter; now += reviewEvery {
+	for now := time.Duration(0); now < admission.ReturnsWithin+proto.HangUpAfter; now += schedule.ReviewEvery {
 		l.tick(now)
-		if now < returnsWithin && !l.Knows(7) {
+		if now < admission.ReturnsWithin && !l.Knows(7) {
 			t.Fatalf("it is forgotten at %v", now)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/solo"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ceiling"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -15,54 +15,55 @@ import (
 func (p *Path) Link() *Link { return p.link }
 
 // Viewer is whose path it is.
-func (p *Path) Viewer() plan.ViewerID { return p.viewer.id }
+func (p *Path) Viewer() plan.ViewerID { return p.viewer.Seat.ID() }
 
 // Release takes an open path off the link, between two ticks. Nothing may be done with it until another has adopted it.
 func (l *Link) Release(p *Path) {
 	l.detach(p)
 	l.greeted = slices.DeleteFunc(l.greeted, func(other *Path) bool { return other == p })
 	l.challenges.release(p)
-	p.meter.Leave()
-	if v := p.viewer; v.newest == p { // what was measured here stays, for the grant that the link still holds
-		v.newest = &Path{link: l, meter: p.meter, solo: p.solo}
+	if v, left := p.viewer, p.sched.Rate.Leave(); v.measured == &p.sched.Rate {
+		v.measured = left // for the grant that the link still holds
 	}
 	carried := *p.viewer
-	carried.paths, carried.newest, p.viewer = nil, nil, &carried
+	carried.measured, p.viewer, p.sched.Viewer = nil, &carried, &carried.Viewer
+	carried.setPaths(nil)
 }
 
 // Adopt puts a path that was released on the link.
 func (l *Link) Adopt(now time.Duration, p *Path) {
-	v := l.viewers[p.viewer.id]
+	v := l.viewers[p.viewer.Seat.ID()]
 	if v == nil {
-		v, l.viewers[p.viewer.id] = p.viewer, p.viewer
+		v, l.viewers[p.viewer.Seat.ID()] = p.viewer, p.viewer
 	}
-	v.account.join(now, p.viewer.account)
-	if !p.link.settings.Unlocated && !l.settings.Unlocated { // otherwise only the news has changed
-		p.solo, v.roamerUntil, v.seat = solo.Rate{}, now+roamerLife, seat{links: p.viewer.seat.links, idle: p.viewer.seat.idle}
+	v.Join(now, &p.viewer.Viewer)
+	roamed := !p.link.settings.Unlocated && !l.settings.Unlocated // otherwise only the news has changed
+	if roamed {
+		v.roamerUntil = now + roamerLife
+		v.Seat.Roamed(&p.viewer.Seat)
 	}
-	l.entitle(now, v)
-	p.meter.Join(l.wire)
-	p.meter.LeastFeed = 0
+	l.admission.Entitle(now, v)
+	p.sched.Rate.Join(l.estimator, roamed)
 	l.attach(p, v, plan.MaxPaths)
 	if p.greeting {
 		l.greeted = append(l.greeted, p)
 	} else {
-		p.track()
+		p.sched.Rate.Track()
 	}
 	l.challenges.adopt(p)
 	p.roamed, p.told.changes = true, -1
-	p.requeue(now)
+	l.scheduler.Requeue(now, &p.sched)
 }
 
 // News of a roam is seconds late. Meanwhile the phone's last link sends it a high rung over this radio, which takes that for other traffic. When a
 // crowd gathers, it would turn watchers away for traffic that ends as each phone is located. So that time still counts for places.
 
-// A phone took about roamersShare of the time for which it counts as a roamer: an equal turn beside a dozen others, for half of that time.
-const roamerLife, roamersShare = 3 * plan.SegmentTime, plan.AllAir / 25
+// roamerLife is how long a phone counts as a roamer.
+const roamerLife = 3 * plan.SegmentTime
 
 // noteRoamer finds one that has come from another edge: it is playing by its first report.
 func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
-	if v.reportedAt < v.cameAt && r.Phase == plan.Playing && l.ledger.Fresh(now) {
+	if v.reportedAt < v.Seat.CameAt && r.Phase == plan.Playing && l.ledger.Fresh(now) {
 		v.roamerUntil = now + roamerLife
 	}
 }
@@ -70,21 +71,24 @@ func (l *Link) noteRoamer(now time.Duration, v *viewer, r plan.Report) {
 // roamersAir is how much of the other traffic may have been theirs.
 func (l *Link) roamersAir(now time.Duration) (air plan.Air) {
 	for _, p := range l.paths {
-		if now < p.viewer.roamerUntil && p == p.viewer.paths[0] {
-			air += roamersShare
+		if now < p.viewer.roamerUntil && p.sched.Oldest {
+			air += ceiling.RoamerAir
 		}
 	}
-	return min(air, l.settings.Air-l.radio.Usual())
+	return min(air, l.settings.Air-l.estimator.Radio.Usual())
 }
 
 // usualAir is what the plan is told. It has as much of the roamers' time as the lowest rung for everybody needs.
 func (l *Link) usualAir(now time.Duration) plan.Air {
 	var lowest plan.Air
 	for _, v := range l.viewers {
-		if v.watches(now) {
-			lowest += plan.AirOf(l.Ladder[0], l.soloOf(v.id))
+		if v.Watches(now) {
+			lowest += plan.AirOf(l.Ladder[0], host{l}.SoloKbps(v.Seat.ID()))
 		}
 	}
-	usual := l.radio.Usual()
+	usual := l.estimator.Radio.Usual()
 	return min(max(usual, lowest+lowest/notableChange), usual+l.roamersAir(now))
 }
+
+// TellSolo takes in what the Wi-Fi says of a path's solo rate, headers included.
+func (p *Path) TellSolo(kbps plan.Kbps) { p.sched.Rate.TellSolo(p.link.tickedAt, kbps) }

@@ -35,16 +35,16 @@ func (l *Link) Roster() Roster {
 		if v == nil || len(v.paths) == 0 {
 			// A client's viewer may have no connection between its requests. A phone's last report may still call the path up, and
 			// with no measurement the plan would go by its first guess.
-			if v == nil || l.tickedAt >= v.expectedUntil && (listed.Kbps == 0 || l.tickedAt >= v.returnsBy-returnsWithin+2*plan.Slot) {
+			if v == nil || l.tickedAt >= v.expectedUntil && (listed.Kbps == 0 || l.tickedAt >= v.Seat.HungUpAt+2*plan.Slot) {
 				delete(roster, id)
 			}
 			continue
 		}
-		newest := v.paths[len(v.paths)-1]
-		if kbps := newest.could(newest.meter.Measured()); notable(listed.Kbps, kbps) && (kbps > 0 || newest.isPhone()) {
+		newest := &v.paths[len(v.paths)-1].sched
+		if kbps := newest.Rate.Measured(l.tickedAt); notable(listed.Kbps, kbps) && (kbps > 0 || newest.IsPhone()) {
 			listed.Kbps = kbps
 		}
-		if kbps := newest.soloKbps().Payload(); l.settings.onWiFi() && notable(listed.SoloKbps, kbps) {
+		if kbps := newest.Rate.SoloKbps().Payload(); l.estimator.OnWiFi() && notable(listed.SoloKbps, kbps) {
 			listed.SoloKbps = kbps
 		}
 		roster[id] = listed

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/hold"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -20,8 +19,6 @@ const (
 	// When the origins are heard again, every link has to catch up at once. It does so at the lowest rung, for as long as it was deaf
 	// but at most catchUpFor.
 	catchUpFor = 2 * plan.SegmentTime
-	// parentTime is how long a link that hears no origin waits for the next part of a higher rung.
-	parentTime = 2 * media.PartTime
 )
 
 // supply is how far the link has given way.
@@ -56,15 +53,8 @@ func (l *Link) lowestOnly() bool {
 	return l.Governor.LowestOnly() || l.supply.lowestOnly.On() || l.supply.catchingUp
 }
 
-// reviewCache finds whether the phone is better off at the lowest rung. A link that hears no origin goes on serving any rung that it holds, or
-// that its parent brings. Failing that, the lowest may be held, and is what all can be sent at once when the origins are back.
-func (p *Path) reviewCache(now time.Duration) {
-	ws := &p.wishes
-	ws.uncached = p.link.supply.deaf && (ws.uncached || ws.lackingSince != 0 && now >= ws.lackingSince+parentTime)
-}
-
-// plans is what a path's phone is told of whether it may begin segments above the lowest rung.
-func (p *Path) plans(now time.Duration) bool {
-	p.reviewCache(now)
-	return p.link.isSound(now) && !p.wishes.uncached
+// isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
+// lowers them by its ceiling alone.
+func (l *Link) isSound(now time.Duration) bool {
+	return l.admission.Planned(now) && !l.Governor.LowestOnly() && !l.supply.lowestOnly.On()
 }

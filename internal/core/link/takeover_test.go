@@ -6,26 +6,31 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/linktest"
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // The last sender had two watchers, and they come one after the other.
 func TestNoRoomIsKeptForAWatcherWhoHasCome(t *testing.T) {
+	const now = time.Second
 	for name, come := range map[string]func(*Link, plan.ViewerID){
-		"stock players": func(l *Link, id plan.ViewerID) { l.Attach(0, id, nil, anyPart{}, 1) },
+		"stock players": func(l *Link, id plan.ViewerID) { l.Attach(now, id, nil, anyPart{}, 1) },
 		"phones with two links": func(l *Link, id plan.ViewerID) {
-			v := l.Open(0, id, &proto.Hello{}, nil).viewer
-			v.playing, v.seat.links = true, 2
+			_ = l.Receive(now, l.Open(now, id, &proto.Hello{}, nil), &proto.Report{Report: plan.Report{Phase: plan.Playing, Paths: []plan.Path{{}, {Link: 1}}}})
 		},
 	} {
-		l := New(0, Config{Ladder: plan.Ladder{800}, Store: linktest.OneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 2000, BookPercent: 98})
-		l.control.placement, l.guest.others.LapsedKbps = &proto.Placement{}, 1600
+		config := Config{Ladder: plan.Ladder{800}, Store: linktest.OneCamera{}, Governor: overload.New(0), Claims: loan.Board{}}
+		l := New(0, config, Settings{Kbps: 2000, BookPercent: 98, Shared: true, Edges: 2})
+		l.Claims.Post(0, 1, loan.Listed, loan.Claims{l.ID: {LowestKbps: 1600}})
+		l.Follow(now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: now, Senders: plan.Senders{{Backup: 1}}})
+		l.Governor.Carry(l.Pace())
 		for id, want := range []plan.Kbps{800, 0} {
 			come(l, plan.ViewerID(id))
-			l.Expect(0, plan.ViewerID(id), time.Second)
-			if l.reviewTakeover(0); l.control.awaitedKbps != want {
-				t.Errorf("with %d of the %s here, %d kbit/s are kept, want %d", id+1, name, l.control.awaitedKbps, want)
+			l.Expect(now, plan.ViewerID(id), now+time.Second)
+			l.admission.Review(now)
+			if kept := l.bookable() - l.admission.Usable(); kept != want {
+				t.Errorf("with %d of the %s here, %d kbit/s are kept, want %d", id+1, name, kept, want)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package link
+package admission
 
 import (
 	"cmp"
@@ -26,32 +26,33 @@ type unplaced struct {
 }
 
 // seatUnplaced follows a plan. Those who are playing go first, and then those who came first.
-func (l *Link) seatUnplaced(now time.Duration) {
-	u := &l.unplaced
+func (a *Admission) seatUnplaced(now time.Duration) {
+	u := &a.unplaced
 	taken := plan.RateOf(u.sentBytes, max(now-u.countedFrom, plan.Slot))
 	u.sentBytes, u.countedFrom = 0, now
-	if u.overfull = false; !l.settings.Shared || l.settings.onWiFi() || l.ledger.TurnsAway(now) && l.bookedUp(now) { // the last serves none
+	if u.overfull = false; !a.Shared || a.Estimator.OnWiFi() || a.Ledger.TurnsAway(now) && a.bookedUp(now) { // the last serves none
 		return
 	}
-	free := l.usable()
-	var waiting []*viewer
-	for _, v := range l.viewers {
-		g, _ := l.ledger.Grant(now, v.id)
-		if v.fitsUnplaced, free = false, free-min(g.On(l.ID), l.Ladder[0]); g.Waiting && v.watches(now) {
-			waiting = append(waiting, v)
+	free := a.Usable()
+	var waiting []*Seat
+	for v := range a.Link.Viewers() {
+		s := v.Seated()
+		g, _ := a.Ledger.Grant(now, s.id)
+		if s.fitsUnplaced, free = false, free-min(g.On(a.ID), a.Ladder[0]); g.Waiting && v.Watches(now) {
+			waiting = append(waiting, s)
 		}
 	}
-	fit := int(max(0, free) / l.Ladder[0])
+	fit := int(max(0, free) / a.Ladder[0])
 	if fit < len(waiting) && taken >= free*3/4 {
 		u.fillsUntil = now + placeLife
 	}
 	if u.overfull = fit < len(waiting) && now < u.fillsUntil; !u.overfull {
 		return
 	}
-	slices.SortFunc(waiting, func(a, b *viewer) int {
+	slices.SortFunc(waiting, func(a, b *Seat) int {
 		switch {
 		case a.playing == b.playing:
-			return cmp.Or(cmp.Compare(a.cameAt, b.cameAt), cmp.Compare(a.id, b.id))
+			return cmp.Or(cmp.Compare(a.CameAt, b.CameAt), cmp.Compare(a.id, b.id))
 		case a.playing:
 			return -1
 		}
@@ -62,7 +63,7 @@ func (l *Link) seatUnplaced(now time.Duration) {
 	}
 }
 
-// crowdsOut tells whether the link has no room to serve a viewer without a grant. A watcher who has just come may be about to get one.
-func (l *Link) crowdsOut(now time.Duration, v *viewer) bool {
-	return l.unplaced.overfull && !v.fitsUnplaced && l.ledger.Fresh(now) && (!v.playing || !v.isNewcomer(now))
+// CrowdsOut tells whether the link has no room to serve a viewer without a grant. A watcher who has just come may be about to get one.
+func (a *Admission) CrowdsOut(now time.Duration, s *Seat) bool {
+	return a.unplaced.overfull && !s.fitsUnplaced && a.Ledger.Fresh(now) && (!s.playing || !s.Newcomer(now))
 }

@@ -1,7 +1,6 @@
-package link
+package admission
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -23,29 +22,20 @@ type dismissal struct {
 	countedUntil time.Duration
 }
 
-func (l *Link) followDismissal(now time.Duration, orders *proto.Orders) {
-	if is := l.settings.Shared && orders.Dismissed; is != l.dismissal.is {
-		l.dismissal.is = is
-		l.control.changes++
+func (a *Admission) followDismissal(orders *proto.Orders) {
+	if is := a.Shared && orders.Dismissed; is != a.dismissal.is {
+		a.dismissal.is = is
+		a.changes++
 	}
 	if !orders.Dismissed {
-		l.dismissal.countedUntil = orders.Born + plan.GrantLife
-	}
-	l.reviewDismissal(now)
-}
-
-// reviewDismissal ends the downloads of stock players, which would otherwise wait for ever.
-func (l *Link) reviewDismissal(now time.Duration) {
-	if !l.silenced(now) {
-		return
-	}
-	for _, p := range slices.Clone(l.queue) {
-		if !p.isPhone() {
-			l.Closed(p)
-		}
+		a.dismissal.countedUntil = orders.Born + plan.GrantLife
 	}
 }
 
-func (l *Link) silenced(now time.Duration) bool {
-	return l.dismissal.is && now >= l.dismissal.countedUntil && (l.control.placement != nil || l.settings.Edges > 1)
+// Dismissed tells whether the plans do not count this edge.
+func (a *Admission) Dismissed() bool { return a.dismissal.is }
+
+// Silenced tells whether it sends no video for that reason.
+func (a *Admission) Silenced(now time.Duration) bool {
+	return a.dismissal.is && now >= a.dismissal.countedUntil && (a.placement != nil || a.Edges > 1)
 }

@@ -1,4 +1,4 @@
-package link
+package schedule
 
 import (
 	"slices"
@@ -10,12 +10,12 @@ import (
 
 // owed is the next piece of one path.
 type owed struct {
-	wish   *wish
-	part   *media.Part
-	before []*media.Part // of the same segment
-	slices media.Slices  // all that is wished for of the part
-	due    time.Duration
-	lead   time.Duration // see turns.go
+	request *request
+	part    *media.Part
+	before  []*media.Part // of the same segment
+	slices  media.Slices  // all that is requested of the part
+	due     time.Duration
+	lead    time.Duration // see order.go
 }
 
 // inherit lets the rest of a part keep its deadline. Late pieces are served in turn, and a slow path takes a part in many small

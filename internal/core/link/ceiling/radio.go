@@ -1,10 +1,11 @@
-package link
+package ceiling
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -32,26 +33,35 @@ const bearable = plan.Slot
 // step is a viewer's giving up a rung that costs it some time.
 type step struct{ costs, saves plan.Air }
 
+// airDemand is what the plan in force asks of a radio.
+type airDemand struct {
+	// It takes load, and would take lowest at the lowest rung.
+	load, lowest plan.Air
+	// steps are the ways in which its viewers could take less, down to their floors. lastSteps go on from there, and places are their
+	// lowest rungs. Each list has the dearest first.
+	steps, lastSteps, places []step
+}
+
 // costOf is the time that a viewer's share would take at some rung. No two viewers' are quite the same, or all equals would give way at once.
-func (l *Link) costOf(g plan.Grant, rung plan.Rung) plan.Air {
-	air := plan.AirOf(g.On(l.ID)*l.Ladder[rung]/l.Ladder[g.Rung], l.soloOf(g.Viewer))
+func (c *Controller) costOf(g plan.Grant, rung plan.Rung) plan.Air {
+	air := plan.AirOf(g.On(c.id)*c.ladder[rung]/c.ladder[g.Rung], c.link.SoloKbps(g.Viewer))
 	return air + plan.Air(g.Viewer%61)
 }
 
-func (l *Link) listSteps(grants []plan.Grant) {
-	r := l.radio
+func (c *Controller) listSteps(grants []plan.Grant) {
+	r := &c.air
 	r.load, r.lowest, r.steps, r.lastSteps, r.places = 0, 0, r.steps[:0], r.lastSteps[:0], r.places[:0]
 	for _, g := range grants {
-		if g.On(l.ID) == 0 || g.Rung > l.Ladder.Top() {
+		if g.On(c.id) == 0 || g.Rung > c.ladder.Top() {
 			continue
 		}
-		place := l.costOf(g, 0)
-		r.load, r.lowest, r.places = r.load+l.costOf(g, g.Rung), r.lowest+place, append(r.places, step{place, place})
-		if v := l.viewers[g.Viewer]; v != nil {
-			v.place = place
+		place := c.costOf(g, 0)
+		r.load, r.lowest, r.places = r.load+c.costOf(g, g.Rung), r.lowest+place, append(r.places, step{place, place})
+		if v := c.link.Scheduled(g.Viewer); v != nil {
+			v.LowestAir = place
 		}
 		for rung := g.Rung; rung > 0; rung-- {
-			if s := (step{l.costOf(g, rung), l.costOf(g, rung) - l.costOf(g, rung-1)}); rung > g.Floor() {
+			if s := (step{c.costOf(g, rung), c.costOf(g, rung) - c.costOf(g, rung-1)}); rung > g.Floor() {
 				r.steps = append(r.steps, s)
 			} else {
 				r.lastSteps = append(r.lastSteps, s)
@@ -64,18 +74,18 @@ func (l *Link) listSteps(grants []plan.Grant) {
 }
 
 // radioLimit finds the most time that each viewer may take.
-func (l *Link) radioLimit(now, slack time.Duration) limit {
-	r, weight, delay := l.radio, l.weight(now), l.settings.LiveDelay
-	inHand := min(slack-r.Wait(), delay)
+func (c *Controller) radioLimit(now, slack time.Duration) limit {
+	r, radio, weight, delay := &c.air, c.estimator.Radio, c.weight(now), c.scheduler.LiveDelay
+	inHand := min(slack-radio.Wait(), delay)
 	// leaving is the load that would leave so much in hand after some time.
 	leaving := func(left, after time.Duration) plan.Air {
-		return plan.Air(max(1-mostShed, 1+float64(inHand-left)/float64(after)) * float64(r.Carries()) / weight)
+		return plan.Air(max(1-mostShed, 1+float64(inHand-left)/float64(after)) * float64(radio.Carries()) / weight)
 	}
-	usable := tolerance * (1 - mostShed*max(0, l.lacking(inHand)-usualLack)/(1-usualLack))
+	usable := tolerance * (1 - mostShed*max(0, c.scheduler.Lacking(inHand)-usualLack)/(1-usualLack))
 	if weight > usualWeight {
 		usable /= weight
 	}
-	room := min(plan.Air(usable*float64(l.bookableAir())), leaving(time.Duration(aimInHand*float64(delay)), aimWithin))
+	room := min(plan.Air(usable*float64(c.estimator.BookableAir())), leaving(time.Duration(aimInHand*float64(delay)), aimWithin))
 	if r.load*3/2 <= room {
 		return limit{ceiling: proto.NoCeiling}
 	}
@@ -86,8 +96,8 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 	for i := 0; i < len(r.lastSteps) && load > dry; i++ {
 		found.floorsUnder, load = r.lastSteps[i].costs, load-r.lastSteps[i].saves
 	}
-	if l.lacking(inHand) > deferringLack {
-		load, fits := r.lowest, min(plan.Air(float64(r.Usual())/weight), leaving(0, plan.SegmentTime))+l.roamersAir(now)
+	if c.scheduler.Lacking(inHand) > deferringLack {
+		load, fits := r.lowest, min(plan.Air(float64(radio.Usual())/weight), leaving(0, plan.SegmentTime))+c.link.RoamersAir(now)
 		for i := 0; i < len(r.places) && load > fits; i++ {
 			found.placesUnder, load = r.places[i].costs, load-r.places[i].saves
 		}
@@ -95,28 +105,20 @@ func (l *Link) radioLimit(now, slack time.Duration) limit {
 	return found
 }
 
-// defers tells whether a viewer gets only the time that the others leave.
-func (l *Link) defers(v *viewer) bool {
-	return l.limit.placesUnder > 0 && v.place >= l.limit.placesUnder
-}
-
 // radioCeiling is the highest rung of the path's grant that keeps to a limit.
-func (p *Path) radioCeiling(now time.Duration, g plan.Grant, limit limit) proto.Ceiling {
-	l, rung := p.link, g.Rung
+func (c *Controller) radioCeiling(now time.Duration, p *schedule.Path, lags bool, g plan.Grant, limit limit) proto.Ceiling {
+	rung := g.Rung
 	switch {
-	case p.queuedElsewhere(), p.astray(now) && p.next.part != nil && l.lacking(p.next.due-now) > astrayLack:
+	case p.Rate.QueuedElsewhere(), p.Rate.Astray(now) && p.Queued() && c.scheduler.Lacking(p.Due()-now) > astrayLack:
 		return 0
-	case rung > l.Ladder.Top() || limit.under+limit.floorsUnder == 0 && now >= p.laggingUntil:
+	case rung > c.ladder.Top() || limit.under+limit.floorsUnder == 0 && !lags:
 		return limit.ceiling
-	case now < p.laggingUntil:
+	case lags:
 		rung = g.Floor()
 	}
-	exceeds := func(air plan.Air) bool { return air > 0 && l.costOf(g, rung) >= air }
+	exceeds := func(air plan.Air) bool { return air > 0 && c.costOf(g, rung) >= air }
 	for rung > g.Floor() && exceeds(limit.under) || rung > 0 && exceeds(limit.floorsUnder) {
 		rung--
 	}
 	return proto.CeilingAt(rung)
 }
-
-// astray tells whether the path has lately been silent for as long as a roam takes, or queuedElsewhere. Its phone may now be on another radio, at a lower rate, and the news is seconds late.
-func (p *Path) astray(now time.Duration) bool { return now < p.astrayUntil }

@@ -1,8 +1,9 @@
-package link
+package schedule
 
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/admission"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -19,8 +20,6 @@ const (
 	// burstTime is how much of its whole bitrate a viewer may take at once: a full buffer, as when it has lost its other links,
 	// and the first parts that a tap then needs.
 	burstTime = proto.MostBuffer + 4*media.PartTime
-	// headroom is by how much a viewer may outrun real time in the long run, to refill a buffer and have pieces sent twice.
-	headroom = 1.25
 	// mostAhead is how far ahead of one screen a viewer may get on idle capacity. Each tap throws a buffer away.
 	mostAhead = 5 * proto.MostBuffer
 	// mostDoubt is the furthest that a deadline is put back: behind the taps, and ahead of all who have a buffer.
@@ -65,7 +64,7 @@ func (a *account) earliest(now time.Duration) time.Duration {
 // length, or a phone could take several times its share in key frames. What was beyond the entitlement was nobody else's,
 // and is not taken from it.
 func (a *account) charge(now time.Duration, bitrate plan.Kbps, playTime time.Duration, bytes int, urgent bool) {
-	a.playedAt = min(max(a.playedAt, now)+time.Duration(float64(playTime)/headroom), now+mostAhead+plan.SegmentTime)
+	a.playedAt = min(max(a.playedAt, now)+time.Duration(float64(playTime)/admission.Headroom), now+mostAhead+plan.SegmentTime)
 	if !a.within(now, urgent) {
 		return
 	}

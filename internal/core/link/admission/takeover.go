@@ -1,4 +1,4 @@
-package link
+package admission
 
 import (
 	"time"
@@ -12,20 +12,20 @@ import (
 //	For placeLife, the successor of a silent sender neither sends nor offers the places of the watchers who have yet to come.
 
 // reviewTakeover follows a review of the other edges' claims. Whatever those say, the watchers who have come keep the lowest rung.
-func (l *Link) reviewTakeover(now time.Duration) {
-	c, lapsed := &l.control, l.guest.others.LapsedKbps
-	if c.awaitedKbps = 0; lapsed == 0 || l.Guest() || l.overdue(now) || now >= c.sentFrom+placeLife {
+func (a *Admission) reviewTakeover(now time.Duration) {
+	lapsed := a.guest.others.LapsedKbps
+	if a.awaitedKbps = 0; lapsed == 0 || a.Guest() || a.Overdue(now) || now >= a.sentFrom+placeLife {
 		return
 	}
 	// The claim may have counted all of a fan's lowest rung on this link. A stock player does not play until a plan has admitted it here.
 	var come plan.Kbps
-	for _, v := range l.viewers {
-		if (v.playing || v.phones() == 0) && v.watches(now) {
-			come += l.Ladder[0]
+	for v := range a.Link.Viewers() {
+		if s := v.Seated(); (s.playing || s.Phones == 0) && v.Watches(now) {
+			come += a.Ladder[0]
 		}
 	}
-	c.awaitedKbps = max(0, lapsed-come)
+	a.awaitedKbps = max(0, lapsed-come)
 }
 
 // elsewhereKbps is what an edge that this one does not hear may be sending on the link.
-func (l *Link) elsewhereKbps() plan.Kbps { return l.passes.awayKbps + l.control.awaitedKbps }
+func (a *Admission) elsewhereKbps() plan.Kbps { return a.passes.awayKbps + a.awaitedKbps }

@@ -1,4 +1,4 @@
-package link
+package admission
 
 import (
 	"cmp"
@@ -49,8 +49,8 @@ type places struct {
 	unsettled bool // some place is, as of the last review
 }
 
-// seat is what a link knows of a viewer's place.
-type seat struct {
+// place is what a link knows of a viewer's place.
+type place struct {
 	until   time.Duration // it has one
 	planned bool          // and a plan gave it
 	// since is when it got its last, or else began to wait for one. It is 0 while the viewer wants none.
@@ -73,31 +73,31 @@ type seat struct {
 }
 
 // keep gives a place, gives it back, or renews it.
-func (s *seat) keep(now time.Duration) {
+func (s *place) keep(now time.Duration) {
 	if s.until == 0 {
 		s.since = max(now, s.yieldsUntil)
 	}
 	s.until, s.refused, s.away = now+placeLife, false, false
 }
 
-func (s *seat) refuse(now time.Duration) {
+func (s *place) refuse(now time.Duration) {
 	s.until, s.since, s.refused, s.away = min(s.until, now), cmp.Or(s.since, now), true, false
 }
 
 // bring is for a viewer who comes from another edge or link, and is playing. When an edge dies, those who waited there dial the next one
 // before those who have video in hand. So these count as having come earlier.
-func (s *seat) bring(now time.Duration) {
+func (s *place) bring(now time.Duration) {
 	s.keep(now)
 	s.known, s.since, s.broughtUntil, s.unused = true, now-placeLife, now+placeLife+loan.OverdueAfter, s.evenlyUnused()
 }
 
 // evenlyUnused is the first guess: that the viewer takes as much from each of its links.
-func (s *seat) evenlyUnused() time.Duration {
+func (s *place) evenlyUnused() time.Duration {
 	return plan.Slot - plan.Slot/time.Duration(max(1, s.links))
 }
 
 // hear takes in a report.
-func (s *seat) hear(r plan.Report) {
+func (s *place) hear(r plan.Report) {
 	first := s.links == 0
 	s.links, s.idle, s.slow, s.known = 0, r.Phase == plan.Idle, r.Speed != plan.FullSpeed, s.known || r.Phase == plan.Starting
 	for _, p := range r.Paths[:min(len(r.Paths), plan.MaxPaths)] {
@@ -110,8 +110,8 @@ func (s *seat) hear(r plan.Report) {
 	}
 }
 
-// compare puts the senior first.
-func (s *seat) compare(other *seat) int {
+// Compare puts the senior first.
+func (s *Seat) Compare(other *Seat) int {
 	switch {
 	case s.planned == other.planned:
 		return cmp.Compare(s.since, other.since)
@@ -132,47 +132,60 @@ func (r room) has(part float64, whole room) bool {
 	return float64(r.kbps) >= part*float64(whole.kbps) && float64(r.air) >= part*float64(whole.air)
 }
 
-// givesPlaces tells whether no plan does.
-func (l *Link) givesPlaces(now time.Duration) bool { return !l.planned(now) && !l.sentElsewhere(now) }
-
-func (l *Link) refusesPlace(now time.Duration, v *viewer) bool {
-	return v.seat.refused && l.givesPlaces(now)
+// GivesPlaces tells whether no plan does.
+func (a *Admission) GivesPlaces(now time.Duration) bool {
+	return !a.Planned(now) && !a.SentElsewhere(now)
 }
 
-// askForPlace follows a subscription, so that a newcomer is sent nothing before the link has decided.
-func (l *Link) askForPlace(now time.Duration, p *Path) {
-	if s := &p.viewer.seat; s.since == 0 && p.wishes.feed != "" && l.givesPlaces(now) {
-		l.places.wanted, s.known = true, s.known || p.wishes.take == 0 && !p.isScout()
-		if p.isPhone() && p.wishes.take != 0 {
-			s.yieldsUntil = now + returnsWithin
+// Refuses tells whether the link gives places, and has none for a viewer.
+func (a *Admission) Refuses(now time.Duration, s *Seat) bool { return s.refused && a.GivesPlaces(now) }
+
+// Ended tells whether it gives places, and a viewer's replay has ended.
+func (a *Admission) Ended(now time.Duration, s *Seat) bool { return s.idle && a.GivesPlaces(now) }
+
+// Ask follows a subscription to a feed, so that a newcomer is sent nothing before the link has decided. One that is no tap goes on
+// with a viewing that may have begun at another edge.
+func (a *Admission) Ask(now time.Duration, s *Seat, p Path, tap bool) {
+	if s.since == 0 && a.GivesPlaces(now) {
+		a.places.wanted, s.known = true, s.known || tap && !p.Scout
+		if p.Phone && !tap {
+			s.yieldsUntil = now + ReturnsWithin
 		}
 	}
 }
 
+// Asked tells whether some viewer has asked since the last call.
+func (a *Admission) Asked() (asked bool) {
+	asked, a.places.wanted = a.places.wanted, false
+	return asked
+}
+
 // reviewPlaces serves those who have places, as far as they fit, and gives any that are free to those who have waited longest.
-func (l *Link) reviewPlaces(now time.Duration) {
-	if !l.givesPlaces(now) {
+func (a *Admission) reviewPlaces(now time.Duration) {
+	if !a.GivesPlaces(now) {
 		return
 	}
-	if slices.ContainsFunc(l.queue, func(p *Path) bool { return p.runsDry(now) && !p.viewer.seat.refused }) {
-		l.places.behindUntil = now + plan.SegmentTime
+	for v := range a.Link.Viewers() {
+		if !v.Seated().refused && v.RunsDry(now) {
+			a.places.behindUntil = now + plan.SegmentTime
+		}
 	}
-	keepsUp := now >= l.places.behindUntil // whatever the sum, which buffers that are being filled overstate
-	whole, free := l.rooms()
-	var holders, ousted, others []*viewer
-	departed, alone := room{}, l.hearsNoEdge(now) // the first is negative
-	soughtUntil := max(l.startedAt, l.control.born) + findsPlansWithin
-	for _, v := range l.viewers {
-		switch s := &v.seat; {
-		case !v.watches(now):
-			if alone && v.hasMovedOn(now) && v.hungUpAt() < soughtUntil {
-				departed = l.without(departed, v)
+	keepsUp := now >= a.places.behindUntil // whatever the sum, which buffers that are being filled overstate
+	whole, free := a.rooms()
+	var holders, ousted, others []Viewer
+	departed, alone := room{}, a.Edges > 1 && a.edgesHeard(now) == 0 // the first is negative
+	soughtUntil := max(a.startedAt, a.born) + findsPlansWithin
+	for v := range a.Link.Viewers() {
+		switch s := v.Seated(); {
+		case !v.Watches(now):
+			if alone && s.hasMovedOn(now) && s.HungUpAt < soughtUntil {
+				departed = a.without(departed, v)
 			}
-		case s.away && v.playing:
+		case s.away && s.playing:
 			s.away, s.until, holders = false, now+placeLife, append(holders, v)
-		case v.playing && !s.known:
+		case s.playing && !s.known:
 			s.bring(now)
-			l.entitle(now, v)
+			a.Entitle(now, v)
 			fallthrough
 		case now < s.until:
 			holders = append(holders, v)
@@ -182,18 +195,18 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			s.unused, s.since, others = s.evenlyUnused(), cmp.Or(s.since, now), append(others, v)
 		}
 	}
-	awaited, spared := l.guest.others.LapsedKbps, len(holders)
-	if l.places.unsettled = false; now >= l.places.oustsAt {
+	awaited, spared := a.guest.others.LapsedKbps, len(holders)
+	if a.places.unsettled = false; now >= a.places.oustsAt {
 		spared -= 1 + len(holders)/oustedShare
 	}
 	for i, v := range slices.Concat(inOrder(holders), inOrder(ousted), inOrder(others)) {
-		s, left, refused := &v.seat, l.without(free, v), v.seat.refused
+		s, left, refused := v.Seated(), a.without(free, v), v.Seated().refused
 		holds := now < s.until
 		if holds && now < s.broughtUntil {
 			awaited = max(0, awaited-(free.kbps-left.kbps))
 		}
 		settled := holds && (s.planned || now >= s.since+placeLife)
-		l.places.unsettled = l.places.unsettled || holds && !settled
+		a.places.unsettled = a.places.unsettled || holds && !settled
 		switch {
 		case s.until == 0 && !(room{left.kbps + departed.kbps - awaited, left.air + departed.air}).has(reserve, whole):
 			s.refuse(now)
@@ -206,104 +219,79 @@ func (l *Link) reviewPlaces(now time.Duration) {
 			s.until, free = now+placeLife-shortFor, left
 		default:
 			if s.refuse(now); settled {
-				l.places.oustsAt = now + oustEvery
+				a.places.oustsAt = now + oustEvery
 			}
 			awaited += free.kbps - left.kbps
 		}
 		if s.refused != refused {
-			l.entitle(now, v)
+			a.Entitle(now, v)
 		}
 	}
 }
 
-func inOrder(viewers []*viewer) []*viewer {
-	slices.SortFunc(viewers, func(a, b *viewer) int {
-		return cmp.Or(a.seat.compare(&b.seat), cmp.Compare(a.id, b.id))
+func inOrder(viewers []Viewer) []Viewer {
+	slices.SortFunc(viewers, func(a, b Viewer) int {
+		return cmp.Or(a.Seated().Compare(b.Seated()), cmp.Compare(a.Seated().id, b.Seated().id))
 	})
 	return viewers
 }
 
 // rooms are all of the link, and what the other edges leave of it. An edge may see only its own share of the wire.
-func (l *Link) rooms() (whole, free room) {
-	if whole.kbps = l.wire.Bookable(100); l.radio != nil {
-		whole.air = l.radio.Usual()
+func (a *Admission) rooms() (whole, free room) {
+	if whole.kbps = a.Estimator.Wire.Bookable(100); a.Estimator.Radio != nil {
+		whole.air = a.Estimator.Radio.Usual()
 	}
-	unseen := max(0, l.wire.Pace()-l.wire.Kbps()).Payload()
-	if l.Guest() && unseen > l.wire.Kbps().Payload() {
-		whole.kbps, unseen = l.wire.Pace().Payload(), 0
+	unseen := max(0, a.Estimator.Wire.Pace()-a.Estimator.Wire.Kbps()).Payload()
+	if a.Guest() && unseen > a.Estimator.Wire.Kbps().Payload() {
+		whole.kbps, unseen = a.Estimator.Wire.Pace().Payload(), 0
 	}
-	if l.dismissal.is {
-		whole.kbps = plan.RateOf(l.guestBytes(), (loan.SharedSlots+1)*plan.Slot) // a slot more, since that budget comes back in bursts
+	if a.dismissal.is {
+		whole.kbps = plan.RateOf(a.guestBytes(), (loan.SharedSlots+1)*plan.Slot) // a slot more, since that budget comes back in bursts
 	}
-	return whole, room{whole.kbps - max(0, l.guest.others.LowestKbps-unseen) - l.passes.awayKbps, whole.air}
+	return whole, room{whole.kbps - max(0, a.guest.others.LowestKbps-unseen) - a.passes.awayKbps, whole.air}
 }
 
 // without takes a viewer's place off some room. Replays come in bursts, so most of a place counts as all of it.
-func (l *Link) without(r room, v *viewer) room {
-	kbps := l.Ladder[0]
-	if unused := v.seat.unused; unused > plan.Slot/4 {
+func (a *Admission) without(r room, v Viewer) room {
+	kbps := a.Ladder[0]
+	if unused := v.Seated().unused; unused > plan.Slot/4 {
 		kbps -= kbps * plan.Kbps(unused.Milliseconds()) / plan.Kbps(plan.Slot.Milliseconds())
 	}
-	if r.kbps -= kbps; l.radio != nil {
-		r.air -= plan.AirOf(kbps, l.soloOf(v.id))
+	if r.kbps -= kbps; a.Estimator.Radio != nil {
+		r.air -= plan.AirOf(kbps, a.Link.SoloKbps(v.Seated().id))
 	}
 	return r
 }
 
-// measurePlace ends a slot.
-func (v *viewer) measurePlace(now time.Duration) {
-	s := &v.seat
+// Measure ends a slot for one viewer, whose grant may have expired.
+func (a *Admission) Measure(now time.Duration, v Viewer) {
+	defer a.Entitle(now, v)
+	s := v.Seated()
 	used := min(s.sent, plan.Slot)
 	s.sent = min(s.sent-used, plan.SegmentTime)
-	switch watches := v.watches(now); {
-	case !watches && v.hasMovedOn(now):
+	switch watches := v.Watches(now); {
+	case !watches && s.hasMovedOn(now):
 		s.away = true
 	case !watches && now >= s.until && !s.away:
-		*s = seat{refused: s.refused, known: s.known && !v.playing && len(v.paths) > 0, links: s.links, idle: s.idle}
-	case !watches, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.awaitsCamera(now) || p.isPhone() && p.starting(now) }):
-	case s.links == 1 && !s.slow, slices.ContainsFunc(v.paths, func(p *Path) bool { return p.runsDry(now) }):
+		s.place = place{refused: s.refused, known: s.known && !s.playing && s.Paths > 0, links: s.links, idle: s.idle}
+	case !watches, v.Paused(now):
+	case s.links == 1 && !s.slow, v.RunsDry(now):
 		s.unused /= 2
 	default:
 		s.unused += (plan.Slot - used - s.unused) / unusedSlots
 	}
 }
 
-// hungUpAt is when its last connection ended.
-func (v *viewer) hungUpAt() time.Duration { return v.returnsBy - returnsWithin }
-
 // hasMovedOn tells whether the viewer has hung up while it played, with no goodbye.
-func (v *viewer) hasMovedOn(now time.Duration) bool {
-	return len(v.paths) == 0 && v.playing && (now < v.seat.until || v.seat.away)
+func (s *Seat) hasMovedOn(now time.Duration) bool {
+	return s.Paths == 0 && s.playing && (now < s.until || s.away)
 }
 
-func (p *Path) awaitsCamera(now time.Duration) bool {
-	return p.wishes.feed != "" && !startable(now, p.link.Store.Feed(p.wishes.feed))
-}
-
-// runsDry tells whether the link has yet to send a piece that is about to play, and no tap explains that.
-func (p *Path) runsDry(now time.Duration) bool {
-	return p.next.part != nil && p.next.due <= now+mostDoubt && !p.starting(now)
-}
-
-func (v *viewer) watches(now time.Duration) bool {
-	return now < v.expectedUntil || slices.ContainsFunc(v.paths, func(p *Path) bool { return p.wantsVideo(now) && !p.isScout() })
-}
-
-// seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil. So it is the last to come who pay
+// SeniorsFirst is the deadline under which pieces go in order of Compare, if the link gives places. So it is the last to come who pay
 // for a burst on a full link, or for a place that was counted too low.
-func (l *Link) seniorInNeed(now time.Duration) (senior *Path) {
-	within := needyWithin
-	if l.places.unsettled {
-		within *= 2
+func (a *Admission) SeniorsFirst() time.Duration {
+	if a.places.unsettled {
+		return 2 * needyWithin
 	}
-	for _, p := range l.queue {
-		if p.next.due > now+within {
-			break
-		}
-		v := p.viewer
-		if (senior == nil || v.seat.compare(&senior.viewer.seat) < 0) && p.meter.Room() > 0 && v.account.within(now, p.next.urgent(now)) && !l.defers(v) {
-			senior = p
-		}
-	}
-	return senior
+	return needyWithin
 }

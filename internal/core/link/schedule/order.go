@@ -1,0 +1,112 @@
+package schedule
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/estimate"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// pick finds the path to send to, among those whose sockets have room: the earliest deadline of the viewers that are within
+// their grants, or else of those that may use idle capacity.
+//
+// Any number of viewers may come before the plan can turn them away. So once such newcomers are a part's time behind, they
+// give way to granted viewers who are about to run dry.
+func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
+	a := s.Admission
+	if a.Mute(now) {
+		return nil
+	}
+	if a.GivesPlaces(now) {
+		if p := s.seniorInNeed(now); p != nil {
+			return p
+		}
+	}
+	var newcomer *Path
+	for _, p := range s.queue {
+		switch v := p.Viewer; {
+		case newcomer != nil && p.next.due > now+proto.RepairTime:
+			return newcomer
+		case !p.Rate.HasRoom(), newcomer != nil && !v.Seat.Granted(now):
+		case s.Entitled(now, v, p.next.urgent(now)):
+			if !v.Seat.Newcomer(now) || now < p.next.due+media.PartTime || !s.Ledger.Fresh(now) {
+				return s.aheadOf(now, p)
+			}
+			newcomer = p
+		case beyond == nil && !a.Guest() && v.mayUseIdle(now) && (v.Seat.Served() || !a.CrowdsOut(now, &v.Seat)):
+			beyond = p
+		}
+	}
+	return cmp.Or(newcomer, beyond)
+}
+
+// Entitled tells whether a viewer's next piece goes by its deadline, and not only in idle capacity.
+func (s *Scheduler) Entitled(now time.Duration, v *Viewer, urgent bool) bool {
+	return v.account.within(now, urgent) && (s.DeferFrom == 0 || v.LowestAir < s.DeferFrom)
+}
+
+// seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil.
+func (s *Scheduler) seniorInNeed(now time.Duration) (senior *Path) {
+	within := s.Admission.SeniorsFirst()
+	for _, p := range s.queue {
+		if p.next.due > now+within {
+			break
+		}
+		if (senior == nil || p.Viewer.Seat.Compare(&senior.Viewer.Seat) < 0) && p.Rate.HasRoom() && s.Entitled(now, p.Viewer, p.next.urgent(now)) {
+			senior = p
+		}
+	}
+	return senior
+}
+
+// A radio gives equal turns to all who have packets waiting, whatever their deadlines, and a turn that a phone has not used is lost. So
+// the more time a phone needs, the further ahead of the others it is served. They can catch up later, and it cannot.
+// It is leadPerPercent early for each hundredth of the radio's time, up to mostLead (journal/turns-on-radios.md).
+const leadPerPercent, mostLead = 100 * time.Millisecond, 3 * plan.Slot
+
+// lead is how early a path's pieces of some rung are served. To ask for more than the grant earns none.
+func (s *Scheduler) lead(p *Path, rung plan.Rung) time.Duration {
+	if s.Estimator.Radio == nil {
+		return 0
+	}
+	needs := min(s.Ladder[rung], p.Viewer.Seat.Rate.Kbps)
+	return min(mostLead, 100*leadPerPercent*time.Duration(needs)/time.Duration(p.Rate.SoloKbps()))
+}
+
+// aheadOf is the granted path whose lead puts it furthest before the most urgent one, or else that. Nothing goes before a fan who is about to wait.
+func (s *Scheduler) aheadOf(now time.Duration, first *Path) *Path {
+	if s.Estimator.Radio == nil || first.next.due <= now+mostDoubt {
+		return first
+	}
+	for _, p := range s.queue {
+		if p.next.due-p.next.lead < first.next.due-first.next.lead && p.Rate.HasRoom() && p.Viewer.Seat.Granted(now) && s.Entitled(now, p.Viewer, false) {
+			first = p
+		}
+	}
+	return first
+}
+
+// Slack is how long before their deadlines pieces are being sent, and whose piece shows that, or nil. It leaves out those at the head of
+// the queue who say nothing about a link of so many viewers:
+//
+//   - some liars, and on a small link a few who have just tapped;
+//   - paths that wait only for themselves, if the link is roomy. On a full one, they may be behind because they were served late.
+func (s *Scheduler) Slack(now time.Duration, viewers, liars int, roomy bool) (time.Duration, *Viewer) {
+	tappers := pathrate.LeastWitnesses - estimate.Liars(viewers)
+	for _, p := range s.queue {
+		switch {
+		case !p.Oldest || !s.Entitled(now, p.Viewer, p.next.urgent(now)) || p.Rate.Choked() || roomy && p.Rate.HeldByItself():
+		case tappers > 0 && now < p.Subscription.TappedAt+plan.SegmentTime:
+			tappers--
+		case liars > 0:
+			liars--
+		default:
+			return p.next.due - now, p.Viewer
+		}
+	}
+	return proto.MostBuffer, nil
+}

@@ -1,0 +1,173 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+	"unique"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// Subscription is what a path's phone has subscribed to, less what has been sent. Its times are on the link's clock, and only its
+// methods change it.
+//
+// A subscription crosses with pieces that are on their way. It says which piece the phone had seen last, so the link takes
+// the later ones off it, and keeps no other memory of what it has sent. A phone can thus ask again for a piece that it had
+// to drop, and is never sent one twice unless it does.
+type Subscription struct {
+	Viewing           int
+	Feed              string
+	Rewound           bool
+	HeardAt, TappedAt time.Duration
+	// Take is zero until the link knows what a tap is for. The seqs of the requests then count from start.
+	Take  media.Take
+	start int
+	// Tapped is what the link took this viewing's tap for, so that a tap that is sent again means the same.
+	Tapped proto.Feed
+
+	// name is Feed without a take. All paths share its bytes, so they are in the cache whenever a segment is looked up.
+	name             unique.Handle[string]
+	behind, partTime time.Duration
+	requests         []request // in the phone's order
+
+	// uncached says that this viewing has asked for a rung that a link with no origin can neither find nor get from its parent.
+	// lackingSince, unless it is 0, is since when a higher rung has been requested and no part has come.
+	uncached     bool
+	lackingSince time.Duration
+
+	numbered int    // the pieces sent
+	unseen   []sent // the last of them, in order, as far as the phone may not have had them
+}
+
+// request is for some slices of one segment.
+type request struct{ proto.Wish }
+
+// firstPart is the first that has slices to be sent, and media.Parts if there is none.
+func (r *request) firstPart() int {
+	index := 0
+	for index < media.Parts && r.Slices[index] == 0 {
+		index++
+	}
+	return index
+}
+
+type sent struct {
+	ref    media.Ref
+	index  int
+	slices media.Slices
+}
+
+// mostUnseen is a piece for each part that can be requested, and as many again for parts that went in several.
+const mostUnseen = 2 * proto.MaxWishes * media.Parts
+
+// Replace takes in a subscription. toLink turns its times into the link's.
+func (s *Subscription) Replace(now time.Duration, m *proto.Subscription, toLink time.Duration) {
+	if m.Viewing != s.Viewing || m.Feed != s.Feed {
+		s.name = unique.Make(media.ParseID(m.Feed).Feed)
+		s.TappedAt, s.uncached, s.lackingSince = now, false, 0
+		s.Viewing, s.Feed, s.Tapped, s.unseen = m.Viewing, m.Feed, proto.Feed{}, nil
+	}
+	s.unseen = s.unseen[len(s.unseen)-min(max(s.numbered-m.Seen, 0), len(s.unseen)):]
+	s.behind, s.partTime, s.HeardAt = max(m.Behind, 0), min(max(m.PartTime, 0), proto.MostBuffer), now
+	s.Take, s.start, s.requests, s.Rewound = m.Take, 0, s.requests[:0], m.Rewound
+	for _, r := range m.Wishes {
+		r.Plays += toLink
+		s.requests = append(s.requests, request{r})
+	}
+	if s.Take != 0 {
+		s.subtractUnseen()
+	}
+}
+
+// resolve works out what a tap is for, and is false while that cannot be told. A camera that seems to have stopped may only
+// be out of this link's hearing, and the viewing would then start in the past.
+func (s *Subscription) resolve(now time.Duration, store Store, liveDelay time.Duration) bool {
+	if s.Take != 0 || s.Feed == "" {
+		return true
+	}
+	if s.Tapped.Take == 0 {
+		feed := store.Feed(s.Feed)
+		if !Startable(now, feed) {
+			return false
+		}
+		feed.Start = feed.StartAt(now, liveDelay+s.behind)
+		s.Tapped = feed
+	}
+	s.Take, s.start = s.Tapped.Take, s.Tapped.Start
+	s.subtractUnseen()
+	return true
+}
+
+// Startable tells whether a feed is a replay, or a camera that is being filmed.
+func Startable(now time.Duration, feed proto.Feed) bool {
+	return feed.Take != 0 && (feed.Kind != media.Live || now <= feed.EndAt+proto.SilentAfter)
+}
+
+func (s *Subscription) subtractUnseen() {
+	for i := range s.requests {
+		r := &s.requests[i]
+		ref := s.ref(r)
+		for _, piece := range s.unseen {
+			if piece.ref == ref {
+				r.Slices[piece.index] &^= piece.slices
+			}
+		}
+	}
+}
+
+// ID names its take.
+func (s *Subscription) ID() media.ID {
+	if s.Feed == "" {
+		return media.ID{Take: s.Take}
+	}
+	return media.ID{Feed: s.name.Value(), Take: s.Take}
+}
+
+func (s *Subscription) ref(r *request) media.Ref { return s.ID().Ref(s.start+r.Seq, r.Rung) }
+
+// plays is when the phone needs one of a request's parts.
+func (s *Subscription) plays(r *request, index int) time.Duration {
+	return min(r.Plays+time.Duration(index)*s.partTime, s.HeardAt+proto.MostBuffer)
+}
+
+// piece takes a run of a part's slices off a request.
+func (s *Subscription) piece(r *request, part *media.Part, run media.Slices) *proto.Piece {
+	r.Slices[part.Index] &^= run
+	if len(s.unseen) == mostUnseen {
+		s.unseen = slices.Delete(s.unseen, 0, 1)
+	}
+	s.numbered, s.unseen = s.numbered+1, append(s.unseen, sent{part.Ref, part.Index, run})
+	from, to := run.Span(part.Bytes)
+	return &proto.Piece{Viewing: s.Viewing, Number: s.numbered, Slices: run, Signed: part.Signed, Video: part.Video[from:to]}
+}
+
+// Clear drops its requests.
+func (s *Subscription) Clear() { s.requests = s.requests[:0] }
+
+// Rung is that of its first request, and owed says that some of this has yet to be sent.
+func (s *Subscription) Rung() (rung plan.Rung, owed bool) {
+	if len(s.requests) == 0 {
+		return 0, false
+	}
+	return s.requests[0].Rung, s.requests[0].firstPart() < media.Parts
+}
+
+// Seqs are those of its first and last requests, if it has any of a known take. The first is to play at some time.
+func (s *Subscription) Seqs() (first, last int, plays time.Duration, ok bool) {
+	if len(s.requests) == 0 || s.Take == 0 {
+		return 0, 0, 0, false
+	}
+	return s.start + s.requests[0].Seq, s.start + s.requests[len(s.requests)-1].Seq, s.requests[0].Plays, true
+}
+
+// parentTime is how long a link that hears no origin waits for the next part of a higher rung.
+const parentTime = 2 * media.PartTime
+
+// Uncached finds whether the phone is better off at the lowest rung. A link that is deaf to the origins goes on serving any rung that it
+// holds, or that its parent brings. Failing that, the lowest may be held, and is what all can be sent at once when the origins are back.
+func (s *Subscription) Uncached(now time.Duration, deaf bool) bool {
+	s.uncached = deaf && (s.uncached || s.lackingSince != 0 && now >= s.lackingSince+parentTime)
+	return s.uncached
+}
