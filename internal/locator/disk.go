@@ -1,7 +1,6 @@
 package locator
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,7 +41,9 @@ func (l *locator) load() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, s := range last.Sessions {
-		l.sessions[key] = cmp.Or(l.sessions[key], s)
+		if _, heard := l.sessions[key]; !heard {
+			l.sessions[key] = s
+		}
 	}
 	for _, station := range last.Stations {
 		_ = station.TellTo(l.table.Tell, time.Now(), l.node.Addresses().Radios) // its radio may have left the venue file

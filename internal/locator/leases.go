@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -74,6 +75,9 @@ func readLeases(path string, written, now time.Time) (map[netip.Addr]lease, erro
 
 const keaHeader = "address,"
 
+// dnsmasqNote matches the lines that are no leases: the server's DUID, and what --leasequery keeps of an address, such as agent-info and vendorclass.
+var dnsmasqNote = regexp.MustCompile(`^(duid |[a-z-]+ [[:xdigit:].:]+ [[:xdigit:]:]*\s*$)`)
+
 // leaseLine is one line of either kind of file.
 type leaseLine struct {
 	address, mac, duid string
@@ -88,7 +92,7 @@ func parseLeases(leases map[netip.Addr]lease, text string, written, now time.Tim
 	}
 	good, bad := 0, 0
 	for line := range strings.Lines(text) {
-		if !strings.HasSuffix(line, "\n") || strings.HasPrefix(line, keaHeader) || strings.HasPrefix(line, "duid ") {
+		if !strings.HasSuffix(line, "\n") || strings.HasPrefix(line, keaHeader) || dnsmasqNote.MatchString(line) {
 			continue // the last line may be half written
 		}
 		l := parse(strings.TrimSpace(line))
