@@ -20,6 +20,9 @@ import (
 // ticketAudience keeps a token that the venue's system signed for another purpose from passing as a ticket.
 const ticketAudience = "kestrel"
 
+// TicketAlgorithms are those of RFC 7518 and RFC 8037 that sign with a private key.
+var TicketAlgorithms = []string{"EdDSA", "ES256", "ES384", "ES512", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
+
 const maxTicketBytes = 4096
 
 type ticketClaims struct {
@@ -145,7 +148,7 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 
 // checkJWT fills in claims, and the pass's signer or door.
 func (k *Keys) checkJWT(token string, now time.Time, claims *ticketClaims) (pass Pass, err error) {
-	parser := jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithAudience(ticketAudience),
+	parser := jwt.NewParser(jwt.WithValidMethods(TicketAlgorithms), jwt.WithAudience(ticketAudience),
 		jwt.WithExpirationRequired(), jwt.WithStrictDecoding(), jwt.WithTimeFunc(func() time.Time { return now }))
 	unchecked, _, err := parser.ParseUnverified(token, claims)
 	if err != nil {
@@ -167,10 +170,10 @@ func (k *Keys) checkJWT(token string, now time.Time, claims *ticketClaims) (pass
 	for _, pass.signer = range signers { // there is always one
 		_, err = parser.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return pass.signer, nil })
 		if !errors.Is(err, ErrUnknownSigner) {
-			break
+			return pass, err
 		}
 	}
-	return pass, err
+	return pass, fmt.Errorf("%w: no key that this edge knows has signed it, by one of %s", ErrUnknownSigner, strings.Join(TicketAlgorithms, ", "))
 }
 
 // ticketKeys are the published ones that a kid, unless it is empty, may stand for, and then the folder's.

@@ -5,19 +5,17 @@ package ticketing
 import (
 	"bytes"
 	"context"
-	"crypto/rsa"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	neturl "net/url"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/go-jose/go-jose/v4"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/edge/saved"
@@ -31,9 +29,7 @@ const (
 	// key has signed, the set is fetched every retryEvery at most.
 	refreshEvery, retryEvery = time.Minute, 2 * time.Second
 	fetchTime                = 10 * time.Second
-	// A bad ticket with no kid costs a check by each key.
-	mostKeys, mostBytes = 32, 1 << 20
-	leastRSABits        = 2048
+	mostBytes                = 1 << 20
 )
 
 // KeySet follows a JWKS (RFC 7517). Until that can be had, the last good one stands: also one from an earlier URL, and after a
@@ -51,10 +47,6 @@ type KeySet struct {
 	tried   string
 	triedAt time.Time
 	failing bool
-}
-
-type keyList struct {
-	Keys []json.RawMessage `json:"keys"`
 }
 
 // NewKeySet calls set with the keys at a URL, which may change, and is empty if there is none.
@@ -110,7 +102,7 @@ func (s *KeySet) Run(ctx context.Context) {
 
 func (s *KeySet) follow(ctx context.Context, url string) {
 	if url == "" {
-		s.take(url, keyList{}, nil)
+		s.take(url, keyList{})
 		s.noteTry(url, nil)
 		return
 	}
@@ -139,30 +131,35 @@ func (s *KeySet) fetch(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTime)
 	defer cancel()
 	answer, err := httpcall.Do(ctx, http.DefaultClient, http.MethodGet, url, nil, mostBytes)
-	if err != nil {
+	if failure, ok := errors.AsType[*neturl.Error](err); ok {
+		return failure.Err // without the URL, which may hold a token
+	} else if err != nil {
 		return err
 	} else if answer.StatusCode != http.StatusOK {
 		return fmt.Errorf("it answers %s", answer.Status)
-	} else if !strings.HasPrefix(url, answer.Request.URL.Scheme+":") {
-		return fmt.Errorf("it redirects to %s", answer.Request.URL.Redacted())
+	} else if to := answer.Request.URL; !strings.HasPrefix(url, to.Scheme+":") {
+		return fmt.Errorf("it redirects to %s://%s", to.Scheme, to.Host)
 	}
-	list, usable, err := parse(answer.Bytes)
+	list, err := parse(answer.Bytes)
 	if err != nil {
 		return err
 	}
-	if s.take(url, list, usable); len(usable) == 0 && len(list.Keys) > 0 { // the earlier keys have been removed all the same
-		return fmt.Errorf("none of its %d keys can sign a ticket: want public keys for EdDSA, ES256, or RS256 with at least %d bits", len(list.Keys), leastRSABits)
+	if s.take(url, list); len(list.usable) == 0 && len(list.Keys) > 0 { // the earlier keys have been removed all the same
+		return fmt.Errorf("none of its %d keys can sign a ticket", len(list.Keys))
 	}
 	return nil
 }
 
-func (s *KeySet) take(url string, list keyList, usable []trust.PublishedKey) {
+func (s *KeySet) take(url string, list keyList) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.text()
 	s.from, s.keys = url, list
-	if s.set(usable); !bytes.Equal(before, s.text()) {
+	if s.set(list.usable); !bytes.Equal(before, s.text()) {
 		s.file.Changed()
+		for _, err := range list.faults {
+			slog.Warn("a key at doors.jwks cannot be used, so its tickets are refused", "error", err)
+		}
 	}
 }
 
@@ -185,28 +182,8 @@ func (s *KeySet) restore(text []byte) {
 	defer s.mu.Unlock()
 	_, damage := verifyChecksum(text)
 	url, text, _ := bytes.Cut(text, []byte("\n"))
-	if list, usable, err := parse(text); damage == nil && err == nil && s.from == "" && string(url) == s.url() {
+	if list, err := parse(text); damage == nil && err == nil && s.from == "" && string(url) == s.url() {
 		s.from, s.keys = string(url), list
-		s.set(usable)
+		s.set(list.usable)
 	}
-}
-
-// parse passes over the keys that cannot sign a ticket, as the standard asks.
-func parse(text []byte) (set keyList, keys []trust.PublishedKey, _ error) {
-	if err := json.Unmarshal(text, &set); err != nil || set.Keys == nil {
-		return set, nil, errors.New(`its answer is no JSON with a list of "keys"`)
-	}
-	for _, one := range set.Keys {
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(one) != nil || !key.IsPublic() || key.Use != "" && key.Use != "sig" {
-			continue
-		}
-		if short, isRSA := key.Key.(*rsa.PublicKey); !isRSA || short.N.BitLen() >= leastRSABits {
-			keys = append(keys, trust.PublishedKey{ID: key.KeyID, Key: key.Key})
-		}
-	}
-	if len(keys) > mostKeys {
-		return set, nil, fmt.Errorf("it has %d keys, want at most %d", len(keys), mostKeys)
-	}
-	return set, keys, nil
 }
