@@ -2,7 +2,6 @@ package camera
 
 import (
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -35,16 +34,6 @@ func TestColourTagsOfAllZerosCostNoPicture(t *testing.T) {
 	t.Parallel()
 	const zeros = "-pix_fmt yuv420p -bsf:v h264_metadata=colour_primaries=0:transfer_characteristics=0:matrix_coefficients=0"
 	movieOf(t, fileOf(t, "ts", redSquare("320x180", "30")+"-t 2"+x264+zeros), 2).wantRedSquare(t)
-}
-
-// The third channel has a tone throughout.
-func TestOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
-	clips := map[string]string{}
-	for _, count := range []int{4, 8, 16} {
-		sound := strings.Replace(beeps, "':s=", "|0|0.9*sin(2*PI*400*t)"+strings.Repeat("|0", count-3)+"':s=", 1)
-		clips[fmt.Sprint(count, ".mkv")] = flashes + sound + "-t 4 -c:a pcm_s16le" + x264
-	}
-	eachClip(t, 4, clips, func(t *testing.T, m movie) { m.wantInStep(t, 4, 0) })
 }
 
 func TestAnFLVCommandFrameCostsNoPicture(t *testing.T) {

@@ -167,7 +167,8 @@ func (c Clip) transcode(ctx context.Context, v *venue.Venue, pieces []piece, sai
 	rate, length := fps(v.FrameRate), lengthOf(said)
 	in := input{indexed: allIndexed(said), decode: func(ctx context.Context, d *decode.Decoder) error {
 		d.NeedsSound = true
-		return playPieces(ctx, d, pieces)
+		err := playPieces(ctx, d, pieces)
+		return cmp.Or(err, d.SoundError())
 	}}
 	for i := range said {
 		in.spans = append(in.spans, &said[i].span)

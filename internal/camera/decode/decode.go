@@ -19,7 +19,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
-	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
 const (
@@ -52,12 +51,6 @@ type Frame struct {
 	Damage   string
 }
 
-// Choice says which sound to take, as a venue.Feed does. The zero value is the first track, mixed down to stereo.
-type Choice struct {
-	Track    int
-	Channels []int
-}
-
 // Decoder decodes one source. Its user must take from both channels.
 type Decoder struct {
 	Pictures, Sound chan Frame
@@ -72,9 +65,10 @@ type Decoder struct {
 	Damage string
 
 	heard, saw atomic.Bool
-	retagged   bool     // the colour tags have changed midway
-	rewinder   rewinder // of a stream that package tracks does not take
-	cadence    *cadence // nil until one has been looked for
+	bitstream  atomic.Bool // see ErrBitstream
+	retagged   bool        // the colour tags have changed midway
+	rewinder   rewinder    // of a stream that package tracks does not take
+	cadence    *cadence    // nil until one has been looked for
 	size       Size
 	live       atomic.Bool
 	impatient  bool // its protocol may drop what is not read at once
@@ -97,6 +91,14 @@ func New(size Size, live bool, log *slog.Logger) *Decoder {
 
 // Began tells whether any picture has been decoded.
 func (d *Decoder) Began() bool { return d.saw.Load() }
+
+// SoundError is ErrBitstream once some sound has been silenced for that.
+func (d *Decoder) SoundError() error {
+	if d.bitstream.Load() {
+		return ErrBitstream
+	}
+	return nil
+}
 
 // Recycle takes back the bytes of a picture.
 func (d *Decoder) Recycle(picture []byte) {
@@ -198,7 +200,7 @@ type process struct {
 
 // start gives the sound to hear. Once ffmpeg has opened the source, seer says what is to take the pictures.
 func (d *Decoder) start(ctx context.Context, input, output []string, hear func(Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
-	args := []string{"-copyts", "-max_error_rate", "1"}
+	args := []string{"-copyts", "-max_error_rate", "1", "-guess_layout_max", "2"}
 	if d.Live() { // the decoder's threads share a frame, since otherwise each would hold one back
 		args = append(args, "-thread_type", "slice")
 	} else if d.fetched {
@@ -245,7 +247,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(F
 	ffmpeg.Fit(p.Out, d.size.Bytes())
 	p.passing.Go(func() { pass(pictures, p.Out, d.pictureBytes, seer(p, <-opened)) })
 	p.passing.Go(func() {
-		pass(sound, p.Extra, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) }, func(_ entry, f Frame) { hear(f) })
+		pass(sound, p.Extra, func(e entry) []byte { return make([]byte, 2*keptChannels*e.samples) }, d.mixer(hear))
 	})
 	p.passing.Go(func() {
 		_ = p.Wait() // finish reports it

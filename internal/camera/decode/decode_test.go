@@ -39,7 +39,7 @@ func TestTheLogsOfOldAndNewFfmpegsTellTheSameFrames(t *testing.T) {
 			l.read(line)
 		}
 		format := Format{Size: Size{640, 180}, Pixel: Size{1, 1}, Field: BottomField, Layout: "yuv420p", FullRange: true, Matrix: "bt709", Transfer: "arib-std-b67"}
-		if want := []entry{{stamp: time.Millisecond, samples: 480, channels: 2}, {stamp: -40 * time.Millisecond, format: format, key: true}, {stamp: 11 * time.Millisecond, samples: 48, channels: 2}}; !slices.Equal(got, want) {
+		if want := []entry{{stamp: time.Millisecond, samples: 480, channels: 2, layout: "stereo"}, {stamp: -40 * time.Millisecond, format: format, key: true}, {stamp: 11 * time.Millisecond, samples: 48, channels: 2, layout: "stereo"}}; !slices.Equal(got, want) {
 			t.Errorf("ffmpeg %s: got %+v", version, got)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
-	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
 // noTags keeps a file's own text out of the log, once that has frames in it.
@@ -53,11 +52,10 @@ func (t treatment) with(opened frameLog, first Format, said stated, cheap bool) 
 }
 
 func (t treatment) inputArgs() []string {
-	args := []string{"-guess_layout_max", "2"}
-	if t.decoder != "" {
-		args = append(args, "-c:V:0", t.decoder)
+	if t.decoder == "" {
+		return nil
 	}
-	return args
+	return []string{"-c:V:0", t.decoder}
 }
 
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
@@ -81,35 +79,4 @@ func (t treatment) pictureArgs(size Size) []string {
 		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
 		noTags+" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
 		yadif, ground, size.Width, size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
-}
-
-// mixing is how sound becomes stereo if no channels were chosen. Each is for sound with which the one before it fails.
-type mixing int
-
-const (
-	mixDown mixing = iota
-	// firstTwo is for channels that have no stated order. A broadcast master has its programme there.
-	firstTwo
-	noSound
-)
-
-// soundArgs uses the muxer rawvideo, which writes any packet as it is. Here as for pictures, setts hides the jumps from the muxer.
-func (m mixing) soundArgs(choice Choice, maps string) []string {
-	layout, pick, c := ":stereo", "", choice.Channels
-	if len(c) == 0 && m == firstTwo {
-		c = []int{1, 2}
-	}
-	if len(c) > 0 {
-		layout, pick = "", fmt.Sprintf(",pan=stereo|c0=c%d|c1=c%d", c[0]-1, c[len(c)-1]-1)
-	}
-	return strings.Fields(fmt.Sprintf("%s -af aresample=%[2]d,aformat=s16:%[2]d%s,asettb=AVTB,ashowinfo%s -c:a pcm_s16le"+
-		noTags+" -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo %s", maps, timeline.SampleRate, layout, pick, ffmpeg.Extra))
-}
-
-func (d *Decoder) noteMixing(m mixing, sound Frame) {
-	if m == firstTwo && len(d.Choice.Channels) == 0 {
-		d.unmixed.Do(func() {
-			d.log.Warn("nothing tells which channel of the sound is which, so the first two are taken", "channels", sound.Channels)
-		})
-	}
 }

@@ -14,11 +14,11 @@ import (
 // since another thread's words may come directly before and after it.
 var (
 	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
-	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) .*? nb_samples:(\d{1,7}) `)
+	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) chlayout:(.*?) rate:\d+ nb_samples:(\d{1,7}) `)
 	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
-	trackWords   = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Audio: `)
-	// Six channels are all but always 5.1, whose centre has the commentary.
-	unorderedWords = regexp.MustCompile(` Hz, (?:[3-57-9]|\d\d+) channels,`)
+	trackWords   = regexp.MustCompile(`^\[info\] +Stream #0:\d+(?:\[\w+\])?(\S*): Audio: (\w*)(.* Hz, (?:mono|1 channels))?`)
+	// SMPTE 302M states no order of channels, but ffmpeg's decoder makes one up.
+	unorderedWords = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #\d:\d \(s302m `)
 	wovenWords     = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: .*(?:top|bottom)(?: coded)? first`)
 	turnWords      = regexp.MustCompile(`^\[info\] +display ?matrix: rotation of (-?90)\.00 degrees`)
 	lengthWords    = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
@@ -37,6 +37,7 @@ type entry struct {
 	format            Format // of a picture
 	key               bool   // likewise
 	samples, channels int    // of sound
+	layout            string // of those channels, if the source states one
 }
 
 // frameLog reads ffmpeg's log, and reports each frame in the order in which its bytes are written.
@@ -44,8 +45,8 @@ type frameLog struct {
 	picture, sound func(entry)
 
 	container, codec       string        // of the first input and output, which are told before any frame
-	soundTracks            int           // of the first input
-	unordered              []bool        // for each of those, whether it has over two channels in no known order
+	soundTracks            []soundTrack  // of the first input
+	unordered              bool          // the sound's layouts are made up
 	woven                  bool          // it is marked as interlaced
 	turn                   int           // by how many degrees ffmpeg turns it to the left, if that is a quarter turn
 	endless                bool          // the first input states no length
@@ -73,17 +74,21 @@ func (l *frameLog) read(line string) {
 	}
 	if m := soundWords.FindStringSubmatch(line); m != nil {
 		end := l.lastSound.stamp + time.Duration(l.lastSound.samples)*time.Second/timeline.SampleRate
-		l.lastSound = entry{stamp: stampOr(m[1], end), channels: number(m[2]), samples: number(m[3])}
+		l.lastSound = entry{stamp: stampOr(m[1], end), channels: number(m[2]), samples: number(m[4])}
+		if !l.unordered {
+			l.lastSound.layout = m[3]
+		}
 		l.sound(l.lastSound)
+	} else if unorderedWords.MatchString(line) {
+		l.unordered = true
 	}
 	if l.codec == "" {
 		if m := codecWords.FindStringSubmatch(line); m != nil {
 			l.codec = m[1]
 		} else if m := inputWords.FindStringSubmatch(line); m != nil {
 			l.container, l.endless = m[1], true
-		} else if trackWords.MatchString(line) {
-			l.soundTracks++
-			l.unordered = append(l.unordered, unorderedWords.MatchString(line))
+		} else if m := trackWords.FindStringSubmatch(line); m != nil {
+			l.soundTracks = append(l.soundTracks, soundTrack{language: m[1], codec: m[2], mono: m[3] != ""})
 		} else if wovenWords.MatchString(line) {
 			l.woven = true
 		} else if m := turnWords.FindStringSubmatch(line); m != nil {

@@ -14,25 +14,18 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
-const (
-	// restartEvery bounds how often a track of sound gets a new ffmpeg. A damaged frame can end one, and a codec that it lacks ends all.
-	restartEvery = time.Second
-	// maxUnheardBytes is more than can be written to an ffmpeg that fails at its first frame.
-	maxUnheardBytes = 2 * ffmpeg.MaxPipeBytes
-)
+// restartEvery bounds how often a track of sound gets a new ffmpeg. A damaged frame can end one, and a codec that it lacks ends all.
+const restartEvery = time.Second
 
 // track decodes one track of a stream. A source fails with its picture, but goes on without its sound.
 type track struct {
 	tracks.Track
-	start func(mixing) (*process, error)
+	start func() (*process, error)
 	log   *slog.Logger
 
 	running *process // nil once it has ended
 	started time.Time
 	warned  bool
-	mixing  mixing
-	heard   atomic.Bool // the last ffmpeg has given sound
-	unheard []byte      // what it was given until then
 }
 
 func (d *Decoder) opener(ctx context.Context) tracks.Open {
@@ -44,40 +37,25 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 			picture.Mute = !hasSound.Load()
 			send(ctx, d.Pictures, picture)
 		}
-		t.start = func(m mixing) (*process, error) {
+		t.start = func() (*process, error) {
 			// The track is known, so there is nothing to wait and probe for.
 			input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + opened.Format + " -i " + ffmpeg.In)
 			output := treatment{fields: opened.HasFields(), alpha: opened.HasAlpha()}.pictureArgs(d.size)
 			if opened.Kind == tracks.Sound {
 				// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
-				input, output = append([]string{"-fflags", "nofillin"}, input...), m.soundArgs(d.Choice, "-map 0:a:0")
+				input, output = append([]string{"-fflags", "nofillin"}, input...), d.Choice.soundArgs("-map 0:a:0", 1)
 			}
-			return d.start(ctx, input, output, func(sound Frame) {
-				t.heard.Store(true)
-				d.noteMixing(m, sound)
-				send(ctx, d.Sound, sound)
-			}, func(*process, frameLog) func(entry, Frame) { return see })
+			return d.start(ctx, input, output, func(sound Frame) { send(ctx, d.Sound, sound) }, func(*process, frameLog) func(entry, Frame) { return see })
 		}
-		return t, t.restart(mixDown, nil)
+		return t, t.restart(nil)
 	}
 }
 
-func (t *track) restart(m mixing, first []byte) (err error) {
-	t.heard.Store(false)
-	t.started, t.mixing, t.unheard = time.Now(), m, nil
-	if t.running, err = t.start(m); err == nil {
-		_ = t.write(first) // if it fails, so does the next
+func (t *track) restart(first []byte) (err error) {
+	t.started = time.Now()
+	if t.running, err = t.start(); err == nil {
+		_, _ = t.running.In.Write(first) // if it fails, so does the next
 	}
-	return err
-}
-
-func (t *track) write(b []byte) error {
-	if t.heard.Load() {
-		t.unheard = nil
-	} else if t.Kind == tracks.Sound && len(t.unheard) < maxUnheardBytes {
-		t.unheard = append(t.unheard, b...)
-	}
-	_, err := t.running.In.Write(b)
 	return err
 }
 
@@ -86,11 +64,11 @@ func (t *track) Write(b []byte) (int, error) {
 		if t.Kind == tracks.Picture || time.Since(t.started) < restartEvery {
 			return len(b), nil
 		}
-		if err := t.restart(mixDown, t.Resume); err != nil {
+		if err := t.restart(t.Resume); err != nil {
 			return 0, err
 		}
 	}
-	if err := t.write(b); err != nil {
+	if _, err := t.running.In.Write(b); err != nil {
 		if why := t.end(); t.Kind == tracks.Picture {
 			return 0, cmp.Or(why, err)
 		}
@@ -98,14 +76,14 @@ func (t *track) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func (t *track) Close() (err error) {
-	for t.running != nil {
-		err = t.end()
+func (t *track) Close() error {
+	if t.running == nil {
+		return nil
 	}
-	return err
+	return t.end()
 }
 
-// end finishes the ffmpeg that runs. If that could mix none of the sound down, another gets all of it again.
+// end finishes the ffmpeg that runs.
 func (t *track) end() error {
 	err := t.running.finish()
 	t.running = nil
@@ -114,8 +92,6 @@ func (t *track) end() error {
 		return err
 	case t.Kind == tracks.Picture:
 		return fmt.Errorf("cannot decode its picture, which is %s: %w", t.Codec, err)
-	case t.mixing == mixDown && !t.heard.Load():
-		return t.restart(firstTwo, t.unheard)
 	case !t.warned:
 		t.warned = true
 		t.log.Warn("cannot decode the camera's sound, so silence stands in", "codec", t.Codec, "why", err)

@@ -25,7 +25,6 @@ func TestTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
 	}
 	var sound *track
 	d, kill := New(hd, true, slog.Default()), onRead(func() {
-		sound.heard.Store(true)
 		_, _ = sound.running.In.Close(), sound.running.Wait()
 		sound.started = sound.started.Add(-restartEvery)
 	})

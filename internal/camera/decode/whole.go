@@ -15,25 +15,26 @@ import (
 )
 
 // One ffmpeg decodes all of a source that package tracks does not take. Its filters are fixed when it starts, and which ones the source needs
-// shows only then. So it may be started again: for another treatment at the first picture, and with another mixing if it fails before any sound.
+// shows only then. So it may be started again: for other filters at the first picture, and with no sound if it fails before any.
 // No frame is passed on twice.
 
 // soundPictures is for how many pictures a stream is kept, in case its first sound makes ffmpeg fail.
 const soundPictures = 300
 
-var errUntreated = errors.New("its pictures need other filters")
+var errUntreated = errors.New("it needs other filters")
 
 // opening is what has been learnt of a source by opening it.
 type opening struct {
 	url string
 	treatment
-	mixing    mixing
+	joined    int                    // how many mono tracks are taken as one
+	mute      bool                   // its sound cannot be decoded
 	container func() (stated, error) // asks at most once
 	passed    int                    // how many pictures, since it was last begun
 }
 
 // whole decodes a source to its end. input ends with its URL, and each call of stdin gives that from the start.
-func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Reader) (first error) {
+func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Reader) error {
 	url := input[len(input)-1]
 	o := cmp.Or(d.openings[url], &opening{url: url})
 	for d.openings[url], o.passed = o, 0; ; {
@@ -45,14 +46,11 @@ func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Rea
 		switch {
 		case errors.Is(err, errUntreated):
 			continue
-		case !ffmpeg.Failed(err) || !a.hasSound || a.heard || o.passed >= soundPictures && !rereadable(url):
+		case !ffmpeg.Failed(err) || d.NeedsSound || !a.hasSound || a.heard || o.passed >= soundPictures && !rereadable(url):
 			return err
 		}
-		if o.mixing, first = o.mixing+1, cmp.Or(first, err); o.mixing == noSound && d.NeedsSound {
-			return first
-		} else if o.mixing == noSound { // ffmpeg's words may hold the URL's password
-			d.log.Warn("cannot decode the camera's sound, so silence stands in")
-		}
+		o.mute, o.joined = true, 0
+		d.log.Warn("cannot decode the camera's sound, so silence stands in") // ffmpeg's words may hold the URL's password
 	}
 }
 
@@ -72,17 +70,17 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
-	maps := "-map 1 -c:v copy"
-	if a.mixing != noSound {
-		maps = fmt.Sprintf("-map 0:a:%d? %s", max(0, a.Choice.Track-1), maps)
+	track := "-map 1 -c:v copy"
+	if !a.mute {
+		track = fmt.Sprintf("-map 0:a:%d? %s", max(0, a.Choice.Track-1), track)
 	}
-	output := slices.Concat(a.pictureArgs(a.size), a.mixing.soundArgs(a.Choice, maps))
+	output := slices.Concat(a.pictureArgs(a.size), a.Choice.soundArgs(track, a.joined))
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = append(output, copyArgs...)
 	}
 	input = slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	p, err := a.start(running, input, output, func(sound Frame) { a.hear(running, sound) }, func(p *process, opened frameLog) func(entry, Frame) {
-		a.hasSound = a.mixing != noSound && opened.soundTracks >= max(1, a.Choice.Track)
+		a.hasSound = !a.mute && len(opened.soundTracks) >= max(1, a.Choice.Track)
 		if a.container == nil && opened.container != "" {
 			a.container = sync.OnceValues(func() (stated, error) { return a.askContainer(ctx, a.url, opened.container) })
 		}
@@ -100,7 +98,6 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 func (a *attempt) hear(ctx context.Context, sound Frame) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.noteMixing(a.mixing, sound)
 	if a.heard = true; a.treated {
 		send(ctx, a.Sound, sound)
 	} else {
@@ -108,15 +105,18 @@ func (a *attempt) hear(ctx context.Context, sound Frame) {
 	}
 }
 
-// stopsMixing turns to the first two channels if ffmpeg would mix the sound down by a guess at their order.
-func (a *attempt) stopsMixing(opened frameLog) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	stops := a.hasSound && a.mixing == mixDown && len(a.Choice.Channels) == 0 && opened.unordered[max(0, a.Choice.Track-1)]
-	if stops {
-		a.mixing = firstTwo
+// startsJoining tells whether the source has turned out to keep its channels as mono tracks.
+func (a *attempt) startsJoining(opened frameLog) bool {
+	joins := a.Choice.joins(opened.soundTracks)
+	if a.mute || a.joined > 0 {
+		return false
 	}
-	return stops
+	if a.joined = joins; joins == 2 && len(a.Choice.Channels) == 0 {
+		a.log.Info("the first two mono tracks of sound are taken as left and right: sound_channels picks others")
+	} else if joins == 1 && len(a.Choice.Channels) == 0 && a.Choice.Track <= 1 && len(opened.soundTracks) > 1 && opened.soundTracks[1].mono {
+		a.log.Warn("only the first mono track of sound is taken: if the second is its right channel, give sound_channels 1,2")
+	}
+	return joins > 1
 }
 
 // release passes on the sound that is held, and tells whether any has come.
@@ -145,7 +145,7 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 				a.treatment = needed
 				startAgain()
 			}
-			if a.stopsMixing(opened) {
+			if a.startsJoining(opened) {
 				startAgain()
 			}
 		}

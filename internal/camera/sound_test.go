@@ -1,0 +1,156 @@
+package camera
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/cmplx"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// chord is an input with a channel for each of some tones, in hundreds of hertz.
+func chord(pitches ...int) string {
+	var channels []string
+	for _, pitch := range pitches {
+		channels = append(channels, fmt.Sprintf("0.3*sin(2*PI*%d00*t)", pitch))
+	}
+	return " -f lavfi -i aevalsrc=" + strings.Join(channels, "|") + ":s=48000 "
+}
+
+// upTo gives the tones of so many channels: 3, 4 and so on.
+func upTo(channels int) (pitches []int) {
+	for i := range channels {
+		pitches = append(pitches, 3+i)
+	}
+	return pitches
+}
+
+// tonesAt gives those that are over -40 dB on the left and on the right, in the tenth of a second from some instant.
+func (m movie) tonesAt(t *testing.T, second float64) string {
+	const rate, samples = 8000, 800
+	sound := ff(t, m, fmt.Sprint("-i - -ss ", second, " -ar ", rate, " -f s16le -"))
+	var heard [2][]int
+	for side := range heard {
+		for pitch := 1; pitch < 20; pitch++ {
+			var sum complex128
+			for i := range samples {
+				sum += cmplx.Rect(float64(int16(binary.LittleEndian.Uint16(sound[4*i+2*side:]))), 2*math.Pi*float64(100*pitch*i)/rate)
+			}
+			if cmplx.Abs(sum)/(samples/2) > math.MaxInt16/100 {
+				heard[side] = append(heard[side], pitch)
+			}
+		}
+	}
+	return fmt.Sprint(heard[0], heard[1])
+}
+
+func heardWith(t *testing.T, file string, choice decode.Choice) (m movie, book *logbook) {
+	book, coder := new(logbook), toldCoder(decode.Told{})
+	coder.log, coder.sound, coder.frames = slog.New(slog.NewTextHandler(book, nil)), choice, 9*frameRate
+	if err := coder.run(t.Context(), onceInput(file), m.record(2)); !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	return m, book
+}
+
+func TestOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
+	const smpte302 = "s302m -strict -2"
+	for _, c := range []struct {
+		suffix, codec string
+		counts        []int
+	}{
+		{"ts", smpte302, []int{4, 6, 8}}, {"nut", "pcm_s16le", []int{6}},
+		{"mkv", "pcm_s16le", []int{3, 4, 6, 8, 16}}, {"ts", "aac -aac_pce 1", []int{6}}, {"flv", "aac -aac_pce 1", []int{6}},
+		{"mkv", "libopus -mapping_family 255", []int{6}}, {"mov", "pcm_s24le", []int{4}}, {"avi", "pcm_s16le", []int{4}}, {"mp4", "aac", []int{4}},
+	} {
+		for _, count := range c.counts {
+			t.Run(fmt.Sprint(c.suffix, " ", c.codec, " ", count), func(t *testing.T) {
+				t.Parallel()
+				m, book := heardWith(t, fileOf(t, c.suffix, flashes+chord(upTo(count)...)+x264+"-t 2 -c:a "+c.codec), decode.Choice{})
+				if book.wantSaid(t, "sound_channels picks others"); m.tonesAt(t, 1) != "[3] [4]" {
+					t.Errorf("fans hear %s", m.tonesAt(t, 1))
+				}
+			})
+		}
+	}
+}
+
+func TestSMPTE302MInAPlaylistKeepsItsTalkbackToo(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "m3u8", flashes+chord(upTo(6)...)+x264+"-t 2 -c:a s302m -strict -2 -hls_playlist_type vod")
+	if m, _ := heardWith(t, file, decode.Choice{}); m.tonesAt(t, 1) != "[3] [4]" {
+		t.Errorf("fans hear %s", m.tonesAt(t, 1))
+	}
+}
+
+func TestStatedSurroundSoundKeepsItsCentre(t *testing.T) {
+	for name, codec := range map[string]string{"ts": "ac3", "mp4": "aac", "mov": "pcm_s24le", "mkv": "flac"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, _, err := published(t, fileOf(t, name, flashes+chord(upTo(6)...)+x264+"-t 2 -c:a "+codec))
+			if rig.Must(t, err); m.tonesAt(t, 1) != "[3 5 7] [4 5 8]" {
+				t.Errorf("fans hear %s", m.tonesAt(t, 1))
+			}
+		})
+	}
+}
+
+func TestTalkbackThatIsAddedMidwayIsNotHeard(t *testing.T) {
+	t.Parallel()
+	const piece = x264 + "-t 2 -c:a aac "
+	m := movieOf(t, fileOf(t, "ts", flashes+chord(3, 4)+piece, flashes+chord(upTo(6)...)+piece+"-aac_pce 1 -output_ts_offset 2.021"), 4)
+	if got := m.tonesAt(t, 3); got != "[3] [4]" {
+		t.Errorf("fans hear %s", got)
+	}
+}
+
+func TestMonoTracksAreTheChannelsOfOne(t *testing.T) {
+	const tracks = "-map 0 -map 1 -map 2 -map 3 -map 4 -t 2 -r 25 -c:v mpeg2video -c:a "
+	for _, c := range []struct {
+		suffix, args string
+		decode.Choice
+		want, said string
+	}{
+		{suffix: "mxf", args: "pcm_s24le", want: "[3] [4]", said: "left and right"},
+		{suffix: "mov", args: "pcm_s24le", Choice: decode.Choice{Track: 1}, want: "[3] [4]"},
+		{suffix: "mov", args: "pcm_s16le -filter:a:0 pan=FL|c0=c0 -filter:a:1 pan=FR|c0=c0,atrim=end=1.5", want: "[3] [4]"},
+		{suffix: "mxf", args: "pcm_s24le", Choice: decode.Choice{Channels: []int{4, 3}}, want: "[6] [5]"},
+		{suffix: "mxf", args: "pcm_s24le", Choice: decode.Choice{Channels: []int{1}}, want: "[3] [3]"},
+		{suffix: "mxf", args: "pcm_s24le", Choice: decode.Choice{Track: 2}, want: "[4] [4]"},
+		{suffix: "mov", args: "pcm_s24le -metadata:s:a:0 language=eng -metadata:s:a:1 language=fra", want: "[3] [3]", said: "sound_channels 1,2"},
+		{suffix: "mp4", args: "aac", want: "[3] [3]", said: "sound_channels 1,2"},
+		{suffix: "mp4", args: "aac", Choice: decode.Choice{Track: 2, Channels: []int{1, 2}}, want: "[4] [5]"},
+	} {
+		t.Run(fmt.Sprint(c.suffix, " ", c.args, c.Choice), func(t *testing.T) {
+			t.Parallel()
+			m, book := heardWith(t, fileOf(t, c.suffix, flashes+chord(3)+chord(4)+chord(5)+chord(6)+tracks+c.args), c.Choice)
+			if book.wantSaid(t, c.said); m.tonesAt(t, 1) != c.want || m.tonesAt(t, 1.7)[:3] != c.want[:3] {
+				t.Errorf("fans hear %s and then %s, want %s", m.tonesAt(t, 1), m.tonesAt(t, 1.7), c.want)
+			}
+		})
+	}
+}
+
+func TestAC3ThatIsCarriedAsPCMIsNotHeardAsNoise(t *testing.T) {
+	bursts := fileOf(t, "spdif", chord(3, 4)+"-t 3 -c:a ac3")
+	for suffix, codec := range map[string]string{"ts": "s302m -strict -2", "mov": "pcm_s24le"} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			file := fileOf(t, suffix, flashes+"-f s16le -ar 48000 -ac 2 -i "+bursts+x264+"-t 2 -c:a "+codec)
+			m, book := heardWith(t, file, decode.Choice{})
+			if book.wantSaid(t, "carried as PCM"); slices.ContainsFunc(ff(t, m, "-i - -f u8 -"), func(level byte) bool { return level < 127 || level > 128 }) {
+				t.Error("fans hear it")
+			}
+			if _, _, err := published(t, file); !errors.Is(err, decode.ErrBitstream) {
+				t.Errorf("it is published: %v", err)
+			}
+		})
+	}
+}
