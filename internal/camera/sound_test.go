@@ -24,6 +24,9 @@ func chord(pitches ...int) string {
 	return " -f lavfi -i aevalsrc=" + strings.Join(channels, "|") + ":s=48000 "
 }
 
+// threePairs has AAC describe its channels by a PCE.
+const threePairs = " -af channelmap=channel_layout=6.0(front)"
+
 // upTo gives the tones of so many channels: 3, 4 and so on.
 func upTo(channels int) (pitches []int) {
 	for i := range channels {
@@ -67,7 +70,7 @@ func TestOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
 		counts        []int
 	}{
 		{"ts", smpte302, []int{4, 6, 8}}, {"nut", "pcm_s16le", []int{6}},
-		{"mkv", "pcm_s16le", []int{3, 4, 6, 8, 16}}, {"ts", "aac -aac_pce 1", []int{6}}, {"flv", "aac -aac_pce 1", []int{6}},
+		{"mkv", "pcm_s16le", []int{3, 4, 6, 8, 16}}, {"ts", "aac" + threePairs, []int{6}}, {"flv", "aac" + threePairs, []int{6}},
 		{"mkv", "libopus -mapping_family 255", []int{6}}, {"mov", "pcm_s24le", []int{4}}, {"avi", "pcm_s16le", []int{4}}, {"mp4", "aac", []int{4}},
 	} {
 		for _, count := range c.counts {
@@ -105,7 +108,7 @@ func TestStatedSurroundSoundKeepsItsCentre(t *testing.T) {
 func TestTalkbackThatIsAddedMidwayIsNotHeard(t *testing.T) {
 	t.Parallel()
 	const piece = x264 + "-t 2 -c:a aac "
-	m := movieOf(t, fileOf(t, "ts", flashes+chord(3, 4)+piece, flashes+chord(upTo(6)...)+piece+"-aac_pce 1 -output_ts_offset 2.021"), 4)
+	m := movieOf(t, fileOf(t, "ts", flashes+chord(3, 4)+piece, flashes+chord(upTo(6)...)+piece+threePairs+" -output_ts_offset 2.021"), 4)
 	if got := m.tonesAt(t, 3); got != "[3] [4]" {
 		t.Errorf("fans hear %s", got)
 	}

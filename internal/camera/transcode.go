@@ -141,7 +141,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery}, partings: rate.Sometimes{Interval: warnEvery},
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
-	f.decoder.Told = t.told
+	f.decoder.Told, f.decoder.EachField = t.told, t.fps >= decode.FieldRate
 	f.news, f.repeats = cmp.Or(in.news, new(rtsp.News)), cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
 	return f
@@ -293,7 +293,6 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.decoder.Recycle(picture.Bytes)
 		return nil
 	}
-	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
 	var placing timeline.Placing
 	first := f.out.frames == 0
 	if first {
@@ -305,7 +304,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.timeline.Stated = f.spans[0].slide
 	}
 	f.timeline.Mute, f.timeline.SoundTrails = picture.Mute, picture.SoundTrails
-	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
+	if f.decoder.EachField || f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)
 	}
 	if f.field = picture.Format.Field; placing.Jump != 0 && f.timeline.Live {
@@ -326,7 +325,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.decoder.Recycle(picture.Bytes)
 		return nil
 	}
-	if picture.Format != f.shown.Format {
+	if picture.Format.OfFrame() != f.shown.Format.OfFrame() {
 		f.watchdog.Reset(startTime) // a busy machine takes seconds to prepare for new colours
 	}
 	if err := f.converter.Convert(ctx, picture); err != nil {

@@ -22,10 +22,13 @@ type Converter struct {
 
 // Convert changes a picture's bytes in place.
 func (c *Converter) Convert(ctx context.Context, picture Frame) (err error) {
-	if picture.Format != c.format {
-		if err := c.prepare(ctx, picture.Format); err != nil {
+	if format := picture.Format.OfFrame(); format != c.format {
+		if err := c.prepare(ctx, format); err != nil {
 			return err
 		}
+	}
+	if picture.Format.Field == BottomField {
+		lower(picture.Bytes, c.Size, picture.Format.Height)
 	}
 	if c.colours != nil {
 		c.colours.apply(picture.Bytes, c.Size)

@@ -59,6 +59,8 @@ type Decoder struct {
 	Told   Told
 	// NeedsSound may be too. It makes an error of a track of sound that cannot be decoded at all.
 	NeedsSound bool
+	// EachField may be too. It gives a picture for each field of an interlaced frame, and not only for the first.
+	EachField bool
 	// Facts may be replaced before the first use.
 	Facts *Facts
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
@@ -211,14 +213,19 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(F
 	var steps stepWatch
 	var log frameLog
 	log = frameLog{picture: func(e entry) {
+		if e.secondField = d.EachField && isSecondField(e.stamp); e.secondField {
+			e.stamp = steps.secondField()
+			send(ctx, pictures, e)
+			return
+		}
 		if clock != nil {
 			e.stamp = clock.next(e.stamp, time.Now())
 			d.Facts.Unsure.Store(!clock.settled())
 			d.Facts.Counted.Store(true)
 		}
-		if d.Live() {
+		if step := steps.next(e.stamp); d.Live() {
 			d.Facts.held.Store(heldPictures(log))
-			d.Facts.step.Store(int64(steps.next(e.stamp)))
+			d.Facts.step.Store(int64(step))
 		}
 		d.saw.Store(true)
 		d.judgeEnd(log.statedEnd, e.stamp)

@@ -60,12 +60,15 @@ func (t treatment) inputArgs() []string {
 
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
 // the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
-func (t treatment) pictureArgs(size Size) []string {
+func (t treatment) pictureArgs(size Size, eachField bool) []string {
 	yadif, ground := "yadif=deint=interlaced", ""
 	if t.fields {
 		yadif += fmt.Sprintf(":enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)'", widestFrame, sdHeight/2, sdHeight)
 	} else if t.parity != "" {
 		yadif = "yadif=parity=" + t.parity
+	}
+	if eachField {
+		yadif = markFields + "," + yadif + ":mode=send_field"
 	}
 	if t.turn > 0 {
 		yadif = "transpose=clock," + yadif + ",transpose=cclock"

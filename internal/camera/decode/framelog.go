@@ -36,6 +36,7 @@ type entry struct {
 	stamp             time.Duration
 	format            Format // of a picture
 	key               bool   // likewise
+	secondField       bool   // likewise: it was made of the frame before it
 	samples, channels int    // of sound
 	layout            string // of those channels, if the source states one
 }

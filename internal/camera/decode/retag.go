@@ -139,8 +139,10 @@ func (r *retagger) formatOf(e entry) Format {
 	if r.demuxer == nil {
 		return f
 	}
-	_ = r.pipe.Control(func(fd uintptr) { r.readUpTo(fd, e.stamp) }) // once it is closed, no picture is wanted
-	r.follow(e)
+	if !e.secondField { // which has no packet of its own
+		_ = r.pipe.Control(func(fd uintptr) { r.readUpTo(fd, e.stamp) }) // once it is closed, no picture is wanted
+		r.follow(e)
+	}
 	// ffmpeg 9 gives new tags also to the untagged pictures that it still holds when they come.
 	changing := r.opened != nil && slices.ContainsFunc(r.ahead, func(c coded) bool { return c.colours != *r.opening })
 	switch c := r.colours; {

@@ -74,7 +74,7 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	if !a.mute {
 		track = fmt.Sprintf("-map 0:a:%d? %s", max(0, a.Choice.Track-1), track)
 	}
-	output := slices.Concat(a.pictureArgs(a.size), a.Choice.soundArgs(track, a.joined))
+	output := slices.Concat(a.pictureArgs(a.size, a.EachField), a.Choice.soundArgs(track, a.joined))
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = append(output, copyArgs...)
 	}
