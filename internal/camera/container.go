@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -66,6 +67,9 @@ func probe(ctx context.Context, file piece) (container, error) {
 			}
 		}
 	}
+	if file.splits() {
+		said.pictureTrack = cmp.Or(bestPicture(found), said.pictureTrack)
+	}
 	if said.pictureTrack == "" && said.indexed {
 		return said, errors.New("it has no picture")
 	}
@@ -73,6 +77,18 @@ func probe(ctx context.Context, file piece) (container, error) {
 		said.length = min(said.length, all)
 	}
 	return said, nil
+}
+
+// bestPicture is the index of the one that package tracks takes of MPEG-TS, or empty.
+func bestPicture(found ffmpeg.Description) string {
+	for _, programme := range found.Programmes {
+		if pictures := slices.DeleteFunc(programme.Tracks, func(t ffmpeg.Track) bool { return t.Kind != "video" }); len(pictures) > 0 {
+			return strconv.Itoa(slices.MaxFunc(pictures, func(a, b ffmpeg.Track) int {
+				return cmp.Compare(tracks.Worth(a.Width, a.Height), tracks.Worth(b.Width, b.Height))
+			}).Index)
+		}
+	}
+	return ""
 }
 
 // settle follows checkWhole, which has found where each track ends. A file's length is that of its longest track. If that is one

@@ -220,6 +220,9 @@ func (w *webSource) play(ctx context.Context, d *decode.Decoder) error {
 		return err
 	}
 	args := fetchArgs(w.url.String())
+	if start.Relay == nil { // which offers only the one
+		d.Rendition.Variant, d.Rendition.Picture = w.playlist.Rendition()
+	}
 	if start.Live {
 		d.Facts.Schedule.Store(&decode.Schedule{Due: start.Due, Lag: start.Lag, Stamped: start.Stamped, From: start.From})
 	}

@@ -41,7 +41,7 @@ func (d *Decoder) askContainer(ctx context.Context, url, container string) (said
 		ctx, cancel = context.WithTimeout(ctx, containerTime)
 		defer cancel()
 	}
-	args := []string{"-select_streams", "V:0", url}
+	args := []string{"-select_streams", d.Rendition.picture(), url}
 	if container != avi {
 		args = slices.Insert(args, 0, "-nofind_stream_info")
 	}

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -51,6 +52,24 @@ type Frame struct {
 	Damage   string
 }
 
+// Rendition says which of a playlist's pictures to take. The zero value is the first.
+type Rendition struct {
+	Variant int // of HLS, counted from 1. Its sound is taken too.
+	Picture int // of DASH, counted from 0
+}
+
+// picture and sound are ffmpeg's names for its tracks.
+func (r Rendition) picture() string { return fmt.Sprint(r.scope(), "V:", r.Picture) }
+
+func (r Rendition) sound(c Choice) string { return fmt.Sprint(r.scope(), "a:", max(0, c.Track-1)) }
+
+func (r Rendition) scope() string {
+	if r.Variant == 0 {
+		return ""
+	}
+	return fmt.Sprintf("p:%d:", r.Variant-1)
+}
+
 // Decoder decodes one source. Its user must take from both channels.
 type Decoder struct {
 	Pictures, Sound chan Frame
@@ -59,6 +78,8 @@ type Decoder struct {
 	Told   Told
 	// NeedsSound may be too. It makes an error of a track of sound that cannot be decoded at all.
 	NeedsSound bool
+	// Rendition may be too.
+	Rendition Rendition
 	// EachField may be too. It gives a picture for each field of an interlaced frame, and not only for the first.
 	EachField bool
 	// Facts may be replaced before the first use.

@@ -60,14 +60,14 @@ func (t treatment) inputArgs() []string {
 
 // pictureArgs leaves the values of a picture as they are, whatever their range. It calls both ranges full, since ffmpeg 9 takes
 // the layouts of JPEG for full whatever it is told. And it names one matrix for both sides, or ffmpeg 9 would convert to the first picture's.
-func (t treatment) pictureArgs(size Size, eachField bool) []string {
+func (t treatment) pictureArgs(d *Decoder) []string {
 	yadif, ground := "yadif=deint=interlaced", ""
 	if t.fields {
 		yadif += fmt.Sprintf(":enable='lt(w/h,%v)*gt(h,%d)+gt(h,%d)'", widestFrame, sdHeight/2, sdHeight)
 	} else if t.parity != "" {
 		yadif = "yadif=parity=" + t.parity
 	}
-	if eachField {
+	if d.EachField {
 		yadif = markFields + "," + yadif + ":mode=send_field"
 	}
 	if t.turn > 0 {
@@ -78,8 +78,8 @@ func (t treatment) pictureArgs(size Size, eachField bool) []string {
 	if t.alpha {
 		ground = "premultiply=inplace=1,"
 	}
-	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf %s,settb=AVTB,showinfo=checksum=0,%s"+
+	return strings.Fields(fmt.Sprintf("-map 0:%s -vf %s,settb=AVTB,showinfo=checksum=0,%s"+
 		"scale=%d:%d:in_range=pc:out_range=pc:in_color_matrix=bt601:out_color_matrix=bt601:flags=bicubic+accurate_rnd,format=yuv420p"+
 		noTags+" %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
-		yadif, ground, size.Width, size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
+		d.Rendition.picture(), yadif, ground, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
 }

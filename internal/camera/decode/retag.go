@@ -35,7 +35,7 @@ const (
 )
 
 // copyArgs names no true codec, since NUT lacks names for some. Without sync points it is of version 4, which keeps new parameters.
-var copyArgs = strings.Fields(fmt.Sprintf("-map 0:V:0 -c copy -copyinkf -tag:v copy -time_base 1/90000"+
+var copyArgs = strings.Fields(fmt.Sprintf("-c copy -copyinkf -tag:v copy -time_base 1/90000"+
 	` -bsf:v setts=dts=N:pts=max(N\,if(gt(PTS*TB\,-%[1]d)\,PTS+%[1]d/TB\,DTS+%d/TB))`+
 	" -strict experimental -syncpoints none -write_index 0 -map_metadata -1 -map_chapters -1 -flush_packets 1 -f nut %s",
 	ptsBase/time.Second, dtsBase/time.Second, ffmpeg.Copy))

@@ -40,7 +40,7 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 		t.start = func() (*process, error) {
 			// The track is known, so there is nothing to wait and probe for.
 			input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + opened.Format + " -i " + ffmpeg.In)
-			output := treatment{fields: opened.HasFields(), alpha: opened.HasAlpha()}.pictureArgs(d.size, d.EachField)
+			output := treatment{fields: opened.HasFields(), alpha: opened.HasAlpha()}.pictureArgs(d)
 			if opened.Kind == tracks.Sound {
 				// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
 				input, output = append([]string{"-fflags", "nofillin"}, input...), d.Choice.soundArgs("-map 0:a:0", 1)

@@ -72,11 +72,11 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	// ffmpeg refuses an output with no track. So that of the sound also gets an empty one.
 	track := "-map 1 -c:v copy"
 	if !a.mute {
-		track = fmt.Sprintf("-map 0:a:%d? %s", max(0, a.Choice.Track-1), track)
+		track = fmt.Sprintf("-map 0:%s? %s", a.Rendition.sound(a.Choice), track)
 	}
-	output := slices.Concat(a.pictureArgs(a.size, a.EachField), a.Choice.soundArgs(track, a.joined))
+	output := slices.Concat(a.pictureArgs(a.Decoder), a.Choice.soundArgs(track, a.joined))
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
-		output = append(output, copyArgs...)
+		output = slices.Concat(output, []string{"-map", "0:" + a.Rendition.picture()}, copyArgs)
 	}
 	input = slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	p, err := a.start(running, input, output, func(sound Frame) { a.hear(running, sound) }, func(p *process, opened frameLog) func(entry, Frame) {
@@ -108,7 +108,7 @@ func (a *attempt) hear(ctx context.Context, sound Frame) {
 // startsJoining tells whether the source has turned out to keep its channels as mono tracks.
 func (a *attempt) startsJoining(opened frameLog) bool {
 	joins := a.Choice.joins(opened.soundTracks)
-	if a.mute || a.joined > 0 {
+	if a.mute || a.joined > 0 || slices.Contains(playlists, opened.container) { // whose tracks are those of all its variants
 		return false
 	}
 	if a.joined = joins; joins == 2 && len(a.Choice.Channels) == 0 {

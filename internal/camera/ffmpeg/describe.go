@@ -17,7 +17,10 @@ type Description struct {
 		Name string `json:"format_name"`
 		extent
 	} `json:"format"`
-	Tracks []Track `json:"streams"`
+	Tracks     []Track `json:"streams"`
+	Programmes []struct {
+		Tracks []Track `json:"streams"`
+	} `json:"programs"`
 }
 
 // Track is one of a source's. Names are ffmpeg's.
@@ -26,15 +29,16 @@ type Track struct {
 	Index int    `json:"index"`
 	Kind  string `json:"codec_type"`
 	// The rest is of pictures.
-	MeanStep    Step   `json:"avg_frame_rate"`
-	Step        Step   `json:"r_frame_rate"`
-	Reordered   int    `json:"has_b_frames"` // how many its decoder holds back
-	FieldOrder  string `json:"field_order"`
-	Range       string `json:"color_range"`
-	Matrix      string `json:"color_space"`
-	Primaries   string `json:"color_primaries"`
-	Transfer    string `json:"color_transfer"`
-	Disposition struct {
+	Width, Height int
+	MeanStep      Step   `json:"avg_frame_rate"`
+	Step          Step   `json:"r_frame_rate"`
+	Reordered     int    `json:"has_b_frames"` // how many its decoder holds back
+	FieldOrder    string `json:"field_order"`
+	Range         string `json:"color_range"`
+	Matrix        string `json:"color_space"`
+	Primaries     string `json:"color_primaries"`
+	Transfer      string `json:"color_transfer"`
+	Disposition   struct {
 		Cover int `json:"attached_pic"`
 	} `json:"disposition"`
 	Tags struct {
@@ -71,7 +75,7 @@ func (s *Step) UnmarshalText(text []byte) error {
 }
 
 const described = "-of json -show_entries format=format_name,start_time,duration:stream_disposition=attached_pic:stream_tags=alpha_mode:" +
-	"stream=index,codec_type,start_time,duration,avg_frame_rate,r_frame_rate,has_b_frames,field_order,color_range,color_space,color_primaries,color_transfer"
+	"stream=index,codec_type,width,height,start_time,duration,avg_frame_rate,r_frame_rate,has_b_frames,field_order,color_range,color_space,color_primaries,color_transfer"
 
 // Describe has ffprobe open a source with some options. It gets stdin as In.
 func Describe(ctx context.Context, input []string, stdin []byte) (d Description, err error) {

@@ -324,3 +324,17 @@ func numberedFrom(began time.Time) string {
 	return `<MPD type="dynamic" availabilityStartTime="` + began.Format(time.RFC3339) + `"><Period><AdaptationSet contentType="video">
 		<SegmentTemplate duration="2" media="$Number%02d$"/></AdaptationSet></Period></MPD>`
 }
+
+func TestOfLiveDASHTheLargestPictureIsRelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := packaging(func(since time.Duration) string {
+			return dynamic(strings.Replace(set("video", since/s/2), `<Representation id="video"/>`,
+				`<Representation id="small" width="320" height="180"/><Representation id="large" width="1280" height="720"/>`, 1))
+		}, nil)
+		time.Sleep(9 * s)
+		start, _ := f.Await(t.Context(), manifest)
+		if got, _, _ := relayed(t, f, start, s, "/0/init", "/0/0"); got != "/live/large /live/large-5" {
+			t.Errorf("it relays %s", got)
+		}
+	})
+}

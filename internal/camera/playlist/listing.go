@@ -2,11 +2,14 @@ package playlist
 
 import (
 	"bytes"
+	"cmp"
 	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
 // Is tells whether a document that begins with some bytes is a playlist of HLS or DASH.
@@ -18,9 +21,9 @@ func Is(start []byte) bool {
 // listing is what a playlist says at one time.
 type listing struct {
 	dash     bool
-	variants []string // the addresses of the other playlists that it lists
-	closed   bool     // it says that it will not grow
-	wasLive  bool     // it shows that it once grew
+	variants []variant // the other playlists that it lists
+	closed   bool      // it says that it will not grow
+	wasLive  bool      // it shows that it once grew
 	// tail changes whenever a segment is added. It is empty for DASH whose segments are neither listed nor found.
 	tail   string
 	target time.Duration
@@ -34,6 +37,39 @@ type listing struct {
 	first    int // the number of the first segment
 	segments []segment
 	recorded bool // it says that it has never changed
+}
+
+// variant is one of the sizes in which a playlist offers its picture.
+type variant struct {
+	address          string // of HLS
+	index            int    // in the playlist's order
+	worth, bandwidth int
+}
+
+// bestFirst orders variants.
+func bestFirst(a, b variant) int {
+	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(b.bandwidth, a.bandwidth))
+}
+
+var (
+	hlsBandwidth = regexp.MustCompile(`[:,]\s*BANDWIDTH=(\d+)`)
+	hlsSize      = regexp.MustCompile(`[:,]\s*RESOLUTION=(\d+)[xX](\d+)`)
+)
+
+func variantOf(tag string) (v variant) {
+	if m := hlsBandwidth.FindStringSubmatch(tag); m != nil {
+		v.bandwidth = number(m[1])
+	}
+	if m := hlsSize.FindStringSubmatch(tag); m != nil {
+		v.worth = tracks.Worth(number(m[1]), number(m[2]))
+	}
+	return v
+}
+
+// number is 0 for anything else.
+func number(digits string) int {
+	n, _ := strconv.Atoi(digits)
+	return n
 }
 
 type segment struct {
@@ -83,8 +119,8 @@ func (l listing) lag() time.Duration {
 }
 
 // from gives the segments from a number on.
-func (l listing) from(number int) []segment {
-	return l.segments[min(max(0, number-l.first), len(l.segments)):]
+func (l listing) from(first int) []segment {
+	return l.segments[min(max(0, first-l.first), len(l.segments)):]
 }
 
 func lengthOf(segments []segment) (sum time.Duration) {
@@ -115,19 +151,18 @@ func parse(text string) listing {
 // parseHLS skips what it does not know. ffmpeg reads the playlist too, and tells what is wrong with it.
 func parseHLS(text string) (l listing) {
 	var next segment
-	var kind string
-	var master bool
+	var kind, master string
 	for line := range strings.Lines(text) {
 		line = strings.Trim(line, "\ufeff \t\r\n")
 		tag, value, _ := strings.Cut(line, ":")
 		value, _, _ = strings.Cut(strings.TrimSpace(value), ",")
 		switch seconds, _ := time.ParseDuration(value + "s"); {
 		case tag == "#EXT-X-STREAM-INF":
-			master = true
+			master = line
 		case tag == "#EXT-X-TARGETDURATION":
 			l.target = max(l.target, seconds)
 		case tag == "#EXT-X-MEDIA-SEQUENCE":
-			l.first, _ = strconv.Atoi(value)
+			l.first = number(value)
 		case tag == "#EXT-X-PLAYLIST-TYPE":
 			kind = value
 		case tag == "#EXT-X-ENDLIST":
@@ -137,8 +172,10 @@ func parseHLS(text string) (l listing) {
 		case tag == "#EXTINF":
 			next.length = seconds
 		case line == "" || line[0] == '#':
-		case master:
-			l.variants = append(l.variants, line)
+		case master != "":
+			v := variantOf(master)
+			v.address, v.index = line, len(l.variants)
+			l.variants = append(l.variants, v)
 		default:
 			next.name = line
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
 // keptSegments is how many of a track's newest are read of a manifest, which may list a whole day's.
@@ -23,6 +25,8 @@ type dashLevel struct {
 	Content   string   `xml:"contentType,attr"`
 	Mime      string   `xml:"mimeType,attr"`
 	Bandwidth string   `xml:"bandwidth,attr"`
+	Width     string   `xml:"width,attr"`
+	Height    string   `xml:"height,attr"`
 	Bases     []string `xml:"BaseURL"`
 	Template  template `xml:"SegmentTemplate"`
 
@@ -57,6 +61,7 @@ func (l dashLevel) under(above dashLevel) dashLevel {
 		l.Template.Timeline = a.Timeline
 	}
 	l.Content, l.Mime = cmp.Or(l.Content, above.Content), cmp.Or(l.Mime, above.Mime)
+	l.Width, l.Height = cmp.Or(l.Width, above.Width), cmp.Or(l.Height, above.Height)
 	l.Bases = slices.Concat(above.Bases, l.Bases[:min(1, len(l.Bases))]) // the others are mirrors
 	return l
 }
@@ -140,10 +145,11 @@ func (t track) address(manifest *url.URL, pattern string, s dashSegment) (at *ur
 
 // period is the one that is being filmed.
 type period struct {
-	name   string    // differs between periods
-	began  time.Time // by the server's clock, or zero
-	only   bool      // the manifest has no other
-	tracks []track   // the first of pictures, and then all of sound
+	name    string    // differs between periods
+	began   time.Time // by the server's clock, or zero
+	only    bool      // the manifest has no other
+	tracks  []track   // the best of pictures, and then all of sound
+	picture int       // the index of that among the pictures
 }
 
 var isoDuration = strings.NewReplacer("P", "", "0Y0M0D", "", "T", "", "H", "h", "M", "m", "S", "s")
@@ -156,7 +162,8 @@ func readPeriod(text string) period {
 	}
 	manifest = manifest.under(dashLevel{})
 	for i, p := range slices.Backward(manifest.Periods) {
-		found := period{name: p.ID + " " + p.Start, only: len(manifest.Periods) == 1, tracks: tracksOf(p.under(manifest))}
+		found := period{name: p.ID + " " + p.Start, only: len(manifest.Periods) == 1}
+		found.tracks, found.picture = tracksOf(p.under(manifest))
 		began, bad := time.Parse(time.RFC3339, manifest.Began)
 		if start, err := time.ParseDuration(isoDuration.Replace(cmp.Or(p.Start, "0"))); err == nil && bad == nil {
 			found.began = began.Add(start)
@@ -168,22 +175,26 @@ func readPeriod(text string) period {
 	return period{}
 }
 
-func tracksOf(p dashLevel) []track {
-	var pictures, sound []track
+func tracksOf(p dashLevel) (_ []track, picture int) {
+	var pictures []dashLevel
+	var sizes []variant
+	var sound []track
 	for _, set := range p.Sets {
 		for _, r := range append(set.Representations, dashLevel{})[:max(1, len(set.Representations))] {
 			r = r.under(set.under(p))
 			if kind := cmp.Or(r.Content, r.Mime); strings.HasPrefix(kind, "audio") {
 				sound = append(sound, listed(r))
-			} else if strings.HasPrefix(kind, "video") && pictures == nil {
-				pictures = []track{listed(r)}
+			} else if strings.HasPrefix(kind, "video") {
+				sizes = append(sizes, variant{index: len(sizes), worth: tracks.Worth(number(r.Width), number(r.Height)), bandwidth: number(r.Bandwidth)})
+				pictures = append(pictures, r)
 			}
 		}
 	}
 	if pictures == nil {
-		return nil
+		return nil, 0
 	}
-	return append(pictures, sound...)
+	picture = slices.MinFunc(sizes, bestFirst).index
+	return append([]track{listed(pictures[picture])}, sound...), picture
 }
 
 // addressed tells whether all its segments' addresses follow from templates.

@@ -75,6 +75,7 @@ type Follower struct {
 	Live, Recording bool
 
 	address *url.URL
+	variant int // see Rendition
 	last    listing
 	grew    time.Time // when that was first seen
 	joined  int       // the number from which the segments are known to follow on each other
@@ -90,7 +91,7 @@ type Follower struct {
 
 // Await returns once the playlist at an address may be opened.
 func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
-	f.address, f.lost = address, true
+	f.address, f.variant, f.lost = address, 0, true
 	for began, first := time.Now(), true; ; first = false {
 		grown, _, err := f.look(ctx)
 		switch l := f.last; {
@@ -214,21 +215,25 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 	return l.dash || len(added) > 0, f.joined != joined || len(added) == 0, nil
 }
 
-// read keeps to the first variant that can be fetched, as ffmpeg does.
+// Rendition says which of the playlist's pictures is followed, once Await has returned: a variant of HLS, counted from 1,
+// or one of the pictures of DASH, counted from 0.
+func (f *Follower) Rendition() (variant, picture int) { return f.variant, f.last.picture }
+
+// read keeps to the best variant that can be fetched.
 func (f *Follower) read(ctx context.Context) (listing, error) {
 	l, master, err := f.fetch(ctx, f.address)
 	if l.at = master; l.dash {
 		f.place(ctx, &l)
 	}
 	f.lost = false
-	for _, variant := range l.variants {
-		address, bad := master.Parse(variant)
+	for _, variant := range slices.SortedStableFunc(slices.Values(l.variants), bestFirst) {
+		address, bad := master.Parse(variant.address)
 		if bad != nil {
 			return l, errMalformed
 		}
 		var at *url.URL
 		if l, at, err = f.fetch(ctx, address); err == nil {
-			f.address, l.at = address, at
+			f.address, f.variant, l.at = address, variant.index+1, at
 			break
 		}
 	}

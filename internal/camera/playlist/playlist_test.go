@@ -252,3 +252,27 @@ func TestAShortHiddenLossInAPlaylistIsDatedOrDoubted(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBestVariantThatCanBeFetchedIsFollowed(t *testing.T) {
+	for variants, want := range map[string]int{
+		"BANDWIDTH=9,RESOLUTION=640x360 a BANDWIDTH=5,RESOLUTION=1280x720 b":                                      2,
+		"BANDWIDTH=1,AVERAGE-BANDWIDTH=9 a BANDWIDTH=3 b BANDWIDTH=2 c":                                           2,
+		"BANDWIDTH=9,RESOLUTION=3840x2160 a BANDWIDTH=1,RESOLUTION=1280x720 b BANDWIDTH=5,RESOLUTION=1920x1080 c": 3,
+		"BANDWIDTH=1,RESOLUTION=640x360 a BANDWIDTH=9,RESOLUTION=3840x2160 b":                                     2,
+		"BANDWIDTH=1,RESOLUTION=640x360 a BANDWIDTH=9,RESOLUTION=1280x720 dead BANDWIDTH=5,RESOLUTION=960x540 c":  3,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := following(func(since time.Duration) string { return sliding(int(since / s / 2)) })
+			fetch := f.Fetch
+			f.Fetch = func(ctx context.Context, at *url.URL) (string, *url.URL, error) {
+				if at == master {
+					return "#EXTM3U\n" + strings.ReplaceAll(strings.ReplaceAll(" "+variants, " B", " #EXT-X-STREAM-INF:B"), " ", "\n"), at, nil
+				}
+				return fetch(ctx, at)
+			}
+			if _, err := f.Await(t.Context(), master); err != nil || f.variant != want {
+				t.Errorf("of %s it follows number %d: %v", variants, f.variant, err)
+			}
+		})
+	}
+}

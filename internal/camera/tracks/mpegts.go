@@ -105,6 +105,7 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 			return cmp.Or(joins.release(out), err)
 		}
 		if joins.count(p); tables.read(p) {
+			in = tables.measure(in)
 			chosen, err := tables.choose(playing, out.sound)
 			if err != nil {
 				return err

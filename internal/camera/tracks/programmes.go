@@ -20,6 +20,7 @@ type tables struct {
 	programmes []programme       // in its order
 	partial    map[uint16][]byte // by PID: the packets of a table that is not yet whole
 	playing    uint16            // the number of the programme that was chosen last
+	worth      map[uint16]int    // by PID, of pictures that have rivals
 }
 
 type programme struct {
@@ -100,7 +101,7 @@ func (t *tables) known() bool {
 // patience is how many PMTs may come without a picture before the stream is refused: 5 s at the usual rate.
 const patience = 50
 
-// choose picks the first programme with a picture, and its first track of each kind, or the sound with a number.
+// choose picks the first programme with a picture, its picture of most Worth, and its first sound or that with a number.
 // What is playing stays while it is listed.
 func (t *tables) choose(playing [kinds]stream, sound int) (chosen [kinds]stream, err error) {
 	var others []string
@@ -115,7 +116,8 @@ func (t *tables) choose(playing [kinds]stream, sound int) (chosen [kinds]stream,
 				sounds++
 				wanted = sound == 0 || sound == sounds
 			}
-			if wanted && (tracks[kind].codec == "" || s.is(playing[kind])) {
+			better := !tracks[kind].is(playing[kind]) && t.worth[s.ElementaryPID] > t.worth[tracks[kind].ElementaryPID]
+			if wanted && (tracks[kind].codec == "" || s.is(playing[kind]) || better) {
 				tracks[kind] = s
 			}
 			if g.told > patience {
