@@ -60,7 +60,8 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			continue
 		}
 		codec := FLVCodec(kind, tag[tagHeaderBytes:])
-		if codec == "" {
+		const channelOrder = 0x94 // ffmpeg 9 sends this tag of Enhanced RTMP beside plain AAC too, where it would pass for another codec
+		if codec == "" || kind == Sound && tag[tagHeaderBytes] == channelOrder && codec != codecs[kind] {
 			continue
 		}
 		tag[topOfStamp] &= 0x7f // ffmpeg may take a stamp with its top bit set for a negative one. This way it reports a jump.

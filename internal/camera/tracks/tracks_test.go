@@ -86,7 +86,7 @@ func examples(t testing.TB) map[string][]byte {
 		"H264 Video 256 256 256, AAC Audio 257 257 257":    slices.Concat(plain[len(plain)-100:], plain, []byte("noise G"), plain, plain),
 		"H264 Video 900, AAC Audio 901":                    ts(t, many),
 		"H.264 1 3, AAC 2, MP3 4, HEVC 5": slices.Concat([]byte(flvHeaders[Picture]), tag(18, "<0>"), tag(pictureTag, "\x17<1>"),
-			tag(soundTag, ""), tag(soundTag, "\xaf<2>"), tag(pictureTag, "\x27<3>"), tag(soundTag, "\x2f<4>"), tag(pictureTag, "\x91hvc1<5>")),
+			tag(soundTag, ""), tag(soundTag, "\xaf<2>"), tag(soundTag, "\x94mp4a<6>"), tag(pictureTag, "\x27<3>"), tag(soundTag, "\x2f<4>"), tag(pictureTag, "\x91hvc1<5>")),
 	}
 }
 
