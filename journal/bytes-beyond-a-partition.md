@@ -1,6 +1,6 @@
 # Why no rule bounds the bytes of edges that cannot hear each other
 
-This is the argument for leaving [N-link-1](bugs/n-link-1-guests-beside-the-sender.md) open. It is about bytes. Grants are bounded in every case, which is the brief's promise 1.
+This is why the manual states [N-link-1](bugs/n-link-1-guests-beside-the-sender.md) as a limit. It is about bytes. Grants are bounded in every case, which is the brief's promise 1.
 
 ## Assumptions
 
@@ -31,8 +31,8 @@ By 2 each acts as it did there, so together they send 1.8 C, for as long as X la
 - **If the wire carries only C,** each edge sees a slow wire, and sends less. The excess is then lost or queued, and never delivered.
 - **Dropping any assumption gives a mend.** Each edge could own a fixed third of each link, which breaks 4: one dead server would cost a third of every link until an operator acts. Or every phone could be made to reach both sides and carry word, which only honest phones would do.
   Those do already: they look for the edge that has plans, and go the other way only with [a pass](bugs/T31-1-passes.md).
-- **It covers no case in which a server has evidence that the other lives.** A one-way cut is such a case for about a second, since the sender still gets plans. That is listed under N-link-1 too, and is not proven to be beyond mending.
-- **A sender that loses its disk** while there are no plans forgets its passes. It is then in evening B, as far as it can tell.
-- **Crowds that fit together at the lowest rung** are not covered. That is [N-link-13](bugs/n-link-13-higher-rungs-beside-a-lone-edge.md).
+- **It covers no case in which a server has evidence that the other lives.** A one-way cut is such a case for about a second, since the sender still gets plans. That is N-link-18, and is not proven to be beyond mending.
+- **A sender that loses its disk** while there are no plans forgets its passes. It is then in evening B, as far as it can tell. That is N-link-18 too.
+- **Crowds that fit together at the lowest rung** are not covered. That is [N-link-13](bugs/n-link-13-higher-rungs-beside-a-lone-edge.md), and the same argument holds with promise 5's fairness in place of 4: in B the sender must fill the link with higher rungs.
 
-`TestCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition` is evening X. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is A, with a crowd of 0.6 C.
+`TestBothSidesOfAFullPartitionAreServedAndOnlyOneHasGrants` is evening X, and holds each side to the budget by itself. `TestWithNoControllersFansPlayOnAtWhicheverEdgesTheyReach` is A, with a crowd of 0.6 C.

@@ -8,7 +8,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | Id | What happened | State |
 |---|---|---|
 | [D1](d1-old-disk.md) | One old disk lost acknowledged plans and a drain while another controller was away | Mended |
-| [N-link-1](n-link-1-guests-beside-the-sender.md) | Edges that were not a link's sender sent beside its whole budget | Mended, but for an edge that hears no other server |
+| [N-link-1](n-link-1-guests-beside-the-sender.md) | Edges that were not a link's sender sent beside its whole budget | Mended. A full partition is [a limit](../bytes-beyond-a-partition.md). A one-way cut and a lost disk are **open**, as N-link-18 |
 | [D2](d2-flipped-bit.md) | One flipped bit on one disk spread to all controllers | Mended |
 | [D3](d3-cut-venue-file.md) | A venue file that was cut short destroyed confirmed replays | Mended |
 | [Revocations](late-try-of-a-revocation.md) | A late try undid a confirmed revocation | Mended |
@@ -605,7 +605,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T53-6](T53-6-monitor-stays-dead.md) | A camera's monitor at the replay desk stayed dead after a short drop | Mended |
 | [N-link-12](n-link-12-short-stop-drops-edges.md) | After a short stop, the leader planned without edges that were dialling again | Mended |
 | [T51-3](T51-3-places-of-a-silent-edge.md) | With no controllers, fans who had waited took the places of a dead edge's watchers | Mended for one link, but for 1 evening in 160 |
-| [N-link-13](n-link-13-higher-rungs-beside-a-lone-edge.md) | A sender keeps its higher rungs beside an edge that it cannot hear | **Open** |
+| [N-link-13](n-link-13-higher-rungs-beside-a-lone-edge.md) | A sender keeps its higher rungs beside an edge that it cannot hear | A limit |
 | [N-link-14](n-link-14-goodbye-at-a-change-of-edge.md) | A change of edge excuses a silence that begins within a second | Mended |
 | [N-trust-2 to -8](n-trust-2-what-is-not-defended.md) | Gaps of the threat model that had no test | **Open** |
 | [T54-5](T54-5-copy-from-before-a-loss.md) | A controller that returned after a restore overwrote what had been confirmed since | Mended |

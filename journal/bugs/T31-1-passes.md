@@ -39,7 +39,7 @@ A phone stops watching just before it hangs up, and no review came between the t
 
 ## Open
 
-- Hostile phones and stock players need no pass. That is N-link-1, as is a sender that loses its disk while there are no plans.
-- N-link-11: an app that is killed hangs up, as one that moves does. Its place stays set aside for 32 s, or with no plans until the edge has every camera or hears every edge. A phone that falls silent now gives up its pass. The rest needs phones to keep a standby at the edge that gave the pass, also with no plans. Apps built earlier would then overfill the link.
+- Hostile phones and stock players need no pass. That is a limit (N-link-1). A sender that loses its disk while there are no plans is N-link-18.
+- N-link-11, which the manual states as a limit (`TestAKilledAppsPlaceIsSetAsideOnlyWhileItMayBeBeyondAPartition`): an app that is killed hangs up, as one that moves does. Its place stays set aside for 32 s, or with no plans until the edge has every camera or hears every edge. A phone that falls silent now gives up its pass. The rest needs phones to keep a standby at the edge that gave the pass, also with no plans. Apps built earlier would then overfill the link.
   No rule of the edge's can mend it. Take one evening on which the silent server is cut off and the phones move there, and one on which it is dead and they are killed. The edge receives the same on both, so it either overfills the link on the first or leaves it idle on the second. [T57-4's limit of time](T57-4-killed-apps-at-a-lone-edge.md) does not apply, since a camera can be found at any moment.
 - A phone with two links takes a whole place on each, so fewer may go than would fit.

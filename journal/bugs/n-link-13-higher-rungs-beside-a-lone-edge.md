@@ -7,7 +7,7 @@
 **Tried.** The commit "link: try holding an edge that hears no other to the lowest rung, with no bursts" gave that edge 1.1 times its phones' lowest rung. The most in 2 s fell from 1.90 to 1.51 times the link, where 1.25 is allowed.
 It was taken out: it keeps no promise, and leaves the fans of a last server almost nothing to refill their buffers with.
 
-**Open.** The rest is the sender's. It would have to keep to the lowest rung whenever any edge is silent, since it cannot know the size of the crowd there. One dead server would then break promise 5 for every fan whose fair rung is the third or higher.
+**A limit.** The rest is the sender's. It would have to keep to the lowest rung whenever any edge is silent, since it cannot know the size of the crowd there. One dead server would then break promise 5 for every fan whose fair rung is the third or higher.
 Going down by only one rung might pass this test, but would use up all that promise 5 allows. That was not built.
 
-**Test.** `TestACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget`
+**Test.** `TestBothSidesOfAFullPartitionAreServedAndOnlyOneHasGrants`

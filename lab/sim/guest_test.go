@@ -20,11 +20,30 @@ type strays struct {
 	edges    []plan.EdgeID
 	wireKbps plan.Kbps // what the wire would really carry
 	faults   []scenario.Event
-	alone    bool // the first of those edges hears no other
+	meddle   func(*world) // may be nil
 }
 
 // play fails the test if a promise breaks, and returns the longest that an honest fan waits in all.
 func (h strays) play(t *testing.T) float64 {
+	slowest := slowestOf(h.gaps(t), func(g judge.Gap) bool { return int(g.Viewer) < cmp.Or(h.honest, 60) })
+	t.Logf("beside %d hostile phones the slowest fan waits %.2f s", h.phones, slowest)
+	return slowest
+}
+
+// slowestOf is the longest that one viewer waits in all of some gaps.
+func slowestOf(gaps []judge.Gap, counts func(judge.Gap) bool) (slowest float64) {
+	waits := map[plan.ViewerID]float64{}
+	for _, g := range gaps {
+		if counts(g) {
+			waits[g.Viewer] += g.ToS - g.FromS
+			slowest = max(slowest, waits[g.Viewer])
+		}
+	}
+	return slowest
+}
+
+// gaps are those of all viewers, of whom the honest ones come first.
+func (h strays) gaps(t *testing.T) []judge.Gap {
 	honest := cmp.Or(h.honest, 60)
 	s := &scenario.Scenario{
 		Name: "strays", DurationS: 45, Ladder: plan.Ladder{800, 1400, 2400, 4000}, SizeFactors: []float64{1, 0.9, 1.1}, Controllers: 3, Origins: 2, Edges: 3,
@@ -41,7 +60,9 @@ func (h strays) play(t *testing.T) float64 {
 	}
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	_, gaps := playJudged(t, s, 0.01, func(w *world) {
-		w.links[0].wire.Kbps, w.edges[h.edges[0]].alone = h.wireKbps, h.alone
+		if w.links[0].wire.Kbps = h.wireKbps; h.meddle != nil {
+			h.meddle(w)
+		}
 		for i, f := range w.fans[honest:] {
 			f.knows = []plan.EdgeID{h.edges[i%len(h.edges)]}
 		}
@@ -51,12 +72,7 @@ func (h strays) play(t *testing.T) float64 {
 			}
 		}
 	})
-	waits := make([]float64, honest)
-	for _, g := range slices.DeleteFunc(gaps, func(g judge.Gap) bool { return int(g.Viewer) >= honest }) {
-		waits[g.Viewer] += g.ToS - g.FromS
-	}
-	t.Logf("beside %d hostile phones the slowest fan waits %.2f s", h.phones, slices.Max(waits))
-	return slices.Max(waits)
+	return gaps
 }
 
 var cutFromControllers = []scenario.Event{{AtS: 10, Do: scenario.Cut, Node: "e1", From: scenario.FromControllers, ForS: 30}}
@@ -118,22 +134,31 @@ func TestEdgesWithNoControllersKeepToTheSharedBudget(t *testing.T) {
 	}
 }
 
-// Each side needs 88% of the link at the lowest rung, so no rule can pass this and keep promises 4 and 5 (journal/bytes-beyond-a-partition.md).
-func TestCrowdsThatEachFillALinkKeepToItsBudgetAcrossAPartition(t *testing.T) {
+// An edge cannot tell a cut from the others' death, so each side of a full partition serves its own crowd (journal/bytes-beyond-a-partition.md).
+// Each keeps to the link's budget by itself, only one has grants, and they share one budget again as soon as they hear each other.
+func TestBothSidesOfAFullPartitionAreServedAndOnlyOneHasGrants(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-link-1", "over the shared budget") {
-		return
+	for name, crowd := range map[string]int{"each crowd fills the link": 110, "each needs half of it": 60} {
+		healS := cutFromControllers[0].AtS + cutFromControllers[0].ForS
+		gaps := strays{phones: crowd, honest: crowd, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, meddle: func(w *world) {
+			apart := w.edges[1]
+			apart.alone, w.promises.apart = true, apart
+			for atS := 16.0; atS < healS; atS += plan.Slot.Seconds() {
+				w.at(atS, func() {
+					if state := apart.worker.Link(apart.clock(), 0).State(apart.clock()); state.GrantedKbps > 0 || state.Paths < crowd {
+						t.Errorf("%s: at %v s the edge that is cut off has %+v", name, atS, state)
+					}
+				})
+			}
+			w.at(healS, func() { apart.alone = false })
+			w.at(healS+1, func() { w.promises.apart = nil })
+		}}.gaps(t)
+		planned := slowestOf(gaps, func(g judge.Gap) bool { return int(g.Viewer) < crowd })
+		beyond := slowestOf(gaps, func(g judge.Gap) bool { return int(g.Viewer) >= crowd && g.FromS < healS }) // afterwards they ignore the plan
+		if planned > 0.1 || beyond > 1 {
+			t.Errorf("%s: a fan of the sender waits %.2f s in all, and one beyond the cut %.2f s", name, planned, beyond)
+		}
 	}
-	strays{phones: 110, honest: 110, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, alone: true}.play(t)
-}
-
-// The link has the lowest rung for both sides. The sender would have to give up higher rungs whenever an edge is silent.
-func TestACrowdAtAnEdgeThatHearsNoOtherServerKeepsToTheSharedBudget(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-link-13", "over the shared budget") {
-		return
-	}
-	strays{phones: 60, edges: []plan.EdgeID{1}, wireKbps: 200_000, faults: cutFromControllers, alone: true}.play(t)
 }
 
 // The lowest rung takes 60% of the link.

@@ -30,7 +30,10 @@ type promises struct {
 	senders map[plan.LinkID]plan.EdgeID   // the last to hold grants
 	sent    map[plan.LinkID][]ledger.Slot // by all edges, in about the last four slots, with their ends in true time
 	viewers []viewerBook
-	tally   tally
+	// apart, unless it is nil, is an edge that hears no other server. It has a budget of its own, in apartSent.
+	apart     *edgeNode
+	apartSent map[plan.LinkID][]ledger.Slot
+	tally     tally
 }
 
 // tally shows that a run was worth checking.
@@ -70,7 +73,8 @@ type viewerBook struct {
 
 func newPromises(w *world) promises {
 	return promises{
-		world: w, sent: map[plan.LinkID][]ledger.Slot{}, plans: map[plan.ID]*judgedPlan{}, leaders: map[plan.Epoch]string{},
+		world: w, sent: map[plan.LinkID][]ledger.Slot{}, apartSent: map[plan.LinkID][]ledger.Slot{},
+		plans: map[plan.ID]*judgedPlan{}, leaders: map[plan.Epoch]string{},
 		edges: make([]edgeBook, len(w.scenario.EdgeNames())), senders: map[plan.LinkID]plan.EdgeID{}, viewers: make([]viewerBook, len(w.scenario.Viewers)),
 	}
 }
@@ -153,15 +157,19 @@ func (p *promises) worked(e *edgeNode, l *link.Link, work link.Work) {
 	}
 	for _, slot := range work.Slots {
 		slot.End = e.trueTime(slot.End)
-		p.checkSharedBudget(l.ID, slot)
+		if e == p.apart {
+			p.checkSharedBudget(p.apartSent, l.ID, slot)
+		} else {
+			p.checkSharedBudget(p.sent, l.ID, slot)
+		}
 	}
 }
 
 // checkSharedBudget adds up what all edges sent on a link in four slots. Theirs are not in phase, so they get a fifth.
-func (p *promises) checkSharedBudget(id plan.LinkID, ended ledger.Slot) {
-	p.sent[id] = slices.DeleteFunc(append(p.sent[id], ended), func(s ledger.Slot) bool { return s.End <= ended.End-4*plan.Slot+slowClock })
+func (p *promises) checkSharedBudget(slots map[plan.LinkID][]ledger.Slot, id plan.LinkID, ended ledger.Slot) {
+	slots[id] = slices.DeleteFunc(append(slots[id], ended), func(s ledger.Slot) bool { return s.End <= ended.End-4*plan.Slot+slowClock })
 	sent, budget := 0, 0
-	for _, s := range p.sent[id] {
+	for _, s := range slots[id] {
 		if s.End <= ended.End {
 			sent, budget = sent+s.SentBytes, max(budget, s.DeclaredKbps.Bytes(5*plan.Slot))
 		}

@@ -7,10 +7,10 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/loan"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // partedBench is a sender that hears no other edge, and has just lost the camera "live" with an origin. Ten of its fans watch a replay, and of the
@@ -144,9 +144,42 @@ func TestAPhoneThatFallsSilentGivesUpItsPass(t *testing.T) {
 	}
 }
 
-func TestAnAppThatIsKilledWithNoPlansGivesUpItsPass(t *testing.T) {
+// A killed app hangs up just as one does that moves beyond a partition. So its place is set aside, but no more than that, and no
+// longer than the edge must reckon with a partition.
+func TestAKilledAppsPlaceIsSetAsideOnlyWhileItMayBeBeyondAPartition(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Fails(t, "N-link-11", "still set aside") && !offersAgain(t, func(*bench, []*ear) {}) {
-		t.Error("their places are still set aside")
+	for name, mend := range map[string]func(*bench){
+		"plans return": func(b *bench) { b.govern(10, 0) },
+		"the camera returns": func(b *bench) {
+			b.origin.Apart = false
+			b.wait(3 * time.Second)
+		},
+		"the other edges are heard": func(b *bench) {
+			b.Claims.Post(b.now, 1, loan.Listed, nil)
+			b.Claims.Post(b.now, 2, loan.Listed, nil)
+		},
+	} {
+		b, replay, camera := partedBench(t, false)
+		whole, away := b.Batch(b.now).Status.BookableKbps, ladder[0]*plan.Kbps(len(b.Passes()))
+		for _, e := range camera {
+			e.leave()
+		}
+		b.tapFor(time.Minute, replay[:1])
+		before := videoOf(replay[1:])
+		b.tapFor(plan.Slot, replay[1:])
+		if b.wait(plan.SegmentTime - plan.Slot); videoOf(replay[1:])-before != 9*bytesOf(0) {
+			t.Errorf("%s: nine fans who stayed get %d bytes in a segment's time", name, videoOf(replay[1:])-before)
+		}
+		offers := func(want plan.Kbps) bool {
+			got := b.Batch(b.now).Status.BookableKbps
+			return max(got-want, want-got) < ladder[0]/2
+		}
+		if away == 0 || !offers(whole-away) {
+			t.Errorf("%s: of %d kbit/s it offers %d, and %d may be in use elsewhere", name, whole, b.Batch(b.now).Status.BookableKbps, away)
+		}
+		mend(b)
+		if b.wait(plan.Slot); !offers(whole) || len(b.Passes()) > 0 {
+			t.Errorf("%s, and of %d kbit/s it offers %d", name, whole, b.Batch(b.now).Status.BookableKbps)
+		}
 	}
 }
