@@ -187,3 +187,26 @@ func TestARoamerThatIsUnderratedKeepsAFloorAboveTheLowestRung(t *testing.T) {
 		t.Errorf("its floor is still %d when its rate has had time to be learnt", floor)
 	}
 }
+
+// Nobody waits whose lowest rung fits an equal share of the time, with what others leave of theirs. So nobody waits on a radio that can carry all.
+func TestARadioTurnsAwayNobodyWhomAnEqualShareCarries(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		solos, needs, all := make([]plan.Kbps, 10+random.IntN(60)), []plan.Air(nil), 0.0
+		for i := range solos {
+			solos[i] = plan.Kbps(30_000 * math.Exp(random.Float64()*2))
+			needs = append(needs, plan.AirOf(radioLadder[0], solos[i]))
+			all += float64(needs[i])
+		}
+		air := min(880_000, plan.Air(all*(0.8+0.3*random.Float64())))
+		for i, g := range New(radioLadder).Next(plan.ID{Epoch: 1}, onRadio(solos...), []plan.Status{aRadio(0, air)}, plan.Plan{}).Grants {
+			var ifNobodyHadMore plan.Air
+			for _, need := range needs {
+				ifNobodyHadMore += min(need, needs[i])
+			}
+			if g.Waiting && ifNobodyHadMore <= air {
+				t.Fatalf("seed %d: viewer %d waits, though equal shares of %d take only %d of %d", seed, i, needs[i], ifNobodyHadMore, air)
+			}
+		}
+	}
+}
