@@ -321,7 +321,7 @@ A test is named for what it sets out to show, mostly by its name: it may guard o
 | Id | Promise | Source | Exception | How to see it from outside | Result |
 |---|---|---|---|---|---|
 | P193 | After a power cut, two servers of three and the encoder's machine need no operator. Fans have a picture about 2 s after the nodes start, and plans after about 15 s. | controllers "After a power cut"; README | Not if one of the two was down before the cut, or was restored. Five controllers need four witnesses. On machines that lost power it took up to 13 s and 20 s (performance). | Cut all power, bring back any two servers, and check P3 and P60. | held: the edge run `blackouts`, with kills for power cuts. It allows more than those times. `TestTwoServersOfThreeReturnFromAPowerCutByThemselves`, `TestAPowerCutNeedsNobody`, `TestAfterAPowerCutADiskThatIsOldOrNotVouchedForStillWaits`. **In v0.5.3** [the unattended return is withdrawn](power-cut.md#the-return-is-withdrawn) |
-| P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestARestoredServerLosesNoDrainAndNoUndo`, `TestASnapshotOfAWholeMachineLosesNoDrain`, `TestHistoryOfDrainsWithWitnesses` |
+| P194 | One machine that is restored unnoticed loses no drain and no revocation. | controllers "Drains"; README | It needs four machines. Two restored machines can lose them, and one can lose plans (N-controllers-8). | Save a server, drain and undo, put it back, and read the drains. | held: the edge runs `blackouts` and `idlecopy`. `TestARestoredServerLosesNoDrainAndNoUndo`, `TestASnapshotOfAWholeMachineLosesNoDrain`, `TestDrainsHoldWithWitnesses` |
 | P195 | A drain is taken with any one machine down. With too few witnesses it is refused, the error and the status name them, and plans go on. | controllers "Drains" |  | Stop one witness and then two, and drain. | **broken**: in the edge run `handovers`, probably in the error's words alone. `TestADrainIsTakenWithAnyOneMachineDown`, `TestAWitnessThatIsDownIsNamedAndHoldsUpTheOthers`. **Since:** the journal finds that [the check was wrong](bugs/T20-players-and-places.md#p195-the-check-was-wrong) |
 | P196 | `kestrel can-stop` says yes, for a node or a whole server, only if the others are in service, have been heard doing the work since the question, and leave enough witnesses. | operating "Stop a node or a server" | A node that no controller hears counts as stopped. Only a drain finds an edge that cannot reach some subnets. A compromised edge can falsify it. | Ask amid faults, stop what it allows, and time the stalls. | held: the night `CanStop`, and the edge run `handovers`. `TestEachMachineStopsInTurnWithNoStall`, `TestCanStopLeavesEnoughWitnesses`, `TestCanStopWantsTheOthersToHearWhatTheNodeHears` |
 | P197 | A drain moves a fan only once another way works. The status says "safe to stop" only when no fan needs that edge or link. | operating "Stop a node or a server"; api "Status" |  | Drain an edge whose fans cannot reach another. | held: the edge run `handovers`. `TestCanStopWantsPhonesToReachTheOtherEdge`, `TestADrainedRadioServesThoseWhoHaveNoOtherLink` |

@@ -16,8 +16,8 @@ import (
 // TestRandomFaults that promise 3 covers. All that was done and seen is recorded, and then held against docs/api.md.
 // It takes the same flags:
 //
-//	go test ./internal/controller -run HistoryOfDrains/3 -first 17 -halls 1 -rounds 25 -v
-func TestHistoryOfDrainsUnderRandomFaults(t *testing.T) {
+//	go test ./internal/controller -run DrainsHoldUnderRandomFaults/3 -first 17 -halls 1 -rounds 25 -v
+func TestDrainsHoldUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for _, controllers := range []int{3, 5} {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
@@ -32,7 +32,7 @@ func TestHistoryOfDrainsUnderRandomFaults(t *testing.T) {
 }
 
 // The same with five witnesses, three of which meet the faults.
-func TestHistoryOfDrainsWithWitnesses(t *testing.T) {
+func TestDrainsHoldWithWitnesses(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {

@@ -119,7 +119,7 @@ func TestALateCallAboutARevocationChangesNothing(t *testing.T) {
 
 // Each drain and each revocation has one operator, so the model is one bool: the last that was confirmed. Some tries are held up, and
 // arrive after later calls. The controllers meet the faults of TestRandomFaults meanwhile, and it takes the same flags.
-func TestHistoryOfDrainsAndRevocationsWithLateTries(t *testing.T) {
+func TestDrainsHoldWithRevocationsAndLateTries(t *testing.T) {
 	t.Parallel()
 	for name, machines := range map[string]layout{"witnesses": ownMachines, "none": threeServers[:3]} {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {

@@ -19,10 +19,10 @@ One read from a majority for each status. `drain` may be missing from the API's 
 
 ## Tests
 
-`TestAControllerThatHasNotCaughtUpDoesNotDenyADrain`, `TestAControllerThatIsCutOffGivesNoOldDrains`, `TestAControllerThatWakesGivesNoOldDrains` and `TestHistoryOfDrainsUnderRandomFaults`.
+`TestAControllerThatHasNotCaughtUpDoesNotDenyADrain`, `TestAControllerThatIsCutOffGivesNoOldDrains`, `TestAControllerThatWakesGivesNoOldDrains` and `TestDrainsHoldUnderRandomFaults`.
 
 ## Attacked
 
-An independent review ran `TestHistoryOfDrainsUnderRandomFaults` on seeds 4101 to 4120, with three and five controllers, four rounds and a core for each hall. All 40 passed, with no wrong drain in any status or plan.
+An independent review ran `TestDrainsHoldUnderRandomFaults` on seeds 4101 to 4120, with three and five controllers, four rounds and a core for each hall. All 40 passed, with no wrong drain in any status or plan.
 An earlier run of those seeds, with seven halls on two cores, had failed with "no plan for 30s": the controllers' questions to each other timed out.
 Seven of them on two cores that ran nothing else passed, and so did 25 rounds of seed 4117. `make faults` gives the test 25 rounds, like `TestRandomFaults`.

@@ -19,7 +19,7 @@ One more round trip for each drain. A script that names no version and follows n
 
 ## Tests
 
-`TestADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestALateTryOfADrainIsRefused`, `TestALateCallWithNoVersionOverwritesNoUndo` and `TestHistoryOfDrainsUnderRandomFaults`.
+`TestADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestALateTryOfADrainIsRefused`, `TestALateCallWithNoVersionOverwritesNoUndo` and `TestDrainsHoldUnderRandomFaults`.
 
 ## Attacked
 

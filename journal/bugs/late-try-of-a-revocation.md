@@ -16,4 +16,4 @@ It does not hold behind a proxy that ends TLS, or for pipelined requests. Those 
 
 **Cost.** An answer waits 100 ms, so that the other controllers know of the change before the caller's next connection. The record grows by up to 30 kB. `kestrel revoke` reads the list before each ticket. A script that changes one ticket by two connections can get a 307 or a 503.
 
-**Tests.** `TestALateCallAboutARevocationChangesNothing`, `TestNoLateTryChangesTheList`, and `TestHistoryOfDrainsAndRevocationsWithLateTries`, which holds real controllers under random faults against a model. It found no such fault in drains.
+**Tests.** `TestALateCallAboutARevocationChangesNothing`, `TestNoLateTryChangesTheList`, and `TestDrainsHoldWithRevocationsAndLateTries`, which holds real controllers under random faults against a model. It found no such fault in drains.

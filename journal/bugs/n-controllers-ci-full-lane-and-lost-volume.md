@@ -2,7 +2,7 @@
 
 The customer's CI failed both at b082049a, and kept no logs of them. Neither cause is in the product.
 
-**`TestHistoryOfDrainsWithWitnesses`.** Its job ran four halls at once: 14 controllers, which under the race detector take a third of a core each, on four cores.
+**`TestDrainsHoldWithWitnesses`.** Its job ran four halls at once: 14 controllers, which under the race detector take a third of a core each, on four cores.
 All their links share the test's process. Once that fell 1.5 s behind, about 110 connections timed out together, and their handshakes kept it behind.
 Beside a second job on the same cores this came at the first try, in the set-up, with CI's last lines: "no plan for 30s". A real edge has only its own three or five connections.
 

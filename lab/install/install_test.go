@@ -83,7 +83,6 @@ func TestNewRoots(t *testing.T) {
 	c.wantEveryReplay()
 }
 
-// It is not named TestBug, since `make bugs` has no hosts to run it on.
 func TestFansWhoFillANewVenueAtOnceDoNotStall(t *testing.T) {
 	needHosts(t)
 	if knownbug.MayFail(t, "N-check-17", "stalls, the longest") {
