@@ -5,6 +5,7 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 FUZZTIME ?= 5m
 FUZZ ?= .
 ONLY ?= .
+RUN ?=
 SEEDS ?= 1 20
 FIRST ?= 1
 NIGHTS ?= 200
@@ -19,7 +20,7 @@ RELEASED ?= f23da6c
 
 PLAYER_MODULES = lab/demo/testdata/players/node_modules
 
-.PHONY: supply bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test lint fuzz web deps help
+.PHONY: supply bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test test-full test-all lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -32,12 +33,20 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 	@tools/install ffmpeg
 	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)') $(if $(LISTEN),--listen '$(LISTEN)')
 
-test: deps build bin/golangci-lint bin/promtool ## Run the linters and the tests, or the packages that match ONLY, each on cores of its own; logs go to runs/test
-	tools/test test '$(ONLY)'
+SUITE = go run ./lab/suite -only '$(ONLY)' -run '$(RUN)' -logs runs/$@
 
-bugs: deps build $(PLAYER_MODULES) ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
+test: deps ## Run the linters and the quick tests, which need no idle cores; ONLY picks packages and RUN picks tests
+	$(SUITE) -tier quick
+
+test-full: deps ## Run the other tests: long simulations, and real nodes on real clocks, which need an idle machine
+	$(SUITE) -tier full
+
+test-all: deps ## Run both tiers side by side, as CI does
+	$(SUITE) -tier all
+
+bugs: deps $(PLAYER_MODULES) ## Run the test of every open bug with its mark turned off, and print how each fails
 	@tools/install Xvfb vlc WebKitWebDriver gst-play-1.0
-	tools/test bugs '$(ONLY)'
+	$(SUITE) -tier bugs
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
@@ -47,7 +56,7 @@ faults: deps ## Run the slow tests of real processes, and 500 rounds of random f
 	go test -race ./lab/demo -count=1 -run CertificatesRunOut -slow
 	go test ./internal/controller ./internal/core/phone ./lab/attack ./lab/sim/service -count=1 -timeout 30m -slow
 	go test ./internal/controller -count=1 -timeout 0 -run ^TestRandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
-	go test ./internal/controller -count=1 -timeout 0 -run HistoryOfDrains -halls 20 -rounds 25 -parallel $$(nproc)
+	go test ./internal/controller -count=1 -timeout 0 -run ^TestDrainsHold -halls 20 -rounds 25 -parallel $$(nproc)
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
@@ -128,7 +137,7 @@ hwsim: ## Have a phone play through roams between real hostapds, which the locat
 	tools/hwsim
 
 lint: deps bin/golangci-lint bin/promtool ## Run the linters
-	nice -n 19 bin/golangci-lint run
+	bin/golangci-lint run
 	bin/promtool check config deploy/prometheus/prometheus.yml
 	bin/promtool test rules deploy/prometheus/alerts_test.yml
 
@@ -147,7 +156,7 @@ deps: web/node_modules
 
 # The linter and the packager have modules of their own, so that their dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps
-	nice -n 19 go build -C tools -buildvcs=false -ldflags=-w -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+	go build -C tools -buildvcs=false -ldflags=-w -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 
 bin/nfpm: tools/nfpm/go.mod
 	@tools/install go

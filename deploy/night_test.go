@@ -20,6 +20,8 @@ import (
 const fairRung = 2
 
 // TestANightInAnInstalledVenue does all that an operator does, and what strangers try, while a full house watches.
+//
+//suite:test cores=all
 func TestANightInAnInstalledVenue(t *testing.T) {
 	h := install(t)
 	subjects := make([]string, *seats)

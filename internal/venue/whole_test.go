@@ -6,6 +6,7 @@ import (
 	"testing"
 )
 
+//suite:test full takes=1m
 func TestNoPartOfTheSamplePassesForWhole(t *testing.T) {
 	sample, err := os.ReadFile("../../deploy/venue.yaml")
 	if err != nil {

@@ -21,7 +21,7 @@ import (
 
 // slow adds the long tests; no gain was measured. It is off because go test should stay quick. Turn it on before a change lands
 // (journal/test-time.md).
-var slow = flag.Bool("slow", false, "also run the tests that take over a minute, as make test does")
+var slow = flag.Bool("slow", false, "also run the tests that take over a minute, as make test-full does")
 
 // cutReplays makes replays of a camera's whole window.
 func (a *arena) cutReplays(camera string, count int) (replays []ingest.Status) {
@@ -79,7 +79,7 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 // A viewer may make a link fetch two segments a second. That holds however little of them it wishes for.
 func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	if !*slow {
-		t.Skip("needs -slow, as make test gives")
+		t.Skip("needs -slow, as make test-full gives")
 	}
 	const while = 20 * time.Second
 	a := newArena(t)

@@ -21,12 +21,12 @@ import (
 
 // slow adds a real expiry; no gain was measured. It is off because go test should stay quick. Turn it on before a change lands
 // (journal/test-time.md).
-var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make test does")
+var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make test-full does")
 
 // TestCertificatesRunOut is one story, of one page that is opened from L0 and never loaded again, beside an app.
 func TestCertificatesRunOut(t *testing.T) {
 	if !*slow {
-		t.Skip("needs -slow, as make test gives")
+		t.Skip("needs -slow, as make test-full gives")
 	}
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000})
 	f := &lapsing{fan: fan{h, h.openBrowser(t)}}

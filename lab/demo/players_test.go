@@ -150,10 +150,10 @@ func playAlone(t *testing.T, name, playlist string, happens func(*hall)) showing
 	return <-seen
 }
 
-// needPlayers is for a test that needs more than `make test` installs. `make players` and `make bugs` run it, and it then fails if a file is missing.
+// needPlayers is for a test that needs more than `make test-full` installs. `make players` runs it, and it then fails if a file is missing.
 func needPlayers(t *testing.T, patterns ...string) {
 	if *whichPlayers == "" && os.Getenv(knownbug.Unmarked) == "" {
-		t.Skip("this needs other people's players: make players, or make bugs")
+		t.Skip("this needs other people's players: make players")
 	}
 	for _, pattern := range append(patterns, "Xvfb") {
 		files, _ := filepath.Glob(pattern) // the patterns are well formed
@@ -165,7 +165,7 @@ func needPlayers(t *testing.T, patterns ...string) {
 
 // With no controller the link leads a player from the top rung to the lowest, whose picture is smaller.
 func TestVLCPlaysOnAtAChangeOfRung(t *testing.T) {
-	if exec.Command("sh", "-c", "command -v vlc && command -v Xvfb").Run() != nil { // where they are installed, `make test` runs this too
+	if exec.Command("sh", "-c", "command -v vlc && command -v Xvfb").Run() != nil { // where they are installed, `make test-full` runs this too
 		needPlayers(t, "vlc")
 	}
 	if knownbug.MayFail(t, "H18", "it started after") {

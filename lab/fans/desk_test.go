@@ -91,6 +91,8 @@ func TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode(t *testing.T) {
 }
 
 // The steps are those of docs/operating.md, less the playbook. All machines are lost, and the one on which kestrel init was run.
+//
+//suite:test quick
 func TestAVenueIsRestoredFromItsBackup(t *testing.T) {
 	h := fansOpenDesk(t)
 	h.publish("old")
@@ -130,6 +132,7 @@ func TestAVenueIsRestoredFromItsBackup(t *testing.T) {
 	}
 }
 
+//suite:test quick
 func TestTheGatewayPlaysAReplayOfAnEarlierEventButDoesNotOfferIt(t *testing.T) {
 	h := fansOpenDesk(t)
 	h.publish("goal")

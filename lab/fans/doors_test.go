@@ -155,6 +155,7 @@ func TestAFloodOfTicketsIsBoundedAndPushesNobodyOff(t *testing.T) {
 	}
 }
 
+//suite:test quick
 func TestOpenDoorsSpreadFansOverLinksThatHaveTheirOwnAddresses(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 4, edit: openDoors})
 	web, starts := h.web(nil), map[plan.LinkID]string{}
@@ -170,6 +171,7 @@ func TestOpenDoorsSpreadFansOverLinksThatHaveTheirOwnAddresses(t *testing.T) {
 	}
 }
 
+//suite:test quick
 func TestTheVenuesOwnTicketingPublishesItsKeys(t *testing.T) {
 	var published atomic.Pointer[jose.JSONWebKeySet]
 	ticketing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(published.Load()) }))

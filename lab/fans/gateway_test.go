@@ -62,6 +62,7 @@ func TestTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime(t *testing.T) {
 	h.verdict()
 }
 
+//suite:test quick
 func TestTheGatewayServesNoWithdrawnReplay(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

@@ -59,6 +59,8 @@ func TestAGatewaysPlayerGoesOnAfterAPause(t *testing.T) {
 }
 
 // docs/video-in.md: a full name stands for one take for ever, and it is all that `kestrel replay` confirms while an origin is away.
+//
+//suite:test quick
 func TestTheGatewayPlaysAReplayByItsFullName(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

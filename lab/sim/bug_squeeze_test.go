@@ -17,6 +17,8 @@ func TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 
 // This is the harder squeeze of TestFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 500.
 // Any change of a message draws them all anew, so the mark cannot count on one. A slightly harder squeeze does so on about one in 20.
+//
+//suite:test full
 func TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
 	if knownbug.MayFail(t, "N-supply-10", "had no picture") {
 		return

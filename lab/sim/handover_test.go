@@ -12,6 +12,8 @@ import (
 )
 
 // Two or three edges share the links, so every fault of an edge, and many of the controllers', has links change hands.
+//
+//suite:test full
 func TestNoHandoverBooksALinkTwice(t *testing.T) {
 	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally, error) {
 		p := runStormOn(2+int(seed%2), seed, story)
@@ -23,6 +25,8 @@ func TestNoHandoverBooksALinkTwice(t *testing.T) {
 }
 
 // Operators drain one edge after another, and most final plans meet a fault of the leader, the old sender or the new.
+//
+//suite:test full
 func TestNoHandoverThatIsStruckHalfwayBooksALinkTwice(t *testing.T) {
 	struck := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (struck int, _ error) {
 		p := runStormOn(2+int(seed%2), seed, story, func(w *world) { w.strikeMoves(plan.ID{}, &struck) })

@@ -175,8 +175,10 @@ func (p powerCuts) order(c *controller) {
 	}
 }
 
+//suite:test full
 func TestAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, false) }
 
+//suite:test full
 func TestACopyThatLooksLikeAPowerCutLosesNoPlan(t *testing.T) { playPowerCuts(t, true) }
 
 func playPowerCuts(t *testing.T, copiesAtOnce bool) {

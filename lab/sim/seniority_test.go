@@ -78,6 +78,7 @@ func afterOutage(t *testing.T, evening int) map[plan.ViewerID]float64 {
 	return watched{watchers: 40, overS: 1, fromS: 36, heldUp: heldUp}.losses(t, crowded(2, 40, 80, comeS), noControllersFrom(15)...)
 }
 
+//suite:test full
 func TestWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo(t *testing.T) {
 	t.Parallel()
 	var bad []map[plan.ViewerID]float64
@@ -91,6 +92,7 @@ func TestWatchersOfTwoLinksPlayOnAfterMostOutagesOfTheVideo(t *testing.T) {
 	}
 }
 
+//suite:test full
 func TestNoOutageOfTheVideoCostsAWatcherOfTwoLinksItsPlace(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-link-16", "these watchers stall") {

@@ -34,6 +34,7 @@ func atLeast(quality float64) func(map[string]float64) bool {
 	}
 }
 
+//suite:test full
 func TestRadiosAreFilledAndNobodyWaits(t *testing.T) {
 	t.Parallel()
 	interference := scenario.Event{AtS: 20, Do: scenario.Busy, Node: "L1", Percent: 30, ForS: 20}

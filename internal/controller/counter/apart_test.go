@@ -70,6 +70,8 @@ func (z *zapper) play(rng *rand.Rand) (tapped int64) {
 }
 
 // For 20 minutes the venue splits and heals at random, and fans come, go and move between its sides. A new event begins on one side.
+//
+//suite:test full takes=1m
 func TestNoSplitLosesOrRepeatsWhatAnyControllerHasHeard(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { splitEvening(t, seed) }) })

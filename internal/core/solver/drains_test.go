@@ -112,6 +112,7 @@ func TestADrainInAHouseEndsAtOnceAndForGood(t *testing.T) {
 	}
 }
 
+//suite:test full takes=1m
 func TestNoReportsMakeAPlanWithDrainsOverbook(t *testing.T) {
 	for seed := range 3000 {
 		d := make(dice, 3000)

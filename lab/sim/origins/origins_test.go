@@ -17,8 +17,10 @@ var (
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 )
 
+//suite:test full
 func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) { simulate(t, mode{}, *count) }
 
+//suite:test full
 func TestTheSameHoldsForPartsInAnyOrder(t *testing.T) { simulate(t, mode{inParts: true}, (*count+2)/3) }
 
 func TestTheSameHoldsWithAnglesInAnyOrder(t *testing.T) {

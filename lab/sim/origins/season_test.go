@@ -25,6 +25,7 @@ type season struct {
 
 type happened struct{ twins, held, expired, refusedClips, restores int }
 
+//suite:test full
 func TestRepeatsClipsAndRestoresKeepToTheModel(t *testing.T) {
 	count := (*count + 1) / 2
 	sum := seeds.Run(t, *first, count, runSeason, func(a, b happened) happened {

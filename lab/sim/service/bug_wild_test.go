@@ -12,7 +12,7 @@ import (
 
 // slow adds the remaining networks; no gain was measured. It is off because they take four minutes. Turn it on after a change to the
 // phone (journal/test-time.md).
-var slow = flag.Bool("slow", false, "play every network of the longer tests, as make test does")
+var slow = flag.Bool("slow", false, "play every network of the longer tests, as make test-full does")
 
 // Thirty-one fans fill three far links of 4.5 Mbit/s, and the picture grows a quarter heavier. No link fails.
 func TestFansOnSmallFullLinksDoNotWaitWhenThePictureGrowsHeavier(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
+//suite:test full
 func TestWildNightsHoldEveryPromise(t *testing.T) {
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -1,0 +1,3 @@
+package main_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package decode_test
+
+//suite:package full cores=4

@@ -1,0 +1,3 @@
+package cli_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package cmaf_test
+
+//suite:tree quick virtual

@@ -1,0 +1,3 @@
+package console_test
+
+//suite:package takes=40s

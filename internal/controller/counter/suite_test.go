@@ -1,0 +1,3 @@
+package counter_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package phone_test
+
+//suite:package -slow

@@ -1,0 +1,3 @@
+package discovery_test
+
+//suite:tree quick cores=2

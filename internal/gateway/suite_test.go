@@ -1,0 +1,3 @@
+package gateway_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package hls_test
+
+//suite:tree quick virtual

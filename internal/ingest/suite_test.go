@@ -1,0 +1,3 @@
+package ingest_test
+
+//suite:tree quick cores=2

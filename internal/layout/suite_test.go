@@ -1,0 +1,3 @@
+package layout_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package net_test
+
+//suite:tree quick cores=2

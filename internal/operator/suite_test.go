@@ -1,0 +1,3 @@
+package operator_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package replaystore_test
+
+//suite:tree quick cores=2

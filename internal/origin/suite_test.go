@@ -1,0 +1,3 @@
+package origin_test
+
+//suite:package takes=2m

@@ -1,0 +1,3 @@
+package record_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package thumbnail_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package trust_test
+
+//suite:tree quick cores=2

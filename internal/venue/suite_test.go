@@ -1,0 +1,3 @@
+package venue_test
+
+//suite:package quick virtual no-race

@@ -1,0 +1,3 @@
+package demo_test
+
+//suite:package own-process cores=2 -slow

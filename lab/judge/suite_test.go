@@ -1,0 +1,3 @@
+package judge_test
+
+//suite:tree quick cores=2

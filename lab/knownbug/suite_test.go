@@ -1,0 +1,3 @@
+package knownbug_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package moment_test
+
+//suite:tree quick virtual no-race

@@ -1,0 +1,3 @@
+package report_test
+
+//suite:tree quick virtual no-race

@@ -1,0 +1,3 @@
+package rig_test
+
+//suite:tree quick cores=2

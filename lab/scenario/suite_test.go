@@ -1,0 +1,3 @@
+package scenario_test
+
+//suite:tree quick virtual no-race

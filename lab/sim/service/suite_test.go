@@ -1,0 +1,3 @@
+package service_test
+
+//suite:package full -slow

@@ -1,0 +1,3 @@
+package sim_test
+
+//suite:tree quick virtual no-race own-process

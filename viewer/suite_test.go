@@ -1,0 +1,3 @@
+package viewer_test
+
+//suite:tree quick cores=2

@@ -1,0 +1,3 @@
+package web_test
+
+//suite:tree quick cores=2
