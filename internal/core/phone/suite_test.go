@@ -1,3 +1,3 @@
 package phone_test
 
-//suite:package -slow
+//suite:package takes=1m -slow

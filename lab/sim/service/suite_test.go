@@ -1,3 +1,3 @@
 package service_test
 
-//suite:package full -slow
+//suite:package full takes=1m -slow
