@@ -110,6 +110,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays. Its order of expiry has been replaced.
 - [Only an exact name or a known order deletes](known-order.md): a cut is known by its request, doubt holds a replay, and lineages order expiry.
 - [What a short name may touch](short-names.md): only full names are withdrawn, and an angle's name follows its replay's.
+- [The origins' log](origin-log.md): withdrawals, unsettled names and first disks are a set that a majority of the controllers keep, and a count orders a camera's withdrawals.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
 - [Angles](angles.md): encoders date their pictures, each angle is a replay of its own, and the origin makes the small picture.
 - [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.

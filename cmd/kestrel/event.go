@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ type newEventCmd struct {
 	operatorFlags
 	Title string   `arg:"" optional:"" help:"What the console calls it."`
 	Keep  []string `placeholder:"REPLAY" help:"Replays that stay in the list, such as a sponsor's clip."`
+	After *uint64  `placeholder:"NUMBER" help:"The event that it ends. Without it, the same title again within 5 minutes is a repeat, and starts nothing."`
 }
 
 func (c *newEventCmd) Run(ctx context.Context) error {
@@ -29,10 +31,13 @@ func (c *newEventCmd) Run(ctx context.Context) error {
 				return fmt.Errorf("no event was started: %s is a camera, which stays without --keep", name)
 			}
 		}
-		event, err := client.StartEvent(ctx, c.Title)
+		event, err := client.StartEventAfter(ctx, c.Title, c.After)
 		if err == nil {
 			fmt.Printf("Event %d started at %s, saved on %s\n", event.Number, event.Started.Local().Format(time.DateTime), strings.Join(event.SavedOn, " and "))
 			warnAbsent(client, event.SavedOn, hearsLater)
+			if event.Repeated {
+				fmt.Fprintf(os.Stderr, "note: it had started already. To start another of that title, give --after %d\n", event.Number)
+			}
 		} else if !ingest.NotSaved(err) {
 			return err
 		}

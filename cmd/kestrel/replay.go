@@ -84,8 +84,15 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 		if err = cmp.Or(err, client.Unknown(c.Name, w)); err != nil {
 			return err
 		}
-		fmt.Printf("%s: withdrawn on %s\n", cmp.Or(strings.Join(w.FullNames, ", "), c.Name), strings.Join(w.SavedOn, " and "))
-		warnAbsent(client, w.SavedOn, "it will hear of this from the other origins, or from any link that is running now")
+		outcome := "withdrawn"
+		if len(w.FullNames) == 0 && len(w.Held) > 0 && !strings.Contains(c.Name, "~") {
+			outcome = "taken from fans, and held"
+		}
+		fmt.Printf("%s: %s on %s\n", cmp.Or(strings.Join(w.FullNames, ", "), c.Name), outcome, strings.Join(w.SavedOn, " and "))
+		warnAbsent(client, w.SavedOn, "it will hear of this from the other nodes")
+		if !w.Confirmed {
+			fmt.Fprintln(os.Stderr, "warning: not yet confirmed: it is in effect, but a majority of the controllers have yet to save it. Repeat this with the full name once they run")
+		}
 		for _, name := range w.Held {
 			warnHeld(name)
 		}

@@ -167,11 +167,20 @@ type Withdrawal struct {
 	FullNames []string `json:"full_names"`
 	// SavedOn names the origins that have that safely on disk.
 	SavedOn []string `json:"saved_on"`
-	// Held are other takes of the name that may be the same play. They are kept from fans until each is offered or withdrawn.
+	// Confirmed says that a majority of the controllers have saved it too. Until then it is in effect, but an origin that has missed
+	// it may offer the takes again while those in SavedOn are down.
+	Confirmed bool `json:"confirmed"`
+	// Held are takes of the name that may be the play that was meant. They are kept from fans until each is offered or withdrawn.
 	Held []string `json:"held,omitempty"`
 	// Doubt, unless it is empty, says why another origin may still have the replay that was meant, and what to do.
 	Doubt string `json:"doubt,omitempty"`
 }
+
+// LogPath is where controllers POST the calls of package originlog. MaxLogBytes bounds those, and holds over 200,000 entries.
+const (
+	LogPath     = "/v1/log"
+	MaxLogBytes = 64 << 20
+)
 
 // Refusal is an origin's no, with its HTTP status.
 type Refusal struct {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,6 +56,21 @@ type Listed struct {
 type StartedEvent struct {
 	Event
 	SavedOn []string `json:"saved_on"`
+	// Repeated says that the request had started it before.
+	Repeated bool `json:"repeated,omitempty"`
+}
+
+// Proposal answers GET /v1/event/next.
+type Proposal struct {
+	Event
+	// Begun says that it is the present event, which an earlier try of the same request has started.
+	Begun bool `json:"begun,omitempty"`
+}
+
+// compare puts last the one to go by.
+func (p Proposal) compare(other Proposal) int {
+	rank := map[bool]int{true: 1}
+	return cmp.Or(cmp.Compare(p.Number, other.Number), rank[p.Begun]-rank[other.Begun], p.Started.Compare(other.Started))
 }
 
 // CheckTitle refuses one that is too long.
@@ -189,23 +206,40 @@ func (c *Client) Event(ctx context.Context) (Event, error) {
 	return newest(answers).Event, err
 }
 
-// StartEvent starts a new event, which takes every replay so far off the fans' list.
+// StartEvent is StartEventAfter for a caller that does not say which event it ends.
 func (c *Client) StartEvent(ctx context.Context, title string) (StartedEvent, error) {
-	proposals, err := askJSON[Event](ctx, c, grace, http.MethodGet, "/v1/event/next", nil)
+	return c.StartEventAfter(ctx, title, nil)
+}
+
+// StartEventAfter starts a new event, which takes every replay so far off the fans' list. A repeat starts no second one. after is nil, or
+// the number of the event that it ends.
+func (c *Client) StartEventAfter(ctx context.Context, title string, after *uint64) (StartedEvent, error) {
+	query := url.Values{"title": {strings.TrimSpace(title)}}
+	if err := CheckTitle(query.Get("title")); err != nil {
+		return StartedEvent{}, err
+	} else if after != nil {
+		query.Set("after", strconv.FormatUint(*after, 10))
+	}
+	proposals, err := askJSON[Proposal](ctx, c, grace, http.MethodGet, "/v1/event/next?"+query.Encode(), nil)
 	if err != nil {
 		return StartedEvent{}, err
 	}
-	next := Event{Title: strings.TrimSpace(title)}
+	next := slices.MaxFunc(proposals, func(a, b said[Proposal]) int { return a.value.compare(b.value) }).value
+	if after != nil && next.Number > *after+1 {
+		return StartedEvent{}, Refuse(http.StatusConflict, "no event was started: another has followed event %d already", *after)
+	}
 	for _, p := range proposals {
-		if next.Number = max(next.Number, p.value.Number); p.value.Started.After(next.Started) {
+		if !next.Begun && p.value.Started.After(next.Started) { // so that it follows every origin's replays
 			next.Started = p.value.Started
 		}
 	}
-	answers, err := askJSON[Event](ctx, c, grace, http.MethodPut, "/v1/event", next)
+	answers, err := askJSON[Event](ctx, c, grace, http.MethodPut, "/v1/event", next.Event)
 	if NotSaved(err) {
 		err = Refuse(http.StatusInsufficientStorage, "event %d has started, but is lost if the origins restart before a disk takes it: %v", next.Number, err)
 	}
-	return newest(answers), err
+	started := newest(answers)
+	started.Repeated = next.Begun
+	return started, err
 }
 
 // NotSaved tells whether a change has taken effect, but is on no disk.

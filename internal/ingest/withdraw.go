@@ -34,7 +34,7 @@ func (c *Client) WithdrawReplay(ctx context.Context, name string) (Withdrawal, e
 func (c *Client) withdraw(ctx context.Context, name, path string) (Withdrawal, error) {
 	saves := true
 	if media.ParseID(name).Take == 0 {
-		claimants, err := c.lookUp(ctx, name)
+		claimants, everyOrigin, err := c.lookUp(ctx, name)
 		if err != nil {
 			return Withdrawal{}, err
 		}
@@ -42,9 +42,10 @@ func (c *Client) withdraw(ctx context.Context, name, path string) (Withdrawal, e
 		if err != nil {
 			return Withdrawal{}, err
 		} else if len(replay) > 0 {
-			return c.withdrawTakes(ctx, name, replay)
+			return c.withdrawTakes(ctx, name, replay, everyOrigin)
 		}
-		path, saves = path+"?live", !claimants.unknown() // if none knows the name, each has been waited for already
+		path = fmt.Sprintf("%s?live=%d", path, catalog.NewCutoff(time.Now()))
+		saves = !claimants.unknown() // if none knows the name, each has been waited for already
 	}
 	var denials atomic.Int64
 	try := func(path string) (Withdrawal, error) {
@@ -119,10 +120,10 @@ func (ts takes) unknown() bool {
 }
 
 // lookUp gives a short name's claimants on all origins. A withdrawal is urgent, so it does not wait long for the others once one knows the name.
-func (c *Client) lookUp(ctx context.Context, name string) (takes, error) {
+func (c *Client) lookUp(ctx context.Context, name string) (_ takes, everyOrigin bool, _ error) {
 	p := patience[takes]{limit: callTime, linger: grace / 2, saves: true, partial: takes.unknown}
 	answers, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (takes, error) { return c.claimants(ctx, o, name) })
-	return slices.Concat(answers...), cmp.Or(err, ctx.Err())
+	return slices.Concat(answers...), len(answers) == len(c.origins()), cmp.Or(err, ctx.Err())
 }
 
 // replay picks from a name's claimants the one replay for which it stands or stood, which has several takes if origins made it apart.
@@ -155,21 +156,27 @@ func (ts takes) replay(name string) (takes, error) {
 
 // withdrawTakes removes one replay. Each origin is then asked for the name again, since it may have been too late to tell of its own take
 // of the same cut, or of a rival.
-func (c *Client) withdrawTakes(ctx context.Context, name string, replay takes) (Withdrawal, error) {
+func (c *Client) withdrawTakes(ctx context.Context, name string, replay takes, everyOrigin bool) (Withdrawal, error) {
+	query := ""
+	if !everyOrigin && !slices.ContainsFunc(replay, Status.isSettled) {
+		query = "?unsure"
+	}
 	var rival atomic.Pointer[Status]
 	all, err := c.withdrawEverywhere(ctx, true, func(ctx context.Context, o venue.Origin) (w Withdrawal, _ error) {
-		if err := c.remove(ctx, o, replay, &w); err != nil {
+		if err := c.remove(ctx, o, replay, query, &w); err != nil {
 			return w, err
 		}
 		left, err := c.claimants(ctx, o, name)
-		left = left.where(func(s Status) bool { return s.isKeptReplay() && !s.Draft })
-		meant := func(s Status) bool { return replay.include(s) && s.try().Exact() }
+		left = left.where(func(s Status) bool {
+			return s.Length > 0 && !s.Draft && !slices.Contains(replay.fullNames(), s.FullName)
+		})
+		meant := func(s Status) bool { return replay.include(s) && s.try().Exact() } // which the log may have removed already
 		for _, s := range left {
-			if !meant(s) {
+			if s.isKept() && !meant(s) {
 				rival.Store(&s)
 			}
 		}
-		if err = cmp.Or(err, c.remove(ctx, o, left.where(meant), &w)); err == nil && w.SavedOn == nil {
+		if err = cmp.Or(err, c.remove(ctx, o, left.where(meant), query, &w)); err == nil && w.SavedOn == nil {
 			err = Refuse(http.StatusNotFound, "there is no feed %q", replay[0].FullName)
 		}
 		if !slices.ContainsFunc(replay, Status.isSettled) {
@@ -184,11 +191,12 @@ func (c *Client) withdrawTakes(ctx context.Context, name string, replay takes) (
 }
 
 // remove withdraws from one origin those takes that it knows, and adds them to w.
-func (c *Client) remove(ctx context.Context, o venue.Origin, ts takes, w *Withdrawal) error {
+func (c *Client) remove(ctx context.Context, o venue.Origin, ts takes, query string, w *Withdrawal) error {
 	for _, fullName := range ts.fullNames() {
 		var one Withdrawal
-		err := c.callJSON(ctx, o, http.MethodDelete, feedURL(fullName), nil, &one)
+		err := c.callJSON(ctx, o, http.MethodDelete, feedURL(fullName)+query, nil, &one)
 		if err == nil {
+			w.Confirmed = one.Confirmed && (w.Confirmed || w.SavedOn == nil)
 			w.FullNames, w.SavedOn, w.Held = append(w.FullNames, one.FullNames...), one.SavedOn, one.Held
 		} else if !isDenial(err) {
 			return err
@@ -206,14 +214,27 @@ func (c *Client) withdrawEverywhere(ctx context.Context, saves bool, call func(c
 			all.Doubt = cmp.Or(all.Doubt, w.Doubt)
 		}
 	}
-	all.FullNames = slices.Compact(slices.Sorted(slices.Values(all.FullNames)))
+	all.FullNames, all.Confirmed = slices.Compact(slices.Sorted(slices.Values(all.FullNames))), confirmed(answers)
 	all.Held = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(all.Held))), func(name string) bool { return slices.Contains(all.FullNames, name) })
 	return all, err
 }
 
+// confirmed tells whether each take that any origin has withdrawn is confirmed by one of them.
+func confirmed(answers []Withdrawal) bool {
+	confirms := func(name string) bool {
+		return slices.ContainsFunc(answers, func(w Withdrawal) bool { return w.Confirmed && slices.Contains(w.FullNames, name) })
+	}
+	for _, w := range answers {
+		if slices.ContainsFunc(w.FullNames, func(name string) bool { return !confirms(name) }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(answers, func(w Withdrawal) bool { return w.Confirmed })
+}
+
 // Unknown follows a withdrawal by a full name, and fails if every origin has said that it never had such a take.
 func (c *Client) Unknown(name string, w Withdrawal) error {
-	if len(w.FullNames) == 0 && len(c.Absent(w.SavedOn)) == 0 {
+	if onlyHeld := media.ParseID(name).Take == 0 && len(w.Held) > 0; !onlyHeld && len(w.FullNames) == 0 && len(c.Absent(w.SavedOn)) == 0 {
 		return Refuse(http.StatusNotFound, "nothing was withdrawn: no origin has %s", name)
 	}
 	return nil

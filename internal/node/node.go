@@ -31,10 +31,10 @@ const (
 	KeysFolder = "keys"
 	DataFolder = "data"
 	// FoundingMark is a file in a controller's data folder that says that the venue is new. The controller removes it,
-	// so that a disk that is empty later counts as lost.
+	// so that a disk that is empty later counts as lost, and also if it turns out to have been copied again (package logkeeper).
 	FoundingMark = "found"
-	// CompleteMark is a file in an origin's data folder. It says that the disk is the venue's first, or has since been
-	// filled from the other origins. Without it the origin is not ready.
+	// CompleteMark is a file in an origin's data folder. It says that the disk is the origin's first, and is believed only
+	// until the controllers know that the origin has had one. Before v0.6.0 an origin also wrote it once its disk had been filled.
 	CompleteMark = "complete"
 )
 

@@ -54,6 +54,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/event", trust.Only(o.answer(informed, o.forVenue(o.serveEvent)), anyone...))
 	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
+	mux.Handle("POST "+ingest.LogPath, trust.Only(o.answer(func(*catalog.Catalog) bool { return true }, o.serveLog), trust.Controller))
 	mux.Handle(witness.Route, trust.Only(witness.Open(o.node.DataDir), trust.Controller))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
 }
@@ -141,7 +142,7 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	if id.Take == 0 { // so a stamp is that of the encoder's last take
-		id.Take, run.place, f.Stamp = ingest.NewTake(), cmp.Or(run.place, o.placeOf(id.Feed, f.Stamp)), 0
+		id.Take, run.place, f.Stamp = ingest.NewTake(), cmp.Or(run.place, f.Stamp), 0
 	}
 	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f, run)
 	if f.Length == 0 {
@@ -246,6 +247,8 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		status.Fault = "its upload has not been finished"
 	} else if s.Broken {
 		status.Fault = "some of its video is missing, or cannot be read"
+	} else if s.NotCurrent {
+		status.Fault = catalog.ErrNotCurrent.Error()
 	}
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()
@@ -337,36 +340,4 @@ func (o *origin) serveCut(r *http.Request) (int, any, error) {
 	}
 	replay, err := o.cut(r.Context(), cut)
 	return http.StatusCreated, replay, err
-}
-
-func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
-	var takes []media.ID
-	name, withdraw := media.ParseID(r.PathValue("feed")), o.catalog.Withdraw
-	if r.URL.Query().Has("live") {
-		withdraw = o.catalog.WithdrawLive
-	} else if r.URL.Query().Has("apart") {
-		withdraw = o.catalog.WithdrawApart
-	}
-	if _, camera := o.node.Venue().Feed(name.Feed); camera || !plan.ValidName(name.Feed) { // so never an absent peer's replay
-		_, err = o.describe(name)
-	}
-	if !errors.Is(err, catalog.ErrUnknown) || name.Take == 0 {
-		o.update(func(now time.Time) { takes, err = withdraw(now, name) })
-	}
-	if err != nil {
-		return 0, nil, err
-	}
-	withdrawal := ingest.Withdrawal{SavedOn: []string{o.node.Name}}
-	o.look(func(time.Time) {
-		withdrawal.Doubt = o.catalog.Doubt(name)
-		for _, id := range o.catalog.HeldAs(name.Feed) {
-			withdrawal.Held = append(withdrawal.Held, id.String())
-		}
-	})
-	for _, id := range takes {
-		if name.Take == 0 || withdrawal.Doubt == "" { // a full name is in doubt if no such take was known here
-			withdrawal.FullNames = append(withdrawal.FullNames, id.String())
-		}
-	}
-	return http.StatusOK, withdrawal, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Recorded(takes) })
 }

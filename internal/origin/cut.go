@@ -161,6 +161,7 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 		}
 	}
 	name, err := o.settledName(ctx, lead)
+	o.awaitClaim(ctx, lead)
 	replay.Name, replay.Short = name.String(), ingest.CamerasOf(replay.Lacks)
 	return replay, err
 }

@@ -63,7 +63,7 @@ func isSmallJPEG(picture []byte) bool {
 	return err == nil && size.Width <= thumbnail.Width && size.Height <= thumbnail.Height
 }
 
-// encoderRun is what the query of a live declaration says of the encoder. Origins of earlier releases pass over a query, and refuse unknown fields.
+// encoderRun is what the query of a live declaration says of the encoder.
 type encoderRun struct{ after, place, ageMs uint64 }
 
 func runOf(query url.Values) (run encoderRun, err error) {
@@ -76,17 +76,6 @@ func runOf(query url.Values) (run encoderRun, err error) {
 		return run, ingest.Refuse(http.StatusBadRequest, "after must be what an origin has answered, and age_ms under 2^31")
 	}
 	return run, nil
-}
-
-// placeOf is the stamp that a new take may keep, of an encoder that knows only stamps. With one from before a withdrawal, the other
-// origins would take it for withdrawn.
-func (o *origin) placeOf(feed string, stamp uint64) uint64 {
-	o.look(func(time.Time) {
-		if stamp < o.catalog.NewestCutoff(feed) {
-			stamp = 0
-		}
-	})
-	return stamp
 }
 
 // declare makes known a take whose segments an encoder is to send.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -57,21 +58,28 @@ func (o *origin) serveAnswered(r *http.Request) (_ int, _ any, err error) {
 	return http.StatusNoContent, nil, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Recorded(takes) })
 }
 
-func (o *origin) serveWithdrawReplay(r *http.Request) (int, any, error) {
-	if d, _ := o.describe(media.ParseID(r.PathValue("feed"))); d.Kind == media.Live {
-		return 0, nil, ingest.Refuse(http.StatusConflict, "%s is a camera, and not a replay", d.Feed)
-	}
-	return o.serveWithdraw(r)
-}
-
 func (o *origin) serveEvent(*http.Request) (_ int, event any, err error) {
 	o.look(func(time.Time) { event, err = o.catalog.Event(), o.catalog.KnowsEvent() })
 	return http.StatusOK, event, err
 }
 
-func (o *origin) serveNextEvent(*http.Request) (_ int, event any, _ error) {
-	o.look(func(now time.Time) { event = o.catalog.NextEvent(now) })
-	return http.StatusOK, event, nil
+func (o *origin) serveNextEvent(r *http.Request) (int, any, error) {
+	var next ingest.Proposal
+	var after *uint64
+	query := r.URL.Query()
+	if query.Has("after") {
+		number, err := strconv.ParseUint(query.Get("after"), 10, 53)
+		if err != nil {
+			return 0, nil, ingest.Refuse(http.StatusBadRequest, "after must be an event's number, not %q", query.Get("after"))
+		}
+		after = &number
+	}
+	o.look(func(now time.Time) {
+		if next.Event = o.catalog.NextEvent(now); query.Has("title") {
+			next.Event, next.Begun = o.catalog.ProposeEvent(now, query.Get("title"), after)
+		}
+	})
+	return http.StatusOK, next, nil
 }
 
 func (o *origin) serveStartEvent(r *http.Request) (int, any, error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -52,7 +51,7 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 		return taken
 	})
 	unread = slices.Concat(unread, eventFiles, o.replays.Undescribed(orphans))
-	complete := o.replays.Marked(node.CompleteMark)
+	complete := o.restoreFounding()
 	o.update(func(now time.Time) { o.catalog.Loaded(now, complete, unread) })
 	return orphans, nil
 }
@@ -81,6 +80,7 @@ func (o *origin) keepDisk(ctx context.Context) {
 			o.update(func(now time.Time) { o.catalog.Wrote(now, w, err) })
 		}
 		cancel()
+		o.saveFounding()
 		o.probeDisk(ctx)
 	}
 }
@@ -98,7 +98,7 @@ func (o *origin) probeDisk(ctx context.Context) {
 func (o *origin) write(w catalog.Write) error {
 	switch {
 	case w.Complete:
-		return o.replays.Mark(node.CompleteMark)
+		return o.replays.Mark(foundedMark(o.node.Name))
 	case w.Event != nil:
 		return o.replays.SaveEvent(*w.Event)
 	case w.Description != nil:

@@ -277,11 +277,12 @@ func TestAFullNameThatNoOriginHasHadIsNotReportedAsWithdrawn(t *testing.T) {
 func TestAShortNameThatMayHaveARivalIsNeverSimplyWithdrawn(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
-	names := cutApart(t, r, "injury")
 	r.Start("o1", origin.Run)
+	film(t, r, "main", 0, 0, "o1")
+	name := cut(t, r, "injury", "main", "o1").Name
 	operator := r.Client(node.OperatorFolder)
 	w, err := operator.Withdraw(t.Context(), "injury")
-	if err != nil || !slices.Equal(w.FullNames, names[1:]) || !strings.Contains(w.Doubt, "give its full name") {
+	if err != nil || !slices.Equal(w.FullNames, []string{name}) || !w.Confirmed || !strings.Contains(w.Doubt, "give its full name") {
 		t.Errorf("withdrawn as %+v: %v", w, err)
 	}
 	_, err = operator.Withdraw(t.Context(), "injury")

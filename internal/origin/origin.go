@@ -4,8 +4,8 @@
 // bounded window. Replays are also written to disk: they are published at once, and confirmed only when they are
 // synced. Origins are equals, and each copies from the others whatever it lacks.
 //
-// Package catalog makes the decisions. This one gives it calls (api.go), a disk (disk.go), its peers (follow.go) and
-// the links (supply.go, attest.go).
+// Package catalog makes the decisions. This one gives it calls (api.go), a disk (disk.go), its peers (follow.go),
+// the controllers (log.go) and the links (supply.go, attest.go).
 package origin
 
 import (
@@ -48,6 +48,7 @@ type origin struct {
 	partials  partials
 	server    relay.Server
 	contacts  contacts
+	founded   sync.Map // has the controllers whose logs have been filled, and whether the disk says so
 	published *prometheus.CounterVec
 	refused   prometheus.Counter
 	// Challenges that ask about expired replays make short rounds, so they wait apart, as inquiries.
@@ -69,7 +70,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
 	o.challenges, o.inquiries = newChallengeQueue(), newChallengeQueue()
 	config := catalog.Config{
-		Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,
+		Name: n.Name, Limits: o.limits(), Life: uint64(ingest.NewTake()), Published: o.record,
 		Vouch: func(ref media.Ref, header []byte) []byte { return media.Vouch(n.Keys.ManifestKey(), ref, header) },
 		Sign:  func(s *media.Statement) []byte { return s.Sign(n.Keys.ManifestKey()) },
 	}
@@ -78,6 +79,9 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 		if other.Name != n.Name {
 			peers, config.Peers = append(peers, other), append(config.Peers, other.Name)
 		}
+	}
+	for _, c := range n.Venue().Controllers {
+		config.Controllers = append(config.Controllers, c.Name)
 	}
 	o.catalog = catalog.New(time.Now(), config)
 	roles := []trust.Role{trust.Link, trust.Origin, trust.Encoder, trust.Operator, trust.Controller}

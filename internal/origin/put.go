@@ -248,6 +248,7 @@ func (o *origin) confirm(ctx context.Context, d media.Description, seq int, rung
 	if err != nil || d.Kind == media.Live {
 		return http.StatusOK, err
 	}
+	defer o.awaitClaim(ctx, d.ID())
 	return http.StatusCreated, o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(d.ID(), seq, 1) })
 }
 

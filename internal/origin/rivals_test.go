@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -31,4 +32,43 @@ func TestAShortNameDeletesNothingWhileItMayMeanAnAbsentOriginsReplay(t *testing.
 	r.Start("o0", origin.Run)
 	waitForSaved(t, r, "o0", other)
 	wantReplays(t, r, other)
+}
+
+// No edge runs, so only the controllers have heard both origins.
+func TestAShortNameDeletesNothingWhileOnlyTheControllersKnowItsOtherReplay(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	names := cutApart(t, r, "injury")
+	r.Start("o1", origin.Run)
+	operator := r.Client(node.OperatorFolder)
+	_, err := operator.Withdraw(t.Context(), "injury")
+	wantRefusal(t, err, http.StatusConflict, names[0])
+	withdraw(t, operator, names[0])
+	r.Start("o0", origin.Run)
+	waitForSaved(t, r, "o0", names[1])
+	wantReplays(t, r, names[1])
+}
+
+func TestAShortNameOnlyHoldsItsReplayWhileNoRunningNodeCanKnowOfAnother(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	names := cutApart(t, r, "injury")
+	r.Start("o1", origin.Run)
+	l := r.StartLink(0, nil)
+	wantServed(t, l, names[1], 0, r.Rungs(0, 1))
+	r.Stop("o1")
+	r.Stop("c0")
+	r.Launch("o1", origin.Run)
+	operator := r.Client(node.OperatorFolder)
+	if w, err := operator.Withdraw(t.Context(), "injury"); err != nil || w.Confirmed || len(w.FullNames) > 0 || !slices.Equal(w.Held, names[1:]) {
+		t.Fatalf("withdrawn as %+v: %v", w, err)
+	}
+	r.Launch("c0", rig.KeepLog)
+	r.Start("o0", origin.Run)
+	waitUntilHeld(t, r, names[1])
+	waitFor(t, "the edge has dropped it", func() bool { return l.Listing(names[1]).Kind == 0 })
+	withdraw(t, operator, names[0])
+	_, err := operator.Relist(t.Context(), names[1])
+	rig.Must(t, err)
+	wantServed(t, l, names[1], 0, r.Rungs(0, 1))
 }

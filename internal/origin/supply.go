@@ -121,7 +121,9 @@ func (o *origin) fetch(c *client, f proto.Fetch) (where catalog.Whereabouts) {
 
 // answerFetch sends the parts that are in memory. It needs the lock.
 func (o *origin) answerFetch(now time.Time, c *client, f *proto.Fetch) catalog.Whereabouts {
-	if o.catalog.Stored(f.Ref) != f.Ref { // it must be signed anew, which is not done under the lock
+	if o.catalog.Withholds(f.Ref.ID()) {
+		return catalog.Nowhere
+	} else if o.catalog.Stored(f.Ref) != f.Ref { // it must be signed anew, which is not done under the lock
 		return catalog.OnDisk
 	}
 	segment, where := o.catalog.Find(now, f.Ref)

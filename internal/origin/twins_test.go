@@ -97,11 +97,12 @@ func waitUntilHeld(t *testing.T, r *rig.Rig, name string) {
 func TestAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 0, nil)
-	r.Start("o0", origin.Run)
+	r.Stop("c0") // or o1 would know that the name is taken
+	r.Launch("o0", origin.Run)
 	old := pressAlone(t, r, "o0", 0)
 	withdraw(t, r.Client(node.OperatorFolder, "o0"), old)
 	r.Stop("o0")
-	r.Start("o1", origin.Run)
+	r.Launch("o1", origin.Run)
 	tonight := pressAlone(t, r, "o1", 10)
 	r.Start("o0", origin.Run)
 	waitUntilHeld(t, r, tonight)

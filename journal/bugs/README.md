@@ -515,14 +515,14 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-10](n-replays-10-missing-file.md) | A replay that had lost a file was not reported | Mended |
 | [N-replays-11](n-replays-11-newest-left-the-list.md) | Older replays pushed the newest out of the fans' list | Mended |
 | [N-replays-12](n-replays-12-uploads-refused-or-cut.md) | Uploads were refused, shortened or dropped wrongly | Mended |
-| [N-replays-13](n-replays-13-cutoff-by-clock.md) | A camera's withdrawal went by wall clocks | Mended; within 30 s of skew for an encoder that echoes only its stamp |
+| [N-replays-13](n-replays-13-cutoff-by-clock.md) | A camera's withdrawal went by wall clocks | Mended |
 | [N-replays-14](n-replays-14-wrong-lists.md) | The list showed a withdrawn replay, and an origin that lacked an angle | Mended |
 | [N-replays-15](n-replays-15-restored-event.md) | After a restore, origins and edges were in different events | Mended |
 | [N-replays-16](n-replays-16-full-disk-expiry.md) | A lone origin with a full disk expired replays by limits that might be old | Mended |
 | [N-replays-17](n-replays-17-venue-changes.md) | A change of the venue file cost replays their playback, or kept a camera off | Mended |
 | [N-replays-18](n-replays-18-cuts-misstated.md) | A cut misstated what it lacked | Mended |
-| [N-replays-1](n-replays-1-short-name.md) | A short name could delete another replay than was meant | Mended, unless no running node knows the other |
-| [N-replays-2](n-replays-2-forgotten-withdrawal.md) | A withdrawal is undone if every node that knew it is down or wiped | **Open** |
+| [N-replays-1](n-replays-1-short-name.md) | A short name could delete another replay than was meant | Mended |
+| [N-replays-2](n-replays-2-forgotten-withdrawal.md) | A withdrawal is undone if every node that knew it is down or wiped | Mended; the loss of every copy is a limit |
 | [N-replays-3](n-replays-3-pause-costs-an-angle.md) | A pause between settling and cutting could cost an angle | Mended |
 | [N-replays-20](n-replays-20-held-angle.md) | An angle that was held alone could not be offered | Mended |
 | [N-replays-21](n-replays-21-cut-off-controller.md) | A controller that was cut off held up a cut | Mended |

@@ -6,7 +6,7 @@ Found by an audit of the code and the journal. With one origin away, the name me
 
 **Mend.** An edge that has two plays of one name gives each origin their signed statements. The short name is then refused, with both full names.
 
-**Open.** A replay that no running node knows of is in no list, so the name then means the one that is.
+**The rest was mended in v0.6.0** by [the origins' log](../origin-log.md#short-names). Until then, a replay that no running node knows of was in no list, so the name meant the one that was.
 
 Take two evenings on which `o0` is away and `goal` is cut at `o1`. On the first, `o0` is dead. On the second it has cut its own `goal`, which no running edge has heard of, and has then died. Every running node holds the same bytes on both, and gets the same request.
 The manual promises that on the first the replay is withdrawn for good. So it is on the second too, unless a mend changes both:

@@ -2,6 +2,8 @@
 
 Found by an audit of the code and the journal, and an independent test of the origins. A take from a fast clock escaped it, and an encoder that kept its stamp never returned.
 
+The mend below left two cases to the clocks. In v0.6.0 [a count of cutoffs](../origin-log.md#cameras) replaced it.
+
 **Cause.** A cutoff compared the stamps that order encoders.
 
 **Mend.** A take records the newest cutoff that was known when it began, and its encoder echoes that. Two withdrawals on either side of a partition, closer than the clocks differ, are still ordered by those clocks.

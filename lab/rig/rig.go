@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/logkeeper"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -26,17 +27,20 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-// Rig is a venue with the origins o0 and o1 and the links L0, L1 and so on. Nothing runs until it is started.
+// Rig is a venue with the origins o0 and o1 and the links L0, L1 and so on. Nothing runs until it is started,
+// except that the controllers keep the origins' log from the first start of an origin on.
 type Rig struct {
 	*Hall // whose venue has the gates' addresses
 	Gates map[string]*Gate
 
 	stops map[string]func()
+	// keepers has the controllers of which only the origins' log runs, and nil for those that the test itself has started or stopped.
+	keepers map[string]*node.Node
 }
 
 // New makes the venue's folders. Edit, unless nil, may change the venue first.
 func New(t testing.TB, links int, edit func(*venue.Venue)) *Rig {
-	r := &Rig{Hall: NewHall(t, venue.Default(), t.TempDir()), Gates: map[string]*Gate{}, stops: map[string]func(){}}
+	r := &Rig{Hall: NewHall(t, venue.Default(), t.TempDir()), Gates: map[string]*Gate{}, stops: map[string]func(){}, keepers: map[string]*node.Node{}}
 	gate := func(name string) string {
 		r.Gates[name] = NewGate(t, freeport.Address(t))
 		return r.Gates[name].Address()
@@ -96,9 +100,33 @@ func (r *Rig) Start(name string, role func(context.Context, *node.Node) error) *
 
 // Launch is Start without the wait.
 func (r *Rig) Launch(name string, role func(context.Context, *node.Node) error) *node.Node {
+	if _, isOrigin := r.Venue.Origin(name); isOrigin {
+		r.keepLog()
+	} else if _, isController := r.Venue.Controller(name); isController {
+		r.Stop(name)
+	}
 	n := r.open(name)
 	r.run(n, func(ctx context.Context) error { return role(ctx, n) })
 	return n
+}
+
+// KeepLog is the role of a controller that only keeps the origins' log.
+func KeepLog(ctx context.Context, n *node.Node) error {
+	logkeeper.New(n).Run(ctx)
+	return nil
+}
+
+func (r *Rig) keepLog() {
+	for _, c := range r.Venue.Controllers {
+		if n, seen := r.keepers[c.Name]; n != nil {
+			_ = n.Reload() // of a new ladder it takes only the keys
+		} else if !seen {
+			n, err := node.Open(r.Dir(c.Name), "")
+			Must(r.t, err)
+			r.keepers[c.Name] = n
+			r.run(n, func(ctx context.Context) error { return KeepLog(ctx, n) })
+		}
+	}
 }
 
 // StartOrigins starts both origins.
@@ -171,7 +199,12 @@ func (l Link) Video(ctx context.Context, ref media.Ref) (video []byte, err error
 
 // Stop ends a node, and waits until it could listen again. A process that another test is just starting has a copy of its socket.
 func (r *Rig) Stop(name string) {
-	r.stops[name]()
+	if _, isController := r.Venue.Controller(name); isController {
+		r.keepers[name] = nil
+	}
+	if stop := r.stops[name]; stop != nil {
+		stop()
+	}
 	if gate := r.Gates[name]; gate != nil {
 		Eventually(r.t, func() error {
 			conn, err := net.Dial("tcp", gate.Behind())

@@ -154,6 +154,8 @@ export function whyNotOffered({ held, fault, earlier }: ListedReplay): string | 
 }
 
 export interface Withdrawal {
+  /** A majority of the controllers have saved it. It is in effect either way. */
+  confirmed: boolean;
   held?: string[];
   doubt?: string;
   saved_on: string[];

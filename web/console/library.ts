@@ -87,9 +87,10 @@ class Row {
     void act(`The withdrawal of ${this.quoted}`, async () => {
       const withdrawal = await call<Withdrawal>("DELETE", this.path);
       const held = withdrawal.held && `Other takes that may be the same play are held: ${withdrawal.held.join(", ")}.`;
-      return [`${this.quoted} is withdrawn.`, savedOn(withdrawal.saved_on), held, withdrawal.doubt]
-        .filter(Boolean)
-        .join(" ");
+      const done = withdrawal.confirmed
+        ? `${this.quoted} is withdrawn.`
+        : `${this.quoted} is withdrawn, but that is not yet confirmed: most of the controllers have yet to save it.`;
+      return [done, savedOn(withdrawal.saved_on), held, withdrawal.doubt].filter(Boolean).join(" ");
     });
   }
 }
@@ -106,9 +107,13 @@ function draw() {
   say(find("#library caption"), found.length ? some : "There is none.");
 }
 
+/** The event that the page knows of. A new one names it, so that a repeat of the call starts no second one. */
+let eventNumber: number | undefined;
+
 onListing((listing) => {
   const { event, unheard, failure } = listing;
   if (failure || !event) return say(find("#event"), `This list may be old: ${failure}`, "bad");
+  eventNumber = Math.max(eventNumber ?? 0, event.number);
   const name = `Event ${event.number}${event.title && `, “${event.title}”,`}`;
   const started = event.started ? `${name} started on ${dateOf(event.started)}.` : "";
   if (unheard) say(find("#event"), `${started} This list may be old: no answer from ${unheard}.`.trim(), "warn");
@@ -124,7 +129,8 @@ find("#new-event").onclick = () => {
   );
   if (title === null) return;
   void act("The new event", async () => {
-    const event = await call<VenueEvent & { saved_on: string[] }>("POST", "event", { title });
+    const event = await call<VenueEvent & { saved_on: string[] }>("POST", "event", { title, after: eventNumber });
+    eventNumber = event.number;
     return `Event ${event.number} has started. ${savedOn(event.saved_on)}`;
   });
 };

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/controller/logkeeper"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
@@ -64,7 +65,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error { return c.Run(ctx) })
+	keeper := logkeeper.New(n)
+	both.Go(func() error { keeper.Run(ctx); return nil })
+	both.Go(func() error { keeper.AwaitVetting(); return c.Run(ctx) })
 	served := &console{node: n, controller: c, revoker: c, counter: c.Counter(), origins: newOriginClient(n)}
 	both.Go(func() error { return served.serve(ctx, served.handler()) })
 	both.Go(func() error {

@@ -80,11 +80,12 @@ func event(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any,
 
 func startEvent(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
 	var event struct {
-		Title string `json:"title"`
+		Title string  `json:"title"`
+		After *uint64 `json:"after"`
 	}
 	if err := decode(w, r, &event); err != nil {
 		return nil, err
 	}
 	slog.Info("an operator starts an event", "from", r.RemoteAddr)
-	return origins.StartEvent(r.Context(), event.Title)
+	return origins.StartEventAfter(r.Context(), event.Title, event.After)
 }

@@ -54,6 +54,7 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.config.Limits = limits
 	c.putForward(now, media.InstantOf(now))
 	c.inform(now)
+	c.logOldClaims(now)
 	c.retireCameras(now)
 	for _, t := range slices.Clone(c.kept) {
 		if c.forgettable(now, t) {

@@ -30,6 +30,14 @@ const (
 //
 // The angles of a play are declared together, and none is made known if any is refused.
 func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
+	takes = slices.Clone(takes)
+	for i, d := range takes {
+		if d.Stamps.High > maxStamp {
+			takes[i].Stamps.High = 0
+		} else if d.Kind == media.Live && d.Stamps.High != 0 {
+			takes[i].AfterCutoff = c.afterCutoffOf(d)
+		}
+	}
 	for _, d := range slices.Backward(takes) { // the lead is last, and its refusal says the most
 		if err := c.checkDeclaration(now, d); err != nil {
 			return err
@@ -77,9 +85,6 @@ func (t *take) summary() string {
 }
 
 func (c *Catalog) declare(now time.Time, d media.Description) {
-	if d.Stamps.High > maxStamp {
-		d.Stamps.High = 0
-	}
 	if t := c.find(d.ID()); t != nil {
 		c.raise(t, media.Description{Stamps: d.Stamps, AfterCutoff: d.AfterCutoff, Dates: d.Dates, FinalAt: d.FinalAt, Doubts: d.Doubts})
 		return
@@ -88,7 +93,7 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		stamp := max(c.clock+1, uint64(c.time.at(now)))
 		d.Stamps, d.Event, d.Lineage = media.Stamps{Low: stamp, High: stamp}, c.event.Start(), c.lineage(d)
 	} else if d.Stamps.High == 0 {
-		d.Stamps.High, d.AfterCutoff = max(uint64(max(1, d.Created.UnixMilli())), c.highestStamp(d.Feed)+1), c.NewestCutoff(d.Feed)
+		c.stamp(&d, 0)
 	}
 	c.add(now, d)
 }
@@ -220,8 +225,12 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 
 // Withdraw removes a take for ever. A camera's short name removes all of its takes, and a lead takes its angles with it.
 // It returns those that it removed, now or earlier, for Recorded. A full name may be of a replay that only an absent peer
-// has, and that links still show.
-func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
+// has, and that links still show. A short name may only hold its replay (rivals.go), and then removes none.
+func (c *Catalog) Withdraw(now time.Time, name media.ID) ([]media.ID, error) {
+	return c.withdraw(now, name, 0)
+}
+
+func (c *Catalog) withdraw(now time.Time, name media.ID, cutoff media.Take) (removed []media.ID, err error) {
 	if !c.inTouch() || c.mayHide(name.Feed) {
 		c.withdrawIfUnknown(now, name)
 	}
@@ -229,7 +238,10 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 		return nil, refuse(ErrConflict, "nothing was withdrawn: several replays were confirmed as %v: use a full name, one of %v", name, owners)
 	}
 	if rivals := c.absentRivals(name.Feed); name.Take == 0 && len(rivals) > 0 {
-		return nil, refuse(ErrConflict, "nothing was withdrawn: an origin that is away has %v: use that full name, or one of %v", rivals[0].ID(), ids(c.feeds[name.Feed]))
+		return nil, c.refuseForRival(rivals[0].ID())
+	}
+	if t := c.meant(name); name.Take == 0 && t != nil && t.isUnsettled() && !c.knowsEveryDisk() && !c.log.Fresh(now) {
+		return nil, c.holdInstead(now, t)
 	}
 	takes := slices.DeleteFunc(slices.Clone(c.feeds[name.Feed]), isCutoff)
 	if t := c.meant(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
@@ -251,7 +263,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 		removed = append(removed, t.ID())
 	}
 	if name.Take == 0 && slices.ContainsFunc(takes, isLive) {
-		c.cutOff(now, name.Feed)
+		c.learn(now, media.Description{Feed: name.Feed, Take: cmp.Or(cutoff, c.unusedCutoff(now, name.Feed)), Kind: media.Cutoff, Removal: media.Withdrawn})
 	}
 	c.tellAll()
 	return removed, nil
@@ -268,14 +280,6 @@ func (c *Catalog) withdrawIfUnknown(now time.Time, name media.ID) {
 		c.clearForAbsent(name)
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
-}
-
-// WithdrawLive is Withdraw, but refuses a name that stands for a replay.
-func (c *Catalog) WithdrawLive(now time.Time, name media.ID) ([]media.ID, error) {
-	if t := c.meant(name); t != nil && isReplay(t) {
-		return nil, refuse(ErrConflict, "nothing was withdrawn: %v is a replay, and not a camera", t.ID())
-	}
-	return c.Withdraw(now, name)
 }
 
 // settledAs lists the kept replays that were settled under a name. After a restore there may be two, and an operator may mean either.
@@ -315,15 +319,25 @@ func DoubtOfUnsettled(feed string) string {
 
 // Recorded is Saved for a withdrawal or an edit.
 func (c *Catalog) Recorded(takes []media.ID) (bool, error) {
-	for _, id := range takes {
-		cutoff, _ := c.find(id).KeyCutoff()
-		for _, t := range slices.Concat(c.feeds[id.Feed], c.feeds[cutoff.Feed]) {
-			if t.write.due && (t.Take == id.Take || isCutoff(t)) {
-				return false, t.write.failure()
-			}
+	for _, t := range c.recordsOf(takes) {
+		if t.write.due {
+			return false, t.write.failure()
 		}
 	}
 	return c.sync.err == nil, c.sync.failure()
+}
+
+// recordsOf lists some takes, and the cutoffs that go with them.
+func (c *Catalog) recordsOf(takes []media.ID) (all []*take) {
+	for _, id := range takes {
+		cutoff, _ := c.find(id).KeyCutoff()
+		for _, t := range slices.Concat(c.feeds[id.Feed], c.feeds[cutoff.Feed]) {
+			if t.Take == id.Take || isCutoff(t) {
+				all = append(all, t)
+			}
+		}
+	}
+	return all
 }
 
 // Status is what is here of one take.
@@ -336,6 +350,8 @@ type Status struct {
 	Seqs    []int
 	// Saved says that it is a replay, and whole on the disk.
 	Saved bool
+	// NotCurrent says that it is kept from edges, for the reason of ErrNotCurrent.
+	NotCurrent bool
 	// Newest is when a live take's newest part was published, by any origin. It is zero if there is none.
 	Newest time.Time
 	// Filmed is the position after a live take's newest part, which may be in a seq that is not yet whole.
@@ -360,7 +376,7 @@ func (c *Catalog) Status(name media.ID) (Status, error) {
 
 func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
-	s := Status{Description: t.Description, Current: current, Earlier: c.event.Follows(t.Description), Saved: t.whole()}
+	s := Status{Description: t.Description, Current: current, Earlier: c.event.Follows(t.Description), Saved: t.whole(), NotCurrent: c.mayBeWithdrawn(t)}
 	if c.held(t) {
 		s.Hold = media.Held
 	}

@@ -7,6 +7,7 @@
 //   - What changes about a take only grows (see media.Description), so origins that were apart just merge.
 //   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
 //   - A replay expires only for others that are known to be newer, and never by bounds that may be old (expiry.go).
+//   - A withdrawal is confirmed by a majority of the controllers, whom an origin asks before it offers what it has saved (log.go).
 //   - A withdrawal deletes only what it names exactly. A cut that it may have meant is kept, and hidden (twins.go).
 //
 // Times are readings of a monotonic clock, and their wall clock is only a floor for stamps and statements (statement.go).
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/originlog"
 )
 
 // The kinds of refusal. Each error of this package is one of them, by errors.Is.
@@ -55,8 +57,9 @@ type Config struct {
 	Limits Limits
 	// Life is drawn at random, and is not 0. It tells the replays that this catalog makes from all others.
 	Life uint64
-	// Peers names the other origins.
-	Peers []string
+	// Name is this origin's, Peers names the other origins, and Controllers those that keep the log.
+	Name               string
+	Peers, Controllers []string
 	// Sign signs a statement. With none, links are told of takes that no phone will play.
 	Sign func(*media.Statement) []byte
 	// Vouch signs a take's numbering, or a header for a rung that the ladder has gained since its replay was saved.
@@ -83,15 +86,18 @@ type Catalog struct {
 
 	peers         []*peer
 	subscriptions []*subscription
-	// open and informed stay true once they are.
-	open, informed bool
+	log           *originlog.Log
+	// open, informed and current (log.go) stay true once they are.
+	open, informed, current bool
 
 	awaitsDisk bool  // it has not been read, and is not yet taken for hung
 	loaded     bool  // the disk has been read, but for unread
 	loadErr    error // why it has not
 	unread     []Unread
 	complete   bool      // the disk has at some time held all that the other origins did
+	marked     bool      // it says so, by the origin's own mark
 	mark       write     // of that
+	markedNew  bool      // see founding.go
 	sync       write     // of what an earlier process left
 	writing    time.Time // when the write that is under way began; zero if there is none
 	newBounds  bool      // a reload has lowered them since replays last expired
@@ -100,9 +106,12 @@ type Catalog struct {
 
 	event      media.Event // the newest
 	eventWrite write
+	proposal   media.Event // the last that was given for a next one
+	proposedAt time.Time
 
 	successions Successions
-	rivals      map[string][]media.Description // by feed
+	rivals      map[string][]media.Description  // by feed
+	claims      map[string]map[media.Take]claim // likewise
 }
 
 type take struct {
@@ -131,6 +140,8 @@ type take struct {
 	// wasInFile says that this life has had its camera in the venue file.
 	wasInFile bool
 	stated    stated
+	// madeHere says that this life has made the replay, and claimLogged that the log has its claim.
+	madeHere, claimLogged bool
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -183,7 +194,9 @@ func (s *set) held() bool { return s != nil && s.state != absent }
 // New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
 func New(now time.Time, config Config) *Catalog {
 	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}, successions: Successions{}}
-	c.rivals = map[string][]media.Description{}
+	c.rivals, c.claims = map[string][]media.Description{}, map[string]map[media.Take]claim{}
+	c.log = originlog.New(now, config.Life, config.Controllers)
+	c.current = c.log.Read()
 	c.time = timeline{max(0, media.InstantOf(now)), now, now}
 	for _, name := range config.Peers {
 		c.peers = append(c.peers, &peer{name: name})
@@ -242,7 +255,7 @@ func ids(takes []*take) (all []media.ID) {
 // add takes in a take that was not known.
 func (c *Catalog) add(now time.Time, d media.Description) *take {
 	d.Withheld = false
-	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
+	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers)), madeHere: d.Lineage.Made.Life == c.config.Life}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
 		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)
@@ -298,6 +311,7 @@ func (c *Catalog) changed(t *take) {
 	if t.Kind == media.Replay || !isKept(t) { // a live take is not saved: its encoder declares it again
 		c.rewrite(t)
 	}
+	c.logChange(t)
 	c.describe(t)
 	c.matchTwins(t)
 }

@@ -90,7 +90,7 @@ func (c *Catalog) pickWrite(now time.Time) (Write, bool) {
 		return w, true
 	}
 	unheard := slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.whole })
-	return Write{Complete: true}, !c.complete && !unheard && !now.Before(c.mark.retryAt) && c.behind() == nil
+	return Write{Complete: true}, c.loaded && !c.marked && !now.Before(c.mark.retryAt) && (c.complete || !unheard && c.behind() == nil)
 }
 
 // Wrote ends a Write. With no error, it will survive a power cut.
@@ -102,7 +102,9 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 	}
 	switch {
 	case w.Complete:
-		c.mark, c.complete = outcome, err == nil
+		if c.mark = outcome; err == nil {
+			c.markedComplete()
+		}
 	case w.Event != nil:
 		if *w.Event == c.event {
 			c.eventWrite = outcome
@@ -180,7 +182,9 @@ type Unread struct {
 func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
 	knew, first := c.knowsDisk(), !c.loaded
 	slices.SortFunc(c.toCheck, sooner)
-	c.loaded, c.complete, c.unread = true, c.complete || complete, unread
+	if c.loaded, c.unread = true, unread; complete {
+		c.markedComplete()
+	}
 	if first {
 		c.holdLoaded()
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -28,6 +29,33 @@ func (c *Catalog) NextEvent(now time.Time) media.Event {
 		start = max(start, t.Event+1, media.InstantOf(t.Created)+1)
 	}
 	return media.Event{Number: c.event.Number + 1, Started: time.UnixMilli(int64(start)).UTC()}
+}
+
+// proposalTime is longer than a caller takes between ProposeEvent and StartEvent.
+const proposalTime = 10 * time.Second
+
+// ProposeEvent is NextEvent for a request that may be a repeat, which gets the event that its first try has started or is starting.
+//
+// after is the number of the event that the request ends. Without it, a request that has the present event's title is taken for a
+// repeat for some minutes. One with no title says so little that it counts only until a replay has been made.
+func (c *Catalog) ProposeEvent(now time.Time, title string, after *uint64) (_ media.Event, begun bool) {
+	next := c.NextEvent(now)
+	next.Title = title
+	madeSince := func(t *take) bool {
+		return isReplay(t) && t.Event == c.event.Start() && !t.Created.Before(c.event.Started)
+	}
+	switch {
+	case after == nil && c.event.RepeatedBy(next) && (title != "" || !slices.ContainsFunc(c.kept, madeSince)):
+		return c.event, true
+	case after != nil && *after+1 == c.event.Number && title == c.event.Title:
+		return c.event, true
+	case after != nil: // this origin may have missed that event
+		next.Number = max(next.Number, *after+1)
+	}
+	if p := c.proposal; p.Number != next.Number || p.Title != title || now.Sub(c.proposedAt) > proposalTime {
+		c.proposal, c.proposedAt = next, now
+	}
+	return c.proposal, false
 }
 
 // StartEvent takes in an event from an operator or a peer.

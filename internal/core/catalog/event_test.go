@@ -100,3 +100,27 @@ func TestATitleThatComesLateUndoesNoLaterOne(t *testing.T) {
 		t.Errorf("it saves the title %q", w.Description.Title)
 	}
 }
+
+func TestTwoTriesOfARequestAtOriginsThatAreApartCountOneEvent(t *testing.T) {
+	a, b := alone(), alone()
+	for i, c := range []*Catalog{a, b} {
+		e, _ := c.ProposeEvent(now.Add(time.Duration(i)*time.Second), "Final", nil)
+		c.StartEvent(e)
+	}
+	a.StartEvent(b.Event())
+	if b.StartEvent(a.Event()); a.Event() != b.Event() || a.Event().Number != 1 {
+		t.Errorf("they have %v and %v", a.Event(), b.Event())
+	}
+}
+
+func TestOnlyARequestThatNamesTheEventThatItEndsIsARepeatHoursLater(t *testing.T) {
+	c, later := alone(), now.Add(3*time.Hour)
+	first, _ := c.ProposeEvent(now, "Match", new(uint64(0)))
+	c.StartEvent(first)
+	if e, begun := c.ProposeEvent(later, "Match", new(uint64(0))); e != first || !begun {
+		t.Errorf("its repeat is given %v", e)
+	}
+	if e, begun := c.ProposeEvent(later, "Match", nil); e.Number != 2 || begun {
+		t.Errorf("the next night's is given %v", e)
+	}
+}

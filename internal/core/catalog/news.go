@@ -67,6 +67,15 @@ func (c *Catalog) postpone(feed string) {
 	}
 }
 
+// postponeForEdges is the same for edges alone.
+func (c *Catalog) postponeForEdges(feed string) {
+	for _, s := range c.subscriptions {
+		if s.link {
+			s.postpone(feed)
+		}
+	}
+}
+
 func (c *Catalog) tellAll() {
 	for _, s := range c.subscriptions {
 		c.tell(s)
@@ -95,7 +104,7 @@ func (c *Catalog) tell(s *subscription) {
 		delete(s.untold, feed)
 		c.tellFeed(s, c.feeds[feed])
 	}
-	whole := c.knowsDisk()
+	whole := c.knowsDisk() && (!s.link || !c.withholdsAny())
 	if len(s.queue) == 0 && !c.awaitsDisk && (!s.link || c.informed) && (!s.caughtUp || whole && !s.whole) {
 		s.caughtUp, s.whole = true, whole
 		s.CaughtUp(whole)
@@ -152,6 +161,7 @@ func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 	switch {
 	case !s.link:
 		s.Describe(c.forOrigins(t), saved)
+	case c.mayBeWithdrawn(t):
 	case !t.IsDraft() || t.Removal == media.Withdrawn: // an origin that is away may have all of it, and must hear of that
 		d := c.forLinks(t)
 		d.Renditions = c.fittedRenditions(d)
@@ -162,7 +172,7 @@ func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 	if !s.link {
 		s.Announce(a)
-	} else if !t.IsDraft() && !c.held(t) {
+	} else if !t.IsDraft() && !c.held(t) && !c.mayBeWithdrawn(t) {
 		s.Announce(c.fittedAnnouncement(a))
 	}
 }

@@ -196,6 +196,8 @@ func (c *Catalog) inform(now time.Time) {
 		c.informed = true
 		c.findBroken() // before any link hears of a replay
 	}
+	c.becomeCurrent(now)
+	c.complete = c.complete || c.isFirstDisk()
 	c.open = c.informed || now.Sub(c.started) >= openAfter
 	c.tellAll()
 }
@@ -275,6 +277,9 @@ func (c *Catalog) Ready() error {
 	}
 	if !c.complete {
 		return cmp.Or(c.mark.failure(), errors.New("this disk is new, and has yet to be filled from the other origins"))
+	}
+	if c.withholdsAny() {
+		return ErrNotCurrent
 	}
 	return nil
 }

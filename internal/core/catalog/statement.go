@@ -54,10 +54,8 @@ func (c *Catalog) putForward(now time.Time, to media.Instant) {
 		return
 	}
 	for _, t := range c.kept {
-		for _, s := range c.subscriptions {
-			if s.link && isReplay(t) {
-				s.postpone(t.Feed)
-			}
+		if isReplay(t) {
+			c.postponeForEdges(t.Feed)
 		}
 	}
 }

@@ -35,8 +35,7 @@ type Description struct {
 	Lineage Lineage `json:",omitzero"`
 	Hold    Hold    `json:",omitempty"`
 	Stage   Stage   `json:",omitempty"`
-	// AfterCutoff is the Take of the newest Cutoff that was known when a live take began, or 1 if none was. It is 0 if the take's encoder
-	// has brought only its stamp, which then stands in.
+	// AfterCutoff is one more than the number of its camera's Cutoffs that were known when a live take began.
 	AfterCutoff uint64    `json:",omitempty"`
 	Numbering   Numbering `json:",omitzero"`
 	// NumberingProof vouches for a Numbering that is not zero, so that a link can give it back to an origin.
@@ -101,9 +100,20 @@ func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
 // IsDraft tells whether the take is an upload that has no claim to its name, and that no link has been offered.
 func (d Description) IsDraft() bool { return d.Stage == Draft && d.Claim == Pending }
 
-// CutsOff tells whether this is a Cutoff that withdraws a take of its feed.
-func (d Description) CutsOff(take Description) bool {
-	return d.Kind == Cutoff && take.Kind == Live && take.Feed == d.Feed && cmp.Or(take.AfterCutoff, take.Stamps.High) < uint64(d.Take)
+// AfterCutoffs is the AfterCutoff of a take that begins in knowledge of all these takes of its feed.
+func AfterCutoffs[T Candidate](takes []T) uint64 {
+	after := uint64(1)
+	for _, t := range takes {
+		if d, _ := t.Candidacy(); d.Kind == Cutoff {
+			after++
+		}
+	}
+	return after
+}
+
+// IsCutOff tells whether this is a live take that began unaware of some Cutoff. after is its feed's AfterCutoffs.
+func (d Description) IsCutOff(after uint64) bool {
+	return d.Kind == Live && max(1, d.AfterCutoff) < after
 }
 
 // End is the position at which a replay ends.

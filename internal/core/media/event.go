@@ -15,7 +15,7 @@ type Event struct {
 	Started time.Time `json:"started,omitzero"`
 }
 
-// Newer returns the later of two events, with a number above the other's.
+// Newer returns the later of two events, with a number above the other's. Two tries of one request, at origins that were apart, keep theirs.
 func (e Event) Newer(other Event) Event {
 	switch order := e.Started.Compare(other.Started); {
 	case order == 0:
@@ -23,8 +23,15 @@ func (e Event) Newer(other Event) Event {
 	case order < 0:
 		e, other = other, e
 	}
-	e.Number = max(e.Number, other.Number+1)
+	if e.Number != other.Number || !other.RepeatedBy(e) {
+		e.Number = max(e.Number, other.Number+1)
+	}
 	return e
+}
+
+// RepeatedBy tells whether a later event has this one's title, and starts so soon that its caller may only have tried again.
+func (e Event) RepeatedBy(later Event) bool {
+	return e.Start() > 0 && e.Title == later.Title && later.Started.Sub(e.Started).Abs() <= repeatTime
 }
 
 // Start is Started as an Instant, and zero before the first event.

@@ -4,6 +4,9 @@
 // that no name has two contents. Each run then ends with uploads that are given up, one that is finished just as the
 // network is cut, rival encoders, or a segment that is damaged everywhere.
 //
+// With controllers (controllers_test.go), three keepers of the log stop, fill up and lose their disks too. No origin may then offer what was
+// confirmed as withdrawn before it started, whoever else has forgotten that. Those runs end with power cuts that leave servers off.
+//
 // A season (season_test.go) has operators who repeat cuts, upload light and heavy clips, and restore backups, with stores at
 // their limits. A plain model (model_test.go) says which deletions those allow, and what fans must be shown in the end.
 //

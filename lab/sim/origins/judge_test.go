@@ -32,8 +32,13 @@ type judge struct {
 	// savedOn has each confirmed seq, with the origins that have answered for it. One that loses its disk is struck out.
 	savedOn map[file]map[*origin]bool
 	asked   map[media.ID]bool // to be withdrawn
+	// onlyHeld has the short names that were withdrawn with no majority and an origin away. Their replays must stay on the disks.
+	onlyHeld map[string]bool
 	// withdrawnOn is like savedOn, with the time of each confirmation.
 	withdrawnOn map[media.ID]map[*origin]time.Time
+	// confirmedAt is when a majority of the controllers first had each, and noMajorityAt when there last was none.
+	confirmedAt  map[media.ID]time.Time
+	noMajorityAt time.Time
 }
 
 // prefix names a segment's first parts.
@@ -45,7 +50,8 @@ type prefix struct {
 type replay struct {
 	older   map[media.ID]bool // the replays that each origin knew when it made this one
 	length  int
-	blind   bool // an origin with a replaced disk made it
+	madeAt  time.Time // when an origin last made it
+	blind   bool      // an origin with a replaced disk made it
 	expired bool
 	lead    media.ID // of an angle
 	// gone says that some origin has removed it, if only in memory.
@@ -56,6 +62,7 @@ func newJudge(w *world) *judge {
 	return &judge{
 		world: w, digests: map[prefix]media.Digest{}, replays: map[media.ID]*replay{}, names: map[media.ID]media.ID{},
 		savedOn: map[file]map[*origin]bool{}, asked: map[media.ID]bool{}, withdrawnOn: map[media.ID]map[*origin]time.Time{},
+		confirmedAt: map[media.ID]time.Time{}, onlyHeld: map[string]bool{},
 	}
 }
 
@@ -134,7 +141,7 @@ func (j *judge) made(o *origin, d media.Description, level bool) {
 		j.replays[d.ID()], j.order = r, append(j.order, d.ID())
 	}
 	maps.DeleteFunc(r.older, func(id media.ID, _ bool) bool { return !known[id] }) // origins that are apart may both make it
-	r.blind = r.blind || o.replaced
+	r.madeAt, r.blind = j.now, r.blind || o.replaced
 }
 
 func (j *judge) madeAngle(o *origin, d media.Description) {
@@ -301,6 +308,7 @@ func (o *origin) alone() bool {
 
 // watch follows every step.
 func (j *judge) watch() {
+	j.watchControllers()
 	for _, o := range j.origins {
 		if o.catalog == nil {
 			continue
@@ -308,7 +316,7 @@ func (j *judge) watch() {
 		if o.replaced && o.vouches() {
 			o.replaced = false
 		}
-		if o.catalog.Ready() == nil && !o.disk.complete {
+		if o.catalog.Ready() == nil && !o.disk.complete && !o.disk.markedNew {
 			j.breach("lost: %s is ready on a disk that was never filled", o.name)
 		}
 		o.foundDamaged = slices.DeleteFunc(o.foundDamaged, func(f file) bool { return !o.disk.sets[f].damaged || j.removed(f.id) })
@@ -360,7 +368,11 @@ func (j *judge) atRest(filled bool) {
 			for _, k := range j.links {
 				// A link may have heard a replay settled by an origin that crashed before it saved that. The link then leaves it the name.
 				foreign := ofAnotherReplay(o, k, s)
-				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == media.Settled && !foreign) {
+				if t := k.directory.Find(s.ID().String()); s.Hold == media.Held && j.onlyHeld[s.Feed] {
+					if t != nil {
+						j.breach("withdrawn, and back: %v is held, and plays on %s", s.ID(), k.name)
+					}
+				} else if t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == media.Settled && !foreign) {
 					j.breach("stuck: %s and %s differ on %v", k.name, o.name, s.ID())
 				} else if s.Current && foreign {
 					j.breach("two contents: %v goes by the name of another replay on %s and %s", s.ID(), k.name, o.name)
@@ -390,7 +402,7 @@ func (j *judge) atRest(filled bool) {
 			}
 		}
 		for name, id := range j.names {
-			if t := k.directory.Find(name.String()); len(j.savedOn[file{id, 0}]) > 0 && !j.removed(id) && (t == nil || t.ID() != id) {
+			if t := k.directory.Find(name.String()); len(j.savedOn[file{id, 0}]) > 0 && !j.removed(id) && !j.onlyHeld[id.Feed] && (t == nil || t.ID() != id) {
 				j.breach("lost: %v no longer stands for %v on %s", name, id, k.name)
 			}
 		}

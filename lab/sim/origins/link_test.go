@@ -153,6 +153,9 @@ func (n *news) Describe(d media.Description, _ bool) {
 	} else if d.Removal == media.Kept && n.first {
 		n.judge.offered(n.origin, d.ID())
 	}
+	if d.Removal == media.Kept {
+		n.judge.given(n.origin, d.ID())
+	}
 	_, n.fits[d.ID()] = n.directory.Describe(n.now, n.origin.name, d)
 	n.judge.lookAt(n.link, d.ID())
 }

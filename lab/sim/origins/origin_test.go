@@ -33,16 +33,18 @@ type savedSet struct {
 }
 
 type disk struct {
-	complete bool
-	takes    map[media.ID]media.Description
-	sets     map[file]savedSet
+	complete, markedNew bool
+	takes               map[media.ID]media.Description
+	sets                map[file]savedSet
 }
 
 func newDisk() disk {
 	return disk{takes: map[media.ID]media.Description{}, sets: map[file]savedSet{}}
 }
 
-func (d disk) clone() disk { return disk{d.complete, maps.Clone(d.takes), maps.Clone(d.sets)} }
+func (d disk) clone() disk {
+	return disk{d.complete, d.markedNew, maps.Clone(d.takes), maps.Clone(d.sets)}
+}
 
 func (d disk) files() []file { return slices.SortedFunc(maps.Keys(d.sets), file.compare) }
 
@@ -95,6 +97,10 @@ func (o *origin) start() {
 		Sign:      func(*media.Statement) []byte { return []byte("proof") },
 		Published: func(_ media.Kind, rungs []*media.Segment, _ int) { o.judge.sawDigests(o.name, media.Announce(rungs)) },
 	}
+	config.Name = o.name
+	for _, c := range o.controllers {
+		config.Controllers = append(config.Controllers, c.name)
+	}
 	o.lines = nil
 	for i, peer := range o.peers {
 		config.Peers = append(config.Peers, peer.name)
@@ -127,6 +133,9 @@ func (o *origin) load() {
 		}
 		return o.catalog.RestoreSet(o.now, s.Announcement)
 	})
+	if o.disk.markedNew {
+		o.catalog.MarkedNew()
+	}
 	o.catalog.Loaded(o.now, o.disk.complete, failed)
 	o.loaded = true
 }
@@ -346,6 +355,9 @@ func (o *origin) cut(name string, footage ...catalog.Footage) error {
 
 func (o *origin) withdraw(name media.ID) error {
 	takes, err := o.catalog.Withdraw(o.now, name)
+	if err == nil && len(takes) == 0 {
+		o.judge.onlyHeld[name.Feed] = true
+	}
 	for _, id := range takes {
 		o.judge.asked[id] = true
 	}
@@ -356,6 +368,9 @@ func (o *origin) withdraw(name media.ID) error {
 				if removed {
 					o.judge.withdrew(o, id)
 				}
+			}
+			if removed && o.withControllers {
+				o.awaitConfirmation(takes)
 			}
 			return removed || err != nil
 		})

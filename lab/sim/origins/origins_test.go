@@ -98,14 +98,14 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
 		{"a merge drops a withdrawal", segment + "description.go", "max(d.Removal, other.Removal)", "max(d.Removal, other.Removal&Expired)", "withdrawn, and back"},
 		{"a link takes a withdrawn replay back", core + "link/directory/directory.go", "known && t.Removal == media.Expired", "known && t.Removal != media.Kept", "withdrawn, and back"},
-		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due &&", "t == nil &&", "withdrawn, and back"},
+		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "if t.write.due {", "if t == nil {", "withdrawn, and back"},
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
 		{"unfinished replays push others out", catalog + "order.go", "p.counts || t.whole() &&", "p.counts ||", "lost"},
 		{"uploads always have room", catalog + "room.go", "len(unfinished) > limits.Replays", "false", "unbounded"},
 		{"an encoder's stamp is ignored", catalog + "calls.go", "else if d.Stamps.High == 0 {", "else {", "the wrong encoder"},
-		{"a new encoder's stamp has no floor", catalog + "calls.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
+		{"a new encoder's stamp has no floor", catalog + "cutoff.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
 		{"a copy that cannot be read counts", catalog + "peers.go", "s.failedAt[from] = true", "s.failedAt[from] = false", "listed"},
 		{"a replay is broken though an origin is away", catalog + "broken.go", "!c.loaded || !c.inTouch()", "!c.loaded", "hidden"},
 		{"a broken replay stays so", catalog + "broken.go", "t.Broken && t.playable()", "false", "hidden"},
@@ -113,6 +113,17 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"an angle outlasts its lead", catalog + "order.go", "c.raise(t, media.Description{Removal: lead.Removal})", "", "unbounded"},
 		{"the last word on a broken replay holds", core + "link/directory/directory.go", "desc.Broken = t.calledBroken()", "", "hidden"},
 		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
+		{"the log is not waited for", catalog + "log.go", "c.current || !c.log.Read() && (", "c.current || false && (", "withdrawn, and back"},
+		{"the log is not waited for beside a peer that is down", catalog + "log.go", "return !p.heard })", "return false })", "withdrawn, and back"},
+		{"the log is read from one controller", core + "originlog/log.go", "2*count > len(l.keepers)", "count > 0", "(withdrawn, and back|stuck, or confirmed by too few)"},
+		{"the log confirms what is not saved", core + "originlog/log.go", "k.filled && k.saved > place", "k.filled && place >= 0", "(withdrawn, and back|stuck, or confirmed by too few)"},
+		{"the log counts a lost disk", core + "originlog/log.go", "!lost && holds(k)", "(lost || !lost) && holds(k)", "withdrawn, and back"},
+		{"the log fills a lost disk from any origin", core + "originlog/keeper.go", "r.Fills && !k.filled()", "!k.filled()", "withdrawn, and back"},
+		{"the log's withdrawals are ignored", catalog + "log.go", "c.learn(now, d)", "_ = d", "withdrawn, and back"},
+		{"the log's claims are ignored", catalog + "log.go", "c.claimed(id, e.Detail)", "_ = id", "lost"},
+		{"the log is not needed to delete by a short name", catalog + "calls.go", "&& !c.log.Fresh(now)", "&& false", "lost"},
+		{"the log's founding is ignored", catalog + "founding.go", "&& !c.log.Has(originlog.FoundingOf(c.config.Name))", "", "lost"},
+		{"the log's cutoffs count as one", segment + "description.go", "after++", "after = 2", "withdrawn, and back"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			tests := "(Mixed|Parts)InAnyOrder"
@@ -120,6 +131,8 @@ func TestEveryMutantIsCaught(t *testing.T) {
 				tests = "AnglesInAnyOrder|ALeadThatNoOriginCanRead"
 			} else if strings.HasPrefix(m.name, "a backup") {
 				tests = "BackupsInAnyOrder"
+			} else if strings.HasPrefix(m.name, "the log") {
+				tests = "ControllersInAnyOrder"
 			} else if strings.HasPrefix(m.name, "a season") {
 				tests = "KeepToTheModel"
 			}

@@ -32,20 +32,21 @@ type world struct {
 	later  []func() (done bool)
 
 	mode
-	limits   catalog.Limits
-	origins  []*origin
-	links    []*link
-	cutUntil map[[2]*origin]time.Time // news from the first does not reach the second
-	cameras  []*camera
-	stamps   map[media.ID]uint64 // that encoders keep for their takes
-	names    int                 // of replays, used so far
-	lives    uint64              // of origins, begun so far
-	judge    *judge
+	limits      catalog.Limits
+	origins     []*origin
+	links       []*link
+	controllers []*controller
+	cutUntil    map[[2]*origin]time.Time // news from the first does not reach the second
+	cameras     []*camera
+	stamps      map[media.ID]uint64 // that encoders keep for their takes
+	names       int                 // of replays, used so far
+	lives       uint64              // of origins, begun so far
+	judge       *judge
 }
 
 // mode says whether cameras send part by part or whole seqs, and whether a cut has the other camera's angle. With badBackups,
-// an origin may also return with an older venue file, or with a file that was damaged while it was down.
-type mode struct{ inParts, angles, badBackups bool }
+// an origin may also return with an older venue file, or with a file that was damaged while it was down. Only withControllers is there a log.
+type mode struct{ inParts, angles, badBackups, withControllers bool }
 
 type camera struct {
 	id  media.ID
@@ -112,6 +113,9 @@ func newWorld(seed uint64, m mode, story func(string, ...any)) *world {
 		w.links = append(w.links, &link{world: w, name: fmt.Sprint("L", i)})
 		w.links[i].start()
 	}
+	if m.withControllers {
+		w.addControllers()
+	}
 	return w
 }
 
@@ -125,6 +129,9 @@ func run(seed uint64, m mode, story func(string, ...any)) *judge {
 		}
 		if w.badBackups && w.chance(0.01) {
 			w.restoreBadly(pick(w, w.origins))
+		}
+		if w.withControllers && w.chance(faults/2) {
+			w.strikeController()
 		}
 		if w.chance(0.04) {
 			w.call()
@@ -152,6 +159,9 @@ func run(seed uint64, m mode, story func(string, ...any)) *judge {
 		orders := []func(){w.litter, w.finishUnheard, w.rivalEncoders, w.damageEveryCopy}
 		if w.angles {
 			orders = append(orders, w.hideALead)
+		}
+		if w.withControllers {
+			orders = []func(){w.withdrawUnheard, w.withdrawUnheard, w.nameTwice, w.withdrawTwiceApart, w.copyFirstDiskAgain}
 		}
 		pick(w, orders)()
 	}
@@ -211,6 +221,9 @@ func (w *world) pass(d time.Duration, stormy bool, each func()) {
 		}
 		for _, o := range w.origins {
 			o.step()
+		}
+		for _, c := range w.controllers {
+			c.step()
 		}
 		for _, k := range w.links {
 			k.step()

@@ -339,7 +339,11 @@ func (d *Directory) withdrawn(id media.ID) bool {
 
 // removeWith removes what goes with a withdrawal, and what its origin may not have known: a replay's angles, or the takes before a cutoff.
 func (d *Directory) removeWith(withdrawn *Take) {
-	for _, id := range d.forget(func(t *Take) bool { return t.Shot.Lead == withdrawn.ID() || withdrawn.CutsOff(t.Description) }) {
+	after := media.AfterCutoffs(d.feeds[withdrawn.Feed])
+	goes := func(t *Take) bool {
+		return t.Shot.Lead == withdrawn.ID() || t.Feed == withdrawn.Feed && t.IsCutOff(after)
+	}
+	for _, id := range d.forget(goes) {
 		d.unlisted[id.Feed] = true
 	}
 }
