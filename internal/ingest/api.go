@@ -89,6 +89,10 @@ type Status struct {
 	SilentMs  int64         `json:"silent_ms,omitempty"`
 	// LostMs is how much of a live take the window has passed before it came. A gap in Seqs may still be filled.
 	LostMs int64 `json:"lost_ms,omitempty"`
+	// LostAgoMs is how long ago that last rose.
+	LostAgoMs int64 `json:"lost_ago_ms,omitempty"`
+	// SlowPercent is the speed of a live take that is falling behind real time, and otherwise 0.
+	SlowPercent int `json:"slow_percent,omitempty"`
 	// These are of a replay. Retitled is as in an Edit, and Earlier says that fans are not offered it, since it is of an earlier event.
 	Created  media.Instant `json:"created,omitempty"`
 	LengthMs int64         `json:"length_ms,omitempty"`

@@ -259,6 +259,9 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	if !s.Newest.IsZero() {
 		status.SilentMs, status.LostMs = now.Sub(s.Newest).Milliseconds(), int64(s.Lost)*plan.SegmentTime.Milliseconds()
 		status.OnAir, status.LastOnAir = s.OnAir(now), media.InstantOf(now).Add(s.Newest.Sub(now))
+		if status.SlowPercent = s.SlowPercent; s.Lost > 0 {
+			status.LostAgoMs = now.Sub(s.LostAt).Milliseconds()
+		}
 	}
 	return status
 }

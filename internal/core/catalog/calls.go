@@ -360,6 +360,9 @@ type Status struct {
 	Partial map[int]int
 	// Lost counts a live take's seqs that the window has passed before they came.
 	Lost int
+	// LostAt is when that last rose. SlowPercent is as in pace.Meter.Slow.
+	LostAt      time.Time
+	SlowPercent int
 }
 
 // Status describes a take, by its short or its full name.
@@ -383,7 +386,7 @@ func (c *Catalog) status(t *take) Status {
 	s.Seqs = t.heldSeqs()
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
-		s.Partial, s.Lost = t.partial(), t.lost
+		s.Partial, s.Lost, s.LostAt, s.SlowPercent = t.partial(), t.lost, t.lostAt, t.pace.Slow()
 	}
 	if begun := t.begun[t.front]; begun != nil {
 		s.Filmed = media.PositionOf(t.front, begun.Parts())
