@@ -34,7 +34,10 @@ groups:
 
       - alert: KestrelFansStalled
         # Every controller hears every report, hence max. One stalled viewer adds 2 a second.
-        expr: max(rate(kestrel_controller_stalls_total[30s])) / 2 > 0.01 * clamp_min(sum(kestrel_controller_viewers), 100)
+        # The second part has those whose stalls are each shorter than a slot.
+        expr: |
+          max(rate(kestrel_controller_stalls_total[30s])) / 2 > 0.01 * clamp_min(sum(kestrel_controller_viewers), 100)
+          or max(kestrel_hall_stalling_viewers) > 0.01 * clamp_min(sum(kestrel_controller_viewers), 100)
         for: 15s
         labels: { severity: page }
         annotations: { summary: "Over 1% of viewers are stalled." }
@@ -54,6 +57,24 @@ groups:
         for: 5s # by when a Prometheus that has restarted has scraped every node twice
         labels: { severity: page }
         annotations: { summary: "The camera {{ $labels.feed }} has stopped." }
+
+      - alert: KestrelCameraFallingBehind
+        # One that is very slow is off the air between its segments.
+        expr: max by (feed) (max_over_time(kestrel_hall_camera_speed_ratio[15s])) > 0 < 1
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "The camera {{ $labels.feed }} runs at {{ $value | humanizePercentage }} of real time, so its fans stall." }
+
+      - alert: KestrelFootageMissing
+        expr: max by (feed) (kestrel_hall_camera_missing_seconds) > 0
+        for: 10s
+        labels: { severity: warn }
+        annotations: { summary: "{{ $value }} s of {{ $labels.feed }} has not reached the origins, and will soon be lost." }
+
+      - alert: KestrelFootageLost
+        expr: max by (feed) (max_over_time(kestrel_hall_camera_lost_seconds[1m])) > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} s of {{ $labels.feed }} never reached the origins. No replay can show it." }
 
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0

@@ -257,3 +257,44 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "900 viewers on the Wi-Fi are on no known radio." }
+
+  # An encoder is short of processor time, and its fans' stalls are all short. Another camera is only off the air.
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_hall_camera_speed_ratio{feed="main"}', values: 1+0x24 0.56+0x39 }
+      - { series: 'kestrel_hall_camera_speed_ratio{feed="net"}', values: 1+0x24 0+0x39 }
+      - { series: 'kestrel_controller_viewers{instance="c0"}', values: 9000+0x64 }
+      - { series: 'kestrel_hall_stalling_viewers{instance="c0"}', values: 20+0x24 4000+0x39 }
+    alert_rule_test:
+      - { alertname: KestrelCameraFallingBehind, eval_time: 2m }
+      - { alertname: KestrelFansStalled, eval_time: 2m }
+      - alertname: KestrelCameraFallingBehind
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { feed: main, severity: page }
+            exp_annotations: { summary: "The camera main runs at 56% of real time, so its fans stall." }
+      - alertname: KestrelFansStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Over 1% of viewers are stalled." }
+
+  # One hole is filled at once, and the next never.
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_hall_camera_missing_seconds{feed="main"}', values: 0+0x22 4 0 6+0x5 0+0x99 }
+      - { series: 'kestrel_hall_camera_lost_seconds{feed="main"}', values: 0+0x30 6+0x59 0+0x39 }
+    alert_rule_test:
+      - { alertname: KestrelFootageMissing, eval_time: 2m }
+      - { alertname: KestrelFootageLost, eval_time: 2m25s }
+      - alertname: KestrelFootageMissing
+        eval_time: 2m25s
+        exp_alerts:
+          - exp_labels: { feed: main, severity: warn }
+            exp_annotations: { summary: "6 s of main has not reached the origins, and will soon be lost." }
+      - alertname: KestrelFootageLost
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { feed: main, severity: page }
+            exp_annotations: { summary: "6 s of main never reached the origins. No replay can show it." }
+      - { alertname: KestrelFootageLost, eval_time: 10m }

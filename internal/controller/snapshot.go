@@ -40,6 +40,8 @@ type Snapshot struct {
 	Silent   silence.Count
 	SilentOn map[plan.LinkID]silence.Count
 	Plan     plan.Plan
+	// Stalling is as in audience.Stalls.
+	Stalling int
 	// Planned says that most of the links that it hears are getting plans, from whomever.
 	Planned bool
 	// Deaf is as in its own Replica.
@@ -106,6 +108,7 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	self := c.replica()
 	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Plan: c.newestPlan(ctx, state.Head.Plan)}
 	s.Witnesses, s.Twins = c.store.Witnesses.Failures(), c.store.Witnesses.Twins()
+	s.Stalling = c.counter.Stalling()
 	links := map[plan.LinkID]Link{}
 	for id, name := range c.linkNames() {
 		links[id] = Link{Name: name, Status: plan.Status{Link: id}, Drain: state.Draining[id]}

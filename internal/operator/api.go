@@ -67,6 +67,8 @@ type Viewers struct {
 	// without it for the whole slot.
 	Waited  int `json:"waited"`
 	Stalled int `json:"stalled"`
+	// Stalling have stalled for a slot in all within the last audience.StallsWithin, however briefly each time.
+	Stalling int `json:"stalling"`
 	// WithoutVideo has the IDs of the first few that are Stalled or have NoCapacity.
 	WithoutVideo []string `json:"without_video,omitempty"`
 	// WaitMs is the sum of their waits.
@@ -123,6 +125,13 @@ type Camera struct {
 	Title string `json:"title"`
 	OnAir bool   `json:"on_air"`
 	State string `json:"state"`
+	// SlowPercent is the speed of one that is falling behind real time, and otherwise 0.
+	SlowPercent int `json:"slow_percent,omitempty"`
+	// MissingMs is the footage in the window that no origin has, and that its encoder may yet send.
+	MissingMs int64 `json:"missing_ms,omitempty"`
+	// LostMs is the footage of its encoder's run that never came. LostLately says that it has risen in the last few minutes.
+	LostMs     int64 `json:"lost_ms,omitempty"`
+	LostLately bool  `json:"lost_lately,omitempty"`
 }
 
 // Feed is a camera or a replay.

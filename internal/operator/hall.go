@@ -13,29 +13,34 @@ type State string
 
 // The states.
 const (
-	Up          State = "up"
-	Moving      State = "moving"      // a link gets no grants until its last sender has let go of it
-	Degraded    State = "degraded"    // a link declares much less than the venue file says
-	Overloaded  State = "overloaded"  // an edge is short of processor time
-	SlowSupply  State = "slow supply" // video reaches an edge slower than it plays
-	NoOrigin    State = "no origin"   // an edge hears none
-	NoPlan      State = "no plan"     // it serves only the lowest rung
-	Draining    State = "draining"
-	Unreachable State = "unreachable" // it runs, but phones get nothing from it
-	Down        State = "down"
+	Up           State = "up"
+	Idle         State = "idle"           // no phone is on a radio, so nothing shows whether it works
+	Moving       State = "moving"         // a link gets no grants until its last sender has let go of it
+	Degraded     State = "degraded"       // a link declares much less than the venue file says
+	Overloaded   State = "overloaded"     // an edge is short of processor time
+	SlowSupply   State = "slow supply"    // video reaches an edge slower than it plays
+	NoOrigin     State = "no origin"      // an edge hears none
+	NoPlan       State = "no plan"        // it serves only the lowest rung
+	TakingNoFans State = "taking no fans" // it is not drained, but is starting, is stopping, or has yet to hear that its drain is undone
+	Draining     State = "draining"       // an operator has drained it
+	Unreachable  State = "unreachable"    // it runs, but phones get nothing from it
+	Down         State = "down"
 )
 
 // These list the states of each kind, with the worst last.
 var (
-	LinkStates = []State{Up, Moving, Degraded, NoPlan, Draining, Unreachable, Down}
-	EdgeStates = []State{Up, Overloaded, SlowSupply, NoOrigin, NoPlan, Draining, Unreachable, Down}
+	LinkStates = []State{Idle, Up, Moving, Degraded, NoPlan, TakingNoFans, Draining, Unreachable, Down}
+	EdgeStates = []State{Up, Overloaded, SlowSupply, NoOrigin, NoPlan, TakingNoFans, Draining, Unreachable, Down}
 )
+
+// IsWell tells whether no fault is known.
+func (s State) IsWell() bool { return s == Up || s == Idle }
 
 // Service is what links and edges have in common.
 type Service struct {
 	Name     string    `json:"name"`
 	State    State     `json:"state"`
-	Drain    *bool     `json:"drain,omitempty"` // the operators' wish; nil unless a majority has just confirmed it
+	Drain    *bool     `json:"drain,omitempty"` // whether it is drained; nil unless a majority has just confirmed it
 	SentKbps plan.Kbps `json:"sent_kbps"`
 	Phones   int       `json:"phones"`
 	// Dependents counts the viewers that one which is Draining still has to serve, since no other does.
@@ -84,7 +89,7 @@ func (l Link) fullness() float64 {
 // Edge is a server of the shared links.
 type Edge struct {
 	Service
-	// Links counts those that the plan has it send on.
+	// Links counts those of the venue file that the plan has it send on.
 	Links int `json:"links"`
 	// RunsTwice says that two processes have its id, as when it has been moved and the old one was not stopped.
 	RunsTwice bool `json:"runs_twice,omitempty"`
@@ -100,10 +105,12 @@ func (s Service) Condition() string {
 	return string(s.State)
 }
 
-// SetDrain adds the operators' wish to what the link or edge has said of itself.
+// SetDrain adds the confirmed drain, which this controller's copy and the link or edge may both be behind.
 func (s *Service) SetDrain(on bool) {
 	if s.Drain = &on; on && s.State != Down {
 		s.State = Draining
+	} else if s.State == Draining {
+		s.State, s.Dependents = TakingNoFans, 0
 	}
 }
 

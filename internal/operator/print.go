@@ -7,6 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -64,6 +65,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 func (s Status) printViewers(w io.Writer) {
 	v := s.Viewers
 	fmt.Fprintf(w, "\n%d viewers. In the last slot %d waited, %d stalled and %d had no capacity.\n", v.Total, v.Waited, v.Stalled, v.NoCapacity)
+	if v.Stalling > 0 {
+		fmt.Fprintf(w, "%d have stalled in the last %.0f s.\n", v.Stalling, audience.StallsWithin.Seconds())
+	}
 	if v.CutOff > 0 {
 		fmt.Fprintf(w, "%d more are cut off or gone: they fell silent while watching, and have not returned.\n", v.CutOff)
 	}
@@ -92,17 +96,23 @@ func (s Status) printEdges(w io.Writer) {
 
 func (s Status) printLinks(w io.Writer, all bool) {
 	var total Link
-	healthy := 0
+	healthy, idle := 0, 0
 	for _, l := range s.Links {
 		total.DeclaredKbps += l.DeclaredKbps
 		total.GrantedKbps += l.GrantedKbps
 		total.SentKbps += l.SentKbps
 		total.Phones += l.Phones
-		if l.State == Up {
+		if l.State.IsWell() {
 			healthy++
 		}
+		if l.State == Idle {
+			idle++
+		}
 	}
-	total.Name, total.State = "all", State(fmt.Sprintf("%d of %d up", healthy, len(s.Links)))
+	total.Name, total.State = "all", State(fmt.Sprintf("%d of %d up", healthy-idle, len(s.Links)))
+	if idle > 0 {
+		total.State += State(fmt.Sprintf(", %d idle", idle))
+	}
 	shown := s.Links
 	if !all {
 		shown = slices.SortedStableFunc(slices.Values(s.Links), worstFirst)
@@ -126,6 +136,9 @@ func (s Status) printLinks(w io.Writer, all bool) {
 	}
 	if hidden := len(s.Links) - len(shown); hidden > 0 {
 		fmt.Fprintf(w, "and %d more that are no worse; --links shows all\n", hidden)
+	}
+	if idle > 0 {
+		fmt.Fprintln(w, "No phone is on an idle radio, so nothing shows whether it works.")
 	}
 }
 

@@ -198,7 +198,7 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	// These go by the operator's venue file. Controllers remember a node that has left it, and may not know of one that is new.
 	serving := func(other string) int {
 		state := cmp.Or(states[other], "the controllers do not know it by that name")
-		return remains(other, state == Up || state == Degraded, string(state))
+		return remains(other, state.IsWell() || state == Degraded, string(state))
 	}
 	for _, e := range v.Edges {
 		edges += serving(e.Name)

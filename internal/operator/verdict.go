@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/audience"
 )
 
 // Level is how bad a Verdict is.
@@ -89,6 +91,13 @@ func (v *Verdict) judgeViewers(viewers Viewers) {
 	}
 	count(Bad, viewers.CutOff, "cut off or gone")
 	count(Bad, viewers.Stalled, "stalled")
+	if viewers.Stalling > viewers.Stalled {
+		level := Warn // a full house always has a few on a poor signal
+		if viewers.Stalling*100 > viewers.Total {
+			level = Bad
+		}
+		count(level, viewers.Stalling, fmt.Sprintf("stalled in the last %.0f s", audience.StallsWithin.Seconds()))
+	}
 	count(Bad, viewers.NoCapacity, "waiting for capacity")
 	count(Warn, viewers.Ungranted, "playing without a grant")
 	if viewers.Unlocated*10 > viewers.Total { // a few have always only just come
@@ -119,7 +128,7 @@ func (v *Verdict) judgeLinks(links []Link) {
 	names := map[string][]string{}
 	for _, l := range links {
 		names[l.Condition()] = append(names[l.Condition()], l.Name)
-		if l.CutOff > 0 && l.State == Up {
+		if l.CutOff > 0 && l.State.IsWell() {
 			names[lostFans] = append(names[lostFans], l.Name)
 		}
 		if l.Unsupplied {
@@ -128,14 +137,27 @@ func (v *Verdict) judgeLinks(links []Link) {
 			names[lowestOnly] = append(names[lowestOnly], l.Name)
 		}
 	}
-	for _, condition := range []string{string(Down), string(Unreachable), lostFans, string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(Draining), drained} {
+	for _, condition := range []string{string(Down), string(Unreachable), lostFans, string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(TakingNoFans), string(Draining), drained} {
 		v.addAll(Warn, condition, "links", names[condition])
+	}
+	isRadio := func(l Link) bool { return l.Radio.Declared > 0 }
+	if len(names[string(Idle)]) > 0 && !slices.ContainsFunc(links, func(l Link) bool { return isRadio(l) && l.Phones > 0 }) {
+		v.add(Warn, "no phone is on any radio, so nothing shows that the Wi-Fi and its locator work")
 	}
 }
 
 func (v *Verdict) judgeCameras(cameras []Camera, origins []Origin) {
-	var off, unknown []string
+	var off, unknown, slow, missing, lost []string
 	for _, c := range cameras {
+		if c.SlowPercent > 0 {
+			slow = append(slow, fmt.Sprintf("%s at %d%% speed", c.Name, c.SlowPercent))
+		}
+		if c.MissingMs > 0 {
+			missing = append(missing, fmt.Sprintf("%d s of %s", c.MissingMs/1000, c.Name))
+		}
+		if c.LostLately {
+			lost = append(lost, fmt.Sprintf("%d s of %s", c.LostMs/1000, c.Name))
+		}
 		if c.State == NotKnown {
 			unknown = append(unknown, c.Name)
 		} else if !c.OnAir {
@@ -152,6 +174,9 @@ func (v *Verdict) judgeCameras(cameras []Camera, origins []Origin) {
 	} else {
 		v.addAll(Warn, "off the air"+where, "cameras", off)
 	}
+	v.addAll(Bad, "falling behind real time", "cameras", slow)
+	v.addAll(Warn, "footage lost", "cameras", lost)
+	v.addAll(Warn, "footage has not arrived", "cameras", missing)
 }
 
 func (v *Verdict) judgeOrigins(origins []Origin) {

@@ -5,6 +5,7 @@ export const NOT_KNOWN = "not known yet";
 
 /** With the worst last. */
 export const STATES = [
+  "idle",
   "up",
   "moving",
   "degraded",
@@ -12,6 +13,7 @@ export const STATES = [
   "slow supply",
   "no origin",
   "no plan",
+  "taking no fans",
   "draining",
   "unreachable",
   "down",
@@ -71,6 +73,7 @@ export interface Status {
     unlocated?: number;
     waited: number;
     stalled: number;
+    stalling: number;
     without_video?: string[];
     wait_ms: number;
     behind_ms: number;
@@ -81,7 +84,16 @@ export interface Status {
   controllers: (Health & { console: string })[];
   origins: Health[];
   /** Null if no origin answers. */
-  cameras: { name: string; on_air: boolean; state: string }[] | null;
+  cameras:
+    | {
+        name: string;
+        on_air: boolean;
+        state: string;
+        slow_percent?: number;
+        missing_ms?: number;
+        lost_lately?: boolean;
+      }[]
+    | null;
   certificates?: string[];
 }
 

@@ -42,6 +42,7 @@ function figures(service: Link | Edge): string {
   const [phones, sent] = [`${counted(service.phones, "phone")}`, `sent ${rate(service.sent_kbps)}`];
   if ("links" in service) return `${counted(service.links, "link")}, ${phones}, ${sent}`;
   const sender = service.edge ? ` by ${service.edge}` : "";
+  if (service.state === "idle") return `no phone is on this radio, so nothing shows whether it works`;
   if (service.radio) {
     const { granted, used, other, queue_ms } = service.radio;
     const percent = (share: number) => `${Math.round(100 * share)}%`;
@@ -72,19 +73,21 @@ function outcome(drain: boolean, service: Service, status: Status): [words: stri
   const [{ name }, state] = [service, condition(service, status)];
   if (service.drain !== drain) return [`${name}'s drain has since been ${drain ? "undone" : "stored again"}.`, "warn"];
   if (drain) return [`The drain is stored. ${name}: ${state}.`, "good"];
-  return state === "up"
+  return state === "up" || state === "idle"
     ? [`${name} is in use again.`, "good"]
     : [`The drain is undone, but ${name} is not well: ${state}.`, "warn"];
 }
 
 async function toggleDrain({ name, drain }: Service, kind: "edge" | "link") {
-  const inService = latest[`${kind}s`].filter(({ state }) => !["down", "unreachable", "draining"].includes(state));
+  const inService = latest[`${kind}s`].filter(
+    ({ state }) => !["down", "unreachable", "taking no fans", "draining"].includes(state),
+  );
   const isLast = inService.length === 1 && inService[0].name === name;
   if (!drain && isLast && !confirm(`${name} is the last ${kind} in service. Drain it all the same?`)) return;
   const asked = (change = { drain: !drain, storedAt: Infinity });
   showChosen(latest, 0);
   await report(output, `${drain ? "Undoing the" : "The"} drain of ${name}`, async () => {
-    // With the version, a call that is held up on its way cannot overwrite a later wish.
+    // With the version, a call that is held up on its way cannot overwrite a later change.
     const path = `${kind}s/${name}/drain`;
     const { version } = await call<{ version: number }>("GET", path);
     await call("PUT", path, { drain: asked.drain, version });

@@ -59,7 +59,7 @@ const FIGURES: Figure[] = [
   },
   {
     title: "Stalled or silent",
-    value: (s) => s.viewers.stalled + s.viewers.cut_off,
+    value: (s) => Math.max(s.viewers.stalled, s.viewers.stalling) + s.viewers.cut_off,
     format: count,
     scale: 10,
     note: ({ viewers }) =>

@@ -20,9 +20,12 @@ export function showHealth(s: Status) {
   find("#nodes table").replaceChildren(
     ...s.controllers.map((node) => row("controller", node)),
     ...s.origins.map((node) => row("origin", node)),
-    ...(s.cameras?.map((camera) => row("camera", { ...camera, healthy: camera.on_air })) ?? [
-      row("cameras", { name: "", healthy: false, state: NOT_KNOWN }),
-    ]),
+    ...(s.cameras?.map((camera) =>
+      row("camera", {
+        ...camera,
+        healthy: camera.on_air && !camera.slow_percent && !camera.missing_ms && !camera.lost_lately,
+      }),
+    ) ?? [row("cameras", { name: "", healthy: false, state: NOT_KNOWN })]),
   );
   say(find("#certificates"), (s.certificates ?? []).map((warning) => `${warning}.`).join("\n"));
 }

@@ -37,7 +37,10 @@ function worstFirst(a: Link, b: Link): number {
 
 /** The order stands while the pointer is on the map, so that a press lands on the link that it was aimed at. */
 function worst(links: Link[], wanted: string): Link[] {
-  const key = [wanted, ...links.filter((l) => l.state !== "up").map((l) => l.name + l.state)].join();
+  const key = [
+    wanted,
+    ...links.filter((l) => l.state !== "up" && l.state !== "idle").map((l) => l.name + l.state),
+  ].join();
   const held = map.matches(":hover") && matchMedia("(hover)").matches && order.key.split(",")[0] === wanted;
   if (held || (key === order.key && performance.now() < order.madeAt + ORDER_MS)) {
     const byName = new Map(links.map((link) => [link.name, link]));

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -93,6 +94,8 @@ func (s snapshot) links() []operator.Link {
 			link.State, link.Phones = operator.NoPlan, l.GuestPhones
 		case !l.Alive:
 			link.State = operator.Down
+		case l.Status.Draining && !l.Drain:
+			link.State = operator.TakingNoFans
 		case l.Status.Draining:
 			link.State, link.Dependents = operator.Draining, dependents[id]
 			link.SafeToStop = known && link.Dependents == 0
@@ -102,6 +105,8 @@ func (s snapshot) links() []operator.Link {
 			link.State = operator.NoPlan
 		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5, link.Radio.Other > link.Radio.Declared*2/3:
 			link.State = operator.Degraded
+		case link.Radio.Declared > 0 && link.Phones == 0:
+			link.State = operator.Idle
 		}
 		links[i] = link
 	}
@@ -120,24 +125,33 @@ func (s snapshot) expired(accepted plan.ID) bool {
 	return accepted.Slot+uint64(plan.GrantLife/plan.Slot) < s.Plan.ID.Slot
 }
 
+// isUnlocated tells whether a link only stands for phones whose radio is not known, and so is none of the venue file's.
+func (s snapshot) isUnlocated(link plan.LinkID) bool {
+	return len(s.venue.WiFi.Subnets) > 0 && link > topology.MaxWiFiLinkID
+}
+
 // edges leaves out those that are links.
 func (s snapshot) edges() []operator.Edge {
-	links, edges := map[plan.EdgeID]int{}, []operator.Edge{}
+	listed, sends, edges := map[plan.EdgeID]int{}, map[plan.EdgeID]bool{}, []operator.Edge{}
 	for _, sender := range s.Plan.Senders {
-		links[sender.Edge]++
+		if sends[sender.Edge] = true; !s.isUnlocated(sender.Link) {
+			listed[sender.Edge]++
+		}
 	}
 	for _, e := range s.Edges {
-		edge := operator.Edge{Service: operator.Service{Name: e.Name, State: operator.Up, Phones: e.Phones, SentKbps: e.SentKbps}, Links: links[e.ID], RunsTwice: e.RunsTwice}
+		edge := operator.Edge{Service: operator.Service{Name: e.Name, State: operator.Up, Phones: e.Phones, SentKbps: e.SentKbps}, Links: listed[e.ID], RunsTwice: e.RunsTwice}
 		switch {
 		case e.Own:
 			continue
 		case !e.Alive:
 			edge.State = operator.Down
-		case e.Drain || e.Status.Leaving:
+		case e.Drain:
 			if edge.State = operator.Draining; e.HearsPhones {
 				edge.Dependents = e.Phones
 			}
-			edge.SafeToStop = s.hallUnknown() == "" && edge.Links == 0 && edge.Dependents == 0
+			edge.SafeToStop = s.hallUnknown() == "" && !sends[e.ID] && edge.Dependents == 0
+		case e.Status.Leaving:
+			edge.State = operator.TakingNoFans
 		case e.Deserted:
 			edge.State = operator.Unreachable
 		case !s.led() || s.expired(e.Status.Accepted):

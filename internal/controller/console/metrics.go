@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -16,7 +17,7 @@ import (
 var (
 	viewersDesc   = prometheus.NewDesc("kestrel_hall_viewers", "Viewers by the bitrate of their grant.", []string{"kbps"}, nil)
 	linksDesc     = prometheus.NewDesc("kestrel_hall_links", "Links by state.", []string{"state"}, nil)
-	troubleDesc   = prometheus.NewDesc("kestrel_hall_link_trouble", "1 for each link that is not up.", []string{"link", "state"}, nil)
+	troubleDesc   = prometheus.NewDesc("kestrel_hall_link_trouble", "1 for each link that is neither up nor idle.", []string{"link", "state"}, nil)
 	edgeDesc      = prometheus.NewDesc("kestrel_hall_edge_state", "1 for the state of each edge of the shared links.", []string{"edge", "state"}, nil)
 	edgeLinksDesc = prometheus.NewDesc("kestrel_hall_edge_links", "Links that the plan has an edge send on.", []string{"edge"}, nil)
 	edgeSentDesc  = prometheus.NewDesc("kestrel_hall_edge_bytes_per_second", "The payload that an edge sends.", []string{"edge"}, nil)
@@ -25,6 +26,10 @@ var (
 	queueDesc     = prometheus.NewDesc("kestrel_hall_radio_queue_seconds", "How long a radio needs for what it holds.", []string{"link"}, nil)
 	phonesDesc    = prometheus.NewDesc("kestrel_hall_link_phones", "Phones' connections over a link.", []string{"link"}, nil)
 	unlocatedDesc = prometheus.NewDesc("kestrel_hall_unlocated_viewers", "Viewers on the Wi-Fi whose radio is not known.", nil, nil)
+	stallingDesc  = prometheus.NewDesc("kestrel_hall_stalling_viewers", "Viewers who have stalled for 0.5 s in all within the last 10 s.", nil, nil)
+	speedDesc     = prometheus.NewDesc("kestrel_hall_camera_speed_ratio", "A camera's video per unit of time: 1 while it keeps up, and 0 off the air.", []string{"feed"}, nil)
+	missingDesc   = prometheus.NewDesc("kestrel_hall_camera_missing_seconds", "A camera's footage that no origin has, and that may yet come.", []string{"feed"}, nil)
+	lostDesc      = prometheus.NewDesc("kestrel_hall_camera_lost_seconds", "The footage that a camera's encoder has lost, if it lost any in the last 5 minutes.", []string{"feed"}, nil)
 	ratesDesc     = prometheus.NewDesc("kestrel_hall_link_bytes_per_second", "A link's payload: declared, granted and sent.", []string{"link", "rate"}, nil)
 )
 
@@ -52,6 +57,7 @@ func newEventFigure(name, help string, value func(audience.Row) float64) eventFi
 func (c *console) Describe(out chan<- *prometheus.Desc) {
 	for _, desc := range []*prometheus.Desc{
 		viewersDesc, linksDesc, troubleDesc, edgeDesc, edgeLinksDesc, edgeSentDesc, feedDesc, airDesc, queueDesc, phonesDesc, unlocatedDesc, ratesDesc,
+		stallingDesc, speedDesc, missingDesc, lostDesc,
 	} {
 		out <- desc
 	}
@@ -87,6 +93,19 @@ func (c *console) gather() (all []prometheus.Metric) {
 	}
 	viewers := s.viewers()
 	gauge(unlocatedDesc, viewers.Unlocated)
+	gauge(stallingDesc, viewers.Stalling)
+	for _, camera := range s.cameras(c.askOrigins(context.Background(), s.venue.Origins)) {
+		var speed, lostMs float64
+		if camera.OnAir {
+			speed = float64(cmp.Or(camera.SlowPercent, 100)) / 100
+		}
+		if camera.LostLately {
+			lostMs = float64(camera.LostMs)
+		}
+		add(speedDesc, speed, camera.Name)
+		add(missingDesc, float64(camera.MissingMs)/1000, camera.Name)
+		add(lostDesc, lostMs/1000, camera.Name)
+	}
 	for rung, count := range viewers.ByRung {
 		gauge(viewersDesc, count, strconv.Itoa(int(s.venue.Ladder[rung])))
 	}
@@ -108,7 +127,7 @@ func (c *console) gather() (all []prometheus.Metric) {
 	states := map[operator.State]int{}
 	for i, l := range s.links() {
 		l.SetDrain(s.Links[i].Drain) // the leader's replica is not behind
-		if states[l.State]++; l.State != operator.Up {
+		if states[l.State]++; !l.State.IsWell() {
 			gauge(troubleDesc, 1, l.Name, string(l.State))
 		}
 		gauge(ratesDesc, l.DeclaredKbps.Bytes(time.Second), l.Name, "declared")

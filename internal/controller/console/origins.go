@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -82,29 +81,6 @@ func feedsOf(lists [][]ingest.Status) []operator.Feed {
 		}
 	}
 	return feeds
-}
-
-// camerasOf lists the cameras of the venue file and any others that the origins hold, each by its newest video on any origin.
-func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
-	takes := slices.DeleteFunc(slices.Concat(lists...), func(s ingest.Status) bool { return s.Length > 0 })
-	for i := range takes {
-		takes[i].Name = media.ParseID(takes[i].Name).Feed
-	}
-	for _, f := range v.Feeds {
-		takes = append(takes, ingest.Status{Name: f.Name, Title: f.Title})
-	}
-	slices.SortStableFunc(takes, func(a, b ingest.Status) int { return cmp.Or(v.CompareCameras(a.Name, b.Name), ingest.BySilence(a, b)) })
-	cameras := []operator.Camera{}
-	for _, s := range slices.CompactFunc(takes, func(a, b ingest.Status) bool { return a.Name == b.Name }) {
-		camera := operator.Camera{Name: s.Name, Title: s.Title, OnAir: s.OnAir, State: "off the air"}
-		if s.OnAir {
-			camera.State = "on the air"
-		} else if s.SilentMs > 0 {
-			camera.State += fmt.Sprint(" for ", time.Duration(s.SilentMs/1000)*time.Second)
-		}
-		cameras = append(cameras, camera)
-	}
-	return cameras
 }
 
 // soleCopies counts, for each origin's list, the replays that no other origin has saved. An origin cannot know this of

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
-	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -91,7 +90,7 @@ const listedViewers = 10
 // viewers counts the rungs that phones say they hold, which is the truth with or without a leader.
 func (s snapshot) viewers() operator.Viewers {
 	ladder := s.venue.Ladder
-	all := operator.Viewers{Total: len(s.Reports), CutOff: s.Silent.CutOff, Unheard: s.Silent.Unheard, ByRung: make([]int, len(ladder))}
+	all := operator.Viewers{Total: len(s.Reports), Stalling: s.Stalling, CutOff: s.Silent.CutOff, Unheard: s.Silent.Unheard, ByRung: make([]int, len(ladder))}
 	for _, r := range s.Reports {
 		if r.WaitedMs > 0 {
 			all.Waited++
@@ -100,7 +99,7 @@ func (s snapshot) viewers() operator.Viewers {
 		if controller.Stalled(r) {
 			all.Stalled++
 		}
-		if len(s.venue.WiFi.Subnets) > 0 && slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return p.Link > topology.MaxWiFiLinkID }) {
+		if slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return s.isUnlocated(p.Link) }) {
 			all.Unlocated++
 		}
 		grant, _ := s.Plan.Grant(r.Viewer)
@@ -133,7 +132,7 @@ func plays(r plan.Report) bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
 
 // whyNoVideo is empty if the plan is to blame. No report says what a viewer watches.
 func (s snapshot) whyNoVideo(r plan.Report, grant plan.Grant, cameras []operator.Camera) string {
-	var short, off []string
+	var short, off, slow []string
 	for _, l := range s.Links {
 		if l.Alive && l.Status.Unsupplied && slices.ContainsFunc(r.Paths, func(p plan.Path) bool { return p.Link == l.Status.Link }) {
 			short = append(short, l.Name)
@@ -142,6 +141,8 @@ func (s snapshot) whyNoVideo(r plan.Report, grant plan.Grant, cameras []operator
 	for _, camera := range cameras {
 		if !camera.OnAir {
 			off = append(off, camera.Name)
+		} else if camera.SlowPercent > 0 {
+			slow = append(slow, camera.Name)
 		}
 	}
 	switch {
@@ -153,6 +154,8 @@ func (s snapshot) whyNoVideo(r plan.Report, grant plan.Grant, cameras []operator
 		return "it has no video, and no origin answers"
 	case off != nil:
 		return "it has no video, and may be watching a camera that is off the air (" + strings.Join(off, ", ") + ")"
+	case slow != nil:
+		return "it has no video, and may be watching a camera that is falling behind real time (" + strings.Join(slow, ", ") + ")"
 	}
 	return "it has no video just now, and the controllers do not know why"
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -49,9 +50,12 @@ func (s *snapshot) isCutOffWithL0() {
 	s.Planned = false
 }
 
+func (s *snapshot) drain(link int) { s.Links[link].Drain, s.Links[link].Status.Draining = true, true }
+
 func (s *snapshot) drainAll() {
 	for i := range s.Links {
-		s.Links[i].Status.Draining, s.Plan.Grants[i] = true, plan.Grant{Viewer: plan.ViewerID(i), Waiting: true}
+		s.drain(i)
+		s.Plan.Grants[i] = plan.Grant{Viewer: plan.ViewerID(i), Waiting: true}
 	}
 }
 
@@ -63,19 +67,25 @@ func TestTheVerdictIsTrueInAFault(t *testing.T) {
 	}{
 		{func(*snapshot) {}, "good; c0 leads epoch 3"},
 		{func(s *snapshot) { s.Links[1].Alive, s.Reports, s.Silent.CutOff = false, s.Reports[:1], 1 }, "bad; c0 leads epoch 3; 1 cut off or gone; down: L1"},
-		{func(s *snapshot) { s.Links[0].Status.Draining = true }, "warn; c0 leads epoch 3; draining: L0"},
-		{func(s *snapshot) { s.Links[0].Status.Draining, s.Plan.Grants[0].Split[0].Link = true, 1 }, "warn; c0 leads epoch 3; drained, safe to stop: L0"},
+		{func(s *snapshot) { s.drain(0) }, "warn; c0 leads epoch 3; draining: L0"},
+		{func(s *snapshot) { s.drain(0); s.Plan.Grants[0].Split[0].Link = 1 }, "warn; c0 leads epoch 3; drained, safe to stop: L0"},
 		{
 			func(s *snapshot) {
-				s.Links[0].Status.Draining, s.Plan.Grants[0].Split[0].Link, s.Links[1].Alive = true, 1, false
+				s.drain(0)
+				s.Plan.Grants[0].Split[0].Link, s.Links[1].Alive = 1, false
 			},
 			"warn; c0 leads epoch 3; down: L1; draining: L0",
 		},
-		{func(s *snapshot) { s.Links[1].Status.Draining, s.Reports[1].Paths[0].State = true, plan.Elsewhere }, "warn; c0 leads epoch 3; draining: L1"},
+		{func(s *snapshot) { s.drain(1); s.Reports[1].Paths[0].State = plan.Elsewhere }, "warn; c0 leads epoch 3; draining: L1"},
 		{func(s *snapshot) {
 			s.Reports, s.Silent.CutOff, s.SilentOn = s.Reports[1:], 3, map[plan.LinkID]silence.Count{0: {CutOff: 3}}
 		}, "bad; c0 leads epoch 3; 3 cut off or gone; unreachable: L0"},
 		{func(s *snapshot) { s.Silent.CutOff, s.SilentOn = 3, map[plan.LinkID]silence.Count{0: {CutOff: 3}} }, "bad; c0 leads epoch 3; 3 cut off or gone; up, but some fans have not returned: L0"},
+		{func(s *snapshot) { s.Links[0].Status.Draining = true }, "warn; c0 leads epoch 3; taking no fans: L0"},
+		{func(s *snapshot) {
+			s.Edges = []controller.Edge{{Name: "e0", Alive: true, Status: plan.EdgeStatus{Leaving: true}}}
+		}, "warn; c0 leads epoch 3; edge taking no fans: e0"},
+		{func(s *snapshot) { s.Stalling = 1 }, "bad; c0 leads epoch 3; 1 stalled in the last 10 s"},
 		{(*snapshot).drainAll, "warn; c0 leads epoch 3; 2 playing without a grant; draining: L0, L1"},
 		{
 			func(s *snapshot) { s.drainAll(); s.Reports[0].BufferMs = 0 },
@@ -176,6 +186,7 @@ func TestASharedLinkThatIsAFansOnlyOneCannotBeSpared(t *testing.T) {
 func TestRadiosAreShownAndOrderedByTheirTime(t *testing.T) {
 	s := wellHall()
 	s.venue.WiFi.Subnets, s.Reports[1].Paths[0].Link = []string{"10.30.0.0/16"}, topology.MaxWiFiLinkID+1
+	s.Links[0].Status.Phones, s.Links[1].Status.Phones = 1, 1
 	s.Links[0].Status.GrantedKbps, s.Links[0].Status.Radio = 25_000, plan.Radio{Declared: 880_000, Free: 880_000, Bookable: 860_000, Granted: 200_000}
 	s.Links[1].Status.Radio = plan.Radio{Declared: 880_000, Free: 580_000, Bookable: 570_000, Granted: 560_000, Used: 510_000, QueueMs: 12}
 	var printed strings.Builder
@@ -193,5 +204,69 @@ func TestAControllerThatAloneHearsNoLinkBlamesNoOther(t *testing.T) {
 	s := snapshot{controller.Snapshot{Deaf: true, Replicas: []controller.Replica{{Answers: true, Deaf: true}, {}, {Answers: true}}}, venue.Default()}
 	if got := s.replicas()[1]; got.State != operator.NotKnown || got.Healthy {
 		t.Errorf("it says %+v", got)
+	}
+}
+
+func printed(t *testing.T, status operator.Status) string {
+	var text strings.Builder
+	if err := status.Print(&text, true); err != nil {
+		t.Fatal(err)
+	}
+	return strings.Join(strings.Fields(text.String()), " ")
+}
+
+func TestARadioWithNoPhoneIsNotSaidToBeUp(t *testing.T) {
+	s := wellHall()
+	for i := range s.Links {
+		s.Links[i].Status.Radio = plan.Radio{Declared: 880_000, Free: 880_000}
+	}
+	if said := printed(t, s.status()); !strings.Contains(said, "0 of 2 up, 2 idle") || !strings.Contains(said, "! no phone is on any radio") {
+		t.Errorf("with no phone on a radio, it says: %s", said)
+	}
+	s.Links[1].Status.Phones = 2
+	if said := printed(t, s.status()); !strings.Contains(said, "1 of 2 up, 1 idle") || !strings.Contains(said, "All is well") {
+		t.Errorf("with phones on one radio, it says: %s", said)
+	}
+}
+
+func TestTheEdgesCountOnlyTheLinksOfTheVenueFile(t *testing.T) {
+	s := wellHall()
+	s.venue.WiFi.Subnets = []string{"10.30.0.0/16"}
+	s.Edges = []controller.Edge{{Name: "e0", Alive: true}, {Name: "e1", ID: 1, Alive: true, Drain: true}}
+	s.Plan.Senders = []plan.Sender{{Link: 0}, {Link: 1}, {Link: topology.MaxWiFiLinkID + 1}, {Link: topology.MaxWiFiLinkID + 2, Edge: 1}}
+	if edges := s.edges(); edges[0].Links != 2 || edges[1].Links != 0 || edges[1].SafeToStop {
+		t.Errorf("of two links, and with unlocated phones still at e1, the edges are %+v", edges)
+	}
+}
+
+func TestTheStatusTellsOfSlowCamerasAndMissingFootage(t *testing.T) {
+	well := ingest.Status{Name: "main", FullName: "main~1", OnAir: true, LastOnAir: 1, Seqs: []int{4, 5, 6, 7}}
+	with := func(change func(*ingest.Status)) ingest.Status { s := well; change(&s); return s }
+	slow, holed := with(func(s *ingest.Status) { s.SlowPercent = 56 }), with(func(s *ingest.Status) { s.Seqs = []int{4, 7} })
+	lost, lostLongAgo := with(func(s *ingest.Status) { s.LostMs = 6000 }), with(func(s *ingest.Status) { s.LostMs, s.LostAgoMs = 6000, 400_000 })
+	cutOff := with(func(s *ingest.Status) { s.OnAir, s.SilentMs, s.Seqs = false, 9000, []int{0, 1} })
+	slowStandby := with(func(s *ingest.Status) {
+		s.FullName, s.SlowPercent = media.ID{Feed: "main", Take: 2}.String(), 56
+		s.Name = s.FullName
+	})
+	for _, c := range []struct {
+		o0, o1 ingest.Status
+		want   string
+	}{
+		{slow, slow, "bad; falling behind real time: main at 56% speed; falling behind real time, at 56% speed"},
+		{cutOff, slow, "bad; falling behind real time: main at 56% speed; falling behind real time, at 56% speed"},
+		{holed, with(func(s *ingest.Status) { s.Seqs = []int{4, 5, 7} }), "warn; footage has not arrived: 2 s of main; on the air; 2 s of footage has not arrived"},
+		{lost, lost, "warn; footage lost: 6 s of main; on the air; 6 s of footage was lost"},
+		{cutOff, lost, "warn; footage lost: 6 s of main; on the air; 6 s of footage was lost"},
+		{lostLongAgo, lostLongAgo, "good; on the air; 6 s of footage was lost"},
+		{slow, well, "good; on the air"}, {holed, well, "good; on the air"}, {lost, well, "good; on the air"},
+		{cutOff, well, "good; on the air"}, {slowStandby, well, "good; on the air"},
+	} {
+		status := wellHall().status()
+		status.Cameras = camerasOf(&venue.Venue{}, [][]ingest.Status{{c.o0}, {c.o1}})
+		v := status.Judge()
+		if got := strings.Join(slices.Concat([]string{string(v.Level)}, v.Troubles, []string{status.Cameras[0].State}), "; "); got != c.want {
+			t.Errorf("got  %s\nwant %s", got, c.want)
+		}
 	}
 }

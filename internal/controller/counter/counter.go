@@ -57,8 +57,10 @@ func StartedAt(start media.Instant) Choice {
 type Counter struct {
 	node     *node.Node
 	peers    *peer.Peers
-	counting sync.Mutex // is held by count, and guards origins
+	counting sync.Mutex // is held by count, and guards origins and stalls
 	origins  origins
+	stalls   audience.Stalls
+	stalling atomic.Int64     // is what stalls last said
 	loaded   chan struct{}    // is closed once the disk has been read
 	catching sync.Mutex       // is held while counts are fetched, so that many callers fetch once
 	merged   map[source]merge // is guarded by catching
@@ -139,6 +141,7 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	queue := c.queue
 	c.queue, c.queued = nil, 0
 	c.queueMu.Unlock()
+	c.countStalls(queue)
 	event, everyOrigin := c.origins.ask(ctx, queue, titlesAge)
 	c.mu.Lock()
 	counted := c.ledger.Event()
@@ -157,6 +160,18 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	}
 	c.take(queue, event, v)
 }
+
+func (c *Counter) countStalls(queue []arrival) {
+	for _, a := range queue {
+		for _, t := range a.tallies {
+			c.stalls.Take(a.at, t)
+		}
+	}
+	c.stalling.Store(int64(c.stalls.Fans(time.Now())))
+}
+
+// Stalling is as in audience.Stalls, and never waits.
+func (c *Counter) Stalling() int { return int(c.stalling.Load()) }
 
 // retitle gives the replays of the events that are over the titles that the origins last gave.
 func (c *Counter) retitle() {

@@ -1,0 +1,94 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// lossShownFor is how long lost footage stays in the verdict. The camera's own line keeps it for as long as its encoder runs.
+const lossShownFor = 5 * time.Minute
+
+// camerasOf lists the cameras of the venue file and any others that the origins hold, each by its newest video on any origin.
+func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
+	takes := slices.DeleteFunc(slices.Concat(lists...), func(s ingest.Status) bool { return s.Length > 0 })
+	current := map[string][]ingest.Status{} // by camera: each origin's view of the take that it gives to fans
+	for i, s := range takes {
+		if takes[i].Name = media.ParseID(s.Name).Feed; takes[i].Name == s.Name {
+			current[s.Name] = append(current[s.Name], s)
+		}
+	}
+	for _, f := range v.Feeds {
+		takes = append(takes, ingest.Status{Name: f.Name, Title: f.Title})
+	}
+	slices.SortStableFunc(takes, func(a, b ingest.Status) int { return cmp.Or(v.CompareCameras(a.Name, b.Name), ingest.BySilence(a, b)) })
+	cameras := []operator.Camera{}
+	for _, s := range slices.CompactFunc(takes, func(a, b ingest.Status) bool { return a.Name == b.Name }) {
+		camera := operator.Camera{Name: s.Name, Title: s.Title, OnAir: s.OnAir}
+		judgeFootage(&camera, current[s.Name])
+		camera.State = stateOf(camera, s.SilentMs)
+		cameras = append(cameras, camera)
+	}
+	return cameras
+}
+
+// judgeFootage finds a fault only where every origin has it, since fans and cuts use whichever has the video.
+func judgeFootage(camera *operator.Camera, views []ingest.Status) {
+	if len(views) == 0 {
+		return
+	}
+	newest := slices.MinFunc(views, ingest.BySilence)
+	views = slices.DeleteFunc(views, func(s ingest.Status) bool { return s.FullName != newest.FullName })
+	slow, least, held := newest.SlowPercent, newest, map[int]bool{}
+	for _, s := range views {
+		if s.OnAir && s.SlowPercent == 0 {
+			slow = 0
+		}
+		if s.OnAir == newest.OnAir && s.LostMs < least.LostMs {
+			least = s
+		}
+		for _, seq := range s.Seqs {
+			held[seq] = true
+		}
+	}
+	if camera.OnAir {
+		camera.SlowPercent = slow
+	}
+	camera.LostMs, camera.LostLately = least.LostMs, least.LostMs > 0 && least.LostAgoMs < lossShownFor.Milliseconds()
+	if n := len(newest.Seqs); n > 0 {
+		first, last := newest.Seqs[0], newest.Seqs[n-1]
+		missing := last + 1 - first
+		for seq := range held {
+			if first <= seq && seq <= last {
+				missing--
+			}
+		}
+		camera.MissingMs = int64(missing) * plan.SegmentTime.Milliseconds()
+	}
+}
+
+func stateOf(camera operator.Camera, silentMs int64) string {
+	state := "off the air"
+	switch {
+	case camera.SlowPercent > 0:
+		state = fmt.Sprintf("falling behind real time, at %d%% speed", camera.SlowPercent)
+	case camera.OnAir:
+		state = "on the air"
+	case silentMs > 0:
+		state += fmt.Sprint(" for ", time.Duration(silentMs/1000)*time.Second)
+	}
+	if camera.MissingMs > 0 {
+		state += fmt.Sprintf("; %d s of footage has not arrived", camera.MissingMs/1000)
+	}
+	if camera.LostMs > 0 {
+		state += fmt.Sprintf("; %d s of footage was lost", camera.LostMs/1000)
+	}
+	return state
+}
