@@ -14,7 +14,8 @@ The rest is open:
 - Two addresses of one machine look like two machines. A boot id would find them, but is shared by containers that are restored apart.
 - The witnesses' word on plans, when controllers resume, is still counted by names.
 
-**N-desk-11 is open.** `can-stop` cannot see that an edge misses some subnets. No phone of those dials that edge until its link moves there, so every node hears the same whether or not it could. An answer that does not move fans is therefore wrong in one of the two cases.
+**N-desk-11.** `can-stop` cannot see that an edge misses some subnets. No phone of those dials that edge until its link moves there, so every node hears the same whether or not it could. An answer that does not move fans is therefore wrong in one of the two cases.
 The other wrong answer was tried, in "operator: try sparing no edge with fans until it is drained". It refused a healthy venue for as long as fans watched, which breaks scripts that follow the manual, and `TestCanStopWantsPhonesToReachTheOtherEdge`. A mend needs phones that probe the other edges, and stock players cannot. A drain tries it safely.
+That refusal is now the rule (v0.6.0): a wrong yes costs fans their picture, and a refusal costs a script one command, which its message names. It replaces the test of whether the other edges had any phones. `TestCanStopSeesThatSomeFansReachNoOtherEdge`
 
 **Tests.** `TestTheStatusShowsAWitnessThatAnotherControllerMisses`, `TestTheStatusShowsTwoWitnessesOnOneMachine`.

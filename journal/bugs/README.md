@@ -393,7 +393,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [K23](K23-report-across-a-split.md) | The report's peaks and events were wrong after a split | Mended |
 | [K10](K10-can-stop-and-a-silent-origin.md) | `can-stop` spared an origin that might have the only copy of a replay | Mended |
 | [K11](K11-restore-loses-drains.md) | A restore lost drains, revocations and the last report (also T44-1) | Mended |
-| [N-desk-11](K24-witnesses-in-the-status.md) | The status hid faults of witnesses | **Open** in part |
+| [N-desk-11](K24-witnesses-in-the-status.md) | The status hid faults of witnesses, and can-stop spared an edge that some fans needed | Mended |
 | [N-witness-1](K24-witnesses-in-the-status.md) | A machine with two host names votes twice | **Open** in part |
 | [T37-4](T37-4-cut-stops-two-controllers.md) | Two controllers that were cut apart did not resume | Mended |
 | [K6](K6-old-disk-and-clocks-that-went-back.md) | An old disk won if the clocks had gone back and no edge called | Mended |

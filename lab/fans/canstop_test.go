@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
@@ -68,7 +67,7 @@ func TestCanStopWantsPhonesToReachTheOtherEdge(t *testing.T) {
 	fans := h.seat(2, "main")
 	h.wait(3)
 	from := h.now()
-	h.wantRefusal("e0", "nothing shows that phones can reach e1")
+	h.wantRefusal("e0", "kestrel drain e0")
 	h.mustRun("drain", "e0")
 	h.wait(5)
 	h.wantRefusal("e0", "e0 is not safe to stop")
@@ -152,16 +151,20 @@ func TestCanStopSparesNoOriginThatNobodyHears(t *testing.T) {
 }
 
 func TestCanStopSeesThatSomeFansReachNoOtherEdge(t *testing.T) {
-	if knownbug.MayFail(t, "N-desk-11", "can-stop e0 gives") {
-		return
-	}
 	h := fansOpen(t, fansSetup{edges: 2, links: 2})
 	h.film("main")
 	h.until(3)
 	h.seat(2, "main")
 	h.wait(2)
-	h.detours["e1"] = freeport.Address(t)
-	h.seat(2, "main")
+	h.noRoute = h.venue.Edges[1].Public
+	stranded := h.seat(2, "main")
 	h.wait(3)
-	h.wantRefusal("e0", "e1")
+	from := h.now()
+	h.wantRefusal("e0", "kestrel drain e0")
+	h.mustRun("drain", "e0")
+	for range 3 {
+		h.wait(3)
+		h.wantRefusal("e0", "e0 is not safe to stop")
+	}
+	h.wantNoStall(stranded, from)
 }

@@ -103,13 +103,22 @@ func TestEachMachineStopsInTurnWithNoStall(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	from := h.now()
 	for _, machine := range [][]string{{"e0", "c0", "o0"}, {"e1", "c1", "o1"}, {"e2", "c2"}} {
+		// The first edge is drained, as by the playbook. The others stop once only a drain is lacking, which must cost no stall either.
+		drains := machine[0] == "e0"
+		if drains {
+			h.wantRefusal("e0", "kestrel drain e0")
+			h.mustRun("drain", "e0")
+		}
 		h.within(20, "P74", fmt.Sprint(machine, " may stop"), func() bool {
-			_, err := h.command(node.OperatorFolder, append([]string{"can-stop"}, machine...)...)
-			return err == nil
+			said, err := h.command(node.OperatorFolder, append([]string{"can-stop"}, machine...)...)
+			return err == nil || !drains && strings.Contains(said, "kestrel drain") && strings.Count(strings.TrimSpace(said), "\n") == 0
 		})
 		h.end(syscall.SIGTERM, machine...)
 		h.wait(1)
-		h.start(machine...)
+		if h.start(machine...); drains {
+			h.AwaitReady(machine...)
+			h.mustRun("drain", "e0", "--undo")
+		}
 	}
 	h.wait(10)
 	h.wantNoStall(fans, from)

@@ -67,6 +67,7 @@ type fansHall struct {
 	keys      []ed25519.PublicKey
 	hops      map[[2]string]*rig.Gate // by who dials whom
 	detours   map[string]string       // by link: where new phones dial in place of its public address
+	noRoute   string                  // an address that new phones cannot reach, even if they learn of it
 	linksLost int                     // how many are gone for good
 	zero      time.Time
 	tickets   atomic.Int32

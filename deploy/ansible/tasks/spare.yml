@@ -1,4 +1,4 @@
-# With few fans, another edge may have none, and nothing then shows that phones can reach it. A drain finds that out.
+# An edge with fans is drained first, since only that shows that all of them can reach another.
 - name: Ask whether the edge needs a drain
   ansible.builtin.command:
     argv: [kestrel, can-stop, "{{ inventory_hostname }}", "{{ operator }}", "--without={{ skip }}"]

@@ -24,7 +24,7 @@ import (
 //	A controller  the edges, and the other controllers
 //	An origin     the edges, and the cameras' encoders
 //	A witness     the other witnesses, at every controller that remains
-//	An edge       phones
+//	An edge       every one of its phones, which takes a drain
 //	A link        phones, at the other links of its fans, which must also have room for those
 //
 // What has not been shown is a doubt. Silence, a cached answer or a misspelt name can therefore only ever say no. The exception is
@@ -67,7 +67,7 @@ func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) 
 	case link >= 0:
 		h.Doubts = slices.Concat(h.Doubts, s.doubtsOfStranding(s.Links[link]), s.doubtsWithoutLink(s.Links[link]))
 	case edge >= 0:
-		h.Doubts = append(h.Doubts, s.doubtsWithoutEdge(s.Edges[edge])...)
+		h.Doubts = append(h.Doubts, doubtsWithoutEdge(s.Edges[edge], h.Status)...)
 	default:
 		return nil, refuse(http.StatusNotFound, "the controllers know of no edge, controller, origin or link %q", name)
 	}
@@ -168,16 +168,15 @@ func (s snapshot) doubtsOfCertificates(stopping string) (doubts []operator.Doubt
 	return doubts
 }
 
-// doubtsWithoutEdge has none for an edge that no fan uses. A drain is the only way to try an edge that has no phones yet. It is a safe
-// one, since a phone keeps its connection until the next has been welcomed.
-func (s snapshot) doubtsWithoutEdge(stopping controller.Edge) (doubts []operator.Doubt) {
-	for _, e := range s.Edges {
-		if stopping.HearsPhones && !e.Own && !e.HearsPhones {
-			doubts = append(doubts, operator.Doubt{Nodes: []string{e.Name}, Why: fmt.Sprintf(
-				"nothing shows that phones can reach %s: run `kestrel drain %s`, which moves them only if they can, and ask again", e.Name, stopping.Name)})
-		}
+// doubtsWithoutEdge has none for an edge that no fan uses, and leaves a drained one to its Dependents. Any other may have fans on subnets that
+// no other edge reaches, and nothing shows that until they try. A drain has them try safely: a phone keeps its connection until the next is welcomed.
+func doubtsWithoutEdge(stopping controller.Edge, status operator.Status) []operator.Doubt {
+	drained := func(e operator.Edge) bool { return e.Name == stopping.Name && e.State == operator.Draining }
+	if !stopping.HearsPhones || slices.ContainsFunc(status.Edges, drained) {
+		return nil
 	}
-	return doubts
+	return []operator.Doubt{{Nodes: []string{stopping.Name}, Why: fmt.Sprintf(
+		"nothing shows that all fans of %s can reach another edge: run `kestrel drain %[1]s`, which moves them only if they can, and ask again", stopping.Name)}}
 }
 
 // doubtsOfStranding counts the fans that know of no link but a shared one. Such a link is their network, where one with its own

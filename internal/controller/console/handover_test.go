@@ -1,6 +1,7 @@
 package console
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -12,7 +13,12 @@ func TestAnEdgeIsNotSparedForOneWhoseCertificateHasLapsed(t *testing.T) {
 	edges := s.stadium.snapshot.Edges
 	edges[0].HearsPhones, edges[1].HearsPhones = true, true
 	client, away := s.operator(t), []string{"c2", "L1"}
-	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "e0", away) })
+	rig.Eventually(t, func() error {
+		if err := client.CanStop(t.Context(), "e0", away); err == nil || !strings.Contains(err.Error(), "kestrel drain e0") || strings.Contains(err.Error(), "\n") {
+			return fmt.Errorf("got %w, want that only a drain is lacking", err)
+		}
+		return nil
+	})
 	s.stadium.mu.Lock()
 	edges[1].Lapsed = true
 	s.stadium.mu.Unlock()
