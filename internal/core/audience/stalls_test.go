@@ -15,8 +15,8 @@ func TestShortStallsAddUpAndTapsDoNot(t *testing.T) {
 		now := began.Add(time.Duration(2*i) * time.Second)
 		for viewer, v := range []plan.Viewing{
 			{WaitedMs: 100 + 150*min(i, 10), StartMs: 100}, // stalls briefly for 20 s
-			{WaitedMs: 60_000},                             // stalled long before it was first heard
-			{WaitedMs: 2000 * i, StartMs: 2000 * i},        // has yet to start
+			{WaitedMs: 60_000},                      // stalled long before it was first heard
+			{WaitedMs: 2000 * i, StartMs: 2000 * i}, // has yet to start
 		} {
 			stalls.Take(now, plan.Tally{Viewer: plan.ViewerID(viewer), Viewings: []plan.Viewing{v}})
 		}
