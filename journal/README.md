@@ -80,7 +80,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Failover](controller-failover.md): every controller hears every link, so a standby plans at once.
 - [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
 - [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
-- [Witnesses](witnesses.md): drains are chosen by quorums that share two machines, so one restored snapshot loses none.
+- [Witnesses](witnesses.md): quorums share two machines, so one restored snapshot loses no drain. Its Paxos is replaced by the next.
+- [Marks and confirmation](marks-and-confirmation.md): an undo names what it undoes, copies join by union, and a change acts before the witnesses confirm it.
 - [A power cut needs nobody](power-cut.md): witnesses vouched for two disks of three. Replaced: that lost plans, so [controllers wait](power-cut.md#the-return-is-withdrawn).
 - [A stadium's slot](controller-slot.md): a true benchmark, sectors cut by the graph, and where the time still goes.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.

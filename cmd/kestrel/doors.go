@@ -84,10 +84,10 @@ func (c *revokeCmd) Run(ctx context.Context) error {
 		if err == nil {
 			err = client.Revoke(ctx, viewer, !c.Undo)
 		}
-		if err != nil {
+		state := map[bool]string{false: "revoked until that is undone, later ones too", true: "good again"}[c.Undo]
+		if err := sayStored(err, fmt.Sprintf("The tickets of viewer %d are %s.", viewer, state)); err != nil {
 			return err
 		}
-		fmt.Printf("Done. The tickets that viewer %d has been issued are %s.\n", viewer, map[bool]string{false: "revoked", true: "good again"}[c.Undo])
 	}
 	if len(subjects) > 0 {
 		return nil
@@ -97,6 +97,9 @@ func (c *revokeCmd) Run(ctx context.Context) error {
 	all, err := client.Revocations(ctx)
 	for _, r := range all.List {
 		fmt.Printf("%d\t%s\n", r.Viewer, time.Unix(r.At, 0).Format(time.RFC3339))
+	}
+	if all.Unconfirmed != "" {
+		fmt.Fprintf(os.Stderr, "This list is %s.\n", all.Unconfirmed)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -72,10 +73,19 @@ func (c *drainCmd) Run(ctx context.Context) error {
 	if err == nil {
 		err = client.Drain(ctx, c.Name, !c.Undo)
 	}
-	if err == nil && c.Undo {
-		fmt.Printf("Done. Viewers may use %s again.\n", c.Name)
+	if c.Undo {
+		return sayStored(err, fmt.Sprintf("Viewers may use %s again.", c.Name))
+	}
+	return sayStored(err, fmt.Sprintf("kestrel status says when %s is safe to stop.", c.Name))
+}
+
+// sayStored prints what follows from a change, unless that has failed.
+func sayStored(err error, outcome string) error {
+	if stored, ok := errors.AsType[*operator.Unconfirmed](err); ok {
+		fmt.Printf("In effect, but %s. It is confirmed when they are back.\n%s\n", stored.Why, outcome)
+		return nil
 	} else if err == nil {
-		fmt.Printf("Done. kestrel status says when %s is safe to stop.\n", c.Name)
+		fmt.Println("Done.", outcome)
 	}
 	return err
 }

@@ -30,7 +30,7 @@ groups:
         expr: min by (witness) (kestrel_controller_witness_failing) == 1
         for: 2m
         labels: { severity: warn }
-        annotations: { summary: "No controller reaches the witness {{ $labels.witness }}. If another machine fails, drains may be refused." }
+        annotations: { summary: "No controller reaches the witness {{ $labels.witness }}. If another machine fails, drains may not be confirmed." }
 
       - alert: KestrelFansStalled
         # Every controller hears every report, hence max. One stalled viewer adds 2 a second.

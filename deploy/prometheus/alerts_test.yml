@@ -209,7 +209,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: { witness: encoder, severity: warn }
-            exp_annotations: { summary: "No controller reaches the witness encoder. If another machine fails, drains may be refused." }
+            exp_annotations: { summary: "No controller reaches the witness encoder. If another machine fails, drains may not be confirmed." }
 
   - interval: 5s
     input_series:

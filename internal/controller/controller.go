@@ -43,6 +43,7 @@ type Controller struct {
 	started time.Time // the zero of the controller's monotonic clock
 
 	stopping atomic.Bool
+	folder   atomic.Int32 // a folderState
 	inbox    inbox
 	sieve    *intake.Sieve
 	// reportTurns has a place for each core, which a connection holds while its reports are taken in.
@@ -73,6 +74,7 @@ func New(n *node.Node) (*Controller, error) {
 	}
 	c.intake.SealKey, c.counter = n.Keys.SealKey, counter.New(n, c.peers)
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
+	peer.Handle(c.peers, folderPath, func(context.Context) (folderState, error) { return folderState(c.folder.Load()), nil })
 	peer.HandleLarge(c.peers, contactsPath, c.contacts)
 	peer.HandleLarge(c.peers, missedWitnessesPath, c.missedWitnesses)
 	peer.HandleLargeQuery(c.peers, silencesPath, c.tellSilences)
@@ -120,7 +122,8 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { c.mergeSilences(ctx); return nil })
 	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
 	parts.Go(func() error { return c.followRevocations(ctx) })
-	go c.restoreRecords(ctx) // which a disk that hangs would keep from ending
+	go c.restoreRecords(ctx)  // which a disk that hangs would keep from ending
+	go c.watchForRestore(ctx) // likewise
 	parts.Go(func() error { c.counter.Run(ctx); return nil })
 	return parts.Wait()
 }

@@ -58,7 +58,7 @@ func TestADrainThatWasUndoneDoesNotComeBackAfterACut(t *testing.T) {
 	}
 }
 
-// A follower passes the wish on to Raft's leader, which has just been paused. When that wakes, it passes it on to the new leader.
+// A follower passes the change on to Raft's leader, which has just been paused. When that wakes, it passes it on to the new leader.
 func TestADrainThatWasUndoneDoesNotComeBackAfterAPause(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 12, 120, withConsoles(t)).open()
@@ -121,7 +121,7 @@ func TestAControllerThatWakesGivesNoOldDrains(t *testing.T) {
 		paused := h.leader()
 		api.status(paused) // a console's page keeps its connection open
 		h.pause(paused)
-		h.await("the wish is confirmed", func() bool { return api.drain(h.names(paused)[0], "L1", want) })
+		h.await("the change is confirmed", func() bool { return api.drain(h.names(paused)[0], "L1", want) })
 		time.Sleep(3 * time.Second)
 		time.AfterFunc(100*time.Millisecond, func() { h.Signal(syscall.SIGCONT, paused) })
 		s, _ := api.status(paused)
@@ -140,7 +140,7 @@ func TestALateTryOfADrainIsRefused(t *testing.T) {
 	api := newConsoleAPI(h)
 	confirmDrain(h, "L1", false) // it changes nothing, and must still end the tries before it
 	if status := api.put("c0", "L1", `{"drain": true, "version": 0}`); status != http.StatusConflict {
-		t.Errorf("a try from before the last wish is answered with %d", status)
+		t.Errorf("a try from before the last change is answered with %d", status)
 	}
 	api.wantDrains(h.names())
 }
@@ -171,7 +171,7 @@ func TestALateCallWithNoVersionOverwritesNoUndo(t *testing.T) {
 	response, err := api.http.Do(request)
 	h.must(err)
 	if response.Body.Close(); response.StatusCode != http.StatusConflict {
-		t.Errorf("a redirected call from before the last wish is answered with %d", response.StatusCode)
+		t.Errorf("a redirected call from before the last change is answered with %d", response.StatusCode)
 	}
 	api.wantDrains(h.names())
 

@@ -47,7 +47,7 @@ func TestDrainsHoldWithWitnesses(t *testing.T) {
 // statusAge is "about a second".
 const statusAge = 1500 * time.Millisecond
 
-// drainEvent is a wish, from its first try until it was confirmed, or something seen that must have been true at some moment
+// drainEvent is a change, from its first try until it was confirmed, or something seen that must have been true at some moment
 // between two times.
 type drainEvent struct {
 	link       string
@@ -58,7 +58,7 @@ type drainEvent struct {
 
 type drainHistory struct {
 	mu                      sync.Mutex // guards the rest
-	wishes, plans, statuses []drainEvent
+	changes, plans, statuses []drainEvent
 }
 
 func (h *drainHistory) add(to *[]drainEvent, e drainEvent) {
@@ -82,7 +82,7 @@ func playHistory(t *testing.T, h *hall, seed uint64) *drainHistory {
 	defer stopOperating()
 	for _, l := range watched {
 		name, random := s.venue.Links[l.id].Name, rand.New(rand.NewPCG(seed, uint64(100+l.id)))
-		history.add(&history.wishes, drainEvent{link: name, note: "as at the start"})
+		history.add(&history.changes, drainEvent{link: name, note: "as at the start"})
 		operators.Go(func() { history.operate(operating, api, names, name, random) })
 		watchers.Go(func() { history.watchLink(watching, l, name) })
 	}
@@ -102,19 +102,19 @@ func playHistory(t *testing.T, h *hall, seed uint64) *drainHistory {
 	return history
 }
 
-// operate is one link's operator, who tries one controller after another until the wish is confirmed.
+// operate is one link's operator, who tries one controller after another until the change is confirmed.
 func (h *drainHistory) operate(ctx context.Context, api consoleAPI, names []string, link string, random *rand.Rand) {
 	for drain := true; sleep.For(ctx, time.Duration(random.ExpFloat64()*float64(1500*time.Millisecond))); drain = !drain {
-		wish, tries := drainEvent{link: link, drain: drain, from: time.Now()}, 0
+		change, tries := drainEvent{link: link, drain: drain, from: time.Now()}, 0
 		for confirmed := false; !confirmed; tries++ {
 			name := names[random.IntN(len(names))]
 			if confirmed = api.drain(name, link, drain); confirmed {
-				wish.till, wish.note = time.Now(), fmt.Sprintf("confirmed by %s after %d tries that were not", name, tries)
+				change.till, change.note = time.Now(), fmt.Sprintf("confirmed by %s after %d tries that were not", name, tries)
 			} else if !sleep.For(ctx, 50*time.Millisecond) {
-				wish.till, wish.note, confirmed = time.Now().Add(time.Hour), "never confirmed", true
+				change.till, change.note, confirmed = time.Now().Add(time.Hour), "never confirmed", true
 			}
 		}
-		h.add(&h.wishes, wish)
+		h.add(&h.changes, change)
 	}
 }
 
@@ -139,37 +139,37 @@ func (h *drainHistory) watchStatus(ctx context.Context, api consoleAPI, name str
 	}
 }
 
-// check fails for whatever was seen and cannot have been true then. A link has one operator, so its wishes are in order. One may
+// check fails for whatever was seen and cannot have been true then. A link has one operator, so its changes are in order. One may
 // have stood at any time from its first try until the next was confirmed.
 func (h *drainHistory) check(t *testing.T, seen []drainEvent) {
 	const clock = "15:04:05.000"
-	wishesOf := map[string][]drainEvent{}
-	for _, w := range h.wishes {
-		wishesOf[w.link] = append(wishesOf[w.link], w)
+	changesOf := map[string][]drainEvent{}
+	for _, w := range h.changes {
+		changesOf[w.link] = append(changesOf[w.link], w)
 	}
 	judged, wrong := 0, map[string]int{}
 	for _, e := range seen {
-		wishes := wishesOf[e.link]
-		if len(wishes) == 0 {
+		changes := changesOf[e.link]
+		if len(changes) == 0 {
 			continue
 		}
 		judged++
-		first := len(wishes) - 1
-		for first > 0 && wishes[first].till.After(e.from) {
+		first := len(changes) - 1
+		for first > 0 && changes[first].till.After(e.from) {
 			first--
 		}
-		if slices.ContainsFunc(wishes[first:], func(w drainEvent) bool { return w.drain == e.drain && w.from.Before(e.till) }) {
+		if slices.ContainsFunc(changes[first:], func(w drainEvent) bool { return w.drain == e.drain && w.from.Before(e.till) }) {
 			continue
 		}
 		if wrong[e.note]++; wrong[e.note] == 1 && len(wrong) <= 12 {
-			w := wishes[first]
-			t.Errorf("%s: %s has drain=%v for %s, but since %s it is %v, %s (the wish before it was %s)",
-				e.till.Format(clock), e.note, e.drain, e.link, w.till.Format(clock), w.drain, w.note, wishes[max(first-1, 0)].note)
+			w := changes[first]
+			t.Errorf("%s: %s has drain=%v for %s, but since %s it is %v, %s (the change before it was %s)",
+				e.till.Format(clock), e.note, e.drain, e.link, w.till.Format(clock), w.drain, w.note, changes[max(first-1, 0)].note)
 		}
 	}
 	total := 0
 	for _, n := range wrong {
 		total += n
 	}
-	t.Logf("%d wishes; %d of %d sightings were wrong", len(h.wishes), total, judged)
+	t.Logf("%d changes; %d of %d sightings were wrong", len(h.changes), total, judged)
 }

@@ -121,7 +121,7 @@ func TestALateCallAboutARevocationChangesNothing(t *testing.T) {
 // arrive after later calls. The controllers meet the faults of TestRandomFaults meanwhile, and it takes the same flags.
 func TestDrainsHoldWithRevocationsAndLateTries(t *testing.T) {
 	t.Parallel()
-	for name, machines := range map[string]layout{"witnesses": ownMachines, "none": threeServers[:3]} {
+	for name, machines := range map[string]layout{"witnesses": ownMachines, "three": threeServers[:3], "none": {{"c0", "c1", "c2", "o0"}}} {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
 			t.Run(fmt.Sprint(name, "/seed-", seed), func(t *testing.T) {
 				t.Parallel()

@@ -60,6 +60,8 @@ type draft struct {
 	taken     int
 	receipt   store.Receipt
 	signature string // made once the store has the plan
+	// unconfirmed is as in Slot.
+	unconfirmed bool
 	// These are on the controller's clock.
 	began, solved, committing, committed time.Duration
 }
@@ -135,10 +137,12 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 	case leadership.Commit:
 		var err error
 		l.draft.committing = l.now()
+		before := l.reign.Last().ID
 		l.draft.receipt, err = l.reign.Commit(ctx, step.Head, l.draft.plan)
 		if err == nil {
 			l.draft.signature = l.node.Keys.SignPlan(l.draft.plan.ID)
 			l.tellWitnesses(ctx, l.draft.plan.ID, l.draft.signature)
+			l.draft.unconfirmed = !l.store.Witnesses.HasPlan(before) // which the slowest has had a slot for
 		}
 		l.draft.committed = l.now()
 		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
@@ -260,7 +264,7 @@ func (l *leader) send(born, dated time.Duration) {
 	l.placer.Sending(dated)
 	d := l.draft
 	slot := Slot{Plan: d.plan.ID, Solve: d.solved - d.began, Commit: d.committed - d.committing, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
-	l.counted = d.taken
+	l.counted, slot.Unconfirmed = d.taken, d.unconfirmed
 	l.node.Records.Write(record.Plan{
 		T: l.node.Records.Seconds(l.started.Add(d.committed)), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,
 		Digest: d.receipt.Digest, SolveMs: slot.Solve.Seconds() * 1000, Reports: slot.Reports,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// These halls have no witnesses.
+// These halls have one machine, so only beside an outside etcd do they have witnesses: the controllers.
 
 func (h *hall) confirmDrainAndRevocation() {
 	confirmDrain(h, "L1", true)
@@ -98,11 +99,7 @@ func TestAnOutsideEtcdThatIsReplacedGetsTheDrainsAndRevocationsBack(t *testing.T
 	h.open().confirmDrainAndRevocation()
 	h.stop(h.names()...)
 	h.forgetPlans()
-	for _, member := range []string{"etcd0", "etcd1", "etcd2"} {
-		h.kill(member)
-		h.must(os.RemoveAll(filepath.Join(h.dir, member)))
-	}
-	h.startEtcd()
+	h.loseEtcd()
 	h.start(h.names()...)
 	h.wantDrainAndRevocation()
 }
@@ -185,7 +182,9 @@ func TestAMoveToAUsedStoreIsRefusedWithStepsThatWork(t *testing.T) {
 			}
 			confirmDrain(h, "L2", true)
 			use(own)
-			remove("records.json.gz")
+			for _, file := range []string{"records.json.gz", "votes.0", "votes.1"} { // as another venue's
+				remove(file)
+			}
 			h.open().confirmDrainAndRevocation()
 
 			use(used).start(h.names()...)
@@ -256,6 +255,105 @@ func TestAForeignCopyHoldsUpOnlyItsOwnController(t *testing.T) {
 	h.awaitReady("c0", "c1")
 	h.stop("c2")
 	h.must(os.Remove(path))
+	h.start("c2")
+	h.wantDrainAndRevocation()
+}
+
+// c2 is off while the others move, and then starts alone with its old file.
+func TestAStoreThatWasLeftConfirmsNoOldDrains(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	confirmDrain(h.open(), "L2", true)
+	h.stop(h.names()...)
+	h.forgetPlans()
+	h.venue.Etcd.Prefix = "/hall/"
+	for _, name := range h.names("c2") {
+		h.SaveVenue(name, h.venue)
+		h.start(name)
+	}
+	h.resume("c0")
+	h.confirmDrainAndRevocation()
+	h.stop("c0", "c1")
+	h.forgetPlans()
+
+	h.start("c2")
+	h.awaitReady("c2")
+	api := newConsoleAPI(h)
+	if s, _ := api.status("c2"); len(s.drains) > 0 {
+		t.Errorf("its status gives the drains %v", s.drains)
+	}
+	for _, path := range []string{"links/L1/drain", "revocations"} {
+		if status, body := api.dial("c2").send(consoleCall{method: http.MethodGet, path: path}); status != http.StatusNonAuthoritativeInfo || !bytes.Contains(body, []byte("not yet confirmed")) {
+			t.Errorf("%s is answered with %d %s", path, status, body)
+		}
+	}
+	storeDrain(h, "L0", true)
+
+	h.stop("c2")
+	h.forgetPlans()
+	h.SaveVenue("c2", h.venue)
+	h.open().awaitConfirmed()
+	api.wantDrains(h.names(), "L0", "L1", "L2")
+}
+
+// loseEtcd has the outside cluster begin again, empty.
+func (h *hall) loseEtcd() {
+	for _, member := range []string{"etcd0", "etcd1", "etcd2"} {
+		h.kill(member)
+		h.must(os.RemoveAll(filepath.Join(h.dir, member)))
+	}
+	h.startEtcd()
+}
+
+// The controllers' own copies are put back too, as if they had not followed the write yet.
+func TestAnOutsideEtcdLosesNoWriteOfItsLastMoment(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	h.open().awaitPlans()
+	before := map[string][]byte{}
+	for _, name := range h.names() {
+		path := filepath.Join(h.dataDir(name), "records.json.gz")
+		h.await(name+" has a copy", func() bool { before[path], _ = os.ReadFile(path); return before[path] != nil })
+	}
+	h.confirmDrainAndRevocation()
+	h.kill(h.names()...)
+	h.forgetPlans()
+	for path, text := range before {
+		h.must(os.WriteFile(path, text, 0o600))
+	}
+	h.loseEtcd()
+	h.start("c1", "c2")
+	h.awaitReady("c1", "c2")
+	newConsoleAPI(h).wantDrains(h.names("c0"), "L1")
+	h.start("c0")
+	h.wantDrainAndRevocation()
+}
+
+// The venue has moved away and comes back, so that store has been led, and has old records.
+func TestTwoEmptyControllersWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t))
+	h.useExternalEtcd()
+	h.open().awaitPlans()
+	use := func(prefix string) {
+		h.stop(h.names()...)
+		h.forgetPlans()
+		h.venue.Etcd.Prefix = prefix
+		for _, name := range h.names() {
+			h.SaveVenue(name, h.venue)
+		}
+	}
+	first := h.venue.Etcd.Prefix
+	use("/hall/")
+	h.open().confirmDrainAndRevocation()
+	use(first)
+	h.wipe("c0", "c1")
+	h.start("c0", "c1")
+	h.wantNoPlans(3 * time.Second)
+	h.awaitWaiting("c0", "kestrel resume")
+	h.awaitWaiting("c1", "kestrel resume")
 	h.start("c2")
 	h.wantDrainAndRevocation()
 }

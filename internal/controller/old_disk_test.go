@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
@@ -321,21 +321,35 @@ func TestASnapshotOfAWholeMachineLosesNoPlanWhileTheOtherWitnessesAreDown(t *tes
 	putBackBeforeSomePlans(h, func() { h.switchOff("o0", "o1") })
 }
 
-// Those witnesses answer, but were down while the plans were made.
-func TestASnapshotOfAWholeMachineLosesNoPlanThatHadNoWitness(t *testing.T) {
+// Those witnesses answer, but were down while the plans were made. The two controllers that then meet cannot tell that from a restart of
+// their processes, so they go on. Those plans were shown as not yet confirmed, and the third reports their loss.
+func TestPlansThatHadTooFewWitnessesAreUnconfirmedAndTheirLossIsReported(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "N-controllers-8", "was acknowledged") {
-		return
-	}
 	h := ownMachines.hall(t, 3, 30).open()
+	h.awaitConfirmed()
 	for _, name := range []string{"c0", "c2", "o0", "o1"} { // one that has no plan at all does not count
 		h.await(name+" has witnessed two plans", func() bool { return exists(filepath.Join(h.dataDir(name), "witnessed.0")) })
 	}
 	h.switchOff("o0", "o1")
+	since := record.Seconds(time.Now())
 	putBackBeforeSomePlans(h, func() {
+		h.awaitStatus("Plans are sent, but not yet confirmed")
 		h.pause(oldOne, awayOne) // or their next plan might have witnesses
 		h.switchOn("o0", "o1")
 	})
+	h.awaitReady(h.names()...)
+	h.awaitConfirmed()
+	h.kill(h.names()...)
+	plans, takeovers := records[record.Plan](h), records[record.Takeover](h)
+	h.must(dropRecords(h))
+	for _, takeover := range takeovers {
+		for _, p := range plans {
+			id, found := plan.ID{Epoch: p.Epoch, Slot: p.Slot}, plan.ID{Epoch: takeover.FromEpoch, Slot: takeover.FromSlot}
+			if p.T < takeover.T && id.Epoch <= takeover.Epoch && found.Before(id) && (p.T < since || h.logged(lossLine) == 0) {
+				t.Errorf("epoch %d found plan %v, and so lost %v, which had witnesses or is not reported", takeover.Epoch, found, id)
+			}
+		}
+	}
 }
 
 func putBackBeforeSomePlans(h *hall, afterThem func()) {

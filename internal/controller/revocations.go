@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,40 +14,46 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
+	"github.com/kestrel-fabric/kestrel/internal/core/marks"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 // The revoked tickets are one record of the register, and so as durable as a drain. Every controller reads it, and tells its edges.
-const revocationsKey = store.RevocationsKey
 
-// Revocations is the list, as confirmed after the call began.
+// Revocations is the list, as of a moment after the call began. With register.ErrUnconfirmed it has that all the same.
 func (c *Controller) Revocations(ctx context.Context) (proto.Revocations, error) {
-	all, _, err := c.readRevocations(ctx)
-	return all.Revocations, c.nameWitnesses(err)
-}
-
-func (c *Controller) readRevocations(ctx context.Context) (all revoked.Record, version int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
-	records, err := c.store.Register().Read(ctx)
-	if err == nil {
-		all, err = c.hearRecords(records)
+	view, err := c.store.Register().Look(ctx)
+	if err != nil {
+		return proto.Revocations{}, err
 	}
-	return all, records[revocationsKey].Version, err
+	all, err := c.hearRecords(view.Records)
+	return all, cmp.Or(err, c.nameWitnesses(view.Err(register.RevocationsKey)))
 }
 
-func (c *Controller) hearRecords(records map[string]register.Record) (all revoked.Record, _ error) {
-	all.List = []proto.Revocation{}
-	if err := json.Unmarshal([]byte(cmp.Or(records[revocationsKey].Value, "{}")), &all); err != nil {
-		return all, fmt.Errorf("the stored revocations are malformed: %w", err)
+func (c *Controller) hearRecords(records map[string]register.Record) (proto.Revocations, error) {
+	set, err := parseRevocations(records[register.RevocationsKey])
+	if err != nil {
+		return proto.Revocations{}, err
 	}
-	c.revocations.hear(all.Revocations)
+	all := revoked.List(set)
+	c.revocations.hear(all)
 	return all, nil
 }
 
-// Revoke ends the tickets that a viewer has been issued so far, or undoes that. A nil error means that the store and the witnesses have it.
+func parseRevocations(r register.Record) (marks.Set, error) {
+	set, err := marks.ParseRevocations(r.Value)
+	if err != nil {
+		return set, fmt.Errorf("the stored revocations are malformed: %w", err)
+	}
+	return set, nil
+}
+
+// Revoke ends a viewer's tickets, or undoes that. With register.ErrUnconfirmed it is stored all the same.
 func (c *Controller) Revoke(ctx context.Context, asked revoked.Call) error {
 	call := revocationCall{Call: asked, ctx: ctx, done: make(chan error, 1)}
 	if c.revoking.add(call) {
@@ -100,33 +105,39 @@ func (q *revocationQueue) take() []revocationCall {
 	return calls
 }
 
+// errAllRefused keeps a write that has no call left from using a version up.
+var errAllRefused = errors.New("every call is refused")
+
 // writeRevocations leaves out a call that has been given up.
 func (c *Controller) writeRevocations(ctx context.Context, calls []revocationCall) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*leadership.CallTime)
+	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
-	for {
-		all, version, err := c.readRevocations(ctx)
-		if err != nil {
-			return c.nameWitnesses(err)
+	state, _ := c.store.State()
+	edges := c.node.Topology().Edges()
+	writer := revoked.Writer{
+		Now: time.Now(), Epoch: state.Head.Epoch, NewID: store.NewMarkID, Expired: time.Now().Add(-2 * trust.WalkInLife),
+		Same: func(a, b plan.ViewerID) bool { return trust.SameTicket(a, b, edges) },
+	}
+	var set marks.Set
+	err := c.store.Register().Update(ctx, register.RevocationsKey, func(has register.Record) (_ string, err error) {
+		if set, err = parseRevocations(has); err != nil {
+			return "", err
 		}
-		stored := all.Version
-		all = all.WithoutWalkIns(time.Now().Add(-2 * trust.WalkInLife)) // whose tickets have long expired
+		stored := set.Version
 		for i, call := range calls {
 			if calls[i].refusal = call.ctx.Err(); calls[i].refusal == nil {
-				all, calls[i].refusal = all.With(call.Call, time.Now())
+				set, calls[i].refusal = writer.Apply(set, call.Call)
 			}
 		}
-		if all.Version == stored {
-			return nil
+		if set.Version == stored {
+			return "", errAllRefused
 		}
-		text, _ := json.Marshal(all) // it has only numbers
-		if err = c.store.Register().Write(ctx, revocationsKey, version, string(text)); err == nil {
-			c.revocations.hear(all.Revocations)
-		}
-		if !errors.Is(err, register.ErrOvertaken) && !errors.Is(err, register.ErrUnsure) {
-			return c.nameWitnesses(err)
-		}
+		return set.String(), nil
+	})
+	if err == nil || errors.Is(err, register.ErrUnconfirmed) {
+		c.revocations.hear(revoked.List(set))
 	}
+	return c.nameWitnesses(err)
 }
 
 // mostHearings is how many versions' times are kept. Before the oldest, none is known.
@@ -148,7 +159,7 @@ type hearing struct {
 func (h *heardRevocations) hear(all proto.Revocations) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if known := h.newest.Load(); known == nil || known.Version < all.Version {
+	if known := h.newest.Load(); known == nil || all.Supersedes(known) {
 		h.newest.Store(&all)
 		h.hearings = append(h.hearings[max(len(h.hearings)+1-mostHearings, 0):], hearing{time.Now(), all.Version})
 	}
@@ -166,7 +177,7 @@ func (c *Controller) RevocationsVersionAt(then time.Time) int64 {
 	return 0
 }
 
-// followRevocations needs no witness: whatever the store has was confirmed by them first.
+// followRevocations needs no witness: a revocation acts as soon as the store has it.
 func (c *Controller) followRevocations(ctx context.Context) error {
 	return c.mover.Run(ctx, func(records map[string]register.Record) {
 		if _, err := c.hearRecords(records); err != nil {

@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 func TestRevocationsThatAreMadeAtOnceAllSucceed(t *testing.T) {
@@ -34,5 +37,22 @@ func TestRevocationsThatAreMadeAtOnceAllSucceed(t *testing.T) {
 	calls.Wait()
 	if all, err := newOperator(h).Revocations(t.Context()); len(all.List) != callers {
 		t.Errorf("%d of %d stand: %v", len(all.List), callers, err)
+	}
+}
+
+func TestARevocationIsUndoneByABarcodeOrByItsHash(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, 1, 10, withConsoles(t)).open()
+	const barcode = 18446744073709551610
+	client, hash := newOperator(h), trust.ViewerOf(fmt.Sprint(uint64(barcode)))
+	for _, names := range [][2]plan.ViewerID{{barcode, hash}, {hash, barcode}} {
+		h.must(client.Revoke(t.Context(), names[0], true))
+		if all, err := client.Revocations(t.Context()); len(all.List) != 1 || !all.List[0].UntilUndone {
+			t.Errorf("the revoked are %+v: %v", all, err)
+		}
+		h.must(client.Revoke(t.Context(), names[1], false))
+		if all, err := client.Revocations(t.Context()); len(all.List) != 0 || err != nil {
+			t.Errorf("after an undo by %d the revoked are %+v: %v", names[1], all, err)
+		}
 	}
 }

@@ -127,8 +127,10 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 		}
 		switch m := m.(type) {
 		case *proto.Join:
-			if joined || m.Version != proto.Version {
-				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, proto.Version)
+			if m.Version != proto.Version {
+				return fmt.Errorf("it has protocol version %d and this controller %d: stop all nodes, and start them on one release", m.Version, proto.Version)
+			} else if joined {
+				return errors.New("it joined twice")
 			}
 			if err := c.node.Venue().Ladder.Match(m.Ladder); err != nil {
 				return err

@@ -70,11 +70,11 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	}
 
 	drain := func(on bool) bool {
-		wish, err := c.Wish(context.Background(), store.OfLink(1))
-		wish.Drain = on
-		return err == nil && c.StoreWish(context.Background(), store.OfLink(1), wish) == nil
+		drain, err := c.Drain(context.Background(), store.OfLink(1))
+		drain.On = on
+		return err == nil && c.SetDrain(context.Background(), store.OfLink(1), drain) == nil
 	}
-	h.await("the wish is stored", func() bool { return drain(true) })
+	h.await("the drain is stored", func() bool { return drain(true) })
 	h.links[1].stop()
 	h.kill(h.names(standby)[0])
 	h.links[1] = startLink(t, filepath.Join(h.dir, "L1"), h.crowd)
@@ -82,7 +82,7 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	if h.links[0].state().draining {
 		t.Error("another link drains")
 	}
-	h.await("the wish is withdrawn", func() bool { return drain(false) })
+	h.await("the drain is withdrawn", func() bool { return drain(false) })
 	h.await("the link is back", func() bool { return !h.links[1].state().draining })
 }
 

@@ -60,6 +60,8 @@ type Slot struct {
 	// Whole runs from the start of the solve until every link's part was handed to its writer.
 	Solve, Commit, Whole time.Duration
 	CommitBytes, Reports int
+	// Unconfirmed says that too few witnesses had the plan before this one, so that a restored machine could lose both.
+	Unconfirmed bool
 }
 
 // Replica is one controller's word on itself, at most about a second old.
@@ -94,7 +96,7 @@ type Link struct {
 	Alive bool
 	// GuestPhones are those that other edges serve on it.
 	GuestPhones int
-	// Drain is the operators' wish as this replica has it, which may be behind: see Drains. Status.Draining says that the link has heard it.
+	// Drain is as this replica has it, which may be behind: see Drains. Status.Draining says that the link has heard it.
 	Drain bool
 }
 
@@ -176,7 +178,8 @@ func mostArePlanned(now time.Duration, links []intake.Link) bool {
 	return lead > 0
 }
 
-// Drains is the links and edges that operators have drained. It fails unless the store and the witnesses confirm them, since this replica alone may be behind.
+// Drains is the links and edges that operators have drained. It fails unless a majority confirms them, since this replica alone may be behind.
+// With register.ErrUnconfirmed it has them all the same. That error also covers the other records.
 func (c *Controller) Drains(ctx context.Context) (map[store.Target]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
@@ -186,19 +189,19 @@ func (c *Controller) Drains(ctx context.Context) (map[store.Target]bool, error) 
 // Register is the way to the other records that are as durable as drains.
 func (c *Controller) Register() register.Client { return c.store.Register() }
 
-// Wish is the same for one of them, with the version that the next wish about it must have.
-func (c *Controller) Wish(ctx context.Context, target store.Target) (store.Wish, error) {
+// Drain is Drains for one of them, with the version that its next change must have.
+func (c *Controller) Drain(ctx context.Context, target store.Target) (store.Drain, error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
-	wish, err := c.store.Wish(ctx, target)
-	return wish, c.nameWitnesses(err)
+	drain, err := c.store.Drain(ctx, target)
+	return drain, c.nameWitnesses(err)
 }
 
-// StoreWish asks a link or an edge to shed its viewers, or to take them again. A nil error means that the store and the witnesses have the wish.
-func (c *Controller) StoreWish(ctx context.Context, target store.Target, wish store.Wish) error {
+// SetDrain asks a link or an edge to shed its viewers, or to take them again. With register.ErrUnconfirmed it is stored all the same.
+func (c *Controller) SetDrain(ctx context.Context, target store.Target, drain store.Drain) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
-	return c.nameWitnesses(c.store.Drain(ctx, target, wish))
+	return c.nameWitnesses(c.store.SetDrain(ctx, target, drain))
 }
 
 func (c *Controller) replica() Replica {

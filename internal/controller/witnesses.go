@@ -29,7 +29,7 @@ func (c *Controller) recoverRecords(ctx context.Context) (done <-chan struct{}) 
 		defer end()
 		reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), leadership.CallTime)
 		defer cancel()
-		if records := c.store.Register(); records.Witnesses > 0 {
+		if records := c.store.Register(); records.Machines != nil {
 			_, _ = records.Read(reading) // the next slot tries again
 		}
 	}()
@@ -52,7 +52,7 @@ func (c *Controller) keepWitnesses(ctx context.Context) {
 	defer c.store.Witnesses.Close()
 	for ok := true; ok; ok = sleep.For(ctx, time.Second) {
 		records := c.store.Register()
-		if records.Witnesses == 0 {
+		if records.Machines == nil {
 			continue
 		}
 		round, cancel := context.WithTimeout(ctx, repairTime)

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -86,6 +89,16 @@ func (h *hall) switchOff(names ...string) {
 	}
 }
 
+// awaitConfirmed returns once the status shows no change and no plan that is not.
+func (h *hall) awaitConfirmed() {
+	h.t.Helper()
+	client := newOperator(h)
+	h.await("all is confirmed", func() bool {
+		s, err := client.Status(h.t.Context())
+		return err == nil && s.Leader != "" && s.DrainsUnknown == "" && s.Unconfirmed == "" && !s.Slot.Unconfirmed
+	})
+}
+
 func TestADrainIsTakenWithAnyOneMachineDown(t *testing.T) {
 	t.Parallel()
 	for name, machines := range map[string]layout{
@@ -105,17 +118,22 @@ func TestADrainIsTakenWithAnyOneMachineDown(t *testing.T) {
 			h.open()
 			for i, machine := range machines {
 				h.switchOff(machine...)
-				confirmDrain(h, "L1", i%2 == 0)
-				h.await("a plan has the wish", func() bool { return h.links[1].state().draining == (i%2 == 0) })
+				if len(machines) < register.AmpleMachines {
+					storeDrain(h, "L1", i%2 == 0)
+				} else {
+					confirmDrain(h, "L1", i%2 == 0)
+				}
+				h.await("a plan has it", func() bool { return h.links[1].state().draining == (i%2 == 0) })
 				h.switchOn(machine...)
 				h.awaitReady(h.names()...)
+				h.awaitConfirmed()
 			}
 		})
 	}
 }
 
 // One link is drained and another used again while c2 is down. Then c1's server fails for good, and c0's is put back with its origin.
-// Only the encoder's machine still knows of either wish.
+// Only the encoder's machine still knows of either change.
 func TestARestoredServerLosesNoDrainAndNoUndo(t *testing.T) {
 	t.Parallel()
 	h := threeServers.hall(t, 3, 30).open()
@@ -127,17 +145,42 @@ func TestARestoredServerLosesNoDrainAndNoUndo(t *testing.T) {
 		h.wipe("o0")
 		h.switchOn("o0")
 	}, sameClocks)
-	h.await("plans have both wishes", func() bool { return h.links[1].state().draining && !h.links[2].state().draining })
+	h.await("plans have both changes", func() bool { return h.links[1].state().draining && !h.links[2].state().draining })
 	newConsoleAPI(h).wantDrains(h.names(awayOne), "L1")
 
 	h.switchOff(venue.EncoderName)
 	if s, _ := newConsoleAPI(h).status(oldOne); len(s.drains) > 0 {
 		t.Errorf("with two of four witnesses, the status gives the drains %v", s.drains)
 	}
-	if err := newOperator(h).Drain(t.Context(), "L0", true); !strings.Contains(fmt.Sprint(err), "the witness encoder") {
-		t.Errorf("with two of four witnesses, a drain ends with %v", err)
+	if why := storeDrain(h, "L0", true); !strings.Contains(why, "not yet confirmed") || !strings.Contains(why, "the witness encoder") {
+		t.Errorf("with two of four witnesses, a drain is %s", why)
 	}
+	h.await("a plan has it", func() bool { return h.links[0].state().draining })
+}
+
+// c2's machine is away, so the drain is on the other two alone. Then c1's fails, and c0's is put back with its memory.
+func TestThreeMachinesConfirmOnlyWhatASnapshotCannotLose(t *testing.T) {
+	t.Parallel()
+	h := threeServers[:3].hall(t, 3, 30).open()
+	confirmDrain(h, "L2", true)
+	putBack(h, func() {
+		storeDrain(h, "L1", true)
+		client := newOperator(h)
+		h.await("the revocation is stored", func() bool {
+			_, stored := errors.AsType[*operator.Unconfirmed](client.Revoke(t.Context(), 7, true))
+			return stored
+		})
+		h.awaitTrouble("changes not yet confirmed", "the last change to drain/1, revocations")
+	}, sameClocks)
 	h.awaitPlans()
+	storeDrain(h, "L0", true)
+	h.start(awayOne)
+	h.awaitReady(h.names()...)
+	h.awaitConfirmed()
+	newConsoleAPI(h).wantDrains(h.names(), "L0", "L1", "L2")
+	if all, err := newOperator(h).Revocations(t.Context()); len(all.List) != 1 || all.Unconfirmed != "" {
+		t.Errorf("the revocations are %+v: %v", all, err)
+	}
 }
 
 // With o0 down and a standby paused, no write quorum answers, so every plan must wait its 100 ms. The last plan of all must reach the other
@@ -170,7 +213,7 @@ func TestEachPlanIsToldToTheWitnessesBeforeItIsSent(t *testing.T) {
 
 // The time of `kestrel drain`, which reads the version and then writes.
 func BenchmarkDrain(b *testing.B) {
-	for name, machines := range map[string]layout{"no witness": threeServers[:3], "four": threeServers, "five": ownMachines} {
+	for name, machines := range map[string]layout{"three": threeServers[:3], "four": threeServers, "five": ownMachines} {
 		b.Run(name, func(b *testing.B) {
 			h := machines.hall(b, 3, 30).open()
 			client := newOperator(h)

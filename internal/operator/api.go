@@ -24,6 +24,8 @@ type Status struct {
 	HallUnknown string `json:"hall_unknown,omitempty"`
 	// DrainsUnknown, unless empty, is why the drains could not be confirmed.
 	DrainsUnknown string `json:"drains_unknown,omitempty"`
+	// Unconfirmed, unless empty, says that drains and revocations can be changed and act, but that too few witnesses have them yet.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 	// Verdict is what Judge makes of the rest.
 	Verdict     Verdict   `json:"verdict"`
 	Slot        Slot      `json:"slot"`
@@ -47,6 +49,8 @@ type Slot struct {
 	SolveMs  float64    `json:"solve_ms"`
 	CommitMs float64    `json:"commit_ms"`
 	TotalMs  float64    `json:"total_ms"`
+	// Unconfirmed says that plans are made and sent, but that too few witnesses have their names.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Viewers counts those who are watching, as of their last reports.
@@ -167,9 +171,18 @@ type Path struct {
 // Drain asks that a link be drained, or be used again.
 type Drain struct {
 	Drain bool `json:"drain"`
-	// Version is the one that was last read. The wish is refused if another has been stored since.
+	// Version is the one that was last read. The change is refused if another has been stored since.
 	Version *int64 `json:"version,omitempty"`
+	// Unconfirmed is as in Status. Only an answer has it.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
+
+// Unconfirmed is the answer to a change that is stored and acts, but that too few witnesses have yet. The leader goes on offering it.
+type Unconfirmed struct {
+	Why string `json:"unconfirmed"`
+}
+
+func (u *Unconfirmed) Error() string { return u.Why }
 
 // Problem is the body of every answer that is not a success.
 type Problem struct {

@@ -107,7 +107,7 @@ func knowsMore(a, b audience.Report) bool {
 }
 
 // Drain moves the viewers off a link or an edge, or lets them back. Every try names the version that it follows, so one that was given up
-// cannot overwrite a later wish.
+// cannot overwrite a later change. With an *Unconfirmed it is stored all the same.
 func (c *Client) Drain(ctx context.Context, name string, on bool) error {
 	kind := "links"
 	if slices.ContainsFunc(c.node.Venue().Edges, func(e venue.Edge) bool { return e.Name == name }) {
@@ -116,12 +116,11 @@ func (c *Client) Drain(ctx context.Context, name string, on bool) error {
 	path := "/api/v1/" + kind + "/" + url.PathEscape(name) + "/drain"
 	return c.any(func(console string) error {
 		for {
-			var wish Drain
-			if err := c.call(ctx, console, http.MethodGet, path, nil, &wish); err != nil {
+			var last Drain
+			if err := c.call(ctx, console, http.MethodGet, path, nil, &last); err != nil {
 				return err
 			}
-			wish.Drain = on
-			err := c.call(ctx, console, http.MethodPut, path, wish, nil)
+			err := c.call(ctx, console, http.MethodPut, path, Drain{Drain: on, Version: last.Version}, nil)
 			if problem, ok := errors.AsType[*Problem](err); !ok || problem.Status != http.StatusConflict {
 				return err
 			}
@@ -184,7 +183,8 @@ func (c *Client) consoles() []venue.Controller {
 // isFinal tells whether a call has succeeded, or has found fault with the request itself.
 func isFinal(err error) bool {
 	problem, ok := errors.AsType[*Problem](err)
-	return err == nil || ok && problem.Status < http.StatusInternalServerError
+	_, stored := errors.AsType[*Unconfirmed](err)
+	return err == nil || stored || ok && problem.Status < http.StatusInternalServerError
 }
 
 func (c *Client) noAnswer(failures []error) error {
@@ -211,6 +211,9 @@ func (c *Client) callWithin(ctx context.Context, limit time.Duration, console, m
 		problem := &Problem{Status: response.StatusCode, Message: response.Status}
 		_ = json.Unmarshal(response.Bytes, problem) // the status line will do
 		return problem
+	case answer == nil && response.StatusCode == http.StatusAccepted:
+		stored := &Unconfirmed{}
+		return cmp.Or[error](response.Decode(stored), stored)
 	case answer == nil:
 		return nil
 	}

@@ -33,6 +33,11 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 	fmt.Fprintln(w)
 	if !s.knowsDrains() {
 		fmt.Fprintf(w, "WARNING: %s cannot say which links are drained: %s.\n", s.Via, s.DrainsUnknown)
+	} else if s.Unconfirmed != "" {
+		fmt.Fprintf(w, "WARNING: changes act, but are %s.\n", s.Unconfirmed)
+	}
+	if s.Slot.Unconfirmed {
+		fmt.Fprintln(w, "Plans are sent, but not yet confirmed: too few witnesses have them.")
 	}
 	for _, lapse := range s.Certificates {
 		fmt.Fprintf(w, "WARNING: %s.\n", lapse)

@@ -10,7 +10,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// Revoke ends the tickets that a viewer has been issued so far, or undoes that.
+// Revocations is those that stand.
+type Revocations struct {
+	proto.Revocations
+	// Unconfirmed is as in Status.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
+}
+
+// Revoke ends a viewer's tickets, or undoes that. With an *Unconfirmed it is stored all the same.
 func (c *Client) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool) error {
 	method := http.MethodDelete
 	if revoked {
@@ -31,7 +38,7 @@ func (c *Client) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool)
 }
 
 // Revocations lists those that stand.
-func (c *Client) Revocations(ctx context.Context) (all proto.Revocations, err error) {
+func (c *Client) Revocations(ctx context.Context) (all Revocations, err error) {
 	err = c.any(func(console string) error {
 		return c.call(ctx, console, http.MethodGet, "/api/v1/revocations", nil, &all)
 	})

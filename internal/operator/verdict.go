@@ -56,6 +56,9 @@ func (s Status) Judge() Verdict {
 	for _, w := range s.ailingWitnesses() {
 		v.add(Warn, "witness %s unwell", w.Name)
 	}
+	if s.Unconfirmed != "" {
+		v.add(Warn, "changes not yet confirmed")
+	}
 	if len(s.Certificates) > 0 {
 		v.add(Warn, "certificates are outside their dates")
 	}

@@ -33,7 +33,7 @@ func (s Status) ailingWitnesses() []Witness {
 
 // witnessesRemain refuses a stop that takes a witness and leaves too few. An operator who names every other missing one as away knows that.
 func (s Status) witnessesRemain(v *venue.Venue, stopping, away []string) error {
-	taken, machines, staying := 0, map[string]bool{}, map[string]bool{}
+	taken, machines, short := 0, map[string]bool{}, map[string]bool{}
 	var left int
 	var missing []string
 	for _, w := range s.Witnesses {
@@ -45,27 +45,24 @@ func (s Status) witnessesRemain(v *venue.Venue, stopping, away []string) error {
 		case w.Fault != "":
 			missing = append(missing, w.Name)
 		default:
-			left, staying[machine] = left+1, true
+			left++
+			continue
 		}
+		short[machine] = true
 	}
 	all := len(s.Witnesses)
-	if len(machines) >= register.LeastWitnesses && enough(left, all) { // controllers then need enough machines too
-		left, all = len(staying), len(machines)
+	if len(machines) >= register.LeastMachines { // each then counts only with all its witnesses
+		left, all = len(machines)-len(short), len(machines)
 	}
-	if taken == 0 || enough(left, all) || taken == 1 && missing == nil {
+	if _, quorum := register.Quorums(all); taken == 0 || left >= quorum || taken == 1 && missing == nil {
 		return nil
 	}
-	err := fmt.Errorf("without %s, %d of the %d witnesses would be left: too few to store a drain or a revocation, or for controllers to resume while one is away",
+	err := fmt.Errorf("without %s, %d of the %d witnesses would be left: too few to confirm a drain or a revocation, or for controllers to resume while one is away",
 		strings.Join(stopping, " and "), left, all)
 	if missing != nil {
 		err = fmt.Errorf("%w. Bring back the witness %s, or accept that with --without=%s", err, strings.Join(missing, " and "), strings.Join(missing, ","))
 	}
 	return err
-}
-
-func enough(left, all int) bool {
-	_, quorum := register.Quorums(all)
-	return left >= quorum
 }
 
 // witnessOf is the name by which a node would be a witness. The cameras of one machine are one.

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"time"
@@ -119,7 +120,9 @@ func (k *Keys) ByPublishedKey(pass Pass) bool {
 func (k *Keys) SetRevocations(all []proto.Revocation) {
 	byViewer := make(map[plan.ViewerID]int64, len(all))
 	for _, r := range all {
-		byViewer[r.Viewer] = r.At
+		if byViewer[r.Viewer] = r.At; r.UntilUndone {
+			byViewer[r.Viewer] = math.MaxInt64
+		}
 	}
 	k.revokedAt.Store(&byViewer)
 }
@@ -129,6 +132,22 @@ func (k *Keys) isRevoked(pass Pass) bool {
 		at, revoked := (*k.revokedAt.Load())[viewer]
 		return revoked && pass.issued <= at
 	})
+}
+
+// SameTicket tells whether two numbers can stand for one ticket. The status shows a long barcode by its hash, and a stock player that an edge
+// has vouched for by a number of its own.
+func SameTicket(a, b plan.ViewerID, edges []plan.EdgeID) bool {
+	return slices.Contains(numbersOf(a, edges), b) || slices.Contains(numbersOf(b, edges), a)
+}
+
+func numbersOf(named plan.ViewerID, edges []plan.EdgeID) (all []plan.ViewerID) {
+	for _, holder := range slices.Compact([]plan.ViewerID{named, ViewerOf(fmt.Sprint(uint64(named)))}) {
+		all = append(all, holder, Pass{Sponsor: new(plan.EdgeID), holder: holder}.OnSharedLink().Viewer)
+		for _, edge := range edges {
+			all = append(all, guestOf(edge, holder))
+		}
+	}
+	return all
 }
 
 // A JWT's header and its claims are each a JSON object, in base64. jwtWords finds both, and ticketWords the start of either.

@@ -124,3 +124,25 @@ func TestATicketThatIsMadeAfterTheDoorsOpenAgainIsGoodAtEveryEdge(t *testing.T) 
 		}
 	}
 }
+
+// The ticket's iat is after the revocation, as that of a ticketing system whose clock is fast.
+func TestARevocationEndsATicketWhateverItsDate(t *testing.T) {
+	a, keys := openVenue(t)
+	ticket, _ := a.Ticket("12", time.Hour)
+	for _, untilUndone := range []bool{true, false} { // the second is of an earlier release
+		keys[0].SetRevocations([]proto.Revocation{{Viewer: 12, At: time.Now().Unix() - 120, UntilUndone: untilUndone}})
+		if _, err := keys[0].CheckTicket(ticket, time.Now()); (err != nil) != untilUndone {
+			t.Errorf("with until_undone=%v it has the error %v", untilUndone, err)
+		}
+	}
+}
+
+func TestEachNumberThatTheStatusShowsIsOfTheSameTicket(t *testing.T) {
+	const barcode = "18446744073709551610"
+	named, _ := ViewerNamed(barcode)
+	for _, shown := range []plan.ViewerID{named, ViewerOf(barcode), guestOf(3, ViewerOf(barcode)), ViewerOf(fmt.Sprintf("%d, guest of the edges", ViewerOf(barcode)))} {
+		if edges := []plan.EdgeID{2, 3}; !SameTicket(named, shown, edges) || !SameTicket(shown, named, edges) || SameTicket(named-1, shown, edges) {
+			t.Errorf("%d is not of that barcode's ticket alone", shown)
+		}
+	}
+}

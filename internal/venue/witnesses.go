@@ -15,21 +15,23 @@ const EncoderName = "encoder"
 // EncoderOf is what operators call one feed's encoder.
 func EncoderOf(feed string) string { return "camera@" + feed }
 
-// Witness is the node that votes for its machine on the records of package register.
+// Witness is the node that keeps its machine's copy of the records of package register.
 type Witness struct {
 	Node, Address string
 	// OwnPort says that it listens on WitnessPort. The others answer on a port that controllers dial anyway.
 	OwnPort bool
+	// Machine is its host's name, in lower case.
+	Machine string
 }
 
-// Witnesses has one for each host of a controller or an origin, since a machine is restored with all its nodes. If that is one too
-// few, an encoder's host or else an edge's makes up the number. A venue that still has too few has none.
+// Witnesses has one for each host of a controller or an origin, since a machine is restored with all its nodes. If that is too few to
+// confirm a write without one of them, an encoder's host or else an edge's is added. Under three machines there are none, but beside an outside etcd.
 func (v *Venue) Witnesses() (all []Witness) {
 	hosts := map[string]bool{"": true}
 	add := func(node, host, address string) {
 		if machine := strings.ToLower(host); !hosts[machine] && !slices.Contains(v.Revoked, node) {
 			hosts[machine] = true
-			w := Witness{node, address, address == ""}
+			w := Witness{node, address, address == "", machine}
 			if w.OwnPort {
 				w.Address = net.JoinHostPort(host, v.witnessPortOf(node))
 			}
@@ -44,22 +46,29 @@ func (v *Venue) Witnesses() (all []Witness) {
 	for _, o := range v.Origins {
 		add(o.Name, host(o.Address), o.Address)
 	}
-	if len(all) < register.LeastWitnesses-1 {
-		return nil
+	if len(all) < register.LeastMachines {
+		return v.controllersAsWitnesses()
 	}
 	for _, f := range v.Feeds {
-		if len(all) < register.LeastWitnesses {
+		if len(all) < register.AmpleMachines {
 			add(EncoderName, f.Host, "")
 		}
 	}
 	for _, e := range v.AllEdges() {
 		// An edge may have a public name of its own on a machine that is already counted.
-		if len(all) < register.LeastWitnesses && !hosts[strings.ToLower(host(e.Public))] {
+		if len(all) < register.AmpleMachines && !hosts[strings.ToLower(host(e.Public))] {
 			add(e.Name, host(e.dialled()), "")
 		}
 	}
-	if len(all) < register.LeastWitnesses {
-		return nil
+	return all
+}
+
+// controllersAsWitnesses keep what an outside etcd may lose. The embedded store is on their disks already.
+func (v *Venue) controllersAsWitnesses() (all []Witness) {
+	for _, c := range v.Controllers {
+		if host, _, _ := net.SplitHostPort(c.Address); len(v.Etcd.Endpoints) > 0 && c.Peer != "" && !slices.Contains(v.Revoked, c.Name) {
+			all = append(all, Witness{Node: c.Name, Address: c.Peer, Machine: strings.ToLower(host)})
+		}
 	}
 	return all
 }

@@ -23,7 +23,8 @@ func TestEachMachineHasOneWitness(t *testing.T) {
 		{"abc", "ab", "", "abgh", nil, "c0 a:2, c1 b:2, c2 c:2, e2 g:7400"},
 		{"abc", "ab", "", "gh", func(v *Venue) { v.Revoked = []string{"e0"} }, "c0 a:2, c1 b:2, c2 c:2, e1 h:7400"},
 		{"abc", "d", "", "", noPeers, "c0 a:7400, c1 b:7400, c2 c:7400, o0 d:3"},
-		{"abc", "ab", "c", "abc", nil, ""},
+		{"abc", "ab", "c", "abc", nil, "c0 a:2, c1 b:2, c2 c:2"},
+		{"aab", "ab", "c", "abc", func(v *Venue) { v.Etcd.Endpoints = []string{"etcd"} }, "c0 a:2, c1 a:2, c2 b:2"},
 		{"aaa", "aa", "f", "ghi", nil, ""},
 	} {
 		v := Default()
@@ -58,7 +59,7 @@ func TestAWitnessDoesNotTakeAPortOfItsOwnNode(t *testing.T) {
 		v.Controllers = append(v.Controllers, Controller{Name: host, Address: host + ":1", Peer: host + ":2"})
 	}
 	v.Links = []Link{{Name: "L0", Public: "d:443", Address: "d:7400", Ops: "d:7401"}}
-	if got := v.Witnesses()[3]; got != (Witness{"L0", "d:7402", true}) {
+	if got := v.Witnesses()[3]; got != (Witness{"L0", "d:7402", true, "d"}) {
 		t.Errorf("the fourth witness is %+v", got)
 	}
 }

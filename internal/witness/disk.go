@@ -13,14 +13,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
-// Origins hold the same replays, so their disks fill together, and two witnesses are too many to lose. Votes are therefore written in
+// Origins hold the same replays, so their disks fill together, and two witnesses are too many to lose. Copies are therefore written in
 // place, to two files in turn, whose room is taken beforehand. A write that is cut short spoils only the older copy.
 //
 // A file is the SHA-256 of the rest, the number of the write, the text's length, the text, and zeros.
 
 const (
 	headBytes = sha256.Size + 16
-	// reserveBytes is the least room for more votes: enough for the first drains of 150 links.
+	// reserveBytes is the least room for more copies: enough for the first drains of 150 links.
 	reserveBytes = 64 << 10
 )
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -26,6 +27,8 @@ import (
 const (
 	// askTime allows for a handshake and a slow sync.
 	askTime = 2 * time.Second
+	// graceTime is all that a caller waits for a witness whose last call got no answer.
+	graceTime = 50 * time.Millisecond
 	// A compromised witness could have a controller check signatures without end. It gets a twentieth of a core, after one full answer.
 	checksPerSecond, checksAtOnce = 1000, 50_000
 )
@@ -43,13 +46,23 @@ type remote struct {
 	http   *http.Client
 	checks *rate.Limiter
 
-	last    state  // with only its genuine votes
-	keys    []byte // the digest of those by which they were judged
-	failure error  // of the last call
+	last    answer
+	keys    []byte // the digest of those by which its copies were judged
+	failure error  // of the last call, or of its last write
+	silent  bool   // the last call got no answer
 	host    string // the address at which it was last reached
 
 	// The plan that it last named, if that is genuine, and the last that had no trusted signature.
 	named, untrusted plan.ID
+}
+
+// answer is what a witness has said. Its maps never change.
+type answer struct {
+	copies  register.Copies
+	held    map[string]register.Held // the same, as judged
+	tag     string
+	machine string // what came in machineHeader
+	trouble error  // and in troubleHeader
 }
 
 // NewPanel dials nobody yet.
@@ -58,13 +71,16 @@ func NewPanel(n *node.Node) *Panel { return &Panel{node: n, remotes: map[venue.W
 // Client has the witnesses that the venue file now lists.
 func (p *Panel) Client(store register.Store) register.Client {
 	remotes := p.current()
+	if len(remotes) == 0 {
+		return register.Client{Store: store}
+	}
 	return register.Client{
-		Store: store, Witnesses: len(remotes), FirstRound: time.Now().UnixMilli(),
-		Ask: func(ctx context.Context, message register.Votes) iter.Seq[register.Votes] {
-			return p.askAll(ctx, remotes, "", message)
+		Store: store, Machines: func() register.Machines { return p.machines(remotes) },
+		Ask: func(ctx context.Context, offers register.Offers) iter.Seq2[int, map[string]register.Held] {
+			return p.askAll(ctx, remotes, offers)
 		},
-		Sign: func(key string, proposal register.Proposal) string {
-			return base64.StdEncoding.EncodeToString(p.node.Keys.SignProposal(signedText(key, proposal)))
+		Sign: func(key string, r register.Record) string {
+			return base64.StdEncoding.EncodeToString(p.node.Keys.SignProposal(signedText(key, register.Copy{Record: r})))
 		},
 	}
 }
@@ -78,22 +94,6 @@ func (p *Panel) Failures() map[string]error {
 		failures[r.Node] = r.failure
 	}
 	return failures
-}
-
-// Twins finds the witnesses whose host names lead to the same address as an earlier one's, and names that one.
-func (p *Panel) Twins() map[string]string {
-	twins, first, remotes := map[string]string{}, map[string]*remote{}, p.current()
-	name := func(r *remote) string { host, _, _ := net.SplitHostPort(r.Address); return host }
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, r := range remotes {
-		if other := first[r.host]; other != nil && name(other) != name(r) {
-			twins[r.Node] = other.Node
-		} else if other == nil && r.host != "" {
-			first[r.host] = r
-		}
-	}
-	return twins
 }
 
 func (p *Panel) dialer(w venue.Witness) func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -110,7 +110,14 @@ func (p *Panel) dialer(w venue.Witness) func(ctx context.Context, network, addre
 
 // Poll has every witness write, and waits for all, so that Failures is no older than the call.
 func (p *Panel) Poll(ctx context.Context) {
-	for range p.askAll(ctx, p.current(), "&"+tryQuery, nil) {
+	remotes := p.current()
+	replies := p.callAll(ctx, remotes, "&"+tryQuery, nil)
+	for range remotes {
+		select {
+		case <-ctx.Done():
+			return
+		case <-replies:
+		}
 	}
 }
 
@@ -151,87 +158,73 @@ func roleOf(v *venue.Venue, name string) trust.Role {
 	return trust.Link
 }
 
-// askAll lets each call run on after its caller has a quorum, so that the slowest witness is written to as well and keeps its connection.
-func (p *Panel) askAll(ctx context.Context, remotes []*remote, query string, message register.Votes) iter.Seq[register.Votes] {
-	body, answers := stateOf(message).text, make(chan reply, len(remotes))
-	for _, r := range remotes {
-		go func() { answers <- reply{r, p.ask(context.WithoutCancel(ctx), r, query, body)} }()
+type reply struct {
+	from int
+	held map[string]register.Held // nil if the call has failed
+}
+
+// callAll lets each call run on after its caller has a quorum, so that the slowest witness is written to as well and keeps its connection.
+func (p *Panel) callAll(ctx context.Context, remotes []*remote, query string, offers register.Offers) <-chan reply {
+	body, _ := json.Marshal(offers) // strings and integers
+	replies := make(chan reply, len(remotes))
+	for i, r := range remotes {
+		go func() { replies <- reply{i, p.ask(context.WithoutCancel(ctx), r, query, body)} }()
 	}
-	return func(yield func(register.Votes) bool) {
-		var count machineCount
+	return replies
+}
+
+// askAll leaves the caller a third of its time, so that it can go on without a witness that hangs.
+func (p *Panel) askAll(ctx context.Context, remotes []*remote, offers register.Offers) iter.Seq2[int, map[string]register.Held] {
+	awaited := map[int]bool{}
+	p.mu.Lock()
+	for i, r := range remotes {
+		if !r.silent {
+			awaited[i] = true
+		}
+	}
+	p.mu.Unlock()
+	replies, limit := p.callAll(ctx, remotes, "", offers), askTime
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)*2/3)
+	}
+	return func(yield func(int, map[string]register.Held) bool) {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		var grace <-chan time.Time
 		for range remotes {
+			if len(awaited) == 0 && grace == nil {
+				grace = time.After(graceTime)
+			}
 			select {
 			case <-ctx.Done():
 				return
-			case a := <-answers:
-				p.mu.Lock()
-				counted := count.take(a, remotes, len(message) > 0)
-				p.mu.Unlock()
-				for _, votes := range counted {
-					if !yield(votes) {
-						return
-					}
+			case <-grace:
+				return
+			case a := <-replies:
+				if delete(awaited, a.from); a.held != nil && !yield(a.from, a.held) {
+					return
 				}
 			}
 		}
 	}
 }
 
-type reply struct {
-	from  *remote
-	votes register.Votes // nil if the call has failed
-}
-
-// machineCount holds back the second answer of a machine with two names, until a quorum of the machines has answered. A quorum is then one of
-// the names too, so it meets those of a controller that sees other addresses. Under four machines there is no quorum that is safe and can spare one.
-type machineCount struct {
-	heard map[string]bool
-	held  []register.Votes
-}
-
-// take returns the answers that now count. The caller holds the Panel's mu.
-func (c *machineCount) take(a reply, all []*remote, writing bool) (counted []register.Votes) {
-	if a.votes == nil {
-		return nil
-	} else if c.heard == nil {
-		c.heard = map[string]bool{}
-	}
-	if c.heard[a.from.host] {
-		c.held = append(c.held, a.votes)
-	} else {
-		c.heard[a.from.host], counted = true, []register.Votes{a.votes}
-	}
-	machines := map[string]bool{}
-	for _, r := range all {
-		machines[r.host] = true
-	}
-	delete(machines, "") // never reached
-	quorum, write := register.Quorums(len(machines))
-	if writing {
-		quorum = write
-	}
-	if len(machines) < register.LeastWitnesses || len(c.heard) >= quorum {
-		counted, c.held = append(counted, c.held...), nil
-	}
-	return counted
-}
-
 // ask is nil if the call fails.
-func (p *Panel) ask(ctx context.Context, r *remote, query string, body []byte) register.Votes {
+func (p *Panel) ask(ctx context.Context, r *remote, query string, body []byte) map[string]register.Held {
 	p.mu.Lock()
 	known, keys := r.last, p.node.Keys.Digest()
-	if !bytes.Equal(keys, r.keys) { // a vote that is no longer trusted must be missed, so that it is signed again
-		known = state{}
+	if !bytes.Equal(keys, r.keys) { // a copy that is no longer trusted must be missed, so that it is signed again
+		known = answer{}
 	}
 	p.mu.Unlock()
 	said, err := p.call(ctx, r, query, body, known)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r.failure = cmp.Or(err, said.trouble); err != nil {
+	if r.failure, r.silent = cmp.Or(err, said.trouble), err != nil; err != nil {
 		return nil
 	}
 	r.last, r.keys = said, keys
-	return said.votes
+	return said.held
 }
 
 func (r *remote) post(ctx context.Context, query string, body []byte) (httpcall.Answer, error) {
@@ -245,42 +238,43 @@ func (r *remote) post(ctx context.Context, query string, body []byte) (httpcall.
 	return answer, nil
 }
 
-func (p *Panel) call(ctx context.Context, r *remote, query string, body []byte, known state) (state, error) {
-	answer, err := r.post(ctx, "known="+known.tag+query, body)
+func (p *Panel) call(ctx context.Context, r *remote, query string, body []byte, known answer) (answer, error) {
+	response, err := r.post(ctx, "known="+known.tag+query, body)
 	if err != nil {
-		return state{}, err
+		return answer{}, err
 	}
-	if known.trouble = nil; answer.Header.Get(troubleHeader) != "" {
-		known.trouble = errors.New(answer.Header.Get(troubleHeader))
+	said := known
+	if said.machine, said.trouble = response.Header.Get(machineHeader), nil; response.Header.Get(troubleHeader) != "" {
+		said.trouble = errors.New(response.Header.Get(troubleHeader))
 	}
-	if answer.StatusCode == http.StatusNoContent {
-		return known, nil
+	if response.StatusCode == http.StatusNoContent {
+		return said, nil
 	}
-	var votes register.Votes
-	if err := answer.Decode(&votes); err != nil {
-		return state{}, err
+	said.copies, said.held, said.tag = nil, map[string]register.Held{}, tagOf(response.Bytes)
+	if err := response.Decode(&said.copies); err != nil {
+		return answer{}, err
 	}
-	for key, vote := range votes {
-		if vote == known.votes[key] {
-			continue
+	for key, c := range said.copies {
+		if had, ok := known.copies[key]; ok && had == c {
+			said.held[key] = known.held[key]
+		} else if r.checks.Allow() {
+			said.held[key] = p.judge(key, c)
+		} else {
+			return answer{}, errors.New("its copies change faster than any controller writes")
 		}
-		if !r.checks.AllowN(time.Now(), 2) {
-			return state{}, errors.New("its votes change faster than any controller writes")
-		}
-		votes[key] = register.Vote{Promised: p.genuine(key, vote.Promised), Accepted: p.genuine(key, vote.Accepted)}
 	}
-	return state{votes: votes, tag: tagOf(answer.Bytes), trouble: known.trouble}, nil
+	return said, nil
 }
 
-// genuine is the zero Proposal in place of one that no controller has signed.
-func (p *Panel) genuine(key string, proposal register.Proposal) register.Proposal {
-	signature, err := base64.StdEncoding.DecodeString(proposal.Signature)
-	if err != nil || proposal.Record != proposal.Bare() || !p.node.Keys.CheckProposal(signedText(key, proposal), signature) {
-		return register.Proposal{}
+// judge leaves out a record that no controller has signed.
+func (p *Panel) judge(key string, c register.Copy) register.Held {
+	signature, err := base64.StdEncoding.DecodeString(c.Signature)
+	if err != nil || c.Record != c.Bare() || !p.node.Keys.CheckProposal(signedText(key, c), signature) {
+		return register.Held{Digest: c.Digest()}
 	}
-	return proposal
+	return register.Held{Record: c.Record, Digest: c.Digest(), Proposed: c.Round != 0}
 }
 
-func signedText(key string, p register.Proposal) string {
-	return fmt.Sprintf("%d %d %d %s%s", p.Round, p.Version, len(key), key, p.Value)
+func signedText(key string, c register.Copy) string {
+	return fmt.Sprintf("%d %d %d %s%s", c.Round, c.Version, len(key), key, c.Value)
 }

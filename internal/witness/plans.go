@@ -13,7 +13,7 @@ import (
 // A witness keeps the name of the newest plan, so that it can show a controller's restored machine to be old (package rejoin).
 
 const (
-	// planQuery marks a call that is about plans, and not votes.
+	// planQuery marks a call that is about plans, and not records.
 	planQuery = "plan"
 	// maxPlanBytes holds a signedPlan many times over.
 	maxPlanBytes = 16 << 10
@@ -43,7 +43,7 @@ func (w *Witness) servePlan(answer http.ResponseWriter, r *http.Request) {
 	if err := json.NewDecoder(http.MaxBytesReader(answer, r.Body, maxPlanBytes)).Decode(&call); err != nil {
 		http.Error(answer, err.Error(), http.StatusBadRequest)
 	} else if err := w.plans.take(r.Context(), call); err != nil {
-		w.trouble.Store(&err) // the votes are on the same disk, so the next call tries them
+		w.trouble.Store(&err) // the copies are on the same disk, so the next call tries them
 		http.Error(answer, err.Error(), http.StatusInsufficientStorage)
 	} else {
 		_ = json.NewEncoder(answer).Encode(w.plans.synced.Load()) // it fails only if the caller has gone
@@ -81,10 +81,12 @@ func (k *planKeeper) take(ctx context.Context, call planCall) error {
 }
 
 // KeepPlan returns once a write quorum has synced a plan's name or a newer one, or all have answered, or ctx has ended. The other calls run on.
+// It waits for no quorum that needs every witness, or each plan would be late while one hangs.
 // It gives the newest that any witness has named so far, so one that always answers last is heard a plan later.
 func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (newest plan.ID) {
 	remotes := p.current()
 	_, lacking := register.Quorums(len(remotes))
+	lacking = min(lacking, len(remotes)-1)
 	p.askPlans(ctx, remotes, signedPlan{id, []byte(signature)}, func(string, plan.ID) bool {
 		lacking--
 		return lacking > 0
@@ -97,6 +99,15 @@ func (p *Panel) KeepPlan(ctx context.Context, id plan.ID, signature string) (new
 		}
 	}
 	return newest
+}
+
+// HasPlan tells whether a write quorum is known to have synced a plan's name or a newer one. No restored machine can then lose that plan.
+func (p *Panel) HasPlan(id plan.ID) bool {
+	remotes := p.current()
+	machines := p.machines(remotes)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return machines.Write(func(witness int) bool { return !remotes[witness].named.Before(id) })
 }
 
 // NewestPlans has the plan of each witness that names one before ctx ends, by the name of its node.

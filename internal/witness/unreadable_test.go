@@ -13,7 +13,7 @@ import (
 
 func TestAWitnessThatCannotReadItsDiskForgetsNothing(t *testing.T) {
 	for file, c := range map[string]struct{ query, message string }{
-		"votes.1":     {"", `{"drain/1": {"promised": {"round": 1}}}`},
+		"votes.1":     {"", `{"drain/1": {"copy": {"version": 1}}}`},
 		"witnessed.1": {"?plan", `{"keep": {"id": {"Epoch": 3, "Slot": 9}}}`},
 	} {
 		dir := t.TempDir()

@@ -3,6 +3,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -31,13 +32,13 @@ const (
 	troubleHeader = "Kestrel-Trouble"
 	// tryQuery asks the witness to show that it can write, though it has nothing new.
 	tryQuery = "try"
-	// maxBytes holds the votes on about 20,000 keys.
+	// maxBytes holds the copies of about 20,000 keys.
 	maxBytes = 8 << 20
 	// strangers is how many handshakes may be under way on a witness's own port.
 	strangers = 64
 )
 
-// Witness answers a message of register.Votes with all of its own, or with no content if the query's "known" is still their tag.
+// Witness answers a message of register.Offers with all of its copies, or with no content if the query's "known" is still their tag.
 type Witness struct {
 	plans   *planKeeper
 	disk    *disk
@@ -47,16 +48,14 @@ type Witness struct {
 
 // state never changes.
 type state struct {
-	votes register.Votes
-	text  []byte
-	tag   string
-	// trouble is set only in a Panel. It is what came in troubleHeader.
-	trouble error
+	copies register.Copies
+	text   []byte
+	tag    string
 }
 
-func stateOf(votes register.Votes) *state {
-	text, _ := json.Marshal(votes) // strings and integers
-	return &state{votes: votes, text: text, tag: tagOf(text)}
+func stateOf(copies register.Copies) *state {
+	text, _ := json.Marshal(copies) // strings and integers
+	return &state{copies: copies, text: text, tag: tagOf(text)}
 }
 
 func tagOf(text []byte) string {
@@ -65,7 +64,7 @@ func tagOf(text []byte) string {
 }
 
 // Open does not touch the disk before the first call, so one that hangs holds up nothing else of the node. It gives no answer until it has read
-// the disk. Votes that are damaged are forgotten, and the leader gives them back.
+// the disk. Copies that are damaged are forgotten, and the leader gives them back.
 func Open(dataDir string) *Witness {
 	return &Witness{disk: newDisk(dataDir, "votes", reserveBytes), plans: &planKeeper{disk: newDisk(dataDir, "witnessed", 0)}}
 }
@@ -75,7 +74,7 @@ func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 		w.servePlan(answer, r)
 		return
 	}
-	var message register.Votes
+	var message register.Offers
 	if err := json.NewDecoder(http.MaxBytesReader(answer, r.Body, maxBytes)).Decode(&message); err != nil {
 		http.Error(answer, err.Error(), http.StatusBadRequest)
 		return
@@ -87,6 +86,7 @@ func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has(tryQuery) {
 		w.try(r.Context())
 	}
+	answer.Header().Set(machineHeader, machineOf(r))
 	if trouble := w.trouble.Load(); trouble != nil {
 		answer.Header().Set(troubleHeader, (*trouble).Error())
 	}
@@ -97,7 +97,7 @@ func (w *Witness) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (w *Witness) take(ctx context.Context, message register.Votes) error {
+func (w *Witness) take(ctx context.Context, message register.Offers) error {
 	if len(message) == 0 && w.synced.Load() != nil && w.trouble.Load() == nil {
 		return nil
 	}
@@ -111,9 +111,9 @@ func (w *Witness) take(ctx context.Context, message register.Votes) error {
 			return err
 		}
 	}
-	votes := maps.Clone(w.synced.Load().votes)
-	if votes.Take(message) {
-		return w.save(stateOf(votes))
+	copies := maps.Clone(w.synced.Load().copies)
+	if copies.Take(message) {
+		return w.save(stateOf(copies))
 	} else if w.trouble.Load() != nil {
 		_ = w.save(w.synced.Load()) // only to see whether that has passed
 	}
@@ -133,13 +133,27 @@ func (w *Witness) load() error {
 	if err != nil {
 		return err
 	}
-	votes := register.Votes{}
-	_ = json.Unmarshal(text, &votes) // it is whole, or there is none
-	found := stateOf(votes)
+	found := stateOf(parseCopies(text))
 	w.synced.Store(found)
 	for w.disk.writes < 2 && w.save(found) == nil { // which takes the room for both copies
 	}
 	return nil
+}
+
+// parseCopies takes a text that is whole, or none. Releases before v0.6.0 kept each copy under "accepted", beside a promise.
+func parseCopies(text []byte) register.Copies {
+	var stored map[string]struct {
+		register.Copy
+		Accepted register.Copy
+	}
+	_ = json.Unmarshal(text, &stored) // no text is no copy
+	copies := register.Copies{}
+	for key, kept := range stored {
+		if c := cmp.Or(kept.Accepted, kept.Copy); c.Version > 0 {
+			copies[key] = c
+		}
+	}
+	return copies
 }
 
 func (w *Witness) save(next *state) error {

@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"syscall"
 	"testing"
@@ -31,26 +33,33 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+var drain = register.Record{Version: 1, Value: "drained"}
+
+func ask(t *testing.T, p *Panel, offers register.Offers) []map[string]register.Held {
+	return slices.Collect(maps.Values(maps.Collect(p.Client(nil).Ask(t.Context(), offers))))
+}
+
 func TestAWitnessAnswersOnlyWithWhatIsOnItsDisk(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
-	p := register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
-	message := stateOf(register.Votes{"drain/1": {Promised: p, Accepted: p}}).text
+	message := must(json.Marshal(register.Offers{"drain/1": {Copy: register.Copy{Record: drain}}}))
 	ask := func(w *Witness, body []byte) *httptest.ResponseRecorder {
 		answer := httptest.NewRecorder()
 		w.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)))
 		return answer
 	}
-	holds := func(w *Witness) bool { return bytes.Equal(ask(w, []byte("{}")).Body.Bytes(), message) }
+	holds := func(w *Witness) bool {
+		return bytes.Equal(ask(w, []byte("{}")).Body.Bytes(), stateOf(register.Copies{"drain/1": {Record: drain}}).text)
+	}
 
 	w := Open(dir)
 	if ask(w, message).Code != http.StatusInsufficientStorage || holds(w) {
-		t.Error("it gives a vote that it could not write")
+		t.Error("it gives a copy that it could not write")
 	}
 	if os.Mkdir(dir, 0o700) != nil || ask(w, message).Code != http.StatusOK || !holds(Open(dir)) {
-		t.Error("a vote does not outlast a restart")
+		t.Error("a copy does not outlast a restart")
 	}
 	if os.Truncate(w.disk.path(w.disk.writes+1), headBytes+1) != nil || !holds(Open(dir)) {
-		t.Error("a write that is cut short loses the vote before it")
+		t.Error("a write that is cut short loses the copy before it")
 	}
 	if os.Truncate(w.disk.path(w.disk.writes), 30) != nil || ask(Open(dir), message).Code != http.StatusOK || !holds(Open(dir)) {
 		t.Error("a damaged file is not replaced")
@@ -81,14 +90,14 @@ func TestAWitnessThatCannotWriteCountsAsFailingThoughItAnswers(t *testing.T) {
 		if writable && os.Mkdir(dir, 0o700) != nil {
 			t.Fatal("no folder")
 		}
-		answers := slices.Collect(panel.Client(nil).Ask(t.Context(), nil))
+		answers := ask(t, panel, nil)
 		if failure := panel.Failures()["o0"]; len(answers) != 1 || (failure == nil) != writable {
 			t.Errorf("with a disk that is writable (%v), a read gets %d answers, and the failure is %v", writable, len(answers), failure)
 		}
 	}
 }
 
-func TestAVoteNeedsNoMoreRoomOnTheDisk(t *testing.T) {
+func TestACopyNeedsNoMoreRoomOnTheDisk(t *testing.T) {
 	w := Open(t.TempDir())
 	if err := w.take(t.Context(), nil); err != nil {
 		t.Fatal(err)
@@ -101,7 +110,7 @@ func TestAVoteNeedsNoMoreRoomOnTheDisk(t *testing.T) {
 	}
 	var err error
 	for link := range 20 {
-		err = errors.Join(err, w.take(t.Context(), register.Votes{fmt.Sprint("drain/", link): {Promised: register.Proposal{Round: 1}}}))
+		err = errors.Join(err, w.take(t.Context(), register.Offers{fmt.Sprint("drain/", link): {Copy: register.Copy{Record: drain}}}))
 	}
 	if err = errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)); err != nil {
 		t.Fatal(err)
@@ -117,41 +126,54 @@ func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
 	panel := panelOf(t, Open(t.TempDir()), t.TempDir())
 	client := panel.Client(nil)
 
-	sent := register.Votes{}
-	for key, alter := range map[string]func(*register.Proposal){
-		"genuine":     func(*register.Proposal) {},
-		"round":       func(p *register.Proposal) { p.Round++ },
-		"version":     func(p *register.Proposal) { p.Version++ },
-		"value":       func(p *register.Proposal) { p.Value = "" },
-		"another key": func(p *register.Proposal) { p.Signature = client.Sign("genuine", *p) },
-		"unsigned":    func(p *register.Proposal) { p.Signature = "" },
+	sent := register.Offers{}
+	for key, alter := range map[string]func(*register.Copy){
+		"genuine":     func(*register.Copy) {},
+		"round":       func(c *register.Copy) { c.Round++ },
+		"version":     func(c *register.Copy) { c.Version++ },
+		"value":       func(c *register.Copy) { c.Value = "" },
+		"date":        func(c *register.Copy) { c.AtMs++ },
+		"another key": func(c *register.Copy) { c.Signature = client.Sign("genuine", c.Record) },
+		"unsigned":    func(c *register.Copy) { c.Signature = "" },
 	} {
-		p := register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
-		p.Signature = client.Sign(key, p)
-		alter(&p)
-		sent[key] = register.Vote{Promised: p, Accepted: p}
+		c := register.Copy{Record: drain, Signature: client.Sign(key, drain)}
+		alter(&c)
+		sent[key] = register.Offer{Copy: c}
 	}
-	want := register.Votes{"genuine": sent["genuine"], "round": {}, "version": {}, "value": {}, "another key": {}, "unsigned": {}}
-	for _, message := range []register.Votes{sent, nil} { // the second answer has no content
-		if got := slices.Collect(client.Ask(t.Context(), message)); !reflect.DeepEqual(got, []register.Votes{want}) {
-			t.Errorf("the controller believes %+v (%v)", got, panel.Failures())
+	for _, offers := range []register.Offers{sent, nil} { // the second answer has no content
+		for key := range sent {
+			if got := ask(t, panel, offers)[0][key].Record; key == "genuine" && got != drain || key != "genuine" && got != (register.Record{}) {
+				t.Errorf("%s: the controller believes %+v (%v)", key, got, panel.Failures())
+			}
 		}
 	}
 }
 
-func TestAVoteIsMissedOnceItsRootsAreDropped(t *testing.T) {
+// Releases before v0.6.0 wrote this. The second key has only a promise.
+func TestAWitnessOfAnEarlierReleaseKeepsItsCopies(t *testing.T) {
+	data := t.TempDir()
+	panel := panelOf(t, Open(data), t.TempDir())
+	signature := base64.StdEncoding.EncodeToString(panel.node.Keys.SignProposal("1700000000000 1 7 drain/1drained"))
+	proposal := fmt.Sprintf(`{"round":1700000000000,"version":1,"value":"drained","signature":%q}`, signature)
+	if err := newDisk(data, "votes", 0).write(fmt.Appendf(nil, `{"drain/1":{"promised":%s,"accepted":%[1]s},"drain/2":{"promised":%[1]s}}`, proposal)); err != nil {
+		t.Fatal(err)
+	}
+	if got := ask(t, panel, nil)[0]; !maps.Equal(got, map[string]register.Held{"drain/1": {Record: drain, Digest: drain.Digest(), Proposed: true}}) {
+		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestACopyIsMissedOnceItsRootsAreDropped(t *testing.T) {
 	dir := t.TempDir()
 	panel := panelOf(t, Open(t.TempDir()), dir)
-	client, p := panel.Client(nil), register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
-	p.Signature = client.Sign("drain/1", p)
-	message := register.Votes{"drain/1": {Promised: p, Accepted: p}}
+	message := register.Offers{"drain/1": {Copy: register.Copy{Record: drain, Signature: panel.Client(nil).Sign("drain/1", drain)}}}
 	for _, change := range []trust.Changes{{}, {Roots: true}, {DropOldRoots: true}} {
 		v := panel.node.Venue()
 		err := trust.Change(filepath.Join(dir, node.AuthorityFolder), change, node.BrowserHosts(v), func() error { must(node.Init(v, dir)); return nil })
 		if err = errors.Join(err, panel.node.Reload()); err != nil {
 			t.Fatal(err)
 		}
-		if answers := slices.Collect(client.Ask(t.Context(), message)); len(answers) != 1 || (answers[0]["drain/1"].Accepted != p) != change.DropOldRoots {
+		if answers := ask(t, panel, message); len(answers) != 1 || (answers[0]["drain/1"].Record != drain) != change.DropOldRoots {
 			t.Errorf("after %+v the controller believes %+v (%v)", change, answers, panel.Failures())
 		}
 	}
@@ -211,7 +233,7 @@ func TestAWitnessWhoseDiskTurnsBadShowsBeforeItIsNeeded(t *testing.T) {
 		"a poll": func(p *Panel) { p.Poll(t.Context()) },
 		"a plan and a read": func(p *Panel) {
 			p.KeepPlan(t.Context(), plan.ID{Epoch: 1}, "")
-			_ = slices.Collect(p.Client(nil).Ask(t.Context(), nil))
+			ask(t, p, nil)
 		},
 	} {
 		dir := t.TempDir()

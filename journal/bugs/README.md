@@ -143,7 +143,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-controllers-1](n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
 | [N-controllers-2](n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
 | [N-controllers-3](n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back, and lost a drain | Mended by [witnesses](../witnesses.md), given four machines |
-| [N-controllers-8](N-controllers-8-snapshot-loses-plans.md) | The same snapshot loses acknowledged plans | Mended for disks. **Open** for memory, with no witness |
+| [N-controllers-8](N-controllers-8-snapshot-loses-plans.md) | The same snapshot loses acknowledged plans | Mended for disks. With memory, [a limit](../marks-and-confirmation.md#plans): such plans are shown as not yet confirmed |
 | [N-controllers-4](n-controllers-4-origin-spared-too-soon.md) | `kestrel can-stop` spared an origin while the other was taking stock | Mended |
 | [N-controllers-5](n-controllers-5-a-test-raced-its-link.md) | A test raced with its own link | Mended |
 | [N-controllers-6](n-controllers-6-a-restored-leader-wrote.md) | A restored leader wrote to its log before it exited | Mended |
@@ -395,6 +395,8 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [K11](K11-restore-loses-drains.md) | A restore lost drains, revocations and the last report (also T44-1) | Mended |
 | [N-desk-11](K24-witnesses-in-the-status.md) | The status hid faults of witnesses, and can-stop spared an edge that some fans needed | Mended |
 | [N-witness-1](K24-witnesses-in-the-status.md) | A machine with two host names votes twice | **Open** in part |
+| [N-desk-11](K24-witnesses-in-the-status.md) | The status hid faults of witnesses | **Open** in part |
+| [N-witness-1](K24-witnesses-in-the-status.md) | A machine with two host names votes twice | [Mended](../marks-and-confirmation.md#machines) |
 | [T37-4](T37-4-cut-stops-two-controllers.md) | Two controllers that were cut apart did not resume | Mended |
 | [K6](K6-old-disk-and-clocks-that-went-back.md) | An old disk won if the clocks had gone back and no edge called | Mended |
 | [K31](K31-plan-under-dropped-roots.md) | An edge whose plan was signed under dropped roots had to be restarted | Mended |
@@ -599,7 +601,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-desk-13](n-desk-13-tab-stays-signed-out.md) | A console stays at its form after another tab has signed in | Mended |
 | [T54-3](T54-3-write-to-an-emptied-etcd.md) | A revocation was lost as an outside etcd came back empty | Mended |
 | [T54-1](T54-1-restore-beside-a-stale-witness.md) | A restore dropped drains and revocations that were in the backup | Mended |
-| [T54-2](T58-1-copies-of-two-histories.md) | A controller that had missed a move overwrote all that was confirmed since | Mended; its old answers are **open** while it leads alone |
+| [T54-2](T58-1-copies-of-two-histories.md) | A controller that had missed a move overwrote all that was confirmed since | [Mended](../marks-and-confirmation.md#an-outside-etcd) |
 | [T53-2](T53-2-password-stays-in-the-form.md) | After a sign-out the console's form still held the password | Mended |
 | [T54-4](T54-4-empty-disk-in-a-move.md) | A controller with an empty disk opened the new store before a move | Mended |
 | [T53-6](T53-6-monitor-stays-dead.md) | A camera's monitor at the replay desk stayed dead after a short drop | Mended |
@@ -626,7 +628,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T58-1, T58-2](T58-1-copies-of-two-histories.md) | A returning copy's revocations, or a backup's drains after a move, were dropped | Mended |
 | [T62-1](K24-witnesses-in-the-status.md) | `can-stop` counted a witness with two names twice | Mended |
 | [T62-2](T62-2-rollback-with-a-snapshot.md) | A copy's old undo beat a later drain of v0.5.2 | Mended |
-| [T62-3](T62-3-revocation-behind-many-others.md) | A returning controller's only copy of a revocation was dropped behind 512 others | **Open** in part |
+| [T62-3](T62-3-revocation-behind-many-others.md) | A returning controller's only copy of a revocation was dropped behind 512 others | [Mended](../marks-and-confirmation.md) |
 | [T62-4](T62-2-rollback-with-a-snapshot.md) | A restored copy's undo beat a later drain of v0.5.2 | Mended |
 | [N-witness-2](n-witness-2-write-that-was-passed-over.md) | A write was confirmed though the store never had it | Mended |
 | [N-link-17](n-link-17-wait-for-a-dead-edge.md) | After a short stop, controllers waited for an edge that had died before it | Mended |

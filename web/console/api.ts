@@ -61,8 +61,10 @@ export interface Status {
   hall_unknown?: string;
   /** Why no majority has confirmed the drains, if none has. */
   drains_unknown?: string;
+  /** Why changes act, but are not yet confirmed. */
+  unconfirmed?: string;
   verdict: { level: "good" | "warn" | "bad" | "unknown"; lead: string; troubles: string[] };
-  slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number };
+  slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number; unconfirmed?: boolean };
   viewers: {
     total: number;
     by_rung: number[];

@@ -58,19 +58,26 @@ export function showChosen(status: Status, askedAt: number) {
   const [text, button] = [find("#chosen p"), find<HTMLButtonElement>("#drain")];
   button.hidden = !service;
   if (!service) return say(text, "Choose one for its figures, or to drain it.", "dim");
-  const unknown = status.drains_unknown
-    ? `. Drains can be neither read nor changed until a majority is back: ${status.drains_unknown}`
-    : "";
+  const unknown = status.unconfirmed
+    ? `. Changes act at once, but are ${status.unconfirmed}`
+    : status.drains_unknown
+      ? `. Drains can be neither read nor changed until a majority is back: ${status.drains_unknown}`
+      : "";
+  const drain = service.drain ?? (status.unconfirmed ? service.state === "draining" : undefined);
   say(text, `${service.name} (${condition(service, status)}): ${figures(service)}${unknown}`, unknown && "warn");
-  button.disabled = service.drain === undefined || (change !== undefined && askedAt < change.storedAt);
+  button.disabled = drain === undefined || (change !== undefined && askedAt < change.storedAt);
   if (change && !button.disabled) say(output, ...outcome(change.drain, service, status));
   say(button, (service.drain ?? service.state === "draining") ? "Use again" : "Drain");
-  button.onclick = (event) => event.detail < 2 && toggleDrain(service, "links" in service ? "edge" : "link");
+  button.onclick = (event) =>
+    event.detail < 2 && toggleDrain({ ...service, drain }, "links" in service ? "edge" : "link");
 }
 
 /** What has become of a stored change, by a status that is newer. */
 function outcome(drain: boolean, service: Service, status: Status): [words: string, level: string] {
   const [{ name }, state] = [service, condition(service, status)];
+  if (status.unconfirmed && service.drain !== !drain) {
+    return [`The change to ${name} is in effect, but not yet confirmed. ${name}: ${state}.`, "warn"];
+  }
   if (service.drain !== drain) return [`${name}'s drain has since been ${drain ? "undone" : "stored again"}.`, "warn"];
   if (drain) return [`The drain is stored. ${name}: ${state}.`, "good"];
   return state === "up" || state === "idle"
@@ -90,9 +97,9 @@ async function toggleDrain({ name, drain }: Service, kind: "edge" | "link") {
     // With the version, a call that is held up on its way cannot overwrite a later change.
     const path = `${kind}s/${name}/drain`;
     const { version } = await call<{ version: number }>("GET", path);
-    await call("PUT", path, { drain: asked.drain, version });
+    const unconfirmed = await call<object | undefined>("PUT", path, { drain: asked.drain, version });
     asked.storedAt = performance.now();
-    return `The change to ${name} is stored.`;
+    return `The change to ${name} is stored${unconfirmed ? ", but not yet confirmed" : ""}.`;
   });
   if (change === asked && asked.storedAt === Infinity) change = undefined;
 }

@@ -71,7 +71,8 @@ const FIGURES: Figure[] = [
     value: (s) => s.slot.total_ms,
     format: (ms) => (ms ? `${ms.toFixed(1)} ms` : "–"),
     scale: 100,
-    note: (s) => `solve ${s.slot.solve_ms.toFixed(1)}, commit ${s.slot.commit_ms.toFixed(1)}`,
+    note: (s) =>
+      `solve ${s.slot.solve_ms.toFixed(1)}, commit ${s.slot.commit_ms.toFixed(1)}${s.slot.unconfirmed ? ", not yet confirmed" : ""}`,
   },
 ];
 

@@ -42,8 +42,8 @@ type Controller interface {
 	Contacts(ctx context.Context, controller string) ([]string, error)
 	MissedWitnesses(ctx context.Context, controller string) ([]string, error)
 	Drains(context.Context) (map[store.Target]bool, error)
-	Wish(context.Context, store.Target) (store.Wish, error)
-	StoreWish(context.Context, store.Target, store.Wish) error
+	Drain(context.Context, store.Target) (store.Drain, error)
+	SetDrain(context.Context, store.Target, store.Drain) error
 	Register() register.Client
 }
 
@@ -122,9 +122,9 @@ func (c *console) handler() http.Handler {
 		"GET /api/v1/status":                   c.status,
 		"GET /api/v1/report":                   c.report,
 		"GET /api/v1/viewers/{subject}":        c.viewer,
-		"GET /api/v1/links/{name}/drain":       c.about(namedLink, c.wish),
+		"GET /api/v1/links/{name}/drain":       c.about(namedLink, c.readDrain),
 		"PUT /api/v1/links/{name}/drain":       c.about(namedLink, c.drain),
-		"GET /api/v1/edges/{name}/drain":       c.about(namedEdge, c.wish),
+		"GET /api/v1/edges/{name}/drain":       c.about(namedEdge, c.readDrain),
 		"PUT /api/v1/edges/{name}/drain":       c.about(namedEdge, c.drain),
 		"GET /api/v1/nodes/{name}/handover":    c.handover,
 		"GET /api/v1/revocations":              c.revocations,
@@ -166,6 +166,8 @@ func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if value == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
+	} else if u, ok := value.(unconfirmed); ok {
+		status, value = u.status, u.value
 	} else if d, ok := value.(document); ok {
 		w.Header().Set("Content-Type", d.mediaType)
 		_, _ = w.Write(d.bytes) // it fails only if the caller has gone

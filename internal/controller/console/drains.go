@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -41,9 +42,11 @@ func (c *console) about(
 	}
 }
 
-func (c *console) wish(_ http.ResponseWriter, r *http.Request, target store.Target) (any, error) {
-	wish, err := c.controller.Wish(r.Context(), target)
-	return operator.Drain{Drain: wish.Drain, Version: &wish.Version}, err
+func (c *console) readDrain(_ http.ResponseWriter, r *http.Request, target store.Target) (any, error) {
+	drain, err := c.controller.Drain(r.Context(), target)
+	return answerRead(err, func(why string) any {
+		return operator.Drain{Drain: drain.On, Version: &drain.Version, Unconfirmed: why}
+	})
 }
 
 func (c *console) drain(w http.ResponseWriter, r *http.Request, target store.Target) (any, error) {
@@ -54,20 +57,20 @@ func (c *console) drain(w http.ResponseWriter, r *http.Request, target store.Tar
 	if asked.Version == nil {
 		version, err := strconv.ParseInt(r.URL.Query().Get("version"), 10, 64)
 		if err != nil {
-			wish, err := c.controller.Wish(r.Context(), target)
-			if err != nil {
+			drain, err := c.controller.Drain(r.Context(), target)
+			if err != nil && !errors.Is(err, register.ErrUnconfirmed) {
 				return nil, err
 			}
-			return nil, redirectToVersion(w, r, wish.Version)
+			return nil, redirectToVersion(w, r, drain.Version)
 		}
 		asked.Version = &version
 	}
 	slog.Info("an operator drains a link or an edge", "name", r.PathValue("name"), "drain", asked.Drain, "from", r.RemoteAddr)
-	err := c.controller.StoreWish(r.Context(), target, store.Wish{Drain: asked.Drain, Version: *asked.Version})
+	err := c.controller.SetDrain(r.Context(), target, store.Drain{On: asked.Drain, Version: *asked.Version})
 	if errors.Is(err, store.ErrOvertaken) {
 		return nil, refuse(http.StatusConflict, "%v", err)
 	}
-	return nil, err
+	return answerWrite(err)
 }
 
 // redirectToVersion answers a call that has none. Nothing in such a call says how long it was on its way, but only a caller that

@@ -12,7 +12,9 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -48,7 +50,8 @@ func turnOf(r *http.Request) *callersTurn {
 }
 
 func (c *console) revocations(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return c.revoker.Revocations(r.Context())
+	all, err := c.revoker.Revocations(r.Context())
+	return answerRead(err, func(why string) any { return operator.Revocations{Revocations: all, Unconfirmed: why} })
 }
 
 // revoke answers PUT, and DELETE undoes it. A call that names no version gets the one that this controller knew when the caller's turn began.
@@ -72,15 +75,9 @@ func (c *console) revoke(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refuse(http.StatusPreconditionFailed, "%v: read the version again", err)
 	case errors.Is(err, revoked.ErrLate):
 		return nil, c.askAgain(w, r)
-	case err != nil:
-		return nil, err
 	}
-	wait := spreadTime
-	if call.Revoked { // tickets are dated in whole seconds, and one that is issued after the answer must be good
-		wait = max(wait, time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-	}
-	sleep.For(r.Context(), wait)
-	return nil, nil
+	sleep.For(r.Context(), spreadTime)
+	return answerWrite(err)
 }
 
 // askAgain has a caller show that it still waits. On a connection that has lain idle that is routine, so it is a redirect. On a new one it is
@@ -90,7 +87,7 @@ func (c *console) askAgain(w http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("nothing is stored, since %w: repeat it", revoked.ErrLate)
 	}
 	all, err := c.revoker.Revocations(r.Context())
-	if err != nil {
+	if err != nil && !errors.Is(err, register.ErrUnconfirmed) {
 		return err
 	}
 	return redirectToVersion(w, r, all.Version)

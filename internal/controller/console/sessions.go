@@ -20,7 +20,9 @@ import (
 // For any other it asks for the password. So it must hear of an end before it loses the majority, and not only when the cookie is shown.
 
 const (
-	// signedOutKey has JSON: for each session that was ended early, when it would have run out.
+	// signOutsKey has an item for each session that was ended early: the Unix time at which it would have run out, and its ID.
+	signOutsKey = register.SetKeys + "sign-outs"
+	// signedOutKey has the same from releases before v0.6.0, as a JSON object.
 	signedOutKey = "signed-out"
 	// confirmTime is how long a call waits for a majority, and signOutTime how long a sign-out does.
 	confirmTime, signOutTime = plan.Slot / 2, 2 * time.Second
@@ -69,7 +71,7 @@ func (s *sessions) stands(ctx context.Context, records register.Client, session 
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 	defer cancel()
-	ended, _, err := signedOut(ctx, records)
+	ended, err := signedOut(ctx, records)
 	if err == nil {
 		return !s.note(session, !ended[session.ID].IsZero())
 	}
@@ -83,7 +85,7 @@ func (s *sessions) stands(ctx context.Context, records register.Client, session 
 func (s *sessions) refresh(ctx context.Context, records register.Client) {
 	ctx, cancel := context.WithTimeout(ctx, signOutTime)
 	defer cancel()
-	ended, _, err := signedOut(ctx, records)
+	ended, err := signedOut(ctx, records)
 	for id, until := range ended {
 		s.note(trust.SignIn{ID: id, Until: until}, true)
 	}
@@ -106,27 +108,28 @@ func (s *sessions) end(ctx context.Context, records register.Client, session tru
 	s.note(session, true)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()
-	for {
-		ended, version, err := signedOut(ctx, records)
-		if err == nil && ended[session.ID].IsZero() {
-			maps.DeleteFunc(ended, func(_ string, until time.Time) bool { return time.Now().After(until) })
-			ended[session.ID] = session.Until
-			text, _ := json.Marshal(ended) // strings and times
-			err = records.Write(ctx, signedOutKey, version, string(text))
-		}
-		if err == nil {
-			return nil
-		} else if !errors.Is(err, register.ErrOvertaken) {
-			return fmt.Errorf("you are signed out here, but the other controllers would still take a copy of your cookie: %w", err)
-		}
+	err := records.Add(ctx, signOutsKey, fmt.Sprint(session.Until.Unix()+1, " ", session.ID))
+	if err != nil && !errors.Is(err, register.ErrUnconfirmed) { // or else every controller reads it in the store
+		return fmt.Errorf("you are signed out here, but the other controllers would still take a copy of your cookie: %w", err)
 	}
+	return nil
 }
 
-func signedOut(ctx context.Context, records register.Client) (ended map[string]time.Time, version int64, err error) {
+// signedOut leaves out those that have run out since.
+func signedOut(ctx context.Context, records register.Client) (ended map[string]time.Time, _ error) {
 	all, err := records.Read(ctx)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	err = json.Unmarshal([]byte(cmp.Or(all[signedOutKey].Value, "{}")), &ended)
-	return ended, all[signedOutKey].Version, err
+	if err := json.Unmarshal([]byte(cmp.Or(all[signedOutKey].Value, "{}")), &ended); err != nil {
+		return nil, err
+	}
+	for _, item := range register.Items(all[signOutsKey]) {
+		var until int64
+		var id string
+		if _, err := fmt.Sscan(item, &until, &id); err == nil && time.Now().Unix() <= until {
+			ended[id] = time.Unix(until, 0)
+		}
+	}
+	return ended, nil
 }

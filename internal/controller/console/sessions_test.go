@@ -60,6 +60,23 @@ func TestASignedOutCookieDoesNotReturnAtAFailover(t *testing.T) {
 	}
 }
 
+// It cannot learn of a sign-out beyond the cut, and the desk must go on cutting when the other controllers die.
+func TestAControllerThatHearsNobodyGoesByTheLastSignOutsUntilItHearsAgain(t *testing.T) {
+	store, until := &stadium{records: map[string]register.Record{}}, time.Now().Add(time.Hour)
+	before, since := trust.SignIn{ID: "before", Until: until}, trust.SignIn{ID: "since", Until: until}
+	var leader, cutOff sessions
+	rig.Must(t, leader.end(t.Context(), store.Register(), before))
+	cutOff.refresh(t.Context(), store.Register())
+	rig.Must(t, leader.end(t.Context(), store.Register(), since))
+	if store.noMajority = true; cutOff.passStands(t.Context(), store.Register(), before) || !cutOff.passStands(t.Context(), store.Register(), since) {
+		t.Error("it does not go by the sign-outs that it has heard of")
+	}
+	store.noMajority = false
+	if cutOff.refresh(t.Context(), store.Register()); cutOff.passStands(t.Context(), store.Register(), since) {
+		t.Error("it still takes the pass once it hears the others")
+	}
+}
+
 func TestAControllerThatIsCutOffTakesNoSessionThatHasEndedSince(t *testing.T) {
 	if knownbug.Fails(t, "N-desk-14", "still takes") {
 		return
@@ -72,5 +89,12 @@ func TestAControllerThatIsCutOffTakesNoSessionThatHasEndedSince(t *testing.T) {
 	rig.Must(t, leader.end(t.Context(), store.Register(), session))
 	if store.noMajority = true; cutOff.stands(t.Context(), store.Register(), session) {
 		t.Error("it still takes the session")
+	}
+}
+
+func TestASignOutOfAnEarlierReleaseStands(t *testing.T) {
+	store := &stadium{records: map[string]register.Record{"signed-out": {Version: 1, Value: `{"mine":"2999-01-01T00:00:00Z"}`}}}
+	if new(sessions).stands(t.Context(), store.Register(), trust.SignIn{ID: "mine", Until: time.Now().Add(time.Hour)}) {
+		t.Error("the session stands again")
 	}
 }

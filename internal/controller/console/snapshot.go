@@ -35,7 +35,7 @@ func (s snapshot) status() operator.Status {
 		Venue: s.venue.Name, Ladder: s.venue.Ladder, Leader: s.leader(), LeaderUnknown: s.leaderUnknown(), HallUnknown: s.hallUnknown(),
 		Slot: operator.Slot{
 			Epoch: s.Epoch, Number: max(s.Plan.ID.Slot, s.Slot.Plan.Slot),
-			SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
+			SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole), Unconfirmed: s.Slot.Unconfirmed,
 		},
 		Viewers: s.viewers(), Edges: s.edges(), Links: s.links(), Controllers: s.replicas(), Witnesses: s.witnesses(),
 	}

@@ -33,12 +33,12 @@ import (
 // stadium stands in for a controller, so that the console can be tried at any size. The plan is a real one. L1 is
 // down, L2 is degraded, and viewer 7 has a weak signal.
 type stadium struct {
-	mu         sync.Mutex
-	snapshot   controller.Snapshot
-	wishes     int64
-	records    map[string]register.Record
-	noMajority bool
-	missed     map[string][]string // the witnesses that each controller does not reach
+	mu           sync.Mutex
+	snapshot     controller.Snapshot
+	drainVersion int64
+	records      map[string]register.Record
+	noMajority   bool
+	missed       map[string][]string // the witnesses that each controller does not reach
 }
 
 func newStadium(v *venue.Venue, viewers int) *stadium {
@@ -147,19 +147,19 @@ func (s *stadium) Drains(context.Context) (map[store.Target]bool, error) {
 	return drains, nil
 }
 
-func (s *stadium) Wish(_ context.Context, target store.Target) (store.Wish, error) {
+func (s *stadium) Drain(_ context.Context, target store.Target) (store.Drain, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return store.Wish{Drain: *s.drains()[target], Version: s.wishes}, nil
+	return store.Drain{On: *s.drains()[target], Version: s.drainVersion}, nil
 }
 
-func (s *stadium) StoreWish(_ context.Context, target store.Target, wish store.Wish) error {
+func (s *stadium) SetDrain(_ context.Context, target store.Target, drain store.Drain) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.wishes != wish.Version {
+	if s.drainVersion != drain.Version {
 		return store.ErrOvertaken
 	}
-	*s.drains()[target], s.wishes = wish.Drain, s.wishes+1
+	*s.drains()[target], s.drainVersion = drain.On, s.drainVersion+1
 	return nil
 }
 
@@ -174,12 +174,10 @@ func (s *stadium) Records(context.Context) (map[string]register.Record, error) {
 	return maps.Clone(s.records), nil
 }
 
-func (s *stadium) Advance(_ context.Context, key string, r register.Record) (register.Record, error) {
+func (s *stadium) Change(_ context.Context, key string, next func(register.Record) register.Record) (register.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.records[key].Version < r.Version {
-		s.records[key] = r
-	}
+	s.records[key] = next(s.records[key])
 	return s.records[key], nil
 }
 

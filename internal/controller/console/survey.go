@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
@@ -62,13 +63,15 @@ func (c *console) surveyOf(at time.Time, s snapshot, origins []operator.Origin, 
 }
 
 // withDrains completes a copy of the status.
-func (s survey) withDrains(drains map[store.Target]bool, unconfirmed error) operator.Status {
+func (s survey) withDrains(drains map[store.Target]bool, err error) operator.Status {
+	stored := errors.Is(err, register.ErrUnconfirmed)
+	known := err == nil || stored && !errors.Is(err, register.ErrUnheard)
 	complete := func(service *operator.Service) {
 		drained := drains[s.targets[service.Name]]
-		if unconfirmed == nil {
+		if known {
 			service.SetDrain(drained)
 		}
-		service.SafeToStop = service.SafeToStop && drained // otherwise viewers may be on their way to it
+		service.SafeToStop = service.SafeToStop && drained && known // otherwise viewers may be on their way to it
 	}
 	status := s.status
 	status.Edges, status.Links = slices.Clone(status.Edges), slices.Clone(status.Links)
@@ -78,8 +81,11 @@ func (s survey) withDrains(drains map[store.Target]bool, unconfirmed error) oper
 	for i := range status.Links {
 		complete(&status.Links[i].Service)
 	}
-	if unconfirmed != nil {
-		status.DrainsUnknown = unconfirmed.Error()
+	if !known {
+		status.DrainsUnknown = err.Error()
+	}
+	if stored {
+		status.Unconfirmed = err.Error()
 	}
 	status.Verdict = status.Judge()
 	return status

@@ -16,7 +16,6 @@ import (
 //
 //   - A move within one history undoes nothing, even if it is repeated, late or made from an old disk.
 //   - A store of another history takes a move only if it has nothing of its own. Otherwise only an operator knows which is the venue's.
-//   - So it is if a history has forked, and a wish has no date: the store was led after the copy's was, and yet has less.
 
 const historyKey = "history"
 
@@ -45,15 +44,10 @@ func (m *Mover) arrive(ctx context.Context, from carried, brought []carried) err
 		return err
 	}
 	named := stored[historyKey]
-	state, _ := m.store.seen()
 	if named.Value == from.history() {
-		for key, r := range from.news(stored) {
-			if has := stored[key]; state.Head.Epoch > from.Epoch && has.Version > 0 && min(has.AtMs, r.AtMs) == 0 {
-				return m.refuse(from)
-			}
-		}
 		return nil
 	}
+	state, _ := m.store.seen()
 	used := named.Value == "" && state.Head.Epoch > 0 // by a release that kept no copies, which may therefore be out of date
 	for key, r := range stored {
 		used = used || key != historyKey && !slices.ContainsFunc(brought, func(c carried) bool { return c.Records[key].Bare() == r.Bare() })
@@ -64,7 +58,7 @@ func (m *Mover) arrive(ctx context.Context, from carried, brought []carried) err
 	for _, c := range brought {
 		named.Version = max(named.Version, c.Records[historyKey].Version)
 	}
-	_, err = records{m.store}.Advance(ctx, historyKey, register.Record{Version: named.Version + 1, Value: from.history()})
+	_, err = records{m.store}.join(ctx, historyKey, register.Record{Version: named.Version + 1, Value: from.history()})
 	return err
 }
 
@@ -74,7 +68,7 @@ func (m *Mover) refuse(from carried) error {
 		afresh = "give them an etcd.prefix that has never been used"
 	}
 	return fmt.Errorf("%w, and its drains and revocations cannot be joined with this controller's, from %s. If it has the venue's current ones, "+
-		"move this controller's data/%s away and restart it. To keep both sides' later ones, add .restored to that file's name instead. "+
+		"move this controller's data/%s away and restart it. To keep both sides' drains and revocations, add .restored to that file's name instead. "+
 		"Otherwise stop every controller, %s, and move that file away on each that was not refused", errUsed, from.Store, carriedFile, afresh)
 }
 
@@ -84,7 +78,7 @@ func (m *Mover) readNamed(ctx context.Context) (map[string]register.Record, erro
 	defer cancel()
 	all, err := records{m.store}.Records(ctx)
 	if err == nil && all[historyKey].Version == 0 {
-		all[historyKey], err = records{m.store}.Advance(ctx, historyKey, register.Record{Version: 1, Value: rand.Text()})
+		all[historyKey], err = records{m.store}.join(ctx, historyKey, register.Record{Version: 1, Value: rand.Text()})
 	}
 	return all, err
 }

@@ -29,7 +29,7 @@ func busyDisk(t *testing.T) (dir string) {
 		must(commit(t, reign, makePlan(epoch, slot+1, 20)))
 	}
 	dir = t.TempDir()
-	if err := errors.Join(s.Drain(t.Context(), OfLink(1), Wish{Drain: true}), pair.write(dir, must(etcd.member().image()), 0, "lineage")); err != nil {
+	if err := errors.Join(s.SetDrain(t.Context(), OfLink(1), Drain{On: true}), pair.write(dir, must(etcd.member().image()), 0, "lineage")); err != nil {
 		t.Fatal(err)
 	}
 	return dir

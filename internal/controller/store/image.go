@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -145,7 +146,7 @@ func (s *summary) addRevision(_, record []byte) error {
 
 // addLog comes after the database. It counts a plan that was only proposed too: a log that holds it holds every plan acknowledged before it.
 func (s *summary) addLog(l raftLog) {
-	s.End, s.Term, s.Committed = l.end(), l.Term, s.Plan
+	s.End, s.Term, s.Committed, s.HeldCommitted = l.end(), l.Term, s.Plan, maps.Clone(s.Held)
 	for _, e := range l.Entries {
 		var request pb.InternalRaftRequest
 		if e.Type != raftpb.EntryNormal || proto.Unmarshal(e.Data, &request) != nil {

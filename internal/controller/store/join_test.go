@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,79 +13,86 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
+	"github.com/kestrel-fabric/kestrel/internal/core/marks"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-var seasons = flag.Uint64("seasons", 12, "how many seeds of TestTheLaterWishStandsWhereverCopiesMeet")
+var seasons = flag.Uint64("seasons", 12, "how many seeds of TestOnlyAnUndoThatSawItEndsADrainWhereverCopiesMeet")
 
-// wishes is the model: for each link and ticket, the number of the last wish that a store or a copy has heard of. An undo is negative.
-type wishes map[string]int
+// event is a drain or a revocation: what it was of, and its place in the story.
+type event struct {
+	name string
+	step int
+}
+
+// events is the model: those that a store or a copy has heard of, each with whether it has been undone.
+type events map[event]bool
 
 type keptCopy struct {
 	carried
-	knows wishes
+	knows events
 }
 
 // season is a venue whose store is lost, put back and moved. Each store is a prefix of one etcd.
 type season struct {
 	t      *testing.T
 	m      *Mover
-	knows  wishes
+	knows  events
 	copies []keptCopy
 	story  []string
 }
 
-func (s *season) tell(what ...any) {
-	s.story = append(s.story, fmt.Sprint(what...))
-	for begun := time.Now().UnixMilli(); time.Now().UnixMilli() < begun+2; { // dates are in milliseconds
-		time.Sleep(time.Millisecond)
-	}
-}
+func (s *season) tell(what ...any) { s.story = append(s.story, fmt.Sprint(what...)) }
 
 func (s *season) begin(name string) {
 	s.m = &Mover{store: newStore(s.m.store.etcd, fmt.Sprintf("/%s/%d/", s.t.Name(), len(s.story))), name: name, outside: true}
-	s.knows = wishes{}
+	s.knows = events{}
 }
 
 func (s *season) keep() keptCopy {
-	c := keptCopy{carried{Store: s.m.name, Records: must(s.m.readNamed(s.t.Context())), SavedMs: time.Now().UnixMilli()}, maps.Clone(s.knows)}
+	c := keptCopy{carried{Store: s.m.name, Records: must(s.m.readNamed(s.t.Context()))}, maps.Clone(s.knows)}
 	s.copies = append(s.copies, c)
 	return c
 }
 
-func (s *season) revocations() (all revoked.Record, version int64) {
-	r := must(s.m.store.Register().Read(s.t.Context()))["revocations"]
-	rig.Must(s.t, json.Unmarshal([]byte(cmp.Or(r.Value, "{}")), &all))
-	return all, r.Version
+func (s *season) revocations() (all marks.Set, version int64) {
+	r := must(s.m.store.Register().Read(s.t.Context()))[register.RevocationsKey]
+	return must(marks.ParseRevocations(r.Value)), r.Version
 }
 
-func (s *season) wish(id int, ticket, on bool) {
+// change revokes by a clock that is up to a day wrong.
+func (s *season) change(id int, ticket, on bool) {
 	ctx, store, name := s.t.Context(), s.m.store, fmt.Sprint("link ", id)
 	if ticket {
 		all, version := s.revocations()
-		all, name = must(all.With(revoked.Call{Viewer: plan.ViewerID(id), Revoked: on, After: all.Version}, time.Now())), fmt.Sprint("ticket ", id)
-		rig.Must(s.t, store.Register().Write(ctx, "revocations", version, string(must(json.Marshal(all)))))
+		now := time.Now().Add(time.Duration(len(s.story)*7%49-24) * time.Hour)
+		writer := revoked.Writer{Now: now, NewID: NewMarkID, Same: func(a, b plan.ViewerID) bool { return a == b }}
+		all, name = must(writer.Apply(all, revoked.Call{Viewer: plan.ViewerID(id), Revoked: on, After: all.Version})), fmt.Sprint("ticket ", id)
+		rig.Must(s.t, store.Register().Write(ctx, register.RevocationsKey, version, all.String()))
 	} else {
 		link := OfLink(plan.LinkID(id))
-		rig.Must(s.t, store.Drain(ctx, link, Wish{on, must(store.Wish(ctx, link)).Version}))
+		rig.Must(s.t, store.SetDrain(ctx, link, Drain{on, must(store.Drain(ctx, link)).Version}))
 	}
 	s.tell(name, " is ", on)
-	if s.knows[name] = len(s.story); !on {
-		s.knows[name] *= -1
+	for e := range s.knows {
+		s.knows[e] = s.knows[e] || e.name == name
+	}
+	if on {
+		s.knows[event{name, len(s.story)}] = false
 	}
 }
 
-// learn takes the later wish of each, or only those that are no undo.
-func (s *season) learn(c keptCopy, undos bool) {
-	for name, n := range c.knows {
-		if own := s.knows[name]; max(n, -n) > max(own, -own) && (undos || n > 0) {
-			s.knows[name] = n
-		}
+func (s *season) learn(c keptCopy) {
+	for e, undone := range c.knows {
+		s.knows[e] = s.knows[e] || undone
 	}
+}
+
+func (s *season) stands(name string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.knows)), func(e event) bool { return e.name == name && !s.knows[e] })
 }
 
 func (s *season) give(c keptCopy) {
@@ -98,7 +103,7 @@ func (s *season) give(c keptCopy) {
 		s.t.Fatalf("%v, after\n%s", err, strings.Join(s.story, "\n"))
 	}
 	after := must(s.m.readNamed(s.t.Context()))
-	if s.learn(c, !apart(after, c.Records)); c.exceeds(after) || (carried{Records: before}).exceeds(after) && !apart(before, after) {
+	if s.learn(c); c.exceeds(after) || (carried{Records: before}).exceeds(after) && !apart(before, after) {
 		s.t.Fatalf("a controller would wait for ever, after\n%s", strings.Join(s.story, "\n"))
 	}
 }
@@ -107,9 +112,9 @@ func (s *season) check() {
 	drains := must(s.m.store.Drains(s.t.Context()))
 	all, _ := s.revocations()
 	for id := range 3 {
-		listed := slices.ContainsFunc(all.List, func(r proto.Revocation) bool { return r.Viewer == plan.ViewerID(id) })
+		listed := slices.ContainsFunc(revoked.List(all).List, func(r proto.Revocation) bool { return r.Viewer == plan.ViewerID(id) })
 		for name, on := range map[string]bool{fmt.Sprint("link ", id): drains[OfLink(plan.LinkID(id))], fmt.Sprint("ticket ", id): listed} {
-			if on != (s.knows[name] > 0) {
+			if on != s.stands(name) {
 				s.t.Fatalf("%s is %v, after\n%s", name, on, strings.Join(s.story, "\n"))
 			}
 		}
@@ -117,7 +122,7 @@ func (s *season) check() {
 }
 
 // Any copy that a controller ever had may come back: with that controller, as a backup, or as the whole store.
-func TestTheLaterWishStandsWhereverCopiesMeet(t *testing.T) {
+func TestOnlyAnUndoThatSawItEndsADrainWhereverCopiesMeet(t *testing.T) {
 	etcd, _, _ := openStore(t)
 	for seed := range *seasons {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -133,9 +138,9 @@ func TestTheLaterWishStandsWhereverCopiesMeet(t *testing.T) {
 					s.tell("the store is as it was before step ", n)
 					s.begin(old.Store)
 					for key, r := range old.Records {
-						must(records{s.m.store}.Advance(t.Context(), key, r))
+						must(records{s.m.store}.join(t.Context(), key, r))
 					}
-					s.learn(old, true)
+					s.learn(old)
 				case 3:
 					s.tell("the venue moves")
 					s.begin(fmt.Sprint("store ", len(s.story)))
@@ -146,12 +151,10 @@ func TestTheLaterWishStandsWhereverCopiesMeet(t *testing.T) {
 					s.give(old)
 				case 6, 7:
 					s.tell("a backup from before step ", n, " is restored")
-					for key := range old.Records {
-						rig.Must(t, s.m.store.Restore(t.Context(), key, must(s.m.store.Register().Read(t.Context())), Backup{old.Records, old.SavedMs}))
-					}
-					s.learn(old, true)
+					rig.Must(t, s.m.store.Restore(t.Context(), old.Records))
+					s.learn(old)
 				default:
-					s.wish(random.IntN(3), random.IntN(2) == 0, random.IntN(2) == 0)
+					s.change(random.IntN(3), random.IntN(2) == 0, random.IntN(2) == 0)
 				}
 				s.check()
 			}
@@ -166,17 +169,17 @@ func TestAReturningControllersRevocationJoinsThoseOfAStoreThatBeganAgain(t *test
 	for _, outside := range []bool{false, true} {
 		s.tell("outside is ", outside)
 		s.begin("store")
-		s.wish(0, true, true)
+		s.change(0, true, true)
 		absent := s.keep()
 		s.begin("store")
-		s.wish(1, true, true)
+		s.change(1, true, true)
 		s.keep()
 		s.m.outside = outside
 		s.m.has.Store(&absent.carried)
 		s.m.store.glanced = nil // it has answered
 		ctx, opened := context.WithTimeout(t.Context(), time.Minute)
 		s.m.follow(ctx, func(map[string]register.Record) { opened() })
-		s.learn(absent, false)
+		s.learn(absent)
 		s.check()
 	}
 }
@@ -185,64 +188,22 @@ func TestAnOldCopyThatIsSavedAgainDoesNotOutrankABackup(t *testing.T) {
 	etcd, _, _ := openStore(t)
 	s := &season{t: t, m: &Mover{store: etcd}}
 	s.begin("embedded")
-	s.wish(1, false, false)
+	s.change(1, false, false)
 	image := s.keep()
-	s.wish(1, false, true)
+	s.change(1, false, true)
 	backup := s.keep()
 	s.begin("outside")
-	image.SavedMs = time.Now().UnixMilli()
 	s.give(image)
-	rig.Must(t, s.m.store.Restore(t.Context(), "drain/1", must(s.m.readNamed(t.Context())), Backup{backup.Records, backup.SavedMs}))
-	s.learn(backup, true)
+	rig.Must(t, s.m.store.Restore(t.Context(), backup.Records))
+	s.learn(backup)
 	s.check()
 }
 
 func TestABackupFromTheFutureUndoesNoDrain(t *testing.T) {
 	s, _, _ := openStore(t)
-	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{Drain: true}))
-	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, AtMs: time.Now().Add(time.Hour).UnixMilli()}}}
-	if rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup)); !must(s.Drains(t.Context()))[OfLink(1)] {
-		t.Error("the drain is lost")
-	}
-}
-
-func TestAStoreThatWasLeftGivesNoOldDrains(t *testing.T) {
-	if knownbug.Fails(t, "T54-2", "still answers") {
-		return
-	}
-	etcd, _, _ := openStore(t)
-	s := &season{t: t, m: &Mover{store: etcd}}
-	s.begin("old")
-	s.wish(1, false, false)
-	left, last := s.m.store, s.keep()
-	s.begin("new")
-	rig.Must(t, bring(t, s.m.store, last.carried))
-	s.wish(1, false, true)
-	if drains, err := left.Drains(t.Context()); err == nil && len(drains) == 0 {
-		t.Error("the old store still answers, with no drain")
-	}
-}
-
-func TestACopyUndoesNoDrainOfAReleaseThatRanOnAnOlderSnapshot(t *testing.T) {
-	etcd, _, _ := openStore(t)
-	s := &season{t: t, m: &Mover{store: etcd}}
-	s.begin("etcd")
-	s.wish(1, false, true)
-	s.wish(1, false, false)
-	upgraded := s.keep()
-	s.begin("etcd")
-	must(records{s.m.store}.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained}))
-	rig.Must(t, s.m.give(t.Context(), upgraded.carried))
-	if all := must(s.m.readNamed(t.Context())); all["drain/1"].Value != drained || apart(all, upgraded.Records) || upgraded.exceeds(all) {
-		t.Errorf("the store has %v", all)
-	}
-}
-
-func TestABackupUndoesNoDrainThatHasNoDate(t *testing.T) {
-	s, _, _ := openStore(t)
-	must(records{s}.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})) // perhaps in a rollback since
-	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, AtMs: 5}}}
-	if rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup)); !must(s.Drains(t.Context()))[OfLink(1)] {
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{On: true}))
+	backup := map[string]register.Record{"drain/1": {Version: 2, AtMs: time.Now().Add(time.Hour).UnixMilli()}}
+	if rig.Must(t, s.Restore(t.Context(), backup)); !must(s.Drains(t.Context()))[OfLink(1)] {
 		t.Error("the drain is lost")
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -33,7 +32,7 @@ import (
 //
 //   - After a move, a controller uses the store only once every other controller has moved too, or an operator has switched it off. So there
 //     are never two leaders. Other endpoints of the same etcd are no move: an outside store notes each name that it has been used under.
-//   - It first gives the store all of their copies. join.go says which wishes stand, and arrive.go has the case of a store that was used before.
+//   - It first gives the store all of their copies. join.go says what stands, and arrive.go has the case of a store that was used before.
 //   - The store is given the copy whenever it has less, since it can be replaced under the same name. Until then an outside one's records are not read.
 
 // carried is a controller's copy. It never changes.
@@ -42,8 +41,6 @@ type carried struct {
 	Store   string
 	Epoch   plan.Epoch
 	Records map[string]register.Record
-	// SavedMs is set only in a file, as in Backup.
-	SavedMs int64
 }
 
 // whereabouts is a controller's word to the others.
@@ -68,6 +65,7 @@ type Mover struct {
 	outside   bool
 	peers     *peer.Peers
 	has       atomic.Pointer[carried] // nil until the disk has been read
+	saved     atomic.Pointer[carried] // the last that is on the disk
 	movedAt   atomic.Uint64           // the last epoch of the old store, if this process has seen every controller move from there
 	overruled atomic.Bool             // an operator has said to go on without the controllers that do not answer
 }
@@ -97,6 +95,17 @@ func (m *Mover) note(key string, r register.Record) {
 	}
 }
 
+// awaitSaved follows note.
+func (m *Mover) awaitSaved(ctx context.Context, key string, r register.Record) error {
+	for {
+		if saved := m.saved.Load(); saved != nil && saved.Records[key].Version >= r.Version {
+			return nil
+		} else if !sleep.For(ctx, glanceEvery/4) {
+			return errors.New("etcd has it, but this controller has not saved its own copy")
+		}
+	}
+}
+
 // Run gives take the records of this controller's copy, then those of the store before it opens, and again soon after each change, until ctx ends.
 func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) error {
 	if m.outside { // or else the replica does
@@ -113,8 +122,9 @@ func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) 
 			return nil
 		}
 	}
-	saved, onDisk := make(chan struct{}), m.has.Load()
-	go func() { defer close(saved); m.keepSaved(ctx, onDisk) }()
+	saved := make(chan struct{})
+	m.saved.Store(m.has.Load())
+	go func() { defer close(saved); m.keepSaved(ctx) }()
 	m.follow(ctx, take)
 	select {
 	case <-saved:
@@ -148,11 +158,10 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 	} else if own.Store == m.name {
 		return nil
 	}
-	state, err := m.store.seen()
-	if err != nil && own.Store == "" { // once the embedded store runs, so does a controller that can tell of a move
+	if _, err := m.store.seen(); err != nil && own.Store == "" { // once the embedded store runs, so does a controller that can tell of a move
 		return err
 	}
-	others, running, silence := m.askOthers(ctx)
+	others, silence := m.askOthers(ctx)
 	copies, overruled := []carried{own}, m.overruled.Load()
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		overruled = overruled || others[name].Overruled
@@ -165,8 +174,7 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 	if !m.outside && !moving && !moved(own) {
 		return nil
 	}
-	// An empty disk may be the first of a move: to a store that nobody has led, or back to one that only witnesses could bring up to date.
-	unsure := from.Store == "" && !m.disk.isNew() && (state.Head.Epoch == 0 || !running && m.store.Register().Witnesses == 0)
+	unsure := from.Store == "" && !m.disk.isNew() && !m.predatesCopies(ctx) // only those that are silent can say whether this is the venue's store
 	if (moving || unsure) && silence != nil && !overruled {
 		return fmt.Errorf("the move to %s needs every controller's drains and revocations (%w): start them all. Failing that, switch the "+
 			"missing one off and run `kestrel resume` here, which may lose those that only it has", m.name, silence)
@@ -194,20 +202,26 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 	return nil
 }
 
+// predatesCopies tells whether the store was last led by a release before v0.5.3, whose controllers kept none.
+func (m *Mover) predatesCopies(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	stored, err := records{m.store}.Records(ctx)
+	state, _ := m.store.seen()
+	return err == nil && state.Head.Epoch > 0 && stored[historyKey].Version == 0
+}
+
 // LeftBehind tells whether a plan has only stayed in the old store, from which all else has been brought.
 func (m *Mover) LeftBehind(id plan.ID) bool { return uint64(id.Epoch) <= m.movedAt.Load() }
 
 // Restored gives apply the records of a backup, if an operator has put one in the data folder, and then removes it.
-func (m *Mover) Restored(apply func(Backup) error) error {
+func (m *Mover) Restored(apply func(map[string]register.Record) error) error {
 	path := m.disk.path(carriedFile + ".restored")
 	backup, err := readCarried(path)
 	if err != nil || backup.Store == "" {
 		return err
 	}
-	if file, err := os.Stat(path); err == nil { // tar keeps the time
-		backup.SavedMs = cmp.Or(backup.SavedMs, file.ModTime().UnixMilli())
-	}
-	if err := apply(Backup{backup.Records, backup.SavedMs}); err != nil {
+	if err := apply(backup.Records); err != nil {
 		return err
 	}
 	slog.Info("restored the drains and revocations of a backup", "file", path)
@@ -229,8 +243,8 @@ func (m *Mover) noteName(ctx context.Context) (names []string, _ error) {
 	return names, nil
 }
 
-// askOthers leaves out the controllers that have no peer address. running says that one has answered, if only that it is yet to be upgraded.
-func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, running bool, silence error) {
+// askOthers leaves out the controllers that have no peer address.
+func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, silence error) {
 	others = map[string]whereabouts{}
 	var asking sync.WaitGroup
 	var mu sync.Mutex
@@ -242,7 +256,7 @@ func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, r
 			answer, err := peer.AskLarge[whereabouts](ctx, m.peers, name, whereaboutsPath, askTime)
 			mu.Lock()
 			defer mu.Unlock()
-			if running = running || err == nil || errors.Is(err, peer.ErrUnknownQuestion); err != nil {
+			if err != nil {
 				silence = fmt.Errorf("%s: %w", name, err)
 			} else {
 				others[name] = answer
@@ -250,7 +264,7 @@ func (m *Mover) askOthers(ctx context.Context) (others map[string]whereabouts, r
 		})
 	}
 	asking.Wait()
-	return others, running, silence
+	return others, silence
 }
 
 // give raises the store to a copy, and to its epoch.
@@ -277,11 +291,11 @@ func (m *Mover) giveRecords(ctx context.Context, c carried) (ours bool, _ error)
 	}
 	for key, r := range c.news(stored) {
 		if err == nil {
-			_, err = own.meet(ctx, key, r, c.forkedFrom(stored))
+			_, err = own.join(ctx, key, r)
 		}
 	}
-	if ours = !apart(stored, c.Records); err == nil && ours && stored[historyKey].Version < c.Records[historyKey].Version { // last, since it ends the doubt
-		_, err = own.Advance(ctx, historyKey, c.Records[historyKey])
+	if ours = !apart(stored, c.Records); err == nil && ours && stored[historyKey].Version < c.Records[historyKey].Version {
+		_, err = own.join(ctx, historyKey, c.Records[historyKey])
 	}
 	return ours, err
 }
@@ -323,13 +337,13 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 }
 
 // keepSaved saves each new copy, for the last time when ctx ends.
-func (m *Mover) keepSaved(ctx context.Context, saved *carried) {
+func (m *Mover) keepSaved(ctx context.Context) {
 	for ok := true; ok; {
 		ok = sleep.For(ctx, glanceEvery)
-		if has := m.has.Load(); has == saved {
+		if has := m.has.Load(); has == m.saved.Load() {
 			continue
 		} else if err := has.write(m.disk.path(carriedFile)); err == nil {
-			saved = has
+			m.saved.Store(has)
 		} else {
 			slog.Warn("cannot save this controller's copy of the drains and revocations", "error", err)
 			sleep.For(ctx, writeTime)
@@ -339,7 +353,6 @@ func (m *Mover) keepSaved(ctx context.Context, saved *carried) {
 
 // write uses gzip for its checksum.
 func (c carried) write(path string) error {
-	c.SavedMs = time.Now().UnixMilli()
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
 	if err := errors.Join(json.NewEncoder(packer).Encode(c), packer.Close()); err != nil {

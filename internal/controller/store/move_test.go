@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/marks"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
@@ -18,10 +18,12 @@ func TestTheCopyHasARecordBeforeItIsConfirmed(t *testing.T) {
 	m := &Mover{store: s}
 	m.has.Store(&carried{Store: "etcd"})
 	s.mover = m
-	if err := s.Drain(t.Context(), OfLink(1), Wish{Drain: true}); err != nil || m.has.Load().Records["drain/1"].Value != drained {
+	if err := s.SetDrain(t.Context(), OfLink(1), Drain{On: true}); err != nil || !isDrained(m.has.Load().Records["drain/1"]) {
 		t.Errorf("the copy has %+v: %v", m.has.Load(), err)
 	}
 }
+
+const drained = marks.LegacyDrained
 
 // bring is a controller's move with one copy.
 func bring(t *testing.T, s *Store, c carried) error {
@@ -50,8 +52,8 @@ func TestACopyFromBeforeAMoveEmptiesNoStore(t *testing.T) {
 		if movedAt != 2 {
 			rig.Must(t, (&Mover{store: s}).give(t.Context(), carried{Epoch: 9}))
 		}
-		rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{true, must(s.Wish(t.Context(), OfLink(1))).Version}))
-		rig.Must(t, s.Drain(t.Context(), OfLink(2), Wish{Drain: true}))
+		rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{true, must(s.Drain(t.Context(), OfLink(1))).Version}))
+		rig.Must(t, s.SetDrain(t.Context(), OfLink(2), Drain{On: true}))
 		if err := bring(t, s, old); (err == nil) != (movedAt > 0) || len(must(s.Drains(t.Context()))) != 2 {
 			t.Errorf("after a move %s, the drains are %v: %v", name, must(s.Drains(t.Context())), err)
 		}
@@ -78,7 +80,7 @@ func TestAMoveDuringARollbackBringsNoUndoneDrainBack(t *testing.T) {
 func TestADrainOnTheOldSideOfAForcedMoveIsKept(t *testing.T) {
 	s, _, _ := openStore(t)
 	rig.Must(t, bring(t, s, carried{Store: "old", Epoch: 3}))
-	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{}))
 	rig.Must(t, bring(t, s, carried{Store: "old", Epoch: 9, Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}))
 	if !must(s.Drains(t.Context()))[OfLink(1)] {
 		t.Error("the later drain is lost")
@@ -110,6 +112,7 @@ func TestAStoreThatHasLostRecordsTakesNoWriteUntilTheyAreBack(t *testing.T) {
 	rig.Must(t, s.Register().Write(t.Context(), "list", 3, "a b c d"))
 }
 
+// Link 4's drain is undone since the loss, which could not name the backup's.
 func TestABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 	s, _, _ := openStore(t)
 	witnessed := map[string]register.Record{"drain/1": {Version: 2}, "drain/2": {Version: 1, Value: drained}, "drain/3": {Version: 4}}
@@ -118,13 +121,11 @@ func TestABackupsDrainOverrulesAWitnessThatIsBehindIt(t *testing.T) {
 		backup[key] = register.Record{Version: 3, Value: drained}
 	}
 	for key, r := range witnessed {
-		must(s.Register().Store.Advance(t.Context(), key, r))
+		must(records{s}.join(t.Context(), key, r))
 	}
-	rig.Must(t, s.Drain(t.Context(), OfLink(4), Wish{})) // since the loss
-	for key := range backup {
-		rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context())), Backup{Records: backup}))
-	}
-	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true, OfLink(5): true}) {
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(4), Drain{}))
+	rig.Must(t, s.Restore(t.Context(), backup))
+	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true, OfLink(4): true, OfLink(5): true}) {
 		t.Errorf("the drains are %v", got)
 	}
 }
@@ -134,8 +135,8 @@ func TestACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testing.T
 	for _, written := range []bool{false, true} {
 		s, _, _ := openStore(t)
 		m := &Mover{store: s, outside: true}
-		if must(records{s}.Advance(t.Context(), historyKey, register.Record{Version: 2, Value: "new, and has moved"})); written {
-			rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{Drain: true}))
+		if must(records{s}.join(t.Context(), historyKey, register.Record{Version: 2, Value: "new, and has moved"})); written {
+			rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{On: true}))
 		}
 		err := m.give(t.Context(), old)
 		if drains := must(s.Drains(t.Context())); (err != nil) != written || drains[OfLink(1)] != written || drains[OfLink(2)] == written {
@@ -147,38 +148,35 @@ func TestACopyFromBeforeALossOverwritesNothingThatWasConfirmedSince(t *testing.T
 func TestABackupsDrainOverrulesAnOlderDisk(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s, disk: disk(t.TempDir())}
-	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{}))
-	time.Sleep(2 * time.Millisecond)
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{}))
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(2), Drain{On: true}))
 	backup := carried{Store: "embedded", Records: must(m.readNamed(t.Context()))}
-	backup.Records["drain/1"], backup.Records["drain/2"] = register.Record{Version: 2, Value: drained}, register.Record{Version: 2, Value: drained}
+	backup.Records["drain/1"] = register.Record{Version: 2, Value: drained}
 	rig.Must(t, backup.write(filepath.Join(string(m.disk), carriedFile+".restored")))
-	rig.Must(t, s.Drain(t.Context(), OfLink(2), Wish{})) // since the loss
-	rig.Must(t, m.Restored(func(b Backup) error {
-		for key := range b.Records {
-			rig.Must(t, s.Restore(t.Context(), key, must(s.Register().Read(t.Context())), b))
-		}
-		return nil
-	}))
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(2), Drain{Version: 1})) // since the loss
+	rig.Must(t, m.Restored(func(b map[string]register.Record) error { return s.Restore(t.Context(), b) }))
 	if got := must(s.Drains(t.Context())); !maps.Equal(got, map[Target]bool{OfLink(1): true}) {
 		t.Errorf("the drains are %v", got)
 	}
 }
 
-func TestACopyOverwritesNoStoreThatWasLedAfterIt(t *testing.T) {
+func TestACopyUndoesNoDrainOfAStoreThatWasLedAfterIt(t *testing.T) {
 	s, _, _ := openStore(t)
 	m := &Mover{store: s}
 	left := carried{Store: "etcd", Epoch: 5, Records: must(m.readNamed(t.Context()))}
 	left.Records["drain/1"] = register.Record{Version: 2}
-	rig.Must(t, m.give(t.Context(), carried{Epoch: 9})) // by an earlier release, with the old venue file
-	rig.Must(t, s.Drain(t.Context(), OfLink(1), Wish{Drain: true}))
-	wantRefusal(t, s, left)
+	rig.Must(t, m.give(t.Context(), carried{Epoch: 9}))
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{On: true}))
+	if rig.Must(t, bring(t, s, left)); !must(s.Drains(t.Context()))[OfLink(1)] {
+		t.Error("the drain is lost")
+	}
 }
 
 func TestARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
 	s, _, _ := openStore(t)
-	rig.Must(t, bring(t, s, carried{Store: "embedded", Records: map[string]register.Record{"drain/1": {Version: 1, Value: drained}}}))
-	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}, SavedMs: 1}
-	rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup))
+	rig.Must(t, bring(t, s, carried{Store: "embedded"}))
+	rig.Must(t, s.SetDrain(t.Context(), OfLink(1), Drain{On: true}))
+	rig.Must(t, s.Restore(t.Context(), map[string]register.Record{"drain/1": {Version: 2}}))
 	if !must(s.Drains(t.Context()))[OfLink(1)] {
 		t.Error("the drain is lost")
 	}
@@ -186,17 +184,16 @@ func TestARestoreAfterAMoveUndoesNoNewerDrain(t *testing.T) {
 
 func TestWhatReturnsAfterARestoreDoesNotOutrankTheBackup(t *testing.T) {
 	s, _, _ := openStore(t)
-	rig.Must(t, s.Restore(t.Context(), "drain/1", nil, Backup{Records: map[string]register.Record{"drain/1": {Version: 2}}}))
-	if must(s.Register().Store.Advance(t.Context(), "drain/1", register.Record{Version: 1, Value: drained})).Value == drained {
+	rig.Must(t, s.Restore(t.Context(), map[string]register.Record{"drain/1": {Version: 2}}))
+	if isDrained(must(records{s}.join(t.Context(), "drain/1", register.Record{Version: 1, Value: drained}))) {
 		t.Error("the drain is back")
 	}
 }
 
 func TestABackupOverrulesAnOlderCopy(t *testing.T) {
 	s, _, _ := openStore(t)
-	rig.Must(t, bring(t, s, carried{Store: "etcd", SavedMs: 1, Records: map[string]register.Record{"drain/1": {Version: 1}}}))
-	backup := Backup{Records: map[string]register.Record{"drain/1": {Version: 2, Value: drained}}, SavedMs: 2}
-	rig.Must(t, s.Restore(t.Context(), "drain/1", must(s.Register().Read(t.Context())), backup))
+	rig.Must(t, bring(t, s, carried{Store: "etcd", Records: map[string]register.Record{"drain/1": {Version: 1}}}))
+	rig.Must(t, s.Restore(t.Context(), map[string]register.Record{"drain/1": {Version: 2, Value: drained}}))
 	if !must(s.Drains(t.Context()))[OfLink(1)] {
 		t.Error("the drain is lost")
 	}

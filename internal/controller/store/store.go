@@ -1,4 +1,4 @@
-// Package store keeps the Head, the newest plan and the operators' wishes in etcd. It is all that knows etcd.
+// Package store keeps the Head, the newest plan and the operators' records in etcd. It is all that knows etcd.
 //
 // Under its prefix it has these keys:
 //
@@ -8,7 +8,7 @@
 //	state/resumed                 the last rejoin.Resumption
 //	state/drain/TARGET            one for each link or edge that an operator is draining
 //	records/KEY                   a register.Record; state/drain follows those of the drains
-//	wishes/LINK                   until it is read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
+//	wishes/LINK                   until it is read: see migrate.go
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request; epoch 0 has restatements
 //	names/NAME                    each name that an outside store has been used under (see Mover)
 //	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -40,6 +41,7 @@ const (
 	headName     = "state/head"
 	resumedName  = "state/resumed"
 	recordedName = "state/recorded"
+	recordsName  = "records/"
 	glanceEvery  = 20 * time.Millisecond
 	compactEvery = 3 * time.Second
 )
@@ -77,6 +79,8 @@ type Store struct {
 	etcd   backend
 	prefix string
 	mover  *Mover // is set before Run, if at all
+	// migrated says that the store has been found to have records of all its drains.
+	migrated atomic.Bool
 
 	mu        sync.Mutex // guards the rest
 	state     State

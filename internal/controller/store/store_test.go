@@ -226,9 +226,9 @@ func TestTheStoreOfVersion030IsRead(t *testing.T) {
 	if !reflect.DeepEqual(reign.Last(), makePlan(1, 130, 5)) || epoch != 2 {
 		t.Errorf("epoch %d finds %+v", epoch, reign.Last())
 	}
-	wish := must(s.Wish(t.Context(), OfLink(1)))
-	wish.Drain = false
-	if err := s.Drain(t.Context(), OfLink(1), wish); err != nil || must(s.Wish(t.Context(), OfLink(1))).Drain {
+	drain := must(s.Drain(t.Context(), OfLink(1)))
+	drain.On = false
+	if err := s.SetDrain(t.Context(), OfLink(1), drain); err != nil || must(s.Drain(t.Context(), OfLink(1))).On {
 		t.Errorf("undoing a drain: %v", err)
 	}
 	if err := pair.write(t.TempDir(), must(etcd.member().image()), 0, "lineage"); err != nil {
@@ -287,28 +287,28 @@ func TestOnlyTheLeadersPulseIsSeen(t *testing.T) {
 	}
 }
 
-// That version wrote wishes/LINK with each wish, and state/drain/LINK while the link was drained.
-func TestTheWishesOfVersion040KeepTheirVersions(t *testing.T) {
+// That version wrote wishes/LINK with each drain, and state/drain/LINK while the link was drained.
+func TestTheDrainsOfVersion040KeepTheirVersions(t *testing.T) {
 	s, _, _ := openStore(t)
 	for _, key := range []string{"wishes/1", "wishes/1", "wishes/1", "state/drain/1", "wishes/2", "wishes/2"} {
 		must(s.transact(t.Context(), nil, clientv3.OpPut(s.prefix+key, "")))
 	}
-	for link, old := range map[plan.LinkID]Wish{1: {true, 3}, 2: {false, 2}} {
-		if got := must(s.Wish(t.Context(), OfLink(link))); got != old {
+	for link, old := range map[plan.LinkID]Drain{1: {true, 3}, 2: {false, 2}} {
+		if got := must(s.Drain(t.Context(), OfLink(link))); got != old {
 			t.Errorf("link %d has %+v, want %+v", link, got, old)
 		}
-		late, next := s.Drain(t.Context(), OfLink(link), Wish{!old.Drain, old.Version - 1}), s.Drain(t.Context(), OfLink(link), Wish{!old.Drain, old.Version})
+		late, next := s.SetDrain(t.Context(), OfLink(link), Drain{!old.On, old.Version - 1}), s.SetDrain(t.Context(), OfLink(link), Drain{!old.On, old.Version})
 		state, _ := s.State()
-		if !errors.Is(late, ErrOvertaken) || next != nil || state.Draining[link] == old.Drain {
-			t.Errorf("link %d: a late try gives %v, the next wish %v, and the drains are %v", link, late, next, state.Draining)
+		if !errors.Is(late, ErrOvertaken) || next != nil || state.Draining[link] == old.On {
+			t.Errorf("link %d: a late try gives %v, the next drain %v, and the drains are %v", link, late, next, state.Draining)
 		}
 	}
 }
 
-func TestWishesThatWereMadeAfterARollbackStand(t *testing.T) {
+func TestWhatAnEarlierReleaseWroteOverRecordsIsMigrated(t *testing.T) {
 	s, _, _ := openStore(t)
 	for link, drain := range []bool{false, true, true} {
-		if err := s.Drain(t.Context(), OfLink(plan.LinkID(link)), Wish{Drain: drain}); err != nil {
+		if err := s.SetDrain(t.Context(), OfLink(plan.LinkID(link)), Drain{On: drain}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -317,9 +317,10 @@ func TestWishesThatWereMadeAfterARollbackStand(t *testing.T) {
 		must(s.transact(t.Context(), nil, clientv3.OpPut(s.prefix+key, "")))
 	}
 	must(s.transact(t.Context(), nil, clientv3.OpDelete(s.prefix+"state/drain/1")))
+	s = newStore(s.etcd, s.prefix) // as at the upgrade
 	for range 2 {
-		for link, want := range []Wish{{true, 2}, {false, 2}, {true, 2}} {
-			if got := must(s.Wish(t.Context(), OfLink(plan.LinkID(link)))); got != want {
+		for link, want := range []Drain{{true, 2}, {false, 2}, {true, 2}} {
+			if got := must(s.Drain(t.Context(), OfLink(plan.LinkID(link)))); got != want {
 				t.Errorf("link %d has %+v, want %+v", link, got, want)
 			}
 		}

@@ -22,3 +22,14 @@ func TestATicketThatIsGrantedElsewhereRunsNoSecondScreen(t *testing.T) {
 		t.Errorf("a second screen gets %v kbit/s for a minute", got)
 	}
 }
+
+// It cannot learn what other links send, and this may be an honest fan's last path.
+func TestALinkThatHearsNoControllerGivesEachTicketTheLowestRung(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	fan := []*ear{b.open(1)}
+	b.tapFor(time.Minute, fan)
+	if got := plan.RateOf(videoOf(fan), time.Minute); got < ladder[0] {
+		t.Errorf("it gets %v kbit/s", got)
+	}
+}

@@ -45,12 +45,12 @@ type Join struct {
 
 func (*Join) kind() byte { return 32 }
 func (m *Join) code(c *coder) {
-	count(c, &m.Version)
+	if count(c, &m.Version); c.reading && m.Version != Version { // it is refused by that number, whatever follows
+		return
+	}
 	millis(c, &m.Clock)
 	flag(c, &m.WantsFence)
-	if !c.reading || len(c.b) > 0 { // so that an earlier version is refused by its number
-		list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
-	}
+	list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
 }
 
 // Batch is what an edge tells every controller every slot.

@@ -46,10 +46,10 @@ func TestControlMessagesSurviveTheStream(t *testing.T) {
 	}
 }
 
-func TestTheFirstReleasesJoinIsStillRead(t *testing.T) {
+func TestAJoinOfAnotherVersionGivesItsNumberWhateverFollows(t *testing.T) {
 	var got Message
 	err := Each([]byte{32, 3, 1, 0, 1}, func(m Message) error { got = m; return nil })
-	if want := (&Join{Version: 1, WantsFence: true}); err != nil || !reflect.DeepEqual(got, want) {
+	if want := (&Join{Version: 1}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

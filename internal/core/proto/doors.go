@@ -31,28 +31,39 @@ func DoorSealKey(sealKey string, edge plan.EdgeID) string {
 
 func init() { register[Revocations]() }
 
-// MaxRevocations is the most that stand at once.
+// MaxRevocations is the most that an operator can make stand at once. A join of several copies may have more.
 const MaxRevocations = 5000
 
 // Revocations is all that stand. A controller sends it to an edge that joins, and to all edges at each change.
 type Revocations struct {
-	// Version is higher in a later list.
+	// Version is higher in a later list of one store's history. Epoch is the leader's when the list was last changed.
 	Version int64        `json:"version"`
+	Epoch   plan.Epoch   `json:"epoch,omitempty"`
 	List    []Revocation `json:"list"`
 }
 
-// Revocation ends a viewer's tickets, but for those that were issued after it.
+// Supersedes tells whether the list takes the place of another. A store that has been lost may use versions again, but its epochs climb
+// above those that the edges know.
+func (m *Revocations) Supersedes(o *Revocations) bool {
+	return m.Version > o.Version || m.Epoch > o.Epoch
+}
+
+// Revocation ends a viewer's tickets.
 type Revocation struct {
 	Viewer plan.ViewerID `json:"viewer,string"`
-	// At is in Unix seconds.
+	// At is when it was made, in Unix seconds.
 	At int64 `json:"at"`
+	// UntilUndone is false if a release before v0.6.0 made it. It then spares the tickets that were issued after At.
+	UntilUndone bool `json:"until_undone,omitempty"`
 }
 
 func (*Revocations) kind() byte { return 58 }
 func (m *Revocations) code(c *coder) {
 	upTo(c, &m.Version, maxDateMs)
-	list(c, &m.List, MaxRevocations, func(c *coder, r *Revocation) {
+	upTo(c, &m.Epoch, math.MaxUint64)
+	list(c, &m.List, 10*MaxRevocations, func(c *coder, r *Revocation) {
 		upTo(c, &r.Viewer, math.MaxUint64)
 		upTo(c, &r.At, maxDateMs)
+		flag(c, &r.UntilUndone)
 	})
 }

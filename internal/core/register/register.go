@@ -1,112 +1,70 @@
 // Package register keeps small records that cannot be recomputed, such as drains, so that none is lost when a whole machine is put
-// back from a snapshot. It does no I/O of its own.
+// back from a snapshot, or the store is lost. It does no I/O of its own.
 //
 // Nothing on such a machine shows that it has forgotten anything. Two majorities of the controllers may have only that machine in
-// common, so the store alone can lose a confirmed write. Each record is therefore chosen first by witnesses, one to a machine, whose
-// quorums have two in common. It is then copied to the store. These hold:
+// common, so the store alone can lose a write. Witnesses, one to a machine, therefore keep copies, and their quorums have two machines
+// in common. These hold:
 //
-//   - A record is confirmed, or returned by a read, only once it is on the disks of a write quorum and in the store.
-//   - While at most one witness forgets, one value is chosen for each version of a key, and a read finds the newest.
-//   - The store's versions never fall, and it wins a tie. So whatever the witnesses forget, a record is as safe as the store is.
-//
-// The choice is single-decree Paxos for each key, as in CASPaxos. A proposal is its own ballot, so not even a proposer that is
-// put back in time can use one ballot for two values.
+//   - The store orders writes, and a write acts as soon as the store has it. A witness gets only what the store has had.
+//   - A write is confirmed once a write quorum has it on disk. Until then it is stored but unconfirmed, and the leader goes on offering it.
+//   - A read first joins a read quorum's copies into the store. So while at most one machine forgets, it finds every confirmed write.
+//   - A witness gives a copy up only for a record that it has been joined into (join.go).
 package register
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 )
 
-// Record is a key's value. Version counts the writes, so the zero Record is that of a key that was never written.
+// Record is a key's value. Version rises with each write, so the zero Record is that of a key that was never written.
 type Record struct {
 	Version int64 `json:"version"`
 	// Value is UTF-8.
 	Value string `json:"value"`
-	// The rest is zero in a Proposal, and if an earlier release stored the record.
-
-	// AtMs is the round in which it was chosen, and so about its Unix time. It never falls from one version to the next.
+	// Confirmed says that a write quorum has had it. The store notes that, so it is still known while some of them are away.
+	Confirmed bool `json:"confirmed,omitempty"`
+	// AtMs is when v0.5.3 stored it, and otherwise 0.
 	AtMs int64 `json:"at_ms,omitempty"`
-	// After is a digest of the store's record of the version before, if that is known.
-	After string `json:"after,omitempty"`
 }
 
-// Bare is what witnesses vote on.
+// Bare is what witnesses keep of it.
 func (r Record) Bare() Record { return Record{Version: r.Version, Value: r.Value} }
 
-func (r Record) digest() string {
+// Digest names what witnesses keep of it.
+func (r Record) Digest() string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.Version, r.Value))
-	return hex.EncodeToString(sum[:8])
+	return hex.EncodeToString(sum[:16])
 }
 
-func (r Record) following(stored Record) Record {
-	if r.Version == stored.Version+1 {
-		r.After = stored.digest()
-	}
-	return r
-}
-
-// Proposal is one try to have a record chosen.
-type Proposal struct {
-	Round int64 `json:"round"`
+// Copy is what a witness keeps for one key.
+type Copy struct {
 	Record
+	// Round is 0 unless a release before v0.6.0 wrote the copy. Those asked the witnesses first, so the store may have refused it.
+	Round int64 `json:"round,omitempty"`
 	// Signature is a controller's, of the key and the rest. So a compromised witness can forget, but not invent.
 	Signature string `json:"signature"`
 }
 
-func (p Proposal) dated() Record { return Record{Version: p.Version, Value: p.Value, AtMs: p.Round} }
+// Copies is by key. It is all of a witness's state, and its answer to any call.
+type Copies map[string]Copy
 
-func (p Proposal) compare(o Proposal) int {
-	return cmp.Or(cmp.Compare(p.Round, o.Round), cmp.Compare(p.Version, o.Version), cmp.Compare(p.Value, o.Value))
+// Offer asks a witness to keep a copy, if it has none or one of these digests.
+type Offer struct {
+	Copy     Copy     `json:"copy"`
+	Replaces []string `json:"replaces,omitempty"`
 }
 
-func higher(a, b Proposal) Proposal {
-	if a.compare(b) > 0 {
-		return a
-	}
-	return b
-}
-
-// Vote is what a witness holds for one key. It accepts nothing lower than it has promised.
-type Vote struct {
-	Promised Proposal `json:"promised"`
-	Accepted Proposal `json:"accepted,omitzero"`
-}
-
-// Votes is by key. It is all of a witness's state, its answer to any message, and also the message: the votes that it is asked for.
-type Votes map[string]Vote
+// Offers is by key.
+type Offers map[string]Offer
 
 // Take is a witness's one rule. If it changes anything, the witness must sync that before it answers.
-func (v Votes) Take(message Votes) (changed bool) {
-	for key, asked := range message {
-		vote := v[key]
-		if asked.Accepted.compare(vote.Promised) >= 0 {
-			vote.Accepted = asked.Accepted
-		}
-		if vote.Promised = higher(vote.Promised, asked.Promised); vote != v[key] {
-			v[key], changed = vote, true
+func (c Copies) Take(offers Offers) (changed bool) {
+	for key, offer := range offers {
+		if has, kept := c[key]; has != offer.Copy && (!kept || slices.Contains(offer.Replaces, has.Digest())) {
+			c[key], changed = offer.Copy, true
 		}
 	}
 	return changed
-}
-
-// raise keeps the highest of each that any witness has answered.
-func (v Votes) raise(answer Votes) {
-	for key, vote := range answer {
-		v[key] = Vote{higher(v[key].Promised, vote.Promised), higher(v[key].Accepted, vote.Accepted)}
-	}
-}
-
-const (
-	// overlap is how many witnesses a write has in common with any read or other write: one that may have forgotten, and one more.
-	overlap = 2
-	// LeastWitnesses is the fewest whose quorums can do without any one of them.
-	LeastWitnesses = overlap + 2
-)
-
-// Quorums is how many of some witnesses a read needs, and how many a write.
-func Quorums(witnesses int) (read, write int) {
-	return (witnesses + overlap) / 2, (witnesses + overlap + 1) / 2
 }

@@ -42,7 +42,7 @@ func (r *Revocations) Known() bool { return r.known.Load() }
 func (r *Revocations) Take(m *proto.Revocations) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m.Version > r.newest.Version {
+	if m.Supersedes(&r.newest) {
 		r.newest = *m
 		r.set(m.List)
 		r.file.Changed()
@@ -69,7 +69,7 @@ func (r *Revocations) restore(text []byte) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if kept.Version >= r.newest.Version {
+	if !r.newest.Supersedes(&kept) {
 		r.newest = kept
 		r.set(kept.List)
 	}

@@ -54,3 +54,13 @@ func TestNoFlippedBitChangesWhoIsRevoked(t *testing.T) {
 		t.Error("a disk that is read late outranks a newer list")
 	}
 }
+
+// The first list was made on a fast clock, and the store has since been lost.
+func TestAListOfALaterEpochIsTakenWhateverItsVersion(t *testing.T) {
+	var list []proto.Revocation
+	r := NewRevocations("", func(l []proto.Revocation) { list = l })
+	r.Take(&proto.Revocations{Version: confirmed.Version, Epoch: 4})
+	if r.Take(&proto.Revocations{Version: 5, Epoch: 1004, List: confirmed.List}); !slices.Equal(list, confirmed.List) {
+		t.Errorf("it goes by %v", list)
+	}
+}

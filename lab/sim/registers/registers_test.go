@@ -28,7 +28,8 @@ var (
 )
 
 const (
-	key = "drain/1"
+	// Writes to the first are compared and swapped. The second joins by union.
+	plainKey, setKey = "plain", register.SetKeys + "items"
 	// A run has so many steps, with at most so many calls under way.
 	steps, mostCalls = 3000, 3
 )
@@ -36,7 +37,9 @@ const (
 // world is the witnesses, the store, and the messages between them and the callers. Any message may come next, late or never.
 type world struct {
 	random    *rand.Rand
-	witnesses []register.Votes
+	key       string
+	machines  register.Machines
+	witnesses []register.Copies
 	stored    register.Record
 	pending   []func()
 	late      []func() // messages that their senders have given up
@@ -47,11 +50,13 @@ type world struct {
 	// told is the value of each version that a caller has been told of, and newest is the highest of those.
 	told   map[int64]string
 	newest int64
-	broken error
+	// confirmed is the items that a caller has been told are.
+	confirmed []string
+	broken    error
 	tally
 }
 
-type tally struct{ writes, conflicts, rollbacks int }
+type tally struct{ writes, conflicts, unconfirmed, rollbacks int }
 
 func (w *world) chance(p float64) bool { return w.random.Float64() < p }
 
@@ -82,8 +87,7 @@ func (w *world) start(call func(register.Client)) {
 	next, _ := iter.Pull(func(yield func(struct{}) bool) {
 		c.suspend = func() { yield(struct{}{}) }
 		call(register.Client{
-			Store: c, Witnesses: len(w.witnesses), Ask: c.ask, FirstRound: int64(w.writes*4 + w.random.IntN(8)),
-			Sign: func(string, register.Proposal) string { return "" },
+			Store: c, Machines: func() register.Machines { return w.machines }, Ask: c.ask, Sign: func(string, register.Record) string { return "" },
 		})
 		w.calls--
 	})
@@ -102,23 +106,22 @@ func (c *caller) travel() (err error) {
 
 func (c *caller) Records(context.Context) (map[string]register.Record, error) {
 	err := c.travel()
-	records := map[string]register.Record{key: c.stored}
+	records := map[string]register.Record{c.key: c.stored}
 	return records, errors.Join(err, c.travel())
 }
 
-func (c *caller) Advance(_ context.Context, _ string, r register.Record) (register.Record, error) {
+func (c *caller) Change(_ context.Context, _ string, next func(register.Record) register.Record) (register.Record, error) {
 	if err := c.travel(); err != nil {
 		return register.Record{}, err
 	}
-	if c.stored.Version < r.Version {
-		c.stored = r
-	}
+	c.stored = next(c.stored)
 	stands := c.stored
 	return stands, c.travel()
 }
 
-func (c *caller) ask(_ context.Context, message register.Votes) iter.Seq[register.Votes] {
-	var answers []register.Votes
+func (c *caller) ask(_ context.Context, message register.Offers) iter.Seq2[int, map[string]register.Held] {
+	var from []int
+	var answers []map[string]register.Held
 	expected := 0
 	for i := range c.witnesses {
 		if i == c.down || c.chance(c.loss) {
@@ -130,15 +133,19 @@ func (c *caller) ask(_ context.Context, message register.Votes) iter.Seq[registe
 		expected++
 		c.pending = append(c.pending, func() {
 			c.witnesses[i].Take(message)
-			answers = append(answers, maps.Clone(c.witnesses[i]))
+			held := map[string]register.Held{}
+			for key, kept := range c.witnesses[i] {
+				held[key] = register.Held{Record: kept.Record, Digest: kept.Digest()}
+			}
+			from, answers = append(from, i), append(answers, held)
 		})
 	}
-	return func(yield func(register.Votes) bool) {
+	return func(yield func(int, map[string]register.Held) bool) {
 		for i := range expected {
 			for len(answers) <= i {
 				_ = c.travel()
 			}
-			if !yield(answers[i]) {
+			if !yield(from[i], answers[i]) {
 				return
 			}
 		}
@@ -156,24 +163,60 @@ func (w *world) tell(r register.Record, atLeast int64) {
 	w.told[r.Version], w.newest = r.Value, max(w.newest, r.Version)
 }
 
+// find holds a read of the set against the items that were confirmed before it began.
+func (w *world) find(r register.Record, confirmed []string) {
+	items := register.Items(r)
+	for _, item := range confirmed {
+		if _, found := slices.BinarySearch(items, item); !found {
+			w.fail("wrong answer: %s was confirmed, and version %d lacks it", item, r.Version)
+		}
+	}
+}
+
 func (w *world) read(c register.Client) {
-	atLeast := w.newest
-	if records, err := c.Read(context.Background()); err == nil {
-		w.tell(records[key], atLeast)
+	atLeast, confirmed := w.newest, w.confirmed
+	if records, err := c.Read(context.Background()); err == nil && w.key == plainKey {
+		w.tell(records[w.key], atLeast)
+	} else if err == nil {
+		w.find(records[w.key], confirmed)
+	}
+}
+
+func (w *world) look(c register.Client) {
+	atLeast, confirmed := w.newest, w.confirmed
+	view, err := c.Look(context.Background())
+	if err != nil || view.Doubt != nil {
+		return
+	} else if w.key == plainKey {
+		w.tell(view.Records[w.key], atLeast)
+	} else if w.find(view.Records[w.key], confirmed); !view.Unconfirmed[w.key] {
+		w.confirmed = slices.Compact(slices.Sorted(slices.Values(append(register.Items(view.Records[w.key]), w.confirmed...))))
 	}
 }
 
 // write follows the newest version or, as a try that was long on its way, the one before.
 func (w *world) write(c register.Client) {
 	known, after, value := w.newest, w.newest, fmt.Sprint(w.random.Uint32())
+	if w.key == setKey {
+		w.add(c, value)
+		return
+	}
 	if after > 0 && w.chance(w.loss) {
 		after--
 	}
-	if err := c.Write(context.Background(), key, after, value); err == nil {
+	if err := c.Write(context.Background(), w.key, after, value); err == nil {
 		w.writes++
 		w.tell(register.Record{Version: after + 1, Value: value}, known+1)
 	} else if errors.Is(err, register.ErrOvertaken) {
 		w.conflicts++
+	}
+}
+
+func (w *world) add(c register.Client, item string) {
+	if err := c.Add(context.Background(), w.key, item); err == nil {
+		w.writes, w.confirmed = w.writes+1, append(slices.Clip(w.confirmed), item)
+	} else if errors.Is(err, register.ErrUnconfirmed) {
+		w.unconfirmed++
 	}
 }
 
@@ -187,17 +230,23 @@ func (w *world) finish() {
 }
 
 // play has snapshot note some state, and return a function that puts it back.
-func play(seed uint64, snapshot func(*world) (restore func())) (tally, error) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 1)), down: -1, told: map[int64]string{}}
+func play(seed uint64, key string, snapshot func(*world) (restore func())) (tally, error) {
+	w := &world{random: rand.New(rand.NewPCG(seed, 1)), key: key, down: -1, told: map[int64]string{}}
 	w.loss = []float64{0.05, 0.15, 0.3}[w.random.IntN(3)]
-	for range register.LeastWitnesses + w.random.IntN(4) {
-		w.witnesses = append(w.witnesses, register.Votes{})
+	for machine := range register.LeastMachines + w.random.IntN(5) {
+		w.machines = append(w.machines, fmt.Sprint(machine))
+	}
+	if w.chance(0.25) { // the first has two names
+		w.machines = append(w.machines, w.machines[0])
+	}
+	for range w.machines {
+		w.witnesses = append(w.witnesses, register.Copies{})
 	}
 	snapshots := []func(){snapshot(w)}
 	for range steps {
 		switch {
 		case w.calls < mostCalls && w.chance(0.1):
-			w.start([]func(register.Client){w.read, w.read, w.write, w.write, w.repair}[w.random.IntN(5)])
+			w.start([]func(register.Client){w.read, w.look, w.write, w.write, w.repair}[w.random.IntN(5)])
 		case w.chance(0.01):
 			snapshots = append(snapshots, snapshot(w))
 		case w.chance(0.03):
@@ -214,53 +263,62 @@ func play(seed uint64, snapshot func(*world) (restore func())) (tally, error) {
 	return w.tally, w.broken
 }
 
-// checkRecovery wants one repair to reach every witness, and then a write taken with each one down in turn.
+// checkRecovery wants one repair to reach every witness, and then a write taken with each one down in turn. From four machines up it is confirmed.
 func (w *world) checkRecovery() {
 	w.loss = 0
 	w.start(w.repair)
 	w.finish()
-	for i, votes := range w.witnesses {
-		if votes[key].Accepted.Version < w.newest {
-			w.fail("no recovery: witness %d lacks version %d", i, w.newest)
+	for i, copies := range w.witnesses {
+		if copies[w.key].Record != w.stored.Bare() {
+			w.fail("no recovery: witness %d lacks version %d", i, w.stored.Version)
 		}
 	}
+	ample := len(slices.Compact(slices.Sorted(slices.Values(w.machines)))) >= register.AmpleMachines
 	for w.down = range w.witnesses {
-		before := w.writes
-		for range 2 { // the first may meet a try that was given up, and end that one instead
-			w.start(w.read)
-			w.finish()
-			w.start(w.write)
-			w.finish()
-		}
-		if w.writes == before {
-			w.fail("no recovery: no write is taken without witness %d", w.down)
+		writes, stored := w.writes, w.stored
+		w.start(w.read)
+		w.finish()
+		w.start(w.write)
+		w.finish()
+		if w.stored.Bare() == stored.Bare() || (w.writes > writes) != ample {
+			w.fail("no recovery: without witness %d of %v a write is stored (%v) and confirmed (%v)", w.down, w.machines, w.stored.Bare() != stored.Bare(), w.writes > writes)
 		}
 	}
 }
 
-func run(t *testing.T, snapshot func(*world) (restore func())) {
-	sum := seeds.Run(t, *first, *count, func(seed uint64, _ seeds.Story) (tally, error) { return play(seed, snapshot) },
+func run(t *testing.T, key string, snapshot func(*world) (restore func())) {
+	sum := seeds.Run(t, *first, *count, func(seed uint64, _ seeds.Story) (tally, error) { return play(seed, key, snapshot) },
 		func(a, b tally) tally {
-			return tally{a.writes + b.writes, a.conflicts + b.conflicts, a.rollbacks + b.rollbacks}
+			return tally{a.writes + b.writes, a.conflicts + b.conflicts, a.unconfirmed + b.unconfirmed, a.rollbacks + b.rollbacks}
 		})
-	if *count >= 100 && (sum.writes < 15**count || sum.conflicts < *count) {
+	if *count >= 100 && (sum.writes < 15**count || sum.conflicts+sum.unconfirmed < *count) {
 		t.Error("too little happened for the checks to mean much")
 	}
 }
 
 // At worst the whole store goes back with the machine.
 func TestOneMachineThatIsPutBackLosesNoRecord(t *testing.T) {
-	run(t, func(w *world) func() {
-		votes, stored := maps.Clone(w.witnesses[0]), w.stored
-		return func() { w.witnesses[0], w.stored = maps.Clone(votes), stored }
+	run(t, setKey, func(w *world) func() {
+		then, stored := map[int]register.Copies{}, w.stored
+		for i, machine := range w.machines {
+			if machine == w.machines[0] {
+				then[i] = maps.Clone(w.witnesses[i])
+			}
+		}
+		return func() {
+			w.stored = stored
+			for i, copies := range then {
+				w.witnesses[i] = maps.Clone(copies)
+			}
+		}
 	})
 }
 
 func TestWhateverTheWitnessesForgetARecordIsAsSafeAsTheStore(t *testing.T) {
-	run(t, func(w *world) func() {
-		var then []register.Votes
-		for _, votes := range w.witnesses {
-			then = append(then, maps.Clone(votes))
+	run(t, plainKey, func(w *world) func() {
+		var then []register.Copies
+		for _, copies := range w.witnesses {
+			then = append(then, maps.Clone(copies))
 		}
 		return func() {
 			for i := range w.random.IntN(len(then) + 1) {
@@ -274,17 +332,17 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	if !*mutants {
 		t.Skip("needs -mutants, as make simulate gives")
 	}
-	const rules, client = "../../../internal/core/register/register.go", "../../../internal/core/register/client.go"
+	const folder = "../../../internal/core/register/"
+	const rules, quorums, client = folder + "register.go", folder + "quorum.go", folder + "client.go"
 	for _, m := range []struct{ name, file, rule, without, breach string }{
-		{"plain majorities", rules, "overlap = 2", "overlap = 1", "wrong answer"},
-		{"a read of one witness fewer", client, "answered == quorum", "answered == quorum-1", "wrong answer"},
-		{"a write to a read quorum", client, "_, lacking := Quorums", "lacking, _ := Quorums", "wrong answer"},
-		{"a promise is not kept", rules, "higher(vote.Promised, asked.Promised)", "asked.Promised", "wrong answer"},
-		{"a rival of the same version is overwritten", client, "rival.Version >= p.Version", "rival.Version > p.Version", "wrong answer"},
-		{"a read believes the store", client, "newest.Version <= records[key].Version", "newest.Version >= 0", "wrong answer"},
-		{"a read does not write back", client, "; !accepted {", "; !accepted && false {", "wrong answer"},
-		{"the witnesses win a tie", client, "stands.Bare() == next", "stands.Bare() == next || chosen.Bare() == next", "wrong answer"},
-		{"no repair", client, "len(resend) > 0", "false", "no recovery"},
+		{"plain majorities", quorums, "(machines + overlap) / 2, (machines + overlap + 1) / 2", "(machines + 1) / 2, (machines + 2) / 2", "wrong answer"},
+		{"a read of one machine fewer", quorums, "len(with) >= forRead", "len(with) >= forRead-1", "wrong answer"},
+		{"a write to a read quorum", quorums, "len(without) >= forWrite", "len(without) >= min(forRead, forWrite)", "wrong answer"},
+		{"a write to one of a machine's witnesses", quorums, "len(machines)-len(without) >=", "len(with) >=", "wrong answer"},
+		{"a witness takes any offer", rules, "!kept ||", "!kept || true ||", "wrong answer"},
+		{"a read believes the store", client, "held.Record) != had) {", "held.Record) != had) && false {", "wrong answer"},
+		{"a look confirms what it has not spread", client, "view.Unconfirmed[key] = true", "view.Unconfirmed[key] = false", "wrong answer"},
+		{"no repair", client, "maps.Clone(k.stored), everyone)", "nil, everyone)", "no recovery"},
 	} {
 		t.Run(m.name, func(t *testing.T) { mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "Record", 5000) })
 	}

@@ -61,7 +61,8 @@ type Log struct {
 	Resumed Resumption
 	// Held is, by name, a committed entry that each replica has had on its own disk. Each writes it to the store before it is
 	// first ready, and after every plan.
-	Held map[string]Position
+	// HeldCommitted is the same, but only from the entries that the replica has applied.
+	Held, HeldCommitted map[string]Position
 }
 
 func (l Log) empty() bool { return l.End == Position{} }

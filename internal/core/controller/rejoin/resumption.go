@@ -20,15 +20,19 @@ type Resumption struct {
 // Leapt tells whether two terms are further apart than elections make them, so that the store has resumed in between.
 func Leapt(from, to uint64) bool { return to > from+fenceTerms }
 
-// LeftBehind is empty unless the log that a replica has taken went on without a plan that its own had committed. A disk that is
+// LeftBehind is empty unless the log that a replica has taken went on without something that its own had committed. A disk that is
 // older than the store knows it to have been shows nothing new, since the replica has been back meanwhile.
 func LeftBehind(r Replica, taken Log) string {
 	own, found := r.Log, taken.Plan
 	if own.Committed.Epoch < taken.Resumed.Epoch {
 		found = taken.Resumed.Found
 	}
-	if !found.Before(own.Committed) || own.End.Before(taken.Held[r.Name]) {
-		return ""
+	switch {
+	case own.End.Before(taken.Held[r.Name]):
+	case found.Before(own.Committed):
+		return fmt.Sprintf("this controller had plan %v, but the others went on from plan %v while it was away", own.Committed, found)
+	case taken.Held[r.Name].Before(own.HeldCommitted[r.Name]): // a resumption soon after another leaves no note
+		return fmt.Sprintf("this controller had plan %v, and the others went on from an earlier point while it was away", own.Committed)
 	}
-	return fmt.Sprintf("this controller had plan %v, but the others went on from plan %v while it was away", own.Committed, found)
+	return ""
 }

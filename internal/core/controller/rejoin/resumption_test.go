@@ -14,6 +14,7 @@ func TestAReturningReplicaShowsOnlyPlansThatWereCommittedAndLeftBehind(t *testin
 		lost       bool
 	}{
 		"a copy from before an old loss": {Log{Committed: id(2, 11)}, Log{Held: map[string]Position{"a": {Term: 9}}}, false},
+		"a resumption that left no note": {Log{End: Position{3, 9}, Committed: id(4, 3), HeldCommitted: map[string]Position{"a": {3, 8}}}, Log{Plan: id(6, 9), Held: map[string]Position{"a": {2, 5}}}, true},
 		"an empty disk":                  {Log{}, resumed, false},
 		"one that was behind":            {Log{Committed: id(2, 7)}, resumed, false},
 		"one that had the same plans":    {Log{Committed: id(2, 10)}, resumed, false},

@@ -78,7 +78,11 @@ func (s Survey) lacking() string {
 func (s Survey) unheard() string {
 	_, told := register.Quorums(s.Testimony.Witnesses)
 	mayForget := max(1, (len(s.Controllers)-1)/2)
-	if needed := s.Testimony.Witnesses - told + mayForget + 1; s.Testimony.Witnesses > 0 && len(s.Testimony.Newest) < needed {
+	needed := s.Testimony.Witnesses - told + mayForget + 1
+	if s.Testimony.Witnesses < register.AmpleMachines { // so that any one machine may be away
+		needed = min(needed, s.Testimony.Witnesses-1)
+	}
+	if s.Testimony.Witnesses > 0 && len(s.Testimony.Newest) < needed {
 		return fmt.Sprintf("only %d of the %d witnesses say which plan was the newest, where %d must", len(s.Testimony.Newest), s.Testimony.Witnesses, needed)
 	}
 	return ""
