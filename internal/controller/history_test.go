@@ -57,7 +57,7 @@ type drainEvent struct {
 }
 
 type drainHistory struct {
-	mu                      sync.Mutex // guards the rest
+	mu                       sync.Mutex // guards the rest
 	changes, plans, statuses []drainEvent
 }
 

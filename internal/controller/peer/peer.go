@@ -11,9 +11,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -41,7 +44,7 @@ type Peers struct {
 func New(n *node.Node) *Peers {
 	transport := &http.Transport{TLSClientConfig: n.Keys.ClientTLS(trust.Controller), TLSHandshakeTimeout: 3 * time.Second,
 		DialContext: (&net.Dialer{Timeout: time.Second}).DialContext}
-	return &Peers{Keys: n.Keys, Mux: http.NewServeMux(), node: n, client: &http.Client{Transport: transport}}
+	return &Peers{Keys: n.Keys, Mux: http.NewServeMux(), node: n, client: &http.Client{Transport: versioned{transport}}}
 }
 
 // Self is this controller's name.
@@ -97,7 +100,28 @@ func (p *Peers) serveListed(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("%s's venue file has %s on another machine, %s", p.Self(), caller.Name, host), http.StatusServiceUnavailable)
 		return
 	}
+	if w.Header().Set(versionHeader, version); strings.HasPrefix(r.URL.Path, questionPaths) && r.Header.Get(versionHeader) != version {
+		http.Error(w, errOtherVersion.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	p.Mux.ServeHTTP(w, r)
+}
+
+// A controller of another release could misread the records and overwrite them. It gets no answer to its questions, and so starts no replica.
+const versionHeader, questionPaths = "Kestrel-Version", "/kestrel/"
+
+var (
+	version         = strconv.Itoa(proto.Version)
+	errOtherVersion = errors.New("the controllers run different releases: stop all nodes, and start them on one")
+)
+
+// versioned is a transport that gives this controller's.
+type versioned struct{ *http.Transport }
+
+func (t versioned) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(versionHeader, version)
+	return t.Transport.RoundTrip(r)
 }
 
 // strangers is how many handshakes may be under way.
@@ -168,12 +192,11 @@ func Ask[Answer any](ctx context.Context, p *Peers, name, path string, limit tim
 func checkAnswerer(response *http.Response, name string) error {
 	if from, err := trust.PeerOf(*response.TLS); err != nil || from.Name != name {
 		return fmt.Errorf("%q answered at %s's address", from.Name, name)
+	} else if response.StatusCode == http.StatusOK && response.Header.Get(versionHeader) != version {
+		return refusal{errOtherVersion}
 	}
 	return nil
 }
-
-// ErrUnknownQuestion is the answer of a controller that runs an earlier release.
-var ErrUnknownQuestion = errors.New("it runs a release that does not know the question")
 
 // AskLarge puts a question that HandleLarge answers. The answer may take any time, as long as it never stops for silence.
 func AskLarge[Answer any](ctx context.Context, p *Peers, name, path string, silence time.Duration) (a Answer, err error) {
@@ -193,9 +216,7 @@ func AskLarge[Answer any](ctx context.Context, p *Peers, name, path string, sile
 	if err := checkAnswerer(response, name); err != nil {
 		return a, err
 	}
-	if response.StatusCode == http.StatusNotFound {
-		return a, ErrUnknownQuestion
-	} else if response.StatusCode != http.StatusOK {
+	if response.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 		return a, httpcall.Answer{Response: response, Bytes: why}.Err()
 	}
