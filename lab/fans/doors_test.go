@@ -95,7 +95,7 @@ func TestARevocationOutlastsTheLeaderAndAnEdgesDisk(t *testing.T) {
 	h.asOperator("revoke", "row 7/12", "--ticket", entry.Ticket)
 	h.kill("c0") // which took the call
 	h.Wipe("c0")
-	kept = append(kept, seat("row 7/12"))
+	revoked, kept = append(revoked, seat("row 7/12")), append(kept, seat("row 7/12, replaced"))
 	h.wait(4)
 	for i, p := range fans {
 		if s := p.Status(); s.Connected > 0 != (i == 2) || i < 2 && !strings.Contains(fmt.Sprint(s.Err), "revoked") {
@@ -104,7 +104,7 @@ func TestARevocationOutlastsTheLeaderAndAnEdgesDisk(t *testing.T) {
 	}
 	check := func(server string) {
 		t.Helper()
-		if h.admits(server, revoked[0]) || h.admits(server, revoked[1]) || !h.admits(server, kept[0]) || !h.admits(server, kept[1]) {
+		if h.admits(server, revoked[0]) || h.admits(server, revoked[1]) || h.admits(server, revoked[2]) || !h.admits(server, kept[0]) || !h.admits(server, kept[1]) {
 			t.Errorf("%s takes a ticket that is revoked, or refuses another", server)
 		}
 	}
