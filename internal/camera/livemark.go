@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
-// liveMark is the path of an empty file, which says that a source's playlist has been seen to grow. Once that has ended it can be the same
-// bytes as a recording's, so a later process could not tell. The zero value keeps nothing.
+// liveMark is the path of an empty file, which says that a source's playlist has been seen to grow. Some packagers call it a
+// recording when it ends, which a later process would believe. The zero value keeps nothing.
 type liveMark string
 
 func liveMarkOf(dataDir, source string) liveMark {

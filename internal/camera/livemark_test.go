@@ -6,19 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/camera/playlist"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// Its packager lists every segment, and states no type.
+// Its packager lists every segment, and at the end calls them a recording.
 func TestARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	const segments = 60
 	r, files := publishing(t), http.FileServer(http.Dir(filepath.Dir(fileOf(t, "m3u8", fmt.Sprint(flashes, x264, "-hls_time 1 -t ", segments)))))
@@ -35,7 +33,7 @@ func TestARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 		}
 		query, end := "", ""
 		if ended.Load() {
-			query, end = "?ended", "#EXT-X-ENDLIST\n"
+			query, end = "?ended", "#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-ENDLIST\n"
 			looks.Add(1)
 		}
 		fmt.Fprint(w, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n")
@@ -64,23 +62,5 @@ func TestARestartedEncoderTakesNoEndedCameraForARecording(t *testing.T) {
 	encodeUntil("looked again and again", func() bool { return looks.Load() > 10 || replayed.Load() > 0 })
 	if replayed.Load() > 0 {
 		t.Error("it plays the ended playlist")
-	}
-}
-
-// The encoder has never seen the camera. Its segments of 2 s were stored so far apart.
-func TestAnEndedPlaylistThatWasStoredAsItWasFilmedIsNoRecording(t *testing.T) {
-	t.Parallel()
-	for suffix, c := range map[string]struct{ args, segments string }{"m3u8": {"-hls_list_size 0", "*.ts"}, "mpd": {"-seg_duration 2", "chunk*"}} {
-		file := fileOf(t, suffix, flashes+x264+"-t 12 "+c.args)
-		segments, err := filepath.Glob(filepath.Join(filepath.Dir(file), c.segments))
-		rig.Must(t, err)
-		for apart, want := range map[time.Duration]error{2 * time.Second: playlist.ErrEnded, time.Second: errEnough, 3 * time.Second: errEnough} {
-			for i, name := range segments {
-				rig.Must(t, os.Chtimes(name, time.Time{}, seqZero.Add(time.Duration(i)*apart)))
-			}
-			if err := playOnce(t, servedFile(t, file), nil, 1); !errors.Is(err, want) {
-				t.Errorf("%s, stored %v apart: %v", suffix, apart, err)
-			}
-		}
 	}
 }

@@ -46,11 +46,14 @@ func toldCoder(told decode.Told) transcoder {
 
 func TestAnEndedPlaylistIsWhatTheVenueFileSays(t *testing.T) {
 	t.Parallel()
-	for _, first := range []string{"0", "7"} {
-		file := fileOf(t, "m3u8", flashes+x264+"-t 2 -start_number "+first)
-		for told, want := range map[decode.Told]error{{Live: true}: playlist.ErrEnded, {Recording: true}: errEnough} {
+	for name, c := range map[string]struct {
+		args   string
+		untold error
+	}{"m3u8": {"", playlist.ErrEnded}, "7.m3u8": {"-start_number 7", playlist.ErrEnded}, "mpd": {"", playlist.ErrEnded}, "vod.m3u8": {"-hls_playlist_type vod", errEnough}} {
+		file := fileOf(t, name, flashes+x264+"-t 2 "+c.args)
+		for told, want := range map[decode.Told]error{{}: c.untold, {Live: true}: playlist.ErrEnded, {Recording: true}: errEnough} {
 			if err := toldCoder(told).run(t.Context(), servedFile(t, file), new(movie).record(1)); !errors.Is(err, want) {
-				t.Errorf("numbered from %s, with %+v: %v", first, told, err)
+				t.Errorf("%s, with %+v: %v", name, told, err)
 			}
 		}
 	}

@@ -25,7 +25,7 @@ func playOnce(t *testing.T, in input, seen *repeats, seconds int) error {
 
 func TestAPlaylistPlaysFromAServerWhoseHTTPIsOdd(t *testing.T) {
 	t.Parallel()
-	playlist := fileOf(t, "m3u8", flashes+x264+"-t 2")
+	playlist := fileOf(t, "m3u8", flashes+x264+"-t 2 -hls_playlist_type vod")
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	rig.Must(t, err)
 	defer server.Close()
@@ -131,4 +131,9 @@ func TestAHugeFileOfBareJPEGKeepsItsStatedRate(t *testing.T) {
 		t.Fatalf("the source ended early: %v", err)
 	}
 	m.wantInStep(t, 2, 1)
+}
+
+func TestMultipartJPEGWhoseHTTPIsOddPlaysAtItsOwnSpeed(t *testing.T) {
+	t.Parallel()
+	counted(t, "mpjpeg", "--ffmpeg", "no colon").wantInStep(t, 2, 1)
 }

@@ -2,8 +2,11 @@ package playlist
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
-	"net/url"
+	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -54,30 +57,47 @@ func (f *Follower) place(ctx context.Context, l *listing) {
 }
 
 // count finds how many segments there have been of pictures with no timeline.
+//
+// An earlier run of the packager may have left files under the same names. So a segment has appeared only once the server has something
+// else under its name than at first.
 func (f *Follower) count(ctx context.Context, l *listing) bool {
 	pictures, was := l.tracks[0], f.last
-	exists := func(index int64) bool {
-		at, err := pictures.address(l.at, pictures.Template.Media, pictures.numbered(index))
-		return err == nil && f.ofThisRun(ctx, at, l)
-	}
 	known := was.relayed && was.name == l.name && was.began.Equal(l.began)
 	if known {
 		l.found = was.found
 	}
-	if known && !f.lost {
-		// The next may be lost. So those whose time has come since are asked for too.
-		due := int64(time.Since(f.grew) / pictures.each())
-		for _, lost := range slices.Compact([]int64{0, max(0, due-1), due}) {
-			if lost <= searched && exists(l.found+lost) {
-				l.found += lost + 1
-				break
-			}
-		}
-		return true
+	if !known || f.lost {
+		return f.search(ctx, l)
 	}
+	// The next may be lost. So those whose time has come since are asked for too.
+	due := int64(time.Since(f.grew) / pictures.each())
+	for _, lost := range slices.Compact([]int64{0, max(0, due-1), due}) {
+		if lost <= searched && f.appeared(ctx, l, l.found+lost) {
+			l.found, f.leftovers = l.found+lost+1, nil
+			maps.DeleteFunc(f.files, func(index int64, _ file) bool { return index < l.found })
+			f.appeared(ctx, l, l.found+1) // which notes what is there, in case two come at once
+			return true
+		}
+	}
+	if len(f.leftovers) > 0 {
+		index := f.leftovers[0]
+		if f.leftovers = append(f.leftovers[1:], index); f.appeared(ctx, l, index) {
+			l.found, l.untimed, f.leftovers = index+1, true, nil
+		}
+	}
+	return true
+}
+
+// search takes the last file near the server's clock for the newest segment. Until another appears, any that it has passed may be a leftover.
+func (f *Follower) search(ctx context.Context, l *listing) bool {
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
-	byClock := max(0, int64(time.Since(l.began)/pictures.each()))
+	exists := func(index int64) bool {
+		f.appeared(ctx, l, index)
+		return f.files[index].there
+	}
+	f.files, f.leftovers, l.untimed = map[int64]file{}, nil, true
+	byClock := max(0, int64(time.Since(l.began)/l.tracks[0].each()))
 	count := byClock
 	for count > max(0, byClock-searched) && !exists(count-1) {
 		count--
@@ -87,29 +107,46 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 			return false
 		}
 	}
-	for most := count + searched; exists(count); count++ {
-		if count == most {
-			return false
-		}
+	for most := count + searched; exists(count) && count < most; count++ {
+		f.leftovers = append(f.leftovers, count)
 	}
 	l.found = max(l.found, count)
-	return ctx.Err() == nil
+	return ctx.Err() == nil && !l.began.IsZero()
 }
 
-// ofThisRun tells whether the server has a segment that no earlier run of its packager has left. Such a one was stored before the period began.
-// So seems every segment if the server's times are constant or slow, but then the manifest is as old, to within HTTP's rounding.
-func (f *Follower) ofThisRun(ctx context.Context, at *url.URL, l *listing) bool {
-	if body, err := f.Open(ctx, at); err != nil || body.Close() != nil {
+// file is what a server has under a segment's name.
+type file struct {
+	there bool
+	start [sha256.Size]byte // the digest of its first bytes
+	// early says that it was stored before the period began. That tells two runs of a test card apart, and unlike a time, it holds
+	// still if the server's times are made up.
+	early bool
+}
+
+// appeared tells whether a file is other than it was when it was first asked for.
+func (f *Follower) appeared(ctx context.Context, l *listing, index int64) bool {
+	const startBytes = 16 << 10
+	var now file
+	body, err := f.open(ctx, l.at, l.tracks[0], l.tracks[0].Template.Media, l.tracks[0].numbered(index))
+	if err == nil {
+		start, cut := io.ReadAll(io.LimitReader(body, startBytes))
+		if _ = body.Close(); cut != nil {
+			return false
+		}
+		now = file{there: true, start: sha256.Sum256(start), early: f.storedEarly(ctx, l, index)}
+	} else if errors.Is(err, ErrAway) {
 		return false
-	} else if f.Stored == nil {
-		return true
 	}
-	stored := f.Stored(ctx, at)
-	if stored.Unix() <= 0 || !stored.Before(l.began) { // 1970 stands for no time
-		return true
+	first, asked := f.files[index]
+	if !asked || !now.there {
+		f.files[index] = now
 	}
-	listed := f.Stored(ctx, l.at)
-	return listed.Unix() > 0 && listed.Before(l.began) && listed.Sub(stored) <= time.Second
+	return asked && now.there && (now.start != first.start || first.early && !now.early)
+}
+
+func (f *Follower) storedEarly(ctx context.Context, l *listing, index int64) bool {
+	at, err := l.tracks[0].address(l.at, l.tracks[0].Template.Media, l.tracks[0].numbered(index))
+	return err != nil || f.Stored == nil || f.Stored(ctx, at).Before(l.began)
 }
 
 // playable leaves out sound that has stopped, for which ffmpeg would wait.

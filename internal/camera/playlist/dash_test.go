@@ -12,8 +12,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 var manifest = &url.URL{Scheme: "http", Host: "camera", Path: "/live/a.mpd"}
@@ -240,9 +238,6 @@ func TestDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg(t *testing.T) {
 func TestAnEarlierRunsSegmentsAreNotTakenForNew(t *testing.T) { wantNoLeftovers(t, true) }
 
 func TestAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes(t *testing.T) {
-	if knownbug.Fails(t, "T64-6", "its playlist has a break") {
-		return
-	}
 	wantNoLeftovers(t, false)
 }
 
@@ -253,6 +248,14 @@ func wantNoLeftovers(t *testing.T, tellsTimes bool) {
 		fresh := func(path string) bool { return path <= fmt.Sprintf("/live/%02d", time.Since(began)/s/2) }
 		f, _ := packaging(func(time.Duration) string { return numberedFrom(began) },
 			func(path string, _ time.Duration) bool { return fresh(path) || path >= "/live/15" })
+		if open := f.Open; !tellsTimes { // otherwise both runs have the same bytes
+			f.Open = func(ctx context.Context, at *url.URL) (io.ReadCloser, error) {
+				if at.Path >= "/live/15" && !fresh(at.Path) {
+					return io.NopCloser(strings.NewReader("old")), nil
+				}
+				return open(ctx, at)
+			}
+		}
 		f.Stored = func(_ context.Context, at *url.URL) time.Time {
 			if !tellsTimes {
 				return time.Time{}
@@ -337,4 +340,37 @@ func TestOfLiveDASHTheLargestPictureIsRelayed(t *testing.T) {
 			t.Errorf("it relays %s", got)
 		}
 	})
+}
+
+// An earlier run has left so many segments. This one dies after 40 s, and its server makes each answer's time up.
+func TestLeftoversAreNeverRelayedWhereverTheyEnd(t *testing.T) {
+	for _, left := range []int{10, 12, 13, 18, 99} {
+		for _, wrong := range []time.Duration{0, 5 * s, -5 * s} {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now().Add(wrong)
+				f, zero := following(func(time.Duration) string { return numberedFrom(began) })
+				f.Stored = func(context.Context, *url.URL) time.Time { return time.Now() }
+				f.Open = func(_ context.Context, at *url.URL) (io.ReadCloser, error) {
+					switch n := number(strings.TrimPrefix(at.Path, "/live/")); {
+					case n <= int(min(time.Since(zero), 40*s)/s/2):
+						return io.NopCloser(strings.NewReader(fmt.Sprint(n))), nil
+					case n <= left:
+						return io.NopCloser(strings.NewReader("old")), nil
+					}
+					return nil, errors.New("not found")
+				}
+				time.Sleep(21 * s)
+				start, err := f.Await(t.Context(), manifest)
+				first := int(time.Since(zero)/s/2) + 1
+				wantLag(t, start, err, zero.Add(time.Duration(first-1)*2*s))
+				got, doubted, _ := relayed(t, f, start, time.Minute, "/0/0", "/0/1", fmt.Sprint("/0/", 20-first), fmt.Sprint("/0/", 21-first))
+				if want := fmt.Sprint(first, first+1, 20); got != want || doubted {
+					t.Errorf("with %d left and a clock %v off, it relays %s, want %s, and is doubted: %v", left, wrong, got, want, doubted)
+				}
+				if _, err := f.Await(t.Context(), manifest); !errors.Is(err, ErrStill) {
+					t.Errorf("with %d left and a clock %v off, its dead camera gives %v", left, wrong, err)
+				}
+			})
+		}
+	}
 }

@@ -23,7 +23,7 @@ type listing struct {
 	dash     bool
 	variants []variant // the other playlists that it lists
 	closed   bool      // it says that it will not grow
-	wasLive  bool      // it shows that it once grew
+	recorded bool      // it says that it has never changed
 	// tail changes whenever a segment is added. It is empty for DASH whose segments are neither listed nor found.
 	tail   string
 	target time.Duration
@@ -32,11 +32,11 @@ type listing struct {
 	period
 	newest, edge time.Duration // the length of the last segment of pictures, and the time of the period at which that ends
 	found        int64         // how many of those there have been, if it has no timeline
+	untimed      bool          // that was found by a search, which does not tell when the newest appeared
 	relayed      bool          // a Relay can fetch its segments
 	// These are of HLS only.
 	first    int // the number of the first segment
 	segments []segment
-	recorded bool // it says that it has never changed
 }
 
 // variant is one of the sizes in which a playlist offers its picture.
@@ -132,7 +132,7 @@ func lengthOf(segments []segment) (sum time.Duration) {
 
 var (
 	dashIsLive   = regexp.MustCompile(`<MPD[^>]*\stype\s*=\s*["']dynamic`)
-	dashFirst    = regexp.MustCompile(`\sstartNumber\s*=\s*["'](\d+)`)
+	dashOnDemand = regexp.MustCompile(`<MPD[^>]*:profile:(?:isoff|isoff-ext|webm)-on-demand:`)
 	dashSegments = regexp.MustCompile(`<(?:S|SegmentURL)\s[^>]*>`)
 )
 
@@ -141,17 +141,14 @@ func parse(text string) listing {
 		return parseHLS(text)
 	}
 	l := listing{dash: true, closed: !dashIsLive.MatchString(text), tail: strings.Join(dashSegments.FindAllString(text, -1), "")}
-	if first := dashFirst.FindStringSubmatch(text); first != nil {
-		l.wasLive = first[1] != "0" && first[1] != "1"
-	}
-	l.period = readPeriod(text)
+	l.period, l.recorded = readPeriod(text), dashOnDemand.MatchString(text)
 	return l
 }
 
 // parseHLS skips what it does not know. ffmpeg reads the playlist too, and tells what is wrong with it.
 func parseHLS(text string) (l listing) {
 	var next segment
-	var kind, master string
+	var master string
 	for line := range strings.Lines(text) {
 		line = strings.Trim(line, "\ufeff \t\r\n")
 		tag, value, _ := strings.Cut(line, ":")
@@ -164,7 +161,7 @@ func parseHLS(text string) (l listing) {
 		case tag == "#EXT-X-MEDIA-SEQUENCE":
 			l.first = number(value)
 		case tag == "#EXT-X-PLAYLIST-TYPE":
-			kind = value
+			l.recorded = value == "VOD"
 		case tag == "#EXT-X-ENDLIST":
 			l.closed = true
 		case tag == "#EXT-X-DISCONTINUITY":
@@ -181,7 +178,6 @@ func parseHLS(text string) (l listing) {
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
 		}
 	}
-	l.tail, l.wasLive = strconv.Itoa(l.end()), kind == "EVENT" || kind != "VOD" && l.slides()
-	l.recorded = kind == "VOD"
+	l.tail = strconv.Itoa(l.end())
 	return l
 }

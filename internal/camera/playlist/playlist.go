@@ -7,7 +7,8 @@
 //   - It plays a fixed lag after it was filmed, whenever it is opened. So no connection gives footage that an earlier one has given,
 //     even in another process, and the capture times are known.
 //   - A connection ends where the segments do not follow on each other in time, since the playlist does not say how much time passed there.
-//   - A playlist that was live and has been closed is no recording.
+//   - A camera's ended playlist can be the same bytes as a recording's, and may hold withdrawn footage. So one that has ended plays only if it or
+//     the venue file says that it is a recording.
 package playlist
 
 import (
@@ -40,7 +41,7 @@ const (
 
 // Why a camera is off the air.
 var (
-	ErrEnded = errors.New("its playlist was live, and has ended; to play it as a recording, give it source_kind: recording")
+	ErrEnded = errors.New("its playlist has ended; if it is no camera's but a recording, give it source_kind: recording")
 	ErrStill = errors.New("its playlist has stopped growing")
 	ErrBreak = errors.New("its playlist has a break")
 )
@@ -84,6 +85,10 @@ type Follower struct {
 	resume     time.Time
 	resumeFrom time.Duration
 
+	// Of DASH with no timeline, by the segments' indexes:
+	files     map[int64]file // as they were first seen
+	leftovers []int64        // those that may be an earlier run's
+
 	// Of this connection:
 	offs  []time.Duration // see judge
 	drift time.Duration
@@ -97,7 +102,7 @@ func (f *Follower) Await(ctx context.Context, address *url.URL) (Start, error) {
 		switch l := f.last; {
 		case err != nil:
 			return Start{}, err
-		case l.closed && !f.Recording && (f.Live || l.wasLive || f.storedLive(ctx)):
+		case l.closed && !f.Recording && (f.Live || !l.recorded):
 			return Start{}, ErrEnded
 		case l.closed:
 			return Start{}, nil
@@ -192,7 +197,7 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 		return false, false, err
 	}
 	was, waited := f.last, time.Since(f.grew)
-	if l.precedes(was) { // a cache's older copy
+	if l.precedes(was) && !l.untimed { // a cache's older copy
 		return false, false, nil
 	}
 	if f.last, f.Live = l, f.Live || !l.closed; l.tail == was.tail {
@@ -212,7 +217,7 @@ func (f *Follower) look(ctx context.Context) (grown, broken bool, err error) {
 			f.joined = max(f.joined, l.end()-len(added)+i)
 		}
 	}
-	return l.dash || len(added) > 0, f.joined != joined || len(added) == 0, nil
+	return l.dash && !l.untimed || len(added) > 0, f.joined != joined || len(added) == 0, nil
 }
 
 // Rendition says which of the playlist's pictures is followed, once Await has returned: a variant of HLS, counted from 1,

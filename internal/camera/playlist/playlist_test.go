@@ -43,9 +43,10 @@ func TestADeadCamerasPlaylistIsNotOpened(t *testing.T) {
 		sliding(9) + end: ErrEnded,
 		sliding(3) + end + "#EXT-X-PLAYLIST-TYPE:EVENT": ErrEnded,
 		`<MPD type="dynamic"><S t="8" d="2"/></MPD>`:    ErrStill,
-		sliding(3) + end: nil,
-		sliding(9) + end + "#EXT-X-PLAYLIST-TYPE:VOD": nil,
-		`<MPD type="static"><S d="2"/></MPD>`:         nil,
+		sliding(3) + end: ErrEnded,
+		sliding(9) + end + "#EXT-X-PLAYLIST-TYPE:VOD":                  nil,
+		`<MPD type="static"><S d="2"/></MPD>`:                          ErrEnded,
+		`<MPD profiles="urn:mpeg:dash:profile:isoff-on-demand:2011"/>`: nil,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, _ := following(func(time.Duration) string { return text })
@@ -59,7 +60,7 @@ func TestADeadCamerasPlaylistIsNotOpened(t *testing.T) {
 func TestAShortPlaylistThatWasSeenLiveIsNoRecording(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := following(func(since time.Duration) string {
-			return sliding(min(3, int(since/s/2))) + strings.Repeat("#EXT-X-ENDLIST\n", int(since/s/7))
+			return sliding(min(3, int(since/s/2))) + strings.Repeat("#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-ENDLIST\n", int(since/s/7))
 		})
 		for _, want := range []error{nil, ErrEnded} {
 			if _, err := f.Await(t.Context(), master); !errors.Is(err, want) {
@@ -189,9 +190,6 @@ func TestDASHWithNoTimelineHasAKnownLag(t *testing.T) {
 
 // Its packager lists every segment and states no type, and its server does not tell when they were stored.
 func TestANewEncoderTakesNoEndedCameraForARecording(t *testing.T) {
-	if knownbug.Fails(t, "N-camera-6", "got <nil>") {
-		return
-	}
 	f, _ := following(func(time.Duration) string { return sliding(3) + "#EXT-X-ENDLIST\n" })
 	if _, err := f.Await(t.Context(), master); !errors.Is(err, ErrEnded) {
 		t.Errorf("got %v", err)
