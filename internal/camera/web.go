@@ -189,7 +189,7 @@ func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
 		body := bufio.NewReader(w.stalls.Guard(receiver.Out, receiver.Close))
 		if start, err = body.Peek(tracks.SniffBytes); errors.Is(err, stall.Err) {
 			return err
-		} else if len(start) > 0 && !tracks.Splits(start) && (!decode.IsCounted(start) || decode.IsMultipart(start)) {
+		} else if len(start) > 0 && !tracks.Splits(start) && !decode.IsCounted(start) {
 			return errOther
 		}
 		return d.FetchStream(ctx, body)

@@ -16,7 +16,7 @@ const (
 	// A cadence holds once pictures have kept to it at leastBeats instants, each beatTime from the last, over cadenceTime.
 	// Half as many will do over twice that.
 	leastBeats, beatTime, cadenceTime = 8, 100 * time.Millisecond, 1500 * time.Millisecond
-	// cadenceLimit is when a camera that has shown none is decoded all the same.
+	// cadenceLimit is when a camera that has shown none is given its mean rate.
 	cadenceLimit = 6 * time.Second
 )
 
@@ -24,6 +24,7 @@ const (
 type cadence struct {
 	zero time.Time
 	rate float64
+	each time.Duration // the time for one picture
 }
 
 // IsCounted tells whether a stream begins as JPEG, multipart JPEG, H.264 or HEVC does. MPEG has the start code of the last two, and
@@ -34,24 +35,42 @@ func IsCounted(start []byte) bool {
 }
 
 // IsMultipart tells whether a stream begins as multipart JPEG does, which only cameras send.
-func IsMultipart(start []byte) bool { return bytes.HasPrefix(start, []byte("--")) }
+func IsMultipart(start []byte) bool {
+	return bytes.HasPrefix(bytes.TrimLeft(start, "\r\n"), []byte("--"))
+}
 
-// findCadence reads a camera ahead until it has shown one. ffmpeg opens it with some options.
+// findCadence reads a camera ahead until it has shown one, or that it has stamps. ffmpeg opens it with some options.
 func (d *Decoder) findCadence(ctx context.Context, stream *readAhead, options ...string) {
 	if d.cadence != nil || d.Told.Rate > 0 {
 		return
 	}
 	for d.cadence = new(cadence); d.cadence.rate == 0 && stream.took() < cadenceLimit && stream.round(); {
-		if stream.took() < cadenceTime {
+		if stream.took() < cadenceTime && IsCounted(stream.start) {
 			continue
 		}
-		starts, step := ffmpeg.Pictures(ctx, stream.start, slices.Concat(FormatOptions(stream.start), options))
+		starts, step, format := ffmpeg.Pictures(ctx, stream.start, slices.Concat(FormatOptions(stream.start), options))
+		if format != "" && !slices.Contains(unstamped, format) {
+			return
+		}
 		arrivals := make([]time.Time, len(starts))
 		for i, at := range starts {
 			arrivals[i] = stream.arrival(at)
 		}
-		*d.cadence = cadenceOf(arrivals, step)
+		*d.cadence = cadenceAfter(stream.took(), arrivals, step)
 	}
+}
+
+// cadenceAfter is cadenceOf, or the mean rate of pictures that have been waited for in vain.
+func cadenceAfter(waited time.Duration, arrivals []time.Time, step time.Duration) cadence {
+	found := cadenceOf(arrivals, step)
+	if found.rate > 0 || waited < cadenceLimit || step == 0 || len(arrivals) == 0 || arrivals[len(arrivals)-1].Sub(arrivals[0]) < cadenceTime {
+		return found
+	}
+	all := make([]int, len(arrivals))
+	for i := range all {
+		all[i] = i
+	}
+	return fit(arrivals, all, step)
 }
 
 // cadenceOf takes the arrivals of pictures that are counted a step apart. A picture can be late but never early, so the prompt ones lie along
@@ -97,5 +116,5 @@ func fit(arrivals []time.Time, some []int, step time.Duration) cadence {
 		n, x, y, xx, xy = n+1, x+counted, y+clock, xx+counted*counted, xy+counted*clock
 	}
 	rate := (n*xy - x*y) / (n*xx - x*x)
-	return cadence{arrivals[0].Add(time.Duration((y - rate*x) / n)), rate}
+	return cadence{arrivals[0].Add(time.Duration((y - rate*x) / n)), rate, time.Duration(rate * float64(step))}
 }

@@ -172,7 +172,8 @@ func FormatOptions(start []byte) []string {
 func (d *Decoder) piped(ctx context.Context, stream *bufio.Reader, options ...string) error {
 	d.rewinder.stream = stream
 	start, _ := stream.Peek(tracks.SniffBytes) // an error comes again
-	if (d.Live() || d.fetched) && (IsCounted(start) || slices.Contains(options, multipartJPEG)) {
+	if d.impatient ||                          // whose stream may begin within a picture
+		(d.Live() || d.fetched) && (IsCounted(start) || slices.Contains(options, multipartJPEG)) {
 		ahead := &readAhead{stream: stream}
 		d.findCadence(ctx, ahead, options...)
 		d.rewinder.stream = ahead.fromStart()

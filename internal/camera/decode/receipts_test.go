@@ -23,7 +23,7 @@ func TestAStreamsBytesTellWhenItWasFilmed(t *testing.T) {
 	for _, format := range []string{"mpegts -mpegts_copyts 1", "flv"} {
 		args := "-v error -f lavfi -i testsrc2=160x90:d=3 -c:v libx264 -tune zerolatency -output_ts_offset 100 -f " + format + " -"
 		stream, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(args)...).Output()
-		starts, _ := ffmpeg.Pictures(t.Context(), stream, nil)
+		starts, _, _ := ffmpeg.Pictures(t.Context(), stream, nil)
 		if err != nil || len(starts) != 75 {
 			t.Fatalf("%s has %d pictures: %v", format, len(starts), err)
 		}

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -28,9 +29,14 @@ type restamper struct {
 	bunchEnd  arrival       // the last that came together with the one before it
 	second    time.Duration // of the clock, at which the last of promptest was begun
 	promptest []arrival     // of each of the last seconds
-	rates     []float64     // the clock's time for each of the count's
+	rates     []stretch     // over which the last were measured
 	rate      float64       // their mean, or 1
 }
+
+// stretch is how long some pictures took by the clock, and by the count.
+type stretch struct{ clock, counted time.Duration }
+
+func (s stretch) rate() float64 { return float64(s.clock) / float64(s.counted) }
 
 // arrival is a picture's three times.
 type arrival struct{ counted, clock, stamp time.Duration }
@@ -80,15 +86,16 @@ func (r *restamper) measure(from, to arrival) {
 	if r.first.rate > 0 && !r.settled() && from.late() > max(0, to.late()+countSlack) {
 		return
 	}
-	r.rates = append(r.rates[max(0, len(r.rates)+1-keptRates):], float64(to.clock-from.clock)/float64(to.counted-from.counted))
-	median, sum, count := slices.Sorted(slices.Values(r.rates))[len(r.rates)/2], 0.0, 0.0
-	for _, rate := range r.rates {
-		if math.Abs(rate/median-1) < oddRate {
-			sum, count = sum+rate, count+1
+	r.rates = append(r.rates[max(0, len(r.rates)+1-keptRates):], stretch{to.clock - from.clock, to.counted - from.counted})
+	median := slices.SortedFunc(slices.Values(r.rates), func(a, b stretch) int { return cmp.Compare(a.rate(), b.rate()) })[len(r.rates)/2]
+	var sum stretch // in which a long one counts for more
+	for _, s := range r.rates {
+		if math.Abs(s.rate()/median.rate()-1) < oddRate {
+			sum = stretch{sum.clock + s.clock, sum.counted + s.counted}
 		}
 	}
 	if r.first.rate == 0 || r.settled() {
-		r.setRate(sum / count)
+		r.setRate(sum.rate())
 	}
 }
 

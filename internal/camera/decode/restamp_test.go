@@ -2,10 +2,9 @@ package decode
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const (
@@ -23,7 +22,7 @@ type restamped struct {
 }
 
 // restampAll wants every camera's stamps to rise, and after its first 10 s no picture to be squeezed or stretched.
-func restampAll(t *testing.T) (all []restamped) {
+func restampAll(t *testing.T, readAhead bool) (all []restamped) {
 	const counted = time.Second / 25
 	random := rand.New(rand.NewPCG(1, 1))
 	for route, arrives := range map[string]func(time.Duration) time.Duration{
@@ -34,10 +33,17 @@ func restampAll(t *testing.T) (all []restamped) {
 	} {
 		for _, rate := range []time.Duration{1, 10, 25, 30, 60} {
 			var r restamper
+			var arrivals []time.Time
+			for i := range 60 * rate {
+				arrivals = append(arrivals, time.Unix(0, 0).Add(arrives(i*time.Second/rate)))
+			}
+			for read := 2 * trialTime; readAhead && r.first.rate == 0 && read <= cadenceLimit; read += trialTime {
+				r.first = cadenceAfter(read, arrivals[:1+slices.IndexFunc(arrivals, arrivals[0].Add(read).Before)], counted)
+			}
 			var last, length, off time.Duration
 			for i := range 60 * rate {
 				filmed, each := i*time.Second/rate, time.Second/rate
-				stamp := r.next(i*counted, time.Unix(0, 0).Add(arrives(filmed)))
+				stamp := r.next(i*counted, arrivals[i])
 				step, settled := stamp-last, i >= 10*rate
 				if i > 0 && step <= 0 || settled && (step-each).Abs() > each/10 {
 					t.Fatalf("%s at %d a second: picture %d lasts %v", route, rate, i, step)
@@ -52,9 +58,9 @@ func restampAll(t *testing.T) (all []restamped) {
 	return all
 }
 
-// The exceptions are those of the next test.
+// Where ffmpeg fetches the camera itself, its bytes cannot be read ahead.
 func TestCountedPicturesKeepToTheClock(t *testing.T) {
-	for _, c := range restampAll(t) {
+	for _, c := range restampAll(t, false) {
 		mayDrift := c.route == "bunches" && c.rate == 1
 		exact := c.rate == 25 || c.route == "a stall" || c.route == "jitter" && (c.rate == 10 || c.rate == 30)
 		if c.drift > mostOff && !mayDrift || c.drift > mostOff+bunchTime || c.off > mostOff && exact {
@@ -65,10 +71,7 @@ func TestCountedPicturesKeepToTheClock(t *testing.T) {
 
 // What was stored before the first picture came has no time to go by.
 func TestCountedPicturesKeepToTheClockFromTheFirst(t *testing.T) {
-	if knownbug.Fails(t, "T28-3", "it drifts by") {
-		return
-	}
-	for _, c := range restampAll(t) {
+	for _, c := range restampAll(t, true) {
 		if c.drift > mostOff || c.route == "jitter" && c.off > mostOff || c.route == "bunches" && c.off > mostOff+bunchTime {
 			t.Errorf("%s at %d a second: it drifts by %v, and is up to %v off", c.route, c.rate, c.drift, c.off)
 		}

@@ -10,17 +10,28 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 )
 
-// A stream that does not say whether it is live is read ahead until it has shown that, and none of it plays meanwhile. A camera cannot
-// gain on the clock for long, since it has only so much in store. A recording does, or ends.
+// A stream that states no length may be a camera's or a recording, and only its pace tells. So unless the venue file says which it is, it is
+// read ahead, and none of it plays meanwhile:
+//
+//   - It is live once it has stopped gaining on the clock, since a camera has only so much in store.
+//   - It is a recording if it ends first, or gains more than any camera has in store.
+//   - It is refused if it does neither for long. A recording on a slow wire and a camera's store on one are the same.
 
 const (
 	// MaxStored is more than most relays keep of a camera for a new reader, which is from its last key frame on.
 	MaxStored = 12 * time.Second
 	// trialTime is one round of reading. A stream gains on the clock if that brings trialGain more of video than it took.
-	trialTime, trialGain = time.Second, time.Second / 2
+	trialTime, trialGain = time.Second, time.Second / 10
+	// trialLimit is time enough for a recording that comes at 1.5 times its speed.
+	trialLimit = 27 * time.Second
 	// trialBytes is more than any camera sends in a round.
 	trialBytes = 32 << 20
+	// fastestRate is more pictures a second than any camera sends.
+	fastestRate = 250
 )
+
+// ErrUndecided is of a stream that may be either.
+var ErrUndecided = errors.New("it keeps coming a little faster than it plays, as a camera's backlog or a recording may: give it source_kind: live or recording")
 
 // try tells whether a stream is live, and gives it back from its start.
 func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live bool, _ error) {
@@ -30,15 +41,28 @@ func (d *Decoder) try(ctx context.Context, stream io.Reader) (_ io.Reader, live 
 	r := &readAhead{stream: stream}
 	var was, ahead time.Duration
 	for !live && was <= MaxStored && r.round() {
-		took, counted := r.took(), IsCounted(r.start)
-		if was = ahead; !counted && !isBare(r.start) {
-			plays, format := ffmpeg.PlayTime(ctx, r.start)
-			if counted = slices.Contains(unstamped, format); !counted {
-				ahead = plays - took
-			}
+		took, format := r.took(), ""
+		var plays time.Duration
+		if !IsCounted(r.start) {
+			plays, format = ffmpeg.PlayTime(ctx, r.start)
 		}
-		if live = ahead < was+trialGain; counted {
+		switch {
+		case IsMultipart(r.start):
 			d.findCadence(ctx, r)
+			return r.fromStart(), true, nil
+		case !IsCounted(r.start) && !slices.Contains(unstamped, format):
+		case d.Told.Rate > 0:
+			starts, _, _ := ffmpeg.Pictures(ctx, r.start, FormatOptions(r.start))
+			plays = time.Duration(float64(len(starts)) / d.Told.Rate * float64(time.Second))
+		default: // it has no pace of its own to gain on the clock by
+			d.findCadence(ctx, r)
+			live = r.err == nil && (d.cadence.rate == 0 || d.cadence.each > time.Second/fastestRate)
+			d.Facts.Guessed.Store(r.err == nil && !live)
+			return r.fromStart(), live, nil
+		}
+		was, ahead = ahead, plays-took
+		if live = ahead < was+trialGain; !live && ahead <= MaxStored && took > trialLimit {
+			return nil, false, ErrUndecided
 		}
 	}
 	if !live && r.err != nil && !errors.Is(r.err, io.EOF) && !errors.Is(r.err, io.ErrUnexpectedEOF) {

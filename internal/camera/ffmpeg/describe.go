@@ -105,20 +105,21 @@ func PlayTime(ctx context.Context, start []byte) (sum time.Duration, format stri
 }
 
 // Pictures gives the offset of each picture at the start of a stream with no stamps, which is opened with some options, and the
-// time that ffmpeg counts for one.
-func Pictures(ctx context.Context, start []byte, options []string) (offsets []int, step time.Duration) {
+// time that ffmpeg counts for one. It also names the format, if it knows that.
+func Pictures(ctx context.Context, start []byte, options []string) (offsets []int, step time.Duration, format string) {
 	var found struct {
+		Description
 		Packets []struct {
 			Offset int     `json:"pos,string"`
 			Length Seconds `json:"duration_time"`
 		}
 	}
-	args := slices.Concat(options, strings.Fields("-of json -show_entries packet=pos,duration_time -select_streams V:0 "+In))
+	args := slices.Concat(options, strings.Fields("-of json -show_entries packet=pos,duration_time:format=format_name -select_streams V:0 "+In))
 	_ = ask(ctx, args, start, &found) // it ends anywhere
 	for _, p := range found.Packets {
 		offsets, step = append(offsets, p.Offset), cmp.Or(time.Duration(p.Length), step)
 	}
-	return offsets, step
+	return offsets, step, found.Format.Name
 }
 
 func ask(ctx context.Context, args []string, stdin []byte, answer any) error {
