@@ -58,15 +58,14 @@ func checkEnds(file *io.SectionReader, c contents) error {
 	return nil
 }
 
-// checkCounters refuses MPEG-TS that has lost whole packets. Its stamps then step ahead where a counter does not run on. So they do
-// where files were joined, but there a key frame follows, or the step is longer than an outage that a capture survives.
+// checkCounters refuses MPEG-TS that has lost whole packets. Its stamps then step ahead where a counter does not run on. So they may
+// where files were joined, but there every counter starts again. Joined captures of one stream are the same bytes as one with a loss.
 func checkCounters(file *io.SectionReader, c contents) error {
-	const longestLoss = 10 * time.Second
 	pictures := slices.DeleteFunc(slices.Clone(c.packets), func(p packet) bool { return !p.picture })
 	var reached, usual time.Duration
 	for i, p := range pictures {
 		step := p.stamp - reached
-		if i > 1 && step > usual+leastLoss && step <= longestLoss && !p.key && !countsOn(file, pictures, i) {
+		if i > 1 && step > usual+leastLoss && !countsOn(file, pictures, i) {
 			return fmt.Errorf("%w: %s", c.lost(reached-pictures[0].stamp), mendHint)
 		}
 		if step > 0 || step < -sureLoss {
@@ -76,7 +75,7 @@ func checkCounters(file *io.SectionReader, c contents) error {
 	return nil
 }
 
-// countsOn is false if any track or table skips a number across the start of a picture. It looks no further than the key frames on either side,
+// countsOn is false if any track or table skips a number across the start of a picture, unless all count anew there. It looks no further than the key frames on either side,
 // since a packager may count anew at each.
 func countsOn(file io.ReaderAt, pictures []packet, i int) bool {
 	const hasPayload, counter, padding, mostPictures = 0x10, 0x0f, 0x1fff, 30
@@ -92,18 +91,23 @@ func countsOn(file io.ReaderAt, pictures []packet, i int) bool {
 			at    int64
 			count byte
 		}
-		newest, h, skips := map[uint16]seen{}, [4]byte{'G'}, false
+		newest, h, anew := map[uint16]seen{}, [4]byte{'G'}, byte(0xff)
+		var skipsTo []byte
 		for at := pictures[first].at; h[0] == 'G' && at <= pictures[last].at; at += size {
 			h = [4]byte{}
 			_, _ = file.ReadAt(h[:], at+(size-plainBytes)%16) // what cannot be read is no packet
 			if id := binary.BigEndian.Uint16(h[1:]) & padding; id != padding && h[3]&hasPayload != 0 {
 				was, known := newest[id]
-				across := known && was.at < pictures[i].at && at > pictures[i-1].at
-				newest[id], skips = seen{at, h[3]}, skips || across && (h[3]-was.count)&counter > 1
+				if newest[id] = (seen{at, h[3]}); known && was.at < pictures[i].at && at > pictures[i-1].at && (h[3]-was.count)&counter > 1 {
+					skipsTo = append(skipsTo, h[3]&counter)
+				}
+				if at == pictures[i].at && h[3]&counter <= 1 { // at which muxers begin
+					anew = h[3] & counter
+				}
 			}
 		}
 		if h[0] == 'G' {
-			return !skips
+			return !slices.ContainsFunc(skipsTo, func(count byte) bool { return count != anew })
 		}
 	}
 	return true

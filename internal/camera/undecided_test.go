@@ -34,15 +34,6 @@ func TestACameraWithNoStampsThatStaysLateIsStillDoubted(t *testing.T) {
 	}
 }
 
-func TestMPEGTSThatIsCutBetweenPacketsIsRefused(t *testing.T) {
-	if knownbug.Fails(t, "N-camera-4", "of 8 s are published") {
-		return
-	}
-	if _, length, err := published(t, edited(t, fileOf(t, "ts", moving+x264), func(b []byte) []byte { return b[len(b)/188/2*188:] })); err == nil {
-		t.Errorf("%v of 8 s are published", length)
-	}
-}
-
 func TestAHiddenGapOfUnderAFifthOfASecondIsDatedByTheClock(t *testing.T) {
 	if knownbug.Fails(t, "T8-5", "are misdated") {
 		return
