@@ -140,7 +140,8 @@ type Server struct {
 
 // feeds is what the servers of an edge's links share.
 type feeds struct {
-	joins joins
+	joins   joins
+	ffmpegs ffmpegs
 
 	mu        sync.Mutex               // guards the rest
 	timelines map[string]timeline      // of live feeds, by short name
@@ -352,7 +353,7 @@ func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	if c.led {
 		init = cmaf.ForAnyRung(c.feed.Renditions[s.ladder.Top()].Init)
 	}
-	_, _ = w.Write(init) // fails only if the player has gone
+	_, _ = w.Write(s.ffmpegs.serve(c, init)) // fails only if the player has gone
 }
 
 // serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.

@@ -1,6 +1,7 @@
 package hlsserver
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,10 +12,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -81,10 +82,30 @@ func TestFfmpegPlaysAnEncodersNewSettingsIfItsKeyFramesHaveThem(t *testing.T) {
 }
 
 func TestFfmpegPlaysAnEncodersNewSettingsFromItsInitSegment(t *testing.T) {
-	if knownbug.MayFail(t, "N-players-14", "no picture of the second take") {
-		return
+	if widths := widthsAcrossARestart(t, ""); strings.Count(widths, "320") < 18 {
+		t.Errorf("it shows too little of the second take: %q", widths)
 	}
-	if widths := widthsAcrossARestart(t, ""); !strings.Contains(widths, "320") {
-		t.Errorf("it shows no picture of the second take: %q", widths)
+}
+
+func TestOnlyAnFfmpegThatHasOtherSettingsGetsMoreThanTheInitSegment(t *testing.T) {
+	encode := func(size string) []byte {
+		video, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2="+size+" -t 0.1 -c:v libx264 -movflags empty_moov -f mp4 -")...).Output()
+		rig.Must(t, err)
+		return video[:bytes.Index(video, []byte("moof"))-4]
+	}
+	small, large := encode("160x90"), encode("320x90")
+	var given ffmpegs
+	for i, step := range []struct {
+		agent string
+		init  []byte
+		more  bool
+	}{
+		{"Lavf/59", small, false}, {"Lavf/59", small, false}, {"Mozilla/5.0", large, false}, {"Lavf/59", large, true}, {"Lavf/59", large, false},
+		{"Lavf/59", cmaf.MarkSwitchable(small), false}, {"Lavf/59", large, true},
+	} {
+		got := given.serve(call{Request: &http.Request{Header: http.Header{"User-Agent": {step.agent}}}}, step.init)
+		if !bytes.HasPrefix(got, step.init) || len(got) > len(step.init) != step.more {
+			t.Errorf("step %d gets %d bytes for %d", i, len(got), len(step.init))
+		}
 	}
 }
