@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // Its window of ten segments slides. Each lasts 2 s, and so has one flash and one beep.
@@ -62,5 +65,44 @@ func TestASegmentsOwnPasswordIsUsed(t *testing.T) {
 		if body, err := newWebSource(&source, nil).segment(t.Context(), &segment); err != nil || body.Close() != nil {
 			t.Errorf("if the source's is %v: %v", user, err)
 		}
+	}
+}
+
+func TestEveryFormOfLiveDASHPlaysThreeSegmentsBehind(t *testing.T) {
+	for name, form := range map[string]string{"a list": "-use_template 0", "numbers": "-use_timeline 0", "low latency": "-use_timeline 0 -streaming 1 -ldash 1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			manifest := filepath.Join(t.TempDir(), "live.mpd")
+			camera := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(flashes+beeps+"-t 90 -vf realtime"+x264+
+				"-tune zerolatency -c:a aac -f dash -seg_duration 2 -window_size 5 "+form+" "+manifest)...)
+			rig.Must(t, camera.Start())
+			t.Cleanup(func() { _ = camera.Wait() }) // it is killed
+			rig.Eventually(t, func() error {
+				_, err := os.Stat(filepath.Join(filepath.Dir(manifest), "chunk-stream0-00001.m4s"))
+				return err
+			})
+			var m movie
+			coder := toldCoder(decode.Told{})
+			if err := coder.run(t.Context(), servedFile(t, manifest), m.record(4)); !errors.Is(err, errEnough) {
+				t.Fatalf("the source ended early: %v", err)
+			}
+			if m.wantInStep(t, 4, 0); coder.facts.Lag(0, 0) != 6*time.Second {
+				t.Errorf("its lag is %v", coder.facts.Lag(0, 0))
+			}
+		})
+	}
+}
+
+// Its manifest does not say where its segments are, so nothing shows when they appear.
+func TestDASHWhoseSegmentsCannotBeFoundIsFlagged(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `<MPD type="dynamic"><Period><AdaptationSet contentType="video"><SegmentTemplate duration="2"/></AdaptationSet></Period></MPD>`)
+	}))
+	defer server.Close()
+	coder := toldCoder(decode.Told{})
+	_ = coder.run(t.Context(), httpInput(server.URL), new(movie).record(1)) // it has no video
+	if !coder.facts.InDoubt() || coder.facts.Lag(time.Second, 0) != time.Second {
+		t.Errorf("it is flagged: %v, and its lag is %v", coder.facts.InDoubt(), coder.facts.Lag(time.Second, 0))
 	}
 }

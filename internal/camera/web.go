@@ -114,14 +114,17 @@ func (w *webSource) segment(ctx context.Context, address *url.URL) (io.ReadClose
 	return segmentBody{answer.Body, cancel}, nil
 }
 
-func (w *webSource) stored(ctx context.Context, address *url.URL) (at time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, stall.Time)
-	defer cancel()
-	if answer, err := w.get(ctx, address); err == nil {
-		_ = answer.Body.Close()                                    // it is not wanted
-		at, _ = http.ParseTime(answer.Header.Get("Last-Modified")) // which gives zero if it fails
+// timeIn gives what reads a time from one header of an answer.
+func (w *webSource) timeIn(header string) func(context.Context, *url.URL) time.Time {
+	return func(ctx context.Context, address *url.URL) (at time.Time) {
+		ctx, cancel := context.WithTimeout(ctx, stall.Time)
+		defer cancel()
+		if answer, err := w.get(ctx, address); err == nil {
+			_ = answer.Body.Close()                           // it is not wanted
+			at, _ = http.ParseTime(answer.Header.Get(header)) // which gives zero if it fails
+		}
+		return at
 	}
-	return at
 }
 
 type segmentBody struct {
@@ -162,7 +165,7 @@ func (w *webSource) decode(ctx context.Context, d *decode.Decoder) error {
 		return w.decodeOdd(ctx, d)
 	case playlist.Is(start):
 		hangUp()
-		w.playlist.Fetch, w.playlist.Open, w.playlist.Stored = w.document, w.segment, w.stored
+		w.playlist.Fetch, w.playlist.Open, w.playlist.Stored, w.playlist.Clock = w.document, w.segment, w.timeIn("Last-Modified"), w.timeIn("Date")
 		return w.play(ctx, d)
 	case d.Told.Live, r.answer.ContentLength >= endlessBytes && (decode.IsMultipart(start) || decode.IsCounted(start) && !isStored(r.answer.Header)):
 	case tracks.Splits(start) && 0 < r.answer.ContentLength && r.answer.ContentLength < endlessBytes:

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -29,7 +30,7 @@ func (f *Follower) place(ctx context.Context, l *listing) {
 	last := pictures.newest()
 	switch {
 	case pictures.each() > 0:
-		if l.relayed = l.relayed && !l.closed && pictures.Template.Early == "" && f.count(ctx, l); !l.relayed {
+		if l.relayed = l.relayed && !l.closed && f.count(ctx, l); !l.relayed {
 			return
 		}
 		if l.target = pictures.each().Round(time.Second); l.found > 0 {
@@ -67,7 +68,7 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 		l.found = was.found
 	}
 	if !known || f.lost {
-		return f.search(ctx, l)
+		return f.search(ctx, l, time.Now()) || f.Clock != nil && f.search(ctx, l, f.Clock(ctx, l.at))
 	}
 	// The next may be lost. So those whose time has come since are asked for too.
 	due := int64(time.Since(f.grew) / pictures.each())
@@ -88,8 +89,8 @@ func (f *Follower) count(ctx context.Context, l *listing) bool {
 	return true
 }
 
-// search takes the last file near the server's clock for the newest segment. Until another appears, any that it has passed may be a leftover.
-func (f *Follower) search(ctx context.Context, l *listing) bool {
+// search takes the last of the files around an instant for the newest segment. Until another appears, any of those may be a leftover.
+func (f *Follower) search(ctx context.Context, l *listing, now time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
 	exists := func(index int64) bool {
@@ -97,7 +98,7 @@ func (f *Follower) search(ctx context.Context, l *listing) bool {
 		return f.files[index].there
 	}
 	f.files, f.leftovers, l.untimed = map[int64]file{}, nil, true
-	byClock := max(0, int64(time.Since(l.began)/l.tracks[0].each()))
+	byClock := max(0, int64(now.Sub(l.began)/l.tracks[0].each()))
 	count := byClock
 	for count > max(0, byClock-searched) && !exists(count-1) {
 		count--
@@ -110,8 +111,15 @@ func (f *Follower) search(ctx context.Context, l *listing) bool {
 	for most := count + searched; exists(count) && count < most; count++ {
 		f.leftovers = append(f.leftovers, count)
 	}
+	if len(f.leftovers) == searched { // the packager's clock may be far ahead
+		const day = 1 << 17
+		count += int64(sort.Search(day, func(i int) bool { return !exists(count + int64(i)) }))
+	}
+	if ctx.Err() != nil || l.began.IsZero() || now.IsZero() {
+		return false
+	}
 	l.found = max(l.found, count)
-	return ctx.Err() == nil && !l.began.IsZero()
+	return true
 }
 
 // file is what a server has under a segment's name.
@@ -171,7 +179,7 @@ func (f *Follower) startByStamps() Start {
 	pictures := l.tracks[0]
 	// Only the newest segment is known to have been filmed just now. A break may lie before it.
 	from, lag := l.edge-l.newest, lagSegments*l.target
-	if pictures.each() > 0 { // its true length is not known, but the next one begins now
+	if pictures.nominal() { // its true length is not known, but the next one begins now
 		from, start.Stamped = l.edge, false
 	}
 	for _, s := range slices.Backward(pictures.segments) {
@@ -209,7 +217,9 @@ func (f *Follower) WatchStamps(ctx context.Context, start Start, tell func(doubt
 		} else if l.edge != edge {
 			doubted := f.judge(off, (l.edge - edge).Abs())
 			// With no timeline, segments may be longer or shorter than stated. Then the promptest says nothing of the others.
-			tell(doubted || first.tracks[0].each() > 0 && slices.Max(f.offs)-slices.Min(f.offs) > lookEvery)
+			// With low latency, one may appear when it begins or when it ends.
+			pictures := first.tracks[0]
+			tell(doubted || pictures.nominal() && (pictures.Template.Early != "" || slices.Max(f.offs)-slices.Min(f.offs) > lookEvery))
 		}
 	}
 	return context.Cause(ctx)

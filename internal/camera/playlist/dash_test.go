@@ -374,3 +374,48 @@ func TestLeftoversAreNeverRelayedWhereverTheyEnd(t *testing.T) {
 		}
 	}
 }
+
+// The server keeps five segments, or all.
+func TestDASHWithNoTimelineHasAKnownLag(t *testing.T) {
+	list := func(since time.Duration) string {
+		count := int(since / s / 2)
+		text := fmt.Sprintf(`<SegmentList timescale="10" duration="20" startNumber="%d"><Initialization sourceURL="a$b"/>`, count-4)
+		for n := count - 4; n <= count; n++ {
+			text += fmt.Sprintf(`<SegmentURL media="%02d"/>`, n)
+		}
+		return dynamic(`<AdaptationSet contentType="video"><Representation>` + text + `</SegmentList></Representation></AdaptationSet>`)
+	}
+	for name, c := range map[string]struct {
+		wrong            time.Duration // its packager's clock
+		list, early, all bool
+		tellsClock       bool
+	}{
+		"a list": {list: true}, "low latency": {early: true}, "a clock that is ahead": {wrong: time.Minute, tellsClock: true},
+		"one that is behind": {wrong: -time.Hour, tellsClock: true}, "one that is ahead and not told": {wrong: time.Minute, all: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			text := numberedFrom(time.Now().Add(c.wrong))
+			f, zero := packaging(func(since time.Duration) string {
+				if c.list {
+					return list(since)
+				} else if c.early {
+					return strings.Replace(text, ` media=`, ` availabilityTimeOffset="1.9" media=`, 1)
+				}
+				return text
+			}, func(path string, since time.Duration) bool {
+				age := int(since/s/2) - number(strings.TrimPrefix(path, "/live/"))
+				return path == "/live/a$b" || 0 <= age && (age < 5 || c.all)
+			})
+			if c.tellsClock {
+				f.Clock = func(context.Context, *url.URL) time.Time { return time.Now().Add(c.wrong) }
+			}
+			time.Sleep(121 * s)
+			start, err := f.Await(t.Context(), manifest)
+			wantLag(t, start, err, zero.Add(122*s))
+			got, doubted, _ := relayed(t, f, start, 30*s, "/0/init", "/0/0", "/0/1")
+			if got != map[bool]string{true: "/live/a$b"}[c.list]+" /live/62 /live/63" || doubted != c.early {
+				t.Errorf("with %s it relays %s, and is doubted: %v", name, got, doubted)
+			}
+		})
+	}
+}

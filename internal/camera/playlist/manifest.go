@@ -19,16 +19,17 @@ const keptSegments = 64
 
 // dashLevel is a manifest, a period, a set or a representation. Each inherits from the one above it.
 type dashLevel struct {
-	ID        string   `xml:"id,attr"`
-	Start     string   `xml:"start,attr"`
-	Began     string   `xml:"availabilityStartTime,attr"`
-	Content   string   `xml:"contentType,attr"`
-	Mime      string   `xml:"mimeType,attr"`
-	Bandwidth string   `xml:"bandwidth,attr"`
-	Width     string   `xml:"width,attr"`
-	Height    string   `xml:"height,attr"`
-	Bases     []string `xml:"BaseURL"`
-	Template  template `xml:"SegmentTemplate"`
+	ID        string       `xml:"id,attr"`
+	Start     string       `xml:"start,attr"`
+	Began     string       `xml:"availabilityStartTime,attr"`
+	Content   string       `xml:"contentType,attr"`
+	Mime      string       `xml:"mimeType,attr"`
+	Bandwidth string       `xml:"bandwidth,attr"`
+	Width     string       `xml:"width,attr"`
+	Height    string       `xml:"height,attr"`
+	Bases     []string     `xml:"BaseURL"`
+	Template  template     `xml:"SegmentTemplate"`
+	List      *segmentList `xml:"SegmentList"` // which is not inherited
 
 	Periods         []dashLevel `xml:"Period"`
 	Sets            []dashLevel `xml:"AdaptationSet"`
@@ -36,19 +37,45 @@ type dashLevel struct {
 }
 
 type template struct {
-	Init      string    `xml:"initialization,attr"`
-	OtherInit *struct{} `xml:"Initialization"`
-	Media     string    `xml:"media,attr"`
-	Early     string    `xml:"availabilityTimeOffset,attr"` // segments appear before they have ended
-	First     *int64    `xml:"startNumber,attr"`
-	Timescale float64   `xml:"timescale,attr"`
-	Offset    float64   `xml:"presentationTimeOffset,attr"`
-	Length    float64   `xml:"duration,attr"`
-	Timeline  []struct {
-		Start   *int64 `xml:"t,attr"`
-		Length  int64  `xml:"d,attr"`
-		Repeats int64  `xml:"r,attr"`
-	} `xml:"SegmentTimeline>S"`
+	Init      string `xml:"initialization,attr"`
+	OtherInit *struct {
+		Name  string `xml:"sourceURL,attr"`
+		Range string `xml:"range,attr"`
+	} `xml:"Initialization"`
+	Media     string  `xml:"media,attr"`
+	Early     string  `xml:"availabilityTimeOffset,attr"` // segments appear before they have ended
+	First     *int64  `xml:"startNumber,attr"`
+	Timescale float64 `xml:"timescale,attr"`
+	Offset    float64 `xml:"presentationTimeOffset,attr"`
+	Length    float64 `xml:"duration,attr"`
+	Timeline  []run   `xml:"SegmentTimeline>S"`
+}
+
+// run is some segments of one length.
+type run struct {
+	Start   *int64 `xml:"t,attr"`
+	Length  int64  `xml:"d,attr"`
+	Repeats int64  `xml:"r,attr"`
+}
+
+type segmentList struct {
+	template
+	Files []struct {
+		Name  string `xml:"media,attr"`
+		Range string `xml:"mediaRange,attr"`
+	} `xml:"SegmentURL"`
+}
+
+// asTemplate gives the same segments by a timeline, in which $Name$ stands for a file. That takes whole files.
+func (l segmentList) asTemplate() (t template, ok bool) {
+	if t = l.template; len(l.Files) == 0 || l.Files[0].Range != "" || t.OtherInit == nil || t.OtherInit.Range != "" || t.Timeline == nil && t.Length < 1 {
+		return t, false
+	}
+	t.Init, t.OtherInit, t.Media = strings.ReplaceAll(t.OtherInit.Name, "$", "$$"), nil, "$Name$"
+	if t.Timeline == nil {
+		t.Timeline = []run{{new(int64(t.Offset + float64(max(0, *cmp.Or(t.First, new(int64(1)))-1))*t.Length)), int64(t.Length), int64(len(l.Files) - 1)}}
+	}
+	return t, true
 }
 
 func (l dashLevel) under(above dashLevel) dashLevel {
@@ -93,6 +120,11 @@ func (t track) newest() dashSegment {
 
 // listed gives no segments if they repeat by the clock.
 func listed(representation dashLevel) track {
+	if list := representation.List; list != nil {
+		if template, ok := list.asTemplate(); ok {
+			representation.Template = template
+		}
+	}
 	t := track{dashLevel: representation}
 	number, ticks := t.firstNumber(), int64(0)
 	for _, s := range t.Template.Timeline {
@@ -117,6 +149,9 @@ func (t track) each() time.Duration {
 	return max(0, t.timeOf(t.Template.Length))
 }
 
+// nominal tells whether its segments' stated lengths need not be their true ones.
+func (t track) nominal() bool { return t.each() > 0 || t.List != nil && t.List.Timeline == nil }
+
 func (t track) numbered(index int64) dashSegment {
 	at := float64(index) * t.Template.Length
 	return dashSegment{t.firstNumber() + index, int64(at + t.Template.Offset), t.timeOf(at), t.timeOf(at + t.Template.Length)}
@@ -131,6 +166,9 @@ func (t track) address(manifest *url.URL, pattern string, s dashSegment) (at *ur
 		bandwidth, _ := strconv.ParseInt(t.Bandwidth, 10, 64) // with none, the segment is not found
 		if n, ok := map[string]int64{"Number": s.number, "Time": s.ticks, "Bandwidth": bandwidth}[parts[1]]; ok {
 			return fmt.Sprintf(cmp.Or(parts[2], "%d"), n)
+		}
+		if i := s.number - t.firstNumber(); parts[1] == "Name" && t.List != nil && 0 <= i && i < int64(len(t.List.Files)) {
+			return t.List.Files[i].Name
 		}
 		return cmp.Or(map[string]string{"RepresentationID": t.ID, "": "$"}[parts[1]], field)
 	})

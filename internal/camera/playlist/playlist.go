@@ -70,8 +70,8 @@ type Follower struct {
 	Fetch func(context.Context, *url.URL) (string, *url.URL, error)
 	// Open gives a segment. If it is nil, only ffmpeg can fetch those.
 	Open func(context.Context, *url.URL) (io.ReadCloser, error)
-	// Stored, unless nil, tells when the server stored a segment, or gives zero.
-	Stored func(context.Context, *url.URL) time.Time
+	// Stored, unless nil, tells when the server stored a file, and Clock what time it says it is. Either may give zero.
+	Stored, Clock func(context.Context, *url.URL) time.Time
 	// Live says that the playlist is known to be a camera's, and Recording that it is known to be none.
 	Live, Recording bool
 

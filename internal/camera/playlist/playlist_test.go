@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const s = time.Second
@@ -172,19 +170,6 @@ func TestLiveDASHHasAKnownLag(t *testing.T) {
 				t.Errorf("it is doubted: %v, and ends after %v: %v", doubted, time.Since(zero), err)
 			}
 		})
-	}
-}
-
-// Its manifest does not say where its segments are.
-func TestDASHWithNoTimelineHasAKnownLag(t *testing.T) {
-	if knownbug.Fails(t, "N-camera-5", "Lag:0s") {
-		return
-	}
-	f, _ := following(func(time.Duration) string {
-		return `<MPD type="dynamic"><Period><AdaptationSet contentType="video"><SegmentTemplate duration="2"/></AdaptationSet></Period></MPD>`
-	})
-	if start, err := f.Await(t.Context(), &url.URL{}); err != nil || start.Lag == 0 {
-		t.Errorf("it gets %+v: %v", start, err)
 	}
 }
 
