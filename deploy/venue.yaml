@@ -80,8 +80,8 @@ feeds:
     # An srt, rtmp or rtsp URL, a file to play on a loop, or `pattern`. With the host 0.0.0.0 it waits for the camera
     # to push, with the key that `kestrel camera-key` prints. Only the encoders are given it, so it may hold a password.
     source: srt://0.0.0.0:9000
-    # Whether an http or tcp URL is `live` or a `recording`. Left empty, the encoder goes by how the source behaves. Say `live`
-    # for an HLS camera, whose ended playlist can look just like a recording.
+    # Whether an http or tcp URL is `live` or a `recording`. Left empty, a stream is known by its pace, and an ended
+    # playlist plays only if it says that it is a recording.
     source_kind: ""
     source_fps: 0 # pictures a second of bare H.264, HEVC or JPEG, which has no time stamps; 0 has a live one's measured
     preset: veryfast # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores

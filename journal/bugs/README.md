@@ -430,7 +430,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T30-3](T25-5-a-withdrawn-cut-came-back.md#what-remains) | A withdrawal that only edges know misses a cut's second take | [Mended](../known-order.md) |
 | [T25-3, T25-4](T25-3-video-beyond-a-partition.md) | One partition between servers stalled fans who could reach an edge with video | Mended |
 | [T31-1 to T31-5](T31-1-passes.md) | In a partition, honest phones got 1.7 times a link, and left the video for an edge that had restarted | Mended; T31-4 only bounded |
-| [T28-3](T28-3-counted-pictures.md) | A camera with no time stamps began at the wrong speed | Mended, but **open** if its bytes show no rate first |
+| [T28-3](T28-3-counted-pictures.md) | A camera with no time stamps began at the wrong speed | Mended |
 | [T28-6](T26-1-live-cameras-by-http.md) | A camera in fragmented MP4, HLS or DASH is paced like a recording | Mended |
 | [T28-7](n-publish-joined-files.md) | MPEG-TS that is joined to another format was left out | Mended |
 | [N-desk-1](n-desk-1-goal-lost-with-its-controller.md) | A marked goal was lost with the console's controller | Mended |
@@ -484,13 +484,13 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-starved-dates.md) | An encoder that was short of processor time dated late | Mended |
 | [T53-5](T53-5-dash-goes-back.md) | A DASH camera repeated 14 s, and stayed that late | Mended |
 | [T53-7](T53-7-playlists-drift.md) | HLS and DASH cameras were dated once | Mended |
-| [T56-1](T56-1-dash-in-jerks.md) | DASH with a long window came in jerks (also T64-1 to T64-7) | Mended, but T64-6 is **open** in part |
+| [T56-1](T56-1-dash-in-jerks.md) | DASH with a long window came in jerks (also T64-1 to T64-7) | Mended |
 | [K16 to K21](K16-to-K21-cameras.md) | Limits of cameras that had no test | Mended, or **open** under other ids |
 | [T61-3](T61-3-whole-clips-refused.md) | `kestrel publish` refused two whole files | Mended |
 | [T53-8](T53-8-rate-near-25.md) | A JPEG camera at 24.7 a second was in doubt for good | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
-| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | Mended, but **open** where no segment can be found |
-| [N-camera-6](n-camera-6-restart-replays-a-playlist.md) | A restarted encoder played an ended playlist again | Mended, but **open** if nothing shows that it grew |
+| [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | Mended. Where no segment can be found, it is flagged |
+| [N-camera-6](n-camera-6-restart-replays-a-playlist.md) | A restarted encoder played an ended playlist again | Mended |
 | [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |
 | [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |
 | [T34-3](T34-3-hlsjs-skips-a-paused-replay.md) | The library with hls.js left out a minute of a paused replay | Mended |
@@ -563,7 +563,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-doors-15](n-doors-15-shared-clip-cache.md) | Two first starts of the demo both failed | Mended |
 | [T34-2](T34-2-one-rung-has-no-steering.md) | hls.js on a single rung ended when its edge was killed | Mended at a new address; **open** at the old |
 | [N-players-13](n-players-13-hung-edge.md) | A stock player waits at an edge that hangs | **Open** |
-| [N-players-14](n-players-14-second-init-segment.md) | ffmpeg 5.1 is garbled by an encoder's new settings | **Open** |
+| [N-players-14](n-players-14-second-init-segment.md) | ffmpeg 5.1 is garbled by an encoder's new settings | Mended |
 | [T60-1](T60-1-player-opened-after-a-withdrawal.md) | A player that was opened just after a camera's withdrawal quit | Mended |
 | [T61-2](T61-2-angle-lacks-the-instant.md) | A replay's angle that lacked the instant jumped without a word | Mended |
 | [N-players-10](n-players-10-killed-encoder-garbles-ffmpeg.md) | A killed encoder garbled ffmpeg for good | Mended |

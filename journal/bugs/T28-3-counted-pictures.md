@@ -17,7 +17,10 @@ The slope of the hull's best edge alone was 3% off for 2 to 4 of 2,000 random ca
 
 **Cost.** Such a camera comes on 1 to 2 s later, or up to 6 s if it is slow or unsteady, and catches that up. `source_fps` spares the wait.
 
-**Open** where no rate is found first: ffmpeg fetches the camera itself, a pushed stream begins within a picture, or the pictures keep no pace for 6 s. `TestCountedPicturesKeepToTheClockFromTheFirst`
+That left a stream that begins within a picture, one that keeps no pace for 6 s, and multipart JPEG by irregular HTTP. Those are now measured first too, the second by its mean rate.
+With that, one picture a second in bunches still drifted by 0.3%: the later rates were averaged as if all had been measured over the same time. They are now weighted. `TestCountedPicturesKeepToTheClockFromTheFirst`, `TestCountedPicturesHaveTheirOwnRateFromTheFirstHoweverTheyBegin`
+
+To refuse such a camera without `source_fps` would have deleted about 200 lines, and stopped cameras that play. Only by a protocol that ffmpeg must read itself is the rate still guessed at first, and flagged.
 
 Bare video that stated a gigabyte or more, or whose HTTP was irregular, was left to ffmpeg too. A tester saw H.264 play at the rate that it stated, and JPEG give no picture, since ffmpeg wants a megabyte to know it.
 Both are now measured, unless the answer has a file's `Last-Modified`, `ETag` or `Accept-Ranges`. With those, a camera and a large file on a slow wire send the same.

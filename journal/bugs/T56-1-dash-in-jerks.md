@@ -22,5 +22,5 @@ A tester found these. The first was no better before.
 - **T64-3.** A bare `%` in a segment's name is no URL, so nothing played. Such a manifest is left to ffmpeg again. `TestDASHWhoseAddressesAreNoURLsIsLeftToFfmpeg`
 - **T64-4.** With no timeline, the files of a packager's earlier run passed for new segments, and took the camera off the air. One that was stored before its period began no longer counts. That takes a `Last-Modified`, and one more request for each segment. `TestAnEarlierRunsSegmentsAreNotTakenForNew`
 - **T64-5.** A server that failed for 3 s cost 4 s of video. Unless it denies the segment, that is now asked for again for 4 s. `TestASegmentOutlastsAShortOutageOfItsServer`
-- **T64-6.** Those files also played as live once the packager had died, which the same mend ends. It is **open** for a server with no `Last-Modified`. To count only a segment that was once seen missing has not been tried. `TestAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes`
+- **T64-6.** Those files also played as live once the packager had died, which the same mend ends. That failed for a server with no `Last-Modified`. So a segment now counts only once the server has something else under its name than at first, which also replaces the rules of T64-4 and T64-7. `TestLeftoversAreNeverRelayedWhereverTheyEnd`, `TestAnEarlierRunsSegmentsAreKnownThoughTheServerTellsNoTimes`
 - **T64-7.** That mend took every segment for an earlier run's if the server's `Last-Modified` was a constant, so nothing played. A time of 1970 now counts as none, and so does one that is as old as the manifest's, if that too is before the period. `TestDASHPlaysThoughItsServersTimesAreWrong`

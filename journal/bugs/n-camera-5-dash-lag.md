@@ -13,6 +13,10 @@ But for such a manifest ffmpeg picks segments by the clock, and jumps ahead when
 It works now that [the segments are relayed](T56-1-dash-in-jerks.md): dates were 0.08 and 0.09 s late with no window and with one of three. That costs 10 to 20 more requests a second, and the start of each segment twice.
 Of several periods the last is played, and a new one is a break that loses a segment or two.
 
-**Open** where no segment can be found by its number, or one appears before it has ended. Nothing then shows when it was filmed but the server's clock. Those play as before, in doubt. `TestDASHWithNoTimelineHasAKnownLag`
+A `SegmentList` is now read as a timeline, and relayed. If the packager's clock is over 12 segments off, the search goes on to the last file, or begins again by the server's `Date`. Low latency is relayed too, but stays flagged:
+an origin that streams shows a segment when it begins, and a folder when it ends. To read each to its end would tell, and would double the source's traffic, so that was not built.
+
+Where segments are ranges of one file, the HTTP is irregular or none is found, ffmpeg still picks where to begin. Such a camera is timed by its arrival, and flagged. To refuse it would stop a camera that plays.
+`TestEveryFormOfLiveDASHPlaysThreeSegmentsBehind`, `TestDASHWithNoTimelineHasAKnownLag`, `TestDASHWhoseSegmentsCannotBeFoundIsFlagged`
 
 `TestLiveDASHHasAKnownLag`, `TestLiveDASHBeginsAtItsNewestSegment`, `TestDASHWithNoTimelineIsDatedByItsSegments`, `TestDASHWithSeveralPeriodsHasAKnownLag`
