@@ -89,7 +89,8 @@ feeds:
     # a play on the same instant. The console shows all cameras at one instant, so a wrong value can be seen there.
     delay_ms: 0
     sound_track: 1 # of those that the picture's programme has
-    # That track's left and right channel, such as [3, 4], or one for both. With none, the first two, or stated surround sound mixed down.
+    # That track's left and right channel, such as [3, 4], one for both, or six to mix down as L, R, C, LFE, Ls and Rs.
+    # With none, the first two, or stated surround sound mixed down.
     sound_channels: []
 
 # Of every camera and published clip: 25, 30, 50 or 60. Use the cameras' own rate, or half of it; 30 and 60 suit 29.97 and 59.94.

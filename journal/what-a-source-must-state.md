@@ -15,7 +15,7 @@ ffmpeg makes up a layout in three places: its command line, the decoder of SMPTE
 | ffmpeg only decodes, and each frame is mixed by its own layout | Chosen. It replaced the restarts. The pipe carries eight channels, 0.8 MB/s. |
 
 A wrong guess: that a stated layout can always be believed. ffmpeg writes "4.0" into QuickTime, AVI and AAC for any four channels, so four are always taken for two pairs. It writes "5.1" for any six in the same way, and nothing tells those from a film's.
-ffmpeg 5.1 reads no layout from AAC that describes 5.1 by a PCE, so that loses its centre, with a warning. ffmpeg 9.0 reads it.
+Another: that AAC for which ffmpeg names no layout states none. Its own encoder describes most 5.1 by a PCE, which the decoder of ffmpeg 5.1 cannot name, and a test of RTMP lost its centre. So `decode/pce.go` reads that, in FLV, MPEG-TS and any source that can be opened twice.
 
 Mono tracks are joined only if they are PCM in one language. Any others may be two commentaries.
 

@@ -27,7 +27,7 @@ type publishCmd struct {
 	Title         string         `help:"What fans see. Default: the file's name."`
 	Poster        *time.Duration `placeholder:"TIME" help:"About where to take its small picture, such as 1m30s. Default: the middle."`
 	SoundTrack    uint8          `placeholder:"N" help:"The track of sound to take. Default: 1."`
-	SoundChannels []int          `placeholder:"N" help:"Its left and right channel, such as 3,4, or one for both. Default: the first two, or stated surround sound mixed down."`
+	SoundChannels []int          `placeholder:"N" help:"Its left and right channel, such as 3,4, one for both, or the six of 5.1. Default: the first two, or stated surround sound mixed down."`
 }
 
 func (c *publishCmd) Run(ctx context.Context) error {

@@ -137,7 +137,7 @@ func TestTagsThatComeAndGoAreFollowedFromAnyURL(t *testing.T) {
 		for first := range 2 {
 			t.Run(fmt.Sprint(c.suffix, " ", first), func(t *testing.T) {
 				t.Parallel()
-				fetched(t, fileOf(t, c.suffix, "-i "+tagsThatComeAndGo(t, c.codec, first, 4)+" -c copy"), 3).wantBars(t, 3, 8)
+				fetched(t, fileOf(t, c.suffix, "-i "+tagsThatComeAndGo(t, c.codec, first, 4)+" -c copy -hls_playlist_type vod"), 3).wantBars(t, 3, 8)
 			})
 		}
 	}

@@ -94,7 +94,11 @@ func TestSMPTE302MInAPlaylistKeepsItsTalkbackToo(t *testing.T) {
 }
 
 func TestStatedSurroundSoundKeepsItsCentre(t *testing.T) {
-	for name, codec := range map[string]string{"ts": "ac3", "mp4": "aac", "mov": "pcm_s24le", "mkv": "flac"} {
+	const listed = "aac -af channelmap=channel_layout=5.1(side)"
+	for name, codec := range map[string]string{
+		"ts": "ac3", "mp4": "aac", "mov": "pcm_s24le", "mkv": "flac",
+		"pce.ts": listed, "pce.flv": listed, "pce.mp4": listed, "pce.mkv": listed,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m, _, err := published(t, fileOf(t, name, flashes+chord(upTo(6)...)+x264+"-t 2 -c:a "+codec))
@@ -102,6 +106,14 @@ func TestStatedSurroundSoundKeepsItsCentre(t *testing.T) {
 				t.Errorf("fans hear %s", m.tonesAt(t, 1))
 			}
 		})
+	}
+}
+
+func TestSixNamedChannelsAreMixedDown(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "ts", flashes+chord(upTo(8)...)+x264+"-t 2 -c:a s302m -strict -2")
+	if m, _ := heardWith(t, file, decode.Choice{Channels: []int{3, 4, 5, 6, 7, 8}}); m.tonesAt(t, 1) != "[5 7 9] [6 7 10]" {
+		t.Errorf("fans hear %s", m.tonesAt(t, 1))
 	}
 }
 

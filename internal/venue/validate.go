@@ -127,11 +127,11 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 }
 
 // ChannelsRule says in words what ValidChannels takes.
-const ChannelsRule = "one channel or two, each from 1 to 64"
+const ChannelsRule = "one channel, two, or the six of 5.1, each from 1 to 64"
 
 // ValidChannels tells whether a Feed may have those SoundChannels.
 func ValidChannels(channels []int) bool {
-	return len(channels) <= 2 && !slices.ContainsFunc(channels, func(c int) bool { return c < 1 || c > 64 })
+	return (len(channels) <= 2 || len(channels) == 6) && !slices.ContainsFunc(channels, func(c int) bool { return c < 1 || c > 64 })
 }
 
 // taken maps a value that must be unique to the key that has it.

@@ -149,7 +149,8 @@ type Feed struct {
 	DelayMs int `yaml:"delay_ms,omitempty"`
 	// SoundTrack picks one of the source's tracks of sound, counted from 1. Zero is the first.
 	SoundTrack int `yaml:"sound_track,omitempty"`
-	// SoundChannels picks that track's left and right channel, or one for both, counted from 1. With none, the first two are taken, or stated surround sound is mixed down.
+	// SoundChannels picks that track's left and right channel, or one for both, or the six of 5.1, counted from 1.
+	// With none, the first two are taken, or stated surround sound is mixed down.
 	SoundChannels []int `yaml:"sound_channels,omitempty,flow"`
 }
 

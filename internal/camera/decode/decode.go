@@ -223,7 +223,7 @@ type process struct {
 }
 
 // start gives the sound to hear. Once ffmpeg has opened the source, seer says what is to take the pictures.
-func (d *Decoder) start(ctx context.Context, input, output []string, hear func(Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
+func (d *Decoder) start(ctx context.Context, input, output []string, hear func(entry, Frame), seer func(*process, frameLog) func(entry, Frame)) (*process, error) {
 	args := []string{"-copyts", "-max_error_rate", "1", "-guess_layout_max", "2"}
 	if d.Live() { // the decoder's threads share a frame, since otherwise each would hold one back
 		args = append(args, "-thread_type", "slice")
@@ -276,7 +276,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(F
 	ffmpeg.Fit(p.Out, d.size.Bytes())
 	p.passing.Go(func() { pass(pictures, p.Out, d.pictureBytes, seer(p, <-opened)) })
 	p.passing.Go(func() {
-		pass(sound, p.Extra, func(e entry) []byte { return make([]byte, 2*keptChannels*e.samples) }, d.mixer(hear))
+		pass(sound, p.Extra, func(e entry) []byte { return make([]byte, 2*keptChannels*e.samples) }, hear)
 	})
 	p.passing.Go(func() {
 		_ = p.Wait() // finish reports it

@@ -1,10 +1,12 @@
 package decode
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -101,4 +103,21 @@ func BenchmarkToneMappingAnHDPicture(b *testing.B) {
 		convert()
 	}
 	b.ReportMetric(first.Seconds(), "s/first")
+}
+
+func TestOnlyAACThatListsOneSingleChannelBesideAPairInFrontHasACentre(t *testing.T) {
+	for front, want := range map[string]bool{"01": true, "10": true, "011": true, "111": false, "000000": false, "100": false, "0": false} {
+		text := fmt.Sprintf("0001000110000000%010b%04b%020b", 0, len(front), 0)
+		for _, isPair := range front {
+			text += string(isPair) + "0000"
+		}
+		var config []byte
+		for eight := range slices.Chunk([]byte(text+"0000000"), 8) {
+			value, _ := strconv.ParseUint(string(eight), 2, 8)
+			config = append(config, byte(value))
+		}
+		if configHasCentre(config) != want {
+			t.Errorf("with the pairs %s, want %v", front, want)
+		}
+	}
 }

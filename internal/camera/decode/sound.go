@@ -62,7 +62,9 @@ func (c Choice) joins(all []soundTrack) (count int) {
 func (c Choice) soundArgs(track string, joined int) []string {
 	filters := fmt.Sprintf("aresample=%d,aformat=s16:%[1]d,asettb=AVTB,ashowinfo,pan=%dc", timeline.SampleRate, keptChannels)
 	if len(c.Channels) > 0 {
-		filters += fmt.Sprintf("|c0=c%d|c1=c%d", c.Channels[0]-1, c.Channels[len(c.Channels)-1]-1)
+		for i := range max(2, len(c.Channels)) {
+			filters += fmt.Sprintf("|c%d=c%d", i, c.Channels[i%len(c.Channels)]-1)
+		}
 	} else {
 		for i := range keptChannels {
 			filters += fmt.Sprintf("|c%d=c%[1]d", i)
@@ -81,16 +83,20 @@ func (c Choice) soundArgs(track string, joined int) []string {
 }
 
 // routesOf says where each channel of a frame goes, as in surround.
-func (d *Decoder) routesOf(e entry) string {
+func (d *Decoder) routesOf(e entry, hasCentre func() bool) string {
 	switch {
+	case len(d.Choice.Channels) > 2:
+		return surround["5.1"]
 	case len(d.Choice.Channels) > 0:
 	case e.channels == 1:
 		return "b"
 	case surround[e.layout] != "":
 		return surround[e.layout]
+	case strings.HasSuffix(e.layout, " channels") && byCount[e.channels] != "" && hasCentre():
+		return surround[byCount[e.channels]]
 	case e.channels > 2:
 		d.unmixed.Do(func() {
-			d.log.Warn("the sound's channels are not stated to be surround sound, so only the first two are taken: sound_channels picks others", "channels", e.channels)
+			d.log.Warn("the sound's channels are not stated to be surround sound, so only the first two are taken: sound_channels picks others, or six as 5.1", "channels", e.channels)
 		})
 	}
 	return "LR"
@@ -145,14 +151,14 @@ func (w *burstWatch) silence(kept []byte) (found bool) {
 	return found
 }
 
-// mixer gives what makes each frame of one ffmpeg's sound into stereo, and passes it to hear.
-func (d *Decoder) mixer(hear func(Frame)) func(entry, Frame) {
+// mixer gives what makes each frame of one ffmpeg's sound into stereo, and passes it to hear. It may ask whether that is AAC with a centre.
+func (d *Decoder) mixer(hasCentre func() bool, hear func(Frame)) func(entry, Frame) {
 	var bursts burstWatch
 	return func(e entry, sound Frame) {
 		if bursts.silence(sound.Bytes) && !d.bitstream.Swap(true) && !d.NeedsSound {
 			d.log.Warn("cannot decode the camera's sound, so silence stands in", "why", ErrBitstream)
 		}
-		sound.Bytes = stereo(sound.Bytes, d.routesOf(e))
+		sound.Bytes = stereo(sound.Bytes, d.routesOf(e, hasCentre))
 		hear(sound)
 	}
 }

@@ -26,6 +26,7 @@ type track struct {
 	running *process // nil once it has ended
 	started time.Time
 	warned  bool
+	centre  atomic.Bool // it is AAC that lists a centre
 }
 
 func (d *Decoder) opener(ctx context.Context) tracks.Open {
@@ -45,7 +46,7 @@ func (d *Decoder) opener(ctx context.Context) tracks.Open {
 				// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
 				input, output = append([]string{"-fflags", "nofillin"}, input...), d.Choice.soundArgs("-map 0:a:0", 1)
 			}
-			return d.start(ctx, input, output, func(sound Frame) { send(ctx, d.Sound, sound) }, func(*process, frameLog) func(entry, Frame) { return see })
+			return d.start(ctx, input, output, d.mixer(t.centre.Load, func(sound Frame) { send(ctx, d.Sound, sound) }), func(*process, frameLog) func(entry, Frame) { return see })
 		}
 		return t, t.restart(nil)
 	}
@@ -60,6 +61,11 @@ func (t *track) restart(first []byte) (err error) {
 }
 
 func (t *track) Write(b []byte) (int, error) {
+	if strings.HasPrefix(t.Codec, "AAC") {
+		if centre, found := centreIn(t.Format, b); found {
+			t.centre.Store(centre)
+		}
+	}
 	if t.running == nil {
 		if t.Kind == tracks.Picture || time.Since(t.started) < restartEvery {
 			return len(b), nil

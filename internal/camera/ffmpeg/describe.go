@@ -28,6 +28,9 @@ type Track struct {
 	extent
 	Index int    `json:"index"`
 	Kind  string `json:"codec_type"`
+	Codec string `json:"codec_name"`
+	// Config is a hex dump of what its decoder is set up with, if -show_data was given.
+	Config string `json:"extradata"`
 	// The rest is of pictures.
 	Width, Height int
 	MeanStep      Step   `json:"avg_frame_rate"`
@@ -75,7 +78,7 @@ func (s *Step) UnmarshalText(text []byte) error {
 }
 
 const described = "-of json -show_entries format=format_name,start_time,duration:stream_disposition=attached_pic:stream_tags=alpha_mode:" +
-	"stream=index,codec_type,width,height,start_time,duration,avg_frame_rate,r_frame_rate,has_b_frames,field_order,color_range,color_space,color_primaries,color_transfer"
+	"stream=index,codec_type,codec_name,extradata,width,height,start_time,duration,avg_frame_rate,r_frame_rate,has_b_frames,field_order,color_range,color_space,color_primaries,color_transfer"
 
 // Describe has ffprobe open a source with some options. It gets stdin as In.
 func Describe(ctx context.Context, input []string, stdin []byte) (d Description, err error) {
