@@ -6,7 +6,7 @@ The limit on every mend was that a source which plays goes on playing. Only two 
 
 ## Sound
 
-ffmpeg makes up a layout in three places: its command line, the decoder of SMPTE 302M, and the resampler. Talkback on channels 3 and 4 came out at -20 dB.
+ffmpeg makes up a layout in four places: its command line, decoders such as that of SMPTE 302M, its reader of SDP, and the resampler. Talkback on channels 3 and 4 came out at -20 dB.
 
 | Option | |
 |---|---|

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
@@ -72,6 +73,7 @@ func TestOfUnorderedChannelsOnlyTheFirstTwoAreHeard(t *testing.T) {
 		{"ts", smpte302, []int{4, 6, 8}}, {"nut", "pcm_s16le", []int{6}},
 		{"mkv", "pcm_s16le", []int{3, 4, 6, 8, 16}}, {"ts", "aac" + threePairs, []int{6}}, {"flv", "aac" + threePairs, []int{6}},
 		{"mkv", "libopus -mapping_family 255", []int{6}}, {"mov", "pcm_s24le", []int{4}}, {"avi", "pcm_s16le", []int{4}}, {"mp4", "aac", []int{4}},
+		{"vob", "pcm_s16be", []int{6}}, {"mxf", "pcm_s24le -r 25 -c:v mpeg2video", []int{6, 8}},
 	} {
 		for _, count := range c.counts {
 			t.Run(fmt.Sprint(c.suffix, " ", c.codec, " ", count), func(t *testing.T) {
@@ -90,6 +92,20 @@ func TestSMPTE302MInAPlaylistKeepsItsTalkbackToo(t *testing.T) {
 	file := fileOf(t, "m3u8", flashes+chord(upTo(6)...)+x264+"-t 2 -c:a s302m -strict -2 -hls_playlist_type vod")
 	if m, _ := heardWith(t, file, decode.Choice{}); m.tonesAt(t, 1) != "[3] [4]" {
 		t.Errorf("fans hear %s", m.tonesAt(t, 1))
+	}
+}
+
+func TestPCMByRTSPKeepsItsTalkbackToo(t *testing.T) {
+	t.Parallel()
+	filmed, book := film(t, "rtsp://0.0.0.0:PORT", flashes+chord(upTo(6)...)+"-t 80 -vf realtime"+x264+
+		"-tune zerolatency -c:a pcm_s24be -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
+	select {
+	case m := <-filmed:
+		if got := m.tonesAt(t, 1.5); got != "[3] [4]" {
+			t.Errorf("fans hear %s", got)
+		}
+	case <-time.After(time.Minute):
+		book.wantSaid(t, errEnough.Error())
 	}
 }
 

@@ -13,15 +13,14 @@ import (
 // What ffmpeg's filters showinfo and ashowinfo log for each frame. Each pattern is what one call of its logger writes,
 // since another thread's words may come directly before and after it.
 var (
-	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
-	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) chlayout:(.*?) rate:\d+ nb_samples:(\d{1,7}) `)
-	inputWords   = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
-	trackWords   = regexp.MustCompile(`^\[info\] +Stream #0:\d+(?:\[\w+\])?(\S*): Audio: (\w*)(.* Hz, (?:mono|1 channels))?`)
-	// SMPTE 302M states no order of channels, but ffmpeg's decoder makes one up.
-	unorderedWords = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #\d:\d \(s302m `)
-	wovenWords     = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: .*(?:top|bottom)(?: coded)? first`)
-	turnWords      = regexp.MustCompile(`^\[info\] +display ?matrix: rotation of (-?90)\.00 degrees`)
-	lengthWords    = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
+	pictureWords    = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) (iskey:0)?`)
+	soundWords      = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 channels:(\d{1,3}) chlayout:(.*?) rate:\d+ nb_samples:(\d{1,7}) `)
+	inputWords      = regexp.MustCompile(`^\[info\] Input #0, (\w+)`)
+	trackWords      = regexp.MustCompile(`^\[info\] +Stream #0:\d+(?:\[\w+\])?(\S*): Audio: (\w*)(.* Hz, (?:mono|1 channels))?`)
+	soundCodecWords = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #\d:\d \((\w+) .*-> pcm_s16le`)
+	wovenWords      = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: .*(?:top|bottom)(?: coded)? first`)
+	turnWords       = regexp.MustCompile(`^\[info\] +display ?matrix: rotation of (-?90)\.00 degrees`)
+	lengthWords     = regexp.MustCompile(`^\[info\]   Duration: [0:.]*[1-9]`)
 	// ffmpeg has no bitrate for an MP4 whose size it does not know.
 	sizelessWords = regexp.MustCompile(`^\[info\]   Duration: (\d+):(\d+):([\d.]+), start: (-?[\d.]+), bitrate: N/A`)
 	codecWords    = regexp.MustCompile(`^(?:\[info\])? +Stream #0:\d+ -> #0:0 \((\w+) `)
@@ -80,8 +79,8 @@ func (l *frameLog) read(line string) {
 			l.lastSound.layout = m[3]
 		}
 		l.sound(l.lastSound)
-	} else if unorderedWords.MatchString(line) {
-		l.unordered = true
+	} else if m := soundCodecWords.FindStringSubmatch(line); m != nil {
+		l.unordered = isUnordered(l.container, m[1])
 	}
 	if l.codec == "" {
 		if m := codecWords.FindStringSubmatch(line); m != nil {

@@ -29,6 +29,12 @@ var surround = map[string]string{
 	"5.1.2": "LRb-lrlr", "5.1.4": "LRb-lrlr", "7.1.2": "LRb-lrlr", "7.1.4": "LRb-lrlr", "22.2": "LRb-lrlr",
 }
 
+// isUnordered tells the formats that state no order of channels, but for which ffmpeg names one all the same. Names are ffmpeg's.
+func isUnordered(container, codec string) bool {
+	byRTP := slices.Contains([]string{"rtsp", "rtp", "sdp"}, container)
+	return slices.Contains([]string{"s302m", "pcm_dvd", "tta"}, codec) || byRTP && strings.HasPrefix(codec, "pcm_")
+}
+
 // Choice says which sound to take, as a venue.Feed does. The zero value is the programme's, in stereo.
 type Choice struct {
 	Track    int
