@@ -85,9 +85,10 @@ feeds:
     source_kind: ""
     source_fps: 0 # pictures a second of bare H.264, HEVC or JPEG, which has no time stamps; 0 has a live one's measured
     preset: veryfast # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores
-    # How long its pictures take to reach the encoder. Only the differences between cameras matter: they keep the angles of
+    # How long its pictures take to reach the encoder. Unless the camera states when it filmed them, that keeps the angles of
     # a play on the same instant. The console shows all cameras at one instant, so a wrong value can be seen there.
     delay_ms: 0
+    capture_time: "" # `arrival` ignores the times that the camera states, for one whose clock is a few seconds slow
     sound_track: 1 # of those that the picture's programme has
     # That track's left and right channel, such as [3, 4], one for both, or six to mix down as L, R, C, LFE, Ls and Rs.
     # With none, the first two, or stated surround sound mixed down.

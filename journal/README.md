@@ -102,6 +102,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [Following a source](camera-sources.md): stamps, tracks and colours are decided between ffmpeg's decoder and its encoder, and a gap is a hole.
 - [Cameras' keys and passwords](cameras-keys.md): each role gets only its secrets, each camera its own key, and why SRT moved to gosrt.
+- [Stated capture times](stated-capture-times.md): a source's own time of day where it is plausible, and else its arrival, labelled so.
 - [Capture times](capture-times.md): a date is right or in doubt, and the doubt goes before its part.
 - [What a source must state](what-a-source-must-state.md): which channels fans hear, both fields of a frame, and when a URL is live.
 - [Playlists as cameras](camera-playlists.md): only a playlist that grows is live, and it plays at a fixed lag.

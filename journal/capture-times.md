@@ -30,5 +30,5 @@ A date is within 0.1 s of the truth, or is provisional, or its part is in the ta
 A hiccup of over 0.1 s costs two more declarations, and a cut that ends in one waits about a second. An origin of v0.5.2 refuses `pending`, logs that, and gets that declaration again with no doubts.
 A replay's doubts never shrink, so it may warn of footage that was put right later. A corrected date changes that segment's `EXT-X-PROGRAM-DATE-TIME`.
 
-Three things stay silent. A camera that is late from its first picture is one on a slow route. So is [one with no stamps](bugs/T14-2-late-after-a-hole.md#late-for-over-a-minute) that stays evenly late for over a minute.
+Three things stayed silent, until [sources' own times and the label for arrival](stated-capture-times.md). A camera that is late from its first picture is one on a slow route. So is [one with no stamps](bugs/T14-2-late-after-a-hole.md#late-for-over-a-minute) that stays evenly late for over a minute.
 And since a camera's clock may drift by a millisecond a second, a lasting delay of up to 0.16 s can pass for that.

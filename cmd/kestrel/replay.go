@@ -62,6 +62,9 @@ func (c *replayCmd) Run(ctx context.Context) error {
 		}
 		cameras := append([]string{replay.Feed}, replay.Angles...)
 		fmt.Printf("%s: %s of %s, saved on %s\n", replay.Name, what, strings.Join(cameras, ", "), strings.Join(replay.SavedOn, " and "))
+		if len(replay.Angles) > 0 && len(replay.ByArrival) > 0 {
+			fmt.Printf("Aligned by arrival, less delay_ms: %s\n", strings.Join(replay.ByArrival, ", "))
+		}
 		for _, lack := range replay.Lacks {
 			fmt.Fprintln(os.Stderr, "warning:", lack)
 		}

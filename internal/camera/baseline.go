@@ -12,6 +12,7 @@ type baseline struct {
 	last, best time.Duration // of the last round, and of this one
 	parts      int           // of this round
 	read       time.Time     // the last reading of our own clock
+	skew       time.Duration // and of the origins' against that
 }
 
 func (b *baseline) see(zero time.Duration) {
@@ -33,12 +34,12 @@ func (b *baseline) see(zero time.Duration) {
 	b.zero, b.last, b.parts = min(b.zero, max(b.last, b.best)), b.best, 0
 }
 
-// followClock begins anew if our own clock has been set, which moves every zero and delays nothing.
-func (b *baseline) followClock(now time.Time) {
-	if set := now.Round(0).Sub(b.read) - now.Sub(b.read); set.Abs() > baselineDrift {
+// followClock begins anew if the clock has been set, which moves every zero and delays nothing.
+func (b *baseline) followClock(now time.Time, skew time.Duration) {
+	if set := now.Round(0).Sub(b.read) - now.Sub(b.read) + skew - b.skew; set.Abs() > baselineDrift {
 		*b = baseline{}
 	}
-	b.read = now
+	b.read, b.skew = now, skew
 }
 
 // exceeds tells whether a zero is too late to be that of a prompt part, by a baseline's.

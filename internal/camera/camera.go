@@ -43,7 +43,7 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark) error {
 	loop.Rest()
 	log := slog.With("feed", feed.Name)
-	rate := fps(v.FrameRate)
+	rate, delay := fps(v.FrameRate), time.Duration(feed.DelayMs)*time.Millisecond
 	keys := func() []string { return trust.CameraKeys(key(), feed.Name) }
 	take, err := open(ctx, feed.Source, v.Ladder, rate, keys, log)
 	if err != nil {
@@ -64,7 +64,8 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 		}
 		s.audit.unsure, s.audit.counted, s.flushing = t.facts.InDoubt(), t.facts.Counted.Load(), t.facts.Ended.Load()
 		s.dater.starved = t.facts.Starved.Load()
-		lag := t.facts.Lag(time.Duration(feed.DelayMs)*time.Millisecond, rate.timeOf(1))
+		s.skew = client.Skew()
+		lag := t.facts.Lag(delay, rate.timeOf(1)) + t.facts.Transit(rate.timeOf(1))
 		return s.sendLive(f, time.Now().Add(time.Duration(t.facts.Drift.Load())-lag))
 	}
 	for logged := ""; ; {
@@ -75,8 +76,12 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 			if t.outages, t.facts = new(outages), new(decode.Facts); in.pushed || t.repeats == nil {
 				t.repeats = new(repeats)
 			}
-			s.dater.received = receivedBy(t.facts, first.Seq(), time.Duration(feed.DelayMs)*time.Millisecond)
+			s.dater.received = receivedBy(t.facts, first.Seq(), func() time.Duration { return s.skew - delay })
 			use := t.outages.around(s, send)
+			if feed.CaptureTime != venue.ByArrival {
+				t.captures = &captures{delay: delay, skew: client.Skew}
+				use = t.captures.around(s, use)
+			}
 			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, rate, use) })
 		})
 		if ctx.Err() != nil {
@@ -90,15 +95,14 @@ func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	}
 }
 
-// receivedBy dates a source's first seq by its bytes. That is made as late as a prompt camera's parts make its dates, so that the angles agree.
-func receivedBy(facts *decode.Facts, seq int, delay time.Duration) func() (media.Date, bool) {
-	const usualTransit = 150 * time.Millisecond
+// receivedBy dates a source's first seq by when its bytes came, and some correction.
+func receivedBy(facts *decode.Facts, seq int, correction func() time.Duration) func() (media.Date, bool) {
 	return func() (media.Date, bool) {
 		by, prompt := facts.Receipts.Filmed()
 		if by.IsZero() {
 			return media.Date{}, false
 		}
-		return media.Date{Seq: seq, Filmed: media.InstantOf(by.Add(usualTransit - delay))}, prompt
+		return media.Date{Seq: seq, Filmed: media.InstantOf(by.Add(correction()))}, prompt
 	}
 }
 

@@ -195,7 +195,7 @@ func TestTagsAreFollowedThoughTheFirstPictureIsBeyondTheProbe(t *testing.T) {
 	})
 	t.Run("RTSP pulled", func(t *testing.T) {
 		t.Parallel()
-		pull, push := serveRTSP(t, "rtsp", func(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) })
+		pull, push := serveRTSP(t, "rtsp", "", func(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) })
 		wantFilmedBars(t, pull, late(t, 4)+byRTSP+push, 3)
 	})
 }

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,7 +43,12 @@ type dater struct {
 	received func() (_ media.Date, prompt bool)
 	// punctual says that its parts keep to a timetable, so that their first date is final at once.
 	punctual bool
+	// stated, unless zero, is when media time 0 was filmed by what the source states of the newest part. It outranks the zeros.
+	stated media.Instant
 }
+
+// exact tells whether the dates do not rest on how promptly the parts come.
+func (d *dater) exact() bool { return d.punctual || d.stated != 0 }
 
 // see takes in that the part at a position had been filmed by an instant.
 func (d *dater) see(at media.Position, by media.Instant) {
@@ -51,7 +57,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	if fresh {
 		d.first, d.finalAt, d.came = at.Seq(), (at + datingParts - 1).Seq(), by
 	}
-	d.steady = d.punctual || d.steady && !fresh || d.keepsPace()
+	d.steady = d.exact() || d.steady && !fresh || d.keepsPace()
 	seq, young := at.Seq(), by.Sub(d.came) < movingTime
 	wasMoving := d.moving
 	if d.moving = young && seq < d.finalAt; wasMoving && !d.moving {
@@ -59,7 +65,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 			d.dateByBytes(false)
 		}
 	} else {
-		d.backlog = d.backlog && !d.moving && (d.starved || !d.comesEvenly())
+		d.backlog = d.backlog && !d.moving && !d.exact() && (d.starved || !d.comesEvenly())
 	}
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
 		return
@@ -69,7 +75,7 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	}
 	if young && seq <= d.finalAt {
 		seq = d.first
-	} else if (d.starved || d.backlog || d.catchesUp()) && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
+	} else if d.stated == 0 && (d.starved || d.backlog || d.catchesUp()) && d.filmed(seq) > d.dates.FilmedAt(media.Position(0).Until(at)) {
 		return
 	}
 	was := d.dates.FilmedAt(media.Position(0).Until(at))
@@ -107,7 +113,7 @@ func (d *dater) neverPrompt() bool {
 	for i := 1; i < len(promptest); i++ {
 		falls = falls && promptest[i].Sub(promptest[i-1]) > 2*media.DateError
 	}
-	return !d.punctual && (d.starved || !d.steady || falls)
+	return !d.exact() && (d.starved || !d.steady || falls)
 }
 
 // comesEvenly tells whether the promptest parts of the start, the middle and the end of the last three segments agree.
@@ -123,14 +129,14 @@ func (d *dater) comesEvenly() bool {
 	return slices.Max(promptest).Sub(slices.Min(promptest)) <= mostError/2
 }
 
-// filmed is when a seq began, by the promptest of the last parts.
+// filmed is when a seq began, as stated or else by the promptest of the last parts.
 func (d *dater) filmed(seq int) media.Instant {
-	return slices.Min(d.zeros[d.doubted:]).Add(media.Position(0).Until(media.PositionOf(seq, 0)))
+	return cmp.Or(d.stated, slices.Min(d.zeros[d.doubted:])).Add(media.Position(0).Until(media.PositionOf(seq, 0)))
 }
 
 // date dates a seq. A fresh source always gets a date, for later parts to move.
 func (d *dater) date(seq int, fresh bool) {
-	date := media.Date{Seq: seq, Filmed: d.filmed(seq)}
+	date := media.Date{Seq: seq, Filmed: d.filmed(seq), Stated: d.stated != 0}
 	if fresh || !d.dates.Explains(date) {
 		d.dates = d.dates.Merge(media.Dates{date})
 	}
@@ -140,7 +146,7 @@ func (d *dater) date(seq int, fresh bool) {
 // they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So its date is in doubt.
 // It has none if neither its parts nor its bytes have shown any backlog to be over, since it may then be seconds late.
 func (d *dater) drop() {
-	if d.endDoubt(); d.moving && (d.punctual || len(d.zeros) > 2*media.Parts && d.keepsPace()) {
+	if d.endDoubt(); d.moving && (d.exact() || len(d.zeros) > 2*media.Parts && d.keepsPace()) {
 		d.date(d.first, false)
 	} else if d.moving && !d.dateByBytes(true) {
 		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})

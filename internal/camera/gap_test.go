@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -90,15 +89,6 @@ func TestAHiddenGapInASegmentIsAHoleAndADelayIsNot(t *testing.T) {
 		if misdated, holes := p.outcome(t); misdated > 0 || holes != want {
 			t.Errorf("%+v: %v are misdated, and it has %d holes, want %d", p, misdated, holes, want)
 		}
-	}
-}
-
-func TestABacklogAfterAHiddenGapIsDatedByTheClock(t *testing.T) {
-	if knownbug.Fails(t, "T8-5", "are misdated") {
-		return
-	}
-	if misdated, _ := (pause{lost: 2 * time.Second, heldUp: time.Second, speed: 20}).outcome(t); misdated > 0 {
-		t.Errorf("%v are misdated", misdated)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 )
 
 // answerRTSP agrees to each request until the stream starts. It describes that by one SDP, and hands on any that it is told.
-func answerRTSP(conn net.Conn, name, sdp string, told func(sdp string)) *bufio.Reader {
+func answerRTSP(conn net.Conn, name, sdp, atPlay string, told func(sdp string)) *bufio.Reader {
 	in := textproto.NewReader(bufio.NewReader(conn))
 	for request := ""; !strings.HasPrefix(request, "RECORD") && !strings.HasPrefix(request, "PLAY"); {
 		request, _ = in.ReadLine()
@@ -39,6 +39,9 @@ func answerRTSP(conn net.Conn, name, sdp string, told func(sdp string)) *bufio.R
 		fmt.Fprintf(conn, "RTSP/1.0 200 OK\r\nCSeq: %s\r\nSession: 1\r\n", headers.Get("CSeq"))
 		if transport := headers.Get("Transport"); transport != "" {
 			fmt.Fprintf(conn, "Transport: %s\r\n", transport)
+		}
+		if strings.HasPrefix(request, "PLAY") {
+			fmt.Fprint(conn, strings.ReplaceAll(atPlay, "URL", name+"/main"))
 		}
 		fmt.Fprintf(conn, "Content-Length: %d\r\n\r\n%s", len(body), body)
 	}
@@ -80,7 +83,7 @@ func setClock(to io.Writer, from io.Reader, by time.Duration, first byte) {
 }
 
 // serveRTSP stands in for a camera that is pulled from one URL. ffmpeg pushes its video to the other.
-func serveRTSP(t *testing.T, scheme string, relay func(to io.Writer, from io.Reader)) (pullURL, pushURL string) {
+func serveRTSP(t *testing.T, scheme, atPlay string, relay func(to io.Writer, from io.Reader)) (pullURL, pushURL string) {
 	listen := func() net.Listener {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		rig.Must(t, err)
@@ -98,7 +101,7 @@ func serveRTSP(t *testing.T, scheme string, relay func(to io.Writer, from io.Rea
 		defer pusher.Close()
 		defer puller.Close()
 		var playing sync.WaitGroup
-		video := answerRTSP(pusher, push, "", func(sdp string) { playing.Go(func() { answerRTSP(puller, pull, sdp, nil) }) })
+		video := answerRTSP(pusher, push, "", "", func(sdp string) { playing.Go(func() { answerRTSP(puller, pull, sdp, atPlay, nil) }) })
 		if playing.Wait(); video != nil {
 			relay(puller, video)
 		}
@@ -128,7 +131,7 @@ func TestSoundStaysInStepWhenAnRTSPCamerasClockIsSet(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			pull, push := serveRTSP(t, c.scheme, func(to io.Writer, from io.Reader) { setClock(to, from, c.by, c.first) })
+			pull, push := serveRTSP(t, c.scheme, "", func(to io.Writer, from io.Reader) { setClock(to, from, c.by, c.first) })
 			filmed, book := film(t, pull, "-re"+flashes+"-re"+beeps+"-t 80"+x264+"-tune zerolatency -c:a aac -f rtsp -rtsp_transport tcp "+push, 10)
 			select {
 			case m := <-filmed:

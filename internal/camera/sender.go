@@ -8,10 +8,11 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
-// transitTime bounds how long a prompt picture takes from the camera through ffmpeg. Every date is later than the truth by that.
+// transitTime bounds how long a prompt picture takes from the camera through ffmpeg.
 const transitTime = 500 * time.Millisecond
 
 // maxBacklog bounds how old the pictures are with which a source begins.
@@ -28,6 +29,9 @@ type sender struct {
 	began time.Time     // the earliest at which the first picture of those parts can have been filmed
 	last  ingest.Parcel // the newest that was posted
 	ahead time.Duration // see outages.later
+	// stated is what the source says of the next part, and skew how far the origins' clock is ahead of ours.
+	stated timeline.Stated
+	skew   time.Duration
 	// flushing says that the source has ended. What ffmpeg held of it then comes early, which proves nothing of its dates.
 	flushing bool
 }
@@ -68,19 +72,24 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 func (s *sender) send(f *footage, filmed time.Time) error {
 	part, err := f.take(s.next)
 	if err == nil {
-		by := media.InstantOf(filmed)
+		by := media.InstantOf(filmed.Add(s.skew))
 		if s.flushing {
 			by = min(max(by, s.dater.dates.FilmedAt(media.Position(0).Until(s.next)).Add(media.PartTime)), by.Add(transitTime))
 		}
-		wasMoving := s.dater.moving
+		arrived, wasMoving := by, s.dater.moving
+		if s.dater.stated = 0; !s.stated.Filmed.IsZero() { // neither its route nor the encoder matters then
+			began := media.InstantOf(s.stated.Filmed)
+			by, s.dater.stated = began.Add(media.PartTime+s.stated.Late), began.Add(s.next.Until(0))
+			s.dater.starved, s.audit.baseline = false, baseline{}
+		}
 		if s.dater.see(s.next, by); len(s.parts) == 0 {
-			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(by) - transitTime)
+			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(arrived) - transitTime)
 			if !s.dater.steady {
 				s.began = s.began.Add(-maxBacklog)
 			}
 		}
 		s.feed.Inits, s.feed.Revised = f.inits, false
-		s.audit.baseline.followClock(filmed)
+		s.audit.baseline.followClock(filmed, s.skew)
 		wasBehind := s.audit.behind()
 		news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains || s.dater.starved || s.dater.backlog)
 		if wasMoving && s.dater.backlog {
@@ -138,7 +147,7 @@ func (s *sender) pause(later time.Duration, late bool) {
 
 // doubtProvisional is for a source's first date, if that is about to be cut short. One that follows a late return has its stamps to go by.
 func (s *sender) doubtProvisional() {
-	if s.dater.moving && s.dater.doubted == 0 && !s.dater.punctual {
+	if s.dater.moving && s.dater.doubted == 0 && !s.dater.exact() {
 		s.audit.doubtFrom(media.PositionOf(s.dater.first, 0))
 	}
 }

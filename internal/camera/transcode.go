@@ -45,6 +45,8 @@ type transcoder struct {
 	frames int
 	// outages, unless nil, hears of each that is left out.
 	outages *outages
+	// captures, unless nil, gets the capture times that the source states.
+	captures *captures
 	// facts, unless nil, is where the source's are kept.
 	facts *decode.Facts
 	// repeats, unless nil, knows what the source's earlier connections gave.
@@ -128,7 +130,10 @@ type feeder struct {
 	prompt    time.Time                              // see noteDoubts
 	reached   struct{ picture, sound time.Duration } // see unscheduled
 
-	jumps, refusals, partings rate.Sometimes
+	capture  timeline.Capture
+	believed *bool // what was last logged of that
+
+	jumps, refusals, partings, beliefs rate.Sometimes
 }
 
 func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer) *feeder {
@@ -139,6 +144,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 		decoder:   decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
 		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Looped: in.looped, Unpaced: t.frames > 0},
 		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery}, partings: rate.Sometimes{Interval: warnEvery},
+		beliefs: rate.Sometimes{Interval: warnEvery},
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
 	f.decoder.Told, f.decoder.EachField = t.told, t.fps >= decode.FieldRate
@@ -280,7 +286,7 @@ func (f *feeder) fillPart() error {
 func (f *feeder) fill(frames int) (err error) {
 	for i := 0; i < frames && err == nil; i++ {
 		f.watchdog.Reset(f.stallLimit())
-		err = f.out.picture(f.shown.Bytes)
+		err = f.writePicture()
 	}
 	return err
 }
@@ -316,6 +322,9 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.timeline.EndPause()
 		placing.Outage, f.pace = true, pace{}
 	}
+	if placing.Outage && placing.Late { // the stamps may hide some of it, so they carry no stated time over it
+		f.capture = timeline.Capture{}
+	}
 	if !first {
 		if err := f.repeat(ctx, placing); err != nil {
 			return err
@@ -331,6 +340,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	if err := f.converter.Convert(ctx, picture); err != nil {
 		return err
 	}
+	f.noteCapture(picture)
 	last := f.shown
 	if f.shown = picture; first {
 		return cmp.Or(f.repeat(ctx, placing), f.show(ctx))
@@ -353,7 +363,7 @@ func (f *feeder) show(ctx context.Context) error {
 	f.awaitTurn(ctx, 0)
 	f.watchdog.Reset(f.stallLimit())
 	offered := time.Now()
-	if err := f.out.picture(f.shown.Bytes); err != nil {
+	if err := f.writePicture(); err != nil {
 		return err
 	}
 	if !f.timeline.Unpaced {

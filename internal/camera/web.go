@@ -218,6 +218,7 @@ func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error
 
 func (w *webSource) play(ctx context.Context, d *decode.Decoder) error {
 	w.playlist.Live, w.playlist.Recording = w.playlist.Live || d.Told.Live || d.Told.Grew, d.Told.Recording
+	w.playlist.Mark = d.Facts.Marks.Add
 	start, err := w.playlist.Await(ctx, w.url)
 	if err != nil {
 		return err

@@ -93,6 +93,8 @@ type Status struct {
 	LostAgoMs int64 `json:"lost_ago_ms,omitempty"`
 	// SlowPercent is the speed of a live take that is falling behind real time, and otherwise 0.
 	SlowPercent int `json:"slow_percent,omitempty"`
+	// CaptureTimes says how a camera's newest capture time is known: TimesStated or TimesByArrival. It is empty if it has none.
+	CaptureTimes string `json:"capture_times,omitempty"`
 	// These are of a replay. Retitled is as in an Edit, and Earlier says that fans are not offered it, since it is of an earlier event.
 	Created  media.Instant `json:"created,omitempty"`
 	LengthMs int64         `json:"length_ms,omitempty"`
@@ -115,6 +117,12 @@ type Status struct {
 	Removed   bool `json:"removed,omitempty"`
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
+
+// The values of a Status's CaptureTimes. See media.Date.Stated.
+const (
+	TimesStated    = "stated"
+	TimesByArrival = "by arrival"
+)
 
 // Room answers GET /v1/room.
 type Room struct {
@@ -161,6 +169,8 @@ type Replay struct {
 	// Lacks says what each camera's angle lacks of the play, and why. Short names those cameras.
 	Lacks []Lack   `json:"lacks,omitempty"`
 	Short []string `json:"short,omitempty"`
+	// ByArrival names the cameras of which any capture time is an estimate from when the video arrived.
+	ByArrival []string `json:"by_arrival,omitempty"`
 	// SavedOn names the origins that have it safely on disk, with all of those.
 	SavedOn []string `json:"saved_on"`
 }

@@ -55,6 +55,7 @@ type Client struct {
 	end          context.CancelFunc
 	unreachedFor time.Duration // see GiveUpUnreached
 	calls        sync.WaitGroup
+	clocks       clocks
 
 	mu      sync.Mutex
 	runs    map[string]run    // by short name
@@ -330,10 +331,12 @@ func (c *Client) callJSON(ctx context.Context, o venue.Origin, method, path stri
 }
 
 func (c *Client) call(ctx context.Context, o venue.Origin, method, path string, body []byte, out any) (status int, err error) {
+	called := time.Now()
 	answer, err := httpcall.Do(ctx, c.http, method, "https://"+o.Address+path, body, MaxAnswerBytes)
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
+	}
+	switch c.clocks.hear(o.Name, answer.Header.Get(ClockHeader), called, time.Now()); {
 	case answer.Err() != nil:
 		err = &Refusal{answer.StatusCode, answer.Err().Error()}
 	case out != nil:

@@ -136,6 +136,8 @@ type Camera struct {
 	// LostMs is the footage of its encoder's run that never came. LostLately says that it has risen in the last few minutes.
 	LostMs     int64 `json:"lost_ms,omitempty"`
 	LostLately bool  `json:"lost_lately,omitempty"`
+	// CaptureTimes is as in an ingest.Status.
+	CaptureTimes string `json:"capture_times,omitempty"`
 }
 
 // Feed is a camera or a replay.

@@ -52,6 +52,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 		fmt.Fprintf(w, "witness\t%s\t%s\n", witness.Name, witness.trouble())
 	}
 	for _, c := range s.Cameras {
+		if c.OnAir && c.CaptureTimes != "" {
+			c.State += ", capture times " + c.CaptureTimes
+		}
 		fmt.Fprintf(w, "camera\t%s\t%s\n", c.Name, c.State)
 	}
 	if s.HallUnknown == "" {

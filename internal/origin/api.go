@@ -56,7 +56,11 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
 	mux.Handle("POST "+ingest.LogPath, trust.Only(o.answer(func(*catalog.Catalog) bool { return true }, o.serveLog), trust.Controller))
 	mux.Handle(witness.Route, trust.Only(witness.Open(o.node.DataDir), trust.Controller))
-	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
+	timed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(ingest.ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+		mux.ServeHTTP(w, r)
+	})
+	return http.NewCrossOriginProtection().Handler(timed) // a browser may have been given an operator's certificate
 }
 
 // mayPut refuses an operator a take of some length, unless that is a replay.
@@ -249,6 +253,9 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		status.Fault = "some of its video is missing, or cannot be read"
 	} else if s.NotCurrent {
 		status.Fault = catalog.ErrNotCurrent.Error()
+	}
+	if n := len(s.Dates); s.Kind == media.Live && n > 0 {
+		status.CaptureTimes = map[bool]string{true: ingest.TimesStated, false: ingest.TimesByArrival}[s.Dates[n-1].Stated]
 	}
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()

@@ -150,9 +150,13 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 		if err := o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(a.ID(), 0, a.Length) }); err != nil {
 			return ingest.Replay{}, err
 		}
+		camera := replay.Feed
 		if a.IsAngle() {
-			replay.Angles = append(replay.Angles, strings.TrimPrefix(a.Feed, lead.Feed+"."))
-			replay.Lacks = append(replay.Lacks, splitOff(settled, a.Description)...)
+			camera = strings.TrimPrefix(a.Feed, lead.Feed+".")
+			replay.Angles, replay.Lacks = append(replay.Angles, camera), append(replay.Lacks, splitOff(settled, a.Description)...)
+		}
+		if slices.ContainsFunc(a.Dates, func(d media.Date) bool { return !d.Stated }) {
+			replay.ByArrival = append(replay.ByArrival, camera)
 		}
 	}
 	for _, span := range settled.Also {

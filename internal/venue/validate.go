@@ -111,6 +111,9 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 		if !slices.Contains([]string{"", LiveSource, RecordedSource}, f.SourceKind) {
 			m.add(fmt.Sprintf("feeds[%d].source_kind", i), "is %q, want %s or %s", f.SourceKind, LiveSource, RecordedSource)
 		}
+		if f.CaptureTime != "" && f.CaptureTime != ByArrival {
+			m.add(fmt.Sprintf("feeds[%d].capture_time", i), "is %q, want %s, or none", f.CaptureTime, ByArrival)
+		}
 		if valid := f.SourceFPS == 0 || 1 <= f.SourceFPS && f.SourceFPS <= 240; !valid {
 			m.add(fmt.Sprintf("feeds[%d].source_fps", i), "is %v, want 1 to 240, or 0 to have it measured", f.SourceFPS)
 		}

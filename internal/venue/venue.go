@@ -147,12 +147,17 @@ type Feed struct {
 	SourceFPS float64 `yaml:"source_fps,omitempty"`
 	// DelayMs is how long its pictures take to reach the encoder, which dates them that much earlier.
 	DelayMs int `yaml:"delay_ms,omitempty"`
+	// CaptureTime is ByArrival for a source whose own times of day are not to be believed. If it is empty, they are if they are plausible.
+	CaptureTime string `yaml:"capture_time,omitempty"`
 	// SoundTrack picks one of the source's tracks of sound, counted from 1. Zero is the first.
 	SoundTrack int `yaml:"sound_track,omitempty"`
 	// SoundChannels picks that track's left and right channel, or one for both, or the six of 5.1, counted from 1.
 	// With none, the first two are taken, or stated surround sound is mixed down.
 	SoundChannels []int `yaml:"sound_channels,omitempty,flow"`
 }
+
+// ByArrival is the one value of a Feed's CaptureTime.
+const ByArrival = "arrival"
 
 // The values of a Feed's SourceKind.
 const (

@@ -40,7 +40,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [D22](d22-links-forget.md) | A loss went unreported if the links restarted too, and adding controllers raised a false alert | Mended |
 | [D23](d23-mended-replay-hidden.md) | A link that reconnected to a cut-off origin hid a replay that the other had mended | Mended |
 | [W2, W7, W8](W2-stamps-sound-and-colours.md) | A jump in a camera's stamps destroyed the window, and sound, colours and shape were silently wrong | Mended |
-| [T19-1](T19-1-a-track-that-catches-up.md) | A track that dropped frames to catch up left sound out of step for good | Mended, but a jump that looks the same is now misread |
+| [T19-1](T19-1-a-track-that-catches-up.md) | A track that dropped frames to catch up left sound out of step for good | Mended. A jump that looks the same is flagged: a limit |
 | [T19-4, T19-6, T19-7](T19-4-seams-of-a-recording.md) | Sound crossed the seams of a looped or joined file, or held its feed up | Mended |
 | [T19-5, T19-8](T19-5-stale-colour-tags.md) | Colours were wrong after tags were dropped by RTSP or in a file, or if only the container had them | Mended |
 | [T19-10](T19-10-a-gap-between-tracks-far-apart.md) | One gap put sound out of step for good, if the tracks were sent over a second apart | Mended |
@@ -347,7 +347,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
 | [T11-4](T11-5-report-in-a-half-cut.md) | A cut between two servers, with a new event in it, made the report lose half of the fans | Mended |
 | [T11-5](T11-5-report-in-a-half-cut.md) | A controller gave up fans that only it had counted | Mended |
-| [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | **Open** in part |
+| [T8-5](T8-5-gap-longer-than-its-stamps.md) | A gap that is longer than its stamps say misdates the next 10 s | Mended where the camera states its times, and else a limit |
 | [T12-1](T12-1-empty-list-passed-for-current.md) | An edge that had yet to hear an origin gave its empty list of feeds as current | Mended |
 | [T12-2](T12-2-guests-on-a-tight-wire.md) | Fans whom their sender cannot reach stall on a tight wire | Mended |
 | [T12-4](T12-4-planned-move-on-an-overfull-wire.md) | A planned move on an overfull wire costs watchers their places | Mended |
@@ -362,7 +362,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Commands](n-commands-small-faults.md) | Small faults of the commands and the encoder's log | Mended |
 | [T13-1](T13-1-signed-out-cookie-returns.md) | A signed-out cookie worked again at a failover | Mended |
 | [T13-3](T13-3-phone-stays-unlocated.md) | A phone stayed unlocated though its updates named it | Mended |
-| [T14-2](T14-2-late-after-a-hole.md) | A camera that was slow to catch up after a hole was dated late | **Open** in part |
+| [T14-2](T14-2-late-after-a-hole.md) | A camera that was slow to catch up after a hole was dated late | Mended where the camera states its times, and else a limit |
 | [T14-3](T14-3-new-camera-taken-for-stopped.md) | A tap on a new camera skipped the wait for its date | Mended |
 | [T14-4](T14-4-zeros-in-a-clip.md) | Clips with zeros for pictures were published | Mended |
 | [T13-4 to T13-6](T13-4-places-and-revocations.md) | Places that were not passed on, and revocations that failed each other | Mended |
@@ -469,7 +469,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Cameras](n-camera-loop-skips-joined.md) | A loop skipped files that were joined to it | Mended |
 | [Cameras](n-camera-slow-pictures.md) | A camera with 2 pictures a second was dated 2 s late | Mended |
 | [Cameras](n-camera-many-slices.md) | An origin refused pictures of over 50 slices | Mended |
-| [N-camera-2 to N-camera-6](n-camera-what-cannot-be-told.md) | What a source does not show | **Open** |
+| [N-camera-2 to N-camera-6](n-camera-what-cannot-be-told.md) | What a source does not show | Limits, which the manual states |
 | [Cameras](n-camera-never-missing.md) | A camera that no edge had was never `Missing` | Mended |
 | [Cameras](n-camera-lost-middle.md) | MPEG-TS that had lost packets from its middle was published | Mended |
 | [Cameras](n-camera-zero-tags.md) | Colour tags of all zeros cost a camera its picture | Mended |

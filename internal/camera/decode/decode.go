@@ -150,7 +150,7 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 		return d.piped(ctx, in, FormatOptions(start)...)
 	}
 	if d.Live() {
-		err = tracks.Split(in, d.Choice.Track, d.opener(ctx), d.Facts.Receipts.of(stream))
+		err = tracks.Split(in, d.Choice.Track, d.opener(ctx), d.Facts.Receipts.of(stream), d.Facts.Marks.Add)
 	} else {
 		err = tracks.SplitRecording(in, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
 	}

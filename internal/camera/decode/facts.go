@@ -29,6 +29,8 @@ type Facts struct {
 
 	// Receipts may have when its first pictures came.
 	Receipts Receipts
+	// Marks has the capture times that it states.
+	Marks Marks
 
 	// A live picture is encoded only once so many more have come, at least a step apart.
 	held, step atomic.Int64
@@ -44,6 +46,12 @@ func (f *Facts) Lag(delay, frame time.Duration) time.Duration {
 		return max(delay, schedule.Lag)
 	}
 	return delay + max(0, time.Duration(f.held.Load())*(time.Duration(f.step.Load())-frame))
+}
+
+// Transit is how long a prompt picture takes from its arrival until it is encoded, if it is one for each frame.
+func (f *Facts) Transit(frame time.Duration) time.Duration {
+	const coding = 50 * time.Millisecond
+	return time.Duration(f.held.Load())*frame + coding
 }
 
 // InDoubt tells whether Lag may be off by over 0.1 s however prompt the encoder is, or may not hold for the sound.

@@ -32,7 +32,7 @@ func TestTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
 		w, err := d.opener(t.Context())(opened)
 		sound = w.(*track)
 		return w, err
-	}, nil)
+	}, nil, nil)
 	if err != nil || len(d.Sound) < 170 {
 		t.Errorf("%d frames of about 188: %v", len(d.Sound), err)
 	}

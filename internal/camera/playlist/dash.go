@@ -190,6 +190,7 @@ func (f *Follower) startByStamps() Start {
 	start.From, start.Due, start.Lag = from+pictures.timeOf(pictures.Template.Offset), f.zero().Add(from+lag), lag
 	if l.relayed {
 		start.Relay = newRelay(f.open, l, from)
+		start.Relay.boxes.mark = f.Mark
 	}
 	return start
 }

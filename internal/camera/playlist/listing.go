@@ -75,7 +75,8 @@ func number(digits string) int {
 type segment struct {
 	name   string
 	length time.Duration
-	breaks bool // it does not follow on the one before it
+	breaks bool      // it does not follow on the one before it
+	filmed time.Time // when it began, or zero if that is not stated
 }
 
 func (l listing) end() int { return l.first + len(l.segments) }
@@ -166,6 +167,8 @@ func parseHLS(text string) (l listing) {
 			l.closed = true
 		case tag == "#EXT-X-DISCONTINUITY":
 			next.breaks = true
+		case tag == "#EXT-X-PROGRAM-DATE-TIME":
+			next.filmed = parseDate(value)
 		case tag == "#EXTINF":
 			next.length = seconds
 		case line == "" || line[0] == '#':
@@ -174,6 +177,9 @@ func parseHLS(text string) (l listing) {
 			v.address, v.index = line, len(l.variants)
 			l.variants = append(l.variants, v)
 		default:
+			if n := len(l.segments); next.filmed.IsZero() && !next.breaks && n > 0 && !l.segments[n-1].filmed.IsZero() {
+				next.filmed = l.segments[n-1].filmed.Add(l.segments[n-1].length)
+			}
 			next.name = line
 			l.segments, l.target, next = append(l.segments, next), max(l.target, next.length.Round(time.Second), time.Second), segment{}
 		}

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -72,6 +73,8 @@ type Follower struct {
 	Open func(context.Context, *url.URL) (io.ReadCloser, error)
 	// Stored, unless nil, tells when the server stored a file, and Clock what time it says it is. Either may give zero.
 	Stored, Clock func(context.Context, *url.URL) time.Time
+	// Mark, unless nil, hears the capture times that the source states.
+	Mark func(timeline.Mark)
 	// Live says that the playlist is known to be a camera's, and Recording that it is known to be none.
 	Live, Recording bool
 
@@ -90,8 +93,9 @@ type Follower struct {
 	leftovers []int64        // those that may be an earlier run's
 
 	// Of this connection:
-	offs  []time.Duration // see judge
-	drift time.Duration
+	offs   []time.Duration // see judge
+	drift  time.Duration
+	marked time.Duration // the length of the segments whose times have been stated
 }
 
 // Await returns once the playlist at an address may be opened.
@@ -153,7 +157,8 @@ type News struct {
 // Watch follows a playlist that is playing, and returns once all before a break has been shown.
 func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) error {
 	lag, first := start.Lag, f.last.first
-	f.offs, f.drift = []time.Duration{0}, 0
+	f.offs, f.drift, f.marked = []time.Duration{0}, 0, 0
+	f.mark(f.last.from(f.last.end() - start.Segments))
 	for due := f.grew; f.wait(ctx); {
 		end := f.last.end()
 		grown, broken, err := f.look(ctx)
@@ -167,6 +172,7 @@ func (f *Follower) Watch(ctx context.Context, start Start, tell func(News)) erro
 		if l := f.last; l.slides() && lengthOf(l.segments)+l.longest() <= lag {
 			return errors.New("its playlist has proved too short for its lag")
 		}
+		f.mark(f.last.from(end))
 		due = due.Add(lengthOf(f.last.from(end)))
 		tell(News{
 			Doubted: f.judge(f.grew.Sub(due), lengthOf(f.last.from(end))), Moved: start.Index < 0 || f.last.first != first,
@@ -184,7 +190,8 @@ func (f *Follower) judge(off, length time.Duration) (doubted bool) {
 	if closeLook < off.Abs() && off.Abs() <= mostOff {
 		f.drift += max(-length/mostDrift, min(off, length/mostDrift))
 	}
-	return off.Abs() > exact
+	// The third segment after a loss may appear only once that has begun to play, so the last two are enough to raise the doubt.
+	return off.Abs() > exact || slices.Min(f.offs[len(f.offs)-2:])-f.drift > exact
 }
 
 // Drift is by how much the lag has shrunk since the Start, as of the last segment that was told of.

@@ -216,10 +216,11 @@ func TestAPlaylistThatHasDriftedThroughItsLagIsOpenedAnew(t *testing.T) {
 // Each News holds for what is shown until the next, which was filmed a lag earlier.
 func TestAShortHiddenLossInAPlaylistIsDatedOrDoubted(t *testing.T) {
 	for loss := time.Duration(0); loss <= 320*time.Millisecond; loss += 20 * time.Millisecond {
-		for opened := time.Duration(0); opened < lookEvery; opened += 33 * time.Millisecond {
+		for try := range 12 {
+			opened, at := time.Duration(try%4)*33*time.Millisecond, []time.Duration{9 * s, 8*s + 10*time.Millisecond, 8*s + 200*time.Millisecond}[try/4]
 			synctest.Test(t, func(t *testing.T) {
-				lost := func(since time.Duration) time.Duration { return min(max(0, since)/(9*s), 1) * loss }
-				f, zero := following(func(since time.Duration) string { return sliding(int((since - lost(since)) / s / 2)) })
+				lost := func(since time.Duration) time.Duration { return min(max(0, since)/at, 1) * loss }
+				f, zero := following(func(since time.Duration) string { return sliding(int(max(min(since, at), since-loss) / s / 2)) })
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				time.Sleep(opened)

@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,7 +23,8 @@ import (
 type Relay struct {
 	open opener
 
-	mu     sync.Mutex // guards the queues and added
+	mu     sync.Mutex // guards the rest
+	boxes  boxMarker  // of the pictures
 	queues []queue    // one for each track
 	added  chan struct{}
 }
@@ -144,7 +146,13 @@ func (r *Relay) pass(ctx context.Context, w io.Writer, of, index int, init bool)
 	for asked := time.Now(); ; {
 		body, err := r.open(ctx, s.manifest, track{dashLevel: s.of}, pattern, s.dashSegment)
 		if err == nil {
-			_, _ = io.Copy(w, body) // ffmpeg plays what has come
+			in := bufio.NewReader(body)
+			if start, _ := in.Peek(markBytes); of == 0 { // an error comes again
+				r.mu.Lock()
+				r.boxes.see(start)
+				r.mu.Unlock()
+			}
+			_, _ = io.Copy(w, in) // ffmpeg plays what has come
 			_ = body.Close()
 			return nil
 		}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,7 +48,7 @@ func Pull(ctx context.Context, source *url.URL, stalls *stall.Watch, news *News,
 			}
 			if err == nil {
 				said := stalls.Guard(camera, func() { hangUp(stall.Err) })
-				n := &naming{ffmpeg: ffmpeg, local: "rtsp://" + local.Host, own: source.Scheme + "://" + source.Host, user: source.User}
+				n := &naming{ffmpeg: ffmpeg, news: news, local: "rtsp://" + local.Host, own: source.Scheme + "://" + source.Host, user: source.User}
 				join(ctx, ffmpeg, camera, n.request, func() { _ = Pass(n, said, news) })
 			}
 			camera, _ = nil, ffmpeg.Close() // ffmpeg tells how it ended
@@ -91,13 +93,23 @@ type naming struct {
 	local, own  string
 	user        *url.Userinfo
 	localTracks atomic.Bool
+	news        *News
 }
+
+var firstChannel = regexp.MustCompile(`interleaved=(\d{1,3})`)
 
 func (n *naming) request(m []byte) []byte {
 	if bytes.HasPrefix(m, []byte("SETUP "+n.local)) {
 		n.localTracks.Store(true)
 	}
-	return readdress(n.local, n.own, n.user)(m)
+	m = readdress(n.local, n.own, n.user)(m)
+	if words := strings.SplitN(string(m), " ", 3); words[0] == "SETUP" && len(words) == 3 {
+		if channel := firstChannel.FindStringSubmatch(header(m, "Transport")); channel != nil {
+			number, _ := strconv.Atoi(channel[1]) // the pattern has matched digits
+			n.news.setUp.Store(words[1], number/2)
+		}
+	}
+	return m
 }
 
 // Write passes on whole messages of the camera's.

@@ -14,8 +14,11 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 )
 
 const (
@@ -35,6 +38,10 @@ type News struct {
 	Related atomic.Bool
 	// Stepped is set when reports are passed on that show a step of the camera's clock.
 	Stepped atomic.Bool
+	// Marks has the capture times that the reports state.
+	Marks decode.Marks
+
+	setUp sync.Map // the number of each track, by the URL that ffmpeg has asked for it by
 }
 
 // Pass copies what a camera sends, until either end fails.
@@ -44,6 +51,8 @@ func Pass(ffmpeg io.Writer, camera io.Reader, news *News) error {
 
 func passer(news *News) func([]byte) []byte {
 	tracks := reports{tracks: map[byte]*track{}}
+	marks := marker{news: news}
+	news.Marks.Clear() // each ffmpeg has stamps of its own
 	var guessed bool
 	return func(m []byte) []byte {
 		guessed = guessed || m[0] == '$' && m[1]%2 == 0 && tracks.tracks[m[1]+1] == nil
@@ -51,7 +60,7 @@ func passer(news *News) func([]byte) []byte {
 		if m = tracks.pass(time.Now(), m); guessed && len(tracks.tracks) > known {
 			news.Related.Store(true)
 		}
-		if tracks.released {
+		if marks.see(m); tracks.released {
 			tracks.released = false
 			news.Stepped.Store(true)
 		}
@@ -120,11 +129,10 @@ type track struct {
 
 // pass returns what ffmpeg is to get in place of a message.
 func (r *reports) pass(now time.Time, message []byte) []byte {
-	const senderReport, reportBytes = 200, 32
-	if len(message) < reportBytes || message[0] != '$' || message[1]%2 == 0 || message[5] != senderReport {
+	clock, rtp, isReport := reportIn(message)
+	if !isReport {
 		return message
 	}
-	clock, rtp := binary.BigEndian.Uint64(message[12:]), binary.BigEndian.Uint32(message[20:])
 	t := r.tracks[message[1]]
 	if t == nil {
 		r.tracks[message[1]] = &track{clock: clock, rtp: rtp}

@@ -95,6 +95,13 @@ type preamble struct {
 	sps         *Colours // nil if it has none
 	transfer    uint8    // of an alternative transfer message, by which HLG is sent so that older screens show it too; or 0
 	sliced, key bool
+	vui         *h264.SPS_VUI // of that SPS, if it is H.264's
+	messages    []seiMessage
+}
+
+type seiMessage struct {
+	kind int
+	body []byte
 }
 
 // unitReaders each take in a NAL unit, or what follows a start code of MPEG-2, whose sequence header stands for the SPS.
@@ -112,7 +119,7 @@ var unitReaders = map[astits.StreamType]func(unit []byte, p *preamble){
 		kind := h264.NALUType(unit[0] & 0x1f)
 		if sps := new(h264.SPS); kind == h264.NALUTypeSPS && sps.Unmarshal(unit) == nil {
 			v := cmp.Or(sps.VUI, &h264.SPS_VUI{})
-			p.sps = &Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+			p.vui, p.sps = v, &Colours{v.VideoFullRangeFlag, v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
 		} else if kind == h264.NALUTypeSEI {
 			p.readMessages(unit[1:])
 		}
@@ -145,6 +152,6 @@ func (p *preamble) readMessages(body []byte) {
 		if size = min(size, len(body)); kind == alternativeTransfer && size > 0 {
 			p.transfer = body[0]
 		}
-		body = body[size:]
+		p.messages, body = append(p.messages, seiMessage{kind, body[:size]}), body[size:]
 	}
 }

@@ -65,8 +65,12 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			continue
 		}
 		tag[topOfStamp] &= 0x7f // ffmpeg may take a stamp with its top bit set for a negative one. This way it reports a jump.
+		stamp := time.Duration(bits.RotateLeft32(binary.BigEndian.Uint32(tag[4:]), -8)) * time.Millisecond
 		if kind == Picture && out.read != nil && !hasParameters(kind, tag[tagHeaderBytes:][:size]) {
-			out.read(time.Duration(bits.RotateLeft32(binary.BigEndian.Uint32(tag[4:]), -8)) * time.Millisecond)
+			out.read(stamp)
+		}
+		if kind == Picture {
+			out.markTag(stamp, tag[tagHeaderBytes:][:size])
 		}
 		var needed []byte // by any decoder of the track
 		if body := tag[tagHeaderBytes:][:size]; hasParameters(kind, body) && parameters[kind] != string(body) {

@@ -147,6 +147,10 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 
 func (o *outputs) pass(kind Kind, s stream, colours *colourWatch, p packet) error {
 	packets, changed := colours.take(s.StreamType, p)
+	if unitReaders[s.StreamType] != nil && len(packets) > 0 && packet(packets).startsUnit() {
+		pts, _ := packet(packets[:packetBytes]).stamps()
+		o.markPicture(time.Duration(pts)*time.Millisecond/90, s.StreamType, startCodeUnits(colours.payload))
+	}
 	if changed && !o.unused[kind] {
 		if err := o.follow(kind, stream{}, s); err != nil {
 			return err

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/asticode/go-astits"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
 // Kind tells pictures from sound.
@@ -57,9 +59,9 @@ func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
 
 // Split reads a stream to its end, and closes every track that it has opened. It takes the programme's sound that has a number,
 // counted from 1, or with 0 the first. If the stream ends within a packet, the error is io.ErrUnexpectedEOF.
-// Unless nil, read hears the stamp at which each picture is decoded, as soon as that has been read.
-func Split(stream io.Reader, sound int, open Open, read func(stamp time.Duration)) error {
-	out := &outputs{open: open, sound: sound, read: read}
+// Unless nil, read hears the stamp at which each picture is decoded, as soon as that has been read, and mark each capture time that one states.
+func Split(stream io.Reader, sound int, open Open, read func(stamp time.Duration), mark func(timeline.Mark)) error {
+	out := &outputs{open: open, sound: sound, read: read, mark: mark}
 	return out.finish(split(stream, out))
 }
 
@@ -108,6 +110,8 @@ type outputs struct {
 	sound   int                       // the number of the one that is wanted
 	ended   func(Kind)                // nil if pieces are not told apart
 	read    func(stamp time.Duration) // may be nil
+	mark    func(timeline.Mark)       // likewise
+	times   timeWatch
 	tracks  [kinds]io.WriteCloser
 	unused  [kinds]bool // the track has had no packet yet
 	buffers [kinds]bufio.Writer

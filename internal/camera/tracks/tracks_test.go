@@ -11,6 +11,8 @@ import (
 	"testing/iotest"
 
 	"github.com/asticode/go-astits"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
 type listed = map[uint16]astits.StreamType
@@ -56,7 +58,7 @@ func story(t *testing.T, stream io.Reader) (string, error) {
 	err := Split(stream, 0, func(track Track) (io.WriteCloser, error) {
 		all = append(all, &kept{Track: track})
 		return all[len(all)-1], nil
-	}, nil)
+	}, nil, func(timeline.Mark) {})
 	var told []string
 	for _, k := range all {
 		if !k.closed {

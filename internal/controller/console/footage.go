@@ -31,7 +31,7 @@ func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
 	slices.SortStableFunc(takes, func(a, b ingest.Status) int { return cmp.Or(v.CompareCameras(a.Name, b.Name), ingest.BySilence(a, b)) })
 	cameras := []operator.Camera{}
 	for _, s := range slices.CompactFunc(takes, func(a, b ingest.Status) bool { return a.Name == b.Name }) {
-		camera := operator.Camera{Name: s.Name, Title: s.Title, OnAir: s.OnAir}
+		camera := operator.Camera{Name: s.Name, Title: s.Title, OnAir: s.OnAir, CaptureTimes: s.CaptureTimes}
 		judgeFootage(&camera, current[s.Name])
 		camera.State = stateOf(camera, s.SilentMs)
 		cameras = append(cameras, camera)

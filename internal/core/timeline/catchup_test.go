@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // shedding is a track that lags by some time, until it drops as much.
@@ -42,11 +40,18 @@ func TestAJumpThatReachesTheLaggingTrackFirstEndsInStep(t *testing.T) {
 	}
 }
 
-func TestALaggingTrackWhoseStampsAloneJumpByItsLagStaysInStep(t *testing.T) {
-	if knownbug.Fails(t, "T19-1", "the sound of") {
-		return
+// That looks just like a track that has dropped frames to catch up.
+func TestALaggingTrackWhoseStampsAloneJumpByItsLagIsFlaggedUntilTheOtherFollows(t *testing.T) {
+	c := source{picture: track{delay: 500 * ms, jumps: []jump{{16 * s, 500 * ms}}}}
+	alone := c.play(t)
+	if silently, _ := alone.outOfStep(); silently > 200*ms || !alone.apart[len(alone.apart)-1] {
+		t.Errorf("it is out of step silently for %v, and flagged at the end: %v", silently, alone.apart[len(alone.apart)-1])
 	}
-	source{picture: track{delay: 500 * ms, jumps: []jump{{16 * s, 500 * ms}}}}.play(t).wantInStepFrom(t, 20*s)
+	c.sound.jumps = []jump{{20 * s, 500 * ms}}
+	followed := c.play(t)
+	if followed.wantInStepFrom(t, 22*s); followed.apart[len(followed.apart)-1] {
+		t.Error("it is still flagged after the sound has followed")
+	}
 }
 
 func (f feed) wantInStepFrom(t testing.TB, from time.Duration) {

@@ -157,6 +157,9 @@ func InPace(byStamps, byClock time.Duration) bool { return (byStamps - byClock).
 // EndPause says that a pause has proved to be an outage.
 func (t *Timeline) EndPause() { t.paused = false }
 
+// Newest is the feed's time of the last picture.
+func (t *Timeline) Newest() time.Duration { return t.newest() }
+
 // Usual is the source's time for one picture.
 func (t *Timeline) Usual() time.Duration { return t.usual }
 
@@ -181,7 +184,7 @@ func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Dur
 		t.resumed = maxHeld
 	}
 	if step < 0 || step > t.usual+t.timeOf(1) {
-		t.noteStep()
+		t.notePictures(step - t.usual)
 	}
 	regular, passed := (step-before).Abs() <= rounding, t.usual
 	switch {
