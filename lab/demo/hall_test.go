@@ -150,6 +150,7 @@ type air struct {
 
 	mu    sync.Mutex
 	conns map[net.Conn]string // to the link at each address
+	dead  map[net.Conn]bool   // carry nothing more, and are never closed
 	far   []string            // addresses that are out of reach
 	// trap, if set, is sprung once, by the first link that sends video: the player gets half of what has just come. All the
 	// rest is lost.
@@ -178,6 +179,10 @@ func (a *air) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := link.Read(buffer)
+		if a.isDead(link) {
+			_, _ = io.Copy(io.Discard, phone)
+			return
+		}
 		if trap := a.takeTrap(n > longestChatter); trap != nil {
 			_, _ = phone.Write(buffer[:n/2])
 			trap(r.Host)
@@ -210,6 +215,22 @@ func (a *air) walk(far ...string) {
 			_ = conn.Close()
 		}
 	}
+}
+
+// vanish is a walk out of reach of which the browser hears nothing, as when a phone loses the Wi-Fi. Its open connections never work again.
+func (a *air) vanish(far ...string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.far, a.dead = far, map[net.Conn]bool{}
+	for conn := range a.conns {
+		a.dead[conn] = true
+	}
+}
+
+func (a *air) isDead(conn net.Conn) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.dead[conn]
 }
 
 func (a *air) setTrap(trap func(address string)) {

@@ -39,6 +39,41 @@ func TestThePageLeavesAWithdrawnReplayAndSaysSo(t *testing.T) {
 	}}})
 }
 
+func TestAPausedReplayGoesSoonAfterThePhoneIsBackOnline(t *testing.T) {
+	e := phonesOpen(t)
+	e.do(t, "goto", "https://"+e.public(0)+"/#ticket="+e.ticket(t))
+	e.awaitPlay(t, 2)
+	var all []string
+	for link := range e.Venue.Links {
+		all = append(all, e.public(link))
+	}
+	for _, outage := range []struct {
+		name       string
+		begin, end func()
+	}{
+		{"known", func() { e.do(t, "offline", "true") }, func() { e.do(t, "offline", "false") }},
+		{"closed", func() { e.air.walk(all...) }, func() { e.air.walk() }},
+		{"silent", func() { e.air.vanish(all...) }, func() { e.air.walk() }},
+	} {
+		e.cutGoal(t, outage.name, 10)
+		e.watch(t, outage.name)
+		e.await(t, `now.innerText === "Goal" && video.currentTime > 0.2 && video.currentTime < 9`)
+		e.do(t, "tap", "#pause")
+		time.Sleep(time.Second)
+		outage.begin()
+		_, err := e.Origins.Withdraw(t.Context(), outage.name)
+		rig.Must(t, err)
+		time.Sleep(5 * time.Second)
+		outage.end()
+		back := time.Now()
+		e.await(t, `now.innerText === "camera1"`)
+		if t.Logf("after a %s outage, it stayed for %v", outage.name, time.Since(back)); time.Since(back) > 4*time.Second {
+			t.Error("that is over 4 s")
+		}
+		e.awaitPlay(t, 1)
+	}
+}
+
 func TestARevokedFanIsToldSo(t *testing.T) {
 	e := phonesOpen(t)
 	e.do(t, "goto", "https://"+e.public(0)+"/#ticket="+e.rig.Ticket(77))

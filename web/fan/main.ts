@@ -251,8 +251,13 @@ async function leaveIfWithdrawn(): Promise<void> {
   if (angle?.length) lately = { replay: angle, lead: watched!, until: performance.now() + 2 * RETRY_MS };
   if (!lately || performance.now() > lately.until) return;
   const { replay, lead } = lately;
-  if (!unlisted(replay, listed) || !((await screen.gone(lead)) || (replay !== lead && (await screen.gone(replay)))))
+  const gone = async () => (await screen.gone(lead)) || (replay !== lead && (await screen.gone(replay)));
+  if (!unlisted(replay, listed)) {
+    // A paused phone does not notice an outage, which its list may not have survived. One link's word alone takes nothing down.
+    if (viewing.paused() && !document.hidden && (await gone())) screen.relist();
     return;
+  }
+  if (!(await gone())) return;
   lately = undefined;
   remark("That replay has been taken down.");
   if (angle === replay) backToCamera();

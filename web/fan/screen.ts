@@ -24,6 +24,7 @@ export interface Screen {
   play(feed: string, cue?: Cue): Playback | undefined;
   picture(feed: Feed): string | undefined;
   gone(replay: Feed | Angle): Promise<boolean>;
+  relist(): void;
   /** Whether the feed has given a camera's video since it was tapped. */
   live(): boolean;
   explain(waitedMs: number, offAir: boolean): Notice | undefined;
@@ -51,6 +52,7 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
     play: (feed, cue) => kestrel.play(video, feed, cue),
     picture: (feed) => kestrel.picture(feed),
     gone: (replay) => kestrel.gone(replay),
+    relist: () => kestrel.relist(),
     live: () => kestrel.status().kind === Kind.Live && video.readyState > video.HAVE_NOTHING,
     explain: (waitedMs, offAir) => explain(kestrel.status(), waitedMs, offAir),
     ticket() {
@@ -67,6 +69,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   const servers = own.length > 0 ? own : [...venue.edges];
   const programme = new Programme(on.feeds);
   programme.follow(servers);
+  addEventListener("online", () => programme.askAgain());
   byID("panel").hidden = true;
   let ticket: Answer;
   video.addEventListener("loadeddata", () => (ticket = "taken"));
@@ -83,6 +86,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
       void (video.src = `${servers[0].url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
     picture: (feed) => pictureURL(servers[0], feed),
     gone: (replay) => isGone(servers[0], replay),
+    relist: () => programme.askAgain(),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain(waitedMs, offAir) {
       if (ticket && ticket !== "taken") return REFUSALS[ticket];

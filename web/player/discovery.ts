@@ -115,8 +115,12 @@ async function get<T>(url: string, signal: AbortSignal): Promise<T> {
 export const getVenue = (url: string) => get<Venue>(`${url}/v1/venue`, AbortSignal.timeout(4 * PATIENCE_MS));
 
 /** Waits, for some seconds at most, until the link's feeds differ from the version in hand. */
-export const getProgramme = (link: Link, version: string) =>
-  get<Answer>(`${link.url}/v1/feeds?after=${encodeURIComponent(version)}`, AbortSignal.timeout(PROGRAMME_PATIENCE_MS));
+export function getProgramme(link: Link, version: string, asking = new AbortController()): Promise<Answer> {
+  const timer = setTimeout(() => asking.abort(), PROGRAMME_PATIENCE_MS);
+  return get<Answer>(`${link.url}/v1/feeds?after=${encodeURIComponent(version)}`, asking.signal).finally(() =>
+    clearTimeout(timer),
+  );
+}
 
 /** A JPEG of 160 by 90, which never changes. Ask for one at a time, since a new connection costs a link more than it does. */
 export const pictureURL = (link: Link, replay: Feed) => `${takeURL(link, replay)}/picture`;

@@ -130,8 +130,13 @@ export class Client {
 
   /** Whether a replay or an angle that has left the list is known to be withdrawn, or to have expired. */
   async gone(replay: Feed | Angle): Promise<boolean> {
-    const link = this.programme.link();
-    return this.programme.withdrew(replay) || (link !== undefined && isGone(link, replay));
+    const link = this.programme.link() ?? this.servers.fittestFirst()[0]; // one that is back may hold its next list for seconds
+    return this.programme.withdrew(replay) || isGone(link, replay);
+  }
+
+  /** Asks for the list of feeds anew, when it may have missed a change. */
+  relist(): void {
+    this.programme.askAgain();
   }
 
   /** Stops watching, which frees the fan's share. With hls.js, call `hls.stopLoad` too. */
@@ -198,11 +203,16 @@ export class Client {
   }
 
   private async keepUp(): Promise<void> {
-    while (!this.closed) {
+    const askAgain = () => this.relist();
+    addEventListener("online", askAgain);
+    for (let connected: boolean | undefined; !this.closed;) {
       await sleep(REVIEW_EVERY_MS);
+      if (connected === false && this.viewer.admitted()) askAgain(); // a browser does not notice every outage
+      if (connected !== undefined || this.viewer.admitted()) connected = this.viewer.admitted();
       this.followProgramme();
       await this.servers.review();
     }
+    removeEventListener("online", askAgain);
   }
 
   private followProgramme(): void {

@@ -23,6 +23,7 @@ const PAUSE_MS = 250;
 interface Source {
   /** Undefined until the link has answered. */
   feeds?: Feed[];
+  asking?: AbortController;
   failing: boolean;
   partial?: boolean;
   /** When the link was first asked in vain, or began to say that it hears no origin. Infinity while its list is current. */
@@ -75,6 +76,11 @@ export class Programme {
     return this.withdrawn.has(`${parseID(name).feed}~${take}`);
   }
 
+  /** For when the network is back. A question that was open meanwhile may never be answered, and only times out much later. */
+  askAgain(): void {
+    for (const { asking } of this.sources.values()) asking?.abort();
+  }
+
   online(): boolean {
     return [...this.sources.values()].some((source) => !source.failing);
   }
@@ -84,7 +90,7 @@ export class Programme {
     for (let version = ""; this.sources.get(link) === source;) {
       try {
         const askedAt = performance.now();
-        const answer = await this.ask(link, version).catch((error) => {
+        const answer = await this.ask(link, version, (source.asking = new AbortController())).catch((error) => {
           lapse(askedAt);
           throw error;
         });

@@ -23,6 +23,7 @@ const commands = {
   reload: async () => void (await page.reload()),
   tap: (selector) => page.tap(selector),
   twice: (selector) => page.dblclick(selector, { delay: 40, force: true }),
+  offline: (is) => context.setOffline(is === "true"),
   key: (key) => page.keyboard.press(key),
   // Taps at some share of an element's width.
   touch: async (where) => {
