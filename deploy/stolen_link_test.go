@@ -72,6 +72,8 @@ func securityAskOverAndOver(ctx context.Context, address string, config *tls.Con
 
 // A stolen link may worsen service only for the phones that reach it. Here it asks the others, over its one connection to
 // each, for the last part of a replay. That part has no bytes, as in any replay whose end is marked inside a segment.
+//
+//suite:test takes=50s
 func TestAStolenLinkCannotStallFansWhoDoNotReachIt(t *testing.T) {
 	for _, victims := range []string{"origins", "links"} {
 		t.Run("by asking the "+victims, func(t *testing.T) {

@@ -177,6 +177,8 @@ func TestTheGatewayDoesNotAnswerAnotherSitesPage(t *testing.T) {
 }
 
 // The threat model says that every path needs a ticket that has not expired.
+//
+//suite:test takes=30s
 func TestAPathEndsSoonAfterItsTicket(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{50, 100} })
 	securityServe(h, "c0", "o0", "o1", "L0")

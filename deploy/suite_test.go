@@ -1,3 +1,3 @@
 package deploy_test
 
-//suite:package own-process cores=1.3
+//suite:package own-process cores=2

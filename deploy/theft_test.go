@@ -169,6 +169,8 @@ func (h *hall) loot() map[string]func() bool {
 }
 
 // This follows "After a break-in" in docs/keys.md, for the worst case: the authority, and all that was ever made from it.
+//
+//suite:test takes=40s
 func TestTheGuidesStepsLeaveAThiefNothing(t *testing.T) {
 	h := install(t)
 	playOn := func() { // stalls during restarts are for TestANightInAnInstalledVenue

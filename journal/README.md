@@ -145,7 +145,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Wild nights](wild-nights.md): evenings at the limits of the scenario format, and the causes behind the worst.
 - [Testing the cores that play parts](testing-parts.md): what the old tests found in the new cores, which bounds moved, and one report for each viewer.
 - [One rig](one-rig.md): what the tests' halls now share, which stay apart, and why few tests can leave the real clock.
-- [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.
+- [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores. Replaced.
+- [Two tiers of tests](test-tiers.md): tests declare what they need, light ones share lanes, and simulations take the time that is left.
 
 ## Replaced: phones that fetched whole segments
 

@@ -1,3 +1,3 @@
 package main_test
 
-//suite:package own-process
+//suite:package own-process takes=1m

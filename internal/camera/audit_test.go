@@ -53,6 +53,7 @@ func (s *shoot) hole(shown, hidden time.Duration) {
 	s.now = s.now.Add(shown + hidden)
 }
 
+//suite:test takes=1m
 func TestNoRunOfHolesAndDelaysMisdatesFootageSilently(t *testing.T) {
 	t.Parallel()
 	var all, allMisdated, allDoubted time.Duration

@@ -80,6 +80,7 @@ func TestAnotherLeadsWhenTheLeaderIsShortOfProcessorTime(t *testing.T) {
 	h.awaitPlans()
 }
 
+//suite:test cores=4 -test.parallel=1
 func TestFiveSurviveLosingTwoWithTheirDisks(t *testing.T) {
 	h := smallHall(t, 5).open()
 	lost := []string{h.leader(), h.names(h.leader())[0]}

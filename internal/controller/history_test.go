@@ -17,6 +17,8 @@ import (
 // It takes the same flags:
 //
 //	go test ./internal/controller -run DrainsHoldUnderRandomFaults/3 -first 17 -halls 1 -rounds 25 -v
+//
+//suite:test cores=4 takes=150s -test.parallel=1
 func TestDrainsHoldUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for _, controllers := range []int{3, 5} {
@@ -32,6 +34,8 @@ func TestDrainsHoldUnderRandomFaults(t *testing.T) {
 }
 
 // The same with five witnesses, three of which meet the faults.
+//
+//suite:test cores=4 takes=60s -test.parallel=1
 func TestDrainsHoldWithWitnesses(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {

@@ -170,6 +170,8 @@ func TestTwoRestartsAndACrashWithEveryDiskKeptLeaveALeader(t *testing.T) {
 }
 
 // A plan that only two of five hold would not survive the loss of a minority, so two must not acknowledge one.
+//
+//suite:test cores=4 -test.parallel=1
 func TestTwoOfFiveAcknowledgeNoPlan(t *testing.T) {
 	atEachMoment(t, 5, func(h *hall, restartAndPause func(string)) {
 		others := h.names(h.leader())
@@ -182,6 +184,8 @@ func TestTwoOfFiveAcknowledgeNoPlan(t *testing.T) {
 }
 
 // Four of five restart in turn, and the first three are slow to catch up. In the end all five run, and no disk has failed.
+//
+//suite:test cores=4 -test.parallel=1
 func TestFiveThatRestartInTurnWithEveryDiskKeptHaveALeader(t *testing.T) {
 	atEachMoment(t, 5, func(h *hall, restartAndPause func(string)) {
 		others := h.names(h.leader())
@@ -196,6 +200,8 @@ func TestFiveThatRestartInTurnWithEveryDiskKeptHaveALeader(t *testing.T) {
 }
 
 // The same with nothing paused, so it goes by chance: four of five are killed and started again, up to 0.2 s apart.
+//
+//suite:test cores=4 -test.parallel=1
 func TestFiveSurviveQuickRestartsInTurn(t *testing.T) {
 	skipUnlessSlow(t)
 	h := smallHall(t, 5).open()

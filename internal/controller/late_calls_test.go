@@ -119,6 +119,8 @@ func TestALateCallAboutARevocationChangesNothing(t *testing.T) {
 
 // Each drain and each revocation has one operator, so the model is one bool: the last that was confirmed. Some tries are held up, and
 // arrive after later calls. The controllers meet the faults of TestRandomFaults meanwhile, and it takes the same flags.
+//
+//suite:test cores=4 takes=120s -test.parallel=1
 func TestDrainsHoldWithRevocationsAndLateTries(t *testing.T) {
 	t.Parallel()
 	for name, machines := range map[string]layout{"witnesses": ownMachines, "three": threeServers[:3], "none": {{"c0", "c1", "c2", "o0"}}} {

@@ -12,6 +12,8 @@ import (
 
 // To add, remove or rename controllers, docs/operating.md says to stop any that is leaving, and run the playbook with
 // stop_all. Here one that is leaving has restarted a moment before, as a machine that is being given up may well have.
+//
+//suite:test cores=4 -test.parallel=1
 func TestControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {

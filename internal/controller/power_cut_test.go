@@ -65,6 +65,8 @@ func (h *hall) resume(name string) {
 }
 
 // Unsynced writes are lost too. The server that stays off is the leader's, or a standby's.
+//
+//suite:test cores=4
 func TestAfterAPowerCutTwoServersGoOnAtAnOperatorsWordAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	for _, absent := range []string{"the leader", "a standby"} {
@@ -116,6 +118,8 @@ func TestAFolderThatWasOnlyTouchedIsNoCopy(t *testing.T) {
 }
 
 // c0 and c1 store plans while c2 is down. After the power cut c1 stays off, and c0 has a disk that may lack some of those.
+//
+//suite:test cores=4 takes=120s
 func TestAfterAPowerCutADiskThatIsOldStillWaits(t *testing.T) {
 	t.Parallel()
 	const noProof = "only 0 of the 3 controllers can prove"

@@ -27,6 +27,7 @@ var (
 	rounds    = flag.Int("rounds", 3, "how many rounds each of those halls plays")
 )
 
+//suite:test cores=4 takes=110s -test.parallel=1
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for _, controllers := range []int{3, 5} {

@@ -1,3 +1,5 @@
 package controller_test
 
-//suite:package own-process cores=1.3 -test.parallel=2
+// Under the race detector a hall of three takes one core. Tests with larger halls declare a lane, and play one at a time.
+//
+//suite:package own-process cores=2 takes=15s -test.parallel=2

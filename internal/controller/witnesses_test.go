@@ -99,6 +99,7 @@ func (h *hall) awaitConfirmed() {
 	})
 }
 
+//suite:test cores=4 takes=90s -test.parallel=1
 func TestADrainIsTakenWithAnyOneMachineDown(t *testing.T) {
 	t.Parallel()
 	for name, machines := range map[string]layout{

@@ -2,4 +2,4 @@ package attack_test
 
 // The product runs in processes of its own, which the race detector would not see.
 //
-//suite:package own-process no-race cores=2 -slow
+//suite:package own-process no-race takes=50s -slow

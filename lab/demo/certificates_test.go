@@ -24,6 +24,8 @@ import (
 var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make test-full does")
 
 // TestCertificatesRunOut is one story, of one page that is opened from L0 and never loaded again, beside an app.
+//
+//suite:test takes=170s
 func TestCertificatesRunOut(t *testing.T) {
 	if !*slow {
 		t.Skip("needs -slow, as make test-full gives")

@@ -13,6 +13,8 @@ import (
 )
 
 // TestAnEveningOnEdges has the venue of `make up`. The page comes from e2.
+//
+//suite:test takes=80s
 func TestAnEveningOnEdges(t *testing.T) {
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 6000, Edges: 3, Fans: 2})
 	f := fan{h, h.openBrowser(t)}

@@ -24,6 +24,8 @@ import (
 )
 
 // TestAnEvening is one story, since a hall is slow to open: each step starts where the last one ended.
+//
+//suite:test takes=4m
 func TestAnEvening(t *testing.T) {
 	t.Setenv("no_proxy", "") // ffmpeg must use the air: outside the hall, a link's address is someone else's
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000, Fans: 2})

@@ -19,6 +19,8 @@ func (b *browser) picture(t *testing.T, name string) {
 }
 
 // Two cameras film one clock, so how far behind the screen is can be read from its pixels.
+//
+//suite:test takes=100s
 func TestThePageSaysWhereInTimeItIs(t *testing.T) {
 	h := openFarHall(t)
 	h.filmOneClock(t, "east", "west")

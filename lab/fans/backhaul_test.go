@@ -35,6 +35,8 @@ func fansStalled(phones []*fansPhone, from, to float64) (most float64, over1s in
 }
 
 // Promise 5. Every fan has a link that is well, and the three such links carry twice the lowest rung for everyone.
+//
+//suite:test cores=1.3
 func TestFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
 	h := fansOpen(t, fansSetup{})
 	h.film("main")
@@ -123,6 +125,8 @@ func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
 
 // Promise 5. No fan reaches the slow link, and their own links and both origins are well and idle. They are at the lowest rung:
 // above it a live viewing gives up the rest of each slow segment instead.
+//
+//suite:test cores=1.3
 func TestALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
 	h := fansOpen(t, fansSetup{ladder: plan.Ladder{800}})
 	for _, child := range []string{"L1", "L2", "L3"} {
@@ -162,6 +166,8 @@ func TestFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
 }
 
 // A stock player has one link, and must play again as soon as that link's backhaul is well, however often it has failed.
+//
+//suite:test cores=1.3 takes=60s
 func TestAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 3})
 	h.film("main")
@@ -180,6 +186,8 @@ func TestAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
 }
 
 // journal/promise-list.md: after the loss of all origins, "replays that are in the caches play on". Both links have all of this one, at the lowest rung.
+//
+//suite:test cores=1.3
 func TestAReplayThatIsInTheCachesPlaysWithNoOrigin(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

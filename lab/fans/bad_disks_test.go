@@ -16,9 +16,14 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
+//suite:test cores=1.3
 func TestBadDisksOfAController(t *testing.T) { playBadDisks(t, "c0") }
-func TestBadDisksOfAnOrigin(t *testing.T)    { playBadDisks(t, "o0") }
-func TestBadDisksOfAnEdge(t *testing.T)      { playBadDisks(t, "L0") }
+
+//suite:test cores=1.3
+func TestBadDisksOfAnOrigin(t *testing.T) { playBadDisks(t, "o0") }
+
+//suite:test cores=1.3
+func TestBadDisksOfAnEdge(t *testing.T) { playBadDisks(t, "L0") }
 
 // playBadDisks gives one node each bad disk, while it runs and as it starts. Each of the three is also a witness.
 // The venue must go on, nobody may answer as if something confirmed were gone, and the node must recover with its disk.

@@ -11,6 +11,8 @@ import (
 )
 
 // Each side of a partition gets a replay that the other has never heard of, and one side withdraws a third.
+//
+//suite:test cores=1.3
 func TestAPartitionHidesNoReplay(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 8000})
 	h.filmGoal()

@@ -74,6 +74,7 @@ func TestCanStopWantsPhonesToReachTheOtherEdge(t *testing.T) {
 	h.wantNoStall(fans, from)
 }
 
+//suite:test cores=1.3
 func TestCanStopWantsTheOthersToHearWhatTheNodeHears(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 2})
 	h.film("main")

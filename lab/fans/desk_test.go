@@ -53,6 +53,8 @@ func (h *fansHall) wantOffered(link string, titles ...string) {
 }
 
 // Each change is made while one node is dead. Another then dies, and a link with an empty disk must still learn of the change.
+//
+//suite:test cores=1.3 takes=90s
 func TestTheDeskDoesItsWholeJobThroughTheDeathOfAnyNode(t *testing.T) {
 	h := fansOpenDesk(t)
 	api := func(method, path, body, want string) {

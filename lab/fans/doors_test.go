@@ -74,6 +74,7 @@ func TestAFanWhoScansTheCodeWatchesUntilRevoked(t *testing.T) {
 	}
 }
 
+//suite:test cores=1.3
 func TestARevocationOutlastsTheLeaderAndAnEdgesDisk(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 2, edit: openDoors})
 	h.film("main")
@@ -124,6 +125,7 @@ func TestARevocationOutlastsTheLeaderAndAnEdgesDisk(t *testing.T) {
 	}
 }
 
+//suite:test cores=1.3
 func TestAFloodOfTicketsIsBoundedAndPushesNobodyOff(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 1, links: 1, linkKbps: 4000, edit: openDoors})
 	h.film("main")

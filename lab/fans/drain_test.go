@@ -9,6 +9,8 @@ import (
 )
 
 // Each link has three places. Phones hold all or two of L1's, and two stock players are on L0.
+//
+//suite:test cores=1.3
 func TestADrainSendsStockPlayersOnOnlyWhenTheNeighbourHasRoom(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2, linkKbps: 3200, ladder: plan.Ladder{800, 1400}})
 	h.film("main")

@@ -17,6 +17,8 @@ import (
 )
 
 // The camera hangs up early, midway and late in a segment. After each such segment the time stamps jump to the next one's.
+//
+//suite:test takes=70s
 func TestStockPlayersPlayOnAfterEachDropOfTheCamera(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 1, links: 1, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
 	_, port, err := net.SplitHostPort(freeport.Address(t))

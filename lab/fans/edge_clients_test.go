@@ -53,6 +53,7 @@ func (h *fansHall) phoneOfLinks(link plan.LinkID, server string) *fansPhone {
 	return p
 }
 
+//suite:test cores=1.3
 func TestAppsAndGatewaysThatWereGivenOneAddressFollowTheEdges(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 4, linkKbps: 8000, edit: onL0})
 	h.film("main")
@@ -148,6 +149,8 @@ func (h *fansHall) filmPattern() {
 }
 
 // The players come in by one name for all edges, which first leads to one that is not their sender.
+//
+//suite:test takes=60s
 func TestStockPlayersPlayThroughAStoppedAndAKilledEdge(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 4, links: 4, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
 	h.filmPattern()
@@ -189,6 +192,8 @@ func TestStockPlayersPlayThroughAStoppedAndAKilledEdge(t *testing.T) {
 }
 
 // The limit is that of a killed edge.
+//
+//suite:test cores=1.3
 func TestAStockPlayerLeavesAnEdgeThatHangs(t *testing.T) {
 	if knownbug.Fails(t, "N-players-13", "it stood for") {
 		return
@@ -261,6 +266,8 @@ func TestFfmpegGetsAReplayAtItsGrantedRung(t *testing.T) {
 }
 
 // The apps were given the address that the first edge had before its machine was replaced. Later ones reach it, so it keeps its links.
+//
+//suite:test cores=1.3
 func TestAppsLearnAnEdgesNewAddress(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 2, linkKbps: 20_000})
 	h.film("main")

@@ -45,6 +45,7 @@ func fansOpenOnEdges(t *testing.T) (*fansHall, []*fansPhone) {
 	return h, fans
 }
 
+//suite:test cores=1.3
 func TestTheLinksOfAKilledEdgeMoveAndReturn(t *testing.T) {
 	h, _ := fansOpenOnEdges(t)
 	h.kill("e1")
@@ -79,6 +80,7 @@ func (h *fansHall) mustRun(arguments ...string) {
 	}
 }
 
+//suite:test cores=1.3
 func TestAnEdgesDrainCostsNoStallAndOutlastsRestarts(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	from := h.now()
@@ -99,6 +101,7 @@ func TestAnEdgesDrainCostsNoStallAndOutlastsRestarts(t *testing.T) {
 	h.judge()
 }
 
+//suite:test cores=1.3
 func TestEachMachineStopsInTurnWithNoStall(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	from := h.now()
@@ -126,6 +129,8 @@ func TestEachMachineStopsInTurnWithNoStall(t *testing.T) {
 }
 
 // The fans who were already watching have never heard of the new edge.
+//
+//suite:test cores=1.3
 func TestAddingAnEdgeCostsNoStall(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 6, linkKbps: 6000})
 	h.film("main")

@@ -18,6 +18,8 @@ import (
 )
 
 // P13: controllers that wait say for what. These two run, and to empty their disks would lose a majority.
+//
+//suite:test cores=1.3
 func TestControllersWithFullDisksAreNotCalledAbsent(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 2, dark: true})
@@ -62,6 +64,8 @@ func TestTheStatusTellsOfOriginsThatCanSaveNothing(t *testing.T) {
 }
 
 // `kestrel replay` ends "now" by default. Here its camera has been dead for 45 s, and another has filmed the play.
+//
+//suite:test takes=60s
 func TestACutOfADeadCameraIsNotConfirmedAsThePlay(t *testing.T) {
 	t.Parallel()
 	h := fansOpen(t, fansSetup{links: 1})
@@ -77,6 +81,8 @@ func TestACutOfADeadCameraIsNotConfirmedAsThePlay(t *testing.T) {
 }
 
 // A real camera has just come, and a cut waits for its date. Then the encoder dies for good, or restarts.
+//
+//suite:test takes=80s
 func TestACutWhoseEncoderDiesKeepsNoProvisionalDate(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 1, ladder: plan.Ladder{100, 180}, realVideo: true})
 	var right time.Duration // from the start of a push to its final date

@@ -9,6 +9,8 @@ import (
 )
 
 // One origin is cut off for some seconds. As it returns, fans seek to what was filmed meanwhile, all of which the other has.
+//
+//suite:test cores=1.3
 func TestASeekIsNotMovedByAGapThatOnlyOneOriginHas(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

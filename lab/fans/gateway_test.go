@@ -47,6 +47,7 @@ func (h *fansHall) wantWhole(when, name string, parts []fansPlayed) {
 	}
 }
 
+//suite:test cores=1.3 takes=70s
 func TestTheGatewayGivesAllOfAReplayAfterAPauseAndASecondTime(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
@@ -81,6 +82,7 @@ func TestTheGatewayServesNoWithdrawnReplay(t *testing.T) {
 	}
 }
 
+//suite:test cores=1.3
 func TestARestartedGatewaysNumbersGoOn(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

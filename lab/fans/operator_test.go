@@ -122,6 +122,8 @@ func (h *fansHall) startOriginAlone(name string) {
 }
 
 // journal/origin-what-is-saved.md: "An origin that starts carries live video within a second, whatever its disk and its peers do."
+//
+//suite:test cores=4
 func TestAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

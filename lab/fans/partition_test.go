@@ -49,6 +49,8 @@ func TestFansPlayOnWhenOnlyACutOffServerGetsTheCameras(t *testing.T) {
 }
 
 // Promise 4.
+//
+//suite:test takes=60s
 func TestWithNoControllerFansLeaveAServerThatIsCutOffWithItsOrigin(t *testing.T) {
 	h, fans := openForPartition(t)
 	h.kill(h.names('c')...)
@@ -57,6 +59,8 @@ func TestWithNoControllerFansLeaveAServerThatIsCutOffWithItsOrigin(t *testing.T)
 }
 
 // Promise 1. The lowest rung of the fans who leave takes half of the link, and those of the replay could fill all of it.
+//
+//suite:test cores=1.3 takes=60s
 func TestEdgesThatCannotHearEachOtherKeepToTheLinksBudget(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 8000})
 	h.film("main")

@@ -16,6 +16,8 @@ import (
 
 // Promise 4, which journal/players-stock.md gives to stock players too: with no controller "the link finishes the segment that the player
 // is in", and then sends the lowest rung.
+//
+//suite:test cores=1.3
 func TestAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
@@ -42,6 +44,8 @@ func TestAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
 }
 
 // docs/players.md: "Any HLS player" can watch through the gateway. A player waits for numbers that it has not passed.
+//
+//suite:test cores=1.3
 func TestAGatewaysPlayerGoesOnAfterAPause(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

@@ -13,6 +13,8 @@ import (
 )
 
 // The manual removes a node from the venue file first, and stops it afterwards. Every phone of L0 dials e0 first.
+//
+//suite:test cores=1.3
 func TestARemovedEdgeSendsPhonesOnAndNoVideo(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 6000})
 	h.filmGoal()
@@ -53,6 +55,8 @@ func TestARemovedEdgeSendsPhonesOnAndNoVideo(t *testing.T) {
 }
 
 // Neither edge can tell whether e1 has been added or removed. Each has more stock players than the link carries.
+//
+//suite:test cores=1.3
 func TestEdgesWhoseVenueFilesDifferShareALinkWithNoControllers(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 1, linkKbps: 2000})
 	h.filmGoal()

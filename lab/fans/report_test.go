@@ -53,6 +53,8 @@ func (h *fansHall) wantReportOf(fans []*fansPhone, r audience.Report) {
 }
 
 // No controller sees all of this night.
+//
+//suite:test cores=1.3
 func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	rig.Must(t, h.cutReplay("main", "goal", 6))
@@ -98,6 +100,7 @@ func TestTheReportOutlastsEachServerAndItsDisk(t *testing.T) {
 	h.verdict()
 }
 
+//suite:test cores=1.3
 func TestAPauseAcrossANewEventCountsNothingTwice(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	standby := map[bool]string{false: "c2", true: "c1"}[h.leader() == "c2"]

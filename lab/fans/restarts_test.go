@@ -99,6 +99,8 @@ func TestAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) {
 
 // journal/seeking.md: a live viewing that has nothing to play, and "is more than a segment behind where a new viewing would start",
 // goes there. Each gateway is one phone in a process of its own.
+//
+//suite:test cores=1.3
 func TestAPhoneThatWasStoppedReturnsToTheCamera(t *testing.T) {
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")

@@ -11,6 +11,8 @@ import (
 )
 
 // Controllers and origins lose their disks, and the edges restart. Only a controller's backup is restored, by the manual's own commands.
+//
+//suite:test cores=1.3
 func TestTheReportsAndTheirEventOutlastARestore(t *testing.T) {
 	h, fans := fansOpenOnEdges(t)
 	manual, err := os.ReadFile("../../docs/operating.md")

@@ -13,15 +13,19 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
+//suite:test cores=4 takes=70s
 func TestHlsJSPlaysThroughEveryHandover(t *testing.T) { handOverHlsJS(t, 0, 0) }
 
 // A part is nearly always on its way, and would arrive before the new sender's first playlist.
+//
+//suite:test cores=4 takes=60s
 func TestHlsJSDropsNoPartAsItChangesPathway(t *testing.T) {
 	if said := handOverHlsJS(t, 0, media.PartTime*3/4); strings.Contains(said, "Dropping fragment") || strings.Count(said, "pathway link-") < 4 {
 		t.Errorf("it dropped a part, or was not steered. It said:\n%s", said)
 	}
 }
 
+//suite:test cores=4 takes=60s
 func TestHlsJSPlaysThroughAHandoverWithLittleInHand(t *testing.T) {
 	if knownbug.MayFail(t, "H19", "it stood for") {
 		return

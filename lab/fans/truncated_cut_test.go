@@ -62,8 +62,10 @@ func cutAfter(t *testing.T, fault func(h *fansHall, encode func())) {
 	}
 }
 
+//suite:test cores=4
 func TestACutOfSoundCamerasIsWhole(t *testing.T) { cutAfter(t, func(*fansHall, func()) {}) }
 
+//suite:test cores=4
 func TestACutOverAHoleSaysWhatItLacks(t *testing.T) {
 	cutAfter(t, func(h *fansHall, _ func()) {
 		defer h.cut([]string{node.EncoderFolder}, h.names('o'))()
@@ -71,6 +73,7 @@ func TestACutOverAHoleSaysWhatItLacks(t *testing.T) {
 	})
 }
 
+//suite:test cores=4
 func TestACutOverAnEncodersRestartSaysWhatItLacks(t *testing.T) {
 	cutAfter(t, func(h *fansHall, encode func()) {
 		h.kill("main")

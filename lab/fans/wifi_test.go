@@ -42,6 +42,7 @@ func (h *fansHall) awaitGrants(when string, want map[string]plan.Kbps) {
 	}
 }
 
+//suite:test cores=1.3
 func TestPhonesPlayOnAsTheLocatorMovesThemAndEdgesRestartWithoutIt(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 4, linkKbps: 100_000, ladder: plan.Ladder{200, 600}, edit: func(v *venue.Venue) {
 		v.WiFi.Subnets = []string{"127.1.0.0/16"}

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"go/ast"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,11 +52,9 @@ func (n *needs) apply(word, scope string) (err error) {
 		n.quick = word == "quick"
 	case word == "virtual":
 		n.cores = 0
-	case word == "cores=all":
-		n.cores = math.Inf(1)
 	case key == "cores":
 		if n.cores, err = strconv.ParseFloat(value, 64); err != nil || !(n.cores >= 1) {
-			return fmt.Errorf("%q is neither all nor a number from 1 up", value)
+			return fmt.Errorf("%q is not a number from 1 up", value)
 		}
 	case word == "own-process":
 		n.own = true
