@@ -637,3 +637,6 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T59-7](T59-7-ops-on-loopback.md) | The manual did not say that `ops` may listen on loopback | Mended in the manual |
 | [T60-2, T63-1, T63-2](T60-2-ends-that-nobody-heard.md) | The report lost viewings that ended while an edge heard no controller | Mended |
 | [T61-1](T61-1-desk-in-a-hole.md) | In a camera's hole, its monitor showed another instant | Mended |
+| [Two paths](two-paths-lost-together.md) | The Go client panicked when two paths dropped together | Mended |
+| [RADIUS and JWKS](radius-and-key-sets.md) | Lawful accounting, leases and keys were refused | Mended |
+| [A radio's reserve](radio-turns-away-fans-that-fit.md) | A radio turned away fans whom it could carry | Mended |

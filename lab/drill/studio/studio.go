@@ -152,11 +152,19 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 	}
 }
 
+// upload keeps trying, as kestrel publish does.
 func (s studio) upload(ctx context.Context, feed scenario.Feed, seq int, parts []ingest.Part) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := s.put(ctx, ingest.Parcel{Feed: s.declaration(feed), Seq: seq, Parts: parts}); err != nil {
-		slog.Warn("no origin took a replay's segment", "feed", feed.ID, "seq", seq, "error", err)
+	for {
+		err := s.put(ctx, ingest.Parcel{Feed: s.declaration(feed), Seq: seq, Parts: parts})
+		if err == nil {
+			return
+		}
+		if !sleep.For(ctx, plan.Slot) {
+			slog.Warn("no origin took a replay's segment", "feed", feed.ID, "seq", seq, "error", err)
+			return
+		}
 	}
 }
 
