@@ -6,8 +6,8 @@ A review of the manual and the history listed these. In each, two sources that n
 |---|---|---|
 | N-camera-2 | Sound whose stamps go wrong by 80 ms, and sound whose stamps were wrong by that and are put right | Any rule leaves one of them 80 ms off. Encoders correct drift by such steps, so ignoring them would add up. The camera is now in doubt from then on. |
 | N-camera-3 | A prompt camera that drops, and one whose backlog had not begun to shrink | Tried: keep the date if the parts gained under 0.1 s in a segment. `TestAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` then had footage dated 2.39 s late. No date is better than that. One that has lasted two segments and kept pace for the last now keeps its date, in doubt: `TestACameraThatDropsAfterSixSecondsIsDated`. |
-| N-camera-4 | MPEG-TS that has lost whole packets at its start, and a capture that began there | They are the same file. To refuse all that begin between key frames would refuse most captures. [A lost middle](n-camera-lost-middle.md) does show. |
-| N-camera-6 | An ended playlist with no type that lists all from its first segment, and a recording | They are the same files. `source_kind` tells them apart: `TestAnEndedPlaylistIsWhatTheVenueFileSays`. To demand it would stop recordings that play today. |
+| N-camera-4 | MPEG-TS that has lost whole packets at its start, and a capture that began there | They are the same file. To refuse all that begin between key frames would refuse most captures. [A lost middle](n-camera-lost-middle.md) does show. The ends are a stated limit: `TestMPEGTSThatIsCutBetweenPicturesIsPublishedAtItsTrueLength` |
+| N-camera-6 | An ended playlist with no type that lists all from its first segment, and a recording | They are the same files. `source_kind` tells them apart: `TestAnEndedPlaylistIsWhatTheVenueFileSays`. So it is [now demanded](../what-a-source-must-state.md#live-or-recorded). |
 
 A hidden gap of under 0.2 s is a case of [T8-5 and T14-2](T8-5-gap-longer-than-its-stamps.md): until a delay is caught up, it arrives just as the gap does. `TestAHiddenGapOfUnderAFifthOfASecondIsDatedByTheClock`
 

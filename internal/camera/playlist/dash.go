@@ -124,37 +124,44 @@ func (f *Follower) search(ctx context.Context, l *listing, now time.Time) bool {
 
 // file is what a server has under a segment's name.
 type file struct {
-	there bool
-	start [sha256.Size]byte // the digest of its first bytes
-	// early says that it was stored before the period began. That tells two runs of a test card apart, and unlike a time, it holds
-	// still if the server's times are made up.
-	early bool
+	there  bool
+	start  [sha256.Size]byte // the digest of its first bytes
+	stored time.Time         // or zero
 }
 
-// appeared tells whether a file is other than it was when it was first asked for.
+// appeared tells whether a file is other than it was when it was first asked for. Two runs of a test card have the same bytes, and only their times
+// differ. But a server may make those up, so they count only if they have passed the period's beginning.
 func (f *Follower) appeared(ctx context.Context, l *listing, index int64) bool {
-	const startBytes = 16 << 10
-	var now file
-	body, err := f.open(ctx, l.at, l.tracks[0], l.tracks[0].Template.Media, l.tracks[0].numbered(index))
-	if err == nil {
-		start, cut := io.ReadAll(io.LimitReader(body, startBytes))
-		if _ = body.Close(); cut != nil {
-			return false
-		}
-		now = file{there: true, start: sha256.Sum256(start), early: f.storedEarly(ctx, l, index)}
-	} else if errors.Is(err, ErrAway) {
+	now, err := f.fileOf(ctx, l, index)
+	if err != nil {
 		return false
 	}
 	first, asked := f.files[index]
 	if !asked || !now.there {
 		f.files[index] = now
 	}
-	return asked && now.there && (now.start != first.start || first.early && !now.early)
+	return asked && now.there && (now.start != first.start || !first.stored.IsZero() && first.stored.Before(l.began) && !now.stored.Before(l.began))
 }
 
-func (f *Follower) storedEarly(ctx context.Context, l *listing, index int64) bool {
-	at, err := l.tracks[0].address(l.at, l.tracks[0].Template.Media, l.tracks[0].numbered(index))
-	return err != nil || f.Stored == nil || f.Stored(ctx, at).Before(l.began)
+func (f *Follower) fileOf(ctx context.Context, l *listing, index int64) (found file, _ error) {
+	const startBytes = 16 << 10
+	pictures := l.tracks[0]
+	at, err := pictures.address(l.at, pictures.Template.Media, pictures.numbered(index))
+	if err != nil {
+		return found, err
+	}
+	body, err := f.Open(ctx, at)
+	if errors.Is(err, ErrAway) {
+		return found, err
+	} else if err != nil {
+		return found, nil // the server has none
+	}
+	defer body.Close()
+	start, err := io.ReadAll(io.LimitReader(body, startBytes))
+	if found = (file{there: true, start: sha256.Sum256(start)}); f.Stored != nil {
+		found.stored = f.Stored(ctx, at)
+	}
+	return found, err
 }
 
 // playable leaves out sound that has stopped, for which ffmpeg would wait.
