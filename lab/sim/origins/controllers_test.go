@@ -187,7 +187,9 @@ func (w *world) withdrawUnheard() {
 		third.fullUntil = w.now.Add(time.Minute)
 	}
 	w.cutPower(append(w.allOriginsBut(o), "c1")...)
-	w.wait(6 * time.Second)
+	if w.wait(6 * time.Second); w.judge.broken != nil {
+		return
+	}
 	w.judge.must(o.withdraw(id))
 	w.wait(4 * time.Second)
 	if _, err := o.catalog.Description(kept); err == nil && w.judge.confirmedAt[id].IsZero() != (fault == 1) {
@@ -198,7 +200,9 @@ func (w *world) withdrawUnheard() {
 	}
 	late := pick(w, o.peers)
 	w.cutPower(append(w.allOriginsBut(late), "c0")...)
-	w.wait(8 * time.Second)
+	if w.wait(8 * time.Second); w.judge.broken != nil {
+		return
+	}
 	if _, err := late.catalog.Description(kept); err == nil && fault != 2 && w.links[0].directory.Take(kept) == nil {
 		w.judge.breach("hidden: %v, with one server down", kept)
 	}
@@ -214,7 +218,7 @@ func (w *world) nameTwice() {
 		w.cutPower(append(w.allOriginsBut(o), pick(w, w.controllers).name)...)
 		w.wait(6 * time.Second)
 		made = append(made, media.ID{Feed: name, Take: w.newTake()})
-		if o.put(made[len(made)-1], 1, 0, "") != nil { // the storm has left too many uploads
+		if w.judge.broken != nil || o.put(made[len(made)-1], 1, 0, "") != nil { // the storm has left too many uploads
 			return
 		}
 		w.wait(4 * time.Second)

@@ -93,7 +93,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a backup's bounds apply while it is alone", catalog + "expiry.go", "c.inTouch() || c.newBounds", "true", "lost"},
 		{"a backup's bounds overrule newer ones", catalog + "expiry.go", "newest = newest.Newer(p.bounds)", "_ = p", "lost"},
 		{"ready on a new disk", catalog + "peers.go", "if !c.complete {", "if false {", "lost"},
-		{"an unread file is no reason for doubt", catalog + "disk.go", "c.complete || complete, unread", "c.complete || complete, nil", "(lost|two contents)"},
+		{"an unread file is no reason for doubt", catalog + "disk.go", "c.unread = true, unread", "c.unread = true, nil", "(lost|two contents)"},
 		{"a read error drops the seq", catalog + "disk.go", "c.lack(s, unreadable)", "c.lack(s, absent)", "(lost|stuck)"},
 		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
 		{"a merge drops a withdrawal", segment + "description.go", "max(d.Removal, other.Removal)", "max(d.Removal, other.Removal&Expired)", "withdrawn, and back"},
