@@ -21,7 +21,7 @@ const fairRung = 2
 
 // TestANightInAnInstalledVenue does all that an operator does, and what strangers try, while a full house watches.
 //
-//suite:test cores=16
+//suite:test alone
 func TestANightInAnInstalledVenue(t *testing.T) {
 	h := install(t)
 	subjects := make([]string, *seats)

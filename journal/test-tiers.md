@@ -32,6 +32,8 @@ packed tighter than they are now, with simulations at idle priority under them, 
   A job reserves about twice its mean. Jobs start 2 s apart in a lane, since most peak as they start their nodes. Those that failed above have a lane each, as has all of `lab/demo`.
 - **Builds, linters and simulations take what is left,** on every core at idle priority. In the first tier they keep their usual priority, or a busy loop would starve them.
 - **Light jobs go first,** so that the simulations have ended when the heavy ones start: a busy sibling thread slows a core whatever its priority.
+- **The night in an installed venue is still alone.** With eight cores, and linking at idle priority beside its start, it failed once; the log was not kept, and other work used those cores too.
+  With nothing of the suite beside it, it passed. So the builds end first, which costs about a minute.
 - **A test that gives no verdict has failed,** so none can drop out unseen.
 
 | Other options | Why not |
@@ -50,7 +52,7 @@ packed tighter than they are now, with simulations at idle priority under them, 
 
 That is 1,000 to 1,450 s of processor time. Its longest job is the browser code's tests, at 117 s of processor time, so 32 cores should need about two minutes.
 
-**Both tiers together miss 12 minutes, by estimate.** The reservations add up to about 28,000 core-seconds, which is 15 to 16 minutes on 32 cores with the start. Only a third of that is used.
+**Both tiers together miss 12 minutes, by estimate.** The reservations add up to about 28,000 core-seconds, which is about 16 minutes on 32 cores with the start. Only a third of that is used.
 Each of these passed once, and was left out for slack:
 
 | Change | Saves on 32 cores |

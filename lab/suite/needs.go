@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"go/ast"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,6 +53,8 @@ func (n *needs) apply(word, scope string) (err error) {
 		n.quick = word == "quick"
 	case word == "virtual":
 		n.cores = 0
+	case word == "alone":
+		n.cores = math.Inf(1)
 	case key == "cores":
 		if n.cores, err = strconv.ParseFloat(value, 64); err != nil || !(n.cores >= 1) {
 			return fmt.Errorf("%q is not a number from 1 up", value)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,7 +32,29 @@ type exit struct {
 	err error
 }
 
+// run runs all jobs. Those that must be alone come after the builds and before the rest, with not even idle work beside them.
 func (r *runner) run(jobs []*job) {
+	var builds, alone, rest []*job
+	for _, j := range jobs {
+		switch {
+		case j.builds:
+			builds = append(builds, j)
+		case math.IsInf(j.cores, 1):
+			alone = append(alone, j)
+		default:
+			rest = append(rest, j)
+		}
+	}
+	if alone == nil {
+		r.together(jobs)
+		return
+	}
+	r.together(builds)
+	r.together(alone)
+	r.together(rest)
+}
+
+func (r *runner) together(jobs []*job) {
 	yield := slices.ContainsFunc(jobs, func(j *job) bool { return j.cores > 0 && !j.quick })
 	waiting, running := slices.Clone(jobs), map[*job]int{} // to process ids
 	exits, free := make(chan exit, len(jobs)), r.slots

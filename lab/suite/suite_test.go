@@ -3,7 +3,9 @@ package main
 //suite:package quick cores=1
 
 import (
+	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -153,5 +155,20 @@ func TestEveryKindOfFailureIsCountedAndPrintedWhole(t *testing.T) {
 	}
 	if !strings.HasSuffix(out.String(), "\n2 passed, 6 failed\n") || strings.Contains(out.String(), "quiet") {
 		t.Error(out.String())
+	}
+}
+
+func TestNothingRunsBesideAJobThatMustBeAlone(t *testing.T) {
+	dir := t.TempDir()
+	note := func(name string) *job {
+		return &job{name: name, dir: dir, command: []string{"sh", "-c", "echo " + name + " >>order; sleep 0.1; echo " + name + " >>order"}}
+	}
+	other, alone, build := note("other"), note("alone"), note("build")
+	alone.cores, build.builds = math.Inf(1), true
+	everyCore := &lane{cores: []string{"0-1023"}}
+	r := runner{lanes: []*lane{everyCore}, slots: 2, logs: dir, report: &report{out: io.Discard}}
+	r.run([]*job{other, alone, build})
+	if order, err := os.ReadFile(filepath.Join(dir, "order")); string(order) != "build\nbuild\nalone\nalone\nother\nother\n" {
+		t.Errorf("they ran as %q: %v", order, err)
 	}
 }
