@@ -72,7 +72,9 @@ func (c *Controller) nameWitnesses(err error) error {
 	}
 	failures := c.store.Witnesses.Failures()
 	for _, name := range slices.Sorted(maps.Keys(failures)) {
-		if failures[name] != nil {
+		if failures[name] != nil && errors.Is(err, register.ErrUnconfirmed) { // the status says why
+			err = fmt.Errorf("%w; the witness %s fails", err, name)
+		} else if failures[name] != nil {
 			err = fmt.Errorf("%w; the witness %s: %w", err, name, failures[name])
 		}
 	}

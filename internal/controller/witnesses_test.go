@@ -171,7 +171,7 @@ func TestThreeMachinesConfirmOnlyWhatASnapshotCannotLose(t *testing.T) {
 			_, stored := errors.AsType[*operator.Unconfirmed](client.Revoke(t.Context(), 7, true))
 			return stored
 		})
-		h.awaitTrouble("changes not yet confirmed", "the last change to drain/1, revocations")
+		h.awaitTrouble("changes not yet confirmed", "the latest drains and revocations")
 	}, sameClocks)
 	h.awaitPlans()
 	storeDrain(h, "L0", true)

@@ -62,8 +62,17 @@ type View struct {
 func (v View) Err(keys ...string) error {
 	if v.Doubt != nil {
 		return fmt.Errorf("%w: %w", ErrUnconfirmed, v.Doubt)
-	} else if keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !v.Unconfirmed[key] }); len(keys) > 0 {
-		return fmt.Errorf("%w: too few witnesses have the last change to %s", ErrUnconfirmed, strings.Join(keys, ", "))
+	}
+	kinds := map[string]bool{}
+	for _, key := range keys {
+		if v.Unconfirmed[key] && strings.HasPrefix(key, DrainKeys) {
+			kinds["drains"] = true
+		} else if v.Unconfirmed[key] {
+			kinds[strings.TrimPrefix(key, SetKeys)] = true
+		}
+	}
+	if len(kinds) > 0 {
+		return fmt.Errorf("%w: too few witnesses have the latest %s", ErrUnconfirmed, strings.Join(slices.Sorted(maps.Keys(kinds)), " and "))
 	}
 	return nil
 }
