@@ -232,6 +232,18 @@ func TestTheConsoleSaysWhatBecameOfADrain(t *testing.T) {
 	}}, step{"somebody else undoes it", func(t *testing.T) {
 		rig.Must(t, c.hall.rig.Operator().Drain(t.Context(), "L1", false))
 		c.awaitWords(t, "#chosen output", "has since been undone")
+	}}, step{"too few witnesses answer", func(t *testing.T) { // which a venue on one machine cannot show, so the status is edited
+		c.do(t, "eval", `window.plainFetch = fetch, window.fetch = async (url, request) => {
+			const response = await plainFetch(url, request);
+			if (!url.endsWith("status")) return response;
+			const status = await response.json();
+			status.links.forEach((link) => delete link.drain);
+			return Response.json({ ...status, drains_unknown: "not yet confirmed", unconfirmed: "not yet confirmed" });
+		}, 0`)
+		defer c.do(t, "eval", "window.fetch = plainFetch, 0")
+		c.awaitWords(t, "#chosen", "Changes act at once, but are not yet confirmed")
+		press(t, "in effect, but not yet confirmed. L1: draining")
+		press(t, "in effect, but not yet confirmed. L1: up")
 	}}, step{"the link is dead when it is to be used again", func(t *testing.T) {
 		press(t, "The drain is stored")
 		rig.Must(t, c.hall.Kill("L1"))

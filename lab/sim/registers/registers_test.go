@@ -236,8 +236,8 @@ func play(seed uint64, key string, snapshot func(*world) (restore func())) (tall
 	for machine := range register.LeastMachines + w.random.IntN(5) {
 		w.machines = append(w.machines, fmt.Sprint(machine))
 	}
-	if w.chance(0.25) { // the first has two names
-		w.machines = append(w.machines, w.machines[0])
+	if w.chance(0.25) { // the one that is put back has two names, or another has
+		w.machines = append(w.machines, w.machines[w.random.IntN(2)])
 	}
 	for range w.machines {
 		w.witnesses = append(w.witnesses, register.Copies{})
@@ -338,7 +338,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"plain majorities", quorums, "(machines + overlap) / 2, (machines + overlap + 1) / 2", "(machines + 1) / 2, (machines + 2) / 2", "wrong answer"},
 		{"a read of one machine fewer", quorums, "len(with) >= forRead", "len(with) >= forRead-1", "wrong answer"},
 		{"a write to a read quorum", quorums, "len(without) >= forWrite", "len(without) >= min(forRead, forWrite)", "wrong answer"},
-		{"a write to one of a machine's witnesses", quorums, "len(machines)-len(without) >=", "len(with) >=", "wrong answer"},
+		{"a write to one of a machine's witnesses", quorums, "len(machines)-len(without) >=", "len(with) >=", "and confirmed (true)"},
 		{"a witness takes any offer", rules, "!kept ||", "!kept || true ||", "wrong answer"},
 		{"a read believes the store", client, "held.Record) != had) {", "held.Record) != had) && false {", "wrong answer"},
 		{"a look confirms what it has not spread", client, "view.Unconfirmed[key] = true", "view.Unconfirmed[key] = false", "wrong answer"},
