@@ -338,7 +338,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"plain majorities", quorums, "(machines + overlap) / 2, (machines + overlap + 1) / 2", "(machines + 1) / 2, (machines + 2) / 2", "wrong answer"},
 		{"a read of one machine fewer", quorums, "len(with) >= forRead", "len(with) >= forRead-1", "wrong answer"},
 		{"a write to a read quorum", quorums, "len(without) >= forWrite", "len(without) >= min(forRead, forWrite)", "wrong answer"},
-		{"a write to one of a machine's witnesses", quorums, "len(machines)-len(without) >=", "len(with) >=", "and confirmed (true)"},
+		{"a write to one of a machine's witnesses", quorums, "len(machines)-len(without) >=", "len(with) >=", "no recovery: without witness"},
 		{"a witness takes any offer", rules, "!kept ||", "!kept || true ||", "wrong answer"},
 		{"a read believes the store", client, "held.Record) != had) {", "held.Record) != had) && false {", "wrong answer"},
 		{"a look confirms what it has not spread", client, "view.Unconfirmed[key] = true", "view.Unconfirmed[key] = false", "wrong answer"},
