@@ -40,9 +40,10 @@ type session struct {
 	forged bool // it has sent a bad signature, and that has been logged
 	rival  bool // see callers.go
 
-	clock   proto.Clock // guarded by the Controller's mu
-	parts   chan part   // holds the newest only
-	answers chan proto.Message
+	clock      proto.Clock // guarded by the Controller's mu
+	tallyClock proto.Clock // is the reader's own, since tallies do not wait for that lock
+	parts      chan part   // holds the newest only
+	answers    chan proto.Message
 
 	reports  atomic.Pointer[[]intake.LinkReports] // that wait to be taken in
 	reported chan struct{}                        // is sent to when reports ceases to be nil
@@ -189,7 +190,8 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 	for _, link := range reports {
 		c.metrics.take(link.Reports)
 	}
-	c.counter.Take(venue.Tallies(b))
+	now := c.now()
+	c.counter.Take(s.peer.Name, time.Now().Add(s.tallyClock.Observe(now, b.Clock)-now), b, venue.Tallies(b))
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
 	var listedHosts []string
 	if s.rival {

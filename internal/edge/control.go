@@ -61,7 +61,6 @@ func (e *edge) noteHandovers(before, after plan.Senders) {
 
 // Report implements uplink.Workers.
 func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
-	b.Event = e.store.Event().Start()
 	for _, w := range e.workers {
 		w.tell(func(now time.Duration) {
 			for _, l := range w.core.Links() {
@@ -70,6 +69,7 @@ func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
 			w.core.Report(now, b, rosters)
 		})
 	}
+	e.unsent.report(time.Now(), b)
 }
 
 // Revoke implements uplink.Workers.

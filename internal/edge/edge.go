@@ -23,7 +23,6 @@ import (
 
 	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
@@ -52,7 +51,6 @@ type store interface {
 	View(worker int) cache.View
 	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
 	Heard() time.Time
-	Event() media.Event
 }
 
 type edge struct {
@@ -84,6 +82,7 @@ type edge struct {
 	deal      coreedge.Deal                // only obey uses it
 	obeying   sync.Mutex                   // is held for that
 	dismissal *saved.File
+	unsent    *unsent
 	obeyed    chan struct{} // wakes the telling of claims
 }
 
@@ -121,6 +120,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { e.revocations.Run(running); return nil })
 	group.Go(func() error { return uplink.Run(running, n, started, e, &e.goodbyes, &e.briefing) })
 	group.Go(func() error { e.dismissal.Run(running); return nil })
+	group.Go(func() error { e.unsent.Run(running); return nil })
 	passes := e.newSavedPasses()
 	group.Go(func() error { passes.run(running); return nil })
 	group.Go(func() error { return e.serve(running, siteOf) })
@@ -155,7 +155,7 @@ func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
 	}
 	e.keySet = ticketing.NewKeySet(n.DataDir, func() string { return n.Venue().Doors.JWKS }, n.Keys.SetPublishedKeys)
 	e.revocations, e.cannotJudge = ticketing.NewRevocations(n.DataDir, n.Keys.SetRevocations), e.missingFacts
-	e.dismissal = e.newSavedDismissal()
+	e.dismissal, e.unsent = e.newSavedDismissal(), newUnsent(n.DataDir)
 	e.walkIns.Store(rand.Uint32())
 	for index := range workers {
 		e.workers = append(e.workers, newWorker(e, index))

@@ -31,8 +31,6 @@ type oneSegment struct{ heard time.Time }
 
 const segmentBytes = 200_000
 
-func (*oneSegment) Event() media.Event { return media.Event{} }
-
 func (s *oneSegment) Heard() time.Time                  { return s.heard }
 func (s *oneSegment) Informed() bool                    { return !s.heard.IsZero() }
 func (s *oneSegment) View(int) cache.View               { return s }

@@ -109,19 +109,53 @@ func TestAPauseAcrossANewEventCountsNothingTwice(t *testing.T) {
 	h.mustRun("new-event", "Final")
 	h.signal(syscall.SIGCONT, standby)
 	h.wait(6)
-	var played float64
 	for _, p := range fans {
 		p.tap("")
 	}
 	h.wait(3)
+	if first, second := h.report("--back=1").All.Minutes*60, h.report().All.Minutes*60; !(math.Abs((first+second)/played(fans)-1) < 0.01) {
+		t.Errorf("the events have %.1f s and %.1f s, and the phones played %.1f s", first, second, played(fans))
+	}
+}
+
+// played is how many seconds of video some phones' players were given.
+func played(fans []*fansPhone) (seconds float64) {
 	for _, p := range fans {
 		for _, v := range p.history() {
 			for _, part := range v.parts {
-				played += max(0, min(part.takes, v.to-part.plays))
+				seconds += max(0, min(part.takes, v.to-part.plays))
 			}
 		}
 	}
-	if first, second := h.report("--back=1").All.Minutes*60, h.report().All.Minutes*60; !(math.Abs((first+second)/played-1) < 0.01) {
-		t.Errorf("the events have %.1f s and %.1f s, and the phones played %.1f s", first, second, played)
+	return seconds
+}
+
+func TestWhatFansWatchOutOfTheControllersReachIsCountedOrDoubted(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 1})
+	h.film("main")
+	h.until(3)
+	unheard := func(meanwhile func()) float64 {
+		mend := h.cut([]string{"L0"}, h.names('c'))
+		h.wait(3)
+		fans := h.seatOn("L0", 3)
+		h.wait(8)
+		for _, p := range fans {
+			p.tap("")
+		}
+		h.wait(2)
+		meanwhile()
+		mend()
+		return played(fans)
 	}
+	seconds := unheard(func() { h.mustRun("new-event", "Final") })
+	h.within(20, "P68", "the fans are in the last event's report", h.says("3 fans watched", "report", "--back=1"))
+	if last, next := h.report("--back=1"), h.report(); math.Abs(last.All.Minutes*60/seconds-1) > 0.02 || last.Doubts != nil || next.All.Viewings != 0 {
+		t.Errorf("the phones played %.1f s before the new event. The last has %+v and the doubts %q, and the new one %+v", seconds, last.All, last.Doubts, next.All)
+	}
+	unheard(func() { h.kill("L0"); h.start("L0") })
+	h.within(20, "P68", "the report says what it lacks", h.says("may be missing, since L0 stopped while it got no plans", "report"))
+	if doubts := h.report("--back=1").Doubts; doubts != nil {
+		t.Errorf("the last event has the doubts %q", doubts)
+	}
+	h.verdict()
 }

@@ -1,5 +1,5 @@
 // Package counter keeps a controller's report of the night: it gives package core/audience the phones' tallies, the origins' names for
-// feeds and events (origins.go), a disk (disk.go) and the other controllers (peers.go).
+// feeds and events (origins.go), what the edges still keep (edges.go), a disk (disk.go) and the other controllers (peers.go).
 //
 // Every controller is sent every tally, and counts by itself. Nothing here is in the way of a plan.
 package counter
@@ -27,6 +27,8 @@ import (
 const (
 	// maxQueued is the tallies of a stadium in 10 s. A controller that falls further behind drops the rest, and later ones make up for them.
 	maxQueued = 500_000
+	// maxQueuedGaps may be small, since edges repeat theirs.
+	maxQueuedGaps = 1024
 	// Every catchUpEvery a controller compares its counts with the others'.
 	catchUpEvery = 2 * time.Second
 	// lastSaveTime is how long a stop waits for the disk.
@@ -67,9 +69,12 @@ type Counter struct {
 
 	lastMarks atomic.Pointer[marks]
 
-	queueMu sync.Mutex // guards queue and queued, which counts its tallies
+	started time.Time
+	queueMu sync.Mutex // guards these
 	queue   []arrival
-	queued  int
+	queued  int // counts the queue's tallies
+	gaps    []gap
+	edges   map[string]edge
 
 	mu     sync.Mutex // guards the rest, and all that is in them
 	ledger *audience.Ledger
@@ -82,14 +87,15 @@ type Counter struct {
 }
 
 type arrival struct {
-	at      time.Time
+	at      time.Time // when the edge sent them
 	tallies []plan.Tally
 }
 
 // New does nothing until Run, but adds its calls to the peer port.
 func New(n *node.Node, peers *peer.Peers) *Counter {
 	c := &Counter{node: n, peers: peers, origins: newOrigins(n), loaded: make(chan struct{}), merged: map[source]merge{}}
-	c.ledger, c.over = audience.New(), map[media.Instant]*audience.Count{}
+	c.ledger, c.over, c.edges, c.started = audience.New(), map[media.Instant]*audience.Count{}, map[string]edge{}, time.Now()
+	c.ledger.StartEmpty(c.started)
 	peer.HandleLarge(peers, marksPath, func(context.Context) (marks, error) {
 		if !c.awaitDisk() {
 			return nil, errors.New("its disk does not answer")
@@ -98,15 +104,6 @@ func New(n *node.Node, peers *peer.Peers) *Counter {
 	})
 	peer.HandleLargeQuery(peers, countPath, c.serveCount)
 	return c
-}
-
-// Take keeps the tallies that an edge has sent, and never waits.
-func (c *Counter) Take(tallies []plan.Tally) {
-	c.queueMu.Lock()
-	defer c.queueMu.Unlock()
-	if len(tallies) > 0 && c.queued < maxQueued {
-		c.queue, c.queued = append(c.queue, arrival{time.Now(), tallies}), c.queued+len(tallies)
-	}
 }
 
 // Run returns soon after ctx has ended, even if the disk hangs.
@@ -138,12 +135,15 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	c.counting.Lock()
 	defer c.counting.Unlock()
 	c.queueMu.Lock()
-	queue := c.queue
-	c.queue, c.queued = nil, 0
+	queue, gaps := c.queue, c.gaps
+	c.queue, c.queued, c.gaps = nil, 0, nil
 	c.queueMu.Unlock()
 	c.countStalls(queue)
 	event, everyOrigin := c.origins.ask(ctx, queue, titlesAge)
 	c.mu.Lock()
+	for _, g := range gaps {
+		c.ledger.NoteGap(g.from, g.until, g.why)
+	}
 	counted := c.ledger.Event()
 	c.mu.Unlock()
 	if everyOrigin && counted.Start() > event.Start() {
@@ -164,7 +164,7 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 func (c *Counter) countStalls(queue []arrival) {
 	for _, a := range queue {
 		for _, t := range a.tallies {
-			c.stalls.Take(a.at, t)
+			c.stalls.Take(a.at.Add(-t.Age), t)
 		}
 	}
 	c.stalling.Store(int64(c.stalls.Fans(time.Now())))
@@ -192,7 +192,7 @@ func (c *Counter) take(queue []arrival, event datedEvent, v audience.Venue) {
 	c.ledger.Begin(event.Event, event.began, time.Now())
 	for _, a := range queue {
 		for _, t := range a.tallies {
-			c.ledger.Take(a.at, t, v)
+			c.ledger.Take(a.at.Add(-t.Age), t, v)
 		}
 	}
 }
@@ -271,6 +271,11 @@ func (c *Counter) render(choice Choice, brief bool, unheard []string) (audience.
 		render = kept[earlier].Summary
 	}
 	r := render()
+	var next *audience.Count
+	if earlier+1 < len(kept) {
+		next = kept[earlier+1]
+	}
+	r.Doubts = slices.Concat(r.Doubts, c.ledger.Doubts(kept[earlier], next), c.silentEdges(time.Now(), kept[earlier], next))
 	if r.Earlier = earlier; brief {
 		for _, count := range slices.Backward(kept[:earlier]) {
 			r.EarlierEvents = append(r.EarlierEvents, count.Event)

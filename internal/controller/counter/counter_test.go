@@ -102,7 +102,7 @@ func TestARestoredEventLeavesTonightsReportWhole(t *testing.T) {
 }
 
 func counting(event media.Event) *Counter {
-	c := &Counter{ledger: audience.New(), over: map[media.Instant]*audience.Count{}, merged: map[source]merge{}}
+	c := &Counter{ledger: audience.New(), over: map[media.Instant]*audience.Count{}, merged: map[source]merge{}, edges: map[string]edge{}}
 	c.hear(nil, event)
 	return c
 }

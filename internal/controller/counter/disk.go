@@ -70,11 +70,7 @@ func (c *Counter) keepOnDisk(ctx context.Context) {
 	}
 	close(c.loaded)
 	for ok, rest := true, saveAfter; ok; {
-		if ok = sleep.For(ctx, rest); !ok {
-			c.mu.Lock()
-			c.keep(c.ledger.FoldAll(time.Now())...)
-			c.mu.Unlock()
-		}
+		ok = sleep.For(ctx, rest)
 		began, whole := time.Now(), true
 		for _, m := range slices.Backward(c.marks()) { // the ledger last, which may have had the others until now
 			name := fileOf(m)

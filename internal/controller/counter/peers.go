@@ -137,11 +137,15 @@ func (c *Counter) catchUp(ctx context.Context, maxAge time.Duration) (unheard []
 			unheard = append(unheard, name)
 		}
 	}
-	c.compared(time.Now(), !c.isMinority(unheard), whole && len(unheard) == 0)
+	var edges []string
+	for _, e := range c.node.Venue().AllEdges() {
+		edges = append(edges, e.Name)
+	}
+	c.compared(time.Now(), !c.isMinority(unheard), whole && len(unheard) == 0 && !c.awaitsEdge(time.Now(), edges))
 	return unheard
 }
 
-// compared takes in whether it has caught up with a majority, and with all.
+// compared takes in whether it has caught up with a majority, and with all controllers and edges.
 func (c *Counter) compared(now time.Time, majority, all bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

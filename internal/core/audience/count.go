@@ -47,6 +47,8 @@ type Count struct {
 	Earlier       []*Count
 	Rounds, Taken int64 // the second is its Changes
 	Venue         Venue
+	Gaps          []gap
+	Starts        []int64
 }
 
 func newCount(event media.Event) *Count {

@@ -11,7 +11,7 @@ import (
 
 const (
 	forever = math.MaxInt64
-	// passedOnMs is how late a mark can be dated. A viewing that reaches only so far across an event's start is not taken to cross it.
+	// passedOnMs is how late a viewing's end can be told. One that ends only so long after an event's start is not taken to cross it.
 	passedOnMs = int64(2 * plan.Slot / time.Millisecond)
 	// unnamedMarks is for how long a viewing waits for its feed's name: a fan may ask for a camera before any origin knows of it.
 	unnamedMarks = 64
@@ -148,7 +148,7 @@ func (fo *folder) foldMark(v *viewing, m mark, mostMs int64) {
 	first, _ := fo.find(v.Event)
 	last := len(fo.counts) - 1
 	if before.AtMs == 0 {
-		first = max(first, fo.eventAt(fromMs+passedOnMs))
+		first = max(first, fo.eventAt(fromMs))
 	}
 	if m.Ended {
 		last = fo.eventAt(m.AtMs - passedOnMs)

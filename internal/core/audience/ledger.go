@@ -46,6 +46,9 @@ type Ledger struct {
 	rounds  int64    // see settle.go
 	venue   Venue    // has only the links and feeds that phones have told of
 	changes int64
+	// See gaps.go. starts has when each Ledger that it has merged started empty, in order. It is 0 where that is not known.
+	gaps   []gap
+	starts []int64
 }
 
 // New has counted nobody, and knows only the time before the first event.
@@ -54,8 +57,11 @@ func New() *Ledger { return Open(newCount(media.Event{})) }
 // Open undoes Stored.
 func Open(stored *Count) *Ledger {
 	l := &Ledger{
-		counts: append(stored.Earlier, stored), rounds: stored.Rounds, changes: stored.Taken,
+		counts: append(stored.Earlier, stored), rounds: stored.Rounds, changes: stored.Taken, gaps: stored.Gaps, starts: stored.Starts,
 		venue: Venue{stored.Venue.Ladder, map[plan.LinkID]string{}, map[plan.FeedKey]Label{}},
+	}
+	if len(l.starts) == 0 {
+		l.starts = []int64{0}
 	}
 	for _, c := range l.counts {
 		if c.BeganMs = cmp.Or(c.BeganMs, c.key()); c.Fans == nil {
@@ -75,7 +81,7 @@ func Open(stored *Count) *Ledger {
 			v.Told, v.Event = cmp.Or(v.Told, v.Feed), cmp.Or(v.Event, stored.key())
 		}
 	}
-	stored.Earlier, stored.Rounds, stored.Venue = nil, 0, Venue{}
+	stored.Earlier, stored.Rounds, stored.Venue, stored.Gaps, stored.Starts = nil, 0, Venue{}, nil, nil
 	return l
 }
 
@@ -83,6 +89,7 @@ func Open(stored *Count) *Ledger {
 func (l *Ledger) Stored() *Count {
 	stored := *l.newest()
 	stored.Earlier, stored.Rounds, stored.Taken, stored.Venue = l.counts[:len(l.counts)-1], l.rounds, l.changes, l.venue
+	stored.Gaps, stored.Starts = l.gaps, l.starts
 	return &stored
 }
 
@@ -172,8 +179,8 @@ func (l *Ledger) restore(c *Count) {
 	}
 }
 
-// Take notes a tally that has arrived now.
-func (l *Ledger) Take(now time.Time, t plan.Tally, v Venue) {
+// Take notes a tally that a phone sent at some time.
+func (l *Ledger) Take(at time.Time, t plan.Tally, v Venue) {
 	f := l.fan(t.Viewer)
 	if f == nil {
 		return
@@ -197,11 +204,30 @@ func (l *Ledger) Take(now time.Time, t plan.Tally, v Venue) {
 		if label, named := v.Feeds[seen.Told]; named {
 			l.venue.Feeds[seen.Told] = label
 		}
-		if seen.note(mark{AtMs: now.UnixMilli(), Totals: totalsOf(told), Ended: told.Ended, Links: links, Round: l.rounds}) {
+		m := mark{AtMs: at.UnixMilli(), Totals: totalsOf(told), Ended: told.Ended, Links: links, Round: l.rounds}
+		if t.Age > time.Minute { // nothing younger has been folded
+			l.noteLate(seen, m)
+		} else if seen.note(m) {
 			l.changes++
 		}
 	}
 	l.bound(t.Viewer, f)
+}
+
+// noteLate takes in a mark that its edge has kept for long.
+func (l *Ledger) noteLate(v *viewing, m mark) {
+	if m.AtMs < l.counts[0].BeganMs { // its event has left, and the next must not gain by it
+		if folded := v.folded(); m.Totals.max(folded.Totals) != folded.Totals {
+			l.noteGap(gap{m.AtMs, m.AtMs + 1, "an edge passed them on only after the report had been closed"})
+		}
+		v.RunsOn = v.RunsOn || v.HeardMs == 0
+		v.pass(m)
+	} else if v.note(m) {
+		l.changes++
+		if c := l.counts[l.eventAt(m.AtMs)]; m.AtMs < c.FoldedMs {
+			c.Late = true
+		}
+	}
 }
 
 // fan finds or adds one. It is nil beyond MaxFans.

@@ -21,6 +21,7 @@ func (l *Ledger) Merge(other *Ledger) (over []*Count) {
 		l.changes++
 	}
 	l.rounds = max(l.rounds, other.rounds)
+	separate := l.joinStarts(other)
 	m := merger{Ledger: l}
 	if !l.Covers(other.counts[0].Event) {
 		m.closedMs = l.counts[0].BeganMs
@@ -33,6 +34,12 @@ func (l *Ledger) Merge(other *Ledger) (over []*Count) {
 			own.add(theirs)
 		}
 		l.changes++
+	} else if separate {
+		for _, theirs := range l.beside(other) {
+			if fromMs, untilMs, some := theirs.extent(); some {
+				l.noteGap(gap{fromMs, untilMs, "a backup and a later count overlap there, and only one's sums could be kept"})
+			}
+		}
 	}
 	for id, theirs := range other.newest().Fans {
 		if m.closedMs == 0 || !l.hasOutlived(theirs) {
@@ -42,10 +49,13 @@ func (l *Ledger) Merge(other *Ledger) (over []*Count) {
 	return over
 }
 
-// learnFrom takes in another Ledger's events and names.
+// learnFrom takes in another Ledger's events, gaps and names.
 func (l *Ledger) learnFrom(other *Ledger) {
 	for _, c := range other.counts {
 		l.Begin(c.Event, time.UnixMilli(c.BeganMs), time.UnixMilli(c.HeardMs))
+	}
+	for _, g := range other.gaps {
+		l.noteGap(g)
 	}
 	for key, label := range other.venue.Feeds {
 		l.venue.Feeds[key] = cmp.Or(l.venue.Feeds[key], label)
@@ -71,6 +81,9 @@ func (l *Ledger) beside(other *Ledger) map[*Count]*Count {
 
 // beats tells whether it may have folded what the other lacks, or else has folded more.
 func (l *Ledger) beats(other *Ledger) bool {
+	if own, theirs := l.emptyMs(), other.emptyMs(); own < theirs && other.foldedNothing() || theirs < own && l.foldedNothing() {
+		return own < theirs // rounds since a loss say nothing of a backup's
+	}
 	if lead := l.rounds - other.rounds; max(lead, -lead) >= staleRounds {
 		return lead > 0
 	}
@@ -79,6 +92,10 @@ func (l *Ledger) beats(other *Ledger) bool {
 		leadMs += own.Ms() - theirs.Ms()
 	}
 	return cmp.Or(l.counts[0].key()-other.counts[0].key(), leadMs) > 0
+}
+
+func (l *Ledger) foldedNothing() bool {
+	return !slices.ContainsFunc(l.counts, func(c *Count) bool { return c.Ms() > 0 })
 }
 
 // isApartFrom tells whether the other has sums, and of other times than this one's, as a backup has beside a venue that was installed anew.

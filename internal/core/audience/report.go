@@ -71,7 +71,7 @@ func (c *Count) Summary() Report {
 		r.Doubts = []string{fmt.Sprintf("an event counts %d tickets at most, and more have come: start a new event", MaxFans)}
 	}
 	if c.Late {
-		r.Doubts = append(r.Doubts, "its peaks may be too low, since the controllers were apart for long")
+		r.Doubts = append(r.Doubts, "its peaks may be too low, since some viewings were heard of long afterwards")
 	}
 	if c.Overran {
 		r.Doubts = append(r.Doubts, "it has some of the next event, of which the controller that counted it heard late")

@@ -20,9 +20,10 @@ const awaitedFor, maxMarks, maxOver = 3 * time.Hour, 400_000, 4
 func (l *Ledger) Rounds() int64 { return l.rounds }
 
 // EndRound folds what the others have had time to merge, and returns the events that leave the Ledger.
-// whole says that it has just merged every other controller's.
+// whole says that it has just merged every other controller's, and that no edge has tallies to repeat. A backup is waited for as they are.
 func (l *Ledger) EndRound(now time.Time, whole bool) (over []*Count) {
 	l.rounds++
+	whole = whole && !slices.ContainsFunc(l.counts, l.beganUnseen)
 	ripeMs := now.Add(-time.Minute).UnixMilli() // until then a mark may yet be thinned
 	var times []int64
 	for _, f := range l.newest().Fans {
@@ -52,19 +53,14 @@ func (l *Ledger) EndRound(now time.Time, whole bool) (over []*Count) {
 	}
 	for len(l.counts) > 1 && l.counts[1].settledMs() <= ripeMs && (whole || len(l.counts) > 1+maxOver) {
 		c := l.counts[0]
+		if l.beganUnseen(c) {
+			l.noteGap(l.unseen(c))
+		}
 		c.Closed, c.Fans, l.counts, over = whole, nil, l.counts[1:], append(over, c)
 		maps.DeleteFunc(l.newest().Fans, func(_ plan.ViewerID, f *fan) bool { return l.hasOutlived(f) })
 		l.changes++
 	}
 	return over
-}
-
-// FoldAll returns the events before the newest as they then stand. It is for a controller that stops, so that each event's file
-// has the whole report in its sums.
-func (l *Ledger) FoldAll(now time.Time) []*Count {
-	l.fold(forever)
-	l.changes++
-	return l.Counts(now)[:len(l.counts)-1]
 }
 
 // settledMs is after every mark that has some of the event before.

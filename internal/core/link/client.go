@@ -61,7 +61,7 @@ func (l *Link) Report(now time.Duration, r plan.Report) {
 }
 
 // Tally does the same with a tally.
-func (l *Link) Tally(t plan.Tally) { l.control.tallies.next[t.Viewer] = t }
+func (l *Link) Tally(now time.Duration, t plan.Tally) { l.control.tallies.take(now, t) }
 
 // LiveDelay is the venue's.
 func (l *Link) LiveDelay() time.Duration { return l.settings.LiveDelay }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -14,7 +13,7 @@ import (
 func (b *bench) tapEachSlot(first, taps, slots int) (ended []int) {
 	for i := range slots {
 		if i < taps {
-			b.Tally(plan.Tally{Viewer: 7, Session: 1, First: first + i, Viewings: []plan.Viewing{{Ended: true, PlayedMs: []int{500}}, {}}})
+			b.Tally(b.now, plan.Tally{Viewer: 7, Session: 1, First: first + i, Viewings: []plan.Viewing{{Ended: true, PlayedMs: []int{500}}, {}}})
 		}
 		b.wait(plan.Slot)
 		for _, t := range b.Link.Link.Batch(b.now).Tallies {
@@ -34,31 +33,51 @@ func TestViewingsThatEndUnheardAreToldWhenPlansReturn(t *testing.T) {
 		t.Errorf("while plans come, the ends told are %v, want each once", got)
 	}
 
+	b.tapEachSlot(0, 0, 50) // by when the controllers have saved those
+	b.tapEachSlot(3, 2, 4)
 	b.grants = nil
-	b.tapEachSlot(3, 12, 40) // the first of these end while the last plan is fresh
+	b.tapEachSlot(5, 10, 40) // the first of these end while the last plan is fresh
 	b.govern(1, 0)
 	if got, want := b.tapEachSlot(0, 0, 8), []int{3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}; !slices.Equal(got, want) {
 		t.Errorf("after the outage, the ends told are %v, want %v", got, want)
 	}
+}
 
-	b.grants = nil
-	b.tapEachSlot(15, 1, 8)
-	b.now += proto.RetoldFor
-	b.tapEachSlot(0, 0, 1)
+func TestARepeatedTallyHasItsAgeAndAPhoneThatVanishesKeepsItsLast(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.wait(plan.GrantLife)
+	began := b.now
+	for i := range 10 {
+		b.Tally(b.now, plan.Tally{Viewer: 7, Viewings: []plan.Viewing{{PlayedMs: []int{2000 * i}}}})
+		b.wait(proto.TallyEvery)
+		b.Link.Link.Batch(b.now)
+	}
+	b.now += 2 * proto.RetoldFor
+	if kept := b.Link.Link.Batch(b.now).Kept; kept != proto.StretchOf(b.now, began, began+18*time.Second) {
+		t.Errorf("it says that it keeps %+v", kept)
+	}
 	b.govern(1, 0)
-	if got := b.tapEachSlot(0, 0, 8); got != nil {
-		t.Errorf("the ends %v are told when the controllers may have forgotten them", got)
+	b.wait(plan.Slot)
+	batch := b.Link.Link.Batch(b.now)
+	if len(batch.Tallies) != 2 || batch.Kept != (proto.Stretch{}) {
+		t.Fatalf("it repeats %+v, and keeps %+v", batch.Tallies, batch.Kept)
+	}
+	for i, playedMs := range []int{0, 18_000} {
+		if got := batch.Tallies[i]; got.Viewings[0].PlayedMs[0] != playedMs || b.now-got.Age != began+time.Duration(playedMs)*time.Millisecond {
+			t.Errorf("tally %d is %+v", i, got)
+		}
 	}
 }
 
-func TestAViewingOfTheLastEventIsNotRepeatedInTheNext(t *testing.T) {
+func TestALinkSaysWhenItHasHadNoRoomForTallies(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
-	b.tapEachSlot(0, 3, 8)
-	b.govern(1, 0)
-	got := b.tapEachSlot(0, 0, 2) // the controllers are back a second before the origins' news
-	b.origin.Relay.StartEvent(media.Event{Number: 2, Started: time.Unix(2, 0)})
-	if got = append(got, b.tapEachSlot(0, 0, 8)...); got != nil {
-		t.Errorf("the ends %v are told", got)
+	b.wait(plan.GrantLife)
+	if b.tapEachSlot(0, 50, 50); b.Link.Link.Batch(b.now).Dropped != (proto.Stretch{}) {
+		t.Error("it has dropped some of 50 viewings")
+	}
+	if b.tapEachSlot(50, 50, 50); b.Link.Link.Batch(b.now).Dropped.FromAgo < 15*time.Second {
+		t.Errorf("of 100 viewings, it says that it has dropped those of %+v", b.Link.Link.Batch(b.now).Dropped)
 	}
 }

@@ -1,6 +1,9 @@
 package plan
 
-import "hash/fnv"
+import (
+	"hash/fnv"
+	"time"
+)
 
 // MaxTallied is the most viewings in a Tally.
 const MaxTallied = 8
@@ -17,6 +20,8 @@ type Tally struct {
 	Viewings []Viewing
 	// Nameless says that an edge began it for a stock player with no name, and so cannot tell whether that has come from another edge.
 	Nameless bool
+	// Age is how long its edge has had it, when that sends it to the controllers. It dates the tally with no shared clock.
+	Age time.Duration
 }
 
 // Viewing is what has followed one tap or seek.

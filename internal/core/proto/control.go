@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -65,8 +64,8 @@ type Batch struct {
 	// Lapsed says that one of the edge's certificates is outside its dates. Controllers never see the public one.
 	Lapsed bool
 	Status plan.EdgeStatus
-	// Event is the start of the newest event that the edge knows, to which its tallies belong.
-	Event media.Instant
+	// Lost says when earlier processes of the edge got tallies that they may never have passed on.
+	Lost []Stretch
 	// Links has those that the edge sends on, or has phones of.
 	Links []LinkBatch
 }
@@ -76,6 +75,8 @@ type LinkBatch struct {
 	Status  plan.Status
 	Reports []plan.Report
 	Tallies []plan.Tally
+	// Kept says when the link got the tallies that it has yet to repeat, and Dropped when it last had no room for some.
+	Kept, Dropped Stretch
 }
 
 func (*Batch) kind() byte { return 33 }
@@ -86,7 +87,7 @@ func (m *Batch) code(c *coder) {
 	text(c, &m.Signature, signatureBytes)
 	flag(c, &m.Starved)
 	flag(c, &m.Lapsed)
-	upTo(c, &m.Event, media.MaxInstant)
+	list(c, &m.Lost, MaxLost, stretch)
 	planID(c, &m.Status.Accepted)
 	flag(c, &m.Status.Leaving)
 	flag(c, &m.Status.Overloaded)
@@ -95,40 +96,6 @@ func (m *Batch) code(c *coder) {
 	flag(c, &m.Status.Slow)
 	flag(c, &m.Status.Lagging)
 	list(c, &m.Links, maxLinks, func(c *coder, l *LinkBatch) { l.code(c) })
-	m.codeNameless(c)
-}
-
-// codeNameless ends a batch with the places of its Nameless tallies among all of them. It takes no bytes if there are none.
-func (m *Batch) codeNameless(c *coder) {
-	var places []int
-	for place, t := range m.tallies {
-		if t.Nameless {
-			places = append(places, place)
-		}
-	}
-	if c.reading && len(c.b) == 0 || !c.reading && len(places) == 0 {
-		return
-	}
-	if list(c, &places, math.MaxInt32, count); !c.reading {
-		return
-	}
-	for place, t := range m.tallies {
-		if len(places) > 0 && places[0] == place {
-			t.Nameless, places = true, places[1:]
-		}
-	}
-}
-
-func (m *Batch) tallies(yield func(int, *plan.Tally) bool) {
-	place := 0
-	for _, l := range m.Links {
-		for i := range l.Tallies {
-			if !yield(place, &l.Tallies[i]) {
-				return
-			}
-			place++
-		}
-	}
 }
 
 func (m *LinkBatch) code(c *coder) {
@@ -163,7 +130,11 @@ func (m *LinkBatch) code(c *coder) {
 	list(c, &m.Tallies, MaxViewersPerLink, func(c *coder, t *plan.Tally) {
 		upTo(c, &t.Viewer, math.MaxUint64)
 		tally(c, t)
+		flag(c, &t.Nameless)
+		millis(c, &t.Age)
 	})
+	stretch(c, &m.Kept)
+	stretch(c, &m.Dropped)
 }
 
 // MaxGoodbyes is the most that an edge keeps.

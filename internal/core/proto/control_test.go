@@ -17,11 +17,12 @@ func controlStream() (messages []Message, stream []byte) {
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
 		&Rosters{Links: []Roster{{Link: 7, Left: []plan.ViewerID{2}, Joined: []plan.ViewerID{1 << 63}, Measurements: []Measurement{{Viewer: 1 << 63, Kbps: 900}}}}},
 		&Batch{
-			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true, Event: 1 << 40,
+			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true, Lost: []Stretch{{time.Hour, time.Minute}},
 			Status: plan.EdgeStatus{Accepted: id, Leaving: true, Deaf: true},
 			Links: []LinkBatch{{
 				Status:  plan.Status{Link: 7, Guest: true, BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
 				Reports: []plan.Report{{Viewer: 1 << 63, Phase: plan.Playing, Paths: []plan.Path{{Link: 7, SignalKbps: 9000}}}},
+				Tallies: []plan.Tally{{Viewer: 9, Nameless: true, Age: time.Minute}}, Kept: Stretch{time.Minute, time.Second},
 			}},
 		},
 		&Heard{},

@@ -12,7 +12,7 @@ func init() { register[Tally]() }
 // TallyEvery is the longest that a phone which is watching waits before its next Tally.
 const TallyEvery = plan.SegmentTime
 
-// RetoldFor is how long after its end a viewing may be told again. It is well under the hour for which controllers remember a fan of the last event.
+// RetoldFor is how long after its end a phone may tell a viewing again. It is well under the hour for which controllers remember a fan of the last event.
 const RetoldFor = 15 * time.Minute
 
 // Tally goes in the frame of a Report while the phone sends any, and so costs a radio no turn of its own. The link passes it on.
@@ -34,4 +34,20 @@ func tally(c *coder, t *plan.Tally) {
 		count(c, &v.StartMs)
 		list(c, &v.PlayedMs, plan.MaxRungs, count)
 	})
+}
+
+// MaxLost is the most stretches of lost tallies in a Batch.
+const MaxLost = 8
+
+// Stretch is a time in which an edge got some tallies, by how long before its Batch that began and ended. The zero value is none.
+type Stretch struct{ FromAgo, UntilAgo time.Duration }
+
+// StretchOf is the one between two times, at a third. It is never none.
+func StretchOf(now, from, until time.Duration) Stretch {
+	return Stretch{max(now-from, time.Millisecond), max(now-until, 0)}
+}
+
+func stretch(c *coder, s *Stretch) {
+	millis(c, &s.FromAgo)
+	millis(c, &s.UntilAgo)
 }

@@ -89,7 +89,7 @@ func (t *tally) tell(now time.Duration, l *link.Link, id plan.ViewerID, waitedMs
 		}
 		t.asked[i].told = true
 	}
-	if l.Tally(told); gone {
+	if l.Tally(now, told); gone {
 		*t = tally{}
 	}
 }

@@ -358,12 +358,6 @@ func (c *Cache) Fetch(now time.Duration, ref media.Ref) bool {
 	return c.core.Fetch(now, ref)
 }
 
-// Event is the newest that an origin has told of.
-func (c *Cache) Event() media.Event {
-	defer c.lock()()
-	return c.core.Event()
-}
-
 // Listing lists the segments of the take that a short or a full name stands for.
 func (c *Cache) Listing(name string) media.Listing {
 	defer c.lock()()

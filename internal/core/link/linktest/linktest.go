@@ -16,7 +16,6 @@ type OneCamera struct{}
 
 func (OneCamera) Informed() bool                                      { return true }
 func (OneCamera) Trouble() (deaf, slow bool)                          { return false, false }
-func (OneCamera) Event() media.Event                                  { return media.Event{} }
 func (OneCamera) Knows(media.ID) bool                                 { return true }
 func (OneCamera) Expects(ref media.Ref) bool                          { return ref.Seq < 10 }
 func (OneCamera) Weight(media.ID, int) float64                        { return 1 }
