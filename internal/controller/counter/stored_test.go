@@ -17,10 +17,16 @@ import (
 
 // Of its three events, one is closed, one waits for a controller, and one goes on.
 func TestTheReportsOfAnEarlierReleaseOpenWhole(t *testing.T) {
-	want, err := os.ReadFile("testdata/v0.5.2.json")
+	wantReportsOf(t, "testdata/v0.5.2")
+	wantReportsOf(t, "testdata/v0.5.3")
+}
+
+func wantReportsOf(t *testing.T, dir string) {
+	want, err := os.ReadFile(dir + ".json")
 	rig.Must(t, err)
 	c := counting(media.Event{})
-	rig.Must(t, c.load("testdata/v0.5.2", map[string]mark{}))
+	c.ledger.StartEmpty(time.Now())
+	rig.Must(t, c.load(dir, map[string]mark{}))
 	other := counting(media.Event{})
 	other.copyFrom(t, c)
 	c.copyFrom(t, other)
@@ -28,6 +34,7 @@ func TestTheReportsOfAnEarlierReleaseOpenWhole(t *testing.T) {
 		var reports []audience.Report
 		for _, count := range c.events() {
 			r := count.Report()
+			r.Doubts = append(r.Doubts, c.ledger.Doubts(count, nil)...)
 			for i := range r.Periods {
 				r.Periods[i].From = r.Periods[i].From.UTC()
 			}
