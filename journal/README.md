@@ -122,6 +122,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## Running a venue
 
 - [The report of the night](report-of-the-night.md): running totals, so that no loss or failover changes a count. Its sums were replaced by [a function of facts](report-from-facts.md).
+- [A report that counts late viewings](report-gaps.md): dated tallies, and doubts for what is lost.
+- [Seeing a camera that falls behind](slow-cameras.md): the growth of its least lag, and stalls from tallies.
 - [What a yes of `can-stop` rests on](can-stop.md): only what was heard after the question.
 - [Fans who leave during a fault](fans-who-leave-in-a-fault.md): goodbyes, and what nobody can know. Replaced by [silent fans, from facts that merge](silent-fans.md).
 - [Installing](installing.md): the playbook asks each process what it runs, and the controllers whether a node can stop.

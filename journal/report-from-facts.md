@@ -19,7 +19,7 @@ That time is the event's age by the origin's own clock, which the answer's `Date
 
 What went: `Absorb`, `Follow`, `Overrun`, `giveBack`, late tallies, the count of tallies heard alone, and the edge's word on the event. What stayed: rounds, by which two controllers decide whose folded sums to keep.
 
-**The file format only gained fields.** An earlier release's count is a ledger with everything folded. A controller that stops folds all, so a rollback drops only the marks of one that was killed.
+**The file format only gained fields.** An earlier release's count is a ledger with everything folded.
 
 **A wrong first version** started a ticket's allowance at the other controller's first mark, which could be later than this one's. The test of random splits lost time on 5 seeds of 20. It now passes on 150, and no longer excuses a majority that missed the new event.
 
@@ -31,7 +31,7 @@ A stadium that busy was not measured, and would take over a core. Brief reports 
 
 ## The exact limits
 
-- While an edge hears no controller, [it keeps the viewings that end](bugs/T60-2-ends-that-nobody-heard.md). They, and one that goes on, are made up at up to twice the time that passes.
+- While an edge hears no controller, [it keeps the viewings that end](report-gaps.md), and repeats them with their ages.
 - While a controller is away the others keep up to 400,000 marks, for up to three hours. What it brings from before those counts in full, but not in the peaks. If it brings an event that began before them, their viewing stays in the old one.
 - A phone that vanishes without a word leaves out its last second, on average.
 - One ticket counts for at most two screens and one viewing in 2 s, after a burst of 120. Across a split, its last 32 players and 512 viewings are kept. An event counts at most 500,000 tickets.

@@ -612,7 +612,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-trust-2 to -8](n-trust-2-what-is-not-defended.md) | Gaps of the threat model that had no test | **Open** |
 | [T54-5](T54-5-copy-from-before-a-loss.md) | A controller that returned after a restore overwrote what had been confirmed since | Mended |
 | [T54-7](T54-7-restored-report-stays.md) | A restored report kept viewers' numbers for good | Mended |
-| [T54-8](T54-8-late-restore-of-a-report.md) | A restore after the event had closed spoiled two reports | **Open** in part |
+| [T54-8](T54-8-late-restore-of-a-report.md) | A restore after the event had closed spoiled two reports | Mended |
 | [T54-9](T54-9-links-down-while-fans-play.md) | After a power cut the status called links down while fans played on them | Mended |
 | [T54-10](T54-10-etcd-endpoints.md) | `init` took endpoints of etcd that nobody could dial | Mended |
 | [T52-1](T52-1-cut-off-sender-of-an-overfull-link.md) | An overfull link stayed jammed after its sender was cut off | **Open** in part |

@@ -6,5 +6,5 @@ An independent test lost every controller's disk while fans watched, began the n
 
 The other controllers also took the restored fans for news, and counted them in that event. What was folded before the first open event began is now never counted again. `TestALateRestoreGivesTheNextEventNothingOnTheOtherControllers`
 
-**The closed event lost the fans who came after the loss. That is open.** The two counts overlap by an unknown part of the viewings that span the loss, and a closed count has only sums. To add them would count that part twice, so `Join` takes the larger. No join of those sums can be exact. Whether the fans who came after the loss are the backup's or others, the closed count is the same, and the true number of fans is not. Only the viewers' numbers tell, and the manual promises that they are dropped.
+**The closed event lost the fans who came after the loss. That was open until [the event was kept open for the backup](../report-gaps.md).** The two counts overlap by an unknown part of the viewings that span the loss, and a closed count has only sums. To add them would count that part twice, so `Join` takes the larger. No join of those sums can be exact. Whether the fans who came after the loss are the backup's or others, the closed count is the same, and the true number of fans is not. Only the viewers' numbers tell, and the manual promises that they are dropped.
 Adding just the periods after the backup's end was tried, in "audience: try adding the later periods of two counts that overlap". It gave 2 fans of 3, and 14.4 minutes of 14. Feeds and links have no periods, so their tables no longer added up. `TestALateRestoreKeepsTheFansSinceTheLoss`

@@ -10,6 +10,6 @@ An independent test of that mend found two faults:
 - T63-1, which it had caused: ends that were repeated after `new-event` counted in the new event. A link now drops its ends when the event changes, and repeats none until it has heard origins and controllers for 2 s.
 - T63-2: after a cut of 130 s, only 39 of 63 minutes counted. The phone's running tally came first, and its ticket's allowance then fell to a minute. An end may now use all the time that one screen could have shown.
 
-**Limits.** A link keeps 32 ends of each viewer for 15 minutes, in memory. They count in the period in which they arrive. A phone that vanishes meanwhile tells no end.
+**Limits**, until [tallies were dated](../report-gaps.md). A link keeps 32 ends of each viewer for 15 minutes, in memory. They count in the period in which they arrive. A phone that vanishes meanwhile tells no end.
 
 `TestViewingsThatEndUnheardAreToldWhenPlansReturn`, `TestAViewingOfTheLastEventIsNotRepeatedInTheNext`, `TestEndsThatComeAfterALongOutageCountInFull`

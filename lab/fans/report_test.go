@@ -145,6 +145,8 @@ func TestWhatFansWatchOutOfTheControllersReachIsCountedOrDoubted(t *testing.T) {
 		h.wait(2)
 		meanwhile()
 		mend()
+		h.AwaitReady("L0")
+		h.wait(1)
 		return played(fans)
 	}
 	seconds := unheard(func() { h.mustRun("new-event", "Final") })

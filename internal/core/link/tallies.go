@@ -22,6 +22,8 @@ const (
 // or else the batches say that it was dropped. A repeat counts nothing twice, and its age puts it in the right period and event.
 type tallies struct {
 	next map[plan.ViewerID]dated
+	// born is the date of the edge's newest orders, whether or not they grant anything on this link.
+	born time.Duration
 	// sent has the viewings that may not be saved yet, in the order of their sending.
 	sent []dated
 	// owed has the viewings to repeat, since plans have lapsed. They are owedCount in all, and were told within owedSpan.
@@ -79,10 +81,10 @@ func (ts *tallies) take(now time.Duration, t plan.Tally) {
 	ts.next[t.Viewer] = dated{Tally: t, toldAt: now}
 }
 
-// report fills in what to send now, given when the newest plan was born.
-func (ts *tallies) report(now, born time.Duration, b *proto.LinkBatch) {
-	lapsed := now >= born+plan.GrantLife
-	for len(ts.sent) > 0 && born > ts.sent[0].sentAt+savedWithin {
+// report fills in what to send now.
+func (ts *tallies) report(now time.Duration, b *proto.LinkBatch) {
+	lapsed := now >= ts.born+plan.GrantLife
+	for len(ts.sent) > 0 && ts.born > ts.sent[0].sentAt+savedWithin {
 		ts.sent = ts.sent[1:]
 	}
 	for _, t := range slices.SortedFunc(maps.Values(ts.next), func(a, b dated) int { return cmp.Compare(a.Viewer, b.Viewer) }) {
@@ -95,7 +97,7 @@ func (ts *tallies) report(now, born time.Duration, b *proto.LinkBatch) {
 	}
 	if clear(ts.next); lapsed {
 		for _, one := range ts.sent {
-			ts.owe(one, born)
+			ts.owe(one)
 		}
 		ts.sent = nil
 	} else {
@@ -106,9 +108,9 @@ func (ts *tallies) report(now, born time.Duration, b *proto.LinkBatch) {
 
 // owe keeps a viewing's newest tally, but its first that has it ended. It also keeps each viewer's very first, from which the controllers
 // reckon how much time its ticket can have had.
-func (ts *tallies) owe(one dated, born time.Duration) {
+func (ts *tallies) owe(one dated) {
 	kept := ts.owed[one.Viewer]
-	if one.toldAt >= born-plan.Slot {
+	if one.toldAt >= ts.born-plan.Slot {
 		ts.owedSpan.add(one.toldAt)
 	}
 	for i, was := range slices.Backward(kept) {
