@@ -91,6 +91,7 @@ export interface Status {
         name: string;
         on_air: boolean;
         state: string;
+        capture_times?: string;
         slow_percent?: number;
         missing_ms?: number;
         lost_lately?: boolean;
@@ -144,6 +145,8 @@ export interface Replay {
   feed: string;
   angles?: string[];
   lacks?: Lack[];
+  /** The cameras whose capture times are only those of their arrival. */
+  by_arrival?: string[];
   saved_on: string[];
 }
 

@@ -89,7 +89,8 @@ function tell({ title, feed }: Play, replay: Replay, state: string): [words: str
   const angles = replay.angles ? ` from ${1 + replay.angles.length} angles` : "";
   const lead = replay.feed === feed ? "" : ` Fans see ${replay.feed} first.`;
   const lacks = replay.lacks ? ` Missing or in doubt: ${replay.lacks.map(tellLack).join("; ")}.` : "";
-  const words = `“${title}” ${state}${angles}, and saved on ${replay.saved_on.join(" and ")}.${lead}${lacks}`;
+  const aligned = replay.angles && replay.by_arrival ? ` Aligned by arrival: ${replay.by_arrival.join(", ")}.` : "";
+  const words = `“${title}” ${state}${angles}, and saved on ${replay.saved_on.join(" and ")}.${lead}${aligned}${lacks}`;
   return [words, lacks ? "warn" : "good"];
 }
 

@@ -23,6 +23,7 @@ export function showHealth(s: Status) {
     ...(s.cameras?.map((camera) =>
       row("camera", {
         ...camera,
+        state: camera.state + (camera.on_air && camera.capture_times ? `, capture times ${camera.capture_times}` : ""),
         healthy: camera.on_air && !camera.slow_percent && !camera.missing_ms && !camera.lost_lately,
       }),
     ) ?? [row("cameras", { name: "", healthy: false, state: NOT_KNOWN })]),
