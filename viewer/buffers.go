@@ -75,7 +75,7 @@ type loan struct {
 }
 
 // mostLoans is two pieces for each part that a phone can hold.
-const mostLoans = 2 * proto.MaxWishes * media.Parts
+const mostLoans = 2 * proto.MaxWishes * media.MaxParts
 
 func (l *loans) add(now time.Duration, b *buffer, videoBytes int) {
 	if videoBytes == 0 {

@@ -66,7 +66,7 @@ func TestAHeaderThatOneViewerHasOpenedIsNoGoodWithOtherKeys(t *testing.T) {
 	must(t, err)
 	theirs, _, err := ed25519.GenerateKey(nil)
 	must(t, err)
-	header := media.NewDescriber(media.Ref{Feed: "main"}, 0).Next([]byte("video"))
+	header := media.NewDescriber(media.Header{Ref: media.Ref{Feed: "main"}}).Next([]byte("video"))
 	signed := header.Sign(key)
 	first, err := checker{media.Keys{ours}}.Open(signed)
 	must(t, err)

@@ -13,7 +13,7 @@ func TestAPartThatAnotherViewerHasHashedIsCheckedAsStrictly(t *testing.T) {
 	defer countViewers(-2)
 	video := make([]byte, 1000)
 	_, _ = rand.Read(video)
-	h := media.NewDescriber(media.Ref{Feed: "main", Take: 1}, 0).Next(video)
+	h := media.NewDescriber(media.Header{Ref: media.Ref{Feed: "main", Take: 1}}).Next(video)
 	altered := bytes.Clone(video)
 	altered[999]++
 	for _, when := range []string{"before", "after"} {

@@ -32,7 +32,7 @@ func TestAtTheVenuesFrameRateEveryPictureIsShownOnce(t *testing.T) {
 					}
 					header, _ := cmaf.ParseHeader(f.inits[0])
 					part, err := f.take(at)
-					_, refused := header.Check(part[0], at, 1)
+					_, refused := header.Check(part[0], media.PartNumber(at), 1)
 					m, at = append(m, part[0]...), at+1
 					return errors.Join(err, refused)
 				})

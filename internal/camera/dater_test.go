@@ -115,7 +115,7 @@ func (l link) listed(t *testing.T, d *dater, at media.Position) discovery.Feed {
 func TestACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing.T) {
 	const began, behind = media.Instant(1e12), time.Second
 	var d dater
-	l := link{directory.New(1)}
+	l := link{directory.New()}
 	for at := range media.Position(datingParts) {
 		now := max(2500*time.Millisecond, media.Position(0).Until(at+1))
 		d.see(at, began.Add(now))
@@ -140,7 +140,7 @@ func TestASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
 		backlog time.Duration // of the camera's own, which it would have caught up on
 	}{{5, 0}, {12, 0}, {12, time.Second}} {
 		var d dater
-		l, began, back := link{directory.New(1)}, hungUp.Add(c.parts.Until(0)-c.backlog), media.PositionOf(c.parts.Seq()+1, 0)
+		l, began, back := link{directory.New()}, hungUp.Add(c.parts.Until(0)-c.backlog), media.PositionOf(c.parts.Seq()+1, 0)
 		misdates := func(who string, dates media.Dates) bool {
 			off := dates.FilmedAt(0).Sub(began)
 			wrong := dates.FilmedAt(0) != 0 && off.Abs() > 100*time.Millisecond

@@ -132,7 +132,7 @@ func TestPicturesThatKeepWaitingForTheEncoderAreDoubted(t *testing.T) {
 }
 
 func TestFansAreToldOfDoubtsButNotOfHiccups(t *testing.T) {
-	l := link{directory.New(1)}
+	l := link{directory.New()}
 	doubts := media.Doubts{Revision: 1, Stretches: []media.Stretch{{From: 3, To: 12}}, Pending: 20}
 	l.Directory.Describe(time.Time{}, "o0", media.Description{Feed: "main", Take: 1, Kind: media.Live, Renditions: make([]media.Rendition, 1), Doubts: doubts})
 	if got := l.listed(t, new(dater), 20).Doubts; !slices.Equal(got, []discovery.Doubt{{FromMs: 600, ToMs: 2400}}) {

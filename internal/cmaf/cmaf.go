@@ -3,6 +3,7 @@ package cmaf
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,19 +28,18 @@ var (
 	ErrMisaligned = errors.New("misaligned")
 )
 
-// tolerance allows for frame rates that do not divide 2 s, and for audio frames, which never do.
-const tolerance = 100 * time.Millisecond
-
 // Header is what an init segment says.
 type Header struct {
 	Codecs        string
 	Width, Height int
-	video         int           // the video track's ID
-	parameters    [][]byte      // its SPS and PPS
-	scales        map[int]int64 // ticks a second, by track ID
+	// Cadence is the take's, and is for the caller to set.
+	Cadence      media.Cadence
+	video, sound int           // the tracks' IDs, or 0
+	parameters   [][]byte      // the video's SPS and PPS
+	scales       map[int]int64 // ticks a second, by track ID
 }
 
-// ParseHeader reads an init segment with one H.264 track and at most one AAC track.
+// ParseHeader reads an init segment with an H.264 track, an AAC track, or one of each.
 func ParseHeader(init []byte) (*Header, error) {
 	parsed, err := ReadInit(init)
 	if err != nil {
@@ -59,65 +59,90 @@ func ParseHeader(init []byte) (*Header, error) {
 			h.parameters = [][]byte{codec.SPS, codec.PPS}
 			video = append(video, fmt.Sprintf("avc1.%x", codec.SPS[1:4]))
 		case *codecs.MPEG4Audio:
-			audio = append(audio, fmt.Sprintf("mp4a.40.%d", codec.Config.Type))
+			h.sound, audio = track.ID, append(audio, fmt.Sprintf("mp4a.40.%d", codec.Config.Type))
 		}
-		if track.TimeScale == 0 {
-			return nil, fmt.Errorf("%w header: track %d has no time scale", ErrMalformed, track.ID)
+		if track.TimeScale == 0 || track.ID == 0 {
+			return nil, fmt.Errorf("%w header: track %d has no time scale, or no ID", ErrMalformed, track.ID)
 		}
 	}
-	if n := len(video) + len(audio); len(video) != 1 || len(audio) > 1 || n != len(parsed.Tracks) || n != len(h.scales) {
-		return nil, fmt.Errorf("%w header: it must have one H.264 track, and at most one AAC track besides", ErrMalformed)
+	if n := len(video) + len(audio); n == 0 || len(video) > 1 || len(audio) > 1 || n != len(parsed.Tracks) || n != len(h.scales) {
+		return nil, fmt.Errorf("%w header: it must have one H.264 track, one AAC track, or one of each", ErrMalformed)
 	}
 	h.Codecs = strings.Join(append(video, audio...), ",")
 	return h, nil
 }
 
-// Check tells why some video cannot be so many parts from a position on: each track must run for just that time, and a
+// HeaderOf reads the init segment of one of a take's tracks. It is nil for opaque bytes, and for captions.
+func HeaderOf(d media.Description, t media.Track) (*Header, error) {
+	init := media.OfTrack(d.Renditions, t).Init
+	if len(init) == 0 {
+		return nil, nil
+	}
+	h, err := ParseHeader(init)
+	if err == nil {
+		h.Cadence = d.Cadence
+	}
+	return h, err
+}
+
+// HasPicture is false for sound alone.
+func (h *Header) HasPicture() bool { return h.video != 0 }
+
+// HasSound is false for a picture alone.
+func (h *Header) HasSound() bool { return h.sound != 0 }
+
+// Check tells why some video cannot be so many parts from one on: each track must run for just that time, and a
 // segment must open with a key frame. It returns the video's start in seconds, on which all rungs must agree.
-func (h *Header) Check(video []byte, at media.Position, parts int) (start float64, err error) {
+func (h *Header) Check(video []byte, at media.PartNumber, parts int) (start float64, err error) {
 	return h.check(video, at, parts, false)
 }
 
-func (h *Header) check(video []byte, at media.Position, parts int, mayEnd bool) (start float64, err error) {
+func (h *Header) check(video []byte, at media.PartNumber, parts int, mayEnd bool) (start float64, err error) {
 	tracks, err := h.tracks(video)
 	if err != nil {
 		return 0, fmt.Errorf("%w segment: %w", ErrMalformed, err)
 	} else if len(tracks) < len(h.scales) && !mayEnd {
 		return 0, fmt.Errorf("%w segment: its sound track has no samples", ErrMalformed)
 	}
-	wantFrom, wantLength := float64(at)*media.PartTime.Seconds(), float64(parts)*media.PartTime.Seconds()
+	wantFrom, wantLength := float64(at)*h.Cadence.PartTime().Seconds(), float64(parts)*h.Cadence.PartTime().Seconds()
 	var first []byte
 	for _, track := range tracks {
 		from, length := float64(track.BaseTime)/float64(h.scales[track.ID]), h.seconds(track)
 		if mayEnd {
 			length = max(length, wantLength)
 		}
-		if far(from, wantFrom) || far(length, wantLength) {
-			return 0, fmt.Errorf("%w segment: track %d runs from %.3f s for %.3f s, and must run from %.1f s for %.1f s",
-				ErrMisaligned, track.ID, from, h.seconds(track), wantFrom, wantLength)
+		if h.far(from, wantFrom) || h.far(length, wantLength) {
+			return 0, fmt.Errorf("%w segment: track %d runs from %.3f s for %.3f s, and must run from %s s for %s s",
+				ErrMisaligned, track.ID, from, h.seconds(track), decimal(wantFrom), decimal(wantLength))
 		}
 		if track.ID == h.video {
 			start, first = from, track.Samples[0].Payload
 		}
 	}
+	if !h.HasPicture() {
+		return 0, nil
+	}
 	frame, err := unitsOf(first)
 	if err != nil {
 		return 0, fmt.Errorf("%w segment: %w", ErrMalformed, err)
 	}
-	if at.Index() == 0 && !h264.IsRandomAccess(frame) {
+	if h.Cadence.Index(at) == 0 && !h264.IsRandomAccess(frame) {
 		return 0, fmt.Errorf("%w segment: it does not open with a key frame", ErrMisaligned)
 	}
 	return start, nil
 }
 
+// decimal has one digit after the point, or two if it needs them.
+func decimal(seconds float64) string { return strings.TrimSuffix(fmt.Sprintf("%.2f", seconds), "0") }
+
 // KeyFrame returns all that it takes to decode the first picture of a segment, which has passed Check: its NAL units, after
 // the header's parameter sets.
 func (h *Header) KeyFrame(video []byte) ([][]byte, error) {
 	tracks, err := h.tracks(video)
-	if err != nil {
-		return nil, err
+	if err != nil || !h.HasPicture() {
+		return nil, cmp.Or(err, errors.New("it has no picture"))
 	}
-	frame, err := unitsOf(h.pictures(tracks).Samples[0].Payload)
+	frame, err := unitsOf(h.lead(tracks).Samples[0].Payload)
 	return slices.Concat(h.parameters, frame), err
 }
 
@@ -139,11 +164,19 @@ func unitsOf(frame []byte) (units [][]byte, err error) {
 	return units, nil
 }
 
-func (h *Header) pictures(tracks []*fmp4.PartTrack) *fmp4.PartTrack {
-	return tracks[slices.IndexFunc(tracks, func(t *fmp4.PartTrack) bool { return t.ID == h.video })]
+// lead is the track that says how long some video is: its picture, or else its sound. That is empty if it has no samples.
+func (h *Header) lead(tracks []*fmp4.PartTrack) *fmp4.PartTrack {
+	id := cmp.Or(h.video, h.sound)
+	if i := slices.IndexFunc(tracks, func(t *fmp4.PartTrack) bool { return t.ID == id }); i >= 0 {
+		return tracks[i]
+	}
+	return &fmp4.PartTrack{ID: id}
 }
 
-func far(a, b float64) bool { return max(a-b, b-a) > tolerance.Seconds() }
+// far allows for frame rates that do not divide a part, and for audio frames, which never do: half a part, but at least two of those.
+func (h *Header) far(a, b float64) bool {
+	return max(a-b, b-a) > max(h.Cadence.PartTime()/2, 45*time.Millisecond).Seconds()
+}
 
 // tracks joins the fragments of each of the header's tracks, and returns them in the order of their IDs. Only the sound may be missing.
 func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
@@ -181,7 +214,7 @@ func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
 // Split puts the samples of a whole segment, which has passed Check, into a chunk for each part. Origins that split the
 // same segment must get the same bytes, so the outcome can change only in a version that all origins take up together.
 func (h *Header) Split(segment []byte, seq int) ([][]byte, error) {
-	return h.split(segment, seq, media.Parts)
+	return h.split(segment, seq, h.Cadence.Parts())
 }
 
 func (h *Header) split(segment []byte, seq, count int) (parts [][]byte, err error) {
@@ -195,7 +228,7 @@ func (h *Header) split(segment []byte, seq, count int) (parts [][]byte, err erro
 		var chunk []*fmp4.PartTrack
 		for _, rest := range tracks {
 			scale, taken := h.scales[rest.ID], &fmp4.PartTrack{ID: rest.ID, BaseTime: rest.BaseTime}
-			end := uint64(int64(media.PositionOf(seq, index+1)) * scale / int64(time.Second/media.PartTime))
+			end := uint64(int64(h.Cadence.At(seq, index+1)) * scale / int64(time.Second/h.Cadence.PartTime()))
 			for ; len(rest.Samples) > 0 && (rest.BaseTime < end || index == count-1); rest.Samples = rest.Samples[1:] {
 				taken.Samples, rest.BaseTime = append(taken.Samples, rest.Samples[0]), rest.BaseTime+uint64(rest.Samples[0].Duration)
 			}
@@ -204,7 +237,7 @@ func (h *Header) split(segment []byte, seq, count int) (parts [][]byte, err erro
 			}
 		}
 		var part []byte
-		part, err = Chunk(media.PositionOf(seq, index), chunk...)
+		part, err = Chunk(h.Cadence.At(seq, index), chunk...)
 		parts = append(parts, part)
 	}
 	return parts, err
@@ -220,14 +253,14 @@ func markKeyFrames(video *fmp4.PartTrack) {
 	}
 }
 
-// Chunk encodes the part at a position, and pads it with a free box to a multiple of media.PartAlign.
-func Chunk(at media.Position, tracks ...*fmp4.PartTrack) ([]byte, error) {
+// Chunk encodes the part of a number, and pads it with a free box to a multiple of media.PartAlign.
+func Chunk[N ~int | ~int64](at N, tracks ...*fmp4.PartTrack) ([]byte, error) {
 	var b seekablebuffer.Buffer
 	if err := (&fmp4.Part{SequenceNumber: uint32(at + 1), Tracks: tracks}).Marshal(&b); err != nil {
 		return nil, err
 	}
 	padding := (media.PartAlign - (len(b.Bytes())+boxHeader)%media.PartAlign) % media.PartAlign
-	return slices.Concat(b.Bytes(), binary.BigEndian.AppendUint32(nil, uint32(boxHeader+padding)), []byte("free"), make([]byte, padding)), nil
+	return slices.Concat(b.Bytes(), boxOf("free", make([]byte, padding))), nil
 }
 
 // Move returns a copy of a part that plays the given number of seqs later, or earlier. Only its times differ.

@@ -39,7 +39,7 @@ func TestSplittingGivesAlignedPartsWithTheSameFrames(t *testing.T) {
 	h, segment := header(t), cmaftest.Segment{Start: 6}.Bytes()
 	parts, err := h.Split(segment, 3)
 	for index, part := range parts {
-		if _, err := h.Check(part, media.PositionOf(3, index), 1); err != nil || len(part)%media.PartAlign != 0 {
+		if _, err := h.Check(part, media.Usual.At(3, index), 1); err != nil || len(part)%media.PartAlign != 0 {
 			t.Errorf("part %d has %d bytes: %v", index, len(part), err)
 		}
 	}
@@ -84,7 +84,7 @@ func FuzzCheck(f *testing.F) {
 	h := header(f)
 	f.Add(cmaftest.Segment{Start: 10}.Bytes())
 	f.Fuzz(func(t *testing.T, segment []byte) {
-		if _, err := h.Check(segment, media.PositionOf(5, 0), media.Parts); err != nil {
+		if _, err := h.Check(segment, media.Usual.At(5, 0), media.Parts); err != nil {
 			return
 		}
 		_, _ = h.Split(segment, 5) // it must not panic

@@ -1,7 +1,5 @@
 package cmaf
 
-import "github.com/kestrel-fabric/kestrel/internal/core/media"
-
 // TrimStart is for the first part of a seq with which a replay begins. It leaves out the sound from before the seq, if that is over a frame.
 // Move would put that at 0, so that the next part's sound goes back in time, and browsers then drop the pictures up to the next key frame.
 func (h *Header) TrimStart(part []byte, seq int) (_ []byte, trimmed bool, err error) {
@@ -16,8 +14,10 @@ func (h *Header) TrimStart(part []byte, seq int) (_ []byte, trimmed bool, err er
 		}
 	}
 	if trimmed {
-		markKeyFrames(h.pictures(tracks))
-		part, err = Chunk(media.PositionOf(seq, 0), tracks...)
+		if h.HasPicture() {
+			markKeyFrames(h.lead(tracks))
+		}
+		part, err = Chunk(h.Cadence.At(seq, 0), tracks...)
 	}
 	return part, trimmed, err
 }

@@ -99,7 +99,7 @@ func freshest[T any](ctx context.Context, c Client, path string, isStale func(T)
 // Rendition asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
 func (c Client) Rendition(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) (Rendition, error) {
 	return first(ctx, c, renditionPath(feed, rung), func(r Rendition) error {
-		if !media.Vouched(keys, r.Signed, media.InitRef(media.ParseID(feed), rung), r.Init) {
+		if !media.Vouched(keys, r.Signed, media.InitRef(media.ParseID(feed), media.Track(rung)), r.Init) {
 			return errors.New("the init segment is not the one that the origin signed")
 		}
 		return nil

@@ -4,6 +4,7 @@ package discovery
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"reflect"
 	"slices"
 	"time"
@@ -193,7 +194,7 @@ func doubtsOf(d media.Description) (doubts []Doubt) {
 	return doubts
 }
 
-// Rendition is the answer to GET /v1/feeds/FEED/RUNG. Signed covers the take, so players ask by full name.
+// Rendition is the answer to GET /v1/feeds/FEED/TRACK. A rung's has the first sound track too. Signed covers the take, so players ask by full name.
 type Rendition struct {
 	Init []byte `json:"init"`
 	// Signed is the origin's manifest of Init, for media.InitRef.
@@ -202,11 +203,20 @@ type Rendition struct {
 	Shift int64 `json:"shift,omitempty"`
 }
 
+// Layout is the answer to GET /v1/feeds/FEED/tracks.
+type Layout struct {
+	// Layout is a media.Layout, and Signed is the origin's manifest of those very bytes.
+	Layout json.RawMessage `json:"layout"`
+	Signed []byte          `json:"signed"`
+}
+
 // Segments is the answer to GET /v1/feeds/REPLAY/segments.
 type Segments struct {
 	// Parts has, by seq, how many have pictures. The very last is shorter than the others by ShortfallMs.
 	Parts       []int `json:"parts"`
 	ShortfallMs int   `json:"shortfallMs"`
+	// PerSegment is how many parts a whole segment has, unless that is ten.
+	PerSegment media.Cadence `json:"perSegment,omitempty"`
 	// Stale is as in a Programme.
 	Stale bool `json:"stale,omitempty"`
 }

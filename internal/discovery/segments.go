@@ -22,7 +22,7 @@ func MountSegments(mux *http.ServeMux, replays Replays) {
 		informed := !replays.Unsure(r.PathValue("feed"))
 		switch d, _ := replays.Describe(r.PathValue("feed")); {
 		case d.Length > 0 && len(d.Renditions) > 0:
-			told := Segments{Parts: slices.Repeat([]int{media.Parts}, d.Length), ShortfallMs: int(d.Shot.Shortfall.Milliseconds())}
+			told := Segments{Parts: slices.Repeat([]int{d.Cadence.Parts()}, d.Length), ShortfallMs: int(d.LastPartShortfall().Milliseconds()), PerSegment: d.Cadence}
 			for _, e := range replays.Listing(d.ID().String()).Entries {
 				if e.Seq < d.Length && !e.Open {
 					told.Parts[e.Seq] = e.Parts

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -90,7 +91,7 @@ func NewServer(venue func(asker *http.Request) Venue, catalogue Catalogue) *Serv
 func (s *Server) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, r *http.Request) { answer(w, s.venue(r)) })
 	mux.HandleFunc("GET /v1/feeds", s.serveProgramme)
-	mux.HandleFunc("GET /v1/feeds/{feed}/{rung}", s.serveRendition)
+	mux.HandleFunc("GET /v1/feeds/{feed}/{track}", s.serveRendition)
 }
 
 // Changed has the catalogue read again within a glance.
@@ -307,8 +308,14 @@ func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	d, _ := s.catalogue.Describe(r.PathValue("feed"))
-	rung, err := strconv.Atoi(r.PathValue("rung"))
-	if err != nil || rung < 0 || rung >= len(d.Renditions) {
+	if r.PathValue("track") == "tracks" && d.Renditions != nil {
+		_, layout := d.Layout()
+		answer(w, Layout{Layout: layout, Signed: d.LayoutProof})
+		return
+	}
+	track, named := media.ParseTrack(r.PathValue("track"))
+	rendition, _ := cmaf.ForPlayers(d, track) // an origin has done the same
+	if !named || len(rendition.Init) == 0 {
 		id := media.ParseID(r.PathValue("feed"))
 		reaches := func(d media.Description) bool { return d.ID() == id || d.Kind == media.Cutoff && d.Feed == id.Feed } // a link forgets the takes before a cutoff
 		if d.Take == 0 && slices.ContainsFunc(s.catalogue.Withdrawals(), reaches) {
@@ -317,7 +324,7 @@ func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no such feed or rung", http.StatusNotFound)
 		return
 	}
-	answer(w, Rendition{Init: d.Renditions[rung].Init, Signed: d.Renditions[rung].Signed, Shift: int64(d.Numbering.Shift)})
+	answer(w, Rendition{Init: rendition.Init, Signed: rendition.Signed, Shift: int64(d.Numbering.Shift)})
 }
 
 // PicturePattern is the route of ServePicture. A link mounts it apart, under a budget of its own.

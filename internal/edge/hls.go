@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
@@ -61,7 +60,7 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d
 	case errors.Is(err, stock.ErrEarly):
 	case err != nil:
 		return err
-	case d.Count < media.Parts:
+	case !d.Whole():
 		return l.respond(r.Context(), w, s.stock, d.Count)
 	default:
 		l.tellBitrate(w, rung)

@@ -60,7 +60,7 @@ func (*oneSegment) Offer([]byte) {}
 func (*oneSegment) Statement(media.ID) []byte { return nil }
 
 func (*oneSegment) Feed(string) proto.Feed {
-	return proto.Feed{Take: 1, Kind: media.Replay, End: media.PositionOf(10, 0)}
+	return proto.Feed{Take: 1, Kind: media.Replay, End: media.Usual.At(10, 0)}
 }
 
 func (*oneSegment) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
@@ -102,3 +102,5 @@ func benchNodeIn(t testing.TB, dir string) *node.Node {
 	}
 	return n
 }
+
+func (*oneSegment) Missing(media.ID, int) media.Tracks { return 0 }

@@ -51,7 +51,7 @@ func (c *stockConn) send(send core.Send) {
 	for _, m := range send.Messages {
 		piece := m.(*proto.Piece)
 		c.pieces, c.unfinished = append(c.pieces, piece), true
-		c.socket.promise(len(piece.Video))
+		c.socket.promise(piece.MediaBytes())
 	}
 	c.signal()
 }
@@ -111,6 +111,9 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 		}
 		l.tellBitrate(w, rung) // which may have been lowered since the request
 		for _, piece := range pieces {
+			for _, side := range piece.Sides { // the init segment has both tracks
+				_, _ = w.Write(side.Bytes)
+			}
 			if len(piece.Video) > 0 {
 				_, _ = w.Write(piece.Video) // a failure ends ctx
 				wrote = true

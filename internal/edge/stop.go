@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -19,7 +18,10 @@ import (
 const lastRequestsWithin = 2 * plan.Slot
 
 // handshakesEndWithin is the longest round trip that a stop waits for.
-const handshakesEndWithin = media.PartTime / 2
+const handshakesEndWithin = 100 * time.Millisecond
+
+// responsesEndWithin is for the answers that are being written.
+const responsesEndWithin = 200 * time.Millisecond
 
 // stopServing answers the connections that have been made. ffmpeg goes on to the next edge if a dial is refused, but ends for good if
 // a connection brings no answer. Closing a listener resets those in a handshake or the kernel's queue, and Shutdown hangs up on those that have yet to ask.
@@ -35,10 +37,10 @@ func (e *edge) stopServing(server *http.Server, listener net.Listener) {
 	waitWhile(func() bool { return hasQueued(listener) })
 	_ = listener.Close()
 	server.SetKeepAlivesEnabled(false)
-	time.Sleep(media.PartTime / 2) // the last to be accepted may not be counted yet
+	time.Sleep(handshakesEndWithin) // the last to be accepted may not be counted yet
 	waitWhile(func() bool { return e.unasked.Load() > 0 })
 
-	finishing, cancel := context.WithTimeout(context.Background(), media.PartTime) // ffmpeg also ends if a playlist is cut off
+	finishing, cancel := context.WithTimeout(context.Background(), responsesEndWithin) // ffmpeg also ends if a playlist is cut off
 	defer cancel()
 	_, _ = server.Shutdown(finishing), server.Close()
 }

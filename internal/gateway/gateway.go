@@ -89,7 +89,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, err
 	}
 	client := &http.Client{Transport: config.transport(), Timeout: patience}
-	arrivals := make(chan arrival, window*media.Parts)
+	arrivals := make(chan arrival, window*media.MaxParts)
 	g := &Gateway{config: config, arrivals: arrivals, paths: paths, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
 	g.walksIn = walksIn
 	for _, path := range paths {
@@ -220,14 +220,14 @@ func (g *Gateway) receive(ctx context.Context, part arrival) error {
 		if part.Index == 0 && v.hasPassed(part.Ref.Seq) {
 			return nil
 		}
-		v.join(part.Position())
+		v.join(&part.Header)
 	}
-	stream, err := v.remuxer.remux(v.inits[rung], part.video, part.Position())
+	stream, err := v.remuxer.remux(v.inits[rung], part.video, &part.Header)
 	if err != nil {
 		return err
 	}
 	v.last = part.Header
-	v.add(part.Index, stream)
+	v.add(&part.Header, stream)
 	return nil
 }
 
@@ -331,7 +331,7 @@ func (g *Gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	v := newViewing(g.viewer.Watch(feed), feed)
 	if g.last != nil && g.last.feed == feed {
 		next := g.last.stop()
-		v.startAt(next, next*media.Parts)
+		v.startAt(next, next*ticksPerSegment)
 	}
 	g.replace(v)
 	return v, nil
@@ -430,7 +430,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	}
 	if take, replay, _ := v.state(); replay {
 		listed, _ := g.segmentsOf(ctx, take) // without them each segment is said to last 2 s
-		playlist.Filled, playlist.Shortfall = listed.Parts, time.Duration(listed.ShortfallMs)*time.Millisecond
+		playlist.Cadence, playlist.Filled, playlist.Shortfall = listed.PerSegment, listed.Parts, time.Duration(listed.ShortfallMs)*time.Millisecond
 	}
 	w.Header().Set("Content-Type", hls.ContentType)
 	w.Header().Set("Cache-Control", "no-store")

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	ticksPerSecond = 90000 // MPEG-TS's clock
-	ticksPerPart   = 2 * ticksPerSecond / media.Parts
+	ticksPerSecond  = 90000 // MPEG-TS's clock
+	ticksPerSegment = 2 * ticksPerSecond
 	// firstTick leaves room for sound that starts a little before its picture.
 	firstTick = ticksPerSecond
 )
@@ -32,7 +32,7 @@ type remuxer struct {
 	out          bytes.Buffer
 	writer       *mpegts.Writer // nil before the first part
 	video, audio *mpegts.Track
-	parts        int64
+	ticks        int64 // that have been written, from firstTick
 	// described says that this part has had the decoder's parameters. hls.js makes no buffer for video if its first segment lacks them.
 	described bool
 	// CMAF may show a picture before its decoding time, and MPEG-TS may not. So pictures are decoded earlier by reorder, which is the
@@ -49,9 +49,9 @@ type frame struct {
 	dts, pts int64
 }
 
-// remux takes the part at a position in its take. Segment seq's media time starts at 2*seq seconds.
-func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
-	if at.Index() == 0 {
+// remux takes the part that has a header. Segment seq's media time starts at 2*seq seconds.
+func (r *remuxer) remux(init, part []byte, h *media.Header) ([]byte, error) {
+	if h.Index == 0 {
 		r.rest = nil
 	}
 	chunks, rest := cutChunks(append(r.rest, part...))
@@ -61,19 +61,19 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 	if err := errors.Join(headerErr, partsErr); err != nil {
 		return nil, err
 	}
-	if r.writer == nil || slices.ContainsFunc(header.Tracks, isSound) != (r.audio != nil) { // a new take may have gained or lost its sound
+	if r.writer == nil || slices.ContainsFunc(header.Tracks, isSound) != (r.audio != nil) || slices.ContainsFunc(header.Tracks, isPicture) != (r.video != nil) { // a new take may have gained or lost either
 		if err := r.start(header); err != nil {
 			return nil, err
 		}
 	}
 	r.out.Reset()
 	r.described = false
-	if at.Index() > 0 { // a camera's segment may begin with any part, and only a key frame brings the tables by itself
+	if h.Index > 0 { // a camera's segment may begin with any part, and only a key frame brings the tables by itself
 		if _, err := r.writer.WriteTables(); err != nil {
 			return nil, err
 		}
 	}
-	all := frames(header, parts, at.Seq(), firstTick+(r.parts-int64(at.Index()))*ticksPerPart)
+	all := frames(header, parts, h.Ref.Seq, firstTick+r.ticks-ticksOf(h.Cadence, h.Index))
 	for _, f := range all {
 		r.reorder = max(r.reorder, f.dts-f.pts)
 	}
@@ -82,8 +82,13 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 			return nil, err
 		}
 	}
-	r.parts++
+	r.ticks += ticksOf(h.Cadence, 1)
 	return bytes.Clone(r.out.Bytes()), nil
+}
+
+// ticksOf is for how long so many parts play.
+func ticksOf(c media.Cadence, parts int) int64 {
+	return int64(parts) * ticksPerSegment / int64(c.Parts())
 }
 
 // cutChunks cuts after the last whole mdat box.
@@ -107,9 +112,14 @@ func isSound(track *fmp4.InitTrack) bool {
 	return is
 }
 
+func isPicture(track *fmp4.InitTrack) bool { return track.Codec.IsVideo() }
+
 func (r *remuxer) start(header fmp4.Init) error {
-	r.video, r.audio = &mpegts.Track{Codec: &tscodecs.H264{}}, nil
-	r.writer = &mpegts.Writer{W: &r.out, Tracks: []*mpegts.Track{r.video}}
+	r.video, r.audio, r.writer = nil, nil, &mpegts.Writer{W: &r.out}
+	if slices.ContainsFunc(header.Tracks, isPicture) {
+		r.video = &mpegts.Track{Codec: &tscodecs.H264{}}
+		r.writer.Tracks = append(r.writer.Tracks, r.video)
+	}
 	for _, track := range header.Tracks {
 		if aac, ok := track.Codec.(*mp4codecs.MPEG4Audio); ok && r.audio == nil {
 			r.audio = &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: aac.Config}}

@@ -43,7 +43,7 @@ func TestTheStreamHasNoGapAndCarriesEachRungsParameters(t *testing.T) {
 		for index := range []int{10, 4, 10}[i] { // the second is left unfinished
 			bytesPerPart := len(segment)/3 + 1 // so no part is a whole chunk
 			part := segment[min(index*bytesPerPart, len(segment)):min((index+1)*bytesPerPart, len(segment))]
-			more, err := r.remux(init, part, media.PositionOf(seq, index))
+			more, err := r.remux(init, part, partAt(seq, index))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -77,7 +77,7 @@ func FuzzRemux(f *testing.F) {
 	init, segment := oneFrame(f, 1, 1)
 	f.Add(init, segment)
 	f.Fuzz(func(t *testing.T, init, segment []byte) {
-		if packets, err := new(remuxer).remux(init, segment, media.PositionOf(1, 0)); err == nil && len(packets)%188 != 0 {
+		if packets, err := new(remuxer).remux(init, segment, partAt(1, 0)); err == nil && len(packets)%188 != 0 {
 			t.Errorf("%d bytes are not whole packets", len(packets))
 		}
 	})
@@ -93,7 +93,7 @@ func TestTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts(t *testing.T) {
 	if _, err := cmaf.ParseHeader(init); err != nil {
 		t.Fatal(err)
 	}
-	if packets, err := new(remuxer).remux(init, segment, media.PositionOf(1, 0)); err != nil || len(packets) == 0 {
+	if packets, err := new(remuxer).remux(init, segment, partAt(1, 0)); err != nil || len(packets) == 0 {
 		t.Errorf("it made %d bytes: %v", len(packets), err)
 	}
 }
@@ -102,7 +102,7 @@ func TestAPartWithNoKeyFrameHasTheDecodersParameters(t *testing.T) {
 	var r remuxer
 	init, key := oneFrame(t, 0, 7)
 	for index, part := range [][]byte{key, bytes.Replace(key, []byte{0x65, 0x88}, []byte{0x41, 0x9a}, 1)} {
-		if packets, err := r.remux(init, part, media.PositionOf(0, index)); !bytes.Contains(packets, []byte{0, 0, 1, 0x68, 7}) {
+		if packets, err := r.remux(init, part, partAt(0, index)); !bytes.Contains(packets, []byte{0, 0, 1, 0x68, 7}) {
 			t.Errorf("part %d lacks them: %v", index, err)
 		}
 	}
@@ -116,7 +116,7 @@ func TestNoPictureIsShownBeforeItIsDecoded(t *testing.T) {
 		track.Samples = append(track.Samples, &fmp4.Sample{Duration: 40, PTSOffset: offset, Payload: []byte{0, 0, 0, 2, 0x65, 0x88}})
 	}
 	rig.Must(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{track}}).Marshal(&body))
-	stream, err := new(remuxer).remux(init, body.Bytes(), 0)
+	stream, err := new(remuxer).remux(init, body.Bytes(), partAt(0, 0))
 	rig.Must(t, err)
 	reader := mpegts.Reader{R: bytes.NewReader(stream)}
 	rig.Must(t, reader.Initialize())
@@ -144,7 +144,7 @@ func TestTheStreamHasSoundWhenItsTakeHas(t *testing.T) {
 	rig.Must(t, header.Marshal(&loud))
 	var r remuxer
 	for take, init := range [][]byte{silent, loud.Bytes(), silent} {
-		stream, err := r.remux(init, segment, 0)
+		stream, err := r.remux(init, segment, partAt(0, 0))
 		rig.Must(t, err)
 		reader := mpegts.Reader{R: bytes.NewReader(stream)}
 		if rig.Must(t, reader.Initialize()); len(reader.Tracks()) != 1+take%2 {
@@ -152,3 +152,5 @@ func TestTheStreamHasSoundWhenItsTakeHas(t *testing.T) {
 		}
 	}
 }
+
+func partAt(seq, index int) *media.Header { return &media.Header{Ref: media.Ref{Seq: seq}, Index: index} }

@@ -19,6 +19,9 @@ import (
 
 const replayRoute = "GET /{feed}/replay/{segment}"
 
+// retryAfter is the pause before a seek that has failed is made again.
+const retryAfter = 200 * time.Millisecond
+
 func replayFolder(take media.ID) string { return fmt.Sprintf("../%v/replay/", take) }
 
 // serveReplay sends a whole segment or fails. It waits for as long as the player does, since ffmpeg leaves out a segment that has failed.
@@ -26,7 +29,7 @@ func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 	seq, numbered := segmentOf(r)
 	take, begun := media.ParseID(r.PathValue("feed")), false
 	defer g.want(take, seq)()
-	for again := numbered && take.Take != 0; again; again = sleep.For(r.Context(), media.PartTime) {
+	for again := numbered && take.Take != 0; again; again = sleep.For(r.Context(), retryAfter) {
 		if g.refused.Load() && !begun {
 			http.Error(w, g.Problem(), http.StatusForbidden)
 			return
@@ -38,7 +41,7 @@ func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 			continue
 		}
 		begun = true
-		if sent, err := send(w, v.parts(r.Context(), s)); err == nil && !g.cutShort(r.Context(), take, sent) {
+		if sent, err := send(w, v.parts(r.Context(), s)); err == nil && !g.cutShort(r.Context(), take, v.isShort(s)) {
 			return
 		} else if sent > 0 || !v.failed.Load() {
 			break
@@ -50,9 +53,9 @@ func (g *Gateway) serveReplay(w http.ResponseWriter, r *http.Request) {
 	http.NotFound(w, r)
 }
 
-// cutShort tells whether a segment that has ended after so many parts may have done so for a withdrawal. To a viewer that is an end like any other.
-func (g *Gateway) cutShort(ctx context.Context, take media.ID, parts int) bool {
-	if parts == media.Parts {
+// cutShort tells whether a segment that has ended short may have done so for a withdrawal. To a viewer that is an end like any other.
+func (g *Gateway) cutShort(ctx context.Context, take media.ID, short bool) bool {
+	if !short {
 		return false
 	}
 	_, err := g.segmentsOf(ctx, take)
@@ -86,7 +89,7 @@ func (g *Gateway) seek(ctx context.Context, take media.ID, seq int) (*viewing, *
 		before += parts
 	}
 	v = newViewing(g.viewer.Seek(take.String(), viewer.Cue{Take: take.Take, At: time.Duration(from) * plan.SegmentTime}), take.String())
-	v.startAt(int64(from), int64(before))
+	v.startAt(int64(from), ticksOf(listed.PerSegment, before))
 	v.replay, v.length = true, len(listed.Parts)
 	g.replace(v)
 	return v, v.segment(seq), nil

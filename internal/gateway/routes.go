@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -30,7 +29,7 @@ type anyRoute struct {
 
 // transport has a route for each radio.
 func (c Config) transport() *anyRoute {
-	all := &anyRoute{slow: media.PartTime}
+	all := &anyRoute{slow: 200 * time.Millisecond}
 	for _, radio := range c.radios() {
 		all.routes = append(all.routes, c.route(c.dialer(radio)))
 	}

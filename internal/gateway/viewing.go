@@ -21,10 +21,10 @@ const (
 	ahead = 2
 	// mostRepeated is by how many segments a viewing can go back when it changes take, or starts again.
 	mostRepeated = 3
-	// numberZero is the media sequence number of a camera's number 0: the segments from 1970 to 2026, when kestrel camera's seqs begin.
-	// A player then gets about the same numbers from a gateway of any release.
-	numberZero = 883_612_800
 )
+
+// finest is a cadence of 10 ms parts, in which a segment of any take's can be measured.
+const finest media.Cadence = 200
 
 var errCutShort = errors.New("the viewing stopped before the segment was whole")
 
@@ -66,10 +66,11 @@ type viewing struct {
 
 // segment stays with the responses that have it, after it has left the window.
 type segment struct {
-	parts  [][]byte
-	length int // how many parts were left of the seq in which it began
-	whole  bool
-	takes  []media.ID // that its parts are of
+	parts [][]byte
+	// left is the playing time that it still has room for, of the length that was left of the seq in which it began.
+	length, left time.Duration
+	whole        bool
+	takes        []media.ID // that its parts are of
 }
 
 func newViewing(id int, feed string) *viewing {
@@ -78,17 +79,17 @@ func newViewing(id int, feed string) *viewing {
 	return v
 }
 
-// startAt gives a new viewing its first number, and the time stamp of so many parts.
-func (v *viewing) startAt(number, parts int64) {
-	v.base, v.first, v.remuxer.parts = number-number%media.MaxSeq, int(number%media.MaxSeq), parts
+// startAt gives a new viewing its first number, and the time stamp of so many ticks.
+func (v *viewing) startAt(number, ticks int64) {
+	v.base, v.first, v.remuxer.ticks = number-number%media.MaxSeq, int(number%media.MaxSeq), ticks
 }
 
 // join is for a camera's part, before that is added. A player ignores a number that it has passed, so the first segment gets the number
 // that it has on the edges. No two begin in one seq, so a gateway's numbers never run ahead of those, and the next gateway's never go back.
-func (v *viewing) join(at media.Position) {
+func (v *viewing) join(h *media.Header) {
 	v.change(func() {
-		if number := int64(at.Seq()) + v.shift; v.begun == 0 && number >= v.base+int64(v.first) {
-			v.startAt(number, number*media.Parts+int64(at.Index()))
+		if number := int64(h.Ref.Seq) + v.shift; v.begun == 0 && number >= v.base+int64(v.first) {
+			v.startAt(number, number*ticksPerSegment+ticksOf(h.Cadence, h.Index))
 		}
 	})
 }
@@ -107,6 +108,13 @@ func (v *viewing) unheard(s *segment) []media.ID {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(s.takes), func(take media.ID) bool { return take == v.take && time.Since(v.grown) < plan.SegmentTime })
+}
+
+// isShort tells whether a segment lacks any of a whole one's time.
+func (v *viewing) isShort(s *segment) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return s.length-s.left < plan.SegmentTime
 }
 
 // change calls edit under the lock, and wakes all who wait.
@@ -157,20 +165,23 @@ func (v *viewing) finish() {
 	}
 }
 
-func (v *viewing) add(index int, stream []byte) {
+func (v *viewing) add(h *media.Header, stream []byte) {
 	v.change(func() {
 		if v.stopped {
 			return
 		}
 		if v.begun == 0 || v.at(v.begun-1).whole {
-			v.at(v.begun).length = media.Parts - index
+			s := v.at(v.begun)
+			s.length = h.Cadence.Time(media.PartNumber(h.Cadence.Parts() - h.Index))
+			s.left = s.length
 			v.begun++
 		}
 		s := v.at(v.begun - 1)
 		s.parts = append(s.parts, stream)
 		s.takes, v.grown = slices.Compact(append(s.takes, v.take)), time.Now()
 		v.withdrawn.Delete(v.take)
-		s.whole = len(s.parts) == s.length
+		s.left -= h.Cadence.PartTime()
+		s.whole = s.left <= 0
 		for v.begun > window {
 			v.segments[0] = nil
 			v.segments, v.first, v.begun = v.segments[1:], v.first+1, v.begun-1
@@ -218,9 +229,9 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 		if missing = v.missing || v.ended && !v.ready; !missing { // or a player that tries again would keep the gateway from the name's next take
 			v.asked = time.Now()
 		}
-		playlist = hls.Media{First: v.first, Shift: numberZero + v.base, Count: v.begun, Suffix: ".ts", Ended: v.ended}
+		playlist = hls.Media{First: v.first, Shift: v.base, Count: v.begun, Cadence: finest, Suffix: ".ts", Ended: v.ended}
 		for _, s := range v.segments {
-			playlist.Filled = append(playlist.Filled, s.length)
+			playlist.Filled = append(playlist.Filled, int(finest.In(s.length)))
 		}
 		if v.replay {
 			playlist = hls.Media{Count: v.length, Suffix: ".ts", Folder: replayFolder(v.take), Ended: true}

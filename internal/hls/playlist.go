@@ -35,8 +35,11 @@ func (m Multivariant) String() string {
 	b.WriteString("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n")
 	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathway)
 	for _, v := range m.Variants {
-		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=%q,PATHWAY-ID=%q\n%s/index.m3u8\n",
-			v.Kbps*1000, v.Codecs, v.Width, v.Height, v.ID, m.Pathway, v.Folder)
+		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,", v.Kbps*1000, v.Codecs)
+		if v.Width > 0 {
+			fmt.Fprintf(&b, "RESOLUTION=%dx%d,", v.Width, v.Height)
+		}
+		fmt.Fprintf(&b, "STABLE-VARIANT-ID=%q,PATHWAY-ID=%q\n%s/index.m3u8\n", v.ID, m.Pathway, v.Folder)
 	}
 	return b.String()
 }
@@ -62,6 +65,7 @@ type Clone struct {
 // Media is the playlist of one variant: the segments numbered First to First+Count-1, each called NUMBER+Suffix.
 type Media struct {
 	First, Count int
+	Cadence      media.Cadence
 	Suffix       string
 	InitURI      string // empty for MPEG-TS
 	Folder       string // goes before InitURI and each segment's name
@@ -107,7 +111,7 @@ func (m Media) partTime() time.Duration {
 	if m.whole {
 		return plan.SegmentTime
 	}
-	return media.PartTime
+	return m.Cadence.PartTime()
 }
 
 func (m Media) partURI(number, index int) string {
@@ -117,9 +121,14 @@ func (m Media) partURI(number, index int) string {
 	return fmt.Sprintf("%s%d.%d%s", m.Folder, number, index, m.Suffix)
 }
 
-// End is the position after the playlist's last part, by media sequence number.
-func (m Media) End() media.Position {
-	return media.PositionOf(m.First+m.Count, m.Begun) + media.Position(m.Shift)*media.Parts
+// End is the part after the playlist's last part, by media sequence number.
+func (m Media) End() media.PartNumber {
+	return m.Cadence.At(m.First+m.Count, m.Begun) + media.PartNumber(m.Shift)*m.Cadence.At(1, 0)
+}
+
+// Before tells whether it ends before another playlist, which may be of another cadence.
+func (m Media) Before(other Media) bool {
+	return m.End()*other.Cadence.At(1, 0) < other.End()*m.Cadence.At(1, 0)
 }
 
 // duration is that of the segment at an index.
@@ -127,7 +136,7 @@ func (m Media) duration(i int) time.Duration {
 	if i >= len(m.Filled) {
 		return plan.SegmentTime
 	}
-	length := time.Duration(m.Filled[i]) * media.PartTime
+	length := time.Duration(m.Filled[i]) * m.Cadence.PartTime()
 	if m.Ended && i == m.Count-1 {
 		length -= m.Shortfall
 	}
@@ -169,7 +178,7 @@ func (m Media) String() string {
 		if m.Begun > 0 {
 			m.date(&b, m.Count)
 		}
-		m.listParts(&b, next, time.Duration(m.Begun)*media.PartTime)
+		m.listParts(&b, next, time.Duration(m.Begun)*m.Cadence.PartTime())
 		fmt.Fprintf(&b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\"\n", m.partURI(next, m.Begun))
 		m.reportOthers(&b)
 	}
@@ -208,7 +217,7 @@ func (m Media) listParts(b *strings.Builder, number int, length time.Duration) {
 }
 
 func (m Media) reportOthers(b *strings.Builder) {
-	number, parts := m.End().Seq(), m.Begun
+	number, parts := m.Cadence.Seq(m.End()), m.Begun
 	if parts == 0 {
 		number, parts = number-1, m.partsIn(m.duration(m.Count-1))
 	}

@@ -23,8 +23,13 @@ type Feed struct {
 	Length int `json:"length,omitempty"`
 	// WhenWhole keeps a replay out of the fans' list until all of it has come.
 	WhenWhole bool `json:"when_whole,omitempty"`
-	// Inits holds each rung's CMAF header. Without them the segments are opaque bytes.
+	// Inits holds the CMAF header of each rung of the ladder, and none for a rung that the take lacks. Without any, the segments are opaque bytes.
 	Inits [][]byte `json:"inits,omitempty"`
+	// Sound and Captions are its side tracks. The first sound is the one that plays unless a fan picks another.
+	Sound    []Side `json:"sound,omitempty"`
+	Captions []Side `json:"captions,omitempty"`
+	// Parts is how many each segment has, and 0 for ten.
+	Parts int `json:"parts,omitempty"`
 	// Picture is a replay's small JPEG.
 	Picture []byte `json:"picture,omitempty"`
 	// Ladder, unless it is empty, is the one that the encoder works to. An origin with another refuses the take. A Client fills it in.
@@ -44,6 +49,15 @@ type Feed struct {
 	Revised bool `json:"-"`
 }
 
+// Side declares a side track. Its fields are those of a media.Rendition.
+type Side struct {
+	Init     []byte    `json:"init,omitempty"`
+	Label    string    `json:"label,omitempty"`
+	Language string    `json:"language,omitempty"`
+	Role     string    `json:"role,omitempty"`
+	Kbps     plan.Kbps `json:"kbps,omitempty"`
+}
+
 // DatingTime is the longest that a date may be provisional.
 const DatingTime = cut.DatingTime
 
@@ -56,10 +70,10 @@ type Declared struct {
 	After uint64 `json:"after,omitempty"`
 }
 
-// Part is one part of a seq, by rung. One with no bytes ends the seq short.
+// Part is one part of a seq, with an item for each track that is sent, in their order. One with no bytes ends the seq short.
 //
-// Parts go to PUT /v1/feeds/NAME/SEQ?part=INDEX&sizes=A,B,C. The body is the part at each rung, and then perhaps the
-// parts that follow it, and sizes has their lengths in the same order.
+// Parts go to PUT /v1/feeds/NAME/SEQ?part=INDEX&tracks=0,sound0&sizes=A,B. The body is the part of each track, and then perhaps the
+// parts that follow it, and sizes has their lengths in the same order. With no tracks, a call has all that the take does.
 type Part = [][]byte
 
 // NewTake draws the number of a new take.
@@ -140,7 +154,7 @@ type Camera struct {
 	Dates   media.Dates    `json:"dates,omitempty"`
 	FinalAt int            `json:"final_at,omitempty"`
 	Doubts  media.Doubts   `json:"doubts,omitzero"`
-	// Partial has the number of parts with video in each seq that ended short, or is unfinished.
+	// Partial has the number of positions with video in each seq that ended short, or is unfinished.
 	Partial map[int]int `json:"partial,omitempty"`
 	// OtherTakes has the footage from before the encoder restarted, and that of any second encoder.
 	OtherTakes []Camera `json:"other_takes,omitempty"`

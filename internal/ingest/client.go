@@ -232,7 +232,7 @@ func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error
 // to an origin that lacks them. A replay's parts must all come at once.
 func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, sent int) error {
 	limit := callTime
-	if len(parts) < media.Parts && len(parts[len(parts)-1][0]) > 0 {
+	if len(parts) < cmp.Or(f.Parts, media.Parts) && len(parts[len(parts)-1][0]) > 0 {
 		limit = partTime
 	}
 	before, mine := c.takeTurns(f)

@@ -8,8 +8,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
@@ -36,7 +38,8 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("PUT /v1/feeds/{feed}", trust.Only(o.answer(open, o.serveDeclare), trust.Encoder, trust.Operator))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", trust.Only(o.answer(open, o.fromEncoder(o.servePut)), trust.Encoder))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}", trust.Only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder, trust.Operator))
-	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", trust.Only(http.HandlerFunc(o.serveCopy), trust.Origin))
+	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", trust.Only(http.HandlerFunc(o.servePlayed), trust.Origin))
+	mux.Handle("GET /v1/feeds/{feed}/{seq}/tracks/{track}", trust.Only(http.HandlerFunc(o.serveCopy), trust.Origin))
 	mux.Handle("GET /v1/unfinished", trust.Only(o.answer(open, o.serveUnfinished), trust.Origin))
 	mux.Handle("GET /v1/feeds", trust.Only(o.answer(informed, o.forVenue(o.serveList)), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveStatus), anyone...))
@@ -78,7 +81,7 @@ func httpStatus(err error) int {
 	}
 	for kind, status := range map[error]int{
 		catalog.ErrUnknown: http.StatusNotFound, catalog.ErrRemoved: http.StatusGone, catalog.ErrInvalid: http.StatusBadRequest,
-		catalog.ErrConflict: http.StatusConflict, catalog.ErrNotSaved: http.StatusInsufficientStorage,
+		catalog.ErrConflict: http.StatusConflict, catalog.ErrMistimed: http.StatusUnprocessableEntity, catalog.ErrNotSaved: http.StatusInsufficientStorage,
 		catalog.ErrUnread: http.StatusServiceUnavailable, catalog.ErrTooSoon: http.StatusServiceUnavailable,
 		context.Canceled: http.StatusServiceUnavailable, // the origin is stopping
 	} {
@@ -183,7 +186,7 @@ func (o *origin) servePut(r *http.Request) (_ int, _ any, err error) {
 		return 0, nil, err
 	}
 	defer func() { o.noteRefusal(ref, err) }()
-	bytes, err := readVideo(r, ref, o.maxBytes(ref.Rung))
+	bytes, err := readVideo(r, ref, o.maxBytes(media.Description{}, ref.Track()))
 	if err != nil {
 		return 0, nil, err
 	} else if len(bytes) == 0 {
@@ -199,18 +202,23 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if d, err := o.describe(ref.ID()); err != nil || mayPut(r, d.Length) != nil {
+	d, err := o.describeFitting(ref.ID())
+	if err != nil || mayPut(r, d.Length) != nil {
 		return 0, nil, cmp.Or(err, mayPut(r, d.Length))
 	}
 	defer func() { o.noteRefusal(ref, err) }()
 	query := r.URL.Query()
+	some, err := tracksIn(query, d.Tracks(o.ladder))
+	if err != nil {
+		return 0, nil, err
+	}
 	var sizes []int
 	first, err := strconv.Atoi(query.Get("part"))
 	err = errors.Join(err, json.Unmarshal([]byte("["+query.Get("sizes")+"]"), &sizes))
-	if n := len(o.ladder); err != nil || first < 0 || len(sizes) == 0 || len(sizes)%n != 0 || len(sizes)/n > media.Parts-first {
-		return 0, nil, ingest.Refuse(http.StatusBadRequest, "give a part from 0 to %d, and %d sizes for it and for each part that follows it", media.Parts-1, n)
+	if n, parts := some.Len(), d.Cadence.Parts(); err != nil || first < 0 || len(sizes) == 0 || len(sizes)%n != 0 || len(sizes)/n > parts-first {
+		return 0, nil, ingest.Refuse(http.StatusBadRequest, "give a part from 0 to %d, and %d sizes for it and for each part that follows it", parts-1, n)
 	}
-	bytes, err := readVideo(r, ref, len(o.ladder)*o.maxBytes(o.ladder.Top()))
+	bytes, err := readVideo(r, ref, some.Len()*max(o.maxBytes(d, media.Track(o.ladder.Top())), (some&media.AllSides).Len()*3*mostSideKbps.Bytes(plan.SegmentTime)))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -218,8 +226,23 @@ func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	status, err := o.putParts(r.Context(), ref, first, slices.Collect(slices.Chunk(videos, len(o.ladder))))
+	status, err := o.putParts(r.Context(), d, ref.Seq, some, first, slices.Collect(slices.Chunk(videos, some.Len())))
 	return status, nil, err
+}
+
+// tracksIn reads which of a take's tracks a call brings.
+func tracksIn(query url.Values, all media.Tracks) (some media.Tracks, _ error) {
+	if !query.Has("tracks") {
+		return all, nil
+	}
+	for name := range strings.SplitSeq(query.Get("tracks"), ",") {
+		t, ok := media.ParseTrack(name)
+		if !ok || !all.Has(t) || some>>t != 0 {
+			return 0, ingest.Refuse(http.StatusBadRequest, "tracks must list some of %v in that order, not %q", all, query.Get("tracks"))
+		}
+		some |= 1 << t
+	}
+	return some, nil
 }
 
 func readVideo(r *http.Request, ref media.Ref, most int) (bytes []byte, err error) {
@@ -314,24 +337,31 @@ func (o *origin) serveCameras(*http.Request) (int, any, error) {
 	return http.StatusOK, o.cameras(), nil
 }
 
-// servePreview gives an operator the lowest rung of a seq, from one part on and as far as it has been filmed.
+// servePreview gives an operator the lowest rung of a seq with its sound, from one position on and as far as it has been filmed.
 func (o *origin) servePreview(w http.ResponseWriter, r *http.Request) {
 	ref, err := refOf(r, o.ladder.Top())
 	if err != nil {
 		http.Error(w, err.Error(), httpStatus(err))
 		return
 	}
-	var segment *media.Segment
-	o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) })
+	var rung, sound *media.Segment
+	o.look(func(now time.Time) {
+		rung, _ = o.catalog.Find(now, ref)
+		sound, _ = o.catalog.Find(now, ref.ID().TrackRef(ref.Seq, media.FirstSound))
+	})
+	var parts [][]byte
+	per := 1
+	if rung != nil {
+		parts, per = media.Played(rung, sound), rung.Parts[0].Cadence.PerPosition()
+	}
 	first, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("part"), "0"))
-	if segment == nil || err != nil || first < 0 || first >= len(segment.Parts) {
+	end := len(parts) / per
+	if err != nil || first < 0 || first >= end {
 		http.Error(w, "that part is not in the window", http.StatusNotFound)
 		return
 	}
-	w.Header().Set(ingest.PartsHeader, strconv.Itoa(len(segment.Parts)))
-	for _, part := range segment.Parts[first:] {
-		_, _ = w.Write(part.Video) // it fails only if the caller has gone
-	}
+	w.Header().Set(ingest.PartsHeader, strconv.Itoa(end))
+	_, _ = w.Write(slices.Concat(parts[first*per : end*per]...)) // it fails only if the caller has gone
 }
 
 // serveRecall lists the settled cut that has a name and a key, if there is one.

@@ -3,6 +3,7 @@ package origin
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
@@ -13,9 +14,8 @@ func (o *origin) cameras() []ingest.Camera {
 	o.look(func(now time.Time) {
 		for _, s := range o.catalog.Cameras() {
 			camera := cameraOf(now, s)
-			if s.Renditions != nil {
-				camera.Codecs, camera.Init = s.Renditions[0].Codecs, s.Renditions[0].Init
-			}
+			lowest, _ := cmaf.ForPlayers(s.Description, 0) // its declaration has passed that
+			camera.Codecs, camera.Init = lowest.Codecs, lowest.Init
 			for _, other := range o.catalog.OtherTakes(now, s.ID()) {
 				camera.OtherTakes = append(camera.OtherTakes, cameraOf(now, other))
 			}

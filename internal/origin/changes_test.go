@@ -40,10 +40,13 @@ func TestAReplayPlaysAfterTheLadderHasGainedOrLostARung(t *testing.T) {
 		r.Stop("o0")
 		r.Venue.Ladder = ladder
 		o, l := r.Start("o0", origin.Run), r.StartLink(i, nil)
-		wantServed(t, l, "goal", 0, append(stored, stored[len(stored)-1])[:len(ladder)])
+		wantServed(t, l, "goal", 0, stored[:min(len(stored), len(ladder))])
 		d, _ := l.Describe("goal")
-		for rung := range plan.Rung(len(ladder)) {
-			if header := d.Renditions[rung]; !media.Vouched(o.Keys.ManifestKeys(), header.Signed, media.InitRef(d.ID(), rung), header.Init) {
+		if missing := l.Missing(d.ID(), 0); missing != media.RungsOf(ladder)>>len(stored)<<len(stored) {
+			t.Errorf("with %v, phones are told that it lacks the rungs %v", ladder, missing)
+		}
+		for rung := range plan.Rung(min(len(stored), len(ladder))) {
+			if header := d.Renditions[rung]; !media.Vouched(o.Keys.ManifestKeys(), header.Signed, media.InitRef(d.ID(), media.Track(rung)), header.Init) {
 				t.Errorf("with %v, the header of rung %d is not signed", ladder, rung)
 			}
 		}

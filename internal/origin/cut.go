@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/thumbnail"
 )
@@ -24,6 +23,9 @@ import (
 // settleTime is how long a saved replay waits for the other origins to save its name, before it is confirmed under its
 // full name alone.
 const settleTime = time.Second
+
+// trailTime is how long a cut waits, in all, for higher rungs that trail their base. It then does without them.
+const trailTime = 500 * time.Millisecond
 
 // angle is one replay of a cut, and what it is made from.
 type angle struct {
@@ -124,12 +126,25 @@ func (o *origin) makeReplays(ctx context.Context, settled ingest.Cut) (media.ID,
 			if seq < a.Length {
 				run, i := a.footage.Source(seq)
 				o.awaitDisk(context.WithoutCancel(ctx), func(now time.Time) bool { return o.catalog.MayHold(now, began, run, i) })
-				err = cmp.Or(err, o.cutSeq(a.Description, seq, run.Seqs[i], int(run.End-media.PositionOf(i, 0))))
+				source, parts := o.tracksFor(context.WithoutCancel(ctx), began.Add(trailTime), run, i)
+				err = cmp.Or(err, o.cutSeq(a.Description, seq, source, parts))
 				run.Seqs[i] = nil // or it would stay in memory for as long as the disk takes
 			}
 		}
 	}
 	return lead, err
+}
+
+// tracksFor finds the tracks that one seq of some footage gives a replay, and how many parts of each.
+func (o *origin) tracksFor(ctx context.Context, by time.Time, run catalog.Footage, seq int) (tracks []*media.Segment, parts int) {
+	ctx, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
+	var more bool
+	find := func(time.Time) { tracks, parts, more = o.catalog.Tracks(run, seq) }
+	if o.look(find); more {
+		_ = o.await(ctx, func(now time.Time) (bool, error) { find(now); return !more, nil })
+	}
+	return tracks, parts
 }
 
 // confirmCut answers once a replay is on the disk, with each of its angles that is here.
@@ -245,37 +260,20 @@ func (o *origin) splicesOf(spans []ingest.Span) ([]catalog.Splice, error) {
 }
 
 func (o *origin) angleOf(name, title string, footage catalog.Splice, lead media.ID) (angle, error) {
-	camera, feed := footage[0].From, ingest.Feed{Title: title, Length: footage.Length(), Dates: footage.Dates()}
-	for _, r := range camera.Renditions {
-		feed.Inits = append(feed.Inits, r.Init)
+	camera := footage[0].From
+	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, ingest.Feed{Title: title, Length: footage.Length(), Dates: footage.Dates()})
+	if d.Cadence, d.Renditions = camera.Cadence, camera.Renditions; err == nil {
+		err = o.signRenditions(&d)
 	}
-	d, err := o.description(media.ID{Feed: name, Take: takeOf(footage, lead)}, feed)
 	d.Doubts = footage.Doubts()
-	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), End: footage.End(), Lead: lead}
+	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), End: footage.End(), Shortfall: footage.Shortfall(), Lead: lead}
 	return angle{d, footage}, err
-}
-
-// takeOf gives a replay whose start is trimmed another take. Earlier releases trim nothing, and two origins must never give one take two contents.
-func takeOf(footage catalog.Splice, lead media.ID) media.Take {
-	if first := footage[0]; first.From.Renditions != nil {
-		for rung, segment := range first.Seqs[0] {
-			header, err := cmaf.ParseHeader(first.From.Renditions[rung].Init)
-			if err != nil { // the cut reports it
-				break
-			}
-			if _, trimmed, _ := header.TrimStart(segment.Parts[0].Video, first.First); trimmed {
-				lead.Feed += "/trimmed"
-				break
-			}
-		}
-	}
-	return footage.Take(lead)
 }
 
 // picture is made from a key frame in the second half of a replay, where its play mostly is. A replay does without one
 // if that fails.
 func picture(a angle) []byte {
-	if a.Renditions == nil {
+	if media.OfTrack(a.Renditions, 0).Kind != media.Picture {
 		return nil
 	}
 	run, i := a.footage.Source(a.Length * 2 / 3)
@@ -288,13 +286,10 @@ func picture(a angle) []byte {
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it. It ends after so many parts.
 func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, parts int) error {
-	rungs, err := eachRung(len(o.ladder), func(rung plan.Rung) (_ *media.Segment, err error) {
-		var header *cmaf.Header
-		if a.Renditions != nil {
-			header, err = cmaf.ParseHeader(a.Renditions[rung].Init)
-		}
-		videos := make([][]byte, media.Parts)
-		for i, part := range source[rung].Parts {
+	tracks, err := eachTrack(len(source), media.Announce(source).Reaching(1), func(t media.Track) (*media.Segment, error) {
+		header, err := cmaf.HeaderOf(a, t)
+		videos := make([][]byte, a.Cadence.Parts())
+		for i, part := range source[t].Parts {
 			switch {
 			case err != nil || i >= parts:
 			case header == nil:
@@ -308,12 +303,12 @@ func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, p
 				}
 			}
 		}
-		return o.sign(a, seq, rung, nil, videos), err
+		return o.sign(a, seq, t, nil, videos), err
 	})
 	if err != nil {
 		return err
 	}
-	return o.publish(rungs)
+	return o.publish(tracks)
 }
 
 func (o *origin) settledName(ctx context.Context, id media.ID) (media.ID, error) {

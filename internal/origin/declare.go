@@ -12,10 +12,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/thumbnail"
 )
@@ -51,10 +49,9 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
 		return d, ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}
-	for _, init := range f.Inits {
-		d.Renditions = append(d.Renditions, media.Rendition{Init: init})
+	if d.Cadence, d.Renditions, err = o.tracksOf(f); err == nil {
+		err = o.signRenditions(&d)
 	}
-	err = o.signRenditions(&d)
 	return d, err
 }
 
@@ -118,22 +115,4 @@ func (o *origin) describeFitting(name media.ID) (media.Description, error) {
 		err = ingest.Refuse(http.StatusConflict, "%v was declared with another ladder", name)
 	}
 	return d, err
-}
-
-// signRenditions reads the headers in a description, and fills in and signs its renditions.
-func (o *origin) signRenditions(d *media.Description) error {
-	var renditions []media.Rendition
-	for rung, r := range d.Renditions {
-		if len(r.Init) > proto.MaxInitBytes {
-			return ingest.Refuse(http.StatusRequestEntityTooLarge, "rung %d: the header has over %d bytes", rung, proto.MaxInitBytes)
-		}
-		h, err := cmaf.ParseHeader(r.Init)
-		if err != nil {
-			return ingest.Refuse(http.StatusUnprocessableEntity, "rung %d: %v", rung, err)
-		}
-		signed := media.Vouch(o.node.Keys.ManifestKey(), media.InitRef(d.ID(), plan.Rung(rung)), r.Init)
-		renditions = append(renditions, media.Rendition{Init: r.Init, Signed: signed, Codecs: h.Codecs, Width: h.Width, Height: h.Height})
-	}
-	d.Renditions = renditions
-	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -116,8 +115,10 @@ func (o *origin) checkDisk(ctx context.Context) {
 			continue
 		}
 		var err error
-		for rung := 0; rung < len(a.Sizes) && err == nil; rung++ {
-			_, _, err = o.replays.Read(a.Ref(a.Seq, plan.Rung(rung)))
+		for track := range a.Whole().All() {
+			if _, _, err = o.replays.Read(a.TrackRef(a.Seq, track)); err != nil {
+				break
+			}
 		}
 		if ref := a.Ref(a.Seq, 0).String(); err != nil && ref != logged {
 			slog.Error("cannot read a saved seq", "replay", a.ID.String(), "seq", a.Seq, "error", err)
@@ -143,21 +144,6 @@ func (o *origin) awaitCheck(ctx context.Context) bool {
 	defer cancel()
 	_ = o.await(pause, func(time.Time) (bool, error) { return o.catalog.Unchecked() > 0, nil })
 	return ctx.Err() == nil
-}
-
-// getFitted is get for a link, which may ask for a rung that the ladder has gained since a replay was saved.
-func (o *origin) getFitted(ctx context.Context, ref media.Ref) (*media.Segment, error) {
-	var stored media.Ref
-	o.look(func(time.Time) { stored = o.catalog.Stored(ref) })
-	segment, err := o.get(ctx, stored)
-	if err != nil || stored == ref {
-		return segment, err
-	}
-	var videos [][]byte
-	for _, part := range segment.Parts {
-		videos = append(videos, part.Video)
-	}
-	return media.SignParts(o.node.Keys.ManifestKey(), ref, segment.Parts[0].Length, nil, videos), nil
 }
 
 // get finds a whole segment for a link or a peer.
@@ -193,7 +179,7 @@ func (o *origin) read(ref media.Ref) (segment *media.Segment, err error) {
 	}
 	bytes, saved, err := o.replays.Read(ref)
 	if err == nil {
-		segment, err = o.signSaved(d, *saved, ref.Rung, bytes)
+		segment, err = o.signSaved(d, *saved, ref.Track(), bytes)
 	} else {
 		o.checkDescription(ref.ID())
 	}
@@ -202,17 +188,17 @@ func (o *origin) read(ref media.Ref) (segment *media.Segment, err error) {
 }
 
 // signSaved makes the parts of a segment that has been read or copied, and checked against its announcement.
-func (o *origin) signSaved(d media.Description, a media.Announcement, rung plan.Rung, bytes []byte) (*media.Segment, error) {
-	if int(rung) < len(a.Cuts) {
-		videos, err := cutAt(bytes, a.Cuts[rung])
+func (o *origin) signSaved(d media.Description, a media.Announcement, t media.Track, bytes []byte) (*media.Segment, error) {
+	if int(t) < len(a.Cuts) {
+		videos, err := cutAt(bytes, a.Cuts[t])
 		if err != nil {
 			return nil, err
 		}
-		return o.sign(d, a.Seq, rung, nil, videos), nil
+		return o.sign(d, a.Seq, t, nil, videos), nil
 	}
-	videos, _, err := split(d, a.Ref(a.Seq, rung), bytes)
+	videos, _, err := split(d, a.TrackRef(a.Seq, t), bytes)
 	if err != nil {
 		return nil, err
 	}
-	return &media.Segment{Parts: o.sign(d, a.Seq, rung, nil, videos).Parts, Runs: [][]byte{bytes}, Digest: a.Digests[rung]}, nil
+	return &media.Segment{Parts: o.sign(d, a.Seq, t, nil, videos).Parts, Runs: [][]byte{bytes}, Digest: a.Digests[t]}, nil
 }

@@ -67,7 +67,7 @@ func (o *origin) lineTo(index int, other venue.Origin) *relay.Peer {
 // copyFrom copies from a peer whatever this origin lacks, until ctx ends.
 func (o *origin) copyFrom(ctx context.Context, index int, other venue.Origin) {
 	config := o.node.Keys.ClientTLS(trust.Origin)
-	copier := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: plan.MaxRungs}, Timeout: copyTime}
+	copier := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: media.MaxTracks}, Timeout: copyTime}
 	defer copier.CloseIdleConnections()
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -128,10 +128,10 @@ func (f *follower) CaughtUp(whole bool) {
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.
 func (o *origin) copy(ctx context.Context, index int, client *http.Client, from venue.Origin, a media.Announcement) {
-	rungs, err := o.fetchCopy(ctx, client, from, a)
+	tracks, err := o.fetchCopy(ctx, client, from, a)
 	if err == nil {
 		o.update(func(now time.Time) {
-			_ = o.catalog.Copied(now, rungs)
+			_ = o.catalog.Copied(now, tracks)
 			o.supplyWaiting(now)
 		})
 	} else if errors.Is(err, catalog.ErrUnknown) {
@@ -145,33 +145,65 @@ func (o *origin) fetchCopy(ctx context.Context, client *http.Client, from venue.
 	if err != nil {
 		return nil, err
 	}
-	return eachRung(len(a.Sizes), func(rung plan.Rung) (*media.Segment, error) {
-		address := fmt.Sprintf("https://%s/v1/feeds/%v", from.Address, a.Ref(a.Seq, rung))
+	return eachTrack(len(a.Sizes), a.Reaching(1), func(t media.Track) (*media.Segment, error) {
+		address := fmt.Sprintf("https://%s/v1/feeds/%v/%d/tracks/%v", from.Address, a.ID, a.Seq, t)
 		answer, err := httpcall.Do(ctx, client, http.MethodGet, address, nil, media.MaxBytes)
 		if err != nil {
 			return nil, err
-		} else if answer.Err() != nil || sha256.Sum256(answer.Bytes) != a.Digests[rung] {
+		} else if answer.Err() != nil || sha256.Sum256(answer.Bytes) != a.Digests[t] {
 			return nil, catalog.ErrUnknown
 		}
-		return o.signSaved(d, a, rung, answer.Bytes)
+		return o.signSaved(d, a, t, answer.Bytes)
 	})
 }
 
-// serveCopy gives a peer a segment as it is saved, or as far as it has come.
+// serveCopy gives a peer one track of a seq as it is saved, or as far as it has come.
 func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
-	ref, err := refOf(r, plan.MaxRungs-1) // it may be of an earlier ladder
-	var segment *media.Segment
-	if err == nil {
-		o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) })
+	o.serveRuns(w, r, func(ref media.Ref) ([][]byte, error) {
+		t, ok := media.ParseTrack(r.PathValue("track"))
+		if !ok {
+			return nil, catalog.ErrUnknown
+		}
+		segment, err := o.soFar(r.Context(), ref.ID().TrackRef(ref.Seq, t))
+		if err != nil {
+			return nil, err
+		}
+		return segment.Runs, nil
+	})
+}
+
+// servePlayed gives a rung as players get it, which is what an audit holds their bytes against.
+func (o *origin) servePlayed(w http.ResponseWriter, r *http.Request) {
+	o.serveRuns(w, r, func(ref media.Ref) ([][]byte, error) {
+		rung, err := o.soFar(r.Context(), ref)
+		if err != nil {
+			return nil, err
+		} else if !rung.Parts[0].Sides.Has(media.FirstSound) {
+			return rung.Runs, nil
+		}
+		sound, err := o.soFar(r.Context(), ref.ID().TrackRef(ref.Seq, media.FirstSound))
+		return media.Played(rung, sound), err
+	})
+}
+
+func (o *origin) soFar(ctx context.Context, ref media.Ref) (segment *media.Segment, _ error) {
+	if o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) }); segment != nil {
+		return segment, nil
 	}
-	if err == nil && segment == nil {
-		segment, err = o.get(r.Context(), ref)
+	return o.get(ctx, ref)
+}
+
+func (o *origin) serveRuns(w http.ResponseWriter, r *http.Request, find func(media.Ref) ([][]byte, error)) {
+	ref, err := refOf(r, plan.MaxRungs-1) // it may be of an earlier ladder
+	var runs [][]byte
+	if err == nil {
+		runs, err = find(ref)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), httpStatus(err))
 		return
 	}
-	for _, run := range segment.Runs {
+	for _, run := range runs {
 		n, _ := w.Write(run) // it fails only if the peer has gone
 		o.server.SentBytes.Add(int64(n))
 	}

@@ -176,22 +176,30 @@ func (o *origin) tick(ctx context.Context) {
 	}
 }
 
-func (o *origin) record(kind media.Kind, rungs []*media.Segment, from int) {
-	for _, segment := range rungs {
-		for _, part := range segment.Parts[from:] {
+func (o *origin) record(kind media.Kind, tracks []*media.Segment, had media.Announcement) {
+	a := media.Announce(tracks)
+	if kind == media.Live && !a.Open() && (len(had.Sizes) == 0 || had.Open()) {
+		o.published.WithLabelValues(a.Feed).Inc()
+	}
+	if o.node.Records == nil {
+		return
+	}
+	for rung := range (a.Reaching(1) & media.AllRungs).All() {
+		from := had.Count(rung)
+		if a.Sides.Has(media.FirstSound) {
+			from = min(from, had.Count(media.FirstSound))
+		}
+		for index, played := range media.PlayedDigests(tracks[rung], media.OfTrack(tracks, media.FirstSound))[from:] {
 			line := record.Published{
-				T: o.node.Records.Seconds(time.Now()), Node: o.node.Name, Feed: part.Ref.Feed, Seq: part.Ref.Seq, Rung: part.Ref.Rung,
-				Bytes: part.Offset + part.Bytes, SHA256: hex.EncodeToString(part.Digest[:]),
+				T: o.node.Records.Seconds(time.Now()), Node: o.node.Name, Feed: a.Feed, Seq: a.Seq, Rung: plan.Rung(rung),
+				Bytes: played.Bytes, SHA256: hex.EncodeToString(played.Digest[:]),
 			}
-			if part.Index < media.Parts-1 {
-				o.node.Records.Write(record.Part{Published: line, Part: part.Index})
+			if from+index < a.Cadence.Parts()-1 {
+				o.node.Records.Write(record.Part{Published: line, Part: from + index})
 			} else {
 				o.node.Records.Write(line)
 			}
 		}
-	}
-	if parts := rungs[0].Parts; kind == media.Live && len(parts) == media.Parts {
-		o.published.WithLabelValues(parts[0].Ref.Feed).Inc()
 	}
 }
 

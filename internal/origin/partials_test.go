@@ -14,7 +14,7 @@ func TestAnEncoderIsToldOfRungsThatWereDropped(t *testing.T) {
 	now := time.Now()
 	add := func(rung plan.Rung) ([]*media.Segment, error) {
 		header := media.Header{Ref: media.Ref{Feed: "clip", Take: 1, Rung: rung}}
-		return ps.add(now, &media.Segment{Parts: []*media.Part{{Header: header}}}, 0, 2)
+		return ps.add(now, &media.Segment{Parts: []*media.Part{{Header: header}}}, 0, media.TracksOf(0, 1))
 	}
 	_, _ = add(0)
 	now = now.Add(partialTime + time.Second)

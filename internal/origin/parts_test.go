@@ -59,7 +59,7 @@ func TestEachPartIsPublishedAndRecordedAtOnce(t *testing.T) {
 	for index := range parts {
 		rig.Must(t, encoder.PutParts(t.Context(), live, 7, parts[:index+1], index))
 		wantParts(t, l, "main", 7, parts[:index+1])
-		waitFor(t, "the link has heard of it", func() bool { return l.Feed("main").End == media.PositionOf(7, index+1) })
+		waitFor(t, "the link has heard of it", func() bool { return l.Feed("main").End == media.Usual.At(7, index+1) })
 	}
 	wantServed(t, l, "main", 7, r.Rungs(7, 0))
 	r.Stop("o0")

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -24,9 +26,13 @@ const (
 	backlogTime = time.Second
 )
 
-// maxBytes is the largest segment that a rung may have.
-func (o *origin) maxBytes(rung plan.Rung) int {
-	return min(3*o.ladder[rung].Bytes(plan.SegmentTime)+16<<10, media.MaxBytes)
+// maxBytes is the largest segment that a track may have.
+func (o *origin) maxBytes(d media.Description, t media.Track) int {
+	kbps := media.OfTrack(d.Renditions, t).Kbps
+	if t.IsRung() {
+		kbps = o.ladder[t]
+	}
+	return min(3*kbps.Bytes(plan.SegmentTime)+16<<10, media.MaxBytes)
 }
 
 func oversized(ref media.Ref, most int) error {
@@ -40,55 +46,76 @@ func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status i
 	if err != nil {
 		return 0, err
 	}
+	if d.Sides() != 0 {
+		return 0, ingest.Refuse(http.StatusBadRequest, "%v has side tracks, so it takes parts and not whole segments", d.ID())
+	} else if !d.Tracks(o.ladder).Has(ref.Track()) {
+		return 0, ingest.Refuse(http.StatusBadRequest, "%v was declared without rung %d", d.ID(), ref.Rung)
+	}
 	videos, start, err := split(d, ref, bytes)
 	if err != nil {
 		return 0, err
 	}
-	segment, published := o.sign(d, ref.Seq, ref.Rung, nil, videos), false
+	segment, published := o.sign(d, ref.Seq, ref.Track(), nil, videos), false
 	if o.look(func(now time.Time) { published, err = o.catalog.Admits(now, segment) }); err != nil {
 		return 0, err
 	} else if published {
 		return o.confirm(ctx, d, ref.Seq, nil)
 	}
-	rungs, err := o.partials.add(time.Now(), segment, start, len(o.ladder))
+	rungs, err := o.partials.add(time.Now(), segment, start, d.Tracks(o.ladder))
 	if err != nil || rungs == nil {
 		return http.StatusAccepted, err
 	}
 	return o.confirm(ctx, d, ref.Seq, rungs)
 }
 
-// putParts takes in some parts of a seq, from the first given on, and answers as confirm does. A part with no bytes ends
+// putParts takes in some parts of some tracks of a seq, from the first given on, and answers as confirm does. A part with no bytes ends
 // the seq short. Sending the same bytes again is harmless.
-func (o *origin) putParts(ctx context.Context, ref media.Ref, first int, parts []ingest.Part) (status int, err error) {
-	d, err := o.describeFitting(ref.ID())
-	if err != nil {
-		return 0, err
-	}
-	for len(parts[len(parts)-1][0]) == 0 && first+len(parts) < media.Parts {
+func (o *origin) putParts(ctx context.Context, d media.Description, seq int, some media.Tracks, first int, parts []ingest.Part) (status int, err error) {
+	for len(parts[len(parts)-1][0]) == 0 && first+len(parts) < d.Cadence.Parts() {
 		parts = append(parts, parts[len(parts)-1])
 	}
-	starts := make([]float64, len(o.ladder))
-	rungs, err := eachRung(len(o.ladder), func(rung plan.Rung) (*media.Segment, error) {
-		ref := ref.ID().Ref(ref.Seq, rung)
-		before, err := o.partsBefore(ref, first)
+	starts := make([]float64, media.MaxTracks)
+	tracks, err := eachTrack(o.places(d), some, func(t media.Track) (*media.Segment, error) {
+		before, err := o.partsBefore(d.ID().TrackRef(seq, t), first)
 		if err != nil {
 			return nil, err
 		}
 		var videos [][]byte
 		for _, part := range parts {
-			if (len(part[rung]) == 0) != (len(part[0]) == 0) {
-				return nil, uneven(ref)
+			video := part[(some & (1<<t - 1)).Len()]
+			if videos = append(videos, video); (len(video) == 0) != (len(part[0]) == 0) {
+				return nil, ingest.Refuse(http.StatusUnprocessableEntity, "%v/%d: all tracks must end at the same part", d.ID(), seq)
 			}
-			videos = append(videos, part[rung])
 		}
-		segment := o.sign(d, ref.Seq, rung, before, videos)
-		starts[rung], err = o.checkParts(d, segment.Parts, first)
+		segment := o.sign(d, seq, t, before, videos)
+		starts[t], err = o.checkParts(d, segment.Parts, first)
 		return segment, err
 	})
-	if err = cmp.Or(err, aligned(ref, starts)); err != nil {
+	if err == nil && len(parts[0][0]) > 0 {
+		err = o.alignedWithRest(d, seq, first, some&media.AllRungs, starts)
+	}
+	if err != nil {
 		return 0, err
 	}
-	return o.confirm(ctx, d, ref.Seq, rungs)
+	return o.confirm(ctx, d, seq, tracks)
+}
+
+// alignedWithRest checks where one part starts at some rungs, against each other and against a rung that has come by another call.
+func (o *origin) alignedWithRest(d media.Description, seq, index int, rungs media.Tracks, byTrack []float64) error {
+	var starts []float64
+	for t := range rungs.All() {
+		starts = append(starts, byTrack[t])
+	}
+	for t := range (d.Tracks(nil) & media.AllRungs &^ rungs).All() {
+		var other *media.Segment
+		if o.look(func(now time.Time) { other, _ = o.catalog.Find(now, d.ID().TrackRef(seq, t)) }); other != nil && index < other.Filled() {
+			if start, err := o.checkParts(d, other.Parts[:index+1], index); err == nil {
+				starts = append(starts, start)
+				break
+			}
+		}
+	}
+	return aligned(d.ID().Ref(seq, 0), starts)
 }
 
 // partsBefore finds the parts of a segment that come before the first of a call.
@@ -107,14 +134,13 @@ func (o *origin) partsBefore(ref media.Ref, first int) ([]*media.Part, error) {
 // checkParts tells why a segment's parts, from the first new one on, cannot be published. It returns where their video starts.
 func (o *origin) checkParts(d media.Description, parts []*media.Part, first int) (start float64, err error) {
 	ref := parts[0].Ref
-	var header *cmaf.Header
-	if d.Renditions != nil {
-		header, err = cmaf.ParseHeader(d.Renditions[ref.Rung].Init)
-	}
+	header, err := cmaf.HeaderOf(d, ref.Track())
 	for _, part := range slices.Backward(parts[first:]) {
 		switch {
-		case part.Offset+part.Bytes > o.maxBytes(ref.Rung):
-			return 0, oversized(ref, o.maxBytes(ref.Rung))
+		case part.Offset+part.Bytes > o.maxBytes(d, ref.Track()):
+			return 0, oversized(ref, o.maxBytes(d, ref.Track()))
+		case ref.Side != 0 && part.Bytes > media.MaxSideBytes:
+			return 0, ingest.Refuse(http.StatusRequestEntityTooLarge, "%v, part %d: a side track's part has at most %d bytes", ref, part.Index, media.MaxSideBytes)
 		case part.Offset+part.Bytes == 0:
 			err = errors.New("it is empty")
 		case part.Bytes == 0:
@@ -122,10 +148,12 @@ func (o *origin) checkParts(d media.Description, parts []*media.Part, first int)
 			err = errors.New("it follows a part with no bytes")
 		case part.Offset%media.PartAlign != 0:
 			err = fmt.Errorf("the parts before it must each be a multiple of %d bytes long", media.PartAlign)
-		case header != nil && ref.Seq == d.Length-1 && part.Index == filled(parts)-1:
-			start, err = header.CheckLast(part.Video, part.Position(), 1)
+		case ref.Side >= media.FirstCaptions && !utf8.Valid(part.Video):
+			err = errors.New("captions must be text in UTF-8")
+		case header != nil && ref.Seq == d.Length-1 && (ref.Side != 0 || part.Index == (&media.Segment{Parts: parts}).Filled()-1):
+			start, err = header.CheckLast(part.Video, part.Number(), 1)
 		case header != nil:
-			start, err = header.Check(part.Video, part.Position(), 1)
+			start, err = header.Check(part.Video, part.Number(), 1)
 		}
 		if err == nil && header != nil {
 			err = cmaf.CheckOffsets(part.Video)
@@ -137,49 +165,35 @@ func (o *origin) checkParts(d media.Description, parts []*media.Part, first int)
 	return start, nil
 }
 
-// filled counts the parts that have bytes.
-func filled(parts []*media.Part) int {
-	if i := slices.IndexFunc(parts, func(p *media.Part) bool { return p.Bytes == 0 }); i >= 0 {
-		return i
-	}
-	return len(parts)
-}
-
-func uneven(ref media.Ref) error {
-	return ingest.Refuse(http.StatusUnprocessableEntity, "%v: all rungs must end at the same part", ref)
-}
-
 // endOf finds where an upload ends, by one of its seqs. That is zero unless the seq is the last, and ends short.
-func endOf(d media.Description, rungs []*media.Segment) (end media.Shot, _ error) {
-	ref, parts := rungs[0].Parts[0].Ref, filled(rungs[0].Parts)
-	if ref.Seq != d.Length-1 || d.Renditions == nil {
+func endOf(d media.Description, tracks []*media.Segment) (end media.Shot, _ error) {
+	lowest := tracks[0]
+	if lowest == nil || lowest.Parts[0].Ref.Seq != d.Length-1 || d.Renditions == nil {
 		return end, nil
 	}
-	if slices.ContainsFunc(rungs, func(s *media.Segment) bool { return filled(s.Parts) != parts }) {
-		return end, uneven(ref)
-	}
-	header, err := cmaf.ParseHeader(d.Renditions[0].Init)
+	header, err := cmaf.HeaderOf(d, 0)
 	if err != nil {
 		return end, err
 	}
-	length, err := header.PlayingTime(slices.Concat(rungs[0].Runs...))
-	if err == nil && length < plan.SegmentTime {
-		end.End, end.Shortfall = media.PositionOf(ref.Seq, parts), min(max(0, time.Duration(parts)*media.PartTime-length), media.PartTime)
+	length, err := header.PlayingTime(slices.Concat(lowest.Runs...))
+	if filled := lowest.Filled(); err == nil && length < plan.SegmentTime {
+		covered := d.Cadence.Time(media.PartNumber(filled))
+		end.End = media.PositionOf(d.Length-1, d.Cadence.Positions(filled))
+		end.Shortfall = media.PositionOf(d.Length-1, 0).Until(end.End) - covered + min(max(0, covered-length), d.Cadence.PartTime())
 	}
 	return end, err
 }
 
 // noteRefusal tells the catalog of a seq that was refused for what it holds.
 func (o *origin) noteRefusal(ref media.Ref, err error) {
-	refusal, ok := errors.AsType[*ingest.Refusal](err)
-	if ok && (refusal.Status == http.StatusUnprocessableEntity || refusal.Status == http.StatusRequestEntityTooLarge) {
+	if status := httpStatus(err); status == http.StatusUnprocessableEntity || status == http.StatusRequestEntityTooLarge {
 		o.update(func(time.Time) { o.catalog.Refused(ref) })
 	}
 }
 
 // aligned checks where each rung's video starts, in seconds.
 func aligned(ref media.Ref, starts []float64) error {
-	if slices.Max(starts)-slices.Min(starts) > 0.002 {
+	if len(starts) > 1 && slices.Max(starts)-slices.Min(starts) > 0.002 {
 		return ingest.Refuse(http.StatusUnprocessableEntity, "%v/%d: misaligned rungs: they start at %.3f s", ref.ID(), ref.Seq, starts)
 	}
 	return nil
@@ -188,17 +202,17 @@ func aligned(ref media.Ref, starts []float64) error {
 // split checks a whole segment and cuts it into parts. It also returns where its video starts.
 func split(d media.Description, ref media.Ref, bytes []byte) (videos [][]byte, start float64, err error) {
 	if d.Renditions == nil {
-		const step = media.Parts * media.PartAlign
+		step := d.Cadence.Parts() * media.PartAlign
 		videos = slices.Collect(slices.Chunk(bytes, (len(bytes)+step-1)/step*media.PartAlign))
-		return append(videos, make([][]byte, media.Parts-len(videos))...), 0, nil
+		return append(videos, make([][]byte, d.Cadence.Parts()-len(videos))...), 0, nil
 	}
-	header, err := cmaf.ParseHeader(d.Renditions[ref.Rung].Init)
+	header, err := cmaf.HeaderOf(d, ref.Track())
 	check, split := header.Check, header.Split
 	if ref.Seq == d.Length-1 {
 		check, split = header.CheckLast, header.SplitLast
 	}
 	if err == nil {
-		start, err = check(bytes, media.PositionOf(ref.Seq, 0), media.Parts)
+		start, err = check(bytes, d.Cadence.At(ref.Seq, 0), d.Cadence.Parts())
 	}
 	if err == nil {
 		videos, err = split(bytes, ref.Seq)
@@ -222,28 +236,32 @@ func cutAt(bytes []byte, sizes []int) (runs [][]byte, err error) {
 	return runs, nil
 }
 
-func (o *origin) sign(d media.Description, seq int, rung plan.Rung, before []*media.Part, videos [][]byte) *media.Segment {
-	return media.SignParts(o.node.Keys.ManifestKey(), d.ID().Ref(seq, rung), d.Length, before, videos)
+func (o *origin) sign(d media.Description, seq int, t media.Track, before []*media.Part, videos [][]byte) *media.Segment {
+	return media.SignParts(o.node.Keys.ManifestKey(), d.Header(seq, t), before, videos)
 }
 
-// eachRung makes a seq's segments side by side, since digests take most of the time.
-func eachRung(count int, build func(plan.Rung) (*media.Segment, error)) ([]*media.Segment, error) {
-	rungs, errs := make([]*media.Segment, count), make([]error, count)
+// places is the length of a new seq's lists by track. For opaque bytes, only that tells which ladder they were made for.
+func (o *origin) places(d media.Description) int { return cmp.Or(len(d.Renditions), len(o.ladder)) }
+
+// eachTrack makes some of a seq's segments side by side, since digests take most of the time. It returns them in a list by track
+// of some length.
+func eachTrack(places int, some media.Tracks, build func(media.Track) (*media.Segment, error)) ([]*media.Segment, error) {
+	tracks, errs := make([]*media.Segment, places), make([]error, places)
 	var building sync.WaitGroup
-	for rung := range rungs {
-		building.Go(func() { rungs[rung], errs[rung] = build(plan.Rung(rung)) })
+	for t := range some.All() {
+		building.Go(func() { tracks[t], errs[t] = build(t) })
 	}
 	building.Wait()
-	return rungs, cmp.Or(errs...)
+	return tracks, cmp.Or(errs...)
 }
 
 // confirm publishes a seq, unless it is given none, and answers with an HTTP status: OK for a live feed's at once, and
 // Created once a replay's is also on disk.
-func (o *origin) confirm(ctx context.Context, d media.Description, seq int, rungs []*media.Segment) (status int, err error) {
-	if rungs != nil && d.Kind == media.Replay {
-		err = o.upload(ctx, d, rungs)
-	} else if rungs != nil {
-		err = o.publish(rungs)
+func (o *origin) confirm(ctx context.Context, d media.Description, seq int, tracks []*media.Segment) (status int, err error) {
+	if tracks != nil && d.Kind == media.Replay {
+		err = o.upload(ctx, d, tracks)
+	} else if tracks != nil {
+		err = o.publish(tracks)
 	}
 	if err != nil || d.Kind == media.Live {
 		return http.StatusOK, err
@@ -259,22 +277,22 @@ func (o *origin) awaitDisk(ctx context.Context, may func(now time.Time) bool) {
 	_ = o.await(ctx, func(now time.Time) (bool, error) { return !o.catalog.Backlogged() || !may(now), nil })
 }
 
-func (o *origin) upload(ctx context.Context, d media.Description, rungs []*media.Segment) error {
-	end, err := endOf(d, rungs)
+func (o *origin) upload(ctx context.Context, d media.Description, tracks []*media.Segment) error {
+	end, err := endOf(d, tracks)
 	if err != nil {
 		return err
 	}
 	o.awaitDisk(ctx, func(time.Time) bool { return true })
 	o.update(func(now time.Time) {
-		err = o.catalog.Upload(now, rungs, end)
+		err = o.catalog.Upload(now, tracks, end)
 		o.supplyWaiting(now)
 	})
 	return err
 }
 
-func (o *origin) publish(rungs []*media.Segment) (err error) {
+func (o *origin) publish(tracks []*media.Segment) (err error) {
 	o.update(func(now time.Time) {
-		err = o.catalog.Publish(now, rungs)
+		err = o.catalog.Publish(now, tracks)
 		o.supplyWaiting(now)
 	})
 	return err
@@ -289,15 +307,15 @@ type partials struct {
 }
 
 type partial struct {
-	first  media.Ref        // its lowest rung
-	rungs  []*media.Segment // by rung
-	starts []float64        // by rung: where the video starts, in seconds
+	first  media.Ref               // its lowest rung
+	rungs  []*media.Segment        // by rung
+	starts map[media.Track]float64 // where the video starts, in seconds
 	bytes  int
 	since  time.Time
 }
 
-// add files a segment, and returns its seq at every rung once that is whole.
-func (ps *partials) add(now time.Time, segment *media.Segment, start float64, rungs int) ([]*media.Segment, error) {
+// add files a segment, and returns its seq at each of the take's rungs once that is whole.
+func (ps *partials) add(now time.Time, segment *media.Segment, start float64, rungs media.Tracks) ([]*media.Segment, error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ref := segment.Parts[0].Ref
@@ -308,16 +326,16 @@ func (ps *partials) add(now time.Time, segment *media.Segment, start float64, ru
 	}
 	i := slices.IndexFunc(ps.seqs, func(p *partial) bool { return p.first == first })
 	if i < 0 {
-		i, ps.seqs = len(ps.seqs), append(ps.seqs, &partial{first: first, rungs: make([]*media.Segment, rungs), starts: make([]float64, rungs), since: now})
+		i, ps.seqs = len(ps.seqs), append(ps.seqs, &partial{first: first, starts: map[media.Track]float64{}, since: now})
 	}
 	p := ps.seqs[i]
-	p.rungs[ref.Rung], p.starts[ref.Rung], p.bytes = segment, start, p.bytes+segment.Size()
-	if slices.Contains(p.rungs, nil) {
+	p.rungs, p.starts[ref.Track()], p.bytes = media.WithTrack(p.rungs, ref.Track(), segment), start, p.bytes+segment.Size()
+	if len(p.starts) < rungs.Len() {
 		return nil, nil
 	}
 	// There is no telling which rung is wrong, so a refusal from here on drops them all.
 	ps.seqs = slices.Delete(ps.seqs, i, i+1)
-	return p.rungs, aligned(ref, p.starts)
+	return p.rungs, aligned(ref, slices.Sorted(maps.Values(p.starts)))
 }
 
 func (ps *partials) expire(now time.Time) {

@@ -87,7 +87,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			}
 			reads.Go(func() {
 				defer func() { <-reading }()
-				if segment, err := o.getFitted(ctx, m.Ref); err == nil {
+				if segment, err := o.get(ctx, m.Ref); err == nil {
 					c.supply(m, segment.Parts)
 				} else {
 					conn.Send(&proto.Missing{Ref: m.Ref})
@@ -123,8 +123,6 @@ func (o *origin) fetch(c *client, f proto.Fetch) (where catalog.Whereabouts) {
 func (o *origin) answerFetch(now time.Time, c *client, f *proto.Fetch) catalog.Whereabouts {
 	if o.catalog.Withholds(f.Ref.ID()) {
 		return catalog.Nowhere
-	} else if o.catalog.Stored(f.Ref) != f.Ref { // it must be signed anew, which is not done under the lock
-		return catalog.OnDisk
 	}
 	segment, where := o.catalog.Find(now, f.Ref)
 	if segment != nil {

@@ -44,9 +44,9 @@ func (o *origin) copyUnfinished(ctx context.Context, index int, client *http.Cli
 			if o.look(func(time.Time) { lacks = o.catalog.Lacks(u.Seq) }); !lacks {
 				continue
 			}
-			if rungs, err := o.fetchCopy(ctx, client, from, u.Seq); err == nil {
+			if tracks, err := o.fetchCopy(ctx, client, from, u.Seq); err == nil {
 				o.update(func(now time.Time) {
-					o.catalog.CopiedUnfinished(now, answered.Add(-u.Age), rungs)
+					o.catalog.CopiedUnfinished(now, answered.Add(-u.Age), tracks)
 					o.supplyWaiting(now)
 				})
 			}

@@ -66,7 +66,7 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 			wants := &proto.Subscription{Viewing: turn, Feed: replay.FullName, Take: media.ParseID(replay.FullName).Take, PartTime: media.PartTime}
 			for i := range proto.MaxWishes {
 				seq := (turn/len(replays)*proto.MaxWishes + i) % replay.Length
-				wants.Wishes = append(wants.Wishes, proto.Wish{Seq: seq, Rung: rung, Slices: [media.Parts]media.Slices{1}})
+				wants.Wishes = append(wants.Wishes, proto.Wish{Seq: seq, Rung: rung, Slices: proto.PartSlices{1}})
 			}
 			frame := proto.Append(proto.Append(nil, &proto.Report{Report: report}), wants)
 			if ws.WriteMessage(websocket.BinaryMessage, frame) != nil || !sleep.For(ctx, 400*time.Millisecond) {

@@ -40,7 +40,7 @@ func newDownload(v *viewing, of listed, rung plan.Rung, onPart func(*viewer.Part
 	ends := of.ends[rung]
 	return &download{
 		file: segmentFile(v.feed, of.seq, rung), bytes: allocate(ends[len(ends)-1]), ends: ends, requested: time.Now(), onPart: onPart,
-		viewing: v, describer: media.NewDescriber(media.Ref{Feed: v.feed, Seq: of.seq, Rung: rung}, 0),
+		viewing: v, describer: media.NewDescriber(media.Header{Ref: media.Ref{Feed: v.feed, Seq: of.seq, Rung: rung}}),
 	}
 }
 

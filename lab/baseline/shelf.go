@@ -66,7 +66,7 @@ func (p *packager) put(feed string, length, seq int, parts [][][]byte) error {
 	ends := make(index, len(parts[0]))
 	var lines []record.Part
 	for i := range ends {
-		rung, describer := plan.Rung(i), media.NewDescriber(media.Ref{}, 0)
+		rung, describer := plan.Rung(i), media.NewDescriber(media.Header{Ref: media.Ref{}})
 		var bytes []byte
 		for _, part := range parts {
 			h := describer.Next(part[i])

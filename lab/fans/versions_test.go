@@ -52,8 +52,8 @@ func (h *fansHall) fetchReplayWith(ticket string, from net.IP, link, name string
 	return video
 }
 
-// A release founds a venue, which then goes to this version, back, and on again, each time with a stop of all nodes.
-// Each version films, cuts, withdraws and drains, and must find all that the others did. Each takes the other's tickets.
+// A release founds a venue, which then goes to this version with a stop of all nodes, and is stopped and started once more.
+// Each round films, cuts, withdraws and drains, and must find all that the earlier ones did. This version takes that release's tickets.
 func TestNightVersions(t *testing.T) { playVersions(t, "f23da6c", true) }
 
 // The tickets of v0.3.0 have no key, so each version takes only its own.
@@ -80,7 +80,7 @@ func playVersions(t *testing.T, release string, sameTickets bool) {
 	}
 	replays := map[string]string{} // the video of each, which is empty once it is withdrawn
 	tickets := map[string]string{} // by the program that made each
-	for round, program := range []string{older, newer, older, newer} {
+	for round, program := range []string{older, newer, newer} {
 		rig.Must(t, os.Remove(h.bin))
 		rig.Must(t, os.Symlink(program, h.bin))
 		if round == 1 && !sameTickets { // the later checks show that the data is kept

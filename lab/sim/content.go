@@ -51,7 +51,7 @@ func (c *contents) film(s *scenario.Scenario, ref media.Ref, length int) []*medi
 		return parts
 	}
 	number, name := len(c.segments)+1, sha256.Sum256([]byte(ref.String()))
-	video, describer := c.array[number:][:s.SegmentBytes(ref.Seq, ref.Rung)], media.NewDescriber(ref, length)
+	video, describer := c.array[number:][:s.SegmentBytes(ref.Seq, ref.Rung)], media.NewDescriber(media.Header{Ref: ref, Length: length})
 	if c.real {
 		video = make([]byte, len(video))
 		_, _ = rand.NewChaCha8(name).Read(video)

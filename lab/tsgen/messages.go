@@ -11,7 +11,7 @@ import (
 // A message's code method lists its fields as calls, such as millis(c, &m.Stamp). Each call is to a primitive, which
 // web/player/coder.ts has too, or to another function of the same form. Any other statement stops the generator.
 
-var primitives = map[string]bool{"upTo": true, "count": true, "millis": true, "flag": true, "blob": true, "text": true, "list": true, "trailing": true, "seal": true}
+var primitives = map[string]bool{"upTo": true, "count": true, "millis": true, "flag": true, "blob": true, "text": true, "list": true, "trimmed": true, "trailing": true, "seal": true}
 
 // field is a value's place in a message, as a chain of names, and its codec.
 type field struct {
@@ -54,9 +54,6 @@ func (s *source) field(statement ast.Stmt) field {
 	switch statement := statement.(type) {
 	case *ast.ExprStmt:
 		return s.call(statement.X.(*ast.CallExpr))
-	case *ast.RangeStmt: // over an array, which has no length before it
-		item := s.field(statement.Body.List[0])
-		return field{item.place, fmt.Sprintf("c.array(%d, %s)", s.info.TypeOf(statement.X).Underlying().(*types.Array).Len(), item.codec)}
 	case *ast.IfStmt: // if c.reading { m.Video = c.b }
 		if assign, ok := statement.Body.List[0].(*ast.AssignStmt); ok && types.ExprString(assign.Rhs[0]) == "c.b" {
 			return field{place(assign.Lhs[0]), "c.rest"}
@@ -99,7 +96,7 @@ func place(e ast.Expr) []string {
 	switch e := e.(type) {
 	case *ast.UnaryExpr:
 		return place(e.X)
-	case *ast.IndexExpr:
+	case *ast.SliceExpr:
 		return place(e.X)
 	case *ast.CallExpr: // a conversion
 		return place(e.Args[0])

@@ -28,32 +28,45 @@ var (
 	published = map[media.Ref][]*media.Part{}
 )
 
+// formOf is what all parts of a take have in common. The takes have in turn ten parts, twenty with a sound track, and fifty with two and captions.
+func formOf(ref media.Ref) media.Header {
+	h, turn := media.Header{Ref: ref}, (ref.Take+3-take%3)%3
+	if ref.Feed == replay {
+		h.Length, turn = replayLength, 1
+	}
+	h.Cadence = []media.Cadence{media.Usual, 20, media.MaxParts}[turn]
+	h.Sides = []media.Tracks{0, media.TracksOf(media.FirstSound), media.TracksOf(media.FirstSound, media.FirstSound+1, media.FirstCaptions)}[turn]
+	return h
+}
+
+// missingAt is the rungs that a seq lacks.
+func missingAt(seq int) media.Tracks { return []media.Tracks{0b1100, 0b0010, 0}[min(seq%17, 2)] }
+
 // partsOf makes up a segment. Every seventh of a camera's ends short, and every eleventh is pieced together from two contents.
 // Four in thirteen are heavier than a step of the ladder.
 func partsOf(ref media.Ref) []*media.Part {
 	if published[ref] != nil {
 		return published[ref]
 	}
-	length := 0
-	if ref.Feed == replay {
-		length = replayLength
-	}
-	describer, random := media.NewDescriber(ref, length), rand.NewChaCha8([32]byte{byte(ref.Seq), byte(ref.Rung)})
-	for index := range media.Parts {
+	form := formOf(ref)
+	length, per := form.Length, form.Cadence.PerPosition()
+	describer, random := media.NewDescriber(form), rand.NewChaCha8([32]byte{byte(ref.Seq), byte(ref.Track())})
+	for index := range form.Cadence.Parts() {
 		bytes := ladder[ref.Rung].Bytes(media.PartTime) * (6 + (ref.Seq+index)%9*7%9) / 10
+		bytes = max(bytes/per, media.PartAlign)
 		if ref.Seq%13 < 4 && length == 0 {
 			bytes *= 3
 		}
 		switch {
 		case index == 0:
 			bytes *= 3
-		case length == 0 && ref.Seq%7 == 0 && index > 5:
+		case length == 0 && ref.Seq%7 == 0 && index/per > 5:
 			bytes = 0
 		}
 		video := make([]byte, bytes/media.PartAlign*media.PartAlign)
 		_, _ = random.Read(video) // never fails
 		if ref.Seq%11 == 0 && length == 0 && index == 4 {
-			describer = media.NewDescriber(ref, length)
+			describer = media.NewDescriber(form)
 			for range index {
 				describer.Next(video)
 			}
@@ -66,12 +79,16 @@ func partsOf(ref media.Ref) []*media.Part {
 
 // feedAt is the truth about a name.
 func feedAt(name string, now time.Duration) proto.Feed {
-	switch media.ParseID(name).Feed {
+	id := media.ID{Feed: media.ParseID(name).Feed, Take: take}
+	switch id.Feed {
 	case replay:
-		return proto.Feed{Take: take, Kind: media.Replay, End: media.PositionOf(replayLength, 0)}
+		c := formOf(id.Ref(0, 0)).Cadence
+		return proto.Feed{Take: take, Kind: media.Replay, Cadence: c, End: c.At(replayLength, 0)}
 	case camera:
-		end := media.PositionOf(firstSeq, int(now/media.PartTime))
-		return proto.Feed{Take: take + media.Take(now/restartEvery), Kind: media.Live, End: end, EndAt: now.Truncate(media.PartTime), Oldest: end.Seq() - 10}
+		id.Take += media.Take(now / restartEvery)
+		c := formOf(id.Ref(0, 0)).Cadence
+		end := c.At(firstSeq, 0) + c.In(now)
+		return proto.Feed{Take: id.Take, Kind: media.Live, Cadence: c, End: end, EndAt: now.Truncate(c.PartTime()), Oldest: c.Seq(end) - 10}
 	}
 	return proto.Feed{}
 }
@@ -80,7 +97,8 @@ func feedAt(name string, now time.Duration) proto.Feed {
 // camera's third take comes from an encoder whose clock was set back.
 func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
 	feed := feedAt(id.Feed, now)
-	s := media.Statement{ID: id, Kind: feed.Kind, Removal: removal, Order: uint64(id.Take) - 3*uint64(id.Take/(take+2)), Front: feed.End.Seq()}
+	s := media.Statement{ID: id, Kind: feed.Kind, Removal: removal, Order: uint64(id.Take) - 3*uint64(id.Take/(take+2)), Front: feed.Front()}
+	s.Cadence = formOf(id.Ref(0, 0)).Cadence
 	s.AsOf = media.MaxInstant.Add(now - time.Hour)
 	if feed.Kind == media.Live {
 		s.AsOf = s.AsOf.Add(min(0, (time.Duration(id.Take)+1-time.Duration(take))*restartEvery-now))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -150,7 +151,7 @@ func (l *link) attest(m proto.Challenge) {
 	tree := media.NewNonceTree(nonces)
 	for range l.IntN(4) {
 		feed, earlier := feedAt(camera, l.now), l.IntN(5) == 0
-		seq, answer := feed.End.Seq()+max(0, l.IntN(12)-8), &proto.Attestation{Challenge: m, Siblings: tree.Siblings(0)}
+		seq, answer := feed.Front()+max(0, l.IntN(12)-8), &proto.Attestation{Challenge: m, Siblings: tree.Siblings(0)}
 		list := []media.Filming{
 			{ID: media.ID{Feed: camera, Take: feed.Take - 1}, Seq: seq, Named: earlier},
 			{ID: media.ID{Feed: camera, Take: feed.Take}, Seq: seq, Named: !earlier},
@@ -175,7 +176,7 @@ func (l *link) sayCameras() {
 		l.call.listed, l.call.cutOff = feed.Take, cutOff
 		m := &proto.Cameras{Takes: []proto.Camera{
 			{ID: media.ID{Feed: replay, Take: feed.Take + 1}},
-			{ID: media.ID{Feed: camera, Take: feed.Take}, Front: feed.End.Seq() + l.IntN(5)},
+			{ID: media.ID{Feed: camera, Take: feed.Take}, Front: feed.Front() + l.IntN(5)},
 		}}
 		if cutOff && l.senders != nil {
 			m.CutOff = &proto.CutOff{All: l.id%2 == 0, Feeds: []string{camera}[:l.id%2]}
@@ -191,13 +192,19 @@ func (l *link) subscribe(m proto.Subscription) {
 		c.tapped = l.feed(m.Feed, m.Behind)
 	}
 	m.Wishes = slices.Clone(m.Wishes)
+	cadence := formOf(media.Ref{Feed: media.ParseID(m.Feed).Feed, Take: cmp.Or(m.Take, c.tapped.Take)}).Cadence
 	for i := range m.Wishes {
 		w := &m.Wishes[i]
+		was := w.Slices
+		w.Slices = proto.PartSlices{}
+		for index := range cadence.Parts() {
+			w.Slices[index] = was[cadence.IndexIn(m.Cadence, index)]
+		}
 		if m.Take == 0 {
 			w.Seq += c.tapped.Start
 		}
 		for _, s := range c.sent[min(m.Seen, len(c.sent)):] {
-			if s.Ref.Seq == w.Seq && s.Ref.Rung == w.Rung && !tap {
+			if s.Cadence == cadence && s.Ref.Seq == w.Seq && s.Ref.Rung == w.Rung && !tap {
 				w.Slices[s.Index] &^= s.slices
 			}
 		}
@@ -219,7 +226,7 @@ func (l *link) feed(name string, further time.Duration) proto.Feed {
 	case behind:
 		feed = feedAt(name, l.now-5*time.Second)
 	case altersSeqs:
-		feed.End = max(0, feed.End+[]media.Position{-90, 10, 10_000}[l.IntN(3)])
+		feed.End = max(0, feed.End+[]media.PartNumber{-90, 10, 10_000}[l.IntN(3)])
 	case altersTake:
 		feed.Take = take - 2
 	case altersKind:
@@ -239,6 +246,11 @@ func (l *link) sayStatus() {
 		s.Feed.Start = c.tapped.Start
 	}
 	s.Statements = l.statements(s.Feed.Take)
+	for _, w := range c.subscription.Wishes {
+		if rungs := missingAt(w.Seq); rungs != 0 {
+			s.Missing = append(s.Missing, proto.MissingRungs{Seq: w.Seq, Rungs: rungs})
+		}
+	}
 	if s.Planned && l.fault != withholdsGrants {
 		s.Granted = l.grant
 	}
@@ -367,10 +379,14 @@ func (l *link) sendPiece() {
 		if index < 0 || index == l.stuck && l.now < l.stuckUntil {
 			continue
 		}
-		if w.Rung > ladder.Top() || media.PositionOf(w.Seq, index) >= feedAt(m.Feed, l.now-l.lag).End || index == 0 && w.Rung > 0 && !l.status.Planned {
+		ref, filmed := media.Ref{Feed: media.ParseID(m.Feed).Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung}, feedAt(m.Feed, l.now-l.lag)
+		if c := formOf(ref).Cadence; c.Time(c.At(w.Seq, index+1)) > filmed.Time(filmed.End) {
 			continue
 		}
-		part := partsOf(media.Ref{Feed: media.ParseID(m.Feed).Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung})[index]
+		if w.Rung > ladder.Top() || missingAt(w.Seq).Has(ref.Track()) || index == 0 && w.Rung > 0 && !l.status.Planned {
+			continue
+		}
+		part := partsOf(ref)[index]
 		run := w.Slices[index].Run().Head(4 + l.IntN(4*media.SlicesPerPart))
 		if l.fault == overreaches {
 			run = media.AllSlices
@@ -378,7 +394,13 @@ func (l *link) sendPiece() {
 		from, to := run.Span(part.Bytes)
 		w.Slices[index] &^= run
 		l.call.sent, l.call.busyUntil = append(l.call.sent, sent{part, run}), l.now+l.kbps.Time(to-from)
-		l.say(l.alter(&proto.Piece{Viewing: m.Viewing, Number: len(l.call.sent), Slices: run, Signed: bytes.Clone(part.Signed), Video: bytes.Clone(part.Video[from:to])}))
+		piece := &proto.Piece{Viewing: m.Viewing, Number: len(l.call.sent), Slices: run, Signed: bytes.Clone(part.Signed), Video: bytes.Clone(part.Video[from:to])}
+		for track := range part.Sides.Pick(m.Sides).All() {
+			if side := partsOf(ref.ID().TrackRef(ref.Seq, track))[index]; run&1 != 0 && part.Bytes > 0 {
+				piece.Sides = append(piece.Sides, proto.Side{Signed: bytes.Clone(side.Signed), Bytes: bytes.Clone(side.Video)})
+			}
+		}
+		l.say(l.alter(piece))
 		return
 	}
 }
@@ -386,6 +408,10 @@ func (l *link) sendPiece() {
 func (l *link) alter(piece *proto.Piece) *proto.Piece {
 	switch {
 	case l.IntN(2) == 0:
+	case l.fault == altersVideo && len(piece.Sides) > 0 && l.IntN(2) == 0:
+		piece.Sides[0].Bytes[0]++
+	case l.fault == altersHeaders && l.IntN(3) == 0:
+		piece.Sides = nil
 	case (l.fault == altersVideo || l.fault == overreaches) && len(piece.Video) > 0:
 		piece.Video[0]++
 	case l.fault == altersHeaders:

@@ -188,16 +188,16 @@ func (e *evening) tap() {
 // seek goes to somewhere in a feed, or a little outside it.
 func (e *evening) seek(name string) {
 	feed := feedAt(name, e.now)
-	at := e.between(media.Position(0).Until(media.PositionOf(feed.Oldest-1, 0)), media.Position(0).Until(feed.End))
+	at := e.between(media.Position(0).Until(media.PositionOf(feed.Oldest-1, 0)), feed.Time(feed.End))
 	if feed.Kind == media.Live && e.IntN(3) == 0 {
-		at = media.Position(0).Until(feed.End) + e.between(-4*time.Second, 6*time.Second)
+		at = feed.Time(feed.End) + e.between(-4*time.Second, 6*time.Second)
 	}
 	c := phone.Cue{
 		Take: []media.Take{0, feed.Take - 1, feed.Take}[min(e.IntN(12), 2)], At: at.Truncate(time.Millisecond), Speed: plan.Speed(e.IntN(4) % 3),
 		Live: e.IntN(3) == 0, In: max(0, e.between(-6*time.Second, 3*time.Second)),
 	}
 	if e.thin && e.IntN(2) == 0 && feed.Kind == media.Live { // into what the restarted origin holds, in slow motion
-		c.At, c.Speed, c.In = media.Position(0).Until(media.PositionOf(feed.End.Seq()-e.IntN(8), 0)), plan.HalfSpeed, 0
+		c.At, c.Speed, c.In = media.Position(0).Until(media.PositionOf(feed.Front()-e.IntN(8), 0)), plan.HalfSpeed, 0
 	}
 	if c.Take == feed.Take-1 && feed.Kind == media.Live && c.Speed == plan.FullSpeed && !c.Live { // past two restarts
 		c.Take--
@@ -269,6 +269,9 @@ func (e *evening) record(s step) {
 		want("part %v %d %d %d %d %d", part.Ref, part.Index, part.Done, part.Plays, part.PartTime, part.Skip)
 		for _, piece := range part.Pieces {
 			want("piece %d %x", piece.Link, sha256.Sum256(piece.Video))
+		}
+		for _, side := range part.Sides {
+			want("sound %x", sha256.Sum256(side.Video))
 		}
 	}
 	for _, route := range out.Hangups {

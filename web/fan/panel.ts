@@ -1,6 +1,7 @@
 // The optional panel: the grant, and the parts with the links that brought them.
 import type { Client } from "../player/kestrel";
-import { PARTS, PathState, type Part, type Status } from "../player/main";
+import { PathState, type Part, type Status } from "../player/main";
+import { partsOf } from "../player/media";
 import { byID, element, setText } from "./dom";
 
 const ROWS = 6;
@@ -23,7 +24,7 @@ function swatch(link: number, width = 0): HTMLElement {
 
 /** One segment: its bitrate, and a cell for each part, which is shared among the links that brought it. */
 function row(parts: Part[], ladder: number[]): HTMLElement {
-  const cells = Array.from({ length: PARTS }, (_, index) => {
+  const cells = Array.from({ length: partsOf(parts[0].header.cadence) }, (_, index) => {
     const bytes = new Map<number, number>();
     for (const { link, video } of parts[index]?.pieces ?? []) bytes.set(link, (bytes.get(link) ?? 0) + video.length);
     return element("span", ...[...bytes].map(([link, width]) => swatch(link, width)));

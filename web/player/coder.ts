@@ -98,7 +98,7 @@ export const text = (most: number) =>
     (bytes) => new TextDecoder().decode(bytes),
   );
 
-export const array = <T>(length: number, item: Codec<T>): Codec<T[]> => ({
+const array = <T>(length: number, item: Codec<T>): Codec<T[]> => ({
   write: (out, items) => items.slice(0, length).forEach((value) => item.write(out, value)),
   read: (from) => Array.from({ length }, () => item.read(from)),
 });
@@ -110,6 +110,14 @@ export const list = <T>(most: number, item: Codec<T>): Codec<T[]> => ({
   },
   read: (from) => array(from.upTo(most), item).read(from),
 });
+
+/** A list of numbers, without the zeros at its end. */
+export const trimmed = (length: number, most: number) =>
+  converted(
+    list(length, upTo(most)),
+    (numbers: number[]) => numbers.filter((_, i) => numbers.slice(i).some(Boolean)),
+    (numbers) => numbers,
+  );
 
 /** A message's last field, which begins with a flag. Anything else there, or nothing, means undefined. */
 export const trailing = <T>(field: Codec<T>): Codec<T | undefined> => ({

@@ -1,13 +1,13 @@
 // Passes one viewing's parts to a player, each with its init segment.
 import { concatBytes } from "@noble/hashes/utils.js";
-import { MOST_BUFFER, PARTS, PART_TIME } from "./generated";
-import type { Header } from "./header";
-import { type Rendition, renditionName } from "./media";
+import { MOST_BUFFER } from "./generated";
+import { type Header, endsSegment } from "./header";
+import { type Rendition, partTimeOf, renditionName } from "./media";
 import type { Part } from "./phone/phone";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
-/** A part as a decoder needs it. */
+/** A part as a decoder needs it. The init segment has the sound's track too, whether or not that is inside the rung. */
 export interface Chunk extends Pick<Part, "header" | "plays" | "partTime" | "skip"> {
   init: Bytes;
   bytes: Bytes;
@@ -21,10 +21,10 @@ export interface Player {
 }
 
 export const follows = (a: Header, b: Header) =>
-  a.take === b.take && (a.seq === b.seq ? b.index === a.index + 1 : b.seq === a.seq + 1 && a.index === PARTS - 1);
+  a.take === b.take && (a.seq === b.seq ? b.index === a.index + 1 : b.seq === a.seq + 1 && endsSegment(a));
 
 /** A full buffer. A replay must lose no part, so it has as much again for what comes while the links are asked. */
-const mostWaiting = ({ length }: Header) => ((length > 0 ? 2 : 1) * MOST_BUFFER) / PART_TIME;
+const mostWaiting = ({ length, cadence }: Header) => ((length > 0 ? 2 : 1) * MOST_BUFFER) / partTimeOf(cadence);
 
 export class Feeder {
   /** Parts that wait for an init segment. */
@@ -56,7 +56,7 @@ export class Feeder {
     if (failed && (this.ended || this.waiting.some(({ header }) => this.init(header))))
       this.waiting = this.waiting.filter(({ header }) => renditionName(header) !== renditionName(failed));
     while (this.waiting.length > 0) {
-      const { header, pieces, plays, partTime, skip } = this.waiting[0];
+      const { header, sound, pieces, plays, partTime, skip } = this.waiting[0];
       const decodable = header.index === 0 || (this.last && follows(this.last, header));
       const init = decodable && this.init(header);
       const replaced = () => this.waiting.some((later) => later.header.take !== header.take && this.init(later.header));
@@ -70,7 +70,7 @@ export class Feeder {
         partTime,
         skip,
         init,
-        bytes: concatBytes(...pieces.map((piece) => piece.video)),
+        bytes: concatBytes(...(sound ? [sound] : []), ...pieces.map((piece) => piece.video)),
       });
     }
     if (this.ended) this.player.end();

@@ -33,6 +33,9 @@ export const MAX_TALLIED = 8;
 
 export const NONCE_BYTES = 16;
 export const ATTESTATION_FEED = "/attestation";
+export const PARTS = 10;
+export const PART_TIME = 200000000;
+export const MAX_PARTS = 50;
 export enum Stage {
   Draft = 1,
   Finished = 2,
@@ -43,11 +46,10 @@ export enum Removal {
   Expired = 1,
   Withdrawn = 2,
 }
-export const PARTS = 10;
-export const PART_TIME = 200000000;
 export const SLICES_PER_PART = 32;
 export const ALL_SLICES = 4294967295;
 export const HEADER_FORMAT = 5;
+export const LONG_HEADER_FORMAT = 6;
 export const MAX_BYTES = 33554432;
 export const MAX_SEQ = 1073741824;
 export enum Kind {
@@ -60,8 +62,12 @@ export const MAX_ORDER = 9007199254740991;
 export const RESTATED = 4000000000;
 export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
+export const FIRST_SOUND = 16;
+export const MAX_TRACKS = 30;
+export const ALL_SIDES = 1073676288;
+export const ALL_SOUNDS = 16711680;
 
-export const PHONE_VERSION = 11;
+export const PHONE_VERSION = 12;
 export const SIGNATURE_BYTES = 64;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
@@ -124,24 +130,27 @@ export const MOST_SEARCH_PAUSE = 60000000000;
 
 export const MOST_ANSWERS = 2;
 export const OFF_AIR_SEQS = 3;
+export const CHECK_EVERY = 200000000;
 
 export const START_WITHIN = 45000000;
 export const BEARABLE = 500000000;
+export const BRIEF_STALL = 200000000;
 export const IN_GOOD_TIME = 600000000;
 export const NOMINAL = 100;
 export const MOST_WEIGHT = 2000;
 
-export const FEW_PARTS = 2;
+export const FEW_PARTS = 400000000;
 export const MOST_AHEAD = 1000000000;
+export const HELD_UNTIL = 200000000;
 export const MOST_CREDIT = 4;
 export const IN_THE_WAY = 6144;
 export const RESCUE_LEAD = 600000000;
 export const STRAYED = 8;
 
 export const MOST_STUCK = 5;
-export const MOST_UNEARNED = 2;
+export const MOST_UNEARNED = 400000000;
 export const MOST_GATHERED = 800000000;
-export const LEAST_PART_TIME = 182000000;
+export const LEAST_PACE = 91;
 export const MOST_RAISE = 1000000000;
 export const AIM_FADE = 60;
 
@@ -202,12 +211,14 @@ export const Subscription = c.message(
     behind: c.millis,
     signalKbps: c.count,
     seen: c.count,
+    cadence: c.upTo(50),
     partTime: c.millis,
     wishes: c.list(
       4,
-      c.record({ seq: c.upTo(1073741824), rung: c.upTo(15), plays: c.millis, slices: c.array(10, c.upTo(4294967295)) }),
+      c.record({ seq: c.upTo(1073741824), rung: c.upTo(15), plays: c.millis, slices: c.trimmed(50, 4294967295) }),
     ),
     rewound: c.flag,
+    sides: c.upTo(1073741823),
   }),
 );
 export type Subscription = c.Value<typeof Subscription>;
@@ -276,12 +287,14 @@ export const Status = c.message(
     feed: c.record({
       take: c.upTo(281474976710655),
       kind: c.upTo(2),
+      cadence: c.upTo(50),
       start: c.upTo(1073741824),
-      end: c.upTo(10737418240),
+      end: c.upTo(53687091200),
       endAt: c.millis,
       oldest: c.upTo(1073741824),
     }),
     statements: c.list(2, c.blob(2048)),
+    missing: c.list(5, c.record({ seq: c.upTo(1073741824), rungs: c.upTo(1073741823) })),
     placement: c.trailing(
       c.record({ moving: c.flag, link: c.upTo(65535), edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis }),
     ),
@@ -292,6 +305,13 @@ export type Status = c.Value<typeof Status>;
 export const Piece = c.message(
   "piece",
   25,
-  c.record({ viewing: c.count, number: c.count, slices: c.upTo(4294967295), signed: c.blob(2048), video: c.rest }),
+  c.record({
+    viewing: c.count,
+    number: c.count,
+    slices: c.upTo(4294967295),
+    sides: c.list(2, c.record({ signed: c.blob(2048), bytes: c.blob(65536) })),
+    signed: c.blob(2048),
+    video: c.rest,
+  }),
 );
 export type Piece = c.Value<typeof Piece>;

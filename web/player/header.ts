@@ -4,17 +4,31 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { _SHA256 } from "@noble/hashes/sha2.js";
 import { Malformed, Reader } from "./coder";
-import { HEADER_FORMAT, MAX_BYTES, MAX_RUNGS, MAX_SEQ, MAX_TAKE, PARTS } from "./generated";
-import type { Rendition } from "./media";
+import {
+  ALL_SIDES,
+  FIRST_SOUND,
+  HEADER_FORMAT,
+  LONG_HEADER_FORMAT,
+  MAX_BYTES,
+  MAX_PARTS,
+  MAX_SEQ,
+  MAX_TAKE,
+  MAX_TRACKS,
+} from "./generated";
+import { type Cadence, type Rendition, type Tracks, partsOf } from "./media";
 
 const HASH_BYTES = 32;
 const SIGNATURE_BYTES = 64;
 
+/** Its `rung` is the number of its track, which for sound or captions is above any rung's. */
 export interface Header extends Rendition {
   seq: number;
   index: number;
   /** The take's number of segments, and 0 if it is live. */
   length: number;
+  cadence: Cadence;
+  /** The take's side tracks. */
+  sides: Tracks;
   /** The part is `bytes` long, and starts `offset` bytes into its segment. */
   offset: number;
   bytes: number;
@@ -23,6 +37,8 @@ export interface Header extends Rendition {
   digest: Uint8Array;
   signed: Uint8Array;
 }
+
+export const endsSegment = ({ index, cadence }: Header) => index === partsOf(cadence) - 1;
 
 const body = (signed: Uint8Array) => signed.subarray(0, -SIGNATURE_BYTES);
 
@@ -74,9 +90,10 @@ export class Keys {
 
 /** Decodes a header without checking its signature. */
 export function readHeader(signed: Uint8Array): Header | undefined {
-  if (signed.length <= SIGNATURE_BYTES || signed[0] !== HEADER_FORMAT) return undefined;
+  if (signed.length <= SIGNATURE_BYTES || ![HEADER_FORMAT, LONG_HEADER_FORMAT].includes(signed[0])) return undefined;
   try {
-    return read(Uint8Array.from(signed)); // a copy, which holds no frame
+    const header = read(Uint8Array.from(signed)); // a copy, which holds no frame
+    return header.index < partsOf(header.cadence) ? header : undefined;
   } catch (error) {
     if (error instanceof Malformed) return undefined;
     throw error;
@@ -85,15 +102,17 @@ export function readHeader(signed: Uint8Array): Header | undefined {
 
 // An object literal's fields are evaluated in order, so this lists them as they are signed.
 function read(signed: Uint8Array): Header {
-  const from = new Reader(signed.subarray(1, -SIGNATURE_BYTES));
+  const [long, from] = [signed[0] === LONG_HEADER_FORMAT, new Reader(signed.subarray(1, -SIGNATURE_BYTES))];
   return {
     take: from.upTo(MAX_TAKE),
     seq: from.upTo(MAX_SEQ),
-    rung: from.upTo(MAX_RUNGS - 1),
-    index: from.upTo(PARTS - 1),
+    rung: from.upTo(MAX_TRACKS - 1),
+    index: from.upTo(MAX_PARTS - 1),
     length: from.upTo(MAX_SEQ),
     offset: from.upTo(MAX_BYTES),
     bytes: from.upTo(MAX_BYTES),
+    cadence: long ? from.upTo(MAX_PARTS) : 0,
+    sides: long ? from.upTo(ALL_SIDES >> FIRST_SOUND) << FIRST_SOUND : 0,
     start: from.take(HASH_BYTES),
     digest: from.take(HASH_BYTES),
     feed: new TextDecoder().decode(from.take(from.left)),

@@ -1,6 +1,6 @@
 // Names, positions and slices, as in internal/core/media.
-import { PARTS, SEGMENT_TIME, SLICES_PER_PART } from "./generated";
-import { type Kbps, type Rung, bytesIn, div } from "./plan";
+import { ALL_SOUNDS, PARTS, SEGMENT_TIME, SLICES_PER_PART } from "./generated";
+import { type Duration, type Kbps, type Rung, bytesIn, div } from "./plan";
 
 /** Names one take of a feed, and so one content for ever. See internal/core/media/take.go. */
 export interface ID {
@@ -24,12 +24,28 @@ export interface Rendition extends ID {
 
 export const renditionName = (rendition: Rendition) => `${encodeURIComponent(fullName(rendition))}/${rendition.rung}`;
 
-/** Counts a take's parts, from the first of seq 0. */
+/** The number of parts in each segment of a take, or 0 for the usual ten. */
+export type Cadence = number;
+
+export const partsOf = (cadence: Cadence = 0) => Math.max(cadence, PARTS);
+export const partTimeOf = (cadence?: Cadence): Duration => div(SEGMENT_TIME, partsOf(cadence));
+
+/** Counts a take's parts, from the first of seq 0. With no cadence it counts steps of 200 ms, as the APIs do. */
 export type Position = number;
 
-export const positionOf = (seq: number, index = 0): Position => seq * PARTS + index;
-export const seqOf = (at: Position) => div(at, PARTS);
-export const indexOf = (at: Position) => at % PARTS;
+export const positionOf = (seq: number, index = 0, cadence?: Cadence): Position => seq * partsOf(cadence) + index;
+export const seqOf = (at: Position, cadence?: Cadence) => div(at, partsOf(cadence));
+export const indexOf = (at: Position, cadence?: Cadence) => at % partsOf(cadence);
+
+/** A set of tracks: bit i stands for track i. */
+export type Tracks = number;
+
+/** The track that plays beside a rung, of a take's side tracks, and 0 if there is none. */
+export const firstSound = (sides: Tracks) => Math.max(0, 31 - Math.clz32(sides & ALL_SOUNDS & -(sides & ALL_SOUNDS)));
+
+/** The highest rung, up to one, that is not missing. */
+export const below = (missing: Tracks, rung: Rung): Rung =>
+  rung > 0 && (missing >> rung) & 1 ? below(missing, rung - 1) : rung;
 
 /** A set of a part's slices: bit i stands for slice i. It is never negative, so use these functions, not bare operators. */
 export type Slices = number;
@@ -61,5 +77,7 @@ export function span(set: Slices, partBytes: number): [from: number, to: number]
 }
 
 /** About how long some slices of a part are at a bitrate. */
-export const usualBytes = (bitrate: Kbps, index: number, some: Slices) =>
-  div(div(bytesIn(bitrate, SEGMENT_TIME), PARTS + 1) * size(some), SLICES_PER_PART) * (index === 0 ? 2 : 1);
+export function usualBytes(cadence: Cadence, bitrate: Kbps, index: number, some: Slices): number {
+  const position = div(div(bytesIn(bitrate, SEGMENT_TIME), PARTS + 1) * size(some), SLICES_PER_PART);
+  return div(position, div(partsOf(cadence), PARTS)) + (index === 0 ? position : 0);
+}

@@ -7,11 +7,15 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { firstPictureMs } from "./boxes";
 import { now, slept } from "./clock";
 import { type Bytes, type Chunk, type Player, follows } from "./feeder";
-import { LEAST_PART_TIME, PARTS, PART_TIME } from "./generated";
-import { positionOf } from "./media";
+import { LEAST_PACE, SEGMENT_TIME } from "./generated";
+import { partTimeOf, positionOf } from "./media";
 import { MILLISECOND, SECOND } from "./plan";
 
-const PART_S = PART_TIME / SECOND;
+const lengthOf = ({ header }: Chunk) => partTimeOf(header.cadence);
+const total = (times: number[]) => times.reduce((sum, time) => sum + time, 0);
+
+/** How much a decoder needs to have beyond a picture, to show it. */
+const DECODER_S = 0.4;
 /** The element plays faster from when it is LATE_S behind the phone until it is within NEAR_S. At LOST_S it jumps. */
 const NEAR_S = 0.1;
 const LATE_S = 0.15;
@@ -118,8 +122,8 @@ export class MediaSourcePlayer implements Player {
 
   /** How much media time it has in hand. */
   aheadS(): number {
-    const pastS = this.buffer ? this.video.currentTime : this.waiting.reduce((sum, { skip }) => sum + skip, 0) / SECOND;
-    return this.endS + this.waiting.length * PART_S - pastS;
+    const pastS = this.buffer ? this.video.currentTime : total(this.waiting.map(({ skip }) => skip)) / SECOND;
+    return this.endS + total(this.waiting.map(lengthOf)) / SECOND - pastS;
   }
 
   /** Goes to a point, if that is in the buffer. A decoder needs some of what follows too. */
@@ -127,7 +131,7 @@ export class MediaSourcePlayer implements Player {
     const { buffered } = this.video;
     return this.runs.some((run, i) => {
       const timeS = run.fromS + (atMs - run.atMs) / 1000;
-      const untilS = this.runs[i + 1]?.fromS ?? this.endS - (this.ended ? 0 : 2 * PART_S);
+      const untilS = this.runs[i + 1]?.fromS ?? this.endS - (this.ended ? 0 : DECODER_S);
       const held = buffered.length > 0 && timeS >= Math.max(run.fromS, buffered.start(0)) && timeS < untilS;
       if (run.take !== take || !held) return false;
       this.video.currentTime = timeS;
@@ -157,7 +161,8 @@ export class MediaSourcePlayer implements Player {
     } else if (type !== this.type) {
       this.buffer.changeType?.(type); // WebKitGTK has none, and needs none for another level of H.264
     }
-    const atMs = positionOf(chunk.header.seq, chunk.header.index) * (PART_TIME / MILLISECOND);
+    const atMs =
+      positionOf(chunk.header.seq, chunk.header.index, chunk.header.cadence) * (lengthOf(chunk) / MILLISECOND);
     // A key frame may be a little early. Before time 0 it would be dropped, and so would every picture up to the next.
     const early = !this.last && (firstPictureMs(chunk.init, chunk.bytes) ?? atMs) < atMs;
     if (lead > 0 || early) this.startAfter(lead / SECOND);
@@ -165,23 +170,23 @@ export class MediaSourcePlayer implements Player {
       this.buffer.timestampOffset = this.endS - atMs / 1000;
       this.runs = [...this.runs.slice(-KEPT_S), { fromS: this.endS, take: chunk.header.take, atMs }];
     }
-    [this.last, this.type, this.endS] = [this.waiting.shift(), type, this.endS + PART_S];
+    [this.last, this.type, this.endS] = [this.waiting.shift(), type, this.endS + lengthOf(chunk) / SECOND];
     this.buffer.appendBuffer(sameInit ? chunk.bytes : concatBytes(chunk.init, chunk.bytes));
   }
 
   /** How much a seek skips of the waiting chunks, or -1 until one has come that is to be shown. */
   private lead(): number {
-    const shown = this.waiting.findIndex(({ skip }) => skip < PART_TIME);
+    const shown = this.waiting.findIndex((chunk) => chunk.skip < lengthOf(chunk));
     if (shown > 0 && !follows(this.waiting[shown - 1].header, this.waiting[shown].header)) {
       this.waiting.splice(0, shown); // the phone has given up that point
       return 0;
     }
-    return shown < 0 ? -1 : shown * PART_TIME + this.waiting[shown].skip;
+    return shown < 0 ? -1 : shown * lengthOf(this.waiting[shown]) + this.waiting[shown].skip;
   }
 
   /** Chromium may show what is at 0 before it heeds a seek, so a viewing that skips its key frame has nothing there. */
   private startAfter(leadS: number): void {
-    this.endS = 2 * PARTS * PART_S;
+    this.endS = (2 * SEGMENT_TIME) / SECOND;
     this.source.setLiveSeekableRange(0, this.endS + leadS);
     this.video.currentTime = this.endS + leadS;
   }
@@ -209,12 +214,12 @@ export class MediaSourcePlayer implements Player {
   private pace(): void {
     const { video, last } = this;
     if (!last || video.paused || this.waiting.length > 0 || this.given <= this.timedFrom || this.overslept()) return;
-    const partsAhead = 1 - last.skip / PART_TIME + (last.plays - now()) / last.partTime;
-    const dueS = this.endS - Math.max(0, partsAhead) * PART_S;
+    const partsAhead = 1 - last.skip / lengthOf(last) + (last.plays - now()) / last.partTime;
+    const dueS = this.endS - Math.max(0, partsAhead) * (lengthOf(last) / SECOND);
     const lateS = (dueS - video.currentTime) / this.rate;
     if (lateS > LOST_S && !video.seeking) video.currentTime = dueS;
     else if (video.readyState < video.HAVE_FUTURE_DATA) this.crossGap();
-    else if (lateS > LATE_S && partsAhead > 0) this.playAt((this.rate * PART_TIME) / LEAST_PART_TIME);
+    else if (lateS > LATE_S && partsAhead > 0) this.playAt((this.rate * 100) / LEAST_PACE);
     else if (lateS < NEAR_S) this.playAt(this.rate);
   }
 
@@ -232,7 +237,7 @@ export class MediaSourcePlayer implements Player {
     for (let i = 0; i < buffered.length; i++) {
       if (buffered.start(i) > Math.max(currentTime, START_GAP_S))
         return void (this.video.currentTime = buffered.start(i));
-      if (buffered.end(i) > currentTime + 2 * PART_S) return;
+      if (buffered.end(i) > currentTime + DECODER_S) return;
     }
   }
 }

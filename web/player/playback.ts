@@ -6,9 +6,10 @@
 import { now } from "./clock";
 import { type SeqDate, filmedAt, isBeforeLast, mediaTimeAt } from "./dates";
 import { type Distance, delayMsOf, excessMs, liveWithinMs } from "./distance";
-import { Kind, MAX_SEQ, PARTS, PART_TIME, SEGMENT_TIME, Speed } from "./generated";
+import { Kind, MAX_SEQ, SEGMENT_TIME, Speed } from "./generated";
 import type { Player } from "./feeder";
-import type { Header } from "./header";
+import { type Header, endsSegment } from "./header";
+import { partTimeOf } from "./media";
 import { MediaSourcePlayer, type Point } from "./mediasource";
 import type { Feed } from "./phone/feed";
 import type { Cue as PhoneCue } from "./phone/seek";
@@ -149,10 +150,10 @@ export class Playback {
   window(): { take: number; fromMs: number; toMs: number; heardMs: number } | undefined {
     const word = this.words.get(this.showing()?.take ?? 0) ?? this.words.get(0);
     if (!word) return undefined;
-    const { take, oldest, end, endAt } = word;
+    const { take, oldest, end, endAt, cadence } = word;
     const sinceMs = Math.max(0, (now() - endAt) / MILLISECOND);
     const fromMs = (oldest + 1 + Math.floor(sinceMs / SEGMENT_MS)) * SEGMENT_MS;
-    const heardMs = end * (PART_TIME / MILLISECOND); // from there on, toMs goes by the clock
+    const heardMs = end * (partTimeOf(cadence) / MILLISECOND); // from there on, toMs goes by the clock
     return { take, fromMs, toMs: heardMs + sinceMs, heardMs };
   }
 
@@ -250,7 +251,7 @@ export class Playback {
   }
 
   private atEdge(): boolean {
-    return this.last?.index === PARTS - 1;
+    return this.last !== undefined && endsSegment(this.last);
   }
 
   /** Makes the phone do what the fan now wants, if it has just finished a segment. */

@@ -4,13 +4,14 @@
 // and nothing to fetch twice: a change of rung is only a change of init segment. A gap in the parts, or a new take, is a
 // discontinuity. Parts are named by their place in the viewing, since a new take may use a seq again.
 import { type Chunk, type Player, follows } from "./feeder";
-import { MOST_BUFFER, PARTS, PART_TIME, SEGMENT_TIME, Speed } from "./generated";
-import type { Header } from "./header";
+import { MOST_BUFFER, SEGMENT_TIME, Speed } from "./generated";
+import { type Header, endsSegment } from "./header";
+import { partTimeOf } from "./media";
 import { SECOND } from "./plan";
 import { type Fetcher, SEGMENT_MS } from "./playback";
 
 /** How many parts are kept. Far more than a viewer ever holds ahead of the screen. */
-const WINDOW = (3 * MOST_BUFFER) / PART_TIME;
+const windowOf = ({ cadence }: Header) => (3 * MOST_BUFFER) / partTimeOf(cadence);
 
 interface Listed extends Chunk {
   /** Counts the viewing's parts, from 0. */
@@ -41,14 +42,14 @@ export class Playlist implements Player {
 
   /** Nothing of a replay may leave the window untaken. So the phone rests, at a segment's end, while a paused player takes none. */
   handed(header: Header): void {
-    if (header.index < PARTS - 1 || header.seq + 1 >= header.length || this.untaken < WINDOW / 2) return;
+    if (!endsSegment(header) || header.seq + 1 >= header.length || this.untaken < windowOf(header) / 2) return;
     this.restsAfter = header;
     this.phone.rest();
   }
 
   private took({ index }: Listed): void {
     this.taken = index + 1;
-    if (!this.restsAfter || this.untaken > WINDOW / 4) return;
+    if (!this.restsAfter || this.untaken > windowOf(this.restsAfter) / 4) return;
     const { take, seq } = this.restsAfter;
     this.restsAfter = undefined;
     this.phone.goOn({ take, atMs: (seq + 1) * SEGMENT_MS, speed: Speed.FullSpeed, live: false, in: SEGMENT_TIME });
@@ -57,7 +58,7 @@ export class Playlist implements Player {
   add(chunk: Chunk): void {
     const last = this.listed.at(-1);
     const place = last && { index: last.index + 1, jumps: last.jumps + Number(!follows(last.header, chunk.header)) };
-    this.listed = [...this.listed, { ...chunk, index: 0, jumps: 0, ...place }].slice(-WINDOW);
+    this.listed = [...this.listed, { ...chunk, index: 0, jumps: 0, ...place }].slice(-windowOf(chunk.header));
     this.wake();
   }
 
@@ -99,7 +100,7 @@ export class Playlist implements Player {
       const previous = this.listed[i - 1];
       if (previous && previous.jumps !== part.jumps) lines.push("#EXT-X-DISCONTINUITY");
       if (!previous || initURL(previous) !== initURL(part)) lines.push(`#EXT-X-MAP:URI="${initURL(part)}"`);
-      lines.push(`#EXTINF:${PART_TIME / SECOND},`, partURL(part));
+      lines.push(`#EXTINF:${partTimeOf(part.header.cadence) / SECOND},`, partURL(part));
     });
     if (this.ended) lines.push("#EXT-X-ENDLIST");
     return lines.join("\n");

@@ -15,6 +15,7 @@ export interface Statement {
   oldest: number;
   gaps: { from: number; to: number }[];
   window: number;
+  cadence: number;
 }
 
 const SUFFIXES = ["kept", "expired", "withdrawn"];
@@ -37,6 +38,7 @@ export function readStatement(signed: Uint8Array): Statement | undefined {
     oldest: 0,
     gaps: [],
     window: 0,
+    cadence: h.cadence,
   };
   const view = new DataView(Uint8Array.of(...h.start, ...h.digest).buffer);
   if (removal !== Removal.Withdrawn) s.asOf = Math.min(Number(view.getBigUint64(0)), MAX_ORDER);

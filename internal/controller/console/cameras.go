@@ -36,7 +36,7 @@ func (c *console) cameras(_ http.ResponseWriter, r *http.Request) (any, error) {
 	for i, origin := range origins {
 		asking.Go(func() {
 			if errs[i] = httpcall.Get(ctx, c.origins, "https://"+origin.Address+"/v1/cameras", ingest.MaxAnswerBytes, &lists[i]); errs[i] == nil {
-				time.AfterFunc(media.PartTime, cancel)
+				time.AfterFunc(othersWithin, cancel)
 			}
 		})
 	}
@@ -78,3 +78,6 @@ func (c *console) preview(w http.ResponseWriter, r *http.Request) (any, error) {
 	w.Header().Set(ingest.PartsHeader, answer.Header.Get(ingest.PartsHeader))
 	return document{"video/mp4", answer.Bytes}, nil
 }
+
+// othersWithin is how long the other origins have to list their cameras, once one has.
+const othersWithin = 200 * time.Millisecond

@@ -26,7 +26,7 @@ func (s Status) OnAir(now time.Time) bool { return !s.Newest.IsZero() && OnAir(n
 // bringsNoNews tells whether more of a begun seq, or of nil, shows nothing of whether the camera films. So it is if the seq only ends short,
 // or if the camera has gone off the air since: an encoder that gives a camera up sends the last that it had of it.
 func (b *begunSeq) bringsNoNews(more media.Announcement) bool {
-	return b != nil && (more.Filled() == b.Parts() || !OnAir(more.Born.Sub(b.Born)))
+	return b.parts() > 0 && (more.Filled() == b.Parts() || !OnAir(more.Born.Sub(b.Born)))
 }
 
 // retireAfter is the silence after which a camera that is not known to have been in the venue file is no longer expected. No event is as long.

@@ -50,7 +50,7 @@ func TestADeadCameraIsNotOnTheAirForAnOriginThatHasJustCopiedIt(t *testing.T) {
 func TestEndingASegmentShortDoesNotPutACameraBackOnTheAir(t *testing.T) {
 	c, d := alone(), run(1, now)
 	whole := onlySeq(d.ID())
-	begun := media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.ID().Ref(0, 0), 0, nil, [][]byte{whole[0].Parts[0].Video})
+	begun := media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), media.Header{Ref: d.ID().Ref(0, 0)}, nil, [][]byte{whole[0].Parts[0].Video})
 	givenUp := now.Add(5 * time.Second)
 	err := errors.Join(c.Declare(now, d), c.Publish(now, []*media.Segment{begun}), c.Publish(givenUp, whole))
 	if s, _ := c.Status(d.ID()); err != nil || len(s.Seqs) != 1 || s.OnAir(givenUp) {
@@ -63,7 +63,7 @@ func TestTheLastPartsOfADeadCameraDoNotPutItBackOnTheAir(t *testing.T) {
 	c, d, givenUp := alone(), run(1, now), now.Add(5*time.Second)
 	parts := func(seq, count int) []*media.Segment {
 		videos := slices.Repeat([][]byte{make([]byte, media.PartAlign)}, count)
-		return []*media.Segment{media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), d.ID().Ref(seq, 0), 0, nil, videos)}
+		return []*media.Segment{media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), media.Header{Ref: d.ID().Ref(seq, 0)}, nil, videos)}
 	}
 	err := errors.Join(c.Declare(now, d), c.Publish(now, parts(0, 1)))
 	for seq := range 2 {

@@ -192,9 +192,15 @@ func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 	}
 }
 
-// Fits tells whether a take's headers, if it has any, are for this ladder.
+// Fits tells whether a take's rungs, as far as they are described, were made for this ladder. A replay that does not fit still plays at the
+// rungs that both have.
 func (l Limits) Fits(d media.Description) bool {
-	return d.Renditions == nil || len(d.Renditions) == len(l.Ladder)
+	for t := range (d.Tracks(nil) & media.AllRungs).All() {
+		if kbps := d.Renditions[t].Kbps; int(t) >= len(l.Ladder) || kbps != 0 && kbps != l.Ladder[t] {
+			return false
+		}
+	}
+	return true
 }
 
 // warm notes that a replay's seq has bytes in memory.
@@ -213,17 +219,17 @@ func (c *Catalog) cool(before time.Time) {
 		if s.state == inMemory {
 			return false
 		}
-		for rung, segment := range s.rungs {
+		for track, segment := range s.tracks {
 			if segment != nil {
-				bytes += s.Sizes[rung]
+				bytes += s.Sizes[track]
 			}
 			if segment != nil && s.Cuts == nil { // its parts are a second copy
-				bytes += s.Sizes[rung]
+				bytes += s.Sizes[track]
 			}
 		}
 		cold := s.state == absent || s.state == dropped || s.used.Before(before) || bytes > c.config.Limits.MemoryBytes
 		if cold {
-			clear(s.rungs)
+			clear(s.tracks)
 		}
 		return cold
 	})
@@ -255,7 +261,7 @@ func (c *Catalog) makeRoom(newcomer *take, bytes int) bool {
 		}
 		s := unsaved[len(unsaved)-1]
 		over -= s.Bytes()
-		clear(s.rungs)
+		clear(s.tracks)
 		if s.checkAt.IsZero() {
 			c.lack(s, absent)
 			c.announce(media.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})

@@ -107,9 +107,9 @@ func (c *Catalog) Description(name media.ID) (media.Description, error) {
 	return t.Description, nil
 }
 
-// Admits tells whether a segment, or its first parts, may be published, and whether its whole seq is already.
+// Admits tells whether a segment, or its first parts, may be published, and whether it is already, in a seq whose base is whole.
 func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool, err error) {
-	ref, whole := segment.Parts[0].Ref, len(segment.Parts) == media.Parts
+	ref, whole := segment.Parts[0].Ref, segment.Parts[len(segment.Parts)-1].Last()
 	t, err := c.lookUp(ref.ID())
 	if err != nil {
 		return false, err
@@ -117,12 +117,12 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 	switch s := t.sets[ref.Seq]; {
 	case t.otherLadder:
 		return false, refuse(ErrConflict, "%v was saved with another ladder", t.ID())
-	case !t.agrees(segment) || s != nil && whole && s.Digests[ref.Rung] != segment.Digest:
+	case !t.agrees(segment) || s != nil && whole && s.Whole().Has(ref.Track()) && s.Digests[ref.Track()] != segment.Digest:
 		return false, refuse(ErrConflict, "%v is already published, with other bytes", ref)
 	case isReplay(t) && !whole:
 		return false, refuse(ErrInvalid, "%v is a replay, so all of a seq's parts must come at once", t.ID())
 	case s != nil:
-		return s.held() && s.state != unreadable, nil
+		return s.held() && s.state != unreadable && s.Count(ref.Track()) >= len(segment.Parts), nil
 	case isReplay(t) && ref.Seq >= t.Length:
 		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, ref.Seq)
 	case ref.Seq < t.floor:
@@ -133,55 +133,6 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 		return false, refuse(ErrTooSoon, "a later encoder had %s when this origin stopped, and has %v to return", t.Feed, OffAirAfter)
 	}
 	return false, nil
-}
-
-// Publish takes in one seq at every rung: whole or, of a live take, as far as it has been filmed. A replay's plays from
-// now on, but is safe only once it is Saved.
-func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) error {
-	if published, err := c.admitsAll(now, rungs); published || err != nil {
-		return err
-	}
-	return c.publish(now, rungs)
-}
-
-func (c *Catalog) admitsAll(now time.Time, rungs []*media.Segment) (published bool, err error) {
-	for _, segment := range rungs {
-		if published, err = c.Admits(now, segment); err != nil {
-			return false, err
-		}
-	}
-	return published, nil
-}
-
-func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
-	a := media.Announce(rungs)
-	t := c.find(a.ID)
-	a.Born = t.bornAt(now, a.Seq)
-	if begun := t.begun[a.Seq]; begun.bringsNoNews(a) {
-		a.Born = begun.Born
-	}
-	switch {
-	case a.Parts() < media.Parts:
-		c.extend(now, t, a, rungs)
-		return nil
-	case isReplay(t) && !c.makeRoom(t, a.Bytes()):
-		return refuse(ErrNotSaved, "the disk is too far behind to take %v/%d, so it is not saved", a.ID, a.Seq)
-	}
-	s, had := c.know(now, t, a), t.begun[a.Seq].parts()
-	if delete(t.begun, a.Seq); s.state == dropped { // it is older than the whole window
-		return nil
-	}
-	s.state, s.rungs, s.Cuts, s.used, s.write = inMemory, slices.Clone(rungs), a.Cuts, now, write{}
-	if isReplay(t) {
-		c.warm(s)
-	} else {
-		c.number(t)
-	}
-	c.config.Published(t.Kind, rungs, had)
-	a = s.Announcement
-	a.Fingerprints = media.FingerprintsOf(rungs, had)
-	c.announce(a)
-	return nil
 }
 
 // Saved tells whether a replay's description, and some of its seqs, are safely on the disk. After an error they are
@@ -356,7 +307,7 @@ type Status struct {
 	Newest time.Time
 	// Filmed is the position after a live take's newest part, which may be in a seq that is not yet whole.
 	Filmed media.Position
-	// Partial has the number of parts with video in each of a live take's seqs that ended short, or is unfinished.
+	// Partial has the number of positions with video in each of a live take's seqs that ended short, or is unfinished.
 	Partial map[int]int
 	// Lost counts a live take's seqs that the window has passed before they came.
 	Lost int
@@ -388,8 +339,8 @@ func (c *Catalog) status(t *take) Status {
 	if isLive(t) {
 		s.Partial, s.Lost, s.LostAt, s.SlowPercent = t.partial(), t.lost, t.lostAt, t.pace.Slow()
 	}
-	if begun := t.begun[t.front]; begun != nil {
-		s.Filmed = media.PositionOf(t.front, begun.Parts())
+	if begun := t.begun[t.front]; begun.parts() > 0 {
+		s.Filmed = t.Cadence.Position(t.Cadence.At(t.front, begun.Parts()))
 	} else if len(s.Seqs) > 0 {
 		s.Filmed = media.PositionOf(slices.Max(s.Seqs)+1, 0)
 	}

@@ -33,6 +33,8 @@ var (
 	ErrInvalid  = errors.New("invalid")
 	ErrConflict = errors.New("conflict")
 	ErrNotSaved = errors.New("not saved")
+	// ErrMistimed says that the tracks of a seq do not line up.
+	ErrMistimed = errors.New("mistimed")
 	// ErrUnread says that the answer is on a disk that has yet to give it.
 	ErrUnread = errors.New("unread")
 	// ErrLeft is the ErrConflict for footage that has left the window.
@@ -63,10 +65,10 @@ type Config struct {
 	Peers, Controllers []string
 	// Sign signs a statement. With none, links are told of takes that no phone will play.
 	Sign func(*media.Statement) []byte
-	// Vouch signs a take's numbering, or a header for a rung that the ladder has gained since its replay was saved.
+	// Vouch signs a take's numbering.
 	Vouch func(ref media.Ref, header []byte) []byte
-	// Published hears of all that is put, cut or copied here, before any subscriber does: a seq's parts from one on.
-	Published func(kind media.Kind, rungs []*media.Segment, from int)
+	// Published hears of all that is put, cut or copied here, before any subscriber does: a seq by track, and how much of it was here before.
+	Published func(kind media.Kind, tracks []*media.Segment, had media.Announcement)
 }
 
 // Catalog is all that one life of an origin holds.
@@ -139,7 +141,7 @@ type take struct {
 	// filmed is when a live take last gained video, in the origins' time as it then stood. So putting that forward makes no old take seem new.
 	filmed media.Instant
 
-	// otherLadder says that it is a replay with a seq of another number of rungs. It takes no more from an encoder. See ladder.go.
+	// otherLadder says that it is a replay that was made for another ladder. It takes no more from an encoder.
 	otherLadder bool
 	// wasInFile says that this life has had its camera in the venue file.
 	wasInFile bool
@@ -174,12 +176,13 @@ const (
 	dropped                 // it is no longer in its take
 )
 
-// set is one seq of a take, at every rung.
+// set is one seq of a take whose base is whole. Its announcement has the tracks that are here or, while it is absent, those that are known of.
+// A camera's gains higher rungs as they come. A replay's has only whole tracks, and changes only for a copy that has them all and more.
 type set struct {
 	media.Announcement
 	take    *take
 	state   state
-	rungs   []*media.Segment // by rung; nil where the bytes are not in memory
+	tracks  []*media.Segment // by track; nil where the bytes are not in memory
 	used    time.Time
 	write   write
 	checkAt time.Time // when to read it back from the disk; zero if it has never been there
@@ -188,6 +191,8 @@ type set struct {
 	unchecked bool
 	// heldBy is, for each peer, the number of the connection on which it announced the seq, or 0.
 	heldBy []int
+	// theirs has, for each peer, the whole tracks that it last announced.
+	theirs []media.Announcement
 	// failedAt tells, for each peer, whether it has failed to give a replay's seq since it last announced it.
 	failedAt []bool
 	missed   bool // a peer already had it when a connection began
@@ -258,7 +263,6 @@ func ids(takes []*take) (all []media.ID) {
 
 // add takes in a take that was not known.
 func (c *Catalog) add(now time.Time, d media.Description) *take {
-	d.Withheld = false
 	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers)), madeHere: d.Lineage.Made.Life == c.config.Life}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
@@ -331,7 +335,7 @@ func (c *Catalog) release(t *take) {
 func (s *set) drop() {
 	delete(s.take.sets, s.Seq)
 	s.take.size -= s.Bytes()
-	s.state, s.rungs, s.unchecked = dropped, nil, false
+	s.state, s.tracks, s.unchecked = dropped, nil, false
 }
 
 // seqs lists, in rising order, a take's seqs that are known of.
@@ -348,9 +352,9 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 	if s != nil {
 		return s
 	}
-	s = &set{Announcement: a, take: t, rungs: make([]*media.Segment, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
+	s = &set{Announcement: a, take: t, theirs: make([]media.Announcement, len(c.peers)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
 	t.sets[a.Seq], t.size, c.lacking = s, t.size+a.Bytes(), append(c.lacking, s)
-	t.otherLadder = t.otherLadder || len(a.Sizes) != len(c.config.Limits.Ladder)
+	t.otherLadder = t.otherLadder || !c.fits(t, a)
 	if t.Kind == media.Live {
 		if c.stir(now, t, a); a.Born.After(t.newest) {
 			t.newest = a.Born
@@ -368,4 +372,15 @@ func (c *Catalog) setOf(id media.ID, seq int) *set {
 		return t.sets[seq]
 	}
 	return nil
+}
+
+// fits tells whether a seq was made for this ladder. Only its seqs tell that of a take of opaque bytes.
+func (c *Catalog) fits(t *take, a media.Announcement) bool {
+	return c.config.Limits.Fits(t.Description) && (t.Renditions != nil || len(a.Sizes) == len(c.config.Limits.Ladder))
+}
+
+// describeAs changes what a set says of its tracks.
+func (s *set) describeAs(a media.Announcement) {
+	s.take.size += a.Bytes() - s.Bytes()
+	s.Sizes, s.Digests, s.Cuts = a.Sizes, a.Digests, a.Cuts
 }

@@ -22,7 +22,7 @@ func alone() *Catalog {
 	return loaded(Config{
 		Limits:    Limits{Ladder: plan.Ladder{4}, WindowSeqs: 4, Replays: 3, ReplayBytes: 1 << 20, MemoryBytes: 10 * seqBytes},
 		Life:      1,
-		Published: func(media.Kind, []*media.Segment, int) {},
+		Published: func(media.Kind, []*media.Segment, media.Announcement) {},
 	})
 }
 
@@ -36,7 +36,7 @@ func loaded(config Config) *Catalog {
 func oneRung(ref media.Ref, bytes []byte) []*media.Segment {
 	videos := make([][]byte, media.Parts)
 	videos[0] = bytes
-	return []*media.Segment{media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ref, 0, nil, videos)}
+	return []*media.Segment{media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), media.Header{Ref: ref}, nil, videos)}
 }
 
 // put sends a whole replay, and gives the disk's answer to every write that follows.

@@ -35,7 +35,7 @@ type Write struct {
 	// Description replaces the take's last one. If the take is removed, its seqs are deleted.
 	Description *media.Description
 	Set         *media.Announcement
-	Runs        [][]byte // the Set's bytes, rung after rung
+	Runs        [][]byte // the Set's bytes, track after track
 	Event       *media.Event
 	// Complete marks the disk, for Loaded.
 	Complete bool
@@ -70,7 +70,7 @@ func (c *Catalog) stalled(now time.Time) bool {
 func (c *Catalog) pickWrite(now time.Time) (Write, bool) {
 	for _, t := range c.unwritten() {
 		if !now.Before(t.write.retryAt) {
-			return Write{Description: new(c.forOrigins(t))}, true
+			return Write{Description: new(t.Description)}, true
 		}
 	}
 	if c.eventWrite.due && !now.Before(c.eventWrite.retryAt) {
@@ -84,8 +84,10 @@ func (c *Catalog) pickWrite(now time.Time) (Write, bool) {
 	}
 	if best != nil {
 		w := Write{Set: new(best.Announcement)}
-		for _, segment := range best.rungs {
-			w.Runs = append(w.Runs, segment.Runs...)
+		for _, segment := range best.tracks {
+			if segment != nil {
+				w.Runs = append(w.Runs, segment.Runs...)
+			}
 		}
 		return w, true
 	}
@@ -115,7 +117,7 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 			c.found(t, *w.Description)
 		}
 	default:
-		if s := c.setOf(w.Set.ID, w.Set.Seq); s != nil && s.state == inMemory {
+		if s := c.setOf(w.Set.ID, w.Set.Seq); s != nil && s.state == inMemory && s.Whole() == w.Set.Whole() {
 			if s.write = outcome; err == nil {
 				s.state, s.checkAt = saved, now.Add(checkEvery)
 				c.noteIfWhole(s.take)
@@ -153,7 +155,7 @@ func (c *Catalog) Misfiled(id media.ID) {
 
 // found notes that a description is on the disk. The take may have changed since it was written.
 func (c *Catalog) found(t *take, onDisk media.Description) {
-	if t.named, t.write.due, onDisk.Broken = true, false, t.Broken; onDisk.Merge(t.Description) || onDisk.Withheld != c.held(t) {
+	if t.named, t.write.due, onDisk.Broken = true, false, t.Broken; onDisk.Merge(t.Description) {
 		c.rewrite(t)
 	} else {
 		c.vouch(t)
@@ -252,7 +254,8 @@ func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
 	case !isKept(t):
 		c.rewrite(t) // which deletes it
 	default:
-		if s := c.know(now, t, a); s.state == absent && slices.Equal(s.Digests, a.Digests) {
+		if s := c.know(now, t, a); s.state == absent && s.Agrees(a) {
+			s.describeAs(a)
 			s.state, s.checkAt, s.unchecked, c.toCheck = saved, now, true, append(c.toCheck, s)
 			c.announce(s.Announcement)
 			c.noteIfWhole(t)
@@ -272,7 +275,7 @@ func (c *Catalog) Unchecked() int {
 	return len(c.toCheck)
 }
 
-// NextCheck picks a saved seq to read back at every rung. The outcome goes to Checked.
+// NextCheck picks a saved seq to read back at every track. The outcome goes to Checked.
 func (c *Catalog) NextCheck(now time.Time) (media.Announcement, bool) {
 	if c.Unchecked() > 0 {
 		return c.toCheck[0].Announcement, true
@@ -323,8 +326,8 @@ func (c *Catalog) Checked(now time.Time, id media.ID, seq int, err error) {
 func (c *Catalog) Read(now time.Time, ref media.Ref, segment *media.Segment, err error) {
 	if s := c.setOf(ref.ID(), ref.Seq); err != nil {
 		c.Checked(now, ref.ID(), ref.Seq, err)
-	} else if s.held() {
-		s.rungs[ref.Rung] = segment
+	} else if s.held() && s.Whole().Has(ref.Track()) {
+		s.tracks = media.WithTrack(s.tracks, ref.Track(), segment)
 		c.warm(s)
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,8 +16,8 @@ import (
 // Only the encoder can end a seq short. If an origin did so after a silence, one that is merely cut off from the camera
 // would sign "no bytes" for a part that the other has published. So a seq whose encoder has died stays unfinished.
 
-// maxBegun bounds a take's unfinished seqs. An encoder has one, and two while it brings an origin up to date.
-const maxBegun = 3
+// maxBegun bounds a take's unfinished seqs. An encoder has one, two while it brings an origin up to date, and another if its higher rungs run ahead.
+const maxBegun = 4
 
 // Whereabouts says where a segment is.
 type Whereabouts uint8
@@ -38,61 +39,50 @@ func (c *Catalog) Find(now time.Time, ref media.Ref) (*media.Segment, Whereabout
 	if t == nil || ref.Take == 0 || !isKept(t) {
 		return nil, Nowhere
 	}
-	s := t.sets[ref.Seq]
-	if s.held() && int(ref.Rung) < len(s.rungs) { // they may be those of another ladder
-		if s.used = now; s.rungs[ref.Rung] == nil {
+	s, track := t.sets[ref.Seq], ref.Track()
+	_, here := t.here(ref.Seq)
+	segment := media.OfTrack(here, track)
+	if s.held() && s.Whole().Has(track) { // it may be a rung of another ladder
+		if s.used = now; segment == nil {
 			return nil, OnDisk
 		}
-		return s.rungs[ref.Rung], InMemory
+		return segment, InMemory
 	}
-	if ref.Rung > c.config.Limits.Ladder.Top() {
-		return nil, Nowhere
-	}
-	var segment *media.Segment
-	if begun := t.begun[ref.Seq]; begun != nil {
-		segment = begun.rungs[ref.Rung]
-	}
-	if s == nil && (isLive(t) && ref.Seq >= t.front || ref.Seq < t.Length && !t.Broken) {
+	filming := isLive(t) && (s == nil && ref.Seq >= t.front || s.held() && ref.Seq >= t.front-1) // a higher rung may trail the base
+	if t.Tracks(c.config.Limits.Ladder).Has(track) && (filming || s == nil && ref.Seq < t.Length && !t.Broken) {
 		return segment, Coming
 	}
 	return segment, Nowhere
 }
 
-// begunSeq is a live seq that lacks its last parts.
+// begunSeq is a live seq whose base lacks its last parts, or all.
 type begunSeq struct {
 	media.Announcement
-	rungs []*media.Segment
+	tracks []*media.Segment
 }
 
 // agrees tells whether a segment's parts are those that have been published of it, as far as both go.
 func (t *take) agrees(segment *media.Segment) bool {
-	ref, ours := segment.Parts[0].Ref, segment
-	if begun := t.begun[ref.Seq]; begun != nil {
-		ours = begun.rungs[ref.Rung]
-	} else if s := t.sets[ref.Seq]; s.held() && isLive(t) {
-		ours = s.rungs[ref.Rung]
+	ref := segment.Parts[0].Ref
+	_, here := t.here(ref.Seq)
+	ours := media.OfTrack(here, ref.Track())
+	if ours == nil || isReplay(t) {
+		return true
 	}
 	last := min(len(ours.Parts), len(segment.Parts)) - 1
 	return ours.Parts[last].Header == segment.Parts[last].Header // a header's digest covers all parts before it
 }
 
-// extend publishes the newest parts of a seq that is not yet whole.
-func (c *Catalog) extend(now time.Time, t *take, a media.Announcement, rungs []*media.Segment) {
-	had := t.begun[a.Seq].parts()
-	if t.sets[a.Seq] != nil || a.Parts() <= had { // a peer may have the whole, which these can be checked against only when whole
-		return
+// extend keeps the newest parts of a seq whose base is not yet whole.
+func (c *Catalog) extend(now time.Time, t *take, a media.Announcement, tracks []*media.Segment) {
+	if a.Parts() > t.begun[a.Seq].parts() {
+		c.stir(now, t, a)
 	}
-	c.stir(now, t, a)
-	if t.begun[a.Seq] = (&begunSeq{a, rungs}); len(t.begun) > maxBegun {
-		delete(t.begun, slices.Min(slices.Collect(maps.Keys(t.begun))))
-	}
-	c.number(t)
-	c.config.Published(t.Kind, rungs, had)
-	a.Fingerprints, a.Statement = media.FingerprintsOf(rungs, had), c.statement(t)
-	for _, s := range c.told(t.Feed) {
-		if s.link {
-			s.Announce(a)
-		}
+	if t.begun[a.Seq] = (&begunSeq{a, tracks}); len(t.begun) > maxBegun {
+		// One of which only higher rungs have come goes first, or those could push out the seq that fans are watching.
+		delete(t.begun, slices.MinFunc(slices.Collect(maps.Keys(t.begun)), func(x, y int) int {
+			return cmp.Or(min(t.begun[x].Parts(), 1)-min(t.begun[y].Parts(), 1), x-y)
+		}))
 	}
 }
 
@@ -122,14 +112,14 @@ func (c *Catalog) stir(now time.Time, t *take, a media.Announcement) {
 	t.active, t.front, t.filmed = now, max(t.front, a.Seq), max(t.filmed, c.time.at(a.Born))
 }
 
-// stalledParts is for how many parts' time an unfinished seq gains none before its encoder may be gone.
-const stalledParts = 5
+// silentFor is how long an unfinished seq gains no part before its encoder may be gone.
+const silentFor = time.Second
 
 // Unfinished lists the begun seqs that their encoders may never end, for peers to copy as far as they go.
 func (c *Catalog) Unfinished(now time.Time) (all []media.Announcement) {
 	for _, t := range c.kept {
 		for seq, begun := range t.begun {
-			if seq >= t.floor && now.Sub(begun.Born) >= stalledParts*media.PartTime {
+			if seq >= t.floor && begun.Parts() > 0 && now.Sub(begun.Born) >= silentFor {
 				all = append(all, begun.Announcement)
 			}
 		}
@@ -140,14 +130,14 @@ func (c *Catalog) Unfinished(now time.Time) (all []media.Announcement) {
 // Lacks tells whether a peer's unfinished seq has parts that are not here.
 func (c *Catalog) Lacks(a media.Announcement) bool {
 	t := c.find(a.ID)
-	return t != nil && isKept(t) && isLive(t) && len(a.Sizes) == len(c.config.Limits.Ladder) &&
+	return t != nil && isKept(t) && isLive(t) && c.fits(t, a) &&
 		a.Seq >= t.floor && t.sets[a.Seq] == nil && t.begun[a.Seq].parts() < a.Parts()
 }
 
 // CopiedUnfinished takes in those parts. They keep their age, or the camera would seem to be on the air again.
-func (c *Catalog) CopiedUnfinished(now, born time.Time, rungs []*media.Segment) {
-	a := media.Announce(rungs)
-	if a.Born = born; c.Lacks(a) && !slices.ContainsFunc(rungs, func(s *media.Segment) bool { return !c.find(a.ID).agrees(s) }) {
-		c.extend(now, c.find(a.ID), a, rungs)
+func (c *Catalog) CopiedUnfinished(now, born time.Time, tracks []*media.Segment) {
+	a := media.Announce(tracks)
+	if t := c.find(a.ID); c.Lacks(a) && !slices.ContainsFunc(tracks, func(s *media.Segment) bool { return s != nil && !t.agrees(s) }) {
+		_ = c.publishLive(now, born, t, tracks) // the peer has checked them
 	}
 }

@@ -33,17 +33,17 @@ func (c *Catalog) OtherTakes(now time.Time, current media.ID) (all []Status) {
 	return all
 }
 
-// partial counts the parts with video in each of a live take's seqs that ended short, or is unfinished.
+// partial counts the positions with video in each of a live take's seqs that ended short, or is unfinished.
 func (t *take) partial() map[int]int {
 	parts := map[int]int{}
 	for seq, begun := range t.begun {
-		if seq >= t.floor {
-			parts[seq] = begun.Filled()
+		if seq >= t.floor && begun.Filled() >= t.Cadence.PerPosition() {
+			parts[seq] = begun.Filled() / t.Cadence.PerPosition()
 		}
 	}
 	for seq, s := range t.sets {
-		if s.held() && s.Filled() < media.Parts {
-			parts[seq] = s.Filled()
+		if filled := t.Cadence.Positions(s.Filled()); s.held() && filled < media.Parts {
+			parts[seq] = filled
 		}
 	}
 	return parts
@@ -53,9 +53,11 @@ func (t *take) partial() map[int]int {
 type Footage struct {
 	From  media.Description
 	First int
-	Seqs  [][]*media.Segment // by seq, then rung
+	Seqs  [][]*media.Segment // by seq, then track
 	// End is the position at which the replay ends. The last seq may go on after that, or not be whole yet.
 	End media.Position
+	// Shortfall is as in a media.Shot.
+	Shortfall time.Duration
 }
 
 // Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
@@ -65,7 +67,7 @@ func (f Footage) Take(lead media.ID) media.Take {
 	return media.NewTake(digest[:])
 }
 
-// Footage finds so many parts of a live take, from the start of a seq. They may reach into the seq that is being filmed.
+// Footage finds so many positions of a live take, from the start of a seq. They may reach into the seq that is being filmed.
 func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 	t, err := c.lookUp(name)
 	if err != nil {
@@ -92,20 +94,40 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 			s = t.leaving[i]
 		}
 		if s.held() {
-			a, f.Seqs = s.Announcement, append(f.Seqs, s.rungs)
-		} else if begun.parts() >= parts {
-			a, f.Seqs = begun.Announcement, append(f.Seqs, begun.rungs)
+			a, f.Seqs = s.Announcement, append(f.Seqs, s.tracks)
+		} else if begun.parts() >= parts*t.Cadence.PerPosition() {
+			a, f.Seqs = begun.Announcement, append(f.Seqs, begun.tracks)
 		} else if seq < t.floor {
 			return Footage{}, refuse(ErrLeft, "%v/%d is not in the window", name, seq)
 		} else {
 			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, seq)
 		}
-		f.End = media.PositionOf(seq-first, min(parts, a.Filled()))
+		filled := min(parts*t.Cadence.PerPosition(), a.Filled())
+		positions := t.Cadence.Positions(filled)
+		f.End, f.Shortfall = media.PositionOf(seq-first, positions), time.Duration(positions)*media.PartTime-t.Cadence.Time(media.PartNumber(filled))
 	}
 	if misdated(f.From.Dates, first, len(f.Seqs)) {
 		return Footage{}, tooManyDrops(name)
 	}
 	return f, nil
+}
+
+// Tracks gives those tracks of one seq of some footage that have all which a replay takes of it, and how many parts that is. It tells whether
+// the take has others, which may be on their way. The window is looked at again, since they may have come meanwhile.
+func (c *Catalog) Tracks(f Footage, seq int) (tracks []*media.Segment, parts int, more bool) {
+	tracks, parts = slices.Clone(f.Seqs[seq]), min(int(f.End-media.PositionOf(seq, 0)), media.Parts)*f.From.Cadence.PerPosition()
+	var now []*media.Segment
+	if t := c.find(f.From.ID()); t != nil && isKept(t) {
+		_, now = t.here(f.First + seq)
+	}
+	for track := range f.From.Tracks(c.config.Limits.Ladder).All() {
+		segment := cmp.Or(media.OfTrack(now, track), media.OfTrack(tracks, track))
+		if segment == nil || len(segment.Parts) < parts {
+			segment, more = nil, now != nil
+		}
+		tracks = media.WithTrack(tracks, track, segment)
+	}
+	return tracks, parts, more
 }
 
 // MayHold tells whether a cut may keep one seq of its footage from fans, for a disk that is far behind. Not once the seq has left the

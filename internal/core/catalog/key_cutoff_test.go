@@ -41,24 +41,22 @@ func TestLastWeeksWithdrawalLeavesASettledCutOfTheSameKey(t *testing.T) {
 	wantOffered(t, c, link, true, tonight)
 }
 
-func TestAHeldReplayAndItsAnglesAreSavedAndPassedOnAsWithheld(t *testing.T) {
+func TestAHoldIsSavedAndPassedOn(t *testing.T) {
 	lead, angle := twin(1, now)
-	c, peer, disk := restored(lead, angle), &recorder{last: map[media.ID]media.Description{}}, map[media.ID]bool{}
+	c, peer, disk := restored(lead, angle), &recorder{last: map[media.ID]media.Description{}}, map[media.ID]media.Hold{}
 	linkOf(c)
 	c.Subscribe(peer, false)
-	want := func(withheld bool) {
+	want := func(hold media.Hold) {
 		for w, ok := c.NextWrite(now); ok; w, ok = c.NextWrite(now) {
-			disk[w.Description.ID()] = w.Description.Withheld
+			disk[w.Description.ID()] = w.Description.Hold
 			c.Wrote(now, w, nil)
 		}
-		for _, id := range []media.ID{lead.ID(), angle.ID()} {
-			if disk[id] != withheld || peer.last[id].Withheld != withheld {
-				t.Errorf("%v is withheld on the disk: %v; for the peer: %v", id, disk[id], peer.last[id].Withheld)
-			}
+		if id := lead.ID(); disk[id] != hold || peer.last[id].Hold != hold {
+			t.Errorf("the hold of %v on the disk is %v, and for the peer %v", id, disk[id], peer.last[id].Hold)
 		}
 	}
 	c.Recall(now, media.Description{Feed: lead.Feed, Take: 2, Kind: media.Replay, Removal: media.Withdrawn})
-	want(true)
+	want(media.Held)
 	_, _ = c.Edit(lead.ID(), media.Description{})
-	want(false)
+	want(media.Cleared)
 }

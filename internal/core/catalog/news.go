@@ -125,7 +125,7 @@ func (c *Catalog) tellFeed(s *subscription, takes []*take) {
 			a.Statement = statement
 			c.announceTo(s, t, a)
 		}
-		if begun := t.begun[t.front]; begun != nil && s.link {
+		if begun := t.begun[t.front]; begun.parts() > 0 && s.link {
 			announce(begun.Announcement)
 		}
 		for _, seq := range slices.Backward(t.heldSeqs()) { // so that no viewing starts at a stale one
@@ -160,28 +160,19 @@ func (c *Catalog) announce(a media.Announcement) {
 func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 	switch {
 	case !s.link:
-		s.Describe(c.forOrigins(t), saved)
+		s.Describe(t.Description, saved)
 	case c.mayBeWithdrawn(t):
 	case !t.IsDraft() || t.Removal == media.Withdrawn: // an origin that is away may have all of it, and must hear of that
-		d := c.forLinks(t)
-		d.Renditions = c.fittedRenditions(d)
-		s.Describe(d, saved)
+		s.Describe(c.forLinks(t), saved)
 	}
 }
 
 func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 	if !s.link {
-		s.Announce(a)
+		s.Announce(a.Only(a.Whole()))
 	} else if !t.IsDraft() && !c.held(t) && !c.mayBeWithdrawn(t) {
-		s.Announce(c.fittedAnnouncement(a))
+		s.Announce(a)
 	}
-}
-
-// forOrigins is a take's description as it is saved, and as peers are told it.
-func (c *Catalog) forOrigins(t *take) media.Description {
-	d := t.Description
-	d.Withheld = c.held(t)
-	return d
 }
 
 // forLinks is a take's description as links are told it.
@@ -196,9 +187,6 @@ func (c *Catalog) forLinks(t *take) media.Description {
 // retell follows a change in whether links may hear of a replay and its angles.
 func (c *Catalog) retell(lead *take) {
 	for _, t := range append(c.anglesOf([]*take{lead}), lead) {
-		if t != lead && lead.Hold != 0 {
-			c.rewrite(t)
-		}
 		if c.held(t) {
 			c.describe(t)
 			continue

@@ -104,20 +104,24 @@ func (c *Catalog) Announced(now time.Time, from int, a media.Announcement) error
 	if t == nil || !isKept(t) || a.Seq < t.floor {
 		return nil
 	}
-	if len(a.Sizes) == 0 || isLive(t) && len(a.Sizes) != len(c.config.Limits.Ladder) {
+	if len(a.Sizes) == 0 || isLive(t) && !c.fits(t, a) {
 		if s := t.sets[a.Seq]; s != nil {
 			s.heldBy[from] = 0
 		}
 		return nil
 	}
 	s := c.know(now, t, a)
-	if !slices.Equal(s.Digests, a.Digests) {
+	if !s.Agrees(a) {
 		return refuse(ErrConflict, "%v/%d has other bytes here", a.ID, a.Seq)
 	}
 	if a.Born.Before(s.Born) {
 		s.Born = a.Born
 	}
 	s.heldBy[from], s.failedAt[from], s.missed, s.copyAt = p.connection, false, p.listing, a.Born.Add(copyAfter)
+	if s.theirs[from] = a; s.gainsFrom(from) {
+		s.copyAt = now.Add(copyAfter) // a higher rung may have come long after its base
+		c.lack(s, s.state)
+	}
 	return nil
 }
 
@@ -209,8 +213,24 @@ func (c *Catalog) lack(s *set, how state) {
 }
 
 func (c *Catalog) lacks() []*set {
-	c.lacking = slices.DeleteFunc(c.lacking, func(s *set) bool { return s.state != absent && s.state != unreadable })
+	c.lacking = slices.DeleteFunc(c.lacking, func(s *set) bool { return !s.wanted() })
 	return c.lacking
+}
+
+// wanted tells whether there is anything to copy of a seq.
+func (s *set) wanted() bool {
+	for from := range s.theirs {
+		if s.gainsFrom(from) {
+			return true
+		}
+	}
+	return s.state == absent || s.state == unreadable
+}
+
+// gainsFrom tells whether a seq that is here would get more tracks by a copy from a peer.
+func (s *set) gainsFrom(from int) bool {
+	theirs := s.theirs[from]
+	return (s.state == inMemory || s.state == saved) && s.heldBy[from] != 0 && theirs.Whole()&^s.Whole() != 0 && (isLive(s.take) || s.givesWayTo(theirs))
 }
 
 // NextCopy picks a seq to fetch from a peer, for Copied: live video first, and then the newest replay from its start.
@@ -225,7 +245,7 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 		if s.failedAt[from] && s.readable() { // so that a third origin has its turn
 			due = due.Add(copyAgain)
 		}
-		wanted := s.heldBy[from] != 0 && !now.Before(due) && (room || s.take.Kind == media.Live)
+		wanted := s.heldBy[from] != 0 && (s.state == absent || s.state == unreadable || s.gainsFrom(from)) && !now.Before(due) && (room || s.take.Kind == media.Live)
 		if wanted && (best == nil || sooner(s, best) < 0) {
 			best = s
 		}
@@ -233,18 +253,21 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 	if best == nil {
 		return media.Announcement{}, false
 	}
-	best.copyAt = now.Add(copyAgain)
-	return best.Announcement, true
+	a := best.theirs[from]
+	if best.copyAt, a.Born = now.Add(copyAgain), best.Born; isLive(best.take) && best.held() {
+		a = a.Only(^best.Whole())
+	}
+	return a, true
 }
 
 // Copied is Publish for a seq that NextCopy asked for, and that matches its announcement.
-func (c *Catalog) Copied(now time.Time, rungs []*media.Segment) error {
-	ref := rungs[0].Parts[0].Ref
+func (c *Catalog) Copied(now time.Time, tracks []*media.Segment) error {
+	ref := media.FirstOf(tracks).Parts[0].Ref
 	switch s := c.setOf(ref.ID(), ref.Seq); {
 	case s == nil || !s.take.otherLadder:
-		return c.Publish(now, rungs)
-	case s.state == absent || s.state == unreadable:
-		return c.publish(now, rungs)
+		return c.Publish(now, tracks)
+	case s.wanted():
+		return c.publish(now, tracks)
 	}
 	return nil
 }
@@ -318,7 +341,7 @@ func (c *Catalog) behind() error {
 	}
 	for _, s := range c.lacks() {
 		for i, p := range c.peers {
-			if s.heldBy[i] != 0 && (s.take.Kind == media.Replay || s.missed && p.inTouch) {
+			if s.heldBy[i] != 0 && (s.take.Kind == media.Replay || s.state == absent && s.missed && p.inTouch) {
 				return c.uncopied(s, p)
 			}
 		}

@@ -53,6 +53,9 @@ func (s Splice) End() media.Position {
 	return media.PositionOf(s[:len(s)-1].Length(), 0) + s[len(s)-1].End
 }
 
+// Shortfall is as in a media.Shot.
+func (s Splice) Shortfall() time.Duration { return s[len(s)-1].Shortfall }
+
 // Source finds one of the replay's seqs: its run, and its index in that.
 func (s Splice) Source(seq int) (Footage, int) {
 	for seq >= len(s[0].Seqs) {

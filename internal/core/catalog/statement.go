@@ -101,7 +101,7 @@ func (c *Catalog) statement(t *take) []byte {
 	if !isLive(t) || !isKept(t) {
 		return nil
 	}
-	s := &media.Statement{ID: t.ID(), Kind: media.Live, AsOf: t.filmed, Order: t.Stamps.High, Front: t.front, Window: c.window()}
+	s := &media.Statement{ID: t.ID(), Kind: media.Live, AsOf: t.filmed, Order: t.Stamps.High, Front: t.front, Window: c.window(), Cadence: t.Cadence}
 	if t.sets[t.front] != nil {
 		s.Front++
 	}
@@ -162,7 +162,7 @@ type announced struct{ *take }
 
 // Candidacy implements media.Candidate.
 func (a announced) Candidacy() (*media.Description, time.Time) {
-	if begun := a.begun[a.front]; begun != nil && begun.Born.After(a.newest) {
+	if begun := a.begun[a.front]; begun.parts() > 0 && begun.Born.After(a.newest) {
 		return &a.Description, begun.Born
 	}
 	return a.take.Candidacy()

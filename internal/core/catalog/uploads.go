@@ -16,12 +16,15 @@ func beforeRestart(at time.Time) time.Time { return at.Add(-media.Abandoned - 1)
 
 // Upload is Publish for an encoder's seq of a replay. If that is the last, and ends short, end has the replay's End and Shortfall.
 // A seq that is refused leaves them unset.
-func (c *Catalog) Upload(now time.Time, rungs []*media.Segment, end media.Shot) error {
-	if published, err := c.admitsAll(now, rungs); published || err != nil {
+func (c *Catalog) Upload(now time.Time, tracks []*media.Segment, end media.Shot) error {
+	if published, err := c.admitsAll(now, tracks); published || err != nil {
 		return err
 	}
-	a := media.Announce(rungs)
+	a := media.Announce(tracks)
 	t := c.find(a.ID)
+	if s := t.sets[a.Seq]; !s.givesWayTo(a) {
+		return refuse(ErrConflict, "%v/%d is a replay's, and has the tracks %v: send those again in one call with the others", a.ID, a.Seq, s.Whole())
+	}
 	if t.IsDraft() && media.Claims(c.feeds[t.Feed]) > 0 {
 		return refuse(ErrConflict, "the name %s has been taken since %v was declared", t.Feed, t.ID())
 	}
@@ -32,7 +35,7 @@ func (c *Catalog) Upload(now time.Time, rungs []*media.Segment, end media.Shot) 
 	if c.makeRoom(t, a.Bytes()) { // first, so that links and the disk have the end before the seq
 		c.raise(t, media.Description{Shot: end})
 	}
-	return c.publish(now, rungs)
+	return c.publish(now, tracks)
 }
 
 // Refused says that an encoder has sent a seq that cannot be published.

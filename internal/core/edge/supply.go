@@ -42,7 +42,7 @@ func (w *Worker) reviewSupply(now time.Duration, status *plan.EdgeStatus) {
 	if status.Slow, status.Lagging = status.Slow || s.slow, status.Lagging || s.lagging; probes {
 		for _, camera := range cameras {
 			for rung := range plan.Rung(len(w.config.Ladder)) {
-				store.Fetch(now, camera.Ref(store.Feed(camera.Feed).End.Seq(), rung))
+				store.Fetch(now, camera.Ref(store.Feed(camera.Feed).Front(), rung))
 			}
 		}
 	}

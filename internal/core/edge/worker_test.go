@@ -160,7 +160,7 @@ func TestALinkThatHasPartedSendsNoVideoAndTellsNoGrant(t *testing.T) {
 	b.stage, b.senders[0] = plan.Steady, there
 	b.run(plan.Final.GrantLife(), link.TickEvery)
 	clear(b.heard)
-	wish := proto.Wish{Plays: b.now, Slices: [media.Parts]media.Slices{media.AllSlices}}
+	wish := proto.Wish{Plays: b.now, Slices: proto.PartSlices{media.AllSlices}}
 	_ = b.Link(b.now, 0).Receive(b.now, p, &proto.Subscription{Stamp: b.now, Feed: "main", Take: take, PartTime: media.PartTime, Wishes: []proto.Wish{wish}})
 	b.run(plan.Slot, link.TickEvery)
 	statuses := heard[*proto.Status](b, p)

@@ -23,7 +23,7 @@ func (l *Link) behind() plan.Behind {
 			continue
 		}
 		if feed := l.Store.Feed(sub.Feed); feed.Kind == media.Live && feed.Take == sub.Take {
-			filmed := feed.EndAt + feed.End.Until(media.PositionOf(seq, 0))
+			filmed := feed.FilmedAt(feed.At(seq, 0))
 			delays = append(delays, int(min(max(plays-filmed, 0), time.Minute).Milliseconds()))
 		}
 	}

@@ -184,7 +184,7 @@ func (e *ear) subscribe() {
 // wish is for all of a segment.
 func wish(seq int, rung plan.Rung, plays time.Duration) proto.Wish {
 	w := proto.Wish{Seq: seq, Rung: rung, Plays: plays}
-	for i := range w.Slices {
+	for i := range media.Parts {
 		w.Slices[i] = media.AllSlices
 	}
 	return w

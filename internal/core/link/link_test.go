@@ -142,11 +142,11 @@ func TestTheNewestSubscriptionReplacesAllOthers(t *testing.T) {
 func TestALinkSendsOnlyTheSlicesThatAreWishedOfIt(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
-	e, want := b.open(0), [media.Parts]media.Slices{0: 0x0ff0_f00f, 3: media.AllSlices, 9: 1 << 31}
+	e, want := b.open(0), proto.PartSlices{0: 0x0ff0_f00f, 3: media.AllSlices, 9: 1 << 31}
 	e.wants.Wishes = []proto.Wish{{Seq: 5, Slices: want}}
 	e.subscribe()
 	b.wait(time.Second)
-	var got [media.Parts]media.Slices
+	var got proto.PartSlices
 	for _, p := range e.pieces {
 		got[p.Index] ^= p.slices
 	}
@@ -172,7 +172,7 @@ func TestASubscriptionCanNameAnyPointOfATakeAtAnySpeed(t *testing.T) {
 		b.wait(3 * time.Second)
 		for _, e := range []*ear{slow, fast} {
 			late := func(p piece) bool { return p.at > began+300*ms+time.Duration(p.Index-4)*e.wants.PartTime }
-			if len(e.pieces) == 0 || e.pieces[0].Position() != media.PositionOf(70, 4) || e.wants.Wishes[0].Slices != [media.Parts]media.Slices{} || slices.ContainsFunc(e.pieces, late) {
+			if len(e.pieces) == 0 || e.pieces[0].Position() != media.PositionOf(70, 4) || e.wants.Wishes[0].Slices != (proto.PartSlices{}) || slices.ContainsFunc(e.pieces, late) {
 				t.Errorf("%s at %v a part: the pieces are late, or not those from part 4 on", name, e.wants.PartTime)
 			}
 		}
@@ -292,7 +292,7 @@ func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
 func FuzzPath(f *testing.F) {
 	of := func(m proto.Subscription) []byte { return proto.Append(nil, &m) }
 	whole := of(proto.Subscription{Feed: "main", Take: take, Wishes: []proto.Wish{wish(1, 0, 0), wish(1, 0, 0)}})
-	f.Add(whole, of(proto.Subscription{Feed: "main", Take: take, Seen: 1 << 30, Wishes: []proto.Wish{{Seq: 1, Slices: [media.Parts]media.Slices{0xf0f0}}}}))
+	f.Add(whole, of(proto.Subscription{Feed: "main", Take: take, Seen: 1 << 30, Wishes: []proto.Wish{{Seq: 1, Slices: proto.PartSlices{0xf0f0}}}}))
 	f.Add(of(proto.Subscription{Feed: "gone", SignalKbps: 1, Stamp: -time.Hour}), whole)
 	f.Add(of(proto.Subscription{Feed: "main", PartTime: -time.Hour, Behind: 1 << 60, Wishes: []proto.Wish{wish(media.MaxSeq, plan.MaxRungs-1, 1<<60)}}), whole)
 	f.Add(of(proto.Subscription{Feed: "main", Take: take, Wishes: []proto.Wish{wish(0, plan.MaxRungs-1, 0)}}), proto.Append(nil, &proto.Report{Stamp: 1 << 60}))

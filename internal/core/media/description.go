@@ -1,7 +1,6 @@
 package media
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"slices"
@@ -11,7 +10,7 @@ import (
 )
 
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
-// 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
+// 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a track throughout.
 //
 // Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, the Doubts' revision, Retitled,
 // Event, Claim, Removal, Hold, Stage, AfterCutoff and Numbering only rise. So nodes that Merge what they hear come to agree, in whatever
@@ -45,15 +44,16 @@ type Description struct {
 	Broken bool `json:"-"`
 	// WasWhole says that this origin's disk has held all of the replay, so a seq that it lacks has been lost. It goes to no peer or backup.
 	WasWhole bool `json:"-"`
-	// Withheld is set for the disk and for peers, in a replay that is Held or is an angle of one.
-	Withheld bool `json:"-"`
 	// OffAir says that no video of the camera has come lately. Only a link sets it, in what it lists for fans.
 	OffAir bool `json:"-"`
 	// Proof is the signed Statement of a replay, or of any take that has been removed. With it a link can pass a withdrawal on.
 	Proof []byte `json:"-"`
-	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
+	// Renditions is by track. It is nil for opaque bytes, and once the take is removed. It and Cadence never change.
 	Renditions []Rendition
-	Dates      Dates `json:",omitempty"`
+	Cadence    Cadence `json:",omitempty"`
+	// LayoutProof vouches for both.
+	LayoutProof []byte `json:"-"`
+	Dates       Dates  `json:",omitempty"`
 	// FinalAt is a seq of a live take. Until that has begun, the newest date is provisional: it may yet be moved earlier. So may one that has
 	// been in doubt ever since it was given. No other ever moves.
 	FinalAt int    `json:",omitempty"`
@@ -69,7 +69,7 @@ type Description struct {
 type Shot struct {
 	// Camera is that camera's title.
 	Camera string
-	// End is the position after the last part that has bytes, and Shortfall is by how much that part is shorter than PartTime. An
+	// End is the position after the last that has video, and Shortfall is by how much that one is shorter than PartTime. An
 	// upload that ends short has these two as well, from when its last seq has come.
 	End       Position
 	Shortfall time.Duration `json:",omitempty"`
@@ -122,6 +122,14 @@ func (d Description) End() Position { return cmp.Or(d.Shot.End, PositionOf(d.Len
 // Duration is the media time at which a replay ends.
 func (d Description) Duration() time.Duration { return Position(0).Until(d.End()) - d.Shot.Shortfall }
 
+// LastPartShortfall is by how much a replay's last part is shorter than its others.
+func (d Description) LastPartShortfall() time.Duration {
+	if d.Shot.Shortfall == PartTime { // it has no whole frame
+		return d.Cadence.PartTime()
+	}
+	return d.Shot.Shortfall % d.Cadence.PartTime()
+}
+
 // Stamps order the lists of replays, and decide no expiry of one that has a Lineage. An origin stamps a new one with the origins' time, and
 // above every stamp that it knows. These are the lowest and the highest that it was given.
 // A live take has only High, which orders it among the takes of its own feed.
@@ -164,22 +172,9 @@ const (
 	Withdrawn
 )
 
-// Rendition describes the video at one rung.
-type Rendition struct {
-	Init          []byte // the CMAF header
-	Signed        []byte // vouches for Init, under InitRef
-	Codecs        string // as in RFC 6381
-	Width, Height int
-}
-
-// InitRef is the name under which a rendition's Init is signed. No feed's name has a slash, so it names no segment.
-func InitRef(id ID, rung plan.Rung) Ref {
-	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
-}
-
 // Statement is what is signed of a replay, or of a take that has been removed, but for its time. A settled replay has its name for ever.
 func (d Description) Statement() *Statement {
-	s := &Statement{ID: d.ID(), Kind: d.Kind, Removal: d.Removal, Front: d.Length}
+	s := &Statement{ID: d.ID(), Kind: d.Kind, Removal: d.Removal, Front: d.Length, Cadence: d.Cadence}
 	if d.Claim == Settled {
 		s.Order = MaxOrder
 	}
@@ -201,12 +196,6 @@ func (d Description) Proven(keys []ed25519.PublicKey) bool {
 // ID names the take.
 func (d Description) ID() ID { return ID{d.Feed, d.Take} }
 
-// SameMedia tells whether the segments of one description fit the other.
-func (d Description) SameMedia(other Description) bool {
-	return d.Kind == other.Kind && d.Length == other.Length &&
-		slices.EqualFunc(d.Renditions, other.Renditions, func(a, b Rendition) bool { return bytes.Equal(a.Init, b.Init) })
-}
-
 // Merge adds what another description of the same take knows, and tells whether that was anything new.
 func (d *Description) Merge(other Description) (changed bool) {
 	stamps := d.mergedStamps(other)
@@ -223,6 +212,7 @@ func (d *Description) Merge(other Description) (changed bool) {
 			left.Key = cmp.Or(d.Shot.Key, other.Shot.Key)
 			changed = changed || left.Key != d.Shot.Key
 		}
+		d.LayoutProof = nil
 		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Doubts, d.Shot, d.Lineage = "", nil, nil, 0, Doubts{}, left, Lineage{}
 		return changed
 	}
@@ -271,46 +261,6 @@ func (d Description) mergedStamps(other Description) Stamps {
 // Compare orders takes by their highest stamps.
 func (d Description) Compare(other Description) int {
 	return cmp.Or(cmp.Compare(d.Stamps.High, other.Stamps.High), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
-}
-
-// Announcement says that a seq is published at every rung, whole or up to one of its parts.
-type Announcement struct {
-	ID
-	Seq  int
-	Born time.Time `json:"-"` // when it was published, on this process's monotonic clock
-	// Sizes and Digests are by rung. With none, the origin takes back an earlier announcement.
-	Sizes   []int
-	Digests []Digest
-	// Cuts has the length of each part so far, by rung. A replay that was saved before there were parts has none.
-	Cuts [][]int `json:",omitempty"`
-	// Fingerprints are of the parts that have just been published. Nobody keeps them with the rest.
-	Fingerprints []Fingerprint `json:"-"`
-	// Statement is the signed one of a live take, as it now stands. It too is not kept with the rest.
-	Statement []byte `json:"-"`
-}
-
-// Parts is how many of the seq's parts are published.
-func (a Announcement) Parts() int {
-	if len(a.Cuts) == 0 {
-		return Parts
-	}
-	return len(a.Cuts[0])
-}
-
-// Filled is how many of those have bytes.
-func (a Announcement) Filled() int {
-	if len(a.Cuts) > 0 && slices.Contains(a.Cuts[0], 0) {
-		return slices.Index(a.Cuts[0], 0)
-	}
-	return a.Parts()
-}
-
-// Bytes is the size of all rungs together.
-func (a Announcement) Bytes() (sum int) {
-	for _, size := range a.Sizes {
-		sum += size
-	}
-	return sum
 }
 
 // NewestRun finds the newest unbroken run among sorted seqs, of at most so many.

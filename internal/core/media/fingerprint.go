@@ -18,10 +18,13 @@ func fingerprintOf(key ed25519.PublicKey, signed []byte) Fingerprint {
 	return Fingerprint(sum[:])
 }
 
-// FingerprintsOf lists those of a seq's parts from one on, at every rung.
-func FingerprintsOf(rungs []*Segment, from int) (all []Fingerprint) {
-	for _, s := range rungs {
-		for _, part := range s.Parts[from:] {
+// FingerprintsOf lists those of a seq's parts, given by track, that an earlier announcement lacked.
+func FingerprintsOf(tracks []*Segment, had Announcement) (all []Fingerprint) {
+	for t, s := range tracks {
+		if s == nil {
+			continue
+		}
+		for _, part := range s.Parts[min(had.Count(Track(t)), len(s.Parts)):] {
 			all = append(all, fingerprintOf(s.Key, part.Signed))
 		}
 	}

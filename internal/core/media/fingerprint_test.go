@@ -9,10 +9,10 @@ import (
 func TestAFingerprintOpensOnlyItsOwnHeaderUnderItsOwnKey(t *testing.T) {
 	key, other := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
 	video := make([]byte, PartAlign)
-	segment := SignParts(key, Ref{Feed: "main", Take: 1}, 0, nil, [][]byte{video, video})
+	segment := SignParts(key, Header{Ref: Ref{Feed: "main", Take: 1}}, nil, [][]byte{video, video})
 	keys, part := Keys{other.Public().(ed25519.PublicKey), segment.Key}, segment.Parts[1]
 	known := Fingerprints{Least: 3}
-	known.Add(FingerprintsOf([]*Segment{segment}, 1))
+	known.Add(FingerprintsOf([]*Segment{segment}, Announcement{Cuts: [][]int{{1}}}))
 
 	if h := known.Open(part.Signed, keys); h == nil || *h != part.Header {
 		t.Errorf("the header opened as %+v", h)

@@ -19,7 +19,7 @@ var (
 
 // partsOf describes a segment whose parts have these lengths. Those that are not given are empty.
 func partsOf(lengths ...int) (parts []media.Part, whole []byte) {
-	describer, random := media.NewDescriber(partRef, 12), rand.NewChaCha8([32]byte{})
+	describer, random := media.NewDescriber(media.Header{Ref: partRef, Length: 12}), rand.NewChaCha8([32]byte{})
 	for _, length := range append(lengths, make([]int, media.Parts-len(lengths))...) {
 		video := make([]byte, length)
 		_, _ = random.Read(video)

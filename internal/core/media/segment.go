@@ -15,18 +15,23 @@ const (
 	MaxSeq = 1 << 30
 )
 
-// Ref names one segment at one rung.
+// Ref names one segment of one track.
 type Ref struct {
 	Feed string
 	Take Take
 	Seq  int
+	// Side is 0 for a rung, and Rung is 0 for a side track.
 	Rung plan.Rung
+	Side Track
 }
+
+// Track is the one that the segment is of.
+func (r Ref) Track() Track { return r.Side + Track(r.Rung) }
 
 // ID names the segment's take.
 func (r Ref) ID() ID { return ID{r.Feed, r.Take} }
 
-func (r Ref) String() string { return fmt.Sprintf("%v/%d/%d", r.ID(), r.Seq, r.Rung) }
+func (r Ref) String() string { return fmt.Sprintf("%v/%d/%v", r.ID(), r.Seq, r.Track()) }
 
 // Kind is the kind of a feed. Zero means that there is no such feed.
 type Kind uint8
@@ -41,7 +46,7 @@ const (
 	Cutoff
 )
 
-// Entry says that a feed's seq is published, at every rung.
+// Entry says that a feed's seq is published.
 type Entry struct {
 	Seq int
 	Age time.Duration // since it was published
@@ -58,6 +63,7 @@ type Listing struct {
 	Kind Kind
 	// Length is the number of segments that a replay has when all are published, and 0 for a live feed.
 	Length    int
+	Cadence   Cadence
 	Numbering Numbering
 	// Entries is sorted by seq. A live feed's may have gaps.
 	Entries []Entry

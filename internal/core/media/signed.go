@@ -19,7 +19,7 @@ var (
 	ErrSignature = errors.New("the header is not signed by an origin")
 )
 
-// Segment is one rung of one seq as an origin holds it, whole or as far as it has been filmed. It is never changed.
+// Segment is one track of one seq as an origin holds it, whole or as far as it has been filmed. It is never changed.
 type Segment struct {
 	Parts []*Part
 	Key   ed25519.PublicKey // that signed the newest parts
@@ -29,10 +29,10 @@ type Segment struct {
 	Digest Digest
 }
 
-// SignParts adds parts to those that a segment has so far, of which the last must have bytes. The take has length
-// segments, or 0 if it is live. Every origin makes the same headers of the same bytes.
-func SignParts(key ed25519.PrivateKey, ref Ref, length int, before []*Part, videos [][]byte) *Segment {
-	s, d := &Segment{Parts: slices.Clone(before), Key: key.Public().(ed25519.PublicKey)}, NewDescriber(ref, length)
+// SignParts adds parts to those that a segment has so far, of which the last must have bytes. Common is as for
+// NewDescriber. Every origin makes the same headers of the same bytes.
+func SignParts(key ed25519.PrivateKey, common Header, before []*Part, videos [][]byte) *Segment {
+	s, d := &Segment{Parts: slices.Clone(before), Key: key.Public().(ed25519.PublicKey)}, NewDescriber(common)
 	if len(before) > 0 {
 		last := before[len(before)-1]
 		d.next = last.Header
@@ -51,6 +51,14 @@ func SignParts(key ed25519.PrivateKey, ref Ref, length int, before []*Part, vide
 	return s
 }
 
+// Filled counts the parts that have bytes.
+func (s *Segment) Filled() int {
+	if i := slices.IndexFunc(s.Parts, func(p *Part) bool { return p.Bytes == 0 }); i >= 0 {
+		return i
+	}
+	return len(s.Parts)
+}
+
 // Size is the length of the segment so far.
 func (s *Segment) Size() (bytes int) {
 	for _, run := range s.Runs {
@@ -59,26 +67,46 @@ func (s *Segment) Size() (bytes int) {
 	return bytes
 }
 
-// Announce describes a seq, given at every rung.
-func Announce(rungs []*Segment) Announcement {
-	ref := rungs[0].Parts[0].Ref
-	a := Announcement{ID: ref.ID(), Seq: ref.Seq}
-	for _, s := range rungs {
-		cuts := make([]int, len(s.Runs))
-		for i, run := range s.Runs {
-			cuts[i] = len(run)
-		}
-		a.Sizes, a.Digests = append(a.Sizes, s.Size()), append(a.Digests, s.Digest)
-		if len(s.Runs) == len(s.Parts) {
-			a.Cuts = append(a.Cuts, cuts)
+// Played gives the parts of a rung as they reach a player that picks no sound: each after its part of the first sound track, if the take
+// has one. It stops where either does.
+func Played(rung, sound *Segment) (parts [][]byte) {
+	for i, part := range rung.Parts {
+		switch {
+		case !part.Sides.Has(FirstSound):
+			parts = append(parts, part.Video)
+		case sound != nil && i < len(sound.Parts):
+			parts = append(parts, slices.Concat(sound.Parts[i].Video, part.Video))
 		}
 	}
-	return a
+	return parts
+}
+
+// Prefix is the length and the SHA-256 of a segment up to the end of one part.
+type Prefix struct {
+	Bytes  int
+	Digest Digest
+}
+
+// PlayedDigests has one for each part that Played gives.
+func PlayedDigests(rung, sound *Segment) (all []Prefix) {
+	if !rung.Parts[0].Sides.Has(FirstSound) { // the headers have them
+		for _, part := range rung.Parts {
+			all = append(all, Prefix{part.Offset + part.Bytes, part.Digest})
+		}
+		return all
+	}
+	sum, bytes := sha256.New(), 0
+	for _, part := range Played(rung, sound) {
+		sum.Write(part)
+		bytes += len(part)
+		all = append(all, Prefix{bytes, Digest(sum.Sum(nil))})
+	}
+	return all
 }
 
 // Vouch signs bytes that are not a segment's, such as a CMAF header, as the only part under a name.
 func Vouch(key ed25519.PrivateKey, ref Ref, bytes []byte) (signed []byte) {
-	return SignParts(key, ref, 0, nil, [][]byte{bytes}).Parts[0].Signed
+	return SignParts(key, Header{Ref: ref}, nil, [][]byte{bytes}).Parts[0].Signed
 }
 
 // Vouched tells whether one of keys made signed by Vouch, for this name and these bytes.
@@ -87,9 +115,9 @@ func Vouched(keys []ed25519.PublicKey, signed []byte, ref Ref, bytes []byte) boo
 	return err == nil && h.Ref == ref && h.Matches([][]byte{bytes})
 }
 
-// verified takes the signature off bytes that start with a format, if one of keys made it.
-func verified(signed []byte, format byte, keys []ed25519.PublicKey) ([]byte, error) {
-	if len(signed) <= ed25519.SignatureSize || signed[0] != format {
+// verified takes the signature off a header, if one of keys made it.
+func verified(signed []byte, keys []ed25519.PublicKey) ([]byte, error) {
+	if !isHeader(signed) {
 		return nil, ErrMalformed
 	}
 	b, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]

@@ -30,6 +30,8 @@ type Statement struct {
 	Gaps   []Gap
 	// Window is how many of a camera's seqs the origin keeps. It holds fewer while the camera is young, or after a restart.
 	Window int
+	// Cadence is the take's.
+	Cadence Cadence
 }
 
 // Gap is the seqs from one up to, but not including, another.
@@ -129,7 +131,7 @@ func (s *Statement) IsDissent(best, inHand *Statement) bool {
 
 // A statement is signed as the header of a part with no bytes, so that clients check one kind of signature. The feed's name has a
 // suffix, by the Removal, and no feed's name has a slash. A removal has the Kind for its seq. Any other statement has the Front
-// there, and a replay its length. In place of the two hashes are AsOf and the Order (8 bytes each), Oldest and each gap's bounds
+// there, its Cadence, and a replay its length. In place of the two hashes are AsOf and the Order (8 bytes each), Oldest and each gap's bounds
 // (4 bytes each), and in the last 4 the Window. A withdrawal has the hashes of no bytes.
 var statementSuffixes = [...]string{Kept: "kept", Expired: "expired", Withdrawn: "withdrawn"}
 
@@ -142,9 +144,9 @@ func (s *Statement) Sign(key ed25519.PrivateKey) []byte {
 	if s.Removal == Withdrawn {
 		return Vouch(key, s.removalRef(), nil)
 	}
-	h := Header{Ref: Ref{Feed: s.Feed + "/" + statementSuffixes[Kept], Take: s.Take, Seq: s.Front}}
+	h := Header{Ref: Ref{Feed: s.Feed + "/" + statementSuffixes[Kept], Take: s.Take, Seq: s.Front}, Cadence: s.Cadence}
 	if s.Removal == Expired {
-		h.Ref = s.removalRef()
+		h = Header{Ref: s.removalRef()}
 	} else if s.Kind == Replay {
 		h.Length = s.Front
 	}
@@ -169,7 +171,7 @@ func ReadStatement(signed []byte) *Statement {
 	if removal < 0 {
 		return nil
 	}
-	s := &Statement{ID: ID{feed, h.Ref.Take}, Kind: Live, Removal: Removal(removal)}
+	s := &Statement{ID: ID{feed, h.Ref.Take}, Kind: Live, Removal: Removal(removal), Cadence: h.Cadence}
 	b := slices.Concat(h.Start[:], h.Digest[:])
 	if s.Removal != Withdrawn {
 		s.AsOf = Instant(min(binary.BigEndian.Uint64(b), MaxOrder))

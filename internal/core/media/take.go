@@ -49,7 +49,15 @@ func ParseID(name string) ID {
 	return ID{Feed: name}
 }
 
-// Ref names one of the take's segments.
+// TrackRef names one of the take's segments.
+func (id ID) TrackRef(seq int, t Track) Ref {
+	if t.IsRung() {
+		return id.Ref(seq, plan.Rung(t))
+	}
+	return Ref{Feed: id.Feed, Take: id.Take, Seq: seq, Side: t}
+}
+
+// Ref is TrackRef for a rung.
 func (id ID) Ref(seq int, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed, Take: id.Take, Seq: seq, Rung: rung}
 }

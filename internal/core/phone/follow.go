@@ -35,13 +35,13 @@ func (v *viewing) identify(feed proto.Feed) bool {
 	}
 	first, live := v.Feed.Take == 0 && feed.Take == v.takes.Current, feed.Kind == media.Live
 	if first {
-		v.Feed = feed
+		v.Describe(feed)
 	}
 	if first && live {
-		v.Next = media.PositionOf(min(feed.Start, feed.End.Seq()), 0)
+		v.Next = feed.At(min(feed.Start, feed.Front()), 0)
 	}
 	// A link that heard the tap a moment later is sending the next segment for it.
-	if live && len(v.Segments) == 1 && feed.Take == v.Feed.Take && feed.Start == v.Next.Seq()+1 && v.CanMean(v.Segments[0].Choice, 1) {
+	if live && len(v.Segments) == 1 && feed.Take == v.Feed.Take && feed.Start == v.Seq()+1 && v.CanMean(v.Segments[0].Choice, 1) {
 		v.Set(1, v.Segments[0].Choice)
 	}
 	return first
@@ -81,7 +81,7 @@ func (p *Phone) follow(c *clock.Clock) {
 
 // move tells whether the viewing has had to.
 func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
-	v.Feed = v.takes.Describe(c.Now, v.Feed, ps)
+	v.Describe(v.takes.Describe(c.Now, v.Feed, ps))
 	stale := slices.IndexFunc(v.Segments, func(s *fetch.Segment) bool {
 		at := v.Start(slices.Index(v.Segments, s))
 		return at >= v.Next && s.Parts[0].Whole && v.Plays(c.Now, at) > s.Parts[0].Done+proto.MostBuffer-proto.MostQuiet
@@ -96,13 +96,13 @@ func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
 		if staysBehind {
 			next = v.takes.After(v.Feed.Take)
 		}
-		v.Feed = v.takes.Describe(c.Now, proto.Feed{Take: next}, ps)
+		v.Describe(v.takes.Describe(c.Now, proto.Feed{Take: next}, ps))
 		v.played, v.Cued, v.takes.TrustedUntil = v.left[next], next != v.takes.Current, 0
 		seq := v.liveStart(c.Now, aim)
-		if same := v.Feed.End - media.Position((v.Feed.EndAt-filmed)/media.PartTime); staysBehind {
-			seq = min(seq, max(same.Seq(), v.Feed.Oldest))
+		if same := v.Feed.End - v.Feed.In(v.Feed.EndAt-filmed); staysBehind {
+			seq = min(seq, max(v.Feed.Seq(same), v.Feed.Oldest))
 		}
-		v.Skip(max(seq, (v.played + media.Parts - 1).Seq()))
+		v.Skip(max(seq, v.Feed.Seq(v.played+v.Feed.At(1, -1))))
 		return true
 	case v.takes.Removed(v.Feed.Take): // a camera that is watched by its short name will have another take
 		v.ended = (stated.Kind == media.Replay || v.takes.Name.Take != 0) && (v.Started || v.informed(c, ps))
@@ -117,7 +117,7 @@ func (v *viewing) move(c *clock.Clock, ps *paths.Set, aim time.Duration) bool {
 	case v.Feed.Kind == media.Replay: // it plays in order, and so can only wait
 		v.ended = v.Next >= v.Feed.End
 	case stated != nil:
-		if seq := v.belongsAt(c, ps, stated, aim); seq != v.Next.Seq() {
+		if seq := v.belongsAt(c, ps, stated, aim); seq != v.Seq() {
 			v.Skip(seq)
 			return true
 		}
@@ -160,9 +160,9 @@ func (v *viewing) liveStart(now, aim time.Duration) int {
 // belongsAt is the seq that a viewing of a camera should be playing. One that was rewound stays where it is, unless that is not
 // yet filmed, or the origins no longer have it. A live seek is held to its point until that is on the screen, or 8 s behind a tap's start.
 func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Statement, aim time.Duration) int {
-	seq, live := v.Next.Seq(), v.liveStart(c.Now, aim)
+	seq, live := v.Seq(), v.liveStart(c.Now, aim)
 	stays := v.Rewound || v.Cued && !v.Started && live <= seq+proto.MaxWishes
-	stalled, lag := c.Reached(v.Due), v.Next.Until(media.PositionOf(stated.Front, 0))+max(0, v.Due-c.Now)-aim
+	stalled, lag := c.Reached(v.Due), v.Feed.Time(v.Feed.At(stated.Front, 0)-v.Next)+max(0, v.Due-c.Now)-aim
 	if v.Started && !v.Rewound && lag <= 0 { // a live seek has caught up, and is now like a tap
 		v.Cued = false
 	}
@@ -180,7 +180,7 @@ func (v *viewing) belongsAt(c *clock.Clock, ps *paths.Set, stated *media.Stateme
 	case !stalled:
 	case !v.Started && seq > stated.Front+v.awaitedSeqs() && ps.Filming(c.Now, v.Feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
-	case v.Started && v.Next.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.End.Seq() > seq && c.Reached(v.Due+leaveAfter-v.Stalls):
+	case v.Started && v.Index() > 0 && v.Segments[0].Rung > 0 && v.Feed.Front() > seq && c.Reached(v.Due+leaveAfter-v.Stalls):
 		return seq + 1 // its rung cannot change, but the next segment's can
 	}
 	return seq
@@ -196,7 +196,7 @@ func (v *viewing) awaitedSeqs() int {
 
 // pastGap is where to go from a seq that the best statement lacks. That is one origin's word, so any other's is heard first.
 func (v *viewing) pastGap(c *clock.Clock, ps *paths.Set, stated *media.Statement, live int) int {
-	seq, wait := v.Next.Seq(), disputeTime
+	seq, wait := v.Seq(), disputeTime
 	if v.Started { // it has asked ahead
 		wait = leaveAfter
 	}

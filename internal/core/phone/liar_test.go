@@ -56,7 +56,7 @@ func (h *hall) chance() *rand.Rand { return rand.New(rand.NewPCG(uint64(h.now), 
 
 func moved(segments int) lie {
 	return says(func(m *proto.Status) {
-		m.Feed.Start, m.Feed.End = max(0, m.Feed.Start+segments), max(0, m.Feed.End+media.PositionOf(segments, 0))
+		m.Feed.Start, m.Feed.End = max(0, m.Feed.Start+segments), max(0, m.Feed.End+media.Usual.At(segments, 0))
 	})
 }
 
@@ -129,13 +129,13 @@ var lies = map[string]lie{
 		return true
 	},
 	"a replay": says(func(m *proto.Status) {
-		m.Feed.Kind, m.Feed.Start, m.Feed.End = media.Replay, 0, media.PositionOf(90, 0)
+		m.Feed.Kind, m.Feed.Start, m.Feed.End = media.Replay, 0, media.Usual.At(90, 0)
 	}),
 	"short replay": says(func(m *proto.Status) {
-		m.Feed.Kind, m.Feed.Start, m.Feed.End = media.Replay, 0, media.PositionOf(1, 0)
+		m.Feed.Kind, m.Feed.Start, m.Feed.End = media.Replay, 0, media.Usual.At(1, 0)
 	}),
 	"live": alters(func(h *hall, m *proto.Status) {
-		m.Feed.Kind, m.Feed.End, m.Feed.EndAt = media.Live, media.Position((h.now-40*time.Second)/media.PartTime), h.now
+		m.Feed.Kind, m.Feed.End, m.Feed.EndAt = media.Live, media.PartNumber((h.now-40*time.Second)/media.PartTime), h.now
 		m.Feed.Start = m.Feed.StartAt(h.now, liveDelay)
 	}),
 

@@ -32,7 +32,7 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	at := now + max(cue.In, 0)
 	p.tallier.playsOn(now, at)
 	p.taps++
-	if v.ended && cue.In > 0 && cue.Take == v.Feed.Take && cue.At >= media.Position(0).Until(v.Next) { // only the time of the end changes
+	if v.ended && cue.In > 0 && cue.Take == v.Feed.Take && cue.At >= v.Feed.Time(v.Next) { // only the time of the end changes
 		v.Due = at
 		return
 	}
@@ -44,19 +44,23 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	p.chooser.disturb(now)
 	p.reporter.waited += v.stalled(now)
 	head := playout.New(now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed))
-	*v = viewing{Buffer: fetch.New(head, v.Number+1, feed, p.paths, &p.wasted), name: name, takes: v.takes, left: map[media.Take]media.Position{}}
+	*v = viewing{Buffer: fetch.New(head, v.Number+1, feed, p.paths, &p.wasted), name: name, takes: v.takes, left: map[media.Take]media.PartNumber{}}
+	v.Sides = p.sides
 	v.Rewound, v.Cued = !cue.Live || v.Speed != plan.FullSpeed, cue.Take != 0
 	if at := max(cue.At, 0); cue.Take != 0 {
-		v.Feed, v.Next, v.Lead = proto.Feed{Take: cue.Take}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
+		v.Feed, v.Next, v.Lead = proto.Feed{Take: cue.Take}, media.Usual.At(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
 		v.sought = Cue{Take: cue.Take, At: at}
 	}
 }
+
+// Select says which side tracks the fan wants, from the next tap or seek on. See media.Tracks.Pick.
+func (p *Phone) Select(sides media.Tracks) { p.sides = sides & media.AllSides }
 
 // Showing is the cue that goes on from what is now on the screen. It has no Take until a link has answered the tap. A seek
 // that has shown nothing yet is still at its point, even if the viewing has given that up: the fan has seen no other.
 func (p *Phone) Showing(now time.Duration) Cue {
 	v := &p.viewing
-	cue := Cue{Take: v.Feed.Take, At: media.Position(0).Until(v.Next) + v.Lead, Speed: v.Speed, Live: !v.Rewound}
+	cue := Cue{Take: v.Feed.Take, At: v.Feed.Time(v.Next) + v.Lead, Speed: v.Speed, Live: !v.Rewound}
 	if len(v.Screen) > 0 {
 		cue.Take, cue.At = v.Screen.Showing(now)
 	} else if v.sought.Take != 0 {

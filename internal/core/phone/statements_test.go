@@ -34,7 +34,7 @@ func TestALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
 			idle := h.links[0].lie
 			h.links[0].lie = func(h *hall, message proto.Message) bool {
 				if m, ok := message.(*proto.Status); ok && m.Feed.Take != 0 {
-					m.Feed.Kind, m.Feed.End, m.Feed.Oldest, m.Feed.EndAt = media.Live, media.PositionOf(1<<20, 0), 1<<20-15, h.now
+					m.Feed.Kind, m.Feed.End, m.Feed.Oldest, m.Feed.EndAt = media.Live, media.Usual.At(1<<20, 0), 1<<20-15, h.now
 				}
 				return idle(h, message)
 			}
@@ -247,7 +247,7 @@ func TestOneLinkCannotMakeASeekWaitForACameraThatIsOnTheAir(t *testing.T) {
 	t.Parallel()
 	h := watching(t, live(rightTake, 0, 0))
 	h.lied, h.links[1].lie = true, says(func(m *proto.Status) {
-		m.Feed.End, m.Feed.EndAt = media.PositionOf(m.Feed.End.Seq(), media.Parts-1), 0
+		m.Feed.End, m.Feed.EndAt = media.Usual.At(m.Feed.Front(), media.Parts-1), 0
 	})
 	h.seek(phone.Cue{Take: rightTake, At: time.Hour})
 	if h.run(3 * time.Second); h.startedIn() > time.Second {
@@ -303,7 +303,7 @@ func TestAStatementOutlastsTheBufferThatItWasReadFrom(t *testing.T) {
 	}
 	h.tap("main")
 	h.run(2 * time.Second) // to the middle of a segment, when the link has no statement of its own to send
-	ahead := status.Feed.End.Seq() + 5
+	ahead := status.Feed.Front() + 5
 	for _, front := range []int{ahead, ahead + 5} { // the second comes too soon after the first
 		buffer := slices.Clone(take.Statement(media.PositionOf(front, 0)))
 		status.Statements = [][]byte{buffer}

@@ -135,7 +135,7 @@ func TestAWithdrawnReplayEnds(t *testing.T) {
 		"two links": {2, func(*hall) {}},
 		"one of three lies": {3, func(h *hall) {
 			h.links[0].lie = says(func(m *proto.Status) {
-				m.Lacks, m.Feed = false, proto.Feed{Take: 1, Kind: media.Replay, End: media.PositionOf(15, 0)}
+				m.Lacks, m.Feed = false, proto.Feed{Take: 1, Kind: media.Replay, End: media.Usual.At(15, 0)}
 			})
 		}},
 		"one of two is absent": {2, func(h *hall) { h.links[0].dead = true }},

@@ -36,7 +36,7 @@ func TestALinkThatDatesTheCameraBackCostsNoPicture(t *testing.T) {
 		for _, by := range []time.Duration{4 * time.Second, time.Hour} {
 			h := newHall(t, 2, live(1, 0, 0))
 			h.links[liar].lie = says(func(m *proto.Status) {
-				m.Feed.End, m.Feed.EndAt = media.PositionOf(m.Feed.End.Seq(), media.Parts-1), m.Feed.EndAt-by
+				m.Feed.End, m.Feed.EndAt = media.Usual.At(m.Feed.Front(), media.Parts-1), m.Feed.EndAt-by
 			})
 			h.tap("main")
 			if h.run(time.Minute); leftOut(h.played) > 0 || h.longestStall() > 0 {

@@ -17,10 +17,10 @@ import (
 
 // PhoneVersion is in a Hello and a Welcome. Apps are not upgraded with the venue, so it does not follow Version. Their messages may gain
 // kinds, and fields at their ends, since a reader passes over both. Read such a field only if bytes are left.
-const PhoneVersion = 11
+const PhoneVersion = 12
 
 // Version is sent in the first message of every connection between nodes. Those of different versions refuse each other.
-const Version = 11
+const Version = 12
 
 // ErrMalformed is returned for bytes that are not a message.
 var ErrMalformed = errors.New("malformed message")
@@ -225,6 +225,18 @@ func list[T any](c *coder, items *[]T, most int, item func(*coder, *T)) {
 	}
 	for i := range length {
 		item(c, &(*items)[i])
+	}
+}
+
+// trimmed codes an array of numbers as a list, without the zeros at its end.
+func trimmed[N integer](c *coder, array []N, length int, most N) {
+	used := length
+	for used > 0 && array[used-1] == 0 {
+		used--
+	}
+	upTo(c, &used, length)
+	for i := range used {
+		upTo(c, &array[i], most)
 	}
 }
 

@@ -32,7 +32,7 @@ var phoneMessages = []Message{
 	&Attestation{Challenge: Challenge{time.Second, []byte("nonce")}, Siblings: [][]byte{[]byte("hash")}, List: []byte("list"), Signed: []byte("signed")},
 	&Subscription{
 		Stamp: time.Hour, Viewing: 3, Feed: "goal", Take: media.MaxTake, Behind: time.Second, SignalKbps: 40_000, Seen: 77, PartTime: 800 * time.Millisecond,
-		Wishes: []Wish{{Seq: 900_000_000, Rung: 4, Plays: -30 * time.Millisecond, Slices: [media.Parts]media.Slices{media.AllSlices, 9: 6}}, {}},
+		Wishes: []Wish{{Seq: 900_000_000, Rung: 4, Plays: -30 * time.Millisecond, Slices: PartSlices{media.AllSlices, 9: 6}}, {}},
 	},
 	&Status{
 		Planned: true, Draining: true, PathKbps: 1, RoundTrip: 40 * time.Millisecond, Slack: -time.Second, Ceiling: NoCeiling, LiveDelay: time.Second,

@@ -14,6 +14,10 @@ const (
 
 func rung(c *coder, r *plan.Rung) { upTo(c, r, plan.MaxRungs-1) }
 
+func cadence(c *coder, parts *media.Cadence) { upTo(c, parts, media.MaxParts) }
+
+func tracks(c *coder, set *media.Tracks) { upTo(c, set, media.AllTracks) }
+
 func take(c *coder, t *media.Take) { upTo(c, t, media.MaxTake) }
 
 func linkID(c *coder, id *plan.LinkID) { upTo(c, id, math.MaxUint16) }

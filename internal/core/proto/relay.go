@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // The messages that carry parts from origins to links and between links, and the origins' news. Their times are
@@ -21,7 +20,6 @@ func init() {
 	register[Rival]()
 	register[Pulse]()
 	register[Described]()
-	register[Withheld]()
 	register[Announced]()
 	register[CaughtUp]()
 	register[Bounded]()
@@ -52,7 +50,7 @@ type Fetch struct {
 func (*Fetch) kind() byte { return 65 }
 func (m *Fetch) code(c *coder) {
 	segment(c, &m.Ref)
-	upTo(c, &m.From, media.Parts-1)
+	upTo(c, &m.From, media.MaxParts-1)
 	flag(c, &m.Orphan)
 }
 
@@ -60,7 +58,10 @@ func segment(c *coder, ref *media.Ref) {
 	text(c, &ref.Feed, maxNameBytes)
 	take(c, &ref.Take)
 	upTo(c, &ref.Seq, media.MaxSeq)
-	rung(c, &ref.Rung)
+	track := ref.Track()
+	if upTo(c, &track, media.MaxTracks-1); c.reading {
+		*ref = ref.ID().TrackRef(ref.Seq, track)
+	}
 }
 
 // Recall is a link's word to an origin that a take has been withdrawn. Only what the proof covers is sent.
@@ -115,13 +116,9 @@ func (m *Described) code(c *coder) {
 	upTo(c, &d.Claim, media.Settled)
 	upTo(c, &d.Removal, media.Withdrawn)
 	blob(c, &d.Proof, media.MaxSignedBytes)
-	list(c, &d.Renditions, plan.MaxRungs, func(c *coder, r *media.Rendition) {
-		blob(c, &r.Init, MaxInitBytes)
-		blob(c, &r.Signed, media.MaxSignedBytes)
-		text(c, &r.Codecs, maxNameBytes)
-		count(c, &r.Width)
-		count(c, &r.Height)
-	})
+	list(c, &d.Renditions, media.MaxTracks, rendition)
+	cadence(c, &d.Cadence)
+	blob(c, &d.LayoutProof, media.MaxSignedBytes)
 	flag(c, &m.Saved)
 	flag(c, &d.Broken)
 	list(c, (*[]media.Date)(&d.Dates), media.MaxDates, func(c *coder, date *media.Date) {
@@ -135,30 +132,29 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)
 	take(c, &d.Shot.Lead.Take)
 	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
-	plain := d.Shot.End == 0 && d.Shot.Key == "" && d.Doubts.Revision == 0 && !hasPlace(d)
-	if c.reading && len(c.b) == 0 || !c.reading && plain { // the rest is left out of a take that has none of it
-		return
-	}
 	upTo(c, &d.Shot.Shortfall, media.PartTime)
 	text(c, &d.Shot.Key, media.MaxKeyBytes)
 	text(c, &d.Shot.Cut, media.MaxCutBytes)
-	if c.reading && len(c.b) == 0 {
+	doubts(c, &d.Doubts)
+	placeOf(c, d)
+}
+
+// MaxLabelBytes bounds each text of a track.
+const MaxLabelBytes = maxNameBytes
+
+func rendition(c *coder, r *media.Rendition) {
+	exists := r.Exists()
+	if flag(c, &exists); !exists {
 		return
 	}
-	if d.Kind == media.Live {
-		doubts(c, &d.Doubts)
+	for _, field := range []*string{&r.Kind, &r.Label, &r.Language, &r.Role, &r.Codecs} {
+		text(c, field, MaxLabelBytes)
 	}
-	moreDoubts := d.Doubts.Pending != 0 || d.Kind != media.Live && d.Doubts.Revision != 0
-	if c.reading && len(c.b) > 0 || !c.reading && (hasPlace(d) || moreDoubts) {
-		placeOf(c, d)
-	}
-	switch {
-	case c.reading && len(c.b) == 0 || !c.reading && !moreDoubts:
-	case d.Kind == media.Live:
-		upTo(c, &d.Doubts.Pending, media.Ongoing)
-	default:
-		doubts(c, &d.Doubts)
-	}
+	count(c, &r.Kbps)
+	blob(c, &r.Init, MaxInitBytes)
+	blob(c, &r.Signed, media.MaxSignedBytes)
+	count(c, &r.Width)
+	count(c, &r.Height)
 }
 
 func doubts(c *coder, d *media.Doubts) {
@@ -167,10 +163,7 @@ func doubts(c *coder, d *media.Doubts) {
 		upTo(c, &s.From, media.Ongoing)
 		upTo(c, &s.To, media.Ongoing)
 	})
-}
-
-func hasPlace(d *media.Description) bool {
-	return d.AfterCutoff != 0 || d.Hold != 0 || d.Stage != 0 || d.Lineage.Made.Life != 0 || d.Numbering.Breaks != 0
+	upTo(c, &d.Pending, media.Ongoing)
 }
 
 // placeOf codes where a take stands among the other takes, and their withdrawals.
@@ -189,11 +182,6 @@ func placeOf(c *coder, d *media.Description) {
 	}
 }
 
-// Withheld tells another origin of a replay that is kept from fans. One of a release before 0.5.3 skips it, and so does not offer the replay.
-type Withheld struct{ Described }
-
-func (*Withheld) kind() byte { return 93 }
-
 // Announced carries an announcement, which was made At a reading of the origin's clock.
 type Announced struct {
 	media.Announcement
@@ -206,11 +194,18 @@ func (m *Announced) code(c *coder) {
 	take(c, &m.Take)
 	upTo(c, &m.Seq, media.MaxSeq)
 	millis(c, &m.At)
+	cadence(c, &m.Cadence)
+	tracks(c, &m.Sides)
 	size := func(c *coder, bytes *int) { upTo(c, bytes, media.MaxBytes) }
-	list(c, &m.Cuts, plan.MaxRungs, func(c *coder, cuts *[]int) { list(c, cuts, media.Parts, size) })
-	list(c, &m.Sizes, plan.MaxRungs, size)
-	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *media.Digest) { array(c, d[:]) })
-	list(c, &m.Fingerprints, plan.MaxRungs*media.Parts, func(c *coder, f *media.Fingerprint) { array(c, f[:]) })
+	list(c, &m.Cuts, media.MaxTracks, func(c *coder, cuts *[]int) { list(c, cuts, media.MaxParts, size) })
+	list(c, &m.Sizes, media.MaxTracks, size)
+	list(c, &m.Digests, media.MaxTracks, func(c *coder, d *media.Digest) {
+		exists := *d != media.Digest{}
+		if flag(c, &exists); exists {
+			array(c, d[:])
+		}
+	})
+	list(c, &m.Fingerprints, media.MaxTracks*media.MaxParts, func(c *coder, f *media.Fingerprint) { array(c, f[:]) })
 	blob(c, &m.Statement, media.MaxSignedBytes)
 }
 

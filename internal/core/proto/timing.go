@@ -3,7 +3,6 @@ package proto
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -24,6 +23,6 @@ const (
 	RestingQuiet, OverloadedHangUp = 2 * plan.SegmentTime, GiveUpAfter
 	// MostBuffer is the furthest ahead that a phone wishes for any part at full speed, and that a link believes a deadline.
 	MostBuffer = 3 * plan.SegmentTime
-	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a part to film, a part to send, and one to spare.
-	LeastLiveDelay = 3 * media.PartTime
+	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a usual part to film, one to send, and one to spare.
+	LeastLiveDelay = 600 * time.Millisecond
 )

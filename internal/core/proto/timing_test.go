@@ -37,7 +37,7 @@ func TestTheTimingsFitTogether(t *testing.T) {
 func TestAViewingStartsAtASegmentThatIsFilmedAndFitsItsBuffer(t *testing.T) {
 	for aim := proto.LeastLiveDelay; aim <= proto.MostBuffer; aim += 300 * time.Millisecond {
 		for end := media.Position(1); end < 100; end++ {
-			feed := proto.Feed{Kind: media.Live, End: end, EndAt: time.Hour}
+			feed := proto.Feed{Kind: media.Live, End: media.PartNumber(end), EndAt: time.Hour}
 			for _, age := range []time.Duration{-time.Hour, 0, media.PartTime / 2, time.Minute} {
 				start := media.PositionOf(feed.StartAt(feed.EndAt+age, aim), 0)
 				if start >= end || start.Until(end) > min(aim+plan.SegmentTime, proto.MostBuffer) {

@@ -11,6 +11,9 @@ import (
 func (f *feeds) Announced(now, age time.Duration, origin string, a media.Announcement) {
 	a.Born = dated(now - age)
 	news := News{Origin: origin, ID: a.ID, Seq: a.Seq, Index: a.Parts() - 1, Age: age, Sizes: a.Sizes, Statement: a.Statement}
+	for rung := range media.Track(len(f.ladder)) {
+		news.Behind[rung] = int8(a.Parts() - a.Count(rung))
+	}
 	a.Statement = nil
 	f.Announce(dated(now), a)
 	f.Hear(now, news)

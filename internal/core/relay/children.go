@@ -44,7 +44,11 @@ func (r *Relay) mayFetch(now time.Duration, place int, ref media.Ref) bool {
 		most := childScreens * r.ladder[r.ladder.Top()]
 		r.allowances[place] = rate.NewLimiter(rate.Limit(most.Bytes(time.Second)), most.Bytes(2*plan.SegmentTime))
 	}
-	return r.allowances[place].AllowN(dated(now), r.ladder[ref.Rung].Bytes(plan.SegmentTime))
+	kbps := r.ladder[ref.Rung]
+	if ref.Side != 0 {
+		kbps = r.Take(ref.ID()).Renditions[ref.Side].Kbps
+	}
+	return r.allowances[place].AllowN(dated(now), kbps.Bytes(plan.SegmentTime))
 }
 
 // Cancelled ends the subscription of the link at a place to a segment.

@@ -13,7 +13,7 @@ import (
 
 // otherContent is what an origin would have signed if it had been given other bytes for a segment.
 func otherContent(parts []*media.Part) (others []*media.Part) {
-	describer := media.NewDescriber(parts[0].Ref, parts[0].Length)
+	describer := media.NewDescriber(media.Header{Ref: parts[0].Ref, Length: parts[0].Length})
 	for _, part := range parts {
 		video := make([]byte, part.Bytes)
 		others = append(others, &media.Part{Header: describer.Next(video), Video: video})

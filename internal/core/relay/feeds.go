@@ -10,15 +10,17 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// News is an origin's word that a segment is published, at every rung, up to and including one part.
+// News is an origin's word that a segment is published up to and including one part, at its base.
 type News struct {
 	Origin     string
 	ID         media.ID
 	Seq, Index int
 	// Age is how long ago that part reached the origin.
 	Age time.Duration
-	// Sizes is the segment's length so far, by rung.
+	// Sizes is the segment's length so far, by track.
 	Sizes []int
+	// Behind is by how many parts each rung trails the base, and negative if it is ahead.
+	Behind [plan.MaxRungs]int8
 	// Statement is a live take's, as the origin signed it.
 	Statement []byte
 }
@@ -37,7 +39,8 @@ type feeds struct {
 
 // edge is how far a take has got.
 type edge struct {
-	end     media.Position // after the newest part
+	media.Cadence
+	end     media.PartNumber // after the newest part
 	holders holders
 	// filmedFrom is when a live take's camera began, as the promptest news has it. It is taken afresh when it is a
 	// segment old, since a camera may pause and clocks drift.
@@ -46,7 +49,7 @@ type edge struct {
 	// weights has, for the newest segments of a live take and all of a replay's, their length over the nominal one.
 	weights map[int]float64
 	// sizes is the length of the newest segment after each of its parts, and shares is that of the last whole one over its total.
-	sizes, shares [media.Parts]float64
+	sizes, shares [media.MaxParts]float64
 }
 
 // dated is a reading of the link's clock as the directory takes it.
@@ -66,28 +69,31 @@ func (f *feeds) Informed() bool { return f.informed }
 // Hear takes in news, which every origin sends.
 func (f *feeds) Hear(now time.Duration, n News) {
 	take := f.Take(n.ID)
-	if take == nil || len(n.Sizes) != len(f.ladder) {
+	if take == nil || len(n.Sizes) == 0 || n.Index < 0 || n.Index >= take.Cadence.Parts() {
 		return
 	}
 	f.heardAt = now
 	f.State(take, n.Statement)
-	at, end := now-n.Age, media.PositionOf(n.Seq, n.Index+1)
+	at, end := now-n.Age, take.Cadence.At(n.Seq, n.Index+1)
 	f.Published(dated(now), take, dated(at))
 	if _, listed := take.Entry(n.Seq); !listed {
-		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})
+		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Cadence: take.Cadence, Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})
 	}
 	e := f.edges[n.ID]
 	if e == nil {
-		e = &edge{filmedFrom: at, weights: map[int]float64{}}
+		e = &edge{Cadence: take.Cadence, filmedFrom: at, weights: map[int]float64{}}
 		f.edges[n.ID] = e
 	}
-	e.holders.add(n, take.Kind)
+	e.holders.add(at, n, take, f.ladder)
 	if end <= e.end && take.Kind == media.Live {
+		if end == e.end { // more of its rungs may have come
+			e.weigh(n, f.ladder)
+		}
 		return
 	}
 	// Of parts that come together it is the first that dates the camera. So one that sends whole segments is like any other,
 	// but a segment further back, and its viewers have as much in hand.
-	from := at - media.Position(0).Until(max(e.end, media.PositionOf(n.Seq, 0))+1)
+	from := at - e.Time(max(e.end, e.At(n.Seq, 0))+1)
 	if from < e.filmedFrom || now > e.datedAt+plan.SegmentTime {
 		e.filmedFrom, e.datedAt = from, now
 	}
@@ -104,11 +110,17 @@ func (f *feeds) Hear(now time.Duration, n News) {
 // weigh foretells a segment's length from its first parts, taking its bytes to be spread as the last whole segment's were.
 func (e *edge) weigh(n News, ladder plan.Ladder) {
 	var bytes, nominal int
-	for rung, size := range n.Sizes {
-		bytes, nominal = bytes+size, nominal+ladder[rung].Bytes(plan.SegmentTime)
+	sound := media.OfTrack(n.Sizes, media.FirstSound)
+	for rung, size := range n.Sizes[:min(len(n.Sizes), len(ladder))] {
+		if n.Behind[rung] == 0 {
+			bytes, nominal = bytes+size+sound, nominal+ladder[rung].Bytes(plan.SegmentTime)
+		}
+	}
+	if nominal == 0 {
+		return
 	}
 	e.sizes[n.Index] = float64(bytes) / float64(nominal)
-	if n.Index == media.Parts-1 && bytes > 0 {
+	if n.Index == e.Parts()-1 && bytes > 0 {
 		for i, size := range e.sizes {
 			e.shares[i] = size / e.sizes[n.Index]
 		}
@@ -122,7 +134,7 @@ func (e *edge) weigh(n News, ladder plan.Ladder) {
 // be like the newest.
 func (f *feeds) Weight(id media.ID, seq int) float64 {
 	if e := f.edges[id]; e != nil {
-		if weight, known := e.weights[min(seq, (e.end-1).Seq())]; known {
+		if weight, known := e.weights[min(seq, e.Seq(e.end-1))]; known {
 			return weight
 		}
 	}
@@ -136,10 +148,10 @@ func (f *feeds) Feed(name string) proto.Feed {
 		return proto.Feed{}
 	}
 	e := f.edges[take.ID()]
-	feed := proto.Feed{Take: take.Take, Kind: take.Kind, End: e.end}
+	feed := proto.Feed{Take: take.Take, Kind: take.Kind, Cadence: e.Cadence, End: e.end}
 	if take.Kind == media.Live {
-		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
-		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
+		feed.End = min(e.end, e.In(f.now-e.filmedFrom))
+		feed.EndAt = e.filmedFrom + e.Time(feed.End)
 		feed.Oldest = take.Oldest()
 	}
 	return feed
@@ -154,8 +166,10 @@ func (f *feeds) Expects(ref media.Ref) bool {
 	switch {
 	case take == nil || e == nil || ref.Rung > f.ladder.Top() || f.Hides(take):
 		return false
+	case ref.Side != 0 && !take.Sides().Has(ref.Side) || ref.Rung > 0 && f.Missing(ref.ID(), ref.Seq).Has(ref.Track()):
+		return false
 	case take.Kind == media.Live:
-		return take.Oldest() <= ref.Seq && ref.Seq <= e.end.Seq()+1
+		return take.Oldest() <= ref.Seq && ref.Seq <= e.Seq(e.end)+1
 	}
 	return ref.Seq < take.Length
 }

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// pausedAfter is the time between two reviews which shows that the link itself was not running.
+	pausedAfter = 200 * time.Millisecond
 	// deafAfter is three of the pulses that an origin sends when it has nothing else to say.
 	deafAfter = 3 * plan.Slot
 	// Video comes slowly when, for slowAfter, at least one in slowShare of the segments on their way has been over a slot behind.
@@ -64,7 +66,7 @@ func (r *Relay) awaitsDisk(s *segment) bool {
 
 func (r *Relay) reviewHealth(now time.Duration) {
 	h := &r.health
-	if now > h.advancedAt+media.PartTime {
+	if now > h.advancedAt+pausedAfter {
 		h.keptUpAt = now
 		if !h.deaf {
 			h.wokeAt = now

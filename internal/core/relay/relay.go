@@ -26,6 +26,9 @@ import (
 // keepFor is how long a segment outlasts its last use. The viewers of one camera are at most this far apart.
 const keepFor = proto.MostBuffer
 
+// retryEvery is how often an origin that was gone is asked again for a segment that is late.
+const retryEvery = 200 * time.Millisecond
+
 // With few feeds, most viewers want a segment at the same time, and more room would hold only what nobody asks for again.
 const fewFeeds = 12
 
@@ -89,6 +92,7 @@ type Relay struct {
 // segment is one that is held, whole or as far as it has come.
 type segment struct {
 	ref     media.Ref
+	cadence media.Cadence
 	parts   []*media.Part
 	used    time.Duration
 	waiting time.Duration // since when the source has owed its next part, or when it brought the last
@@ -103,11 +107,11 @@ type segment struct {
 	children     []child
 }
 
-func (s *segment) whole() bool { return len(s.parts) == media.Parts }
+func (s *segment) whole() bool { return len(s.parts) == s.cadence.Parts() }
 
 // behind is by how much the segment has come slower than it plays.
 func (s *segment) behind(now time.Duration) time.Duration {
-	return max(0, s.owed+now-s.owedAt-media.PartTime)
+	return max(0, s.owed+now-s.owedAt-s.cadence.PartTime())
 }
 
 // byUse puts first the segment that can best be spared. One that is being filmed is in use, though its viewers have nothing
@@ -121,7 +125,7 @@ func New(config Config) *Relay {
 	return &Relay{
 		config: config, segments: map[media.Ref]*segment{}, allowances: map[int]*rate.Limiter{},
 		challenges: challenges{answers: map[plan.LinkID][]*proto.Attestation{}},
-		feeds:      feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
+		feeds:      feeds{Directory: directory.New(), ladder: config.Ladder, edges: map[media.ID]*edge{}},
 		sources:    sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
 	}
 }
@@ -152,7 +156,7 @@ func (r *Relay) Fetch(now time.Duration, ref media.Ref) bool {
 	if !r.Expects(ref) {
 		return false
 	}
-	s := &segment{ref: ref, used: now, owedAt: now}
+	s := &segment{ref: ref, cadence: r.edges[ref.ID()].Cadence, used: now, owedAt: now}
 	r.segments[ref], r.held = s, append(r.held, s)
 	r.subscribe(now, s)
 	return true
@@ -235,7 +239,7 @@ func (r *Relay) Offer(signed []byte) {
 // Keep is Receive for a part that the caller has checked.
 func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	s := r.segments[part.Ref]
-	if s == nil || part.Index != len(s.parts) { // a source that was left may still answer
+	if s == nil || part.Index != len(s.parts) || part.Cadence != s.cadence { // a source that was left may still answer
 		return
 	}
 	if part.Index > 0 && !part.Follows(&s.parts[part.Index-1].Header) { // it has another content under this name
@@ -249,7 +253,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	}
 	r.sources.answered(now, from, now-s.waiting)
 	s.owed, s.owedAt, r.health.keptAt = s.behind(now), now, now
-	s.lag = max(0, s.lag+now-s.waiting-media.PartTime)
+	s.lag = max(0, s.lag+now-s.waiting-s.cadence.PartTime())
 	if from != s.source && s.source.Origin && slices.Contains(s.asked, from) { // the parent was quicker after all, or another origin is back
 		r.sources.restore(from)
 		r.waitFor(now, s, from)
@@ -289,7 +293,7 @@ func (r *Relay) contradicts(part *media.Part) bool {
 		return false
 	}
 	a, listed := take.Entry(part.Ref.Seq)
-	return listed && len(a.Cuts) > 0 && a.Parts() == part.Index+1 && a.Digests[part.Ref.Rung] != part.Digest
+	return listed && len(a.Cuts) > 0 && a.Count(part.Ref.Track()) == part.Index+1 && a.Digests[part.Ref.Track()] != part.Digest
 }
 
 // wrong leaves a source that has sent what no origin signed. If it was the last resort already, it is instead found late in
@@ -388,7 +392,7 @@ func (r *Relay) Advance(now time.Duration) {
 // retryAbsent is for a segment that stays with a late origin, since the others have failed too. Those that failed by being gone, or by
 // refusing, are not behind, and may be back. They are asked as well, which costs the segment no turn at its source.
 func (r *Relay) retryAbsent(now time.Duration, s *segment) {
-	s.retryAt = now + media.PartTime
+	s.retryAt = now + retryEvery
 	for place := range r.config.Origins {
 		if other := (Source{Origin: true, Place: place}); r.sources.answers[other].gone && !slices.Contains(s.asked, other) {
 			s.refused = slices.DeleteFunc(s.refused, func(source Source) bool { return source == other })
@@ -404,7 +408,7 @@ func (r *Relay) abandoned(now time.Duration, s *segment) bool {
 		return false
 	}
 	take, e := r.Take(s.ref.ID()), r.edges[s.ref.ID()]
-	skipped := !s.whole() && e != nil && take != nil && take.Kind == media.Live && s.ref.Seq < e.end.Seq()-1
+	skipped := !s.whole() && e != nil && take != nil && take.Kind == media.Live && s.ref.Seq < e.Seq(e.end)-1
 	return now > s.used+keepFor || skipped && now > s.used+2*plan.Slot
 }
 

@@ -491,7 +491,7 @@ func TestACamerasTimeIsThatOfFilmingNotOfHearing(t *testing.T) {
 	o := relaytest.NewOrigin(ladder, camera)
 	o.Lag = 3 * time.Second
 	o.Supply(time.Minute)
-	if feed := o.Relay.Feed("main"); feed.End != camera.End(time.Minute-o.Lag) || feed.EndAt != time.Minute-o.Lag {
+	if feed := o.Relay.Feed("main"); feed.Position(feed.End) != camera.End(time.Minute-o.Lag) || feed.EndAt != time.Minute-o.Lag {
 		t.Errorf("it says %+v", feed)
 	}
 }

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// lateAfter is the longest that a source may owe a part before it is late, probeEvery how often it is then probed, and leastStay how long
+	// an origin is first stayed with when all are late.
+	lateAfter, probeEvery, leastStay = 200 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond
 	// leastPatience is how long a source may keep a part that exists. Nodes are a fraction of a millisecond apart, and a
 	// fan who has tapped may be waiting.
 	leastPatience = 20 * time.Millisecond
@@ -129,9 +132,9 @@ func (s *sources) late(now time.Duration, ref media.Ref, source Source, since ti
 		patience *= 2
 	}
 	if s.isBenched(now, source) || now < s.answers[source].last+patience {
-		patience = media.PartTime
+		patience = lateAfter
 	}
-	return now > since+min(patience, media.PartTime)
+	return now > since+min(patience, lateAfter)
 }
 
 // When a part is held up near the top of the tree, it is late for every link below. If they all turned to the origins, the
@@ -141,7 +144,7 @@ func (s *sources) late(now time.Duration, ref media.Ref, source Source, since ti
 // probes tells whether a source that has owed a part since some time should now be probed, and notes that it is.
 func (s *sources) probes(now time.Duration, source Source, since time.Duration) bool {
 	a := s.answers[source]
-	if source.Origin || now <= since+leastPatience || now < a.probed+media.PartTime {
+	if source.Origin || now <= since+leastPatience || now < a.probed+probeEvery {
 		return false
 	}
 	a.probed, a.working = now, false
@@ -165,7 +168,7 @@ func (s *sources) excused(now time.Duration, ref media.Ref, source Source, since
 	}
 	patience := max(mostPatience, 2*s.nextTakes(now, ref, source))
 	if a.doubted { // or every return to a slow link would cost its fans as much again
-		patience = media.PartTime
+		patience = lateAfter
 	}
 	return (a.working || now <= a.probed+leastPatience) && now <= since+patience
 }
@@ -200,9 +203,9 @@ func (s *sources) left(now time.Duration, source Source) {
 	case !source.Origin:
 		s.doubt(now, source)
 	case s.allFailing(now):
-		s.stay, s.stayUntil = min(4*max(s.stay, media.PartTime), benchTime), now+2*benchTime
+		s.stay, s.stayUntil = min(4*max(s.stay, leastStay), benchTime), now+2*benchTime
 	case now > s.stayUntil:
-		s.stay = media.PartTime
+		s.stay = leastStay
 	}
 	s.bench(now, source)
 }

@@ -18,7 +18,7 @@ func TestACameraThatSendsWholeSegmentsSeemsToFilmPartByPart(t *testing.T) {
 			r.Hear(now, News{ID: camera.ID(), Seq: at.Seq(), Index: media.Parts - 1, Sizes: []int{200_000}})
 		}
 		r.Advance(now + media.PartTime/2)
-		if feed := r.Feed("main"); feed.End != at+1 || feed.EndAt != now {
+		if feed := r.Feed("main"); feed.End != media.PartNumber(at+1) || feed.EndAt != now {
 			t.Fatalf("at %v the feed is %+v", now, feed)
 		}
 	}

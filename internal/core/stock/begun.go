@@ -44,7 +44,7 @@ type begunSegment struct {
 // sentParts has the digest of each part of a segment that has been sent, and zero for the others.
 type sentParts struct {
 	ref     media.Ref
-	digests [media.Parts]media.Digest
+	digests [media.MaxParts]media.Digest
 }
 
 // add notes a part, and is false if it or those before it are of another content than was sent. The store may have dropped the
@@ -81,7 +81,7 @@ func (b begunSegments) find(d Download) *begunSegment {
 // last life, or so long ago that the ticket has been let go. No playlist lists a replay's parts.
 func (ps *Players) mayHaveForgotten(now time.Duration, store link.Store, d Download) bool {
 	feed := store.Feed(d.Ref.ID().String())
-	return d.unnamed() && feed.Kind == media.Live && feed.FilmedAt(media.PositionOf(d.Ref.Seq, 0)) < max(ps.startedAt, now-partsListedFor)
+	return d.unnamed() && feed.Kind == media.Live && feed.FilmedAt(feed.At(d.Ref.Seq, 0)) < max(ps.startedAt, now-partsListedFor)
 }
 
 func (d Download) unnamed() bool { return d.Player == 0 }

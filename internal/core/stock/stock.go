@@ -28,9 +28,9 @@ const (
 	// margin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
 	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
 	margin = plan.SegmentTime / 2
-	// longestLiveWait is the latest that a request for a camera is due, whatever the player has in hand. It leaves a part's time to
+	// longestLiveWait is the latest that a request for a camera is due, whatever the player has in hand. It leaves the time to
 	// reload the playlist, so the player is fed as fast as it plays. A full link would otherwise use up the buffer with which it must outlast a failure.
-	longestLiveWait = plan.SegmentTime - media.PartTime
+	longestLiveWait = plan.SegmentTime - 200*time.Millisecond
 )
 
 // These are why a download is refused.
@@ -48,6 +48,7 @@ var (
 // Download is a stock player's request for a run of a segment's parts, which need not have been filmed yet.
 type Download struct {
 	Ref          media.Ref
+	Cadence      media.Cadence
 	First, Count int
 	Said         Hints
 	// Led leaves Ref.Rung to the link.
@@ -61,6 +62,9 @@ type Download struct {
 	HandedOver bool
 	Waited     time.Duration
 }
+
+// Whole tells whether it is for all of a segment.
+func (d Download) Whole() bool { return d.Count == d.Cadence.Parts() }
 
 // Hints are what a player says of itself with a request.
 type Hints struct {
@@ -194,7 +198,7 @@ func (c *Conn) Takes(now time.Duration, before []*media.Part, part *media.Part) 
 	takes := c.sent.add(before, part)
 	if takes && part.Index >= c.counted && part.Bytes > 0 {
 		c.counted = part.Index + 1
-		c.players.of(c.viewer).tally.add(now, part.Ref)
+		c.players.of(c.viewer).tally.add(now, part)
 	}
 	return takes
 }
@@ -206,7 +210,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	defer func() { l.Expect(now, c.viewer, player.goneAt) }()
 	standing := l.Standing(now, c.viewer)
 	begun := player.begun.find(d)
-	whole := d.Count == media.Parts // it is joined to nothing, so any link may send it, whatever the player has had
+	whole := d.Whole() // it is joined to nothing, so any link may send it, whatever the player has had
 	if !whole && d.Player.Visits(HomeOf(l.Edge, l.ID)) {
 		return 0, ErrNoSegment
 	}
@@ -225,7 +229,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	case finishes || begun != nil && standing.Planned:
 		d.Ref.Rung = begun.ref.Rung
 	case standing.Planned:
-		d.Ref.Rung = min(standing.Grant.Rung, player.maxRung)
+		d.Ref.Rung = l.Store.Missing(d.Ref.ID(), d.Ref.Seq).Below(min(standing.Grant.Rung, player.maxRung))
 	default:
 		d.Ref.Rung = 0
 	}
@@ -261,7 +265,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	if !whole { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
 		mostBuffer = l.LiveDelay()
 	}
-	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+mostBuffer)
+	player.runsDry = min(due+d.Cadence.Time(media.PartNumber(d.Count)), now+mostBuffer)
 	// Most players can use a response only once it is whole, so all its parts are due at once.
 	c.requests, c.due = c.requests+1, max(due-margin, now)
 	if kind == media.Live {
@@ -273,7 +277,7 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	}
 	// Each request is a viewing of its own, so that the link takes nothing off it that it has sent before.
 	return d.Ref.Rung, l.Receive(now, c.Path, &proto.Subscription{
-		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Viewing: c.requests, Wishes: []proto.Wish{wish},
+		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Viewing: c.requests, Cadence: d.Cadence, Wishes: []proto.Wish{wish},
 	})
 }
 

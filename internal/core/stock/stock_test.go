@@ -286,7 +286,7 @@ type twoContents struct {
 }
 
 func (s twoContents) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
-	describer, count, video := media.NewDescriber(ref, 0), media.Parts/2, make([]byte, media.PartAlign)
+	describer, count, video := media.NewDescriber(media.Header{Ref: ref}), media.Parts/2, make([]byte, media.PartAlign)
 	if *s.second {
 		count, video[0] = media.Parts, 1
 	}

@@ -58,14 +58,14 @@ func (t *tally) newest(feed plan.FeedKey) int {
 }
 
 // add counts one part of a segment.
-func (t *tally) add(now time.Duration, ref media.Ref) {
-	if i := t.newest(plan.KeyOf(ref.Feed)); i >= 0 {
+func (t *tally) add(now time.Duration, part *media.Part) {
+	if i := t.newest(plan.KeyOf(part.Ref.Feed)); i >= 0 {
 		v := &t.Viewings[i]
 		if slices.Max(v.PlayedMs) == 0 && !v.Sought {
 			v.StartMs = int(max(now-t.asked[i].first, 0).Milliseconds())
 			v.WaitedMs += v.StartMs
 		}
-		v.PlayedMs[ref.Rung] += int(media.PartTime.Milliseconds())
+		v.PlayedMs[part.Ref.Rung] += int(part.Cadence.PartTime().Milliseconds())
 	}
 }
 

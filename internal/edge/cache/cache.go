@@ -345,6 +345,12 @@ func (c *Cache) Weight(id media.ID, seq int) float64 {
 	return c.core.Weight(id, seq)
 }
 
+// Missing implements link.Store.
+func (c *Cache) Missing(id media.ID, seq int) media.Tracks {
+	defer c.lock()()
+	return c.core.Missing(id, seq)
+}
+
 // Parts implements link.Store.
 func (c *Cache) Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool) {
 	defer c.lock()()

@@ -61,7 +61,7 @@ func TestASlowParentThatAnswersItsProbesIsLeft(t *testing.T) {
 					for _, part := range r.Parts(f.Ref.Seq, 0) {
 						videos = append(videos, part[f.Ref.Rung])
 					}
-					for _, part := range media.SignParts(key, f.Ref, 0, nil, videos).Parts[f.From:] {
+					for _, part := range media.SignParts(key, media.Header{Ref: f.Ref}, nil, videos).Parts[f.From:] {
 						if sleep.For(ctx, every) {
 							conn.Supply(part)
 						}
@@ -240,7 +240,7 @@ func TestAParentCannotMakeALinkHoldMoreThanItCounts(t *testing.T) {
 			for _, part := range r.Parts(f.Ref.Seq, 0) {
 				videos = append(videos, part[f.Ref.Rung])
 			}
-			for _, part := range media.SignParts(key, f.Ref, seqs, nil, videos).Parts[f.From:] {
+			for _, part := range media.SignParts(key, media.Header{Ref: f.Ref, Length: seqs}, nil, videos).Parts[f.From:] {
 				frame := proto.Append(nil, &proto.Supplied{Signed: part.Signed, Video: part.Video})
 				_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame)+len(pad))), frame...))
 				_, err = conn.Write(pad)

@@ -57,7 +57,7 @@ func TestWhateverAParentSendsALinkGetsTheSignedBytes(t *testing.T) {
 		},
 		"forged signature": func(sign signer, _ ed25519.PrivateKey, ref media.Ref) []*media.Part {
 			parts := sign(otherKey, ref.ID().Ref(ref.Seq+100, ref.Rung))
-			return media.SignParts(otherKey, ref, 0, nil, [][]byte{parts[0].Video}).Parts
+			return media.SignParts(otherKey, media.Header{Ref: ref}, nil, [][]byte{parts[0].Video}).Parts
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,7 +69,7 @@ func TestWhateverAParentSendsALinkGetsTheSignedBytes(t *testing.T) {
 				for _, part := range r.Parts(ref.Seq, 0) {
 					videos = append(videos, part[ref.Rung])
 				}
-				return media.SignParts(key, ref, 0, nil, videos).Parts
+				return media.SignParts(key, media.Header{Ref: ref}, nil, videos).Parts
 			}
 			var asked atomic.Bool
 			key := r.Keys("o0").ManifestKey()

@@ -51,7 +51,7 @@ func (s *source) cancel(ref media.Ref) {
 }
 
 func (s *source) brought(h *media.Header) {
-	if _, owes := s.owed[h.Ref]; owes && h.Index < media.Parts-1 {
+	if _, owes := s.owed[h.Ref]; owes && !h.Last() {
 		s.owed[h.Ref] = h.Index + 1
 	} else {
 		delete(s.owed, h.Ref)

@@ -28,13 +28,14 @@ type view struct {
 	statements, dissents memo[media.ID, []byte]
 	afters               memo[media.ID, []byte]
 	known                memo[media.ID, bool]
-	weights              memo[media.Ref, float64] // at rung 0
+	weights              memo[media.Ref, float64]      // at rung 0
+	missing              memo[media.Ref, media.Tracks] // likewise
 	parts                memo[media.Ref, held]
 	now, renewAt         time.Duration
 }
 
 // renewEvery is for the answers about segments, which are many. One that has grown is renewed at once, so only a drop is heard of so late.
-const renewEvery = media.PartTime / 4
+const renewEvery = 50 * time.Millisecond
 
 type held struct {
 	parts   []*media.Part
@@ -47,6 +48,7 @@ func (c *Cache) View(worker int) View {
 	v.feeds.ask, v.statements.ask, v.dissents.ask, v.known.ask = c.core.Feed, c.core.Statement, c.core.Dissent, c.core.Knows
 	v.afters.ask = c.core.After
 	v.weights.ask = func(ref media.Ref) float64 { return c.core.Weight(ref.ID(), ref.Seq) }
+	v.missing.ask = func(ref media.Ref) media.Tracks { return c.core.Missing(ref.ID(), ref.Seq) }
 	v.parts.ask = func(ref media.Ref) (h held) {
 		h.parts, h.fetched = c.core.Parts(v.now, ref)
 		return h
@@ -66,6 +68,7 @@ func (v *view) Advance(now time.Duration) []media.Ref {
 	if now >= v.renewAt {
 		v.renewAt = now + renewEvery
 		v.weights.renew(now)
+		v.missing.renew(now)
 		v.parts.renew(now)
 	}
 	for _, ref := range grown {
@@ -84,6 +87,8 @@ func (v *view) Knows(id media.ID) bool         { return v.known.get(v, id) }
 
 func (v *view) Weight(id media.ID, seq int) float64 { return v.weights.get(v, id.Ref(seq, 0)) }
 
+func (v *view) Missing(id media.ID, seq int) media.Tracks { return v.missing.get(v, id.Ref(seq, 0)) }
+
 func (v *view) Parts(_ time.Duration, ref media.Ref) ([]*media.Part, bool) {
 	h := v.parts.get(v, ref)
 	return h.parts, h.fetched
@@ -94,9 +99,9 @@ func (v *view) Fetch(now time.Duration, ref media.Ref) bool {
 	return v.Cache.Fetch(now, ref)
 }
 
-// An answer is renewed until nobody has wanted it for notedFor, which is the time between two parts. Phones choose the questions, so
+// An answer is renewed until nobody has wanted it for notedFor, which is the longest time between two parts. Phones choose the questions, so
 // those beyond mostNotes go to the cache each time.
-const notedFor, mostNotes = media.PartTime, 64
+const notedFor, mostNotes = 200 * time.Millisecond, 64
 
 // memo has the answers to one kind of question.
 type memo[Q comparable, A any] struct {

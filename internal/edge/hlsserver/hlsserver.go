@@ -1,5 +1,5 @@
 // Package hlsserver serves standard HLS to players that know nothing of Kestrel. A live feed's playlists are low-latency
-// ones (LL-HLS), and a player that does not know their tags plays whole segments. Sound is in the same parts as the picture.
+// ones (LL-HLS), and a player that does not know their tags plays whole segments. Each part has the first sound track's too, before the picture.
 //
 // A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
 // which stands for the feed's current take, or a full one.
@@ -227,7 +227,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		}
 		rung, err := strconv.Atoi(cmp.Or(variant, "0"))
 		led := variant == granted && switchable(feed)
-		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
+		if err != nil && !led || rung < 0 || !s.rungsOf(feed).Has(media.Track(rung)) {
 			http.Error(w, "no such feed or rung", http.StatusNotFound)
 			return
 		}
@@ -250,14 +250,21 @@ func (s *Server) advise(w http.ResponseWriter, viewer plan.ViewerID) {
 
 func pathway(home stock.Home) string { return fmt.Sprint("link-", home.Edge()) }
 
+// rungsOf is those of the ladder that a feed has. Opaque bytes have none that a player could play.
+func (s *Server) rungsOf(feed media.Description) media.Tracks {
+	return feed.Tracks(nil) & media.RungsOf(s.ladder)
+}
+
 func switchable(feed media.Description) bool {
-	return !slices.ContainsFunc(feed.Renditions, func(r media.Rendition) bool { return !cmaf.Switchable(r.Init) })
+	rungs := feed.Renditions[:min(len(feed.Renditions), plan.MaxRungs)]
+	return !slices.ContainsFunc(rungs, func(r media.Rendition) bool { return r.Exists() && !cmaf.Switchable(r.Init) })
 }
 
 // variants has one for each rung.
 func (s *Server) variants(feed media.Description, player stock.Player) (all []hls.Variant) {
-	for rung, r := range feed.Renditions {
-		name := strconv.Itoa(rung)
+	for rung := range s.rungsOf(feed).All() {
+		r, _ := cmaf.ForPlayers(feed, rung) // an origin has done the same
+		name := rung.String()
 		all = append(all, hls.Variant{ID: name, Folder: folderOf(name, player), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
 	}
 	return all
@@ -271,7 +278,7 @@ func (s *Server) serveIndex(w http.ResponseWriter, c call) {
 	player := newPlayer(s.id)
 	variants := s.variants(c.feed, player)
 	if switchable(c.feed) {
-		top := variants[s.ladder.Top()] // a variant is described by the most that it may need
+		top := variants[len(variants)-1] // a variant is described by the most that it may need
 		top.ID, top.Folder, top.Codecs = granted, folderOf(granted, player), cmaf.CodecsForAnyRung(top.Codecs)
 		variants = []hls.Variant{top}
 	}
@@ -301,7 +308,7 @@ func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
-	wanted, err := awaitedEnd(c.URL.Query())
+	awaited, err := awaitedEnd(c.URL.Query())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -313,7 +320,7 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	defer cancel()
 	for {
 		changed, playlist := s.nextChange(c.feed.Feed), s.media(c)
-		end := playlist.End()
+		end, wanted := playlist.End(), awaited(playlist.Cadence)
 		switch {
 		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
 			w.Header().Set("Content-Type", hls.ContentType)
@@ -323,7 +330,7 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 		case held.Err() != nil:
 			tryLater(w, "the feed has no new pictures")
 			return
-		case playlist.Count > 0 && end.Until(wanted) > longestHold:
+		case playlist.Count > 0 && wanted-end > playlist.Cadence.In(longestHold):
 			http.Error(w, "that segment is too far ahead", http.StatusBadRequest)
 			return
 		}
@@ -334,26 +341,36 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	}
 }
 
-// awaitedEnd is the position, by media sequence number, that a request wants its playlist to have reached, or 0.
-func awaitedEnd(query url.Values) (media.Position, error) {
+// awaitedEnd gives the part, by media sequence number, that a request wants its playlist to have reached, or 0. A camera's next take may have
+// another cadence.
+func awaitedEnd(query url.Values) (func(media.Cadence) media.PartNumber, error) {
 	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
-		return 0, nil
+		return func(media.Cadence) media.PartNumber { return 0 }, nil
 	}
 	number, badNumber := strconv.ParseUint(query.Get("_HLS_msn"), 10, 48)
-	index, badIndex := strconv.ParseUint(cmp.Or(query.Get("_HLS_part"), strconv.Itoa(media.Parts-1)), 10, 16)
+	index, badIndex := strconv.ParseUint(cmp.Or(query.Get("_HLS_part"), "0"), 10, 16)
 	if badNumber != nil || badIndex != nil {
-		return 0, errors.New("_HLS_msn must be a segment's number, and _HLS_part may only add a part's")
+		return nil, errors.New("_HLS_msn must be a segment's number, and _HLS_part may only add a part's")
 	}
-	return media.PositionOf(int(number), min(int(index), media.Parts)+1), nil
+	return func(c media.Cadence) media.PartNumber {
+		if query.Get("_HLS_part") == "" {
+			return c.At(int(number)+1, 0)
+		}
+		return c.At(int(number), min(int(index), c.Parts())+1)
+	}, nil
 }
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	w.Header().Set("Content-Type", "video/mp4")
-	init := c.feed.Renditions[c.rung].Init
+	rung := c.rung
 	if c.led {
-		init = cmaf.ForAnyRung(c.feed.Renditions[s.ladder.Top()].Init)
+		rung = (^s.rungsOf(c.feed)).Below(s.ladder.Top())
 	}
-	_, _ = w.Write(s.ffmpegs.serve(c, init)) // fails only if the player has gone
+	r, _ := cmaf.ForPlayers(c.feed, media.Track(rung)) // an origin has done the same
+	if c.led {
+		r.Init = cmaf.ForAnyRung(r.Init)
+	}
+	_, _ = w.Write(s.ffmpegs.serve(c, r.Init)) // fails only if the player has gone
 }
 
 // serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.
@@ -361,7 +378,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	number, part, isPart := strings.Cut(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), ".")
 	seq, badSeq := strconv.ParseUint(number, 10, 48)
 	index, badIndex := strconv.ParseUint(cmp.Or(part, "0"), 10, 8)
-	if badSeq != nil || badIndex != nil || index >= media.Parts {
+	if badSeq != nil || badIndex != nil || int(index) >= c.feed.Cadence.Parts() {
 		http.NotFound(w, c.Request)
 		return
 	}
@@ -369,8 +386,8 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	sinceHandover := time.Since(s.link.SenderChange().Made)
 	download := stock.Download{
 		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
-		GoesOn: goesOn(c.player) || c.player == 0 && sinceHandover < longestHold, // only a name tells a player's age
-		First:  int(index), Count: media.Parts, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
+		GoesOn:  goesOn(c.player) || c.player == 0 && sinceHandover < longestHold, // only a name tells a player's age
+		Cadence: c.feed.Cadence, First: int(index), Count: c.feed.Cadence.Parts(), Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
 	}
 	if isPart {
 		download.Count = 1

@@ -20,7 +20,7 @@ import (
 //     idleFor, the parts of the segments that are over are no longer listed for it.
 
 // idleFor is more than a player at the live edge waits between parts, and a quarter of the usual delay.
-const idleFor = 3 * media.PartTime
+const idleFor = 600 * time.Millisecond
 
 // joins has the players that have been steered here.
 type joins struct {

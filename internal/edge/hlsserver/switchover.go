@@ -23,7 +23,7 @@ const steeringTTL = time.Second
 // These count from SenderChange.allAsked.
 const (
 	// steerAt lets what was written before the handover arrive.
-	steerAt = media.PartTime / 2
+	steerAt = 100 * time.Millisecond
 	// oldAt allows for a handshake and a playlist. The last sender pauses for as long in any case.
 	oldAt     = plan.Slot
 	settledAt = oldAt + steerAt
@@ -52,8 +52,8 @@ func (sc SenderChange) settling() bool {
 }
 
 // mayList is how many of a segment's first parts the new playlist has while it is settling.
-func (sc SenderChange) mayList(begun int) int {
-	if time.Duration(begun-1)*media.PartTime < time.Since(sc.Made) {
+func (sc SenderChange) mayList(c media.Cadence, begun int) int {
+	if time.Duration(begun-1)*c.PartTime() < time.Since(sc.Made) {
 		return 0
 	}
 	return begun

@@ -162,7 +162,7 @@ func (s *Server) media(c call) hls.Media {
 		now, _ := s.catalogue.Describe(media.ID{Feed: c.feed.Feed, Take: l.Take}.String())
 		dates = now.Dates
 	}
-	m.Shortfall, m.Dates = c.feed.Shot.Shortfall, dates
+	m.Shortfall, m.Dates = c.feed.LastPartShortfall(), dates
 	if t, followed := s.timelines[name]; followed && l.Kind != media.Replay {
 		m, take = t.show(l, dates)
 		t.described = c.feed
@@ -174,13 +174,15 @@ func (s *Server) media(c call) hls.Media {
 		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
 		} else if change := s.link.SenderChange(); c.URL.Query().Has(steered) && change.settling() {
-			m.Begun = change.mayList(m.Begun)
+			m.Begun = change.mayList(m.Cadence, m.Begun)
 		} else if c.URL.Query().Has(steered) {
 			m.PartsFrom = s.joins.partsFrom(c, take, m.First+m.Count)
 		}
 		if _, own := parseFolder(variant); !c.led {
-			for _, other := range slices.Delete(s.variants(c.feed, own), int(c.rung), int(c.rung)+1) {
-				m.Others = append(m.Others, "../"+other.Folder+"/index.m3u8")
+			for _, other := range s.variants(c.feed, own) {
+				if other.ID != media.Track(c.rung).String() {
+					m.Others = append(m.Others, "../"+other.Folder+"/index.m3u8")
+				}
 			}
 		}
 	}
@@ -208,7 +210,7 @@ func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Ta
 	}
 	m.Shift, m.Discontinuities, m.Discontinuous = int64(n.Shift), n.Breaks, n.Breaks > 0 && m.First == n.From
 	switch {
-	case m.Count > 0 && m.End() >= t.shown.End():
+	case m.Count > 0 && !m.Before(t.shown):
 		t.shown, t.shownTake, t.first = m, l.Take, m.First+n.Shift
 	case !t.stands():
 		return hls.Media{}, l.Take
@@ -222,13 +224,13 @@ func (t *timeline) show(l media.Listing, dates media.Dates) (hls.Media, media.Ta
 // hasShown tells whether another take's playlist begins with footage that players have had. Two encoders need not give one instant one seq.
 func (t timeline) hasShown(m hls.Media) bool {
 	begins := m.Dates.FilmedAt(media.Position(0).Until(media.PositionOf(m.First, 0)))
-	lastPart := media.PositionOf(t.shown.First+t.shown.Count, t.shown.Begun) - 1
-	return begins != 0 && begins < t.shown.Dates.FilmedAt(media.Position(0).Until(lastPart))
+	lastPart := t.shown.Cadence.At(t.shown.First+t.shown.Count, t.shown.Begun) - 1
+	return begins != 0 && begins < t.shown.Dates.FilmedAt(t.shown.Cadence.Time(lastPart))
 }
 
 // playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.
 func playable(l media.Listing) hls.Media {
-	m := hls.Media{Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == media.Replay, MarksGaps: l.Kind == media.Replay}
+	m := hls.Media{Cadence: l.Cadence, Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == media.Replay, MarksGaps: l.Kind == media.Replay}
 	for i, e := range l.Entries {
 		if e.Seq != m.First+m.Count && l.Kind == media.Live {
 			m.First, m.Count, m.Filled = e.Seq, 0, nil

@@ -97,11 +97,7 @@ func (c *Conn) queue(add func()) {
 
 // Describe implements media.Subscriber.
 func (c *Conn) Describe(d media.Description, saved bool) {
-	if m := (proto.Described{Description: d, Saved: saved}); d.Withheld {
-		c.Send(&proto.Withheld{Described: m})
-	} else {
-		c.Send(&m)
-	}
+	c.Send(&proto.Described{Description: d, Saved: saved})
 }
 
 // Announce implements media.Subscriber.

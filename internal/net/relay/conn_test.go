@@ -42,7 +42,7 @@ func TestLiveVideoAndFirstPartsPassAReplay(t *testing.T) {
 		feed   string
 		length int
 	}{{"goal", 15}, {"save", 15}, {"main", 0}} {
-		for d, index := media.NewDescriber(media.Ref{Feed: segment.feed}, segment.length), 0; index < 2; index++ {
+		for d, index := media.NewDescriber(media.Header{Ref: media.Ref{Feed: segment.feed}, Length: segment.length}), 0; index < 2; index++ {
 			c.Supply(&media.Part{Header: d.Next(video), Video: video})
 		}
 	}

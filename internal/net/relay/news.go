@@ -30,8 +30,6 @@ func (n *News) Hear(m proto.Message) {
 		n.date(m.Now)
 	case *proto.Described:
 		n.to.Describe(m.Description, m.Saved)
-	case *proto.Withheld:
-		n.to.Describe(m.Description, m.Saved)
 	case *proto.Announced:
 		m.Born = n.date(m.At)
 		n.to.Announce(m.Announcement)

@@ -1,7 +1,6 @@
 package replaystore
 
 import (
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -33,16 +32,6 @@ func TestAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseFindsNoReplayInAWithheldOnesFile(t *testing.T) {
-	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Hold: media.Held, Withheld: true}
-	var earlier struct{ Feed, Set, Event any }
-	if err := json.Unmarshal(savedFile(t, dir, d)[headBytes:], &earlier); err != nil || earlier.Feed != nil {
-		t.Errorf("it reads %+v: %v", earlier, err)
-	}
-	if takes, _, _, err := New(OS{}, dir).Load(); len(takes) != 1 || takes[0].Hold != media.Held {
-		t.Errorf("this one reads %+v: %v", takes, err)
-	}
-}
 
 func TestSeqsAreNotReportedOnceTheirDamagedDescriptionIsDeleted(t *testing.T) {
 	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1}

@@ -15,9 +15,12 @@ import (
 )
 
 // A file is the magic, the label's CRC-32 and its length (4 bytes each, big-endian), the label as JSON, and then each
-// rung's bytes.
+// track's bytes.
+//
+// A release takes a file with a magic that it does not know for damaged. It then keeps the file, offers and expires nothing for it, and does
+// not call itself ready. So a new magic stops every earlier release from misreading a folder.
 const (
-	magic         = "KSTL"
+	magic         = "KST2"
 	headBytes     = 12
 	lengthBytes   = 4
 	maxLabelBytes = 1 << 20
@@ -38,10 +41,8 @@ type label struct {
 
 	// WholeIn is the identity of the folder in which the Feed WasWhole.
 	WholeIn string `json:",omitempty"`
-	// Withheld stands on the disk for a Feed that is. Releases before 0.5.3 then keep its files, and offer nothing.
-	Withheld *media.Description `json:",omitempty"`
 
-	unsummed bool // the file has yet to be migrated
+	dated bool // the file has yet to be migrated
 }
 
 func (l label) key() key {
@@ -55,9 +56,6 @@ func (l label) key() key {
 }
 
 func (l label) encode() ([]byte, error) {
-	if l.Feed != nil && l.Feed.Withheld {
-		l.Feed, l.Withheld = nil, l.Feed
-	}
 	text, err := json.Marshal(l)
 	head := binary.BigEndian.AppendUint32([]byte(magic), crc32.ChecksumIEEE(text))
 	return append(binary.BigEndian.AppendUint32(head, uint32(len(text))), text...), err
@@ -80,7 +78,8 @@ func readLabel(f File) (l label, end int64, err error) {
 	if err != nil {
 		return label{}, 0, err
 	}
-	if string(head[:len(magic)]) != magic {
+	has := string(head[:len(magic)])
+	if has != magic && has != firstMagic {
 		return readUnsummedLabel(f, head)
 	}
 	text, err := readText(f, head)
@@ -90,8 +89,8 @@ func readLabel(f File) (l label, end int64, err error) {
 	if crc32.ChecksumIEEE(text) != binary.BigEndian.Uint32(head[len(magic):]) || !l.parse(text) {
 		return label{}, 0, errLabel
 	}
-	if l.Withheld != nil {
-		l.Feed, l.Withheld.Withheld = l.Withheld, true
+	if has == firstMagic {
+		l.readFirst(text)
 	}
 	return l, int64(len(head) + len(text)), nil
 }
@@ -102,24 +101,24 @@ func readText(f File, head []byte) ([]byte, error) {
 }
 
 func (l *label) parse(text []byte) (ok bool) {
-	impossible := func(size int) bool { return size <= 0 || size > media.MaxBytes }
+	impossible := func(size int) bool { return size < 0 || size > media.MaxBytes }
 	return json.Unmarshal(text, l) == nil &&
 		(l.Set == nil || len(l.Set.Sizes) == len(l.Set.Digests) && !slices.ContainsFunc(l.Set.Sizes, impossible))
 }
 
-func readRung(f File, k key, rung int) ([]byte, *media.Announcement, error) {
+func readTrack(f File, k key, t media.Track) ([]byte, *media.Announcement, error) {
 	l, offset, err := readLabel(f)
 	if err != nil {
 		return nil, nil, err
 	}
-	if l.Set == nil || l.key() != k || rung >= len(l.Set.Sizes) {
+	if l.Set == nil || l.key() != k || media.OfTrack(l.Set.Sizes, t) == 0 {
 		return nil, nil, fmt.Errorf("%w: it holds another segment", errDamaged)
 	}
-	for _, size := range l.Set.Sizes[:rung] {
+	for _, size := range l.Set.Sizes[:t] {
 		offset += int64(size)
 	}
-	b, err := readAt(f, offset, l.Set.Sizes[rung])
-	if err == nil && sha256.Sum256(b) != l.Set.Digests[rung] {
+	b, err := readAt(f, offset, l.Set.Sizes[t])
+	if err == nil && sha256.Sum256(b) != l.Set.Digests[t] {
 		return nil, nil, fmt.Errorf("%w: its bytes are not those that were saved", errDamaged)
 	}
 	return b, l.Set, err

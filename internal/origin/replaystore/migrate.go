@@ -13,12 +13,26 @@ import (
 // This file has all that the store knows of earlier releases' folders:
 //
 //   - A label of Kestrel 0.1 has no magic, checksum or take. Its file is written again, with the same video.
+//   - From 0.2 to 0.5.3 a file has the first magic. Its tracks are rungs with their sound inside, in ten parts, which is what a label means
+//     that says no more. So a seq's file is read as it is. A description's is written again, since it is by those that a release expires replays.
+//   - 0.5.3 has the description of a replay that is held under another key.
 //   - A withdrawal may have no tombstone. It is given one.
 //
 // Load only notes such files, so a disk that is full or hangs on writes still opens whole. Each Sync then migrates a few.
 
 // migrationsPerSync bounds how long a new replay waits for the disk.
 const migrationsPerSync = 8
+
+const firstMagic = "KSTL"
+
+// readFirst finishes the reading of a label that has the first magic.
+func (l *label) readFirst(text []byte) {
+	var old struct{ Withheld *media.Description }
+	if json.Unmarshal(text, &old) == nil && old.Withheld != nil {
+		l.Feed = old.Withheld
+	}
+	l.dated = l.Feed != nil
+}
 
 // datedFile is a file as an earlier release left it.
 type datedFile struct {
@@ -30,7 +44,7 @@ func (s *Store) noteIfDated(name string, l label) {
 	file := datedFile{name, l}
 	if l.Feed != nil && s.lacksTombstone(*l.Feed) {
 		s.dated = slices.Insert(s.dated, 0, file)
-	} else if l.unsummed {
+	} else if l.dated {
 		s.dated = append(s.dated, file)
 	}
 }
@@ -58,7 +72,7 @@ func (s *Store) migrateFile(file datedFile) error {
 	}
 	defer f.Close()
 	l, offset, err := readLabel(f) // it may have been replaced since Load
-	if err != nil || !l.unsummed {
+	if err != nil || !l.dated {
 		return err
 	}
 	head, err := l.encode()
@@ -85,7 +99,7 @@ func readUnsummedLabel(f File, head []byte) (l label, end int64, err error) {
 	if err != nil {
 		return label{}, 0, err
 	}
-	if l.unsummed = true; !l.parse(text) {
+	if l.dated = true; !l.parse(text) {
 		return label{}, 0, errLabel
 	}
 	takeOf := func(feed string) media.Take {

@@ -3,6 +3,8 @@ package replaystore
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -74,8 +76,9 @@ func TestEachReleasesFolderOpensWholeWhereverItsMigrationStops(t *testing.T) {
 				room = 100
 			}
 			for _, name := range []string{"goal", "goal@0", "wrong"} {
-				if file, err := os.ReadFile(filepath.Join(dir, name+extension)); !bytes.HasPrefix(file, []byte(magic)) {
-					t.Errorf("%s: %s still has no checksum: %v", release, name, err)
+				file, err := os.ReadFile(filepath.Join(dir, name+extension))
+				if !bytes.HasPrefix(file, []byte(magic)) && (name != "goal@0" || !bytes.HasPrefix(file, []byte(firstMagic))) {
+					t.Errorf("%s: %s has not been migrated: %v", release, name, err)
 				}
 			}
 			if buried, _ := filepath.Glob(filepath.Join(dir, "wrong*"+tombstone)); len(buried) != 1 {
@@ -96,5 +99,27 @@ func TestAMigrationBringsBackNothingThatWasWithdrawnBeforeIt(t *testing.T) {
 	takes, sets, _, err := New(OS{}, dir).Load()
 	if err != nil || len(sets) > 0 || len(takes) != 2 || takes[0].Removal != media.Withdrawn || takes[1].Removal != media.Withdrawn {
 		t.Errorf("it has %+v and %+v: %v", takes, sets, err)
+	}
+}
+
+// Every release before this format reads a file only if it has the first magic, or is a label's length and then JSON.
+func TestNoEarlierReleaseCanReadADescription(t *testing.T) {
+	angle := media.Description{Feed: "goal.net", Take: 2, Kind: media.Replay, Length: 1, Shot: media.Shot{Lead: media.ID{Feed: "goal", Take: 1}}}
+	file := savedFile(t, t.TempDir(), angle)
+	if bytes.HasPrefix(file, []byte(firstMagic)) || int(binary.BigEndian.Uint32(file)) <= maxLabelBytes {
+		t.Errorf("it begins with %q", file[:headBytes])
+	}
+}
+
+func TestAHeldReplayOfTheLastReleaseStaysHeld(t *testing.T) {
+	dir, text := t.TempDir(), `{"Withheld":{"Feed":"goal","Take":1,"Kind":2,"Length":1,"Hold":1}}`
+	head := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(firstMagic), crc32.ChecksumIEEE([]byte(text))), uint32(len(text)))
+	must(t, os.WriteFile(filepath.Join(dir, "goal~000000000001"+extension), append(head, text...), 0o600))
+	for range 2 { // before its migration, and after
+		s := New(OS{}, dir)
+		if takes, _, _, err := s.Load(); len(takes) != 1 || takes[0].Hold != media.Held || takes[0].Length != 1 {
+			t.Fatalf("it has %+v: %v", takes, err)
+		}
+		must(t, s.Sync())
 	}
 }

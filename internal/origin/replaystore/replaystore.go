@@ -231,7 +231,7 @@ func (s *Store) readFrom(name string, ref media.Ref) ([]byte, *media.Announcemen
 		return nil, nil, err
 	}
 	defer f.Close()
-	return readRung(f, key{ref.ID(), ref.Seq}, int(ref.Rung))
+	return readTrack(f, key{ref.ID(), ref.Seq}, ref.Track())
 }
 
 // SaveTake saves or replaces a take's description, and deletes the seqs of one that is removed. Those never go while the disk says that
@@ -289,7 +289,7 @@ func (s *Store) bury(d media.Description) error {
 	return nil
 }
 
-// SaveSet saves one seq, whose bytes are given rung after rung.
+// SaveSet saves one seq, whose bytes are given track after track.
 func (s *Store) SaveSet(set media.Announcement, runs [][]byte) error {
 	return s.save(label{Set: &set}, runs)
 }

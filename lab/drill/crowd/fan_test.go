@@ -61,7 +61,7 @@ var video = bytes.Repeat([]byte{7}, media.PartAlign)
 
 // film makes the first parts of a segment, which plays from a time on.
 func film(viewing, seq, parts int, plays time.Time) (all []*viewer.Part) {
-	describer := media.NewDescriber(media.Ref{Seq: seq}, 0)
+	describer := media.NewDescriber(media.Header{Ref: media.Ref{Seq: seq}})
 	for i := range parts {
 		all = append(all, &viewer.Part{
 			Viewing: viewing, Header: describer.Next(video), Pieces: []viewer.Piece{{Video: video}},

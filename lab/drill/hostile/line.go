@@ -185,7 +185,7 @@ func (l *line) subscribe(wishes ...proto.Wish) proto.Message {
 // whole wishes for all of a segment.
 func whole(seq int, rung plan.Rung, due time.Duration) proto.Wish {
 	w := proto.Wish{Seq: seq, Rung: rung, Plays: due}
-	for i := range w.Slices {
+	for i := range media.Parts {
 		w.Slices[i] = media.AllSlices
 	}
 	return w
@@ -196,7 +196,7 @@ func (l *line) greedy(due time.Duration) proto.Wish {
 	const last = 4
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return whole(max(0, l.feed.End.Seq()-1-rand.N(last)), l.top, due)
+	return whole(max(0, l.feed.Front()-1-rand.N(last)), l.top, due)
 }
 
 // modest wishes for the granted rung instead, which no link can refuse and the neighbours keep in its cache.

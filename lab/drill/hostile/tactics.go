@@ -76,7 +76,7 @@ func flood(ctx context.Context, t target) {
 func nag(ctx context.Context, t target) {
 	crumbs := func(due time.Duration) proto.Wish {
 		w := whole(rand.N(2), 0, due)
-		for i := range w.Slices {
+		for i := range media.Parts {
 			w.Slices[i] = media.AllSlices / 3
 		}
 		return w
@@ -171,7 +171,7 @@ func thrash(ctx context.Context, t target) {
 			}
 			return l.most(func(due time.Duration) proto.Wish {
 				w := l.greedy(due)
-				w.Slices, w.Rung = [media.Parts]media.Slices{1}, w.Rung-min(rand.N(w.Rung+1), rand.N(w.Rung+1))
+				w.Slices, w.Rung = proto.PartSlices{1}, w.Rung-min(rand.N(w.Rung+1), rand.N(w.Rung+1))
 				if rand.N(2) == 0 {
 					w.Seq = max(0, w.Seq+5-rand.N(30))
 				}

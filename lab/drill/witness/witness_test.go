@@ -81,7 +81,7 @@ func (v evening) watch(viewer, firstSeq int) {
 		note(t, entry{Status: status})
 		if at.Index() == 0 {
 			rung = status.Granted.Grant.Rung
-			wish := proto.Wish{Seq: at.Seq(), Rung: rung, Slices: [media.Parts]media.Slices(slices.Repeat([]media.Slices{media.AllSlices}, media.Parts))}
+			wish := proto.Wish{Seq: at.Seq(), Rung: rung, Slices: proto.PartSlices(slices.Repeat([]media.Slices{media.AllSlices}, media.Parts))}
 			note(t, entry{Subscription: &proto.Subscription{Stamp: scenario.Duration(t), Viewing: 1, Take: 1, Seen: number, Wishes: []proto.Wish{wish}}})
 			v.segments = append(v.segments, record.Segment{
 				Viewer: plan.ViewerID(viewer), Feed: "main", Seq: at.Seq(), Rung: rung, Parts: make([]record.PartTimes, 1),
@@ -335,7 +335,7 @@ func TestTheTapeHasWhatPassed(t *testing.T) {
 	}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	p := &phone{recorder: recorder, id: 7, keys: media.Keys{key.Public().(ed25519.PublicKey)}}
-	header := media.NewDescriber(media.Ref{Feed: "main", Take: 1, Seq: 3, Rung: 2}, 0).Next([]byte("abcd"))
+	header := media.NewDescriber(media.Header{Ref: media.Ref{Feed: "main", Take: 1, Seq: 3, Rung: 2}}).Next([]byte("abcd"))
 	signed := header.Sign(key)
 	frame := proto.Append(nil, &proto.Status{})
 	frame = proto.Append(frame, &proto.Piece{Signed: signed, Video: []byte("abcd")})

@@ -99,7 +99,7 @@ func (k *link) start() {
 	for _, l := range k.lines {
 		l.close()
 	}
-	k.directory, k.started, k.lines, k.played = directory.New(len(ladder)), k.now, nil, map[string]media.ID{}
+	k.directory, k.started, k.lines, k.played = directory.New(), k.now, nil, map[string]media.ID{}
 	for _, d := range saved {
 		k.directory.Describe(k.now, "", d)
 	}

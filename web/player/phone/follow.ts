@@ -7,17 +7,15 @@ import {
   MOST_BUFFER,
   MOST_LAG,
   MOST_QUIET,
-  PARTS,
-  PART_TIME,
   SEEK_LAG,
   SEGMENT_TIME,
   SLOWER_SEQS,
 } from "../generated";
-import { indexOf, positionOf, seqOf } from "../media";
+import { seqOf } from "../media";
 import { type Duration, div } from "../plan";
 import { type Statement, disputes, heldFrom, stillFrom } from "../statement";
 import type { Clock } from "./clock";
-import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
+import { type Feed, NO_FEED, filmedAt, frontOf, startAt } from "./feed";
 import { nobodyHasNext } from "./fetch/lost";
 import { Segment } from "./fetch/segment";
 import type { Paths } from "./paths/set";
@@ -26,18 +24,18 @@ import type { Viewing } from "./viewing";
 export function identify(v: Viewing, feed: Feed): boolean {
   if (!v.takes.fits(feed)) return false;
   const [first, live] = [v.feed.take === 0 && feed.take === v.takes.current, feed.kind === Kind.Live];
-  if (first) v.feed = feed;
-  if (first && live) v.next = positionOf(Math.min(feed.start, seqOf(feed.end)));
-  if (live && v.segments.length === 1 && feed.take === v.feed.take && feed.start === seqOf(v.next) + 1) {
+  if (first) v.describe(feed);
+  if (first && live) v.next = v.firstOf(Math.min(feed.start, frontOf(feed)));
+  if (live && v.segments.length === 1 && feed.take === v.feed.take && feed.start === v.nextSeq + 1) {
     const { choice } = v.segments[0];
-    if (v.canMean(choice, feed.start)) v.set(1, new Segment(choice, v.weight));
+    if (v.canMean(choice, feed.start)) v.set(1, new Segment(choice, v.weight, v.feed.cadence));
   }
   return first;
 }
 
 /** Keeps a viewing on its feed, and tells whether it has moved. */
 export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boolean {
-  v.feed = v.takes.describe(c.now, v.feed, paths);
+  v.describe(v.takes.describe(c.now, v.feed, paths));
   const stale = v.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
     return v.start(i) >= v.next && whole && v.plays(c.now, v.start(i)) > done + MOST_BUFFER - MOST_QUIET;
   });
@@ -46,11 +44,14 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     v.left.set(v.feed.take, v.played);
     const [staysBehind, filmed] = [v.rewound && v.started && v.feed.kind === Kind.Live, filmedAt(v.feed, v.next)];
     const take = staysBehind ? v.takes.after(v.feed.take) : v.takes.current;
-    v.feed = v.takes.describe(c.now, { ...NO_FEED, take }, paths);
+    v.describe(v.takes.describe(c.now, { ...NO_FEED, take }, paths));
     [v.segments, v.played, v.cued, v.takes.trustedUntil] = [[], v.left.get(take) ?? 0, take !== v.takes.current, 0];
-    const same = Math.max(seqOf(v.feed.end - div(v.feed.endAt - filmed, PART_TIME)), v.feed.oldest);
+    const same = Math.max(seqOf(v.feed.end - div(v.feed.endAt - filmed, v.usualTime), v.feed.cadence), v.feed.oldest);
     return v.skip(
-      Math.max(Math.min(liveStart(v, c.now, aim), staysBehind ? same : Infinity), seqOf(v.played + PARTS - 1)),
+      Math.max(
+        Math.min(liveStart(v, c.now, aim), staysBehind ? same : Infinity),
+        seqOf(v.played + v.perSegment - 1, v.feed.cadence),
+      ),
     );
   }
   if (v.takes.removed(v.feed.take)) {
@@ -59,7 +60,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     return n > 0;
   }
   if (stale >= 0) {
-    v.set(stale, new Segment(v.segments[stale].choice, v.weight));
+    v.set(stale, new Segment(v.segments[stale].choice, v.weight, v.feed.cadence));
     return true;
   }
   if (v.feed.take === 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].choice.requested + SEGMENT_TIME)) {
@@ -68,7 +69,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
   if (v.feed.kind === Kind.Replay) v.ended = v.next >= v.feed.end;
   if (v.feed.kind === Kind.Replay || !stated) return false;
   const seq = belongsAt(v, c, paths, stated, aim);
-  return seq !== seqOf(v.next) && v.skip(seq);
+  return seq !== v.nextSeq && v.skip(seq);
 }
 
 function leaves(v: Viewing, c: Clock, paths: Paths): boolean {
@@ -86,10 +87,10 @@ const liveStart = (v: Viewing, now: Duration, aim: Duration) =>
   startAt(v.feed, now, Math.max(0, aim - Math.max(0, v.due - now)));
 
 function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: Duration): number {
-  const [seq, live] = [seqOf(v.next), liveStart(v, c.now, aim)];
+  const [seq, live] = [v.nextSeq, liveStart(v, c.now, aim)];
   const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
   const stalled = c.reached(v.due);
-  let lag = (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim;
+  let lag = (v.firstOf(stated.front) - v.next) * v.usualTime + Math.max(0, v.due - c.now) - aim;
   if (v.started && !v.rewound && lag <= 0) v.cued = false;
   if (v.cued) lag -= SEEK_LAG;
   const queues = c.now - v.due >= SEGMENT_TIME && paths.granted(c.now).grant.waiting;
@@ -101,12 +102,12 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   if (!stalled) return seq;
   const early = !v.started && seq > stated.front + (v.rewound ? SLOWER_SEQS : 1) && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
-  const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
+  const stuck = v.started && v.nextIndex > 0 && v.segments[0].rung > 0 && frontOf(v.feed) > seq;
   return stuck && c.reached(v.due + LEAVE_AFTER - v.stalls) ? seq + 1 : seq;
 }
 
 function pastGap(v: Viewing, c: Clock, paths: Paths, stated: Statement, live: number): number {
-  const [seq, d] = [seqOf(v.next), v.takes.dissents.get(v.feed.take)];
+  const [seq, d] = [v.nextSeq, v.takes.dissents.get(v.feed.take)];
   const lost = v.started && nobodyHasNext(v, c);
   if (!lost && (!c.reached(v.due) || (!v.started && !informed(v, c, paths)))) return seq;
   const past = heldFrom(stated, seq < stated.oldest ? Math.min(stated.oldest + 1, live) : seq);

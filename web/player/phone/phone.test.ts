@@ -61,9 +61,10 @@ function apply(p: Phone, { do: input, now, link, edge, ...step }: Step): string[
   return [];
 }
 
-const describe = ({ header: h, pieces, done, plays, partTime, skip }: Part) => [
+const describe = ({ header: h, pieces, sound, done, plays, partTime, skip }: Part) => [
   `part ${fullName(h)}/${h.seq}/${h.rung} ${h.index} ${done} ${plays} ${partTime} ${skip}`,
   ...pieces.map(({ link, video }) => `piece ${link} ${createHash("sha256").update(video).digest("hex")}`),
+  ...(sound ? [`sound ${createHash("sha256").update(sound).digest("hex")}`] : []),
 ];
 
 function outcome(p: Phone, now: number): string[] {

@@ -1,10 +1,10 @@
 // A viewer's logic, with no I/O. It is a port of the Go package phone, folder for folder, and that explains every rule. It leaves
 // out only what a drill writes down: wasted bytes, and the plan behind each choice. Nor has it spares, since a page
 // reaches three links at most. phone.test.ts holds the two together.
-import { Grade, type Kind, PART_TIME, PHONE_VERSION, type Subscription } from "../generated";
+import { Grade, type Kind, PHONE_VERSION, type Subscription } from "../generated";
 import { type Header, type Keys, continues } from "../header";
 import type { Piece } from "../joiner";
-import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
+import { type Position, parseID, positionOf } from "../media";
 import {
   type Duration,
   type EdgeID,
@@ -54,6 +54,8 @@ export interface Part {
   header: Header;
   /** Its bytes, in order. */
   pieces: Piece[];
+  /** The same part of the sound track, unless the take has none, or has its sound inside. */
+  sound?: Uint8Array;
   done: Duration;
   plays: Duration;
   partTime: Duration;
@@ -128,7 +130,7 @@ export class Phone {
   seek(now: Duration, name: string, cue: Cue): void {
     const [v, at] = [this.viewing, now + Math.max(cue.in, 0)];
     this.tallier.playsOn(now, at);
-    if (v.ended && cue.in > 0 && cue.take === v.feed.take && cue.atMs * MILLISECOND >= v.next * PART_TIME) {
+    if (v.ended && cue.in > 0 && cue.take === v.feed.take && cue.atMs * MILLISECOND >= v.next * v.usualTime) {
       v.due = at;
       return;
     }
@@ -206,7 +208,7 @@ export class Phone {
       waiting,
       kind: v.feed.kind,
       oldest: positionOf(v.feed.oldest),
-      end: v.feed.end,
+      end: div(v.feed.end, v.perSegment / positionOf(1)),
       ended: v.ended,
       unknownEdge: unknownEdge(paths),
     };
@@ -243,10 +245,10 @@ export class Phone {
     for (const v = this.viewing; !v.ended && !v.doubted;) {
       const part = v.playable(c);
       if (!part || v.tooNear(c, this.aim, v.inHand(c.now))) return;
-      if (indexOf(v.next) === 0 || continues(part.header!, v.last!)) {
+      if (v.nextIndex === 0 || continues(part.header!, v.last!)) {
         this.handOver(c.now, part);
       } else {
-        v.skip(seqOf(v.next) + 1);
+        v.skip(v.nextSeq + 1);
         this.paths.outdate();
       }
     }
@@ -254,7 +256,7 @@ export class Phone {
 
   private handOver(now: Duration, part: Fetch): void {
     const { viewing: v, paths } = this;
-    const [header, skip] = [part.header!, Math.min(v.lead, PART_TIME)];
+    const [header, skip] = [part.header!, Math.min(v.lead, v.usualTime)];
     this.reporter.waited += v.stalled(now);
     if (v.started) this.aim.raise(now, v.stalled(now));
     if (header.index === 0) {
@@ -263,16 +265,25 @@ export class Phone {
     }
     const plays = v.pass(now);
     const skipped =
-      v.last?.take === header.take && !v.rewound ? Math.max(0, positionOf(header.seq, header.index) - v.played) : 0;
-    [v.played, v.last, v.ended] = [v.next, header, v.next === positionOf(header.length)];
-    this.tallier.play(now, { rung: header.rung, from: plays, until: v.due }, skipped * PART_TIME);
+      v.last?.take === header.take && !v.rewound ? Math.max(0, v.firstOf(header.seq) + header.index - v.played) : 0;
+    [v.played, v.last, v.ended] = [v.next, header, v.next === v.firstOf(header.length)];
+    this.tallier.play(now, { rung: header.rung, from: plays, until: v.due }, skipped * v.usualTime);
     if (header.bytes > 0)
-      this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime, skip });
+      this.work.parts.push({
+        header,
+        pieces: part.pieces,
+        sound: part.sound,
+        done: part.done,
+        plays,
+        partTime: v.partTime,
+        skip,
+      });
   }
 
   private fetch(c: Clock): void {
     const [{ viewing: v, paths, aim }, { now }] = [this, c];
     const rescuer = new Rescuer(c, v, paths);
+    this.chooser.leaveMissing(now, v);
     this.chooser.reconsider(now, v, rescuer.rescue() || v.undealt);
     const n = v.segments.length;
     const planless = v.segments.at(-1)?.rung === 0 && !paths.planned();
@@ -298,9 +309,11 @@ export class Phone {
       behind: this.aim.extra(now),
       signalKbps: a.signalKbps,
       seen: a.seen,
+      cadence: v.feed.cadence,
       partTime: v.partTime,
       wishes: v.wishes(now, a),
       rewound: v.rewound,
+      sides: 0,
     };
   }
 
@@ -315,9 +328,11 @@ export class Phone {
       behind: 0,
       signalKbps: 0,
       seen: 0,
+      cadence: 0,
       partTime: 0,
       wishes: [],
       rewound: false,
+      sides: 0,
     };
   }
 
@@ -333,7 +348,7 @@ export class Phone {
       messages.push(...programme.latest.offer(c.now, progress, a), ...programme.ask(c.now, progress, a));
       if (a === carrier || (!carrier && !wants && a.connected && a.grade <= paths.best))
         messages.push(...this.tallier.tally(c.now, paths.describe()));
-      if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
+      if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.usable(v)));
       if (messages.length > 0) this.work.sends.push({ link: a.link, edge: a.edge, messages });
     }
     if (!wants) this.tallier.remind(c);

@@ -10,6 +10,7 @@ import {
   SETTLE_TIME,
   START_WITHIN,
 } from "../generated";
+import { type Tracks, below } from "../media";
 import { type Duration, type Grant, type Kbps, type Rung, div, shareOn } from "../plan";
 import { chooseRung } from "./abr/abr";
 import { Segment } from "./fetch/segment";
@@ -36,6 +37,25 @@ export class Chooser {
     return Math.max(1, Math.min(ladder.length, this.rungs || MAX_RUNGS)) - 1;
   }
 
+  private missing(v: Viewing, seq: number): Tracks {
+    return this.paths.all
+      .flatMap(({ status, grade }) => (status.viewing === v.number && grade !== Grade.Down ? status.missing : []))
+      .reduce((all, m) => all | (m.seq === seq ? m.rungs : 0), 0);
+  }
+
+  usable(v: Viewing): Rung {
+    const next = v.nextSeq + v.segments.length;
+    return below(this.missing(v, next) | this.missing(v, next - 1), this.top(this.paths.ladder()));
+  }
+
+  leaveMissing(now: Duration, v: Viewing): void {
+    v.segments.forEach(({ rung, parts }, i) => {
+      if (v.start(i) < v.next || parts.at(-1)!.whole || below(this.missing(v, v.nextSeq + i), rung) === rung) return;
+      v.set(i, this.choose(now, v, i, true));
+      this.paths.outdate();
+    });
+  }
+
   reconsider(now: Duration, v: Viewing, late: boolean): void {
     if (!late && (v.inHand(now) >= div(2 * this.aim.at(now), 3) || this.paths.best === Grade.Down)) return;
     v.segments.forEach(({ rung }, i) => {
@@ -50,7 +70,7 @@ export class Chooser {
   choose(now: Duration, v: Viewing, i: number, late: boolean): Segment {
     const { paths } = this;
     const [granted, ladder] = [paths.granted(now).grant, paths.ladder()];
-    if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now }, v.weight);
+    if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now }, v.weight, v.feed.cadence);
     const grant = { ...granted, rung: Math.min(granted.rung, this.top(ladder)) };
     for (const { grade, status } of paths.all) {
       const { plan, born, grant: told } = status.granted;
@@ -60,8 +80,9 @@ export class Chooser {
     const [planned, settled, begun] = [paths.planned(), now >= this.settledAt, v.segments.at(i)];
     const floor = Math.max(0, Math.min(granted.base, granted.rung) - (granted.tight ? 0 : 1));
     const goesOn = begun && (planned || begun.parts[0].whole) && begun.rung < ladder.length;
-    const rung = chooseRung({
+    const chosen = chooseRung({
       ladder,
+      cadence: v.feed.cadence,
       weight: v.weight,
       speed: v.speed,
       room: planned ? Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung])) : 0,
@@ -86,7 +107,8 @@ export class Chooser {
       pressed: !planned || paths.all.some((a) => v.inHand(now) <= REPAIR_TIME + 10 * a.status.roundTrip),
       begun: goesOn ? { rung: begun.rung, have: begun.parts.map(({ have }) => have) } : undefined,
     });
-    return new Segment({ rung, bitrate: ladder[rung], requested: now }, v.weight);
+    const rung = below(this.missing(v, v.nextSeq + i), chosen);
+    return new Segment({ rung, bitrate: ladder[rung], requested: now }, v.weight, v.feed.cadence);
   }
 
   private ceiling(now: Duration, paths: Paths, grant: Grant, bitrate: Kbps): Rung {

@@ -17,7 +17,7 @@ func TestTheAnglesOfAWithdrawnReplayGoThoughNoOriginNamesThem(t *testing.T) {
 		"heard of later":  {other, withdrawal, angle},
 		"described again": {other, lead, angle, withdrawal, angle},
 	} {
-		d := New(1)
+		d := New()
 		for _, desc := range news {
 			d.Describe(time.Unix(1e9, 0), "o0", desc)
 		}
@@ -36,7 +36,7 @@ func TestAnAnglesShortNameFollowsItsReplays(t *testing.T) {
 	old, tonight := settled("goal", 1, media.ID{}), settled("goal", 9, media.ID{})
 	bench, net := settled("goal.bench", 2, old.ID()), settled("goal.net", 8, tonight.ID())
 	for _, news := range [][]media.Description{{bench, old, net, tonight}, {net, tonight, bench, old}, {net, tonight, bench}} {
-		d := New(1)
+		d := New()
 		for _, desc := range news {
 			d.Describe(time.Unix(1e9, 0), "o0", desc)
 		}

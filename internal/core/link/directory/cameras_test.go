@@ -11,7 +11,7 @@ import (
 )
 
 func TestACameraIsListedAsOffTheAirWhileItIsSilent(t *testing.T) {
-	d, now := New(1), time.Unix(1e9, 0)
+	d, now := New(), time.Unix(1e9, 0)
 	d.Describe(now, "o0", media.Description{Feed: "main", Take: 1, Kind: media.Live})
 	take := d.Find("main")
 	want := func(when string, offAir, news bool) {
@@ -33,7 +33,7 @@ func TestACameraIsListedAsOffTheAirWhileItIsSilent(t *testing.T) {
 }
 
 func TestCamerasAreShownInTheOrderGiven(t *testing.T) {
-	d := New(1)
+	d := New()
 	for _, feed := range []string{"bench", "main"} {
 		d.Describe(time.Time{}, "o0", media.Description{Feed: feed, Take: 1, Kind: media.Live})
 	}
@@ -45,7 +45,7 @@ func TestCamerasAreShownInTheOrderGiven(t *testing.T) {
 }
 
 func TestAReplacedTakeIsKeptForAsLongAsTheOriginsWindow(t *testing.T) {
-	d, now := New(1), time.Unix(1e9, 0)
+	d, now := New(), time.Unix(1e9, 0)
 	for take := range media.Take(2) {
 		d.Describe(now, "o0", media.Description{Feed: "main", Take: take + 1, Kind: media.Live, Stamps: media.Stamps{High: uint64(take + 1)}})
 	}

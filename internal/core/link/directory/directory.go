@@ -154,16 +154,15 @@ func (t *Take) Current() media.Description {
 
 // Listing is the take as phones are told of it, under the name that they asked for.
 func (t *Take) Listing(now time.Time, name string) media.Listing {
-	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Numbering: t.Numbering, Entries: make([]media.Entry, len(t.Entries))}
+	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Cadence: t.Cadence, Numbering: t.Numbering, Entries: make([]media.Entry, len(t.Entries))}
 	for i, a := range t.Entries {
-		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Parts: a.Filled(), Open: a.Parts() < media.Parts}
+		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Parts: a.Filled(), Open: a.Open()}
 	}
 	return l
 }
 
 // Directory is one link's. It is not safe for concurrent use.
 type Directory struct {
-	rungs          int
 	feeds          map[string][]*Take // every take, removed or not
 	kept           map[media.ID]*Take
 	unlisted       map[string]bool
@@ -177,9 +176,9 @@ type Directory struct {
 	latestAsOf media.Instant
 }
 
-// New returns an empty directory for a ladder of so many rungs.
-func New(rungs int) *Directory {
-	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}, compareCameras: cmp.Compare[string]}
+// New returns an empty directory.
+func New() *Directory {
+	return &Directory{feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}, compareCameras: cmp.Compare[string]}
 }
 
 // Take finds a take by its full name. It returns nil if that is unknown or removed.
@@ -287,9 +286,6 @@ func byPlay(takes []*Take) []*Take {
 // Describe takes in an origin's description. It tells whether anything changed, and whether that origin's segments
 // fit the take as it is known here.
 func (d *Directory) Describe(now time.Time, origin string, desc media.Description) (changed, fits bool) {
-	if len(desc.Renditions) > 0 && len(desc.Renditions) != d.rungs { // it was saved with an earlier ladder
-		return false, false
-	}
 	if desc.IsAngle() && d.withdrawn(desc.Shot.Lead) {
 		desc = unproven(desc.ID())
 	}
@@ -326,7 +322,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	}
 	fits = t.SameMedia(desc)
 	if fits {
-		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
+		t.origins[origin], t.heard, t.Renditions, t.LayoutProof = true, now, desc.Renditions, desc.LayoutProof // signed with the origin's present key
 		d.State(t, desc.Proof)
 	}
 	return changed, fits
@@ -382,7 +378,7 @@ func (d *Directory) Unlisted() []string {
 // that hold.
 func (d *Directory) Announce(now time.Time, a media.Announcement) bool {
 	t := d.kept[a.ID]
-	if t == nil || len(a.Sizes) != d.rungs || len(a.Digests) != d.rungs {
+	if t == nil || len(a.Sizes) == 0 || len(a.Digests) != len(a.Sizes) {
 		return false
 	}
 	i, found := t.search(a.Seq)
@@ -390,9 +386,11 @@ func (d *Directory) Announce(now time.Time, a media.Announcement) bool {
 		d.shown = nil
 	}
 	if found {
-		if a.Parts() > t.Entries[i].Parts() {
-			t.Entries[i], t.heard = a, now
-		} else if a.Parts() == t.Entries[i].Parts() && a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
+		was := t.Entries[i]
+		t.Entries[i], _ = was.Plus(a)
+		if a.Parts() > was.Parts() {
+			t.Entries[i].Born, t.heard = a.Born, now
+		} else if a.Parts() == was.Parts() && a.Born.Before(was.Born) { // the origin that told first may have come to it late
 			t.Entries[i].Born = a.Born
 		}
 		return false

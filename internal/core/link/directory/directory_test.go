@@ -11,7 +11,7 @@ import (
 // What origins' faults do to a directory is in lab/sim/origins.
 
 func TestAReplayThatStopsShortIsNotShownUntilItGoesOn(t *testing.T) {
-	d, now, goal := New(1), time.Unix(1e9, 0), media.ID{Feed: "goal", Take: 1}
+	d, now, goal := New(), time.Unix(1e9, 0), media.ID{Feed: "goal", Take: 1}
 	announce := func(seq int) {
 		d.Announce(now, media.Announcement{ID: goal, Seq: seq, Sizes: []int{1}, Digests: make([]media.Digest, 1)})
 	}
@@ -31,7 +31,7 @@ func TestAReplayThatStopsShortIsNotShownUntilItGoesOn(t *testing.T) {
 }
 
 func TestAnglesAreShownJustBeforeTheirLeadAndNeverWithoutIt(t *testing.T) {
-	d := New(1)
+	d := New()
 	describe := func(feed string, stamp uint64, lead string, removal media.Removal) {
 		desc := media.Description{Feed: feed, Take: 1, Kind: media.Replay, Length: 1, Stamps: media.Stamps{Low: stamp, High: stamp}, Removal: removal}
 		if lead != "" {
@@ -60,7 +60,7 @@ func TestAnglesAreShownJustBeforeTheirLeadAndNeverWithoutIt(t *testing.T) {
 }
 
 func TestAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended(t *testing.T) {
-	d, goal := New(1), media.ID{Feed: "goal", Take: 1}
+	d, goal := New(), media.ID{Feed: "goal", Take: 1}
 	say := func(origin string, broken, want bool) {
 		t.Helper()
 		d.Describe(time.Time{}, origin, media.Description{Feed: goal.Feed, Take: goal.Take, Kind: media.Replay, Length: 1, Broken: broken})
@@ -80,7 +80,7 @@ func TestAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended(t *testing.T) {
 }
 
 func TestAnAbandonedUploadIsNamedOnceAsUnlisted(t *testing.T) {
-	d, now := New(1), time.Unix(1e9, 0)
+	d, now := New(), time.Unix(1e9, 0)
 	d.Describe(now, "o0", media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 2})
 	for i, want := range [][]string{nil, nil, {"goal"}, nil} {
 		d.Tidy(now.Add(time.Duration(i) * media.Abandoned))

@@ -8,7 +8,7 @@ import (
 )
 
 func TestACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing.T) {
-	d, now := New(1), time.Unix(1e9, 0)
+	d, now := New(), time.Unix(1e9, 0)
 	first := media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Shot: media.Shot{Key: "one title"}}
 	d.Describe(now, "o0", first)
 	d.Describe(now, "o1", media.Description{Feed: "goal", Take: 2, Kind: media.Replay, Removal: media.Withdrawn, Shot: media.Shot{Key: "another"}})
@@ -22,7 +22,7 @@ func TestACutOfAnAbsentOriginLeavesTheListWithAWithdrawalOfItsName(t *testing.T)
 }
 
 func TestAWithdrawnTakeOfACameraSaysNothingOfItsNext(t *testing.T) {
-	d := New(1)
+	d := New()
 	d.Describe(time.Unix(1e9, 0), "", media.Description{Feed: "main", Take: 1, Kind: media.Live, Removal: media.Withdrawn})
 	if d.HeardOf(media.ID{Feed: "main"}) || !d.HeardOf(media.ID{Feed: "main", Take: 1}) {
 		t.Error("only the full name should be known")

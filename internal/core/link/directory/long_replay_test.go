@@ -21,7 +21,7 @@ func TestAReplayThatIsListedBackwardsIsNotMovedAtEachSeq(t *testing.T) {
 		nearly[i], nearly[i+1] = nearly[i+1], nearly[i]
 	}
 	for name, order := range map[string][]int{"backwards": backwards, "nearly": nearly, "shuffled": random.Perm(length)} {
-		d, id := New(1), media.ID{Feed: "match", Take: 1}
+		d, id := New(), media.ID{Feed: "match", Take: 1}
 		d.Describe(time.Time{}, "o0", media.Description{Feed: id.Feed, Take: id.Take, Kind: media.Replay, Length: length})
 		take, moves := d.Take(id), 0
 		var last *media.Announcement

@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/capacity"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/solo"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -163,7 +162,7 @@ func (p *Path) Polled(now time.Duration, reading pathrate.Reading) {
 func (p *Path) learnSolo(now time.Duration, reading pathrate.Reading, arrived int) {
 	e := p.link
 	e.learner.Arrived(&p.solo, p.Airtime(arrived), p.flow.Prompt(now))
-	p.solo.Queued(now, p.flow.Late() && e.window.Late(reading.RTT-p.rate.RoundTrip()) && p.Quiet() < media.PartTime/2)
+	p.solo.Queued(now, p.flow.Late() && e.window.Late(reading.RTT-p.rate.RoundTrip()) && p.Quiet() < flowingWithin)
 	if p.burst.bytes += arrived; arrived > 0 {
 		airtime := e.Air.Of(max(now-p.burst.from-reading.LeastRTT, capacity.Turn))
 		p.solo.Carried(plan.RateOf(pathrate.Cost(p.burst.bytes), airtime))
@@ -188,3 +187,6 @@ func (p *Path) Review(now time.Duration) {
 
 // Astray tells whether it has lately shown any. Its phone may now be on another radio, at a lower rate, and the news is seconds late.
 func (p *Path) Astray(now time.Duration) bool { return now < p.astrayUntil }
+
+// flowingWithin is how lately a path must have been acknowledged for its round trip to tell of the radio's queue.
+const flowingWithin = 100 * time.Millisecond

@@ -19,6 +19,7 @@ func (OneCamera) Trouble() (deaf, slow bool)                          { return f
 func (OneCamera) Knows(media.ID) bool                                 { return true }
 func (OneCamera) Expects(ref media.Ref) bool                          { return ref.Seq < 10 }
 func (OneCamera) Weight(media.ID, int) float64                        { return 1 }
+func (OneCamera) Missing(media.ID, int) media.Tracks                  { return 0 }
 func (OneCamera) Fetch(time.Duration, media.Ref) bool                 { return true }
 func (OneCamera) After(media.ID) []byte                               { return nil }
 func (OneCamera) Dissent(media.ID) []byte                             { return nil }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/admission"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -19,7 +18,9 @@ import (
 const (
 	// burstTime is how much of its whole bitrate a viewer may take at once: a full buffer, as when it has lost its other links,
 	// and the first parts that a tap then needs.
-	burstTime = proto.MostBuffer + 4*media.PartTime
+	burstTime = proto.MostBuffer + 800*time.Millisecond
+	// urgentAhead is how much a viewer may be sent at once of what it says is urgent.
+	urgentAhead = 200 * time.Millisecond
 	// mostAhead is how far ahead of one screen a viewer may get on idle capacity. Each tap throws a buffer away.
 	mostAhead = 5 * proto.MostBuffer
 	// mostDoubt is the furthest that a deadline is put back: behind the taps, and ahead of all who have a buffer.
@@ -57,7 +58,7 @@ func (a *account) within(now time.Duration, urgent bool) bool {
 
 // earliest is the earliest deadline that can be believed.
 func (a *account) earliest(now time.Duration) time.Duration {
-	return now + min(max(a.urgentAt-media.PartTime-now, 0), mostDoubt)
+	return now + min(max(a.urgentAt-urgentAhead-now, 0), mostDoubt)
 }
 
 // charge counts so much playing time at a bitrate as sent. The share pays for its bytes, as they would be in a segment of nominal

@@ -22,8 +22,6 @@ const (
 	wholeWrite = 3 * time.Millisecond
 	// GatheredLack is how much of the live delay a piece that waits may lack. A phone that lacks a third lowers its rung.
 	GatheredLack = 0.3
-	// gatheredParts is how many are filmed between two writes to a quiet path, rounded up.
-	gatheredParts = int(proto.MostQuiet/media.PartTime) + 1
 )
 
 // quiet tells whether a path must be written to before the next review. A thrifty link takes all the time that a phone waits,
@@ -68,7 +66,7 @@ func (s *Scheduler) goesOn(now time.Duration, p *Path, pieces int) bool {
 		return false
 	case s.Link.Governor().Thrifty():
 		return p.Rate.HasRoom()
-	case s.Estimator.Radio == nil || pieces >= gatheredParts || p.frame == 0 || s.queue[0].next.due <= now+GatherLead:
+	case s.Estimator.Radio == nil || pieces >= p.gatheredParts() || p.frame == 0 || s.queue[0].next.due <= now+GatherLead:
 		return false
 	}
 	return p.Rate.Airtime(s.frames[p.frame-1].Bytes) < wholeWrite && p.next.part.Bytes*p.next.slices.Len()/media.SlicesPerPart <= p.Rate.Left()
@@ -105,3 +103,6 @@ func (p *Path) RestsUntil() time.Duration {
 // Patient tells whether a path is written to only as often as one that rests, unless there is video for it. A link that crawls cannot keep
 // its paths from seeming down, and to try would leave it no time for batches and plans. A phone that has heard of the overload stays connected.
 func (s *Scheduler) Patient(p *Path) bool { return s.Link.Governor().Crawling() && p.ToldOverloaded }
+
+// gatheredParts is how many are filmed between two writes to a quiet path, rounded up.
+func (p *Path) gatheredParts() int { return int(p.Subscription.cadence.In(proto.MostQuiet)) + 1 }

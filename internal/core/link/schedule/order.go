@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/estimate"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -14,7 +13,7 @@ import (
 // pick finds the path to send to, among those whose sockets have room: the earliest deadline of the viewers that are within
 // their grants, or else of those that may use idle capacity.
 //
-// Any number of viewers may come before the plan can turn them away. So once such newcomers are a part's time behind, they
+// Any number of viewers may come before the plan can turn them away. So once such newcomers are yieldAfter behind, they
 // give way to granted viewers who are about to run dry.
 func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 	a := s.Admission
@@ -33,7 +32,7 @@ func (s *Scheduler) pick(now time.Duration) (beyond *Path) {
 			return newcomer
 		case !p.Rate.HasRoom(), newcomer != nil && !v.Seat.Granted(now):
 		case s.Entitled(now, v, p.next.urgent(now)):
-			if !v.Seat.Newcomer(now) || now < p.next.due+media.PartTime || !s.Ledger.Fresh(now) {
+			if !v.Seat.Newcomer(now) || now < p.next.due+yieldAfter || !s.Ledger.Fresh(now) {
 				return s.aheadOf(now, p)
 			}
 			newcomer = p
@@ -110,3 +109,6 @@ func (s *Scheduler) Slack(now time.Duration, viewers, liars int, roomy bool) (ti
 	}
 	return proto.MostBuffer, nil
 }
+
+// yieldAfter is how late a newcomer's piece is when it begins to give way.
+const yieldAfter = 200 * time.Millisecond

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/estimate"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Client runs on the edge, and subscribes and reports for a viewer that does not speak the protocol. Its path is in the same queue
@@ -75,8 +76,7 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 	var awaits media.Ref
 	for i := range sub.requests {
 		r := &sub.requests[i]
-		index := r.firstPart()
-		if index == media.Parts {
+		if !sub.owes(r) {
 			continue
 		}
 		if s.lacksPlanFor(now, p, r) {
@@ -89,6 +89,10 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 		}
 		ref := sub.ref(r)
 		parts, fetched := store.Parts(now, ref)
+		if len(parts) > 0 {
+			sub.recount(parts[0].Cadence)
+		}
+		index := sub.firstPart(r)
 		if index >= len(parts) && r.Rung > 0 {
 			sub.lackingSince = lackingSince
 		}
@@ -98,13 +102,18 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 		case p.Queued(): // the store has begun on this segment, which is all that it needs for now
 		case index < len(parts) && s.gathers(now, p, sub.plays(r, index)):
 			p.gatheredUntil = sub.plays(r, index) - GatherLead
-			if len(parts) < media.Parts && !s.Link.Governor().Thrifty() {
+			if len(parts) < sub.cadence.Parts() && !s.Link.Governor().Thrifty() {
 				s.await(p, ref)
 			}
 			return
 		case index < len(parts):
+			sides, lacking := s.sidesOf(now, p, parts[index], r.Slices[index])
+			if lacking != (media.Ref{}) {
+				awaits = cmp.Or(awaits, lacking)
+				continue
+			}
 			due := max(sub.plays(r, index), p.Viewer.account.earliest(now))
-			p.next = owed{request: r, part: parts[index], before: parts[:index], slices: r.Slices[index], due: due, lead: s.lead(p, r.Rung)}
+			p.next = owed{request: r, part: parts[index], before: parts[:index], sides: sides, slices: r.Slices[index], due: due, lead: s.lead(p, r.Rung)}
 			p.next.inherit(before)
 			s.queue.add(p)
 		case awaits == media.Ref{}:
@@ -113,6 +122,28 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 	}
 	p.caughtUp = !p.Queued()
 	s.await(p, awaits)
+}
+
+// sidesOf finds the parts of side tracks that must go with some slices of a part, or else a segment that has yet to bring one. The viewer's
+// fetch of the rung pays for theirs.
+func (s *Scheduler) sidesOf(now time.Duration, p *Path, part *media.Part, some media.Slices) (sides []proto.Side, lacking media.Ref) {
+	if part.Sides == 0 || some&1 == 0 || part.Bytes == 0 {
+		return nil, lacking
+	}
+	store := s.Link.Store()
+	for track := range part.Sides.Pick(p.Subscription.sides).All() {
+		ref := part.Ref.ID().TrackRef(part.Ref.Seq, track)
+		parts, fetched := store.Parts(now, ref)
+		if !fetched && !store.Fetch(now, ref) {
+			p.blocked = true
+		}
+		if part.Index < len(parts) {
+			sides = append(sides, proto.Side{Signed: parts[part.Index].Signed, Bytes: parts[part.Index].Video})
+		} else {
+			lacking = cmp.Or(lacking, ref)
+		}
+	}
+	return sides, lacking
 }
 
 // Review tries a path again that no event would bring into the queue, and tells whether it must be written to before the next review.

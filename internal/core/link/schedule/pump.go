@@ -8,6 +8,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
+// aboutToPlay is the deadline under which a piece ends its frame.
+const aboutToPlay = 200 * time.Millisecond
+
 // Pump sends pieces for as long as the link's pace, the slot's budget and the sockets allow. It tells whether it had to leave a piece
 // for which a socket had room.
 func (s *Scheduler) Pump(now time.Duration) (held bool) {
@@ -37,6 +40,9 @@ func (s *Scheduler) send(now time.Duration, p *Path) bool {
 	if radio {
 		budget = min(budget, p.Rate.SoloKbps().Bytes(s.airBudget(now, next)))
 	}
+	for _, side := range next.sides {
+		budget -= len(side.Bytes)
+	}
 	if fits := max(1, p.Rate.LongestWrite()/sliceBytes); 2*run.Len() > 3*fits {
 		run = run.Head(fits)
 	}
@@ -44,18 +50,20 @@ func (s *Scheduler) send(now time.Duration, p *Path) bool {
 		return false
 	}
 	s.Link.Preface(now, p)
-	piece, playTime := p.Subscription.piece(next.request, next.part, run), media.PartTime*time.Duration(run.Len())/media.SlicesPerPart
-	if s.Admission.Spend(&p.Viewer.Seat, len(piece.Video), playTime); radio {
-		s.Ledger.SpendAir(p.Rate.SoloKbps().Time(len(piece.Video)))
+	piece, playTime := p.Subscription.piece(next.request, next.part, run), next.part.Cadence.PartTime()*time.Duration(run.Len())/media.SlicesPerPart
+	piece.Sides = next.sides
+	bytes := piece.MediaBytes()
+	if s.Admission.Spend(&p.Viewer.Seat, bytes, playTime); radio {
+		s.Ledger.SpendAir(p.Rate.SoloKbps().Time(bytes))
 	}
 	s.Estimator.Wire.Video(s.Write(now, p, piece))
-	usualBytes := float64(len(piece.Video)) / max(1, s.Link.Store().Weight(next.part.Ref.ID(), next.part.Ref.Seq))
+	usualBytes := float64(bytes) / max(1, s.Link.Store().Weight(next.part.Ref.ID(), next.part.Ref.Seq))
 	// Any piece may take a packet of its own, so one with few bytes of video, or none, costs the wire mostly its headers.
-	headerBytes := pathrate.Cost(onWire(proto.Size(piece) - len(piece.Video)))
+	headerBytes := pathrate.Cost(onWire(proto.Size(piece) - bytes))
 	p.Viewer.account.charge(now, s.Ladder[next.request.Rung], playTime, int(usualBytes)+headerBytes, next.urgent(now))
 	s.Requeue(now, p)
 	// A phone sees none of a frame until all of it has come, so one ends with a piece that is about to play, if the processor allows.
-	if next.due <= now+media.PartTime && !s.Link.Governor().Overloaded() {
+	if next.due <= now+aboutToPlay && !s.Link.Governor().Overloaded() {
 		p.frame = 0
 	}
 	return true

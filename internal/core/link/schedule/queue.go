@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // owed is the next piece of one path.
@@ -13,6 +14,7 @@ type owed struct {
 	request *request
 	part    *media.Part
 	before  []*media.Part // of the same segment
+	sides   []proto.Side  // that go with its first slice
 	slices  media.Slices  // all that is requested of the part
 	due     time.Duration
 	lead    time.Duration // see order.go
@@ -27,7 +29,7 @@ func (o *owed) inherit(before owed) {
 }
 
 // urgentWithin is the deadline under which a fan is waiting, or nearly so.
-const urgentWithin = media.PartTime / 2
+const urgentWithin = 100 * time.Millisecond
 
 func (o owed) urgent(now time.Duration) bool { return o.due <= now+urgentWithin }
 

@@ -28,7 +28,7 @@ import (
 )
 
 // ReviewEvery is how often every path is looked at, and not only those that are owed a piece.
-const ReviewEvery = media.PartTime / 4
+const ReviewEvery = 50 * time.Millisecond
 
 // Store has the video. Its methods answer from memory.
 type Store interface {

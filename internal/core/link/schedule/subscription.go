@@ -30,7 +30,10 @@ type Subscription struct {
 	// name is Feed without a take. All paths share its bytes, so they are in the cache whenever a segment is looked up.
 	name             unique.Handle[string]
 	behind, partTime time.Duration
-	requests         []request // in the phone's order
+	requests         []request     // in the phone's order
+	cadence          media.Cadence // by which they count parts, each of which plays for partTime
+	nextSeq          int           // after the last that was requested
+	sides            media.Tracks  // that the fan wants
 
 	// uncached says that this viewing has asked for a rung that a link with no origin can neither find nor get from its parent.
 	// lackingSince, unless it is 0, is since when a higher rung has been requested and no part has come.
@@ -44,23 +47,40 @@ type Subscription struct {
 // request is for some slices of one segment.
 type request struct{ proto.Wish }
 
-// firstPart is the first that has slices to be sent, and media.Parts if there is none.
-func (r *request) firstPart() int {
+// firstPart is the first of a request that has slices to be sent, and the number of its parts if there is none.
+func (s *Subscription) firstPart(r *request) int {
 	index := 0
-	for index < media.Parts && r.Slices[index] == 0 {
+	for index < s.cadence.Parts() && r.Slices[index] == 0 {
 		index++
 	}
 	return index
 }
 
+func (s *Subscription) owes(r *request) bool { return s.firstPart(r) < s.cadence.Parts() }
+
+// recount puts the requests in the take's own cadence, of which a phone that has just tapped knows nothing.
+func (s *Subscription) recount(to media.Cadence) {
+	if to == s.cadence {
+		return
+	}
+	for i := range s.requests {
+		was := s.requests[i].Slices
+		for index := range to.Parts() {
+			s.requests[i].Slices[index] = was[to.IndexIn(s.cadence, index)]
+		}
+	}
+	s.cadence, s.partTime = to, s.partTime*time.Duration(s.cadence.Parts())/time.Duration(to.Parts())
+}
+
 type sent struct {
-	ref    media.Ref
-	index  int
-	slices media.Slices
+	ref     media.Ref
+	cadence media.Cadence
+	index   int
+	slices  media.Slices
 }
 
 // mostUnseen is a piece for each part that can be requested, and as many again for parts that went in several.
-const mostUnseen = 2 * proto.MaxWishes * media.Parts
+func mostUnseen(c media.Cadence) int { return 2 * proto.MaxWishes * c.Parts() }
 
 // Replace takes in a subscription. toLink turns its times into the link's.
 func (s *Subscription) Replace(now time.Duration, m *proto.Subscription, toLink time.Duration) {
@@ -72,9 +92,10 @@ func (s *Subscription) Replace(now time.Duration, m *proto.Subscription, toLink 
 	s.unseen = s.unseen[len(s.unseen)-min(max(s.numbered-m.Seen, 0), len(s.unseen)):]
 	s.behind, s.partTime, s.HeardAt = max(m.Behind, 0), min(max(m.PartTime, 0), proto.MostBuffer), now
 	s.Take, s.start, s.requests, s.Rewound = m.Take, 0, s.requests[:0], m.Rewound
+	s.cadence, s.sides = m.Cadence, m.Sides
 	for _, r := range m.Wishes {
 		r.Plays += toLink
-		s.requests = append(s.requests, request{r})
+		s.requests, s.nextSeq = append(s.requests, request{r}), r.Seq+1
 	}
 	if s.Take != 0 {
 		s.subtractUnseen()
@@ -111,6 +132,7 @@ func (s *Subscription) subtractUnseen() {
 		ref := s.ref(r)
 		for _, piece := range s.unseen {
 			if piece.ref == ref {
+				s.recount(piece.cadence)
 				r.Slices[piece.index] &^= piece.slices
 			}
 		}
@@ -135,10 +157,10 @@ func (s *Subscription) plays(r *request, index int) time.Duration {
 // piece takes a run of a part's slices off a request.
 func (s *Subscription) piece(r *request, part *media.Part, run media.Slices) *proto.Piece {
 	r.Slices[part.Index] &^= run
-	if len(s.unseen) == mostUnseen {
+	if len(s.unseen) >= mostUnseen(part.Cadence) {
 		s.unseen = slices.Delete(s.unseen, 0, 1)
 	}
-	s.numbered, s.unseen = s.numbered+1, append(s.unseen, sent{part.Ref, part.Index, run})
+	s.numbered, s.unseen = s.numbered+1, append(s.unseen, sent{part.Ref, part.Cadence, part.Index, run})
 	from, to := run.Span(part.Bytes)
 	return &proto.Piece{Viewing: s.Viewing, Number: s.numbered, Slices: run, Signed: part.Signed, Video: part.Video[from:to]}
 }
@@ -151,7 +173,7 @@ func (s *Subscription) Rung() (rung plan.Rung, owed bool) {
 	if len(s.requests) == 0 {
 		return 0, false
 	}
-	return s.requests[0].Rung, s.requests[0].firstPart() < media.Parts
+	return s.requests[0].Rung, s.owes(&s.requests[0])
 }
 
 // Seqs are those of its first and last requests, if it has any of a known take. The first is to play at some time.
@@ -162,8 +184,25 @@ func (s *Subscription) Seqs() (first, last int, plays time.Duration, ok bool) {
 	return s.start + s.requests[0].Seq, s.start + s.requests[len(s.requests)-1].Seq, s.requests[0].Plays, true
 }
 
+// Missing lists the rungs that some function finds missing from the seqs that are requested, and from the one that the phone will choose next.
+func (s *Subscription) Missing(of func(media.ID, int) media.Tracks) (all []proto.MissingRungs) {
+	note := func(seq int) {
+		if rungs := of(s.ID(), s.start+seq); rungs != 0 {
+			all = append(all, proto.MissingRungs{Seq: s.start + seq, Rungs: rungs})
+		}
+	}
+	for i := range s.requests {
+		note(s.requests[i].Seq)
+	}
+	note(s.nextSeq)
+	return all
+}
+
+// AwaitsHigherRung tells whether it has asked for a part above the lowest rung that is not here.
+func (s *Subscription) AwaitsHigherRung() bool { return s.lackingSince != 0 }
+
 // parentTime is how long a link that hears no origin waits for the next part of a higher rung.
-const parentTime = 2 * media.PartTime
+const parentTime = 400 * time.Millisecond
 
 // Uncached finds whether the phone is better off at the lowest rung. A link that is deaf to the origins goes on serving any rung that it
 // holds, or that its parent brings. Failing that, the lowest may be held, and is what all can be sent at once when the origins are back.

@@ -24,15 +24,18 @@ const (
 	StartWithin = 45 * time.Millisecond
 	// bearable is the stall after which a live viewing gives a segment up.
 	bearable = plan.Slot
+	// briefStall is one that a forecast cannot tell from none.
+	briefStall = 200 * time.Millisecond
 	// InGoodTime leaves a segment that begins again the time for a rescue.
 	InGoodTime = 3 * proto.RepairTime
 )
 
 // Situation is all that a choice is made from.
 type Situation struct {
-	Ladder plan.Ladder
-	Weight Weight
-	Speed  plan.Speed
+	Ladder  plan.Ladder
+	Cadence media.Cadence
+	Weight  Weight
+	Speed   plan.Speed
 	// Room is the highest granted rung that the links have room for. Floor is the grant's, once the viewer has Settled, and 0 before.
 	Room, Floor plan.Rung
 	// Tight says that the Floor is what its equals were granted, and so only a precaution.
@@ -67,7 +70,7 @@ type Rates struct {
 // Begun is a rung, and what has come of each part.
 type Begun struct {
 	Rung plan.Rung
-	Have [media.Parts]media.Slices
+	Have proto.PartSlices
 }
 
 // Choose returns the rung. One that has been begun is only ever lowered.
@@ -98,10 +101,10 @@ func Choose(s Situation) plan.Rung {
 // safe tells whether a rung will come in time, and leave two thirds of the aim in hand.
 func (s *Situation) safe(b *Begun) bool {
 	if s.InHand == 0 {
-		bitrate, skipped := s.Ladder[b.Rung], int(s.Skip/media.PartTime)
-		bytes := media.UsualBytes(bitrate, 0, media.AllSlices) + skipped*media.UsualBytes(bitrate, 1, media.AllSlices)
+		bitrate, skipped := s.Ladder[b.Rung], int(s.Cadence.In(s.Skip))
+		bytes := s.Cadence.UsualBytes(bitrate, 0, media.AllSlices) + skipped*s.Cadence.UsualBytes(bitrate, 1, media.AllSlices)
 		// Links limit a viewer's fetches and bursts by its rate, which in slow motion is far under its bitrate. A wait shows that it has met a limit.
-		return bytes <= s.Burst && (s.Speed == plan.FullSpeed || s.Stalled < media.PartTime)
+		return bytes <= s.Burst && (s.Speed == plan.FullSpeed || s.Stalled < briefStall)
 	}
 	// Until the viewer has settled its rates may be guesses. So it heeds jammed links and a short buffer, whatever they say.
 	if !s.Settled && (s.Burst == 0 || b.Rung == s.Room && s.InHand < s.Aim/3) {
@@ -121,9 +124,9 @@ func (s *Situation) possible(b *Begun) bool {
 		return false
 	}
 	// Ceilings also keep room to refill buffers, so the phone follows them under its floor only for a stall. It then goes far enough to have none.
-	least := -media.PartTime
+	least := -briefStall
 	if b.Rung < s.Floor {
-		least = 2 * media.PartTime
+		least = 2 * briefStall
 	}
 	share := s.Granted * 11 / 10 // links are not booked to the full
 	return b.Rung <= s.Room || s.Stalled < bearable && s.leaves(b.Rung, share) >= min(s.InHand, least)
@@ -132,7 +135,7 @@ func (s *Situation) possible(b *Begun) bool {
 // leaves is what a segment would leave in hand. A forecast takes no part to be light, and so overrates a picture whose bytes are mostly in its key frames.
 // That is a margin above the floor, but no reason to go under it.
 func (s *Situation) leaves(rung plan.Rung, rate plan.Kbps) time.Duration {
-	length := time.Duration(s.Parts) * media.PartTime
+	length := s.Cadence.Time(media.PartNumber(s.Parts))
 	return s.InHand + s.Speed.Stretch(length) - rate.Time(s.Weight.Of(s.Ladder[rung]).Bytes(length))
 }
 
@@ -160,8 +163,8 @@ type forecast struct {
 func (s *Situation) forecast(b *Begun, rate plan.Kbps) (f forecast) {
 	var plays time.Duration
 	for i := range s.Parts {
-		f.bytes += s.Weight.Bytes(s.Ladder[b.Rung], i, ^b.Have[i])
-		f.lead, plays = max(f.lead, rate.Time(f.bytes)-plays), plays+s.Speed.Stretch(media.PartTime)
+		f.bytes += s.Weight.Bytes(s.Cadence, s.Ladder[b.Rung], i, ^b.Have[i])
+		f.lead, plays = max(f.lead, rate.Time(f.bytes)-plays), plays+s.Speed.Stretch(s.Cadence.PartTime())
 	}
 	f.left = s.InHand + plays - rate.Time(f.bytes)
 	return f

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone/abr"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func carrying(kbps, granted plan.Kbps) abr.Rates {
@@ -37,7 +38,7 @@ func TestAPhoneWithTimeInHandThrowsNothingAway(t *testing.T) {
 	for have, want := range map[media.Slices]plan.Rung{0: 1, media.AllSlices: 3} {
 		s := abr.Situation{
 			Ladder: plan.Ladder{800, 1400, 2400, 4000}, Room: 1, Rates: carrying(20_000, 1400), InHand: time.Second, Aim: 2500 * time.Millisecond,
-			Lead: time.Second, Parts: media.Parts, Late: true, Begun: &abr.Begun{Rung: 3, Have: [media.Parts]media.Slices{1: have}},
+			Lead: time.Second, Parts: media.Parts, Late: true, Begun: &abr.Begun{Rung: 3, Have: proto.PartSlices{1: have}},
 		}
 		if rung := abr.Choose(s); rung != want {
 			t.Errorf("with %d slices come, it takes rung %d", have.Len(), rung)
@@ -49,7 +50,7 @@ func TestAKeyFrameInHandIsNotGivenUpJustBeforeItPlays(t *testing.T) {
 	for kbps, want := range map[plan.Kbps]plan.Rung{400: 1, 250: 0} {
 		s := abr.Situation{
 			Ladder: plan.Ladder{200, 400}, Rates: carrying(kbps, 200), InHand: 700 * time.Millisecond, Aim: 2500 * time.Millisecond,
-			Lead: 500 * time.Millisecond, Parts: media.Parts, Late: true, Pressed: true, Begun: &abr.Begun{Rung: 1, Have: [media.Parts]media.Slices{media.AllSlices}},
+			Lead: 500 * time.Millisecond, Parts: media.Parts, Late: true, Pressed: true, Begun: &abr.Begun{Rung: 1, Have: proto.PartSlices{media.AllSlices}},
 		}
 		if rung := abr.Choose(s); rung != want {
 			t.Errorf("at %d kbit/s it takes rung %d", kbps, rung)
@@ -140,7 +141,7 @@ func TestTheFirstPartsOfASegmentTellOfTheRest(t *testing.T) {
 	ladder := plan.Ladder{1000}
 	var scale abr.Scale
 	see := func(seq, index, percent int) {
-		scale.See(&media.Header{Ref: media.Ref{Seq: seq}, Index: index, Bytes: media.UsualBytes(ladder[0], index, media.AllSlices)*percent/100 + 1}, ladder)
+		scale.See(&media.Header{Ref: media.Ref{Seq: seq}, Index: index, Bytes: media.Usual.UsualBytes(ladder[0], index, media.AllSlices)*percent/100 + 1}, ladder)
 	}
 	if see(7, 0, 300); scale.Weight[5] != 0 { // this encoder's key frames are heavy
 		t.Errorf("with no segment before, a key frame makes the weights %v", scale.Weight)

@@ -8,7 +8,7 @@ import (
 // Weights are in percent. No encoder makes a part of over mostWeight, so that can only come of a link's false ladder.
 const nominal, mostWeight = 100, 2000
 
-// Weight says, for each index, by how much a part is expected to be over its usual length. A scene lasts for several segments,
+// Weight says, for each position of a segment, by how much a part there is expected to be over its usual length. A scene lasts for several segments,
 // so the next is taken to be as heavy. It is never taken to be light, since a light scene ends without warning.
 type Weight [media.Parts]int
 
@@ -22,9 +22,9 @@ type Scale struct {
 	seen, known [media.Parts]bool
 }
 
-// See goes by a signed header. A late one of the segment before is no news.
+// See goes by a signed header. A late one of the segment before is no news, and the first part of a position stands for the rest.
 func (s *Scale) See(h *media.Header, ladder plan.Ladder) {
-	if h.Bytes == 0 || int(h.Ref.Rung) >= len(ladder) || h.Ref.Seq == s.seq-1 {
+	if h.Bytes == 0 || int(h.Ref.Rung) >= len(ladder) || h.Ref.Seq == s.seq-1 || h.Index%h.Cadence.PerPosition() > 0 {
 		return
 	}
 	if h.Ref.Seq != s.seq {
@@ -33,8 +33,8 @@ func (s *Scale) See(h *media.Header, ladder plan.Ladder) {
 		}
 		s.seq, s.before, s.seen = h.Ref.Seq, s.Weight, [media.Parts]bool{}
 	}
-	usual := media.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices)
-	s.Weight[h.Index], s.seen[h.Index] = min(max(nominal*h.Bytes/max(usual, 1), 1), mostWeight)-nominal, true
+	usual, at := h.Cadence.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices), h.Position().Index()
+	s.Weight[at], s.seen[at] = min(max(nominal*h.Bytes/max(usual, 1), 1), mostWeight)-nominal, true
 	var is, was int
 	for i, seen := range s.seen {
 		if seen && s.known[i] {
@@ -61,6 +61,6 @@ func (w *Weight) Of(rate plan.Kbps) plan.Kbps {
 }
 
 // Bytes is about how long some slices of a part are at a bitrate.
-func (w *Weight) Bytes(bitrate plan.Kbps, index int, some media.Slices) int {
-	return media.UsualBytes(bitrate, index, some) * (nominal + max(w[index], 0)) / nominal
+func (w *Weight) Bytes(c media.Cadence, bitrate plan.Kbps, index int, some media.Slices) int {
+	return c.UsualBytes(bitrate, index, some) * (nominal + max(w[index/c.PerPosition()], 0)) / nominal
 }

@@ -89,17 +89,17 @@ func (d *Dealer) Deal(now time.Duration, b *Buffer) {
 	hands := handsOf(now, b.paths, b.Started)
 	b.Undealt = false
 	for at, s := range b.pending {
-		p, from := &s.Parts[at.Index()], max(now, b.Feed.FilmedAt(at+1))
+		p, from := s.part(at), max(now, b.Feed.FilmedAt(at+1))
 		var takers []*hand
 		for _, h := range hands {
 			h.free = max(h.free, from) + h.Kbps().Time(s.bytes(at, p.owed[h.Slot]))
-			if h.Serves(s.Rung, at.Index()) {
+			if h.Serves(s.Rung, b.Feed.Index(at)) {
 				takers = append(takers, h)
 			}
 		}
 		if left := ^p.Have &^ p.owedExcept(-1); left != 0 && len(takers) > 0 {
 			queueUp(takers, b.Plays(now, at))
-			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+b.Plays(now, at))/2, at.Index() == 0)
+			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+b.Plays(now, at))/2, b.Feed.Index(at) == 0)
 			p.dealt = now
 		} else if left != 0 {
 			b.Undealt = true

@@ -31,7 +31,7 @@ func (b *Buffer) NobodyHasNext(c *clock.Clock) bool {
 	}
 	if b.search.askedAt == 0 && c.Reached(max(max(b.search.cameAt, s.Requested)+proto.MostQuiet, b.Due-slack)) {
 		b.search.askedAt = c.Now
-		p := &s.Parts[b.Next.Index()]
+		p := &s.Parts[b.Index()]
 		for _, a := range b.paths.All {
 			if a.Grade != paths.Down && p.Doubted == nil {
 				p.owed[a.Slot], a.Outdated = ^p.Have, true

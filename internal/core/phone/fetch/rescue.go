@@ -28,7 +28,7 @@ const (
 // debt is the first part that one path alone owes slices of.
 type debt struct {
 	segment *Segment // nil if there is none
-	at      media.Position
+	at      media.PartNumber
 	slices  media.Slices
 	overdue time.Duration
 }
@@ -37,10 +37,10 @@ type debt struct {
 // twice what a round trip and the part's bytes should take.
 func (b *Buffer) debtOf(now time.Duration, a *paths.Path) debt {
 	for at, s := range b.pending {
-		p := &s.Parts[at.Index()]
+		p := s.part(at)
 		if alone := p.owed[a.Slot] &^ p.owedExcept(a.Slot); alone != 0 {
 			reach, plays := b.paths.Reach(), b.Plays(now, at)
-			since := max(p.dealt, min(b.Feed.FilmedAt(at+1), b.Due+b.Next.Until(at)))
+			since := max(p.dealt, min(b.Feed.FilmedAt(at+1), b.Due+b.Feed.Time(at-b.Next)))
 			needs := 2*(a.Status.RoundTrip+reach.Time(s.bytes(at, media.AllSlices))) + paths.Grace
 			lead := rescueLead + max(reach-a.Kbps(), a.Kbps()/4).Time(s.bytes(at, alone))
 			return debt{s, at, alone, max(since+min(needs, proto.SilentAfter), plays-min((plays-since)/3, lead))}
@@ -55,7 +55,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 	for _, a := range b.paths.All {
 		d, refuses := b.debtOf(now, a), false
 		for at, s := range b.pending { // whether it owes them alone or not, since the other path may refuse too
-			refuses = refuses || a.IsConnected() && s.Parts[at.Index()].owed[a.Slot] != 0 && !a.Serves(s.Rung, at.Index())
+			refuses = refuses || a.IsConnected() && s.part(at).owed[a.Slot] != 0 && !a.Serves(s.Rung, b.Feed.Index(at))
 		}
 		if refuses || a.OnProbation() || a.Grade == paths.Down && a.IsConnected() && b.paths.Best < paths.Down {
 			b.Withdraw(a, 0)
@@ -68,7 +68,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		if a.Status.Viewing != b.Number || !busy && d.at < a.Status.Feed.End {
 			b.paths.Miss(c, a)
 		}
-		part, helper := &d.segment.Parts[d.at.Index()], b.helperFor(now, a, d, busy)
+		part, helper := d.segment.part(d.at), b.helperFor(now, a, d, busy)
 		if helper != nil {
 			part.owed[helper.Slot], helper.Outdated = part.owed[helper.Slot]|d.slices, true
 			b.Withdraw(a, d.at+1)
@@ -88,7 +88,7 @@ func (b *Buffer) helperFor(now time.Duration, late *paths.Path, d debt, busy boo
 	lead, grant := b.Plays(now, d.at)-now, b.paths.Granted(now).Grant
 	for _, a := range b.paths.All {
 		sooner := a.Status.Slack >= lead && (!busy || a.Status.Slack >= late.Status.Slack+rescueLead/2)
-		able := a != late && a.Grade != paths.Down && a.MissedAt == 0 && a.Serves(d.segment.Rung, d.at.Index()) && b.debtOf(now, a).overdue > now
+		able := a != late && a.Grade != paths.Down && a.MissedAt == 0 && a.Serves(d.segment.Rung, b.Feed.Index(d.at)) && b.debtOf(now, a).overdue > now
 		entitled := grant.On(a.Crosses) > strayed*grant.On(late.Crosses) && !a.Status.Overloaded && b.debtOf(now, a).segment == nil
 		if (sooner || entitled) && able && b.wouldGain(now, a, late, d) && (best == nil || a.Grade < best.Grade || a.Grade == best.Grade && a.Kbps() > best.Kbps()) {
 			best = a
@@ -107,7 +107,7 @@ func (b *Buffer) wouldGain(now time.Duration, helper, late *paths.Path, d debt) 
 	bytes, ahead := d.segment.bytes(d.at, d.slices), 0
 	for at, s := range b.pending {
 		if at <= d.at {
-			ahead += s.bytes(at, s.Parts[at.Index()].owed[helper.Slot])
+			ahead += s.bytes(at, s.part(at).owed[helper.Slot])
 		}
 	}
 	return max(helper.Kbps(), helper.Signal()).Time(ahead+bytes) <= max(b.Plays(now, d.at)-now, late.Kbps().Time(bytes)+now-min(late.PieceAt, b.Due))

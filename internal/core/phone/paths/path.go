@@ -184,7 +184,7 @@ func (a *Path) forgetViewing() {
 
 // TakeProbe is false if the path is still wrong.
 func (a *Path) TakeProbe(h *media.Header, signed []byte, piece media.Piece, checker media.Checker) bool {
-	if a.probeAt != clock.Never || h.Ref.Rung > 0 || h.Index != probeIndex {
+	if a.probeAt != clock.Never || h.Ref.Track() > 0 || h.Index != probeIndex {
 		return true
 	}
 	if !a.probe.Vouched(signed, checker) {
@@ -238,12 +238,12 @@ func (a *Path) Blame(now time.Duration) {
 }
 
 // Try alters a wish if the path is to bring its probe, which is a part of the first segment, or to show its rate on trial.
-func (a *Path) Try(now time.Duration, w *proto.Wish, first bool) {
+func (a *Path) Try(now time.Duration, w *proto.Wish, c media.Cadence, first bool) {
 	if first && a.probe != nil && a.probeAt == clock.Never {
 		*a.probe, w.Rung, w.Slices[probeIndex] = media.Joiner{}, 0, media.AllSlices
 	}
 	if a.OnTrial() {
-		a.askTrial(now, w, first)
+		a.askTrial(now, w, c, first)
 	}
 }
 

@@ -25,7 +25,7 @@ type Config struct {
 // Fetcher is told when what a path was asked for will not come.
 type Fetcher interface {
 	// Withdraw takes back what the path owes from a position on, and disown drops what it has brought of parts that are not yet checked.
-	Withdraw(a *Path, from media.Position)
+	Withdraw(a *Path, from media.PartNumber)
 	Disown(a *Path)
 }
 

@@ -56,17 +56,17 @@ func (a *Path) time(now time.Duration, bytes int) {
 }
 
 // askTrial makes a wish of the next round. Only the first segment has any. The last round is not topped up, or the path's first parts would wait behind it.
-func (a *Path) askTrial(now time.Duration, w *proto.Wish, first bool) {
-	w.Rung, w.Slices = 0, [media.Parts]media.Slices{}
+func (a *Path) askTrial(now time.Duration, w *proto.Wish, c media.Cadence, first bool) {
+	w.Rung, w.Slices = 0, proto.PartSlices{}
 	left := trialBytes
 	if a.rounds == 1 {
 		left -= a.brought
 	}
-	for index := probeIndex; first && a.ladder != nil && index < media.Parts && left > 0; index++ {
+	for index := probeIndex; first && a.ladder != nil && index < c.Parts() && left > 0; index++ {
 		if w.Slices[index] = media.AllSlices; a.rounds == 1 {
-			w.Slices[index] = media.AllSlices.Head(left/max(1, media.UsualBytes(a.ladder[0], index, 1)) + 1)
+			w.Slices[index] = media.AllSlices.Head(left/max(1, c.UsualBytes(a.ladder[0], index, 1)) + 1)
 		}
-		left -= media.UsualBytes(a.ladder[0], index, w.Slices[index])
+		left -= c.UsualBytes(a.ladder[0], index, w.Slices[index])
 		a.began = cmp.Or(a.began, now)
 	}
 }

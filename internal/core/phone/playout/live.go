@@ -11,10 +11,10 @@ import (
 const (
 	// mostStuck is for how many segments a live viewing waits for a chance to play faster. Links recover from a goal in less.
 	mostStuck = 5
-	// mostUnearned is how many parts of a segment it leaves out beyond its stalls. Two such cuts on end add up to a wait of under 1 s.
-	mostUnearned = 2
+	// mostUnearned is how much of a segment it leaves out beyond its stalls. Two such cuts on end add up to a wait of under 1 s.
+	mostUnearned = 400 * time.Millisecond
 	// mostGathered is the most that a viewing waits to have in hand. Between two parts, that leaves it a part over plan.LowBufferMs.
-	mostGathered = 4 * media.PartTime
+	mostGathered = 800 * time.Millisecond
 )
 
 // TooNear tells whether the next part must wait until more has been filmed. A fan who joins a camera at its first picture, or after a gap,
@@ -45,7 +45,7 @@ func (h *Playhead) CatchUp(now time.Duration, a *Aim, surest proto.Feed, inHand 
 	}
 	h.stuck++
 	if h.stuck >= mostStuck && inHand >= aim/4 && hasRoom {
-		h.pace(min(excess, h.Plays(now, h.Next)-surest.FilmedAt(h.Next)-allowed+media.PartTime))
+		h.pace(min(excess, h.Plays(now, h.Next)-surest.FilmedAt(h.Next)-allowed+h.Feed.PartTime()))
 	} else {
 		h.pace(0)
 	}
@@ -55,16 +55,16 @@ func (h *Playhead) CatchUp(now time.Duration, a *Aim, surest proto.Feed, inHand 
 // faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
 // so what it has in hand stays as it is. It returns to its aim at once as far as stalls have put it back. Any more picture is itself a
 // wait to the fan, so that goes a little at a time, only if it is not playing faster, and only until it is where it is allowed to be.
-func (h *Playhead) Trim(now time.Duration, a *Aim, surest proto.Feed, end media.Position) {
+func (h *Playhead) Trim(now time.Duration, a *Aim, surest proto.Feed, end media.PartNumber) {
 	aim, allowed := a.At(now), a.furthest()
 	behind := h.Plays(now, end) - surest.FilmedAt(end)
 	if h.Feed.Kind == media.Live && h.stuck >= mostStuck && h.Cut == 0 && !h.Cued && behind > allowed {
-		most := h.lost / media.PartTime
-		if faster := h.PartTime < h.Speed.Stretch(media.PartTime); !faster {
-			most = max(most, min((behind-allowed)/media.PartTime+1, mostUnearned))
+		most := h.Feed.In(h.lost)
+		if faster := h.PartTime < h.Speed.Stretch(h.Feed.PartTime()); !faster {
+			most = max(most, min(h.Feed.In(behind-allowed)+1, h.Feed.In(mostUnearned)))
 		}
-		if parts := min((behind-aim)/media.PartTime+1, most, media.Parts-1); parts > 0 {
-			h.Cut, h.lost = end-media.Position(parts), h.lost-parts*media.PartTime
+		if parts := min(h.Feed.In(behind-aim)+1, most, h.Feed.At(1, -1)); parts > 0 {
+			h.Cut, h.lost = end-parts, h.lost-h.Feed.Time(parts)
 		}
 	}
 }

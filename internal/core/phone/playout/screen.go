@@ -14,7 +14,7 @@ type screen []stint
 // stint is the time for which one part is shown.
 type stint struct {
 	take                  media.Take
-	end                   media.Position
+	end, length           time.Duration // in media time
 	from, until, partTime time.Duration
 }
 
@@ -30,5 +30,5 @@ func (s screen) Showing(now time.Duration) (take media.Take, at time.Duration) {
 		s = s[1:]
 	}
 	left := max(0, s[0].until-max(now, s[0].from))
-	return s[0].take, media.Position(0).Until(s[0].end) - left*(media.PartTime/time.Microsecond)/(s[0].partTime/time.Microsecond)
+	return s[0].take, s[0].end - left*(s[0].length/time.Microsecond)/(s[0].partTime/time.Microsecond)
 }

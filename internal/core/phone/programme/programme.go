@@ -14,6 +14,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
+// checkEvery bounds how often one link can have a statement's signature checked.
+const checkEvery = 200 * time.Millisecond
+
 // Programme is one phone's. It keeps no nonce, since each follows from the entropy and a stamp.
 type Programme struct {
 	takes   // of the present viewing
@@ -51,7 +54,7 @@ func (p *Programme) ReadStatements(c *clock.Clock, from *paths.Path) bool {
 		if s == nil || !p.isNews(s) {
 			continue
 		}
-		from.CheckAt = c.Now + media.PartTime
+		from.CheckAt = c.Now + checkEvery
 		if _, err := p.checker.Open(signed); err != nil {
 			from.Blame(c.Now)
 			break

@@ -145,7 +145,7 @@ func (ts *takes) After(take media.Take) media.Take {
 // that sends whole segments is dated a segment further back.
 func (ts *takes) Fits(feed proto.Feed) bool {
 	s := ts.Stated[feed.Take]
-	return s != nil && s.Removal == media.Kept && feed.Kind == s.Kind && (s.Kind == media.Replay || feed.End.Seq() == s.Front || feed.End.Seq() == s.Front-1)
+	return s != nil && s.Removal == media.Kept && feed.Kind == s.Kind && feed.Cadence == s.Cadence && (s.Kind == media.Replay || feed.Front() == s.Front || feed.Front() == s.Front-1)
 }
 
 // Describe joins what is signed of a take with a camera's timing, which no origin can put on the phone's clock. That comes from
@@ -155,7 +155,7 @@ func (ts *takes) Describe(now time.Duration, last proto.Feed, ps *paths.Set) pro
 	if s == nil || s.Removal != media.Kept {
 		return last
 	}
-	feed := proto.Feed{Take: s.Take, Kind: s.Kind, End: media.PositionOf(s.Front, 0), EndAt: now, Oldest: s.Oldest}
+	feed := proto.Feed{Take: s.Take, Kind: s.Kind, Cadence: s.Cadence, End: s.Cadence.At(s.Front, 0), EndAt: now, Oldest: s.Oldest}
 	timed := false
 	hear := func(word proto.Feed) {
 		if s.Kind == media.Live && word.Take == s.Take && ts.Fits(word) && (!timed || word.End >= feed.End) {
@@ -167,7 +167,7 @@ func (ts *takes) Describe(now time.Duration, last proto.Feed, ps *paths.Set) pro
 		hear(a.Status.Feed)
 	}
 	if next := ts.Stated[ts.Current]; s.Kind == media.Live && ts.Supersedes(s.Take) && next != nil && next.Kind == media.Live {
-		feed.EndAt = min(feed.EndAt, now-next.AsOf.Sub(s.AsOf)+media.PositionOf(s.Front, 0).Until(feed.End))
+		feed.EndAt = min(feed.EndAt, now-next.AsOf.Sub(s.AsOf)+feed.Time(feed.End-feed.At(s.Front, 0)))
 	}
 	return feed
 }

@@ -163,7 +163,7 @@ func (t *Take) film(ladder plan.Ladder, seq int, rung plan.Rung, attempt uint32)
 		return parts.([]*media.Part)
 	}
 	video := noise()[crc32.ChecksumIEEE([]byte(r.ref.String()))%(1<<20)+attempt:]
-	describer, parts := media.NewDescriber(r.ref, t.Length), make([]*media.Part, media.Parts)
+	describer, parts := media.NewDescriber(media.Header{Ref: r.ref, Length: t.Length}), make([]*media.Part, media.Parts)
 	for i := range parts {
 		p := &media.Part{Video: video[t.bytesUpTo(seq, i, ladder[rung]):t.bytesUpTo(seq, i+1, ladder[rung])]}
 		p.Header = describer.Next(p.Video)

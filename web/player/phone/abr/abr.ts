@@ -1,11 +1,12 @@
 // Chooses a segment's rung, as in abr.go.
-import { ALL_SLICES, BEARABLE, IN_GOOD_TIME, PART_TIME, type Speed } from "../../generated";
-import { type Slices, usualBytes, without } from "../../media";
+import { ALL_SLICES, BEARABLE, BRIEF_STALL, IN_GOOD_TIME, type Speed } from "../../generated";
+import { type Cadence, type Slices, partTimeOf, usualBytes, without } from "../../media";
 import { type Duration, type Kbps, type Rung, bytesIn, div, stretch, timeFor } from "../../plan";
 import type { Weight } from "./weight";
 
 export interface Situation {
   ladder: Kbps[];
+  cadence: Cadence;
   weight: Weight;
   speed: Speed;
   room: Rung;
@@ -50,23 +51,23 @@ export function chooseRung(s: Situation): Rung {
 }
 
 function safe(s: Situation, rung: Rung): boolean {
-  const usual = (index: number) => usualBytes(s.ladder[rung], index, ALL_SLICES);
+  const usual = (index: number) => usualBytes(s.cadence, s.ladder[rung], index, ALL_SLICES);
   if (s.inHand === 0)
-    return usual(0) + div(s.skip, PART_TIME) * usual(1) <= s.burst && (!s.speed || s.stalled < PART_TIME);
+    return usual(0) + div(s.skip, partTimeOf(s.cadence)) * usual(1) <= s.burst && (!s.speed || s.stalled < BRIEF_STALL);
   if (!s.settled && (s.burst === 0 || (rung === s.room && s.inHand < div(s.aim, 3)))) return false;
   const { lead, left } = forecast(s, { rung }, s.sure);
   return lead <= s.inHand && left >= div(2 * s.aim, 3);
 }
 
 function possible(s: Situation, rung: Rung): boolean {
-  const length = s.parts * PART_TIME;
+  const length = s.parts * partTimeOf(s.cadence);
   const bytes = bytesIn(s.weight.of(s.ladder[rung]), length);
   const leaves = (rate: Kbps, least: Duration) =>
     s.inHand + stretch(s.speed, length) - timeFor(rate, bytes) >= Math.min(s.inHand, least);
   if (!leaves(s.peak < div(7 * s.granted, 8) ? div(7 * s.peak, 8) : s.peak, div(s.aim - s.extra, 2))) return false;
   return (
     rung <= s.room ||
-    (s.stalled < BEARABLE && leaves(div(11 * s.granted, 10), rung < s.floor ? 2 * PART_TIME : -PART_TIME))
+    (s.stalled < BEARABLE && leaves(div(11 * s.granted, 10), rung < s.floor ? 2 * BRIEF_STALL : -BRIEF_STALL))
   );
 }
 
@@ -87,8 +88,8 @@ function worthBeginning(s: Situation, begun: Begun, rung: Rung): boolean {
 function forecast(s: Situation, { rung, have }: Begun, rate: Kbps): { bytes: number; lead: Duration; left: Duration } {
   let [bytes, lead, plays] = [0, 0, 0];
   for (let i = 0; i < s.parts; i++) {
-    bytes += s.weight.bytes(s.ladder[rung], i, without(ALL_SLICES, have?.[i] ?? 0));
-    [lead, plays] = [Math.max(lead, timeFor(rate, bytes) - plays), plays + stretch(s.speed, PART_TIME)];
+    bytes += s.weight.bytes(s.cadence, s.ladder[rung], i, without(ALL_SLICES, have?.[i] ?? 0));
+    [lead, plays] = [Math.max(lead, timeFor(rate, bytes) - plays), plays + stretch(s.speed, partTimeOf(s.cadence))];
   }
   return { bytes, lead, left: s.inHand + plays - timeFor(rate, bytes) };
 }

@@ -1,8 +1,10 @@
 // How heavy the picture is, as in weight.go.
 import { ALL_SLICES, MOST_WEIGHT, NOMINAL, PARTS } from "../../generated";
 import type { Header } from "../../header";
-import { type Slices, usualBytes } from "../../media";
+import { type Cadence, type Slices, partsOf, usualBytes } from "../../media";
 import { type Kbps, div } from "../../plan";
+
+const perPosition = (cadence: Cadence) => div(partsOf(cadence), PARTS);
 
 export class Weight {
   constructor(readonly over: readonly number[] = Array(PARTS).fill(0)) {}
@@ -12,8 +14,11 @@ export class Weight {
     return div(rate * (NOMINAL + div(Math.max(over, 0), PARTS + 1)), NOMINAL);
   }
 
-  bytes(bitrate: Kbps, index: number, some: Slices): number {
-    return div(usualBytes(bitrate, index, some) * (NOMINAL + Math.max(this.over[index], 0)), NOMINAL);
+  bytes(cadence: Cadence, bitrate: Kbps, index: number, some: Slices): number {
+    return div(
+      usualBytes(cadence, bitrate, index, some) * (NOMINAL + Math.max(this.over[div(index, perPosition(cadence))], 0)),
+      NOMINAL,
+    );
   }
 }
 
@@ -25,15 +30,16 @@ export class Scale {
   private known: boolean[] = [];
 
   see(h: Header, ladder: Kbps[]): void {
-    if (h.bytes === 0 || h.rung >= ladder.length || h.seq === this.seq - 1) return;
+    const at = h.index / perPosition(h.cadence);
+    if (h.bytes === 0 || h.rung >= ladder.length || h.seq === this.seq - 1 || at % 1 > 0) return;
     if (h.seq !== this.seq) {
       this.seen.forEach((_, i) => (this.known[i] = true));
       [this.seq, this.before, this.seen] = [h.seq, this.weight.over, []];
     }
     const [{ before, seen, known }, over] = [this, [...this.weight.over]];
     const excess = (percent: number) => Math.min(Math.max(percent, 1), MOST_WEIGHT) - NOMINAL;
-    over[h.index] = excess(div(NOMINAL * h.bytes, Math.max(usualBytes(ladder[h.rung], h.index, ALL_SLICES), 1)));
-    seen[h.index] = true;
+    over[at] = excess(div(NOMINAL * h.bytes, Math.max(usualBytes(h.cadence, ladder[h.rung], h.index, ALL_SLICES), 1)));
+    seen[at] = true;
     let [is, was] = [over, before].map((w) =>
       w.reduce((sum, part, i) => sum + (seen[i] && known[i] ? NOMINAL + part : 0), 0),
     );

@@ -4,9 +4,9 @@ import {
   FEW_PARTS,
   MOST_AHEAD,
   Grade,
+  HELD_UNTIL,
   MAX_WISHES,
   MOST_BUFFER,
-  PART_TIME,
   SEGMENT_TIME,
   type Speed,
   type Status,
@@ -14,12 +14,12 @@ import {
 } from "../../generated";
 import { type Header, type Keys, readHeader } from "../../header";
 import { fits } from "../../joiner";
-import { type Position, indexOf, positionOf, seqOf } from "../../media";
+import type { Position } from "../../media";
 import { type Duration, type Kbps, div, shareOn, stretch } from "../../plan";
 import type { FromLink } from "../../proto";
 import { Scale, type Weight } from "../abr/weight";
 import type { Clock } from "../clock";
-import { filmedAt } from "../feed";
+import { type Feed, filmedAt } from "../feed";
 import type { Path } from "../paths/path";
 import type { Paths } from "../paths/set";
 import { Playhead } from "../playout/playhead";
@@ -49,13 +49,13 @@ export class PartBuffer extends Playhead {
   }
 
   get hasNext(): boolean {
-    return this.segments.length > 0 && this.segments[0].parts[indexOf(this.next)].whole;
+    return this.segments.length > 0 && this.segments[0].parts[this.nextIndex].whole;
   }
 
   /** Moves past the playhead's part, and returns when that plays. */
   pass(now: Duration): Duration {
-    const plays = this.step(now, this.segments[0].parts[indexOf(this.next)].header!.bytes === 0);
-    if (indexOf(this.next) > 0) return plays;
+    const plays = this.step(now, this.segments[0].parts[this.nextIndex].header!.bytes === 0);
+    if (this.nextIndex > 0) return plays;
     this.segments.shift();
     for (const a of this.paths.all) a.lately = div(a.lately, 2);
     return plays;
@@ -63,11 +63,19 @@ export class PartBuffer extends Playhead {
 
   /** Moves to the start of a seq. */
   skip(seq: number): true {
-    this.segments = seq > seqOf(this.next) ? this.segments.slice(seq - seqOf(this.next)) : [];
+    this.segments = seq > this.nextSeq ? this.segments.slice(seq - this.nextSeq) : [];
     this.undealt ||= this.cut !== 0;
     this.askedAt = 0;
     this.jump(seq);
     return true;
+  }
+
+  override describe(feed: Feed): void {
+    if (feed.cadence !== this.feed.cadence) {
+      for (const segment of this.segments) segment.recount(feed.cadence);
+      this.undealt = true;
+    }
+    super.describe(feed);
   }
 
   tapAgain(): true {
@@ -87,13 +95,19 @@ export class PartBuffer extends Playhead {
   }
 
   canMean({ requested }: Choice, seq: number): boolean {
-    return requested >= filmedAt(this.feed, positionOf(seq)) - MOST_AHEAD;
+    return requested >= filmedAt(this.feed, this.firstOf(seq)) - MOST_AHEAD;
   }
 
   find(h: Header, sender: Status): Fetch | undefined {
-    const segment = this.segments[h.seq - seqOf(this.next)];
+    const segment = this.segments[h.seq - this.nextSeq];
     const mine = h.feed === this.feedName && h.take === this.feed.take;
-    if (!mine || positionOf(h.seq, h.index) < this.next || segment?.rung !== h.rung) return undefined;
+    if (
+      !mine ||
+      h.cadence !== this.feed.cadence ||
+      this.firstOf(h.seq) + h.index < this.next ||
+      segment?.rung !== h.rung
+    )
+      return undefined;
     const tap = this.blind.find((choice) => choice.rung === segment.rung && this.canMean(choice, h.seq));
     if (tap && sender.feed.start === h.seq && h.seq > 0) {
       segment.choice = { ...segment.choice, requested: tap.requested };
@@ -108,9 +122,9 @@ export class PartBuffer extends Playhead {
   }
 
   playable(c: Clock): Fetch | undefined {
-    const part = this.segments[0]?.parts[indexOf(this.next)];
+    const part = this.segments[0]?.parts[this.nextIndex];
     if (!part?.whole) return undefined;
-    return indexOf(this.next) > 0 || this.segments[0].final(this.paths.ladder()) || c.reached(this.due - PART_TIME)
+    return this.nextIndex > 0 || this.segments[0].final(this.paths.ladder()) || c.reached(this.due - HELD_UNTIL)
       ? part
       : undefined;
   }
@@ -131,7 +145,7 @@ export class PartBuffer extends Playhead {
     const [n, lacking] = [this.segments.length, this.pending().filter(({ part }) => !part.whole).length];
     return (
       n < MAX_WISHES &&
-      (lacking <= FEW_PARTS + div(this.paths.nearest(), PART_TIME) || this.idles(c.now)) &&
+      (lacking <= div(FEW_PARTS + this.paths.nearest(), this.usualTime) || this.idles(c.now)) &&
       c.reached(
         this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
       ) &&
@@ -157,18 +171,18 @@ export class PartBuffer extends Playhead {
     }
   }
 
-  takePiece(
-    now: Duration,
-    from: Path,
-    { slices, video, signed }: Extract<FromLink, { type: "piece" }>,
-    keys: Keys,
-  ): void {
-    const [piece, header] = [{ link: from.link, slices, video }, readHeader(signed)];
+  takePiece(now: Duration, from: Path, m: Extract<FromLink, { type: "piece" }>, keys: Keys): void {
+    const [piece, header] = [{ link: from.link, slices: m.slices, video: m.video }, readHeader(m.signed)];
     const probing = from.probe !== undefined;
     if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece, keys))) return from.blame(now);
+    const { take, kind, cadence } = this.feed;
+    if (header.cadence !== cadence && !kind && !probing && header.feed === this.feedName && header.take === take) {
+      if (!keys.open(m.signed)) return from.blame(now);
+      this.describe({ ...this.feed, cadence: header.cadence });
+    }
     const part = this.find(header, from.status);
     if (!part || probing || !part.wants(piece, from)) return;
-    if (!part.vouched(header, keys)) return from.blame(now);
+    if (!part.vouched(header, keys) || !part.takeSound(part.header ?? header, m, keys)) return from.blame(now);
     this.scale.see(header, this.paths.ladder());
     [this.cameAt, this.askedAt] = [now, 0];
     part.take(header, piece, from, this.paths);
@@ -181,7 +195,7 @@ export class PartBuffer extends Playhead {
   wishes(now: Duration, a: Path): Subscription["wishes"] {
     return this.segments.flatMap(({ rung, parts }, i) => {
       const wish = {
-        seq: seqOf(this.start(i)),
+        seq: this.nextSeq + i,
         rung,
         plays: this.plays(now, this.start(i)),
         slices: parts.map((part) => part.owed[a.slot]),

@@ -9,7 +9,7 @@ import {
   SLICES_PER_PART,
   SLOT,
 } from "../../generated";
-import { type Slices, head, indexOf, size, union, without } from "../../media";
+import { type Slices, head, size, union, without } from "../../media";
 import { type Duration, type Kbps, div, shareOn, timeFor } from "../../plan";
 import { filmedAt } from "../feed";
 import type { Path } from "../paths/path";
@@ -70,7 +70,7 @@ export class Dealer {
     const hands = handsOf(now, v.paths, v.started);
     v.undealt = false;
     for (const { at, segment, part } of v.pending()) {
-      const [index, from] = [indexOf(at), Math.max(now, filmedAt(v.feed, at + 1))];
+      const [index, from] = [v.indexAt(at), Math.max(now, filmedAt(v.feed, at + 1))];
       for (const h of hands)
         h.free = Math.max(h.free, from) + timeFor(h.path.kbps, segment.bytes(at, part.owed[h.path.slot]));
       const takers = hands.filter((h) => h.path.serves(segment.rung, index));

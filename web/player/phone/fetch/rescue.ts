@@ -1,16 +1,6 @@
 // Asks a second path for a part that is late, as in rescue.go.
-import {
-  ALL_SLICES,
-  GRACE,
-  Grade,
-  MOST_QUIET,
-  PART_TIME,
-  RESCUE_LEAD,
-  SILENT_AFTER,
-  SLOT,
-  STRAYED,
-} from "../../generated";
-import { type Position, type Slices, indexOf, union, without } from "../../media";
+import { ALL_SLICES, GRACE, Grade, MOST_QUIET, RESCUE_LEAD, SILENT_AFTER, SLOT, STRAYED } from "../../generated";
+import { type Position, type Slices, union, without } from "../../media";
 import { type Duration, MILLISECOND, div, shareOn, timeFor } from "../../plan";
 import type { Clock } from "../clock";
 import { filmedAt } from "../feed";
@@ -44,7 +34,7 @@ export class Rescuer {
       const d = this.debtOf(a);
       const refuses =
         a.connected &&
-        v.pending().some(({ at, segment, part }) => part.owed[a.slot] !== 0 && !a.serves(segment.rung, indexOf(at)));
+        v.pending().some(({ at, segment, part }) => part.owed[a.slot] !== 0 && !a.serves(segment.rung, v.indexAt(at)));
       if (refuses || a.probe || (a.grade === Grade.Down && a.connected && paths.best < Grade.Down)) {
         v.withdraw(a, 0);
         continue;
@@ -83,7 +73,7 @@ export class Rescuer {
       const slices = without(part.owed[a.slot], part.owedExcept(a.slot));
       if (slices === 0) continue;
       const [reach, plays] = [this.paths.reach(), v.plays(this.clock.now, at)];
-      const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * PART_TIME));
+      const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * v.usualTime));
       const needs = 2 * (a.status.roundTrip + timeFor(reach, segment.bytes(at, ALL_SLICES))) + GRACE;
       const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), segment.bytes(at, slices));
       const overdue = Math.max(since + Math.min(needs, SILENT_AFTER), plays - Math.min(div(plays - since, 3), lead));
@@ -118,7 +108,7 @@ export class Rescuer {
           a !== late &&
           a.grade !== Grade.Down &&
           a.missedAt === 0 &&
-          a.serves(d.segment.rung, indexOf(d.at)) &&
+          a.serves(d.segment.rung, this.v.indexAt(d.at)) &&
           this.overdue(a) > now &&
           this.wouldGain(a, late, d, lead),
       )

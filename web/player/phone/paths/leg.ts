@@ -40,6 +40,7 @@ const noStatus = (): Status => ({
   lacks: false,
   feed: NO_FEED,
   statements: [],
+  missing: [],
   placement: undefined,
 });
 

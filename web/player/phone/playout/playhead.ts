@@ -3,17 +3,15 @@ import {
   AIM_FADE,
   Kind,
   LEAST_LIVE_DELAY,
-  LEAST_PART_TIME,
+  LEAST_PACE,
   MOST_BUFFER,
   MOST_GATHERED,
   MOST_RAISE,
   MOST_STUCK,
   MOST_UNEARNED,
-  PARTS,
-  PART_TIME,
   type Speed,
 } from "../../generated";
-import { type Position, indexOf, positionOf, seqOf } from "../../media";
+import { type Position, indexOf, partTimeOf, partsOf, positionOf, seqOf } from "../../media";
 import { type Duration, div, stretch } from "../../plan";
 import type { Clock } from "../clock";
 import { type Feed, NO_FEED, filmedAt, nearest } from "../feed";
@@ -35,7 +33,39 @@ export class Playhead {
     public due: Duration,
     readonly speed: Speed,
   ) {
-    this.partTime = stretch(speed, PART_TIME);
+    this.partTime = stretch(speed, this.usualTime);
+  }
+
+  get perSegment(): number {
+    return partsOf(this.feed.cadence);
+  }
+
+  /** How long a part plays at normal speed. */
+  get usualTime(): Duration {
+    return partTimeOf(this.feed.cadence);
+  }
+
+  get nextSeq(): number {
+    return seqOf(this.next, this.feed.cadence);
+  }
+
+  get nextIndex(): number {
+    return this.indexAt(this.next);
+  }
+
+  indexAt(at: Position): number {
+    return indexOf(at, this.feed.cadence);
+  }
+
+  firstOf(seq: number): Position {
+    return positionOf(seq, 0, this.feed.cadence);
+  }
+
+  describe(feed: Feed): void {
+    const [was, seq] = [this.feed.cadence, this.nextSeq];
+    this.feed = feed;
+    if (feed.cadence !== was)
+      [this.next, this.cut, this.partTime] = [this.firstOf(seq), 0, stretch(this.speed, this.usualTime)];
   }
 
   plays(now: Duration, at: Position): Duration {
@@ -45,37 +75,40 @@ export class Playhead {
   }
 
   protected leftOut(at: Position): number {
-    return this.cut === 0 ? 0 : Math.min(Math.max(at - this.cut, 0), PARTS - indexOf(this.cut));
+    return this.cut === 0 ? 0 : Math.min(Math.max(at - this.cut, 0), this.perSegment - this.indexAt(this.cut));
   }
 
   pace(excess: Duration): void {
-    this.partTime = stretch(this.speed, Math.max(PART_TIME - div(Math.max(excess, 0), PARTS), LEAST_PART_TIME));
+    this.partTime = stretch(
+      this.speed,
+      Math.max(this.usualTime - div(Math.max(excess, 0), this.perSegment), div(this.usualTime * LEAST_PACE, 100)),
+    );
   }
 
   protected step(now: Duration, empty: boolean): Duration {
     const plays = Math.max(this.due, now);
-    this.stalls = [0, PARTS - 1].includes(indexOf(this.next)) ? 0 : this.stalls + plays - this.due;
+    this.stalls = [0, this.perSegment - 1].includes(this.nextIndex) ? 0 : this.stalls + plays - this.due;
     this.lost = this.started ? Math.max(0, this.lost + plays - this.due) : 0;
-    const skip = Math.min(this.lead, PART_TIME);
+    const skip = Math.min(this.lead, this.usualTime);
     [this.next, this.due, this.lead] = [this.next + 1, plays, this.lead - skip];
-    if (!empty && skip < PART_TIME)
+    if (!empty && skip < this.usualTime)
       [this.due, this.started] = [plays + this.partTime - stretch(this.speed, skip), true];
     if (this.next === this.cut) [this.next, this.cut, this.stalls] = [this.start(1), 0, 0];
     return plays;
   }
 
   protected jump(seq: number): void {
-    this.lost -= Math.max(0, positionOf(seq) - this.next) * PART_TIME;
-    [this.next, this.stalls, this.lead, this.cut] = [positionOf(seq), 0, 0, 0];
+    this.lost -= Math.max(0, this.firstOf(seq) - this.next) * this.usualTime;
+    [this.next, this.stalls, this.lead, this.cut] = [this.firstOf(seq), 0, 0, 0];
   }
 
   start(i: number): Position {
-    return positionOf(seqOf(this.next) + i);
+    return this.firstOf(this.nextSeq + i);
   }
 
   /** How many of a segment's parts are not cut. */
   kept(i: number): number {
-    return PARTS - this.leftOut(this.start(i + 1)) + this.leftOut(this.start(i));
+    return this.perSegment - this.leftOut(this.start(i + 1)) + this.leftOut(this.start(i));
   }
 
   tooNear(c: Clock, a: Aim, inHand: Duration): boolean {
@@ -92,7 +125,7 @@ export class Playhead {
     this.stuck = stuck ? this.stuck + 1 : 0;
     const makesDo = this.stuck >= MOST_STUCK && inHand >= div(aim, 4) && hasRoom;
     if (makesDo)
-      this.pace(Math.min(excess, this.plays(now, this.next) - filmedAt(surest, this.next) - allowed + PART_TIME));
+      this.pace(Math.min(excess, this.plays(now, this.next) - filmedAt(surest, this.next) - allowed + this.usualTime));
     else this.pace(stuck ? 0 : excess);
   }
 
@@ -102,11 +135,13 @@ export class Playhead {
     const behind = this.plays(now, end) - filmedAt(surest, end);
     if (this.feed.kind !== Kind.Live) return;
     if (this.stuck < MOST_STUCK || this.cut !== 0 || this.cued || behind <= allowed) return;
-    const faster = this.partTime < stretch(this.speed, PART_TIME);
-    const unearned = faster ? 0 : Math.min(div(behind - allowed, PART_TIME) + 1, MOST_UNEARNED);
-    const most = Math.max(div(this.lost, PART_TIME), unearned);
-    const parts = Math.min(div(behind - aim, PART_TIME) + 1, most, PARTS - 1);
-    if (parts > 0) [this.cut, this.lost] = [end - parts, this.lost - parts * PART_TIME];
+    const faster = this.partTime < stretch(this.speed, this.usualTime);
+    const unearned = faster
+      ? 0
+      : Math.min(div(behind - allowed, this.usualTime) + 1, div(MOST_UNEARNED, this.usualTime));
+    const most = Math.max(div(this.lost, this.usualTime), unearned);
+    const parts = Math.min(div(behind - aim, this.usualTime) + 1, most, this.perSegment - 1);
+    if (parts > 0) [this.cut, this.lost] = [end - parts, this.lost - parts * this.usualTime];
   }
 }
 

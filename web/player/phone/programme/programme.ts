@@ -1,5 +1,5 @@
 // Decides which take a tap stands for, and whether that may be played, as in programme.go.
-import { PART_TIME } from "../../generated";
+import { CHECK_EVERY } from "../../generated";
 import { readStatement } from "../../statement";
 import type { Clock } from "../clock";
 import type { Path } from "../paths/path";
@@ -13,7 +13,7 @@ export class Programme extends Challenger {
     for (const signed of from.statements) {
       const s = readStatement(signed);
       if (!s || !takes.isNews(s)) continue;
-      from.checkAt = c.now + PART_TIME;
+      from.checkAt = c.now + CHECK_EVERY;
       if (!this.keys.open(signed)) {
         from.blame(c.now);
         break;

@@ -1,7 +1,7 @@
 // All that a viewing believes of its feed, as in takes.go.
 import type { Filming } from "../../attestation";
-import { type Challenge, Kind, OFF_AIR, OFF_AIR_SEQS, PART_TIME, Removal, SEGMENT_TIME } from "../../generated";
-import { parseID, positionOf, seqOf } from "../../media";
+import { type Challenge, Kind, OFF_AIR, OFF_AIR_SEQS, Removal, SEGMENT_TIME } from "../../generated";
+import { parseID, partTimeOf, positionOf, seqOf } from "../../media";
 import { type Duration, MILLISECOND, div } from "../../plan";
 import { type Statement, isDissent, later, outdates } from "../../statement";
 import { type Feed, filmedAt } from "../feed";
@@ -121,9 +121,13 @@ export class Takes {
     return (between.sort((a, b) => a.asOf - b.asOf || a.take - b.take)[0] ?? current).take;
   }
 
-  fits({ take, kind, end }: Feed): boolean {
+  fits({ take, kind, cadence, end }: Feed): boolean {
     const s = this.kept(take);
-    return s?.kind === kind && (kind === Kind.Replay || seqOf(end) === s.front || seqOf(end) === s.front - 1);
+    return (
+      s?.kind === kind &&
+      s.cadence === cadence &&
+      (kind === Kind.Replay || seqOf(end, cadence) === s.front || seqOf(end, cadence) === s.front - 1)
+    );
   }
 
   describe(now: Duration, last: Feed, paths: Paths): Feed {
@@ -132,13 +136,21 @@ export class Takes {
     const { end, endAt } = [last, ...paths.all.map((a) => a.status.feed)]
       .filter((word) => s.kind === Kind.Live && word.take === s.take && this.fits(word))
       .sort((a, b) => a.end - b.end)
-      .at(-1) ?? { end: positionOf(s.front), endAt: now };
+      .at(-1) ?? { end: positionOf(s.front, 0, s.cadence), endAt: now };
     const next = s.kind === Kind.Live && this.current !== s.take ? this.kept(this.current) : undefined;
     const endedBy =
       next?.kind === Kind.Live
-        ? now - (next.asOf - s.asOf) * MILLISECOND + (end - positionOf(s.front)) * PART_TIME
+        ? now - (next.asOf - s.asOf) * MILLISECOND + (end - positionOf(s.front, 0, s.cadence)) * partTimeOf(s.cadence)
         : Infinity;
-    return { take: s.take, kind: s.kind, start: 0, end, endAt: Math.min(endAt, endedBy), oldest: s.oldest };
+    return {
+      take: s.take,
+      kind: s.kind,
+      cadence: s.cadence,
+      start: 0,
+      end,
+      endAt: Math.min(endAt, endedBy),
+      oldest: s.oldest,
+    };
   }
 
   surest(feed: Feed, paths: Paths): Feed {
