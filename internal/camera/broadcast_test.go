@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
@@ -28,12 +27,12 @@ func TestAtTheVenuesFrameRateEveryPictureIsShownOnce(t *testing.T) {
 			rig.Must(t, tr.run(t.Context(), onceInput(file), func(stream io.Reader) error {
 				return cut(stream, tr.fps, func(f *footage) error {
 					if at == 0 {
-						m = slices.Clone(f.inits[0])
+						m = f.movie()
 					}
-					header, _ := cmaf.ParseHeader(f.inits[0])
+					header, _ := cmaf.ParseHeader(f.headers[0])
 					part, err := f.take(at)
 					_, refused := header.Check(part[0], media.PartNumber(at), 1)
-					m, at = append(m, part[0]...), at+1
+					m, at = append(m, played(part)...), at+1
 					return errors.Join(err, refused)
 				})
 			}))

@@ -93,10 +93,10 @@ func (h hall) wantPlays(feed string, seqs, short int) {
 		h.t.Fatalf("too many seqs ended short: %+v", listed)
 	}
 	d, _ := h.link.Describe(feed)
-	for rung, rendition := range d.Renditions {
-		movie := slices.Clone(rendition.Init)
+	for rung := range plan.Rung(len(h.Venue.Ladder)) {
+		movie := slices.Clone(h.forPlayers(d, rung).Init)
 		for _, e := range listed {
-			video, err := h.link.Video(h.t.Context(), h.link.Ref(feed, e.Seq, plan.Rung(rung)))
+			video, err := h.link.Played(h.t.Context(), h.link.Ref(feed, e.Seq, rung))
 			rig.Must(h.t, err)
 			movie = append(movie, video...)
 		}
@@ -106,7 +106,7 @@ func (h hall) wantPlays(feed string, seqs, short int) {
 		}
 		run(h.t, movie, "ffmpeg -xerror -i - -map 0:v -map 0:a -f null -")
 	}
-	if len(d.Renditions) != 2 || d.Renditions[1].Height != 234 || !strings.HasSuffix(d.Renditions[1].Codecs, ",mp4a.40.2") {
+	if d.Tracks(nil)&media.AllRungs != media.TracksOf(0, 1) || d.Renditions[1].Height != 234 || !strings.HasSuffix(h.forPlayers(d, 1).Codecs, ",mp4a.40.2") {
 		h.t.Errorf("described as %+v", d)
 	}
 }
@@ -153,7 +153,7 @@ func (h hall) wantSeen(played func() []segment) {
 	})
 	d, _ := h.link.Describe(feed.Name)
 	for _, s := range played() {
-		run(h.t, slices.Concat(d.Renditions[s.Rung].Init, s.Bytes), "ffmpeg -xerror -i - -map 0:v -map 0:a -f null -")
+		run(h.t, slices.Concat(h.forPlayers(d, s.Rung).Init, s.Bytes), "ffmpeg -xerror -i - -map 0:v -map 0:a -f null -")
 	}
 }
 
@@ -249,7 +249,7 @@ func (h hall) wantSwitchable(feed string, seqs int) {
 	movie := cmaf.ForAnyRung(d.Renditions[h.Venue.Ladder.Top()].Init)
 	var want []string
 	for i, e := range h.waitFor(feed, seqs) {
-		rung := i % len(d.Renditions)
+		rung := i % len(h.Venue.Ladder)
 		if !cmaf.Switchable(d.Renditions[rung].Init) {
 			h.t.Errorf("rung %d does not say that it is switchable", rung)
 		}
@@ -318,4 +318,10 @@ func TestACameraWhoseSoundStopsIsStillDatedRightly(t *testing.T) {
 	if late := d.Dates.FilmedAt(to).Sub(d.Dates.FilmedAt(from)) - (to - from); late > 250*time.Millisecond {
 		t.Errorf("its pictures are now dated %v too late, so every angle that is cut from it is that far off: %v", late, d.Dates)
 	}
+}
+
+func (h hall) forPlayers(d media.Description, rung plan.Rung) media.Rendition {
+	r, err := cmaf.ForPlayers(d, media.Track(rung))
+	rig.Must(h.t, err)
+	return r
 }

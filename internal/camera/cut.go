@@ -59,7 +59,7 @@ func firstSoundFrame(at media.Position) int {
 // footage is what ffmpeg has encoded and no part has yet taken.
 type footage struct {
 	fps
-	inits      [][]byte    // by rung
+	headers    [][]byte    // the init segments, by rung
 	parameters [][]byte    // by rung: the SPS and the PPS, as they go before a key frame
 	rungOf     map[int]int // by ffmpeg's track ID
 	frames     [][][]byte  // by rung
@@ -123,7 +123,6 @@ func newFootage(header []byte, rate fps) (*footage, error) {
 	}
 	// The encoder opens the sound with one frame of its own.
 	f := &footage{fps: rate, rungOf: map[int]int{}, skip: 1}
-	sound := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: soundRate, ChannelConfig: 2}}
 	for _, track := range all.Tracks {
 		video, ok := track.Codec.(*codecs.H264)
 		if !ok {
@@ -134,21 +133,33 @@ func newFootage(header []byte, rate fps) (*footage, error) {
 		if err != nil {
 			return nil, err
 		}
-		init := fmp4.Init{Tracks: []*fmp4.InitTrack{
-			{ID: videoTrack, TimeScale: videoScale, Codec: track.Codec},
-			{ID: soundTrack, TimeScale: soundRate, Codec: sound},
-		}}
-		var b seekablebuffer.Buffer
-		if err := init.Marshal(&b); err != nil {
+		init, err := initOf(&fmp4.InitTrack{ID: videoTrack, TimeScale: videoScale, Codec: track.Codec})
+		if err != nil {
 			return nil, err
 		}
-		f.rungOf[track.ID] = len(f.inits)
-		f.inits, f.parameters, f.frames = append(f.inits, cmaf.MarkSwitchable(b.Bytes())), append(f.parameters, parameters), append(f.frames, nil)
+		f.rungOf[track.ID] = len(f.headers)
+		f.headers, f.parameters, f.frames = append(f.headers, cmaf.MarkSwitchable(init)), append(f.parameters, parameters), append(f.frames, nil)
 	}
-	if len(f.inits) == 0 {
+	if len(f.headers) == 0 {
 		return nil, errors.New("no video")
 	}
 	return f, nil
+}
+
+// soundHeader is the init segment of every feed's sound.
+var soundHeader, _ = initOf(&fmp4.InitTrack{ID: soundTrack, TimeScale: soundRate, Codec: &codecs.MPEG4Audio{ // it cannot fail
+	Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: soundRate, ChannelConfig: 2},
+}})
+
+func initOf(track *fmp4.InitTrack) ([]byte, error) {
+	var b seekablebuffer.Buffer
+	err := (&fmp4.Init{Tracks: []*fmp4.InitTrack{track}}).Marshal(&b)
+	return b.Bytes(), err
+}
+
+// declare gives a feed the footage's tracks: the rungs, and one of sound.
+func (f *footage) declare(feed *ingest.Feed) {
+	feed.Inits, feed.Sound = f.headers, []ingest.Side{{Init: soundHeader, Role: "main"}}
 }
 
 func (f *footage) add(fragment []byte) error {
@@ -186,7 +197,7 @@ func (f *footage) ready(ended bool) bool {
 	return frames >= f.framesIn(media.PartTime+soundWait) || frames >= f.partFrames() && (hasSound || ended)
 }
 
-// take makes the oldest 200 ms into the part at a position.
+// take makes the oldest 200 ms into the part at a position: that of each rung, and then the sound.
 func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 	sound := &fmp4.PartTrack{ID: soundTrack, BaseTime: uint64(firstSoundFrame(at) * soundFrame)}
 	for range firstSoundFrame(at+1) - firstSoundFrame(at) {
@@ -208,11 +219,12 @@ func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 			video.Samples = append(video.Samples, &fmp4.Sample{Duration: uint32(ticks), IsNonSyncSample: at.Index()+i > 0, Payload: frame})
 		}
 		f.frames[rung] = frames[partFrames:]
-		chunk, err := cmaf.Chunk(at, video, sound)
+		chunk, err := cmaf.Chunk(at, video)
 		if err != nil {
 			return nil, err
 		}
 		part = append(part, chunk)
 	}
-	return part, nil
+	chunk, err := cmaf.Chunk(at, sound)
+	return append(part, chunk), err
 }

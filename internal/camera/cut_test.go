@@ -17,8 +17,8 @@ func TestSoundThatComesLateStaysInStep(t *testing.T) {
 	if !f.ready(false) {
 		t.Fatal("it waits for the sound for ever")
 	}
-	rungs, err := f.take(0)
-	if silent := bytes.Count(rungs[0], silence); err != nil || silent != 9 || f.skip != 9 {
+	tracks, err := f.take(0)
+	if silent := bytes.Count(played(tracks), silence); err != nil || silent != 9 || f.skip != 9 {
 		t.Errorf("%d frames of silence, and %d to skip: %v", silent, f.skip, err)
 	}
 }

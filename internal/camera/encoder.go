@@ -46,6 +46,9 @@ func presetFor(cameras int, rate fps) string {
 	return "veryfast"
 }
 
+// boxesKbps is what a rung carries besides frames: the boxes of its parts and of the sound's, and the signed headers of the sound's.
+const boxesKbps = 18
+
 // encoderArgs has ffmpeg encode what a matroska writes. They fix all that the headers depend on.
 func encoderArgs(ladder plan.Ladder, rate fps, preset string) []string {
 	graph := fmt.Sprintf("[0:v]settb=1/%d,setpts=N,%s,split=%d", rate, decode.Tags, len(ladder))
@@ -55,7 +58,7 @@ func encoderArgs(ladder plan.Ladder, rate fps, preset string) []string {
 		graph += fmt.Sprintf("[in%d]", rung)
 		scales += fmt.Sprintf(";[in%[1]d]scale=%d:%d:flags=bilinear,setsar=1[out%[1]d]", rung, sizeAt(kbps).width, sizeAt(kbps).height)
 		// A rate buffer of a quarter of a second bounds the key frame, which all of a camera's viewers get at the same moment.
-		video := max(kbps*98/100-soundKbps-8, 8)
+		video := max(kbps*98/100-soundKbps-boxesKbps, 8)
 		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/4)
 	}
 	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.

@@ -20,10 +20,10 @@ func atRate(t *testing.T, file string, rate fps, told decode.Told) (m movie) {
 	rig.Must(t, coder.run(t.Context(), onceInput(file), func(stream io.Reader) error {
 		return cut(stream, rate, func(f *footage) error {
 			if at == 0 {
-				m = slices.Clone(f.inits[0])
+				m = f.movie()
 			}
 			part, err := f.take(at)
-			m, at = append(m, part[0]...), at+1
+			m, at = append(m, played(part)...), at+1
 			return err
 		})
 	}))

@@ -60,9 +60,9 @@ func TestAnOutageIsAHoleAndNotAFrozenPicture(t *testing.T) {
 				return s.send(f, seqZero.Add(late+media.Position(0).Until(s.next+1)))
 			})
 			rig.Must(t, tr.run(t.Context(), interrupted(c.from, c.to, c.soundGoesOn), func(stream io.Reader) error { return cut(stream, frameRate, use) }))
-			before, after, parts := movie(slices.Clone(s.feed.Inits[0])), movie(slices.Clone(s.feed.Inits[0])), 0
+			before, after, parts := movieStart(s.feed), movieStart(s.feed), 0
 			for _, p := range s.posted() {
-				if video := p.Parts[len(p.Parts)-1][0]; p.Seq < 6 {
+				if video := played(p.Parts[len(p.Parts)-1]); p.Seq < 6 {
 					before, parts = append(before, video...), parts+min(len(video), 1)
 				} else {
 					after = append(after, video...)

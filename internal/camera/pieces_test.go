@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,7 +39,7 @@ func published(t *testing.T, name string) (m movie, length time.Duration, err er
 		return nil, 0, err
 	}
 	parts, err := os.ReadFile(file.Name())
-	return slices.Concat(s.inits[0], parts), s.length(), err
+	return append(movieStart(s.tracks), parts...), s.length(), err
 }
 
 func TestFilesThatWereJoinedArePlayedWhole(t *testing.T) {

@@ -61,8 +61,9 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 		return ingest.Listed{}, fmt.Errorf("cannot encode %s: %w", c.File, err)
 	}
 	name, length := media.ID{Feed: c.Name, Take: ingest.NewTake()}.String(), s.length()
+	feed := ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), WhenWhole: true, Inits: s.tracks.Inits, Sound: s.tracks.Sound, Picture: c.poster(s)}
 	savedOn, err := client.Upload(ctx, ingest.Upload{
-		Feed: ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), WhenWhole: true, Inits: s.inits, Picture: c.poster(s)}, Seq: s.read,
+		Feed: feed, Seq: s.read,
 		Progress: func(saved int) { c.Progress("sending", min(time.Duration(saved)*plan.SegmentTime, length), length) },
 	})
 	if err != nil && !refusedRoom(ctx, client, name, err) { // so that a part of it takes up no room
@@ -180,7 +181,7 @@ func (c Clip) transcode(ctx context.Context, v *venue.Venue, pieces []piece, sai
 			if err != nil {
 				return err
 			}
-			s.inits = f.inits
+			f.declare(&s.tracks)
 			c.Progress("encoding", s.length(), length)
 			return s.add(part)
 		})
@@ -193,7 +194,7 @@ func (c Clip) poster(s *spool) []byte {
 	parts, err := s.read(min(max(0, int(at.Round(plan.SegmentTime)/plan.SegmentTime)), s.seqs()-1))
 	var picture []byte
 	if err == nil {
-		picture, err = thumbnail.Of(s.inits[0], parts[0][0])
+		picture, err = thumbnail.Of(s.tracks.Inits[0], parts[0][0])
 	}
 	if err != nil {
 		slog.Warn("the clip gets no poster", "why", err)
@@ -203,10 +204,10 @@ func (c Clip) poster(s *spool) []byte {
 
 // spool holds an encoded clip in a file.
 type spool struct {
-	file  *os.File
-	size  int64
-	inits [][]byte
-	parts [][]*io.SectionReader // by position, then rung
+	file   *os.File
+	size   int64
+	tracks ingest.Feed           // has only the tracks
+	parts  [][]*io.SectionReader // by position, then track
 }
 
 func (s *spool) length() time.Duration { return time.Duration(len(s.parts)) * media.PartTime }
@@ -214,22 +215,22 @@ func (s *spool) length() time.Duration { return time.Duration(len(s.parts)) * me
 func (s *spool) seqs() int { return (len(s.parts) + media.Parts - 1) / media.Parts }
 
 func (s *spool) add(part ingest.Part) error {
-	var rungs []*io.SectionReader
+	var tracks []*io.SectionReader
 	for _, video := range part {
 		if _, err := s.file.Write(video); err != nil {
 			return fmt.Errorf("%w; TMPDIR names the folder for that", err)
 		}
-		rungs, s.size = append(rungs, io.NewSectionReader(s.file, s.size, int64(len(video)))), s.size+int64(len(video))
+		tracks, s.size = append(tracks, io.NewSectionReader(s.file, s.size, int64(len(video)))), s.size+int64(len(video))
 	}
-	s.parts = append(s.parts, rungs)
+	s.parts = append(s.parts, tracks)
 	return nil
 }
 
 // read gives a seq's parts, and an empty one after them if it ends short.
 func (s *spool) read(seq int) (parts []ingest.Part, _ error) {
-	for _, rungs := range s.parts[seq*media.Parts : min((seq+1)*media.Parts, len(s.parts))] {
+	for _, tracks := range s.parts[seq*media.Parts : min((seq+1)*media.Parts, len(s.parts))] {
 		var part ingest.Part
-		for _, section := range rungs {
+		for _, section := range tracks {
 			video := make([]byte, section.Size())
 			if _, err := section.ReadAt(video, 0); err != nil {
 				return nil, err
@@ -239,7 +240,7 @@ func (s *spool) read(seq int) (parts []ingest.Part, _ error) {
 		parts = append(parts, part)
 	}
 	if len(parts) < media.Parts {
-		parts = append(parts, make(ingest.Part, len(s.inits)))
+		parts = append(parts, make(ingest.Part, len(parts[0])))
 	}
 	return parts, nil
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -58,7 +59,7 @@ func TestAnyClipIsPublishedWholeWithAPoster(t *testing.T) {
 		var m movie
 		for seq := 0; int64(2000*seq) < c.ms; seq++ {
 			rig.Eventually(t, func() error {
-				video, err := l.Video(t.Context(), l.Ref(suffix, seq, 0))
+				video, err := l.Played(t.Context(), l.Ref(suffix, seq, 0))
 				m = append(m, video...)
 				return err
 			})
@@ -67,7 +68,9 @@ func TestAnyClipIsPublishedWholeWithAPoster(t *testing.T) {
 		if _, err := jpeg.Decode(bytes.NewReader(d.Shot.Picture)); err != nil || d.Duration().Milliseconds() != c.ms {
 			t.Errorf("%s: fans are offered %v, and its poster gives %v", suffix, d.Duration(), err)
 		}
-		slices.Concat(d.Renditions[0].Init, m).wantInStep(t, int(c.ms/1000), c.silent)
+		lowest, err := cmaf.ForPlayers(d, 0)
+		rig.Must(t, err)
+		slices.Concat(lowest.Init, m).wantInStep(t, int(c.ms/1000), c.silent)
 	}
 }
 
@@ -99,7 +102,7 @@ func TestAClipKeepsAllThatComesBeforeAndAfterItsPictures(t *testing.T) {
 		rig.Must(t, clip.encode(t.Context(), r.Venue, time.Hour, s))
 		video, err := os.ReadFile(file.Name())
 		rig.Must(t, errors.Join(err, file.Close()))
-		seen, heard := movie(slices.Concat(s.inits[0], video)).flashesAndBeeps(t)
+		seen, heard := append(movieStart(s.tracks), video...).flashesAndBeeps(t)
 		inStep := !strings.HasPrefix(name, "late") || len(seen) == 3 && len(heard) == 4 && math.Abs(seen[0]-heard[1]) < 0.045
 		if s.length() != time.Duration(c.seconds)*time.Second || len(heard) != c.beeps || !inStep {
 			t.Errorf("%s lasts %v, with flashes at %.2f and beeps at %.2f", name, s.length(), seen, heard)

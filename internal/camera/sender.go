@@ -36,7 +36,7 @@ type sender struct {
 	flushing bool
 }
 
-// outbox is an ingest.Outbox.
+// outbox is an ingest.Lanes.
 type outbox interface {
 	Post(ingest.Parcel)
 	Close()
@@ -46,7 +46,7 @@ type outbox interface {
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
 	client.EndTake(feed.Name)
 	first := media.PositionOf(firstSeq(ctx, client, feed.Name), 0)
-	return &sender{next: first, feed: feed, out: ingest.NewOutbox(ctx, client.PutParcel, client.Window())}
+	return &sender{next: first, feed: feed, out: client.NewLanes(ctx)}
 }
 
 // seqZero is the date from which cameras count. Seqs last for 68 years from it.
@@ -88,7 +88,8 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 				s.began = s.began.Add(-maxBacklog)
 			}
 		}
-		s.feed.Inits, s.feed.Revised = f.inits, false
+		f.declare(&s.feed)
+		s.feed.Revised = false
 		s.audit.baseline.followClock(filmed, s.skew)
 		wasBehind := s.audit.behind()
 		news := s.audit.see(s.next, by, s.dater.dates, s.dater.gains || s.dater.starved || s.dater.backlog)

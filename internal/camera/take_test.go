@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -13,7 +14,8 @@ import (
 )
 
 func onePart() *footage {
-	return &footage{fps: frameRate, frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+	keyFrame := []byte{0, 0, 0, 1, 0x65}
+	return &footage{fps: frameRate, headers: [][]byte{oneHeader}, frames: [][][]byte{slices.Repeat([][]byte{keyFrame}, partFrames)}, parameters: [][]byte{nil}}
 }
 
 // A reload starts a feed again, with the same client and the same headers.
@@ -76,3 +78,5 @@ func TestTheLaterEncoderKeepsTheFeedOverAWithdrawal(t *testing.T) {
 		t.Errorf("the origin has %+v: %v", feeds, err)
 	}
 }
+
+var oneHeader = cmaftest.Header()

@@ -20,8 +20,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -82,13 +84,13 @@ func (m *movie) record(seconds int) func(io.Reader) error {
 	return func(stream io.Reader) error {
 		return cut(stream, frameRate, func(f *footage) error {
 			if at == 0 {
-				*m = slices.Clone(f.inits[0])
+				*m = f.movie()
 			}
 			part, err := f.take(at)
 			if err != nil {
 				return err
 			}
-			if *m, at = append(*m, part[0]...), at+1; media.Position(0).Until(at) == time.Duration(seconds)*time.Second {
+			if *m, at = append(*m, played(part)...), at+1; media.Position(0).Until(at) == time.Duration(seconds)*time.Second {
 				return errEnough
 			}
 			return nil
@@ -361,3 +363,19 @@ func TestASourceByURLPlaysOnAfterADamagedPicture(t *testing.T) {
 		t.Errorf("the source ended early: %v", err)
 	}
 }
+
+// movieStart begins a movie of a feed's lowest rung and its sound.
+func movieStart(feed ingest.Feed) movie {
+	d := media.Description{Renditions: media.WithTrack([]media.Rendition{{Init: feed.Inits[0]}}, media.FirstSound, media.Rendition{Init: feed.Sound[0].Init})}
+	r, _ := cmaf.ForPlayers(d, 0) // a movie with no header fails its test
+	return r.Init
+}
+
+func (f *footage) movie() movie {
+	var feed ingest.Feed
+	f.declare(&feed)
+	return movieStart(feed)
+}
+
+// played is what a part adds to such a movie.
+func played(part ingest.Part) []byte { return slices.Concat(part[len(part)-1], part[0]) }

@@ -242,8 +242,8 @@ func TestAListedSegmentKeepsItsDuration(t *testing.T) {
 	listed, _ := v.playlist(t.Context())
 	var firsts []byte
 	for i, s := range v.segments {
-		if firsts = append(firsts, s.parts[0][0]); !s.whole || len(s.parts) != listed.Filled[i] {
-			t.Errorf("segment %d is listed with %d parts, and has %d", i, listed.Filled[i], len(s.parts))
+		if firsts = append(firsts, s.parts[0][0]); !s.whole || time.Duration(len(s.parts))*media.PartTime != listed.Cadence.Time(media.PartNumber(listed.Filled[i])) {
+			t.Errorf("segment %d is listed with %d0 ms, and has %d parts", i, listed.Filled[i], len(s.parts))
 		}
 	}
 	if want := []byte{0, 8, 0, 0, 2, 5, 0}; !bytes.Equal(firsts, want) {

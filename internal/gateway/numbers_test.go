@@ -80,10 +80,8 @@ func TestAShiftOfOver31BitsIsPassedOn(t *testing.T) {
 	}
 }
 
-// A gateway of v0.5.2 counted segments since 1970 by its clock, and kestrel camera counts them since 2026.
-func TestAnUpgradedGatewaysNumbersGoOn(t *testing.T) {
-	filmed := time.Date(2026, time.January, 1, 0, 3, 20, 0, time.UTC)
-	if got, was := firstNumber(t, 100, 0), filmed.Unix()/2; got != was {
-		t.Errorf("the number is %d, and was %d", got, was)
+func TestAGatewayGivesASegmentTheNumberThatItHasOnTheEdges(t *testing.T) {
+	if got := firstNumber(t, 100, 7); got != 107 {
+		t.Errorf("the number is %d", got)
 	}
 }

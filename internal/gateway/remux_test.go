@@ -153,4 +153,6 @@ func TestTheStreamHasSoundWhenItsTakeHas(t *testing.T) {
 	}
 }
 
-func partAt(seq, index int) *media.Header { return &media.Header{Ref: media.Ref{Seq: seq}, Index: index} }
+func partAt(seq, index int) *media.Header {
+	return &media.Header{Ref: media.Ref{Seq: seq}, Index: index}
+}

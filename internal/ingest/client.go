@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -115,7 +116,7 @@ type run struct {
 // rank is the highest that any origin has Declared of a live take. Until one has, place is the stamp that it asks for, if any.
 type rank struct{ stamp, after, place uint64 }
 
-// query has what a declaration says of the encoder. Origins of earlier releases pass over a query, and refuse unknown fields.
+// query has what a declaration says of the encoder.
 func (r rank) query(began time.Time) string {
 	query := fmt.Sprintf("?after=%d&place=%d", r.after, r.place)
 	if r.stamp == 0 && !began.IsZero() {
@@ -231,22 +232,31 @@ func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error
 // PutParts is Put for a seq's parts so far, of which the first so many have been given before. Those are sent again only
 // to an origin that lacks them. A replay's parts must all come at once.
 func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, sent int) error {
+	_, err := c.putParcel(ctx, Parcel{Feed: f, Seq: seq, Parts: parts, Sent: sent})
+	return err
+}
+
+// putParcel also returns the take that the parts were sent as.
+func (c *Client) putParcel(ctx context.Context, p Parcel) (media.ID, error) {
+	f, seq, parts, sent := p.Feed, p.Seq, p.Parts, p.Sent
+	var take atomic.Pointer[media.ID]
 	limit := callTime
 	if len(parts) < cmp.Or(f.Parts, media.Parts) && len(parts[len(parts)-1][0]) > 0 {
 		limit = partTime
 	}
 	before, mine := c.takeTurns(f)
 	err := c.send(ctx, f, seq, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
+		take.Store(&id)
 		if turn, taken := mine[o.Name]; taken { // unless a reload has just added the origin
 			defer turn.end()
 		}
-		if sent > 0 {
+		if sent > 0 || p.followsBase() {
 			if before[o.Name].await(ctx); f.Revised {
 				if err := c.declare(ctx, o, id, f); err != nil {
 					return err
 				}
 			}
-			err := c.putParts(ctx, o, id, seq, sent, parts[sent:])
+			err := c.putParts(ctx, o, id, seq, p.Tracks, sent, parts[sent:])
 			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
 				return err
 			}
@@ -254,23 +264,26 @@ func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, se
 		if err := c.declare(ctx, o, id, f); err != nil {
 			return err
 		}
-		return c.putParts(ctx, o, id, seq, 0, parts)
+		return c.putParts(ctx, o, id, seq, p.Tracks, 0, parts)
 	})
 	if Gone(err) { // the call may never have been made
 		for _, turn := range mine {
 			turn.end()
 		}
 	}
-	return err
+	return *cmp.Or(take.Load(), &media.ID{}), err
 }
 
-func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq, first int, parts []Part) error {
+func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq int, tracks media.Tracks, first int, parts []Part) error {
 	videos := slices.Concat(parts...)
 	sizes := make([]string, len(videos))
 	for i, video := range videos {
 		sizes[i] = strconv.Itoa(len(video))
 	}
 	path := fmt.Sprintf("%s/%d?part=%d&sizes=%s", feedURL(id.String()), seq, first, strings.Join(sizes, ","))
+	if tracks != 0 {
+		path += "&tracks=" + tracks.String()
+	}
 	_, err := c.call(ctx, o, http.MethodPut, path, slices.Concat(videos...), nil)
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // liveSeqs is how many of a camera's newest seqs fans may still be waiting for. An older one is of use only to a cut or a rewind.
@@ -16,9 +18,11 @@ const liveSeqs = 3
 
 // Parcel is a live seq up to its newest part.
 type Parcel struct {
-	Feed  Feed
-	Seq   int
-	Parts []Part
+	Feed Feed
+	Seq  int
+	// Tracks are those that each part has. Zero means all that the feed declares.
+	Tracks media.Tracks
+	Parts  []Part
 	// Sent is how many of the parts an earlier parcel had, and need not be put again.
 	Sent int
 }
@@ -28,7 +32,8 @@ type Put func(context.Context, Parcel) error
 
 // PutParcel is PutParts as a Put.
 func (c *Client) PutParcel(ctx context.Context, p Parcel) error {
-	return c.PutParts(ctx, p.Feed, p.Seq, p.Parts, p.Sent)
+	_, err := c.putParcel(ctx, p)
+	return err
 }
 
 // Outbox stands between one camera, which cannot wait, and origins that may be slow or away.
@@ -62,11 +67,11 @@ func NewOutbox(ctx context.Context, put Put, window int) *Outbox {
 func (o *Outbox) Post(p Parcel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.newest = p.Seq
-	if last := len(o.queue) - 1; last >= 0 && o.queue[last].Seq == p.Seq {
-		o.queue[last] = p.including(o.queue[last])
+	o.newest = max(o.newest, p.Seq)
+	if i, found := o.search(p.Seq); found {
+		o.queue[i] = p.including(o.queue[i])
 	} else if !p.Feed.Began.Before(o.withdrawn) {
-		o.queue = append(o.queue, p)
+		o.queue = slices.Insert(o.queue, i, p)
 	}
 	for len(o.queue) > o.window+1 { // the newest is not whole yet
 		o.queue[0].lose(errors.New("the origins have not taken it within the window"))
@@ -89,6 +94,10 @@ func (o *Outbox) Close() {
 	}
 }
 
+func (o *Outbox) search(seq int) (i int, found bool) {
+	return slices.BinarySearchFunc(o.queue, seq, func(p Parcel, seq int) int { return p.Seq - seq })
+}
+
 func (o *Outbox) wake() {
 	select {
 	case o.posted <- struct{}{}:
@@ -103,6 +112,10 @@ func (p Parcel) including(earlier Parcel) Parcel {
 }
 
 func (p Parcel) lose(why error) {
+	if p.followsBase() {
+		slog.Warn("footage has only its lowest rung", "feed", p.Feed.Name, "seq", p.Seq, "why", why)
+		return
+	}
 	slog.Error("footage is lost", "feed", p.Feed.Name, "seq", p.Seq, "why", why)
 }
 
@@ -158,6 +171,9 @@ func (o *Outbox) settle(p Parcel, err error) (kept bool) {
 	switch {
 	case err == nil:
 		return false
+	case Gone(err) && p.followsBase(): // the base will hear of it too, and go on as a new take
+		o.queue = slices.DeleteFunc(o.queue, func(other Parcel) bool { return other.Feed.Name == p.Feed.Name })
+		return false
 	case Gone(err):
 		slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.Feed.Name)
 		o.withdrawn = time.Now()
@@ -167,7 +183,7 @@ func (o *Outbox) settle(p Parcel, err error) (kept bool) {
 		p.lose(err)
 		return false
 	}
-	if i, found := slices.BinarySearchFunc(o.queue, p.Seq, func(p Parcel, seq int) int { return p.Seq - seq }); found {
+	if i, found := o.search(p.Seq); found {
 		o.queue[i] = o.queue[i].including(p)
 	} else {
 		o.queue = slices.Insert(o.queue, i, p)

@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"sync"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // A caller goes on once one origin has a part, so its next call to a slower origin would overtake the last. That origin would
@@ -26,8 +28,12 @@ func (c *Client) takeTurns(f Feed) (before, mine turns) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if before = c.newest[f.Name]; f.Length == 0 {
-		c.newest[f.Name] = mine
+	lane := f.Name
+	if id := media.ParseID(f.Name); id.Take != 0 { // so that a camera's old takes leave nothing behind
+		lane = id.Feed + "~"
+	}
+	if before = c.newest[lane]; f.Length == 0 {
+		c.newest[lane] = mine
 	}
 	return before, mine
 }

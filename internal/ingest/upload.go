@@ -84,7 +84,7 @@ func (c *Client) uploadTo(ctx context.Context, o venue.Origin, u Upload, savedEl
 			}
 			parts, err := u.Seq(seq)
 			if err == nil {
-				err = step(func(ctx context.Context) error { return c.putParts(ctx, o, id, seq, 0, parts) })
+				err = step(func(ctx context.Context) error { return c.putParts(ctx, o, id, seq, 0, 0, parts) })
 			}
 			if err != nil {
 				return err

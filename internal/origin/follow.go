@@ -164,7 +164,12 @@ func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
 		if !ok {
 			return nil, catalog.ErrUnknown
 		}
-		segment, err := o.soFar(r.Context(), ref.ID().TrackRef(ref.Seq, t))
+		var segment *media.Segment
+		ref = ref.ID().TrackRef(ref.Seq, t)
+		if o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) }); segment != nil {
+			return segment.Runs, nil
+		}
+		segment, err := o.get(r.Context(), ref)
 		if err != nil {
 			return nil, err
 		}
@@ -172,25 +177,18 @@ func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// servePlayed gives a rung as players get it, which is what an audit holds their bytes against.
+// servePlayed gives a whole segment of a rung as players get it, which is what an audit holds their bytes against.
 func (o *origin) servePlayed(w http.ResponseWriter, r *http.Request) {
 	o.serveRuns(w, r, func(ref media.Ref) ([][]byte, error) {
-		rung, err := o.soFar(r.Context(), ref)
+		rung, err := o.get(r.Context(), ref)
 		if err != nil {
 			return nil, err
 		} else if !rung.Parts[0].Sides.Has(media.FirstSound) {
 			return rung.Runs, nil
 		}
-		sound, err := o.soFar(r.Context(), ref.ID().TrackRef(ref.Seq, media.FirstSound))
+		sound, err := o.get(r.Context(), ref.ID().TrackRef(ref.Seq, media.FirstSound))
 		return media.Played(rung, sound), err
 	})
-}
-
-func (o *origin) soFar(ctx context.Context, ref media.Ref) (segment *media.Segment, _ error) {
-	if o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) }); segment != nil {
-		return segment, nil
-	}
-	return o.get(ctx, ref)
 }
 
 func (o *origin) serveRuns(w http.ResponseWriter, r *http.Request, find func(media.Ref) ([][]byte, error)) {

@@ -82,7 +82,7 @@ func (o *origin) putParts(ctx context.Context, d media.Description, seq int, som
 		}
 		var videos [][]byte
 		for _, part := range parts {
-			video := part[(some & (1<<t - 1)).Len()]
+			video := part[some.Place(t)]
 			if videos = append(videos, video); (len(video) == 0) != (len(part[0]) == 0) {
 				return nil, ingest.Refuse(http.StatusUnprocessableEntity, "%v/%d: all tracks must end at the same part", d.ID(), seq)
 			}

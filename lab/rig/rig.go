@@ -190,11 +190,29 @@ func (l Link) Holds(ref media.Ref) bool {
 
 // Video is Await for a whole segment's bytes.
 func (l Link) Video(ctx context.Context, ref media.Ref) (video []byte, err error) {
-	parts, err := l.Await(ctx, ref, media.Parts)
-	for _, part := range parts {
+	segment, err := l.whole(ctx, ref)
+	for _, part := range segment.Parts {
 		video = append(video, part.Video...)
 	}
 	return video, err
+}
+
+// Played is Video with the first sound track, as players get it.
+func (l Link) Played(ctx context.Context, ref media.Ref) ([]byte, error) {
+	rung, err := l.whole(ctx, ref)
+	var sound *media.Segment
+	if err == nil && rung.Parts[0].Sides.Has(media.FirstSound) {
+		sound, err = l.whole(ctx, ref.ID().TrackRef(ref.Seq, media.FirstSound))
+	}
+	return slices.Concat(media.Played(rung, sound)...), err
+}
+
+func (l Link) whole(ctx context.Context, ref media.Ref) (*media.Segment, error) {
+	parts, err := l.Await(ctx, ref, 1)
+	if err == nil {
+		parts, err = l.Await(ctx, ref, parts[0].Cadence.Parts())
+	}
+	return &media.Segment{Parts: parts}, err
 }
 
 // Stop ends a node, and waits until it could listen again. A process that another test is just starting has a copy of its socket.

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -106,6 +107,9 @@ func (ts Tracks) Has(t Track) bool { return ts>>t&1 != 0 }
 // Len counts the tracks.
 func (ts Tracks) Len() int { return bits.OnesCount32(uint32(ts)) }
 
+// Place counts those of the set that come before a track.
+func (ts Tracks) Place(t Track) int { return (ts & (1<<t - 1)).Len() }
+
 // All yields them, the lowest first.
 func (ts Tracks) All() iter.Seq[Track] {
 	return func(yield func(Track) bool) {
@@ -115,7 +119,14 @@ func (ts Tracks) All() iter.Seq[Track] {
 	}
 }
 
-func (ts Tracks) String() string { return fmt.Sprint(slices.Collect(ts.All())) }
+// String lists their names, with commas between.
+func (ts Tracks) String() string {
+	var names []string
+	for t := range ts.All() {
+		names = append(names, t.String())
+	}
+	return strings.Join(names, ",")
+}
 
 // Base is that of a take which has these tracks.
 func (ts Tracks) Base() Tracks { return ts&AllSides | 1 }

@@ -106,10 +106,11 @@ func TestWhatIsOutOfRangeIsSentAsTheNearest(t *testing.T) {
 
 func TestMalformedFramesAreRefused(t *testing.T) {
 	frames := map[string][]byte{
-		"a rung above any ladder":     {6, 9 + 13, 10: 1, 0, plan.MaxRungs, 23: 0},
+		"a rung above any ladder":     {6, 16, 11: 1, 0, plan.MaxRungs, 17: 0},
 		"a list longer than its body": {16, 3, 1, 1, 9},
 		"a text longer than its body": {1, 3, 0, 9, 'a'},
-		"too many wishes":             append([]byte{6, 9 + 13*(MaxWishes+1), 10: MaxWishes + 1}, make([]byte, 13*(MaxWishes+1))...),
+		"too many wishes":             append([]byte{6, 12 + 4*(MaxWishes+1), 11: MaxWishes + 1}, make([]byte, 2+4*(MaxWishes+1))...),
+		"slices of too many parts":    append([]byte{6, 17 + media.MaxParts, 11: 1, 15: media.MaxParts + 1}, make([]byte, 3+media.MaxParts)...),
 		"a body that ends early":      {1, 1, 9},
 		"a length past all memory":    binary.AppendUvarint([]byte{1}, 1<<63),
 	}

@@ -32,7 +32,6 @@ func TestAReplayThatExpiredDuringABackupKeepsNoOriginUnready(t *testing.T) {
 	}
 }
 
-
 func TestSeqsAreNotReportedOnceTheirDamagedDescriptionIsDeleted(t *testing.T) {
 	dir, d := t.TempDir(), media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1}
 	s, file := New(OS{}, dir), filepath.Join(dir, d.ID().String()+extension)

@@ -92,10 +92,12 @@ func (o *origin) ownLimits() catalog.Limits {
 func (o *origin) start() {
 	o.lives++
 	config := catalog.Config{
-		Life:      1 + o.lives*0x9e3779b1%(1<<32), // in no order, and with no draw from the seed
-		Limits:    o.ownLimits(),
-		Sign:      func(*media.Statement) []byte { return []byte("proof") },
-		Published: func(_ media.Kind, rungs []*media.Segment, _ media.Announcement) { o.judge.sawDigests(o.name, media.Announce(rungs)) },
+		Life:   1 + o.lives*0x9e3779b1%(1<<32), // in no order, and with no draw from the seed
+		Limits: o.ownLimits(),
+		Sign:   func(*media.Statement) []byte { return []byte("proof") },
+		Published: func(_ media.Kind, rungs []*media.Segment, _ media.Announcement) {
+			o.judge.sawDigests(o.name, media.Announce(rungs))
+		},
 	}
 	config.Name = o.name
 	for _, c := range o.controllers {
