@@ -164,7 +164,12 @@ func (h *hall) viewed(t *testing.T, feed string, cue viewer.Cue, tracks ...strin
 		} else if len(parts) > 0 && (parts[0].Ref.Rung != p.Ref.Rung || parts[len(parts)-1].Number()+1 != p.Number()) {
 			movie, parts, whole = nil, nil, 0
 		}
-		if movie, parts = p.AppendTo(movie), append(parts, *p); p.Last() {
+		kept := *p
+		kept.Sides = slices.Clone(p.Sides)
+		for i := range kept.Sides {
+			kept.Sides[i].Video = slices.Clone(kept.Sides[i].Video)
+		}
+		if movie, parts = p.AppendTo(movie), append(parts, kept); p.Last() {
 			whole++
 		}
 	}})
@@ -172,11 +177,12 @@ func (h *hall) viewed(t *testing.T, feed string, cue viewer.Cue, tracks ...strin
 	rig.Must(t, phone.Select(tracks...))
 	phone.Seek(feed, cue)
 	rig.Eventually(t, func() error {
-		if mu.Lock(); whole < 3 {
-			defer mu.Unlock()
-			return fmt.Errorf("the viewer has %d parts: %+v", len(parts), phone.Status())
+		status := phone.Status()
+		mu.Lock()
+		defer mu.Unlock()
+		if whole < 3 {
+			return fmt.Errorf("the viewer has %d parts: %+v", len(parts), status)
 		}
-		mu.Unlock()
 		return nil
 	})
 	site := discovery.Client{HTTP: http.DefaultClient, URLs: []string{h.door + "/L0"}}
@@ -221,7 +227,9 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 			}
 		}
 	})
-	stock := func(t *testing.T, feed string) string { return fmt.Sprintf("%s/L1/hls/%s/%s/", h.door, h.ticket(t), feed) }
+	stock := func(t *testing.T, feed string) string {
+		return fmt.Sprintf("%s/L1/hls/%s/%s/", h.door, h.ticket(t), feed)
+	}
 	t.Run("stock HLS", func(t *testing.T) {
 		folder := stock(t, "own")
 		_, ladder := get(folder + "ladder.m3u8")

@@ -4,7 +4,9 @@ package cmaftest
 import (
 	"cmp"
 	"io"
+	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
@@ -43,4 +45,16 @@ func marshal(m interface{ Marshal(io.WriteSeeker) error }) []byte {
 		panic(err)
 	}
 	return b.Bytes()
+}
+
+// SoundHeader is an init segment for AAC, as the track of an ID.
+func SoundHeader(id int) []byte {
+	aac := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48_000, ChannelConfig: 2}}
+	return marshal(&fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: id, TimeScale: 48_000, Codec: aac}}})
+}
+
+// Sound is the segment of a seq for SoundHeader(2), in frames of 20 ms.
+func Sound(seq int) []byte {
+	frames := slices.Repeat([]*fmp4.Sample{{Duration: 960, Payload: []byte{byte(seq)}}}, 100)
+	return marshal(&fmp4.Part{Tracks: []*fmp4.PartTrack{{ID: 2, BaseTime: uint64(seq) * 96_000, Samples: frames}}})
 }
