@@ -159,7 +159,7 @@ func fetchArgs(source string) []string {
 // streamInput is for a protocol that carries a stream of bytes. Unless that protocol is only for live ones, the stream shows whether it is.
 func streamInput(live bool, stalls *stall.Watch, args ...string) input {
 	return input{live: live, stalls: stalls, decode: func(ctx context.Context, d *decode.Decoder) error {
-		return receive(ctx, args, nil, func(receiver *ffmpeg.Process) error {
+		return receive(ctx, args, func(receiver *ffmpeg.Process) error {
 			stream := stalls.Guard(receiver.Out, receiver.Close)
 			if live {
 				return d.Stream(ctx, stream)
@@ -199,10 +199,10 @@ func pulledInput(source *url.URL, stalls *stall.Watch) input {
 }
 
 // receive has an ffmpeg speak a protocol, and write the bytes as they come.
-func receive(ctx context.Context, args []string, log func(string), read func(*ffmpeg.Process) error) error {
+func receive(ctx context.Context, args []string, read func(*ffmpeg.Process) error) error {
 	const packetBytes = "65536" // holds any datagram
 	receiver, err := ffmpeg.Start(ctx, slices.Concat(queueArgs, strings.Fields("-f data -nofind_stream_info -raw_packet_size "+packetBytes), args,
-		strings.Fields("-map 0 -c copy -flush_packets 1 -f data "+ffmpeg.Out)), log)
+		strings.Fields("-map 0 -c copy -flush_packets 1 -f data "+ffmpeg.Out)), nil)
 	if err != nil {
 		return err
 	}

@@ -188,7 +188,7 @@ func isStored(h http.Header) bool {
 func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
 	var start []byte
 	errOther := errors.New("it has no tracks to follow")
-	err := receive(ctx, []string{"-i", w.url.String()}, nil, func(receiver *ffmpeg.Process) (err error) {
+	err := receive(ctx, []string{"-i", w.url.String()}, func(receiver *ffmpeg.Process) (err error) {
 		body := bufio.NewReader(w.stalls.Guard(receiver.Out, receiver.Close))
 		if start, err = body.Peek(tracks.SniffBytes); errors.Is(err, stall.Err) {
 			return err
@@ -209,7 +209,7 @@ func (w *webSource) decodeOdd(ctx context.Context, d *decode.Decoder) error {
 
 func oddDocument(ctx context.Context, address *url.URL) (string, *url.URL, error) {
 	var text []byte
-	err := receive(ctx, fetchArgs(address.String()), nil, func(receiver *ffmpeg.Process) (err error) {
+	err := receive(ctx, fetchArgs(address.String()), func(receiver *ffmpeg.Process) (err error) {
 		text, err = io.ReadAll(http.MaxBytesReader(nil, receiver.Out, maxPlaylistBytes))
 		return err
 	})
