@@ -13,7 +13,7 @@ import (
 
 // Each folder was written by an origin of the release that it is named after. "goal" and "wrong" were cut, and "wrong" was withdrawn.
 func TestEachReleasesReplaysPlayAndItsWithdrawalsHold(t *testing.T) {
-	for _, release := range []string{"a857d0a", "7725995", "9105861", "f23da6c"} {
+	for _, release := range []string{"a857d0a", "7725995", "9105861", "f23da6c", "a861d372"} {
 		t.Run(release, func(t *testing.T) {
 			h := newHall(t)
 			files, err := zip.OpenReader("testdata/" + release + ".zip")

@@ -529,7 +529,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-replays-20](n-replays-20-held-angle.md) | An angle that was held alone could not be offered | Mended |
 | [N-replays-21](n-replays-21-cut-off-controller.md) | A controller that was cut off held up a cut | Mended |
 | [N-replays-22](n-replays-22-bad-while-saving.md) | The status was bad while both origins saved a replay | Mended |
-| [N-replays-23](n-replays-23-rollback-to-v0.2.md) | A rollback to v0.2.0 expires replays early | **Open** |
+| [N-replays-23](n-replays-23-rollback-to-v0.2.md) | A rollback to v0.2.0 expires replays early | Mended |
 | [T43-4](T43-4-cut-across-new-settings.md) | A cut across new settings did not say where its end was | Mended |
 | [N-replays-4](n-replays-4-earlier-encoder.md) | After the origins restarted, the earlier of two encoders could have the feed | Mended |
 | [T29-2, T34-5](T29-2-edges-number-differently.md) | A restarted edge numbered a camera's segments differently | Mended |

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-var releases = []string{"a857d0a", "7725995", "9105861", "f23da6c"}
+var releases = []string{"a857d0a", "7725995", "9105861", "f23da6c", "a861d372"}
 
 // folderOf is a copy of what an origin of a release wrote. "goal" and "wrong" were cut, and "wrong" was withdrawn.
 func folderOf(t *testing.T, release string) string {
@@ -75,9 +76,13 @@ func TestEachReleasesFolderOpensWholeWhereverItsMigrationStops(t *testing.T) {
 				}
 				room = 100
 			}
-			for _, name := range []string{"goal", "goal@0", "wrong"} {
-				file, err := os.ReadFile(filepath.Join(dir, name+extension))
-				if !bytes.HasPrefix(file, []byte(magic)) && (name != "goal@0" || !bytes.HasPrefix(file, []byte(firstMagic))) {
+			names, _ := filepath.Glob(filepath.Join(dir, "[gw]*"+extension)) // goal, its seq, and wrong
+			if len(names) != 3 {
+				t.Errorf("%s: the files are %v", release, names)
+			}
+			for _, name := range names {
+				file, err := os.ReadFile(name)
+				if !bytes.HasPrefix(file, []byte(magic)) && (!strings.HasSuffix(name, "@0"+extension) || !bytes.HasPrefix(file, []byte(firstMagic))) {
 					t.Errorf("%s: %s has not been migrated: %v", release, name, err)
 				}
 			}

@@ -30,6 +30,8 @@ type Take struct {
 	Withdrawn bool
 	// Lost has the seqs of a camera that the origin does not have.
 	Lost []int
+	// Lacks has, for some seqs, the rungs that the origin does not have.
+	Lacks map[int]media.Tracks
 	// Order replaces a camera's usual one, by which later takes are higher.
 	Order uint64
 	// Ago makes it a recording that a thief shows: its statements are so much older than they seem.
@@ -311,7 +313,9 @@ func (c candidate) Candidacy() (_ *media.Description, newest time.Time) {
 }
 
 func (o *Origin) answer(now time.Duration, r *relay.Request) {
-	i := slices.IndexFunc(o.Takes, func(t *Take) bool { return t.ID == r.Ref.ID() && !t.Withdrawn && !slices.Contains(t.Lost, r.Ref.Seq) })
+	i := slices.IndexFunc(o.Takes, func(t *Take) bool {
+		return t.ID == r.Ref.ID() && !t.Withdrawn && !slices.Contains(t.Lost, r.Ref.Seq) && !t.Lacks[r.Ref.Seq].Has(r.Ref.Track())
+	})
 	if i < 0 {
 		o.Relay.Refused(now, r.To, r.Ref)
 		r.From = media.Parts
@@ -342,6 +346,9 @@ func Tell(r *relay.Relay, now time.Duration, ladder plan.Ladder, t *Take, from, 
 		}
 		for _, bitrate := range ladder {
 			n.Sizes = append(n.Sizes, t.bytesUpTo(n.Seq, n.Index+1, bitrate))
+		}
+		for rung := range t.Lacks[n.Seq].All() {
+			n.Sizes[rung], n.Behind[rung] = 0, int8(n.Index+1)
 		}
 		r.Hear(now, n)
 	}
