@@ -157,3 +157,20 @@ func TestAReplacedTakeCanBeCutForAsLongAsTheWindowIs(t *testing.T) {
 		}
 	}
 }
+
+// Version 0.5.3 numbered a cutoff from the clock, and each origin made its own. Its encoders hold that number as their after.
+func TestCutoffsOfAnEarlierReleaseStillCoverOnlyWhatCameBefore(t *testing.T) {
+	c, number := New(now, paired()), media.Take(now.Add(-24*time.Hour).UnixMilli())
+	for i := range media.Take(2) {
+		c.Restore(now, media.Description{Feed: "main", Take: number + i, Kind: media.Cutoff, Removal: media.Withdrawn})
+	}
+	c.Loaded(now, true, nil)
+	old := run(1, now.Add(-time.Hour))
+	old.AfterCutoff = uint64(number)
+	if err := c.Declare(now, old); !errors.Is(err, ErrRemoved) {
+		t.Errorf("a take that no later withdrawal could cover gets %v", err)
+	}
+	if next := began(t, c, 2, now, old.Stamps.High); c.Withdrawn(next.ID()) {
+		t.Error("its encoder cannot return")
+	}
+}

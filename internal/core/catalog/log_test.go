@@ -192,3 +192,39 @@ func TestTheMarkOfANewDiskIsBelievedOnlyOnce(t *testing.T) {
 		h.call(c, "c1", "c2")
 	}
 }
+
+// The controllers have no log yet, and the origin's only mark is the one that an earlier release wrote.
+func TestAnUpgradedVenueOffersItsReplaysWithOneServerDown(t *testing.T) {
+	h := newHall()
+	c := h.blank("o0")
+	c.Restore(now, injury)
+	c.MarkedNew()
+	c.Loaded(now, false, nil)
+	if h.call(c, "c0", "c2"); c.Withholds(injury.ID()) || c.KnowsVenue() != nil {
+		t.Errorf("it withholds its replay, or does not answer for the venue: %v", c.KnowsVenue())
+	}
+}
+
+// These are as version 0.6.0 stores them.
+func TestStoredEntriesAreUnderstood(t *testing.T) {
+	h := newHall()
+	stored := []originlog.Entry{
+		{Kind: "replay withdrawn", Name: "injury~000000000001", Detail: `{"length":1}`},
+		{Kind: "live take withdrawn", Name: "main~000000000001", Detail: `{}`},
+		{Kind: "cutoff", Name: "main~0000000000ff", Detail: `{}`},
+		{Kind: "name claimed", Name: "goal~000000000002", Detail: `{"length":1}`},
+		{Kind: "founded", Name: "o0"},
+	}
+	h.keepers["c0"] = originlog.NewKeeper("c0", stored)
+	c := h.blank("o0")
+	c.MarkedNew()
+	c.Restore(now, stamped(goal.Feed, 1, media.Pending))
+	c.Loaded(now, false, nil)
+	h.call(c, "c0", "c1")
+	if _, err := c.Withdraw(now, media.ID{Feed: goal.Feed}); !errors.Is(err, ErrConflict) || c.KnowsVenue() == nil {
+		t.Errorf("the claim or the founding is not: %v, %v", err, c.KnowsVenue())
+	}
+	if !c.Withdrawn(injury.ID()) || !c.Withdrawn(media.ID{Feed: "main", Take: 1}) || c.afterCutoff("main") != 2 {
+		t.Error("some withdrawal is not")
+	}
+}
