@@ -3,6 +3,7 @@ package demo_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ type passage struct {
 	header *media.Header
 	// pressed tells of a wish whether the phone was then so short of time, or of a plan, that it might throw bytes away.
 	pressed func() bool
+	// sound is the header of the sound that came in a piece, if any did.
+	sound *media.Header
 }
 
 func (p passage) isOf(part *media.Header) bool { return p.ref == part.Ref && p.index == part.Index }
@@ -50,7 +53,7 @@ func (b *browser) traffic(t testing.TB, h *hall) (all []passage) {
 				pressed := func() bool { return unplanned || inHand[m.Stamp] <= enough+2*time.Millisecond } // times are whole ms
 				for _, w := range m.Wishes {
 					for index, slices := range w.Slices {
-						all = append(all, passage{f.Host, media.Ref{Feed: m.Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung}, index, slices, nil, pressed})
+						all = append(all, passage{f.Host, media.Ref{Feed: m.Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung}, index, slices, nil, pressed, nil})
 						lead := w.Plays + time.Duration(index)*m.PartTime - m.Stamp
 						if least, known := inHand[m.Stamp]; slices != 0 && (!known || lead < least) {
 							inHand[m.Stamp] = lead
@@ -62,12 +65,29 @@ func (b *browser) traffic(t testing.TB, h *hall) (all []passage) {
 				if err != nil {
 					return err
 				}
-				all = append(all, passage{f.Host, header.Ref, header.Index, m.Slices, header, nil})
+				piece := passage{f.Host, header.Ref, header.Index, m.Slices, header, nil, nil}
+				if len(m.Sides) > 0 {
+					piece.sound, err = media.OpenHeader(m.Sides[0].Signed, h.Authority.ManifestKeys())
+				}
+				all = append(all, piece)
+				return err
 			}
 			return nil
 		}))
 	}
 	return all
+}
+
+// makes tells whether some bytes are a piece's part, after the same part of the first sound if its take has one.
+func (p passage) makes(video []byte) bool {
+	if p.header.Sides.Has(media.FirstSound) {
+		s := p.sound
+		if s == nil || s.Ref != p.ref.ID().TrackRef(p.ref.Seq, media.FirstSound) || s.Index != p.index || s.Bytes > len(video) || !s.Matches([][]byte{video[:s.Bytes]}) {
+			return false
+		}
+		video = video[s.Bytes:]
+	}
+	return p.header.Bytes == len(video) && p.header.Matches([][]byte{video})
 }
 
 // received is the pieces that have reached the page.
@@ -90,7 +110,8 @@ func owed(traffic []passage, host string, part *media.Header) (slices media.Slic
 }
 
 // decoded names the parts given to the decoder since forget. Each must be of one of the feeds, and match a header that an
-// origin signed. The last of a segment has that segment's digest, which an origin must have written down.
+// origin signed. The last of a segment has that segment's digest, which an origin must have written down. With a sound track that is
+// the digest of all that the decoder got of the segment, and zero if the segment began before forget.
 func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) []*media.Header {
 	t.Helper()
 	parts := b.signed(t, h, feeds...)
@@ -102,14 +123,23 @@ func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) []*media.Heade
 func (b *browser) signed(t testing.TB, h *hall, feeds ...string) (parts []*media.Header) {
 	t.Helper()
 	appended, received := eval[[][]byte](t, b, "spy.appended"), b.received(t, h)
+	var played hash.Hash
 	for _, video := range appended {
-		i := slices.IndexFunc(received, func(p passage) bool {
-			return slices.Contains(feeds, p.ref.Feed) && p.header.Bytes == len(video) && p.header.Matches([][]byte{video})
-		})
+		i := slices.IndexFunc(received, func(p passage) bool { return slices.Contains(feeds, p.ref.Feed) && p.makes(video) })
 		if i < 0 {
 			t.Fatalf("after %d good parts the decoder got %d bytes that no origin signed for %v", len(parts), len(video), feeds)
 		}
-		parts = append(parts, received[i].header)
+		part := *received[i].header
+		if part.Index == 0 {
+			played = sha256.New()
+		}
+		if part.Sides != 0 {
+			if part.Digest = (media.Digest{}); played != nil {
+				played.Write(video)
+				part.Digest = media.Digest(played.Sum(nil))
+			}
+		}
+		parts = append(parts, &part)
 	}
 	if len(parts) == 0 {
 		t.Fatal("the decoder got nothing")
@@ -122,7 +152,7 @@ func (h *hall) wantPublished(t testing.TB, parts []*media.Header) {
 	rig.Eventually(t, func() error { // the origins' records are written in batches
 		published := h.published(t)
 		for _, part := range parts {
-			if _, ok := published[fmt.Sprintf("%s %x", part.Ref.Feed, part.Digest)]; !ok && part.Index == media.Parts-1 {
+			if _, ok := published[fmt.Sprintf("%s %x", part.Ref.Feed, part.Digest)]; !ok && part.Last() && part.Digest != (media.Digest{}) {
 				return fmt.Errorf("the decoder got a %v that no origin published", part.Ref)
 			}
 		}

@@ -41,8 +41,8 @@ type kept struct {
 
 func newSegment(first *viewer.Part, hashAfresh bool) *segment {
 	s := &segment{first: *first, parts: make([]part, 0, media.Parts), kept: make([]kept, 0, 2*media.Parts), broken: first.Offset > 0}
-	s.first.Pieces = nil
-	if hashAfresh {
+	s.first.Pieces, s.first.Sides = nil, nil
+	if hashAfresh || len(first.Sides) > 0 { // the header's digest leaves out the sound
 		s.afresh = sha256.New()
 	}
 	return s
