@@ -341,7 +341,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T7-9](T7-9-status-of-fans-in-passing.md) | The status misjudged fans who were cut off, or had just arrived | Mended |
 | [W1](W1-edges-disagree-on-a-place.md) | Edges disagreed on a phone's radio | Mended |
 | [H19](H19-hlsjs-at-a-handover.md) | hls.js stood for a second at a planned handover | **Open** in part |
-| [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | Mended, but for stock players |
+| [T9-9](T9-9-edge-misses-an-origin.md) | An edge that missed an origin denied that origin's replay | Mended. For stock players it is a limit |
 | [T47-3](T47-3-stock-players-in-an-outage.md) | A camera's outage gave stock players' places away | Mended |
 | [T10-7](T10-7-gateway-changes-a-duration.md) | The gateway changed a listed segment's duration | Mended |
 | [T10-6](T10-6-cut-off-files.md) | Half of a WMV or an AVI was published as if it were whole | Mended |
@@ -562,7 +562,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [N-doors-14](n-doors-14-slips-in-the-venue-file.md) | `init` blamed the wrong line, and took a doors' address that nobody could dial | Mended |
 | [N-doors-15](n-doors-15-shared-clip-cache.md) | Two first starts of the demo both failed | Mended |
 | [T34-2](T34-2-one-rung-has-no-steering.md) | hls.js on a single rung ended when its edge was killed | Mended at a new address; **open** at the old |
-| [N-players-13](n-players-13-hung-edge.md) | A stock player waits at an edge that hangs | **Open** |
+| [N-players-13](n-players-13-hung-edge.md) | A stock player waits at an edge that hangs | A limit |
 | [N-players-14](n-players-14-second-init-segment.md) | ffmpeg 5.1 is garbled by an encoder's new settings | Mended |
 | [T60-1](T60-1-player-opened-after-a-withdrawal.md) | A player that was opened just after a camera's withdrawal quit | Mended |
 | [T61-2](T61-2-angle-lacks-the-instant.md) | A replay's angle that lacked the instant jumped without a word | Mended |

@@ -24,7 +24,7 @@ A joined list would show what one side has withdrawn. So a partial list has the 
 
 A stock player stays where it is. Its edge cannot tell a partition from a dead server and a camera that is restarting. A redirect to a dead server ends ffmpeg for good, where waiting plays on.
 Redirecting only for unknown names, with a pass for two minutes, was built and taken out. An independent test (T47-1) had 14 players ask once for a camera that was not yet on, beside a dead server. The idle link then refused fans for 152 s. With no pass, the two sides would overfill the link.
-`TestAStockPlayerGetsAReplayThatIsOnlyBeyondAPartition` is expected to fail.
+So it is a stated limit, and `TestAStockPlayerIsToldToWaitForAReplayThatIsOnlyBeyondAPartition` checks the 503.
 
 ## Tests
 

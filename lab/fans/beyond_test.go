@@ -1,11 +1,12 @@
 package fans
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 )
@@ -40,17 +41,18 @@ func TestAPartitionHidesNoReplay(t *testing.T) {
 	}
 }
 
-func TestAStockPlayerGetsAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
-	if knownbug.Fails(t, "T9-9", "only at the edge on its side") {
-		return
-	}
+func TestAStockPlayerIsToldToWaitForAReplayThatIsOnlyBeyondAPartition(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 3, links: 1, linkKbps: 8000})
 	h.partition()
 	h.kill("o1")
 	h.filmGoal()
 	h.start("o1")
 	h.within(40, "P150", "e0 has the replay", func() bool { return h.fetchReplayOnL0("e0", "goal") != "" })
-	if h.wait(5); h.fetchReplayOnL0("e1", "goal") == "" {
-		t.Error("it plays only at the edge on its side")
+	h.wait(5)
+	number, ticket, _ := h.newFan()
+	_, shown, _ := strings.Cut(ticket, "~")
+	status, text, err := fansGet(h.ctx, h.web(cluster.PhoneAddress(0, number).AsSlice()), h.url("e1")+"/hls/"+shown+"/goal/0/index.m3u8")
+	if status != http.StatusServiceUnavailable {
+		t.Errorf("the edge on the other side answers %d, %q: %v", status, text, err)
 	}
 }

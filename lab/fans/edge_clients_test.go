@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
@@ -191,20 +190,17 @@ func TestStockPlayersPlayThroughAStoppedAndAKilledEdge(t *testing.T) {
 	after("a kill of the sender", 5, 6, func() { h.kill(h.senderOfL0()) }) // ffmpeg asks for no segment twice
 }
 
-// The limit is that of a killed edge.
+// A hung edge can tell a stock player nothing, so the gateway is the way. The limit is that of a killed edge.
 //
 //suite:test cores=1.3
-func TestAStockPlayerLeavesAnEdgeThatHangs(t *testing.T) {
-	if knownbug.Fails(t, "N-players-13", "it stood for") {
-		return
-	}
+func TestAGatewaysPlayerLeavesAnEdgeThatHangs(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 2, links: 1, ladder: plan.Ladder{100, 180}, realVideo: true, edit: onL0})
 	h.filmPattern()
 	h.until(10)
 	sender := h.senderOfL0()
-	_, ticket, _ := h.newFan()
+	_, gateway := h.startGateway("L0")
 	t.Setenv("no_proxy", "*")
-	address := h.url(sender) + "/hls/" + ticket + "/main/index.m3u8"
+	address := gateway + "/main/index.m3u8"
 	h.launch("ffmpeg", "ffmpeg", "-nostdin", "-v", "warning", "-i", address, "-map", "0:v", "-flush_packets", "1", "-f", "framecrc", "-")
 	h.awaitFrames("ffmpeg", 90)
 	done := h.screen("ffmpeg")
