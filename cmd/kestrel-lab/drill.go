@@ -30,7 +30,7 @@ type drillCmd struct {
 	Out      string `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
 	// Baseline gives this scenario's figures to compare with, and has no gain of its own. It is off because it tests nginx and not
 	// Kestrel. Turn it on before you claim that Kestrel does better (journal/drill-baseline.md).
-	Baseline bool   `xor:"baseline,disks,hostile" help:"Play it with nginx on each edge and players that choose for themselves, to compare."`
+	Baseline bool   `xor:"baseline,disks,hostile,stand-ins" help:"Play it with nginx on each edge and players that choose for themselves, to compare."`
 	Players  string `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	// NoDelay saves the cores that delay packets. It is off because waits with no round trip flatter the system. Turn it on where only
 	// processor time is in question (journal/drill-delay.md has the cost of delay).
@@ -59,14 +59,16 @@ type drillCmd struct {
 	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel-lab check --against."`
 	HostileKinds []string `group:"With hostile phones" placeholder:"KIND" help:"Only these kinds. A wrong name lists them."`
 
-	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
-	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
-	Start      time.Time `group:"On many machines" placeholder:"RFC3339" help:"The scenario's time 0 by the first machine's clock, about a minute ahead. The others learn it from there."`
-	Authority  string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
-	CrowdHosts int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
+	Hosts       []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
+	Place       int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
+	Start       time.Time `group:"On many machines" placeholder:"RFC3339" help:"The scenario's time 0 by the first machine's clock, about a minute ahead. The others learn it from there."`
+	Authority   string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
+	CrowdHosts  int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
+	ServerHosts int       `group:"On many machines" placeholder:"N" help:"Instead, give the N hosts after the first a controller, an origin and an edge each, and the rest to the viewers."`
+	Machines    int       `xor:"stand-ins" group:"On many machines" placeholder:"N" help:"Try it out here, with N network namespaces for the machines."`
 	// NetworkDelays saves the cores that delay packets; that gain was not measured on many machines. It is off because the run is
 	// mislabelled unless the network does delay them. Turn it on once you have set that up (journal/drill-delay.md).
-	NetworkDelays bool `xor:"delay" group:"On many machines" help:"The network between the machines has the scenario's delay, jitter and loss: mark the run as delayed."`
+	NetworkDelays bool `xor:"delay" group:"On many machines" help:"The network between the machines has the scenario's delay, jitter and loss: add none, and mark the run as delayed."`
 	// PowerCuts tests the loss of unsynced writes, which a kill does not, and has no gain to measure. It is off because the drill then
 	// kills nothing itself. Turn it on where you can cut the machines' power (journal/drill-clocks.md).
 	PowerCuts bool `group:"On many machines" help:"You will apply the scenario's kills, by cutting the power of the node's machine."`
@@ -88,11 +90,11 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	if c.Hosts != nil {
 		setup.Machines = &drill.Machines{
 			Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority, NetworkDelays: c.NetworkDelays,
-			PowerCuts: c.PowerCuts,
+			Servers: c.ServerHosts, PowerCuts: c.PowerCuts,
 		}
 	}
 	if c.Hosts != nil && !emulate.Allowed() {
-		return errors.New("a drill on many machines shapes their own interfaces, and needs root")
+		return errors.New("a drill on many machines opens tunnels between them, and needs root")
 	}
 	if err := becomeAllowed(ctx); err != nil {
 		return err
@@ -100,6 +102,10 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	var err error
 	if setup.Scenario, err = scenario.Load(c.Scenario); err != nil {
 		return err
+	}
+	if c.Machines != 0 && c.Hosts == nil { // each machine's runner is this command again, with the hosts
+		layout := drill.Machines{Crowd: c.CrowdHosts, Servers: c.ServerHosts, PowerCuts: c.PowerCuts}
+		return drill.RunOnNamespaces(ctx, setup, layout, c.Machines, os.Args[1:])
 	}
 	if err := drill.Run(ctx, setup); err != nil || c.Place != 0 {
 		return err

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -74,15 +75,15 @@ func small(t *testing.T, name string) (file, dir string) {
 }
 
 // wantRehearsed checks that every promise held in a run in which something really happened.
-func wantRehearsed(t *testing.T, dir string, delayed bool) {
+func wantRehearsed(t *testing.T, dir string) {
 	run, err := judge.Load(dir)
 	must(t, err)
 	v := run.Judge()
 	if !v.Held() || v.Measures["epochs"] < 2 || v.Measures["segments"] < 400 || v.Measures["multipath"] == 0 {
 		t.Errorf("held: %v, with %v", v.Held(), v.Measures)
 	}
-	if marked := v.Measures["delayed"] == 1; marked != delayed {
-		t.Errorf("the run is marked as delayed: %v, want %v", marked, delayed)
+	if v.Measures["delayed"] != 1 {
+		t.Error("the run is not marked as delayed")
 	}
 }
 
@@ -96,7 +97,7 @@ func TestDrillHoldsEveryPromiseAsTheLeaderAndALinkFail(t *testing.T) {
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	must(t, err)
-	wantRehearsed(t, dir, true)
+	wantRehearsed(t, dir)
 	wantAudience(t, dir)
 }
 
@@ -106,16 +107,47 @@ func TestDrillHoldsEveryPromiseAsAnEdgeFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			file, dir := small(t, name)
-			out, err := exec.Command(program, "drill", file, "--out", dir).CombinedOutput()
-			t.Logf("%s", out)
-			must(t, err)
-			run, err := judge.Load(dir)
-			must(t, err)
-			m := run.Judge().Measures
-			if m["delayed"] != 1 || m["segments"] < 400 || m["link_cores"] == 0 || run.Scenario.HasRadios() && m["located"] < 0.9 {
-				t.Errorf("got %v", m)
-			}
+			wantEdgesPlay(t, file, dir)
 		})
+	}
+}
+
+// wantEdgesPlay drills an evening, which fails if a promise or a rule breaks, and checks that something really happened.
+func wantEdgesPlay(t *testing.T, file, dir string, flags ...string) (printed string) {
+	out, err := exec.Command(program, append([]string{"drill", file, "--out", dir}, flags...)...).CombinedOutput()
+	t.Logf("%s", out)
+	must(t, err)
+	run, err := judge.Load(dir)
+	must(t, err)
+	m := run.Judge().Measures
+	if m["delayed"] != 1 || m["segments"] < 400 || m["link_cores"] == 0 || run.Scenario.HasRadios() && m["located"] < 0.9 {
+		t.Errorf("got %v", m)
+	}
+	return string(out)
+}
+
+// threeServers is six namespaces: one judges, three are servers, and two have the crowd and its links.
+func threeServers(flags ...string) []string { return append(flags, "--machines=6", "--server-hosts=3") }
+
+func TestRadiosPlayOnManyMachinesAsAnEdgeFails(t *testing.T) {
+	file, dir := small(t, "wifi-night")
+	wantEdgesPlay(t, file, dir, threeServers()...)
+}
+
+// The server is down when a link's rate changes, and must learn of it when it is back.
+func TestWiresPlayOnManyMachinesAsAServerLosesPower(t *testing.T) {
+	file, dir := small(t, "edge-night")
+	s, err := scenario.Load(file)
+	must(t, err)
+	s.Events = slices.DeleteFunc(s.Events, scenario.Event.IsFault)
+	for _, node := range []string{"c1", "o1", "e1"} {
+		s.Events = append(s.Events, scenario.Event{AtS: 8, Do: scenario.Kill, Node: node, ForS: 5})
+	}
+	s.Events = append(s.Events, scenario.Event{AtS: 10, Do: scenario.Rate, Node: "L1", Kbps: 3000, ForS: 11})
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	must(t, s.Save(file))
+	if printed := wantEdgesPlay(t, file, dir, threeServers("--power-cuts")...); !strings.Contains(printed, "came back") {
+		t.Error("the server did not come back")
 	}
 }
 
@@ -188,7 +220,7 @@ func TestDrillOnManyMachines(t *testing.T) {
 			t.Errorf("machine %d: %v\n%s", place, err, &outputs[place])
 		}
 	}
-	wantRehearsed(t, filepath.Join(dir, "0"), false)
+	wantRehearsed(t, filepath.Join(dir, "0"))
 }
 
 func TestDrillLeavesNoProcessBehind(t *testing.T) {

@@ -36,7 +36,7 @@ func (h *Hall) agreeOnTime(ctx context.Context) (err error) {
 	if m == nil {
 		return nil
 	}
-	if err := m.check(); err != nil {
+	if err := m.check(h.Scenario); err != nil {
 		return err
 	}
 	if h.Authority, err = trust.OpenAuthority(m.Authority); err != nil {
@@ -50,8 +50,9 @@ func (h *Hall) agreeOnTime(ctx context.Context) (err error) {
 	} else if m.Start.IsZero() {
 		return errors.New("the first machine must be told when to start")
 	}
-	h.clock, h.zero = agreed.Clock, agreed.Clock.When(agreed.Zero)
-	h.beat, h.late = h.zero.Add(-filmingAhead), time.Now().After(h.zero)
+	m.Start, h.clock, h.zero = agreed.Zero, agreed.Clock, agreed.Clock.When(agreed.Zero)
+	h.beat, h.cameBackS = h.zero.Add(-filmingAhead), time.Since(h.zero).Seconds()
+	h.late = h.cameBackS > 0
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -144,5 +145,28 @@ func (a *Account) printLoad(w io.Writer) {
 	fmt.Fprintf(w, "The cores were %.0f%% busy, %.0f%% at the peak. The crowd was held up for at most %.0f ms.\n", mean, peak, latest)
 	if stolenS >= 1 {
 		fmt.Fprintf(w, "The machine's host withheld %.0f core-seconds.\n", stolenS)
+	}
+	a.printMachines(w)
+}
+
+// printMachines prints a line for each machine of a drill on many, so that the one that did not keep up can be found.
+func (a *Account) printMachines(w io.Writer) {
+	byPlace := a.machines.byPlace()
+	if len(byPlace) < 2 {
+		return
+	}
+	fmt.Fprintf(w, "%-7s %6s %7s %12s %18s\n", "Machine", "cores", "% busy", "at the peak", "peak Mbit/s sent")
+	for _, place := range slices.Sorted(maps.Keys(byPlace)) {
+		l := byPlace[place]
+		var shares []float64
+		var mbits float64
+		for i, m := range l {
+			if shares = append(shares, 100*m.BusyCores/float64(m.Cores)); i > 0 {
+				mbits = max(mbits, float64(m.SentBytes-l[i-1].SentBytes)*8e-6/(m.T-l[i-1].T))
+			}
+		}
+		mean, peak := meanAndPeak(shares)
+		line := fmt.Sprintf("%-7d %6d %7.0f %12.0f %18.0f   %s", place, l[0].Cores, mean, peak, mbits, strings.Join(l.signs(), ", and "))
+		fmt.Fprintln(w, strings.TrimSpace(line))
 	}
 }

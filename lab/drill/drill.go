@@ -116,7 +116,7 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 	if h.Machines == nil || h.Machines.Place == 0 {
 		h.records.Write(record.Start{
 			T: h.records.Seconds(clock.Zero), Filming: h.filming(),
-			Delayed: h.site.delayed, CongestionControl: congestionControl, HostilePercent: h.HostilePercent,
+			Delayed: h.site.delayed || h.Machines != nil && h.Machines.NetworkDelays, CongestionControl: congestionControl, HostilePercent: h.HostilePercent,
 		})
 	}
 	for _, p := range players {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
-	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
 func TestAMoveOpensNewPathsEarlyAndClosesOldOnesOnTime(t *testing.T) {
@@ -57,32 +56,6 @@ func TestAProgramThatIsRebuiltDuringADrillStillStartsAsItWas(t *testing.T) {
 	install("false")
 	if err := h.command(Product, 1).Run(); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestSeatingKeepsLinksAndViewersApart(t *testing.T) {
-	s, err := evening.Make("small", evening.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, hosts := range []int{3, 5, 8, 24} {
-		seats, err := (&Machines{Hosts: make([]string, hosts)}).seat(s)
-		if err != nil {
-			t.Fatal(err)
-		}
-		nodesOn, taken := map[int]int{}, map[seat]bool{}
-		for _, machine := range seats.nodes {
-			nodesOn[machine]++
-		}
-		for _, seat := range seats.viewers {
-			if taken[seat] || nodesOn[seat.machine] > 0 || seat.machine >= hosts {
-				t.Fatalf("on %d hosts, a viewer has seat %+v", hosts, seat)
-			}
-			taken[seat] = true
-		}
-		if hosts == 24 && len(nodesOn) != len(seats.nodes) {
-			t.Errorf("with a host for each, %d nodes are on %d", len(seats.nodes), len(nodesOn))
-		}
 	}
 }
 

@@ -20,16 +20,15 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// strikeAll applies the faults of the nodes that run here, each on time, and undoes them.
+// strikeAll applies the faults of the nodes and links that are here, each on time, and undoes them.
 func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 	var striking sync.WaitGroup
 	defer striking.Wait()
 	lastFault := map[string]chan struct{}{} // closed once it has been undone
-	strickenUntil, cameBackS := map[string]float64{}, time.Since(clock.Zero).Seconds()
+	strickenUntil := map[string]float64{}
 	for _, i := range h.Scenario.Faults() {
 		e := h.Scenario.Events[i]
-		missed := h.late && e.AtS < cameBackS
-		if missed || h.Scenario.IsController(e.Node) && !h.runsAController() {
+		if h.missed(e) && !h.stillTold(e) || h.Scenario.IsController(e.Node) && !h.runsAController() {
 			continue
 		}
 		if h.isPowerCut(e) {
@@ -60,6 +59,27 @@ func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 			})
 		}
 	}
+}
+
+// missed tells whether a fault began while this machine was down.
+func (h *Hall) missed(e scenario.Event) bool { return h.late && e.AtS < h.cameBackS }
+
+// stillTold tells whether a fault changed a shared link's rate for the edges, and had not ended when this machine came back.
+func (h *Hall) stillTold(e scenario.Event) bool {
+	return h.Scenario.Edges > 0 && isTold(e) && e.InForce(h.cameBackS)
+}
+
+func isTold(e scenario.Event) bool { return e.Do == scenario.Rate && !e.Silent }
+
+// tellMissedRates brings the venue files up to date before the edges of a machine that has come back read them.
+func (h *Hall) tellMissedRates() (err error) {
+	for _, i := range h.Scenario.Faults() {
+		if e := h.Scenario.Events[i]; h.missed(e) && h.stillTold(e) {
+			link, _ := h.Scenario.LinkID(e.Node)
+			err = errors.Join(err, h.tellRate(link, e.Kbps))
+		}
+	}
+	return err
 }
 
 func (h *Hall) runsAController() bool {
@@ -96,8 +116,10 @@ func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, name stri
 	if err != nil {
 		return err
 	}
-	h.records.Write(record.Fault{T: h.records.Seconds(began), Event: index, Node: name})
-	fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, name)
+	if h.nodes[name] != nil || h.site.has(name) { // the other machines only tell their edges
+		h.records.Write(record.Fault{T: h.records.Seconds(began), Event: index, Node: name})
+		fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, name)
+	}
 	if e.EndS() >= h.Scenario.DurationS || !clock.Reach(ctx, e.EndS()) {
 		return nil
 	}
@@ -158,6 +180,8 @@ func (h *Hall) changeRate(name string, e scenario.Event) (undo func() error, err
 	link, _ := h.Venue.Link(name)
 	var restore func() error
 	switch wire := h.site.wires[name]; {
+	case !h.site.has(name):
+		restore = func() error { return nil }
 	case h.site.radios[name] != nil:
 		restore = h.disturbRadio(e)
 	case wire == nil:
@@ -170,10 +194,13 @@ func (h *Hall) changeRate(name string, e scenario.Event) (undo func() error, err
 	if err != nil || e.Silent || h.Rival != nil {
 		return restore, err
 	}
-	return func() error { return errors.Join(restore(), h.tellRate(link.ID, link.Kbps)) }, h.tellRate(link.ID, e.Kbps)
+	if !h.missed(e) {
+		err = h.tellRate(link.ID, e.Kbps)
+	}
+	return func() error { return errors.Join(restore(), h.tellRate(link.ID, link.Kbps)) }, err
 }
 
-// tellRate does what an operator would: it edits the venue file of each edge that may send on the link, and has it read again.
+// tellRate does what an operator would: it edits the venue file of each edge here that may send on the link, and has it read again.
 func (h *Hall) tellRate(link plan.LinkID, kbps plan.Kbps) error {
 	h.telling.Lock()
 	defer h.telling.Unlock()
@@ -184,10 +211,15 @@ func (h *Hall) tellRate(link plan.LinkID, kbps plan.Kbps) error {
 	told.Links, h.told[link].Kbps = h.told, kbps
 	for _, edge := range told.Topology().Link(link).Edges {
 		name := h.Scenario.EdgeNames()[edge]
+		if h.site.places[name].space == nil {
+			continue
+		}
 		if err := told.Save(filepath.Join(h.Folder(name), node.VenueFile)); err != nil {
 			return err
 		}
-		h.nodes[name].signal(syscall.SIGHUP)
+		if a := h.nodes[name]; a != nil { // or else it has yet to start
+			a.signal(syscall.SIGHUP)
+		}
 	}
 	return nil
 }
@@ -217,16 +249,6 @@ func (h *Hall) cutFromPhones(name string) (undo func() error, err error) {
 }
 
 func (h *Hall) trafficBetween(name, from string) (t emulate.Traffic) {
-	if p := h.site.places[name]; p.shared {
-		h.note(fmt.Sprintf("%s shared its machine, so cutting it from %s left the connections that it had opened itself", name, from))
-		if from == scenario.FromAll || from == scenario.FromLinks {
-			t.Ports = append(t.Ports, p.ports.main)
-		}
-		if from == scenario.FromAll || from == scenario.FromControllers {
-			t.Ports = append(t.Ports, p.ports.peer)
-		}
-		return t
-	}
 	for _, m := range members(h.Scenario) {
 		if m.name != name && (from == scenario.FromAll || from == string(m.role)+"s") {
 			t.Peers = append(t.Peers, h.site.places[m.name].host)

@@ -101,6 +101,7 @@ type Hall struct {
 	site            *site
 	post            *post            // nil on one machine
 	late            bool             // this machine has come back after time 0
+	cameBackS       float64          // and when
 	clock           record.Clock     // of the records
 	zero            time.Time        // only on many machines is it known from the start
 	carried         map[string]int64 // what each wire here had sent before the machine came back
@@ -196,7 +197,7 @@ func Prepare(dir string, s *scenario.Scenario) (records string, err error) {
 func (h *Hall) build(context.Context) (err error) {
 	switch {
 	case h.Machines != nil:
-		h.site, err = onMachines(h.Scenario, h.Machines)
+		h.site, err = onMachines(h.Scenario, h.Machines, !h.NoDelay, !h.ShortTrains)
 	case h.Loopback:
 		h.site, err = onLoopback(h.Scenario)
 	default:
@@ -215,7 +216,7 @@ func (h *Hall) build(context.Context) (err error) {
 		return errors.New("time 0 has passed, and a machine with the feeds or with viewers cannot join late: start the drill again")
 	}
 	if h.late {
-		h.note(fmt.Sprintf("%s came back %.1f s after time 0", h.Machines.Hosts[h.Machines.Place], time.Since(h.zero).Seconds()))
+		h.note(fmt.Sprintf("%s came back %.1f s after time 0", h.Machines.Hosts[h.Machines.Place], h.cameBackS))
 	}
 	return nil
 }
@@ -235,12 +236,18 @@ func (h *Hall) writeNodeFolders(context.Context) (err error) {
 		return h.hideAddresses()
 	}
 	here := []string{node.OperatorFolder, node.EncoderFolder}
+	if h.site.studio != nil && h.Scenario.HasRadios() {
+		here = append(here, node.LocatorFolder)
+	}
 	for name, p := range h.site.places {
 		if p.space != nil {
 			here = append(here, name)
 		}
 	}
-	return node.InitSome(h.Venue, h.Folder(""), h.Authority, !h.late, here...)
+	if err := node.InitSome(h.Venue, h.Folder(""), h.Authority, !h.late, here...); err != nil {
+		return err
+	}
+	return errors.Join(h.hideAddresses(), h.tellMissedRates())
 }
 
 // hideAddresses leaves only keys in the folders that a person might hand to a subcommand, such as `kestrel status`.

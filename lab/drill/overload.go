@@ -32,6 +32,14 @@ const (
 // load is what the runners measured of their machines, second by second.
 type load []record.Machine
 
+func (l load) byPlace() map[int]load {
+	byPlace := map[int]load{}
+	for _, m := range l {
+		byPlace[m.Place] = append(byPlace[m.Place], m)
+	}
+	return byPlace
+}
+
 func (l load) overloadedSeconds() int {
 	seconds := map[int64]bool{}
 	for _, m := range l {
@@ -55,7 +63,11 @@ func (l load) signs() (signs []string) {
 	if seconds := l.overloadedSeconds(); seconds > fewSeconds {
 		signs = append(signs, fmt.Sprintf("it was full or held the crowd up for %d s", seconds))
 	}
-	if share := l.lateShare(); share >= mostLateShare {
+	var share float64
+	for _, own := range l.byPlace() { // one machine's late packets are not excused by the others' punctual ones
+		share = max(share, own.lateShare())
+	}
+	if share >= mostLateShare {
 		signs = append(signs, fmt.Sprintf("%.1f%% of delayed packets were late", 100*share))
 	}
 	return signs

@@ -41,3 +41,16 @@ func TestAMachineThatDidNotKeepUpIsNamedASizeThatWouldFit(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMachinesLatePacketsSpoilARunOnMany(t *testing.T) {
+	a := &Account{machines: load{{Place: 1, Cores: 4, DelayedPackets: 100_000}, {Place: 2, Cores: 4, DelayedPackets: 1000, LatePackets: 100}}}
+	if a.Overload(&scenario.Scenario{Viewers: make([]scenario.Viewer, 9), Links: []scenario.Link{{Kbps: 1000}}}) == nil {
+		t.Error("the run counts")
+	}
+	var printed strings.Builder
+	a.Print(&printed)
+	lines := strings.Split(strings.TrimSpace(printed.String()), "\n")
+	if last := lines[len(lines)-1]; !strings.HasPrefix(last, "2 ") || !strings.Contains(last, "10.0%") || strings.Count(printed.String(), "late") != 1 {
+		t.Errorf("the late machine is not the one that is named:\n%s", &printed)
+	}
+}

@@ -82,7 +82,7 @@ func (h *Hall) openPost(ctx context.Context) error {
 
 func (h *Hall) controllerHosts() (hosts []netip.Addr) {
 	for _, c := range h.Venue.Controllers {
-		if host := h.site.places[c.Name].host; !slices.Contains(hosts, host) {
+		if host := h.site.machineOf(c.Name); !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -98,7 +98,7 @@ func (h *Hall) collect(dir string, keys *trust.Keys) error {
 		return err
 	}
 	p := h.post
-	p.collector = courier.NewCollector(dir, courier.Briefing{Clock: h.clock, Zero: h.clock.Date(h.zero), Wires: h.wireCounts})
+	p.collector = courier.NewCollector(dir, courier.Briefing{Clock: h.clock, Zero: h.Machines.Start, Wires: h.wireCounts})
 	p.server = &http.Server{Handler: p.collector, ReadHeaderTimeout: time.Minute}
 	go func() { _ = p.server.Serve(listener) }()
 	return nil

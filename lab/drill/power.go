@@ -41,7 +41,7 @@ func (h *Hall) witnessPowerCuts(ctx context.Context, clock cue.Clock) {
 			if !ok || !clock.Reach(ctx, min(e.AtS+3*faultLagS, e.EndS())) {
 				return
 			}
-			heard := h.post.collector.Heard(h.site.places[name].host)
+			heard := h.post.collector.Heard(h.site.machineOf(name))
 			h.records.Write(record.Fault{T: h.records.Seconds(heard), Event: i, Node: name})
 			fmt.Fprintf(h.Progress, "%6.1f s  the machine of %s was last heard\n", heard.Sub(clock.Zero).Seconds(), name)
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// site is where a hall stands: in namespaces on this machine, on its loopback, or on many machines.
+// site is where a hall stands: in namespaces, on this machine or on many, or else on this machine's loopback.
 type site struct {
 	name    string            // of this machine
 	places  map[string]*place // of every node, wherever it runs
@@ -28,16 +29,16 @@ type site struct {
 	// studioAddress is where the origins see its segments come from.
 	studioAddress netip.Addr
 	limits        []string // what the emulation cannot enforce here
-	delayed       bool     // the links' delay, jitter and loss are applied
+	delayed       bool     // the links' delay, jitter and loss are applied here
 	close         func()
 
 	network  *emulate.Network // only in namespaces
 	radios   map[string]*emulate.Radio
 	stations map[int]*station // by viewer
 
-	// Only on many machines:
-	hosts  []netip.Addr
-	device *emulate.Device // this one's way to the others
+	seats seating
+	here  int          // this machine's place
+	hosts []netip.Addr // of the machines; nil on one
 }
 
 // place is where one node runs.
@@ -48,13 +49,12 @@ type place struct {
 	uplink       *emulate.Device // nil on loopback
 	downlink     *emulate.Device // nil but in namespaces
 	emulated     *emulate.Host   // nil but in namespaces
-	shared       bool            // another node has the same host
 }
 
 // ports are a node's. Phones dial a link's front, and operators a controller's.
 type ports struct{ main, ops, peer, front uint16 }
 
-const portsPerNode, firstPort = 4, 7000
+const firstPort = 7000
 
 func portsFrom(first uint16) ports { return ports{first, first + 1, first + 2, first + 3} }
 
@@ -87,18 +87,25 @@ func everyViewer(s *scenario.Scenario) []int {
 	return viewers
 }
 
-// inNamespaces gives each node a namespace of its own. paced says that the links keep under their wires' rates by themselves.
+// inNamespaces builds a whole hall on this machine. paced says that the links keep under their wires' rates by themselves.
 func inNamespaces(s *scenario.Scenario, delay, paced bool) (*site, error) {
+	st := &site{}
+	return st.build(s, delay, paced, emulate.NewNetwork)
+}
+
+// build gives each node that is seated here a namespace of its own, and adds the links that are seated here.
+func (st *site) build(s *scenario.Scenario, delay, paced bool, open func(emulate.Delayer) (*emulate.Network, error)) (*site, error) {
 	delayer, limits := chooseDelayer(delay)
-	network, err := emulate.NewNetwork(delayer)
+	network, err := open(delayer)
 	if err != nil {
 		return nil, err
 	}
 	network.LongTrains = paced
-	st := &site{
-		places: map[string]*place{}, phone: emulate.PhoneAt, phones: network.Phones, viewers: everyViewer(s),
-		studio: network.Backhaul, studioAddress: emulate.BackhaulAddress(), close: network.Close,
-		network: network, delayed: delayer != "", limits: append(limits, fileLimits(s)...), wires: map[string]*emulate.Wire{},
+	st.network, st.close, st.delayed, st.limits = network, network.Close, delayer != "", append(limits, fileLimits(s)...)
+	st.places, st.wires, st.phone, st.phones = map[string]*place{}, map[string]*emulate.Wire{}, emulate.PhoneAt, network.Phones
+	st.viewers = slices.DeleteFunc(everyViewer(s), func(viewer int) bool { return st.seats.viewers[viewer] != st.here })
+	if st.studioAddress = emulate.BackhaulAddress(); st.here == 0 {
+		st.studio = network.Backhaul
 	}
 	if err := st.buildNetwork(s); err != nil {
 		network.Close()
@@ -111,7 +118,7 @@ func (st *site) buildNetwork(s *scenario.Scenario) error {
 	var edges []*emulate.Host
 	ports := portsFrom(firstPort)
 	for _, m := range members(s) {
-		host, err := st.network.AddHost()
+		host, err := st.network.AddHostOn(st.seats.nodes[m.name])
 		if err != nil {
 			return err
 		}
@@ -127,17 +134,52 @@ func (st *site) buildNetwork(s *scenario.Scenario) error {
 	}
 	// Wires that are added one after the other, and have the same delay, share the work of it.
 	for _, link := range slices.SortedStableFunc(slices.Values(s.Links), func(a, b scenario.Link) int { return cmp.Compare(a.DelayMs, b.DelayMs) }) {
+		var wire *emulate.Wire
 		var err error
 		if subnet, shared := st.subnets[link.ID]; shared {
-			st.wires[link.ID], err = st.network.AddSharedWire(edges, subnet, ports.front, link.Kbps, st.airOf(link))
+			wire, err = st.network.AddSharedWireOn(st.seats.links[link.ID], edges, subnet, ports.front, link.Kbps, st.airOf(link))
 		} else if !link.IsRadio() {
-			st.wires[link.ID], err = st.network.AddWire(st.places[link.ID].emulated, ports.front, link.Kbps, st.airOf(link))
+			wire, err = st.network.AddWire(st.places[link.ID].emulated, ports.front, link.Kbps, st.airOf(link))
 		}
 		if err != nil {
 			return err
 		}
+		if wire != nil {
+			st.wires[link.ID] = wire
+		}
+	}
+	if err := st.seatWiredPhones(s); err != nil {
+		return err
 	}
 	return st.buildWiFi(s, edges)
+}
+
+// has tells whether a link is shaped and counted on this machine.
+func (st *site) has(link string) bool { return st.seats.links[link] == st.here }
+
+// seatWiredPhones tells the network of each address that a phone here, or a wire here, will ever use.
+func (st *site) seatWiredPhones(s *scenario.Scenario) error {
+	for viewer := range s.Viewers {
+		home := st.seats.viewers[viewer]
+		for _, link := range everReached(s, viewer) {
+			if id, _ := s.LinkID(link); !s.Links[id].IsRadio() && (home == st.here || st.has(link)) {
+				if err := st.network.Seat(st.phoneOn(link, viewer).Address, home); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// everReached names the links that a viewer reaches at any time.
+func everReached(s *scenario.Scenario, viewer int) []string {
+	links := slices.Collect(maps.Keys(s.Viewers[viewer].Paths))
+	for _, i := range s.EventsOf(viewer) {
+		links = slices.AppendSeq(links, maps.Keys(s.Events[i].Paths))
+	}
+	slices.Sort(links)
+	return slices.Compact(links)
 }
 
 // onLoopback puts every node on free ports of this machine.
@@ -160,7 +202,7 @@ func onLoopback(s *scenario.Scenario) (*site, error) {
 		return nil, err
 	}
 	for _, m := range members(s) {
-		p := &place{space: machine, host: here, public: here, shared: true}
+		p := &place{space: machine, host: here, public: here}
 		st.places[m.name] = p
 		for _, port := range []*uint16{&p.ports.main, &p.ports.ops, &p.ports.peer, &p.ports.front} {
 			held, release, err := freeport.Hold()

@@ -25,7 +25,7 @@ func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) erro
 	h.ownUsage()
 	gauge, shownWire := &gauge{hall: h, cores: emulate.NewLoad(), delays: h.delayStats()}, h.countWires()
 	if h.Machines != nil {
-		defer h.noteDrops(h.site.device.Dropped())
+		defer h.noteDrops(h.site.network.Interface().Dropped())
 	}
 	var shown cue.Status
 	var measured load
@@ -69,7 +69,7 @@ func (g *gauge) read(t time.Time, crowd cue.Status, processes int) record.Machin
 		DelayedPackets: g.delays.Packets - before.Packets + overflowed, LatePackets: g.delays.Late - before.Late + overflowed,
 	}
 	if h.Machines != nil {
-		m.Place, m.SentBytes = h.Machines.Place, h.site.device.SentBytes()
+		m.Place, m.SentBytes = h.Machines.Place, h.site.network.Interface().SentBytes()
 	}
 	return m
 }
@@ -77,7 +77,7 @@ func (g *gauge) read(t time.Time, crowd cue.Status, processes int) record.Machin
 // noteDrops says so if this machine's network could not carry its share, which no judge can see.
 func (h *Hall) noteDrops(before int64) {
 	const many = 1000
-	if dropped := h.site.device.Dropped() - before; dropped > many {
+	if dropped := h.site.network.Interface().Dropped() - before; dropped > many {
 		h.note(fmt.Sprintf("the interface of %s had no room for %d packets: give its share more machines", h.Machines.Hosts[h.Machines.Place], dropped))
 	}
 }
@@ -104,7 +104,7 @@ func (h *Hall) countWires() (sum int64) {
 		var count func() (int64, error)
 		if wire := h.site.wires[link.ID]; wire != nil {
 			count = wire.Bytes
-		} else if radio := h.site.radios[link.ID]; radio != nil {
+		} else if radio := h.site.radios[link.ID]; radio != nil && h.site.has(link.ID) {
 			count = radio.Bytes
 		} else {
 			continue

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -36,7 +37,7 @@ func (st *site) buildWiFi(s *scenario.Scenario, edges []*emulate.Host) error {
 	for i, kbps := range capacities(s) {
 		if l := s.Links[i]; l.IsRadio() {
 			load := max(kbps, plan.Kbps(leastLoadPerPhone*len(s.Viewers)/len(s.Links)))
-			setup := emulate.RadioSetup{Air: st.airOf(l), Share: l.Air, Busy: l.BusyPercent / 100, Seed: uint64(i), Load: load}
+			setup := emulate.RadioSetup{Air: st.airOf(l), Share: l.Air, Busy: l.BusyPercent / 100, Seed: uint64(i), Load: load, Machine: st.seats.links[l.ID]}
 			if st.radios[l.ID], err = wifi.AddRadio(setup); err != nil {
 				return err
 			}
@@ -47,7 +48,9 @@ func (st *site) buildWiFi(s *scenario.Scenario, edges []*emulate.Host) error {
 			if st.stations[viewer], err = st.newStation(s, viewer); err != nil {
 				return err
 			}
-			st.roam(s, viewer, 0)
+			if err := errors.Join(st.seatStation(s, viewer), st.roam(s, viewer, 0)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -80,15 +83,30 @@ func (st *site) newStation(s *scenario.Scenario, viewer int) (phone *station, er
 	return phone, nil
 }
 
-// roam begins one of a phone's stays.
-func (st *site) roam(s *scenario.Scenario, viewer, stay int) {
+// seatStation tells the network of a phone that is here, or will ever be on a radio here.
+func (st *site) seatStation(s *scenario.Scenario, viewer int) error {
+	phone, home := st.stations[viewer], st.seats.viewers[viewer]
+	if home != st.here && !slices.ContainsFunc(everReached(s, viewer), st.has) {
+		return nil
+	}
+	err := phone.Expect()
+	for _, stay := range phone.stays {
+		err = errors.Join(err, st.network.Seat(stay.Address, home))
+	}
+	return err
+}
+
+// roam begins one of a phone's stays. Every machine does so, by the drill's clock.
+func (st *site) roam(s *scenario.Scenario, viewer, stay int) (err error) {
 	phone := st.stations[viewer]
 	var radio *emulate.Radio
 	to := phone.stays[stay]
 	if to.InReach() {
-		radio = st.radios[s.Links[to.Radio].ID]
+		name := s.Links[to.Radio].ID
+		radio, err = st.radios[name], st.network.Steer(to.Address, st.seats.links[name])
 	}
 	phone.Roam(radio, to.SoloKbps, to.Address)
+	return err
 }
 
 // roamAll makes the radios follow the fans.
@@ -97,7 +115,7 @@ func (h *Hall) roamAll(ctx context.Context, clock cue.Clock) {
 	for _, e := range h.Scenario.Events {
 		if e.Do == scenario.Move && h.site.stations[e.Viewer] != nil && clock.Reach(ctx, e.AtS) {
 			moves[e.Viewer]++
-			h.site.roam(h.Scenario, e.Viewer, moves[e.Viewer])
+			h.fail(h.site.roam(h.Scenario, e.Viewer, moves[e.Viewer]))
 		}
 	}
 }
@@ -131,7 +149,7 @@ func capacities(s *scenario.Scenario) []plan.Kbps {
 // startLocator returns once the edges know where the phones are. A rival has no use for that.
 func (h *Hall) startLocator(ctx context.Context) error {
 	s := h.Scenario
-	if h.site.radios == nil || h.Rival != nil {
+	if h.site.radios == nil || h.site.studio == nil || h.Rival != nil {
 		return nil
 	}
 	part := locator.Part{Locator: s.Locator, Folder: h.Folder(node.LocatorFolder), Stays: make([][]crowd.Stay, len(s.Viewers))}

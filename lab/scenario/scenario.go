@@ -26,6 +26,8 @@ type Scenario struct {
 	Origins     int     `json:"origins"`
 	// Edges is how many servers share all the links. With none, each link is an edge of its own.
 	Edges int `json:"edges,omitempty"`
+	// Rooms lists the nodes that can fail together. Nothing tells the system of them yet.
+	Rooms [][]string `json:"rooms,omitempty"`
 	// Locator matters only if there are radios.
 	Locator Locator `json:"locator,omitzero"`
 	Feeds   []Feed  `json:"feeds"`

@@ -2,15 +2,12 @@ package crowd
 
 import (
 	"context"
-	"errors"
 	"math"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -34,7 +31,7 @@ func pathOf(ctx context.Context) viewer.Path {
 
 // dialer makes the fan's connections, and has the crowd's receiver read them.
 func (f *fan) dialer() dialFunc {
-	c, dialOwn := f.crowd, dialFrom(f.Phone)
+	c, dialOwn := f.crowd, viewer.Path{LocalAddress: f.Phone.Address}.DialContext
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		link, dial := c.names[address], dialOwn
 		if path := pathOf(ctx); link == "" && f.Stays == nil {
@@ -84,31 +81,5 @@ func (c *ceilings) of(link string) *ceiling {
 func (c *ceilings) set(paths scenario.Paths) {
 	for link, kbps := range paths {
 		c.of(link).kbps.Store(int64(kbps))
-	}
-}
-
-// dialFrom makes connections that the links' shapers know as this phone's.
-func dialFrom(phone emulate.Phone) dialFunc {
-	if phone.Port == 0 {
-		return viewer.Path{LocalAddress: phone.Address}.DialContext
-	}
-	return (&net.Dialer{KeepAlive: -1, Control: ownPorts(phone)}).DialContext
-}
-
-// ownPorts binds a phone's sockets to its block of ports, by which the links' shapers know it. Each new connection to
-// a link takes the next port, since the last one may still be closing.
-func ownPorts(phone emulate.Phone) func(network, address string, raw syscall.RawConn) error {
-	var mu sync.Mutex
-	dialled := map[string]int{}
-	return func(_, address string, raw syscall.RawConn) error {
-		mu.Lock()
-		local := &syscall.SockaddrInet4{Addr: phone.Address.As4(), Port: int(phone.Port) + dialled[address]%emulate.PhonePorts}
-		dialled[address]++
-		mu.Unlock()
-		var failed error
-		err := raw.Control(func(fd uintptr) {
-			failed = errors.Join(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1), syscall.Bind(int(fd), local))
-		})
-		return errors.Join(err, failed)
 	}
 }

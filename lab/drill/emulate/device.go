@@ -86,7 +86,7 @@ func (s *Space) own(address netip.Addr) error {
 
 // ownAll makes a whole range the namespace's, without an entry for each address.
 func (s *Space) ownAll(addresses netip.Prefix) error {
-	return s.netlink.RouteAdd(&netlink.Route{
+	return s.netlink.RouteReplace(&netlink.Route{
 		LinkIndex: loopback.Index, Dst: ipNet(addresses),
 		Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL, Scope: netlink.SCOPE_HOST,
 	})

@@ -30,7 +30,7 @@ const (
 // ipHeader is where a filter finds the packet. It is SKF_NET_OFF, since the device may have no Ethernet header.
 const ipHeader = 1<<32 - 0x100000
 
-// Drop's filters have these priorities, by which Reset knows them.
+// Drop's filters have these priorities, after those of a link's loss.
 const firstDrop, maxDrops = 0x6b00, 0x400
 
 // Drop loses the traffic until restore is called. The sender is told nothing, as when a wire is cut.
@@ -51,22 +51,6 @@ func (d *Device) Drop(t Traffic) (restore func() error, err error) {
 		return func() error { return remove(out) }, err
 	}
 	return func() error { return errors.Join(remove(out), remove(in)) }, d.filter(in, t.program(sourceAt, portsAt+2))
-}
-
-// Reset takes away what Shape and Drop have put on the device, in this process or in one that was killed. Others'
-// qdiscs and filters stay.
-func (d *Device) Reset() {
-	// Each call fails if there is nothing to take away.
-	_ = d.space.netlink.QdiscDel(d.tree())
-	for _, hook := range []uint32{netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS} {
-		filters, _ := d.space.netlink.FilterList(d.link(), hook)
-		for _, f := range filters {
-			if at := *f.Attrs(); at.Priority-firstDrop < maxDrops {
-				at.Handle = 0
-				_ = d.space.netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: at, FilterType: "bpf"})
-			}
-		}
-	}
 }
 
 // addHooks gives the device a place for filters on what comes in and goes out, unless it has one.

@@ -34,7 +34,7 @@ const (
 // applyLoss has a veth lose a share of its packets each way, given the link's end and the phones'.
 func applyLoss(share float64, radio, far *Device) error {
 	phones := far.space
-	cut, whole, err := join(phones, phones, netlink.LinkAttrs{Name: fmt.Sprint("cut", far.index), MTU: mtu}, fmt.Sprint("whole", far.index))
+	cut, whole, err := join(phones, phones, netlink.LinkAttrs{Name: fmt.Sprint("cut", far.index), MTU: far.MTU()}, fmt.Sprint("whole", far.index))
 	if err != nil {
 		return err
 	}

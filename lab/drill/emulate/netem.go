@@ -18,7 +18,7 @@ func (d *Device) delayByNetem(air Air) error {
 	if air.Jitter > 0 {
 		lanes = jitterLanes
 	}
-	s, err := d.Shape(false)
+	s, err := d.Shape()
 	for lane := uint32(0); lane < lanes && err == nil; lane++ {
 		class := nowhere + 1 + lane
 		bySource := []netlink.TcU32Key{{Off: sourceAt, Mask: lanes - 1, Val: lane}}

@@ -12,13 +12,15 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// Network is a whole venue's network on one machine. Each node has a namespace, with an unshaped veth to Backhaul,
+// Network is a whole venue's network, on one machine or over a Span. Each node has a namespace, with an unshaped veth to Backhaul,
 // which routes between them. Each link has a second, shaped veth straight to Phones, where every phone has an
 // address. Its methods must not be called concurrently.
 type Network struct {
 	Backhaul, Phones *Space
 	// LongTrains says that the links to be added keep under their wires' rates by themselves.
 	LongTrains bool
+	// BackhaulMTU is that of the hosts to be added.
+	BackhaulMTU int
 
 	hosts   []*Host
 	delayer Delayer
@@ -26,16 +28,21 @@ type Network struct {
 
 	sharedWires int
 	wifi        *Space // nil with no radios
+	packetBytes int    // the MTU between edges and phones
+
+	tunnels  *tunnels // nil on one machine
+	hasEdges bool     // whose links are reached by the tunnels
 }
 
 // Host is one node's place in a Network.
 type Host struct {
-	Space    *Space
+	Space    *Space     // nil on another machine, as are the devices
 	Address  netip.Addr // on the backhaul
 	Uplink   *Device    // to the backhaul
 	Downlink *Device    // its far end, which sends to the node
 	number   int
-	fronts   []*Device // one on each shared wire
+	machine  int
+	fronts   []*Device // by which it reaches shared wires and radios
 }
 
 var (
@@ -59,9 +66,21 @@ func PhoneAt(viewer int) Phone { return Phone{Address: nth(phoneRange, viewer)} 
 // Public is the address at which phones reach a link.
 func (h *Host) Public() netip.Addr { return nth(publicRange, h.number) }
 
-// NewNetwork makes a network with no nodes. It needs a delayer only if a wire is to have a delay.
-func NewNetwork(delayer Delayer) (n *Network, err error) {
-	n = &Network{delayer: delayer}
+// NewNetwork makes a network with no nodes, on one machine. It needs a delayer only if a wire is to have a delay.
+func NewNetwork(delayer Delayer) (*Network, error) {
+	n, err := newRouters(delayer)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(n.Backhaul.own(BackhaulAddress()), n.Phones.ownAll(phoneRange)); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func newRouters(delayer Delayer) (n *Network, err error) {
+	n = &Network{delayer: delayer, BackhaulMTU: 9000, packetBytes: mtu}
 	if n.Backhaul, err = NewSpace(); err != nil {
 		return nil, err
 	}
@@ -69,36 +88,41 @@ func NewNetwork(delayer Delayer) (n *Network, err error) {
 		n.Backhaul.Close()
 		return nil, err
 	}
-	err = errors.Join(
-		n.Backhaul.Do(func() error { return sysctl("ipv4/ip_forward", "1") }),
-		n.Backhaul.own(BackhaulAddress()),
-		n.Phones.ownAll(phoneRange),
-	)
-	if err != nil {
+	if err := n.Backhaul.Do(func() error { return sysctl("ipv4/ip_forward", "1") }); err != nil {
 		n.Close()
 		return nil, err
 	}
 	return n, nil
 }
 
-// AddHost adds a node.
-func (n *Network) AddHost() (*Host, error) {
-	space, err := NewSpace()
-	if err != nil {
-		return nil, err
-	}
-	h := &Host{Space: space, number: len(n.hosts) + 1}
+// AddHost adds a node on this machine.
+func (n *Network) AddHost() (*Host, error) { return n.AddHostOn(n.here()) }
+
+// AddHostOn adds a node on any machine of a Span.
+func (n *Network) AddHostOn(machine int) (h *Host, err error) {
+	h = &Host{number: len(n.hosts) + 1, machine: machine}
 	h.Address = nth(backhaulRange, h.number)
 	n.hosts = append(n.hosts, h)
-	h.Uplink, h.Downlink, err = join(space, n.Backhaul, netlink.LinkAttrs{Name: "uplink", MTU: 9000}, fmt.Sprint("node", h.number))
+	if machine != n.here() {
+		tunnel := n.tunnels.backhaul
+		return h, errors.Join(tunnel.routeVia(machine, single(h.Address), 0), tunnel.routeVia(machine, single(h.Public()), 0))
+	}
+	if h.Space, err = NewSpace(); err != nil {
+		return nil, err
+	}
+	h.Uplink, h.Downlink, err = join(h.Space, n.Backhaul, netlink.LinkAttrs{Name: "uplink", MTU: n.BackhaulMTU}, fmt.Sprint("node", h.number))
 	if err != nil {
 		return nil, err
 	}
+	var studio netip.Addr
+	if machine == 0 {
+		studio = BackhaulAddress()
+	}
 	return h, errors.Join(
-		space.own(h.Address),
-		space.own(h.Public()),
+		h.Space.own(h.Address),
+		h.Space.own(h.Public()),
 		h.Uplink.route(backhaulRange, h.Address),
-		h.Downlink.route(single(h.Address), BackhaulAddress()),
+		h.Downlink.route(single(h.Address), studio),
 	)
 }
 
@@ -120,9 +144,12 @@ func (n *Network) trainBytes(rate plan.Kbps, air Air) int {
 	return min(max(rate.Bytes(time.Millisecond), leastTrainBytes), shortTrainBytes)
 }
 
-// AddWire makes a host a link that serves phones on a port.
+// AddWire makes a host a link that serves phones on a port. The wire is nil if the host is on another machine.
 func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire, error) {
-	attrs := netlink.LinkAttrs{Name: "radio", MTU: mtu, GSOMaxSize: uint32(n.trainBytes(rate, air))}
+	if h.Space == nil {
+		return nil, n.tunnels.phones.routeVia(h.machine, single(h.Public()), 0)
+	}
+	attrs := netlink.LinkAttrs{Name: "radio", MTU: n.packetBytes, GSOMaxSize: uint32(n.trainBytes(rate, air))}
 	radio, far, err := join(h.Space, n.Phones, attrs, fmt.Sprint("link", h.number))
 	if err != nil {
 		return nil, err
@@ -139,7 +166,7 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 }
 
 func (d *Device) shapeOneWire(port uint16, rate plan.Kbps) (*Wire, error) {
-	shaper, err := d.Shape(false)
+	shaper, err := d.Shape()
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +179,12 @@ func (n *Network) Close() {
 		t.close()
 	}
 	for _, h := range n.hosts {
-		h.Space.Close()
+		if h.Space != nil {
+			h.Space.Close()
+		}
+	}
+	if n.tunnels != nil {
+		n.tunnels.close()
 	}
 	if n.wifi != nil {
 		n.wifi.Close()

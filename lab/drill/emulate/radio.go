@@ -21,12 +21,15 @@ type RadioSetup struct {
 	Seed        uint64
 	// Load is about the most that it will carry.
 	Load plan.Kbps
+	// Machine is the one of a Span that has it, which must have none of the edges.
+	Machine int
 }
 
 // Radio is one access point of a WiFi.
 type Radio struct {
 	air  Air
 	home *zone
+	here bool // or else it sends nothing, and only delays and loses what this machine's phones send
 
 	mu       sync.Mutex // guards the rest, and the model and queue of each of its stations
 	model    *radio.Radio[*Station]
@@ -47,13 +50,19 @@ type Station struct {
 
 // AddRadio must not be called concurrently.
 func (w *WiFi) AddRadio(s RadioSetup) (*Radio, error) {
-	home, err := w.zoneFor(s.Load)
 	model := radio.New[*Station](time.Since(w.began), s.Share, s.Busy, rand.New(rand.NewPCG(s.Seed, 0)))
-	return &Radio{air: s.Air, home: home, model: model, stations: map[*Station]bool{}}, err
+	r := &Radio{air: s.Air, home: w.zoneFor(s.Load), here: s.Machine == w.network.here(), model: model, stations: map[*Station]bool{}}
+	if !r.here {
+		return r, nil
+	}
+	return r, r.home.open()
 }
 
 // NewStation makes a phone that will mostly be near the radio. It has no address yet, and is on no radio.
 func (r *Radio) NewStation() *Station { return &Station{zone: r.home} }
+
+// Expect says that the phone, or a radio that it will be on, is on this machine. It must not be called concurrently.
+func (s *Station) Expect() error { return s.zone.open() }
 
 // Lease sets aside an address for the phone, which Roam can give it.
 func (s *Station) Lease() (netip.Addr, error) {

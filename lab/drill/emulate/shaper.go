@@ -23,25 +23,17 @@ import (
 // phone that has no path is dropped.
 type Shaper struct {
 	device *Device
-	byPort bool
 
 	mu      sync.Mutex // guards these, and each Wire's paths
 	classes uint16     // how many have been made
 	wires   uint32
 }
 
-// Phone is how the shaper knows a phone's packets: by its address, or, where phones share their machine's, also by
-// a block of PhonePorts ports that starts at Port.
-type Phone struct {
-	Address netip.Addr
-	Port    uint16
-}
-
-// PhonePorts is the size of a phone's block of ports, and its alignment.
-const PhonePorts = 8
+// Phone is how the shaper knows a phone's packets.
+type Phone struct{ Address netip.Addr }
 
 const (
-	rootMajor = 0x6b65 // "ke", by which Reset knows a tree as a drill's
+	rootMajor = 0x6b65 // "ke"
 	root      = rootMajor << 16
 	nowhere   = root | 1 // the class that queues nothing
 
@@ -53,9 +45,9 @@ const (
 	buckets      = 256
 )
 
-// Shape takes over the device's queue. With byPort, phones are told apart by their ports too.
-func (d *Device) Shape(byPort bool) (*Shaper, error) {
-	s := &Shaper{device: d, byPort: byPort, classes: 1}
+// Shape takes over the device's queue.
+func (d *Device) Shape() (*Shaper, error) {
+	s := &Shaper{device: d, classes: 1}
 	if err := d.space.netlink.QdiscAdd(d.tree()); err != nil {
 		return nil, fmt.Errorf("add an htb qdisc: %w", err)
 	}
@@ -137,9 +129,6 @@ func (s *Shaper) AddWire(port uint16, rate plan.Kbps) (*Wire, error) {
 	w := &Wire{shaper: s, port: port, class: class, table: s.wires << 20, paths: map[Phone]path{}}
 	fromPort := []netlink.TcU32Key{{Off: portsAt, Mask: 0xffff0000, Val: uint32(port) << 16}}
 	hash := &netlink.TcU32Sel{Keys: fromPort, Hoff: destinationAt, Hmask: buckets - 1}
-	if s.byPort {
-		hash.Hoff, hash.Hmask = portsAt, (buckets-1)*PhonePorts
-	}
 	add := s.device.space.netlink.FilterAdd
 	return w, errors.Join(
 		w.SetRate(rate),
@@ -200,10 +189,6 @@ func (w *Wire) addPath(phone Phone, ceiling plan.Kbps) error {
 
 	keys := []netlink.TcU32Key{{Off: destinationAt, Mask: 0xffffffff, Val: number(phone.Address)}}
 	bucket := number(phone.Address) % buckets
-	if s.byPort {
-		keys = []netlink.TcU32Key{keys[0], {Off: portsAt, Mask: 0x10000 - PhonePorts, Val: uint32(phone.Port)}}
-		bucket = uint32(phone.Port) / PhonePorts % buckets
-	}
 	w.filled[bucket]++
 	p := path{class: class, filter: w.table | bucket<<12 | w.filled[bucket]}
 	w.paths[phone] = p

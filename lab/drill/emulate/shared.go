@@ -19,22 +19,32 @@ import (
 // macvlan on that end, which hands a packet to the link's shaper within the sender's own call. So the edges share the link's rate, its
 // paths' ceilings and its count, links share no lock, and a packet takes no more hops than on a link of one host.
 func (n *Network) AddSharedWire(edges []*Host, phones netip.Prefix, port uint16, rate plan.Kbps, air Air) (*Wire, error) {
+	return n.AddSharedWireOn(n.here(), edges, phones, port, rate, air)
+}
+
+// AddSharedWireOn adds a shared wire on any machine of a Span, which must have none of the edges. It is nil if that is another.
+// Backhaul stands in for the edges there, so a full wire queues and then drops, and holds no socket back.
+func (n *Network) AddSharedWireOn(machine int, edges []*Host, phones netip.Prefix, port uint16, rate plan.Kbps, air Air) (*Wire, error) {
+	if n.tunnels != nil {
+		if err := n.leadToLinks(edges); err != nil {
+			return nil, err
+		}
+	}
+	if machine != n.here() {
+		return nil, n.reachSharedWire(machine, phones)
+	}
 	n.sharedWires++
 	name := fmt.Sprint("shared", n.sharedWires)
-	near, far, err := join(n.Backhaul, n.Phones, netlink.LinkAttrs{Name: name, MTU: mtu, GSOMaxSize: uint32(n.trainBytes(rate, air))}, name)
+	near, far, err := join(n.Backhaul, n.Phones, netlink.LinkAttrs{Name: name, MTU: n.packetBytes, GSOMaxSize: uint32(n.trainBytes(rate, air))}, name)
 	if err != nil {
 		return nil, err
 	}
 	if err := far.claim(phones); err != nil {
 		return nil, err
 	}
-	var fronts []*Device
-	for _, h := range edges {
-		front, err := h.attach(near, far, phones)
-		if err != nil {
-			return nil, err
-		}
-		fronts = append(fronts, front)
+	fronts, err := n.attachAll(edges, near, far, phones)
+	if err != nil {
+		return nil, err
 	}
 	if err := n.applyAir(air, rate, near, far, fronts); err != nil {
 		return nil, err
@@ -42,14 +52,37 @@ func (n *Network) AddSharedWire(edges []*Host, phones netip.Prefix, port uint16,
 	return near.shapeOneWire(port, rate)
 }
 
+// attachAll returns the devices by which the edges receive from a shared wire.
+func (n *Network) attachAll(edges []*Host, near, far *Device, phones netip.Prefix) (fronts []*Device, err error) {
+	if n.tunnels != nil {
+		return []*Device{near}, near.route(phones, netip.Addr{})
+	}
+	for _, h := range edges {
+		front, err := h.attach(near, far, phones)
+		if err != nil {
+			return nil, err
+		}
+		fronts = append(fronts, front)
+	}
+	return fronts, nil
+}
+
 // claim has all that some phones send to edges go by the device. Every link leads to every edge, so only the source can choose.
 func (d *Device) claim(phones netip.Prefix) error {
+	table := unix.RT_TABLE_LOCAL + d.index
+	if err := d.space.routeBySource(phones, table); err != nil {
+		return err
+	}
+	return d.space.netlink.RouteAdd(&netlink.Route{LinkIndex: d.index, Dst: ipNet(publicRange), Table: table, Scope: netlink.SCOPE_LINK})
+}
+
+func (s *Space) routeBySource(phones netip.Prefix, table int) error {
 	bySource := netlink.NewRule()
-	bySource.Src, bySource.Table, bySource.Priority = ipNet(phones), unix.RT_TABLE_LOCAL+d.index, 1
-	if err := d.space.netlink.RuleAdd(bySource); err != nil {
+	bySource.Src, bySource.Table, bySource.Priority = ipNet(phones), table, 1
+	if err := s.netlink.RuleAdd(bySource); err != nil {
 		return fmt.Errorf("add a routing rule, which a venue with edges needs: %w", err)
 	}
-	return d.space.netlink.RouteAdd(&netlink.Route{LinkIndex: d.index, Dst: ipNet(publicRange), Table: bySource.Table, Scope: netlink.SCOPE_LINK})
+	return nil
 }
 
 // attach gives the host a device on the near end of a veth, and routes between it and the phones at the far end.

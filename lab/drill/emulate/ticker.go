@@ -84,18 +84,16 @@ func (n *Network) tickerFor(rate plan.Kbps, air Air) *ticker {
 		rate *= shortTrainsCost
 	}
 	if rate = max(rate, leastLoad); len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
-		n.addTicker(tick)
+		n.start(&ticker{}, tick)
 	}
 	t := n.tickers[len(n.tickers)-1]
 	t.load += rate
 	return t
 }
 
-func (n *Network) addTicker(tick time.Duration, queues ...queue) *ticker {
-	t := &ticker{ended: make(chan struct{}), queues: queues}
-	n.tickers = append(n.tickers, t)
+func (n *Network) start(t *ticker, tick time.Duration) {
+	t.ended, n.tickers = make(chan struct{}), append(n.tickers, t)
 	go t.run(tick)
-	return t
 }
 
 func (t *ticker) run(tick time.Duration) {

@@ -23,6 +23,8 @@ import (
 //
 // The radios are dealt to zones, each with a queue, a thread and a range of addresses. A phone stays in the zone of its first radio, so a
 // roam changes nothing in the kernel, and threads meet only at the radios of phones that have roamed far.
+//
+// Over a Span, what goes to a phone waits on its radio's machine, and what it sends waits on its own, since that takes no airtime.
 type WiFi struct {
 	network *Network
 	began   time.Time // the radios' time 0
@@ -44,19 +46,12 @@ func (n *Network) AddWiFi(edges []*Host, lossy bool) (w *WiFi, err error) {
 	if n.wifi, err = NewSpace(); err != nil {
 		return nil, err
 	}
-	attrs := netlink.LinkAttrs{Name: "wifi", MTU: mtu, GSOMaxSize: shortTrainBytes}
+	attrs := netlink.LinkAttrs{Name: "wifi", MTU: n.packetBytes, GSOMaxSize: shortTrainBytes}
 	if lossy {
 		attrs.GSOMaxSegs = 1
 	}
-	for _, h := range edges {
-		front, back, err := join(h.Space, n.wifi, attrs, fmt.Sprint("node", h.number))
-		if err != nil {
-			return nil, err
-		}
-		h.fronts = append(h.fronts, front)
-		if err := errors.Join(front.route(WiFiRange, h.Public()), back.route(single(h.Public()), netip.Addr{})); err != nil {
-			return nil, err
-		}
+	if err := n.leadToWiFi(edges, attrs); err != nil {
+		return nil, err
 	}
 	far, near, err := join(n.Phones, n.wifi, attrs, "phones")
 	if err != nil {
@@ -70,9 +65,30 @@ func (n *Network) AddWiFi(edges []*Host, lossy bool) (w *WiFi, err error) {
 	)
 }
 
+func (n *Network) leadToWiFi(edges []*Host, attrs netlink.LinkAttrs) error {
+	if n.tunnels != nil {
+		front, back, err := join(n.Backhaul, n.wifi, attrs, "edges")
+		if err != nil {
+			return err
+		}
+		return errors.Join(n.leadToLinks(edges), front.route(WiFiRange, netip.Addr{}), back.route(publicRange, netip.Addr{}))
+	}
+	for _, h := range edges {
+		front, back, err := join(h.Space, n.wifi, attrs, fmt.Sprint("node", h.number))
+		if err != nil {
+			return err
+		}
+		h.fronts = append(h.fronts, front)
+		if err := errors.Join(front.route(WiFiRange, h.Public()), back.route(single(h.Public()), netip.Addr{})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // zone is a queue. Its ticker's lock guards it, but for decided.
 type zone struct {
-	*nfQueue
+	*nfQueue  // nil until it is opened
 	wifi      *WiFi
 	ticker    *ticker
 	addresses netip.Prefix
@@ -85,20 +101,29 @@ type zone struct {
 }
 
 // zoneFor is the newest zone, or a new one if that has enough.
-func (w *WiFi) zoneFor(load plan.Kbps) (z *zone, err error) {
+func (w *WiFi) zoneFor(load plan.Kbps) *zone {
 	if w.lossy {
 		load *= singlesCost
 	}
 	count := len(w.zones)
 	if count > 0 && (w.zones[count-1].load+load <= maxZoneLoad || count == 1<<(zoneBits-WiFiRange.Bits())) {
 		w.zones[count-1].load += load
-		return w.zones[count-1], nil
+		return w.zones[count-1]
 	}
-	z = &zone{
-		wifi: w, addresses: netip.PrefixFrom(nth(WiFiRange, count<<(32-zoneBits)).Prev(), zoneBits), load: load,
+	z := &zone{
+		wifi: w, ticker: &ticker{}, addresses: netip.PrefixFrom(nth(WiFiRange, count<<(32-zoneBits)).Prev(), zoneBits), load: load,
 		stations: map[uint32]*Station{}, active: map[*Radio]bool{}, sent: newTimetable(wifiTick),
 	}
-	z.nfQueue, err = w.network.wifi.addQueue(func(c *nftables.Conn, first, own *nftables.Chain) error {
+	w.zones = append(w.zones, z)
+	return z
+}
+
+// open gives the zone its queue and its thread, unless it has them. A machine of a Span needs those of only a few zones.
+func (z *zone) open() (err error) {
+	if z.nfQueue != nil {
+		return nil
+	}
+	z.nfQueue, err = z.wifi.network.wifi.addQueue(func(c *nftables.Conn, first, own *nftables.Chain) error {
 		for _, at := range []uint32{destinationAt, sourceAt} {
 			c.AddRule(&nftables.Rule{Table: own.Table, Chain: first, Exprs: []expr.Any{
 				&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: at, Len: zoneBits / 8},
@@ -109,10 +134,11 @@ func (w *WiFi) zoneFor(load plan.Kbps) (z *zone, err error) {
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("radios need NFQUEUE: %w", err)
+		return fmt.Errorf("radios need NFQUEUE: %w", err)
 	}
-	z.ticker, w.zones = w.network.addTicker(wifiTick, z), append(w.zones, z)
-	return z, nil
+	z.ticker.queues = []queue{z}
+	z.wifi.network.start(z.ticker, wifiTick)
+	return nil
 }
 
 func (z *zone) idle() bool { return z.sent.count+len(z.active) == 0 }
@@ -126,7 +152,7 @@ func (z *zone) step(began time.Time, stats *DelayStats) error {
 	now, onAir := wall.Sub(began), wall.Sub(z.wifi.began)
 	for _, p := range came {
 		switch from, to := z.inReach(p.source), z.inReach(p.destination); {
-		case to != nil:
+		case to != nil && to.radio.here:
 			to.radio.send(p.cameAt(onAir, wall), onAir, to, p)
 		case from != nil && !from.radio.loses():
 			z.sent.add(p.cameAt(now, wall), p, from.radio.air)
