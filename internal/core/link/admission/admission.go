@@ -65,29 +65,30 @@ type Admission struct {
 	// changes counts those of the placement, of withheld and of the dismissal.
 	changes int
 	// Plans have made this edge the sender from sentFrom on, and last did so at sentUntil.
-	sentUntil  time.Duration
-	partsUntil time.Duration // see handover.go
-	calledAt   time.Duration // likewise; 0 unless its phones are being called to the next edge
+	sentFrom, sentUntil time.Duration
+	partsUntil          time.Duration // see handover.go
+	calledAt            time.Duration // likewise; 0 unless its phones are being called to the next edge
+	awaitedKbps         plan.Kbps     // see takeover.go
 
-	budget
-	asked                    bool
-	busyUntil                time.Duration
-	passes                   map[plan.ViewerID]time.Duration
-	passesNeeded, forUnknown bool
-	restoredUntil            time.Duration
-	dismissal                dismissal
+	guest     guest
+	passes    passes
+	places    places
+	unplaced  unplaced
+	dismissal dismissal
 
 	startedAt, tickedAt time.Duration
 }
 
 // New has no plan.
 func New(now time.Duration, config Config) *Admission {
-	return &Admission{Config: config, passes: map[plan.ViewerID]time.Duration{}, startedAt: now, tickedAt: now}
+	return &Admission{Config: config, startedAt: now, tickedAt: now}
 }
 
 // Place takes in which edge some orders have send on the link, and tells whether that is news. Follow takes in the rest.
 func (a *Admission) Place(now time.Duration, orders *proto.Orders, table proto.Table) (changed bool) {
-	a.followLoan(now, orders, table)
+	if a.followLoan(now, orders, table); a.Guest() {
+		a.sentFrom = now
+	}
 	was := a.placement
 	sender, named := orders.Senders.Of(table.Link)
 	if a.placement = nil; named {
@@ -118,18 +119,17 @@ func (a *Admission) Follow(now time.Duration, orders *proto.Orders, table proto.
 
 // Seat entitles every viewer by a new plan.
 func (a *Admission) Seat(now time.Duration) {
-	a.reviewBudget(now)
+	a.reviewLoan(now)
+	a.seatUnplaced(now)
 	for v := range a.Link.Viewers() {
 		a.Entitle(now, v)
 	}
-	a.rank(now)
 }
 
 // Review follows the other edges' claims, and gives places if no plan does. Call it often, and in the next tick once Asked.
 func (a *Admission) Review(now time.Duration) {
-	if a.reviewBudget(now); a.GivesPlaces(now) {
-		a.rank(now)
-	}
+	a.reviewLoan(now)
+	a.reviewPlaces(now)
 }
 
 // EndTick ends one.

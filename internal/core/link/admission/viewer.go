@@ -68,6 +68,8 @@ type Seat struct {
 	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
 	// overloaded link may read too late.
 	waits bool
+	// fitsUnplaced is as of the last plan (unplaced.go).
+	fitsUnplaced bool
 	place
 }
 
@@ -124,14 +126,14 @@ func (a *Admission) Entitle(now time.Duration, v Viewer) {
 	s, lowest := v.Seated(), a.Ladder[0]
 	g, granted := a.Ledger.Grant(now, s.id)
 	s.Bitrate.note(now, a.Ladder[min(g.Rung, a.Ladder.Top())])
-	var all plan.Kbps
+	var planned plan.Kbps
 	for _, share := range g.Split {
-		all += share.Kbps
+		planned += share.Kbps
 	}
-	if all > 0 {
-		s.elsewhere = 1 - float64(g.On(a.ID))/float64(all)
+	if planned > 0 {
+		s.elsewhere = 1 - float64(g.On(a.ID))/float64(planned)
 	}
-	s.Rate.note(now, max(all, lowest))
+	s.Rate.note(now, max(planned, lowest))
 	s.Level, s.CutTo = 0, plan.Unlimited
 	if share := a.Ledger.Share(g); share < g.On(a.ID) {
 		s.CutTo = share
@@ -142,20 +144,28 @@ func (a *Admission) Entitle(now time.Duration, v Viewer) {
 		s.Level = 1 + int(g.Rung)
 	}
 	s.waits = a.Link.Overloaded() && (g.Waiting || !granted && s.waits)
+	full := a.full(now) || a.CrowdsOut(now, s)
 	if granted && !g.Waiting {
-		s.keptUntil, s.known, s.seenAt = now+plan.SegmentTime, true, now
-		s.since = min(s.since, now)
-		s.give(now, planned)
+		s.keptUntil = now + plan.SegmentTime
+		s.keep(now)
+		s.planned, s.known = true, true
 	} else if granted || a.turnsAway(now, s.id) {
-		s.class, s.known, s.refused = min(s.class, placed), true, s.refused || a.Guest()
+		s.refuse(now)
+		s.planned, s.known = false, true
 	}
 	if a.Refuses(now, s) {
-		s.Level = -1
+		full, s.Level = true, -1
 	}
 	var share plan.Kbps
-	if s.Granted(now) || !(s.refused && !a.SentElsewhere(now)) && !s.waits && !a.turnsAway(now, s.id) {
+	if s.Granted(now) || !full && !s.waits && !a.turnsAway(now, s.id) {
 		share = plan.Kbps(max(Headroom*float64(a.Ledger.Share(g))+float64(lowest)/2, Headroom*float64(lowest)))
 	}
 	s.served = share > 0
 	v.Entitle(now, share, s.Rate.Kbps)
+}
+
+// full tells whether the plan has viewers waiting for lack of room. A radio that is leaving may have them waiting just because it was
+// granted nothing.
+func (a *Admission) full(now time.Duration) bool {
+	return a.Ledger.TurnsAway(now) && (a.Estimator.Radio != nil && (!a.Link.Leaving(now) || a.Ledger.Granted(now) > 0) || a.bookedUp(now))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/admission"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/estimate"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/pathrate"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -51,7 +50,7 @@ func (s *Scheduler) Entitled(now time.Duration, v *Viewer, urgent bool) bool {
 
 // seniorInNeed is the path whose viewer has had its place longest, of those that are about to run dry, or nil.
 func (s *Scheduler) seniorInNeed(now time.Duration) (senior *Path) {
-	within := admission.SeniorsFirst
+	within := s.Admission.SeniorsFirst()
 	for _, p := range s.queue {
 		if p.next.due > now+within {
 			break
