@@ -39,7 +39,7 @@ type draw struct{ *rand.Rand }
 
 func (d draw) between(low, high float64) float64 { return low + (high-low)*d.Float64() }
 
-// crowd has watchers who take 70% to 85% of some links, and up to so many times as many others.
+// crowd has watchers who take 60% to 75% of some links, and up to so many times as many others.
 func (d draw) crowd(links int, others, comeS float64) shortage {
 	kbps := d.between(5000, 9000)
 	watchers := int(float64(links) * kbps / 200 * d.between(0.6, 0.75))
@@ -106,6 +106,14 @@ func (d draw) goal() shortage {
 	return s
 }
 
+// sag has a wire silently lose up to half of its rate, for a few seconds.
+func (d draw) sag() shortage {
+	s := d.crowd(1+d.IntN(2), 2, 9).with(d.noPlans()...)
+	kbps := plan.Kbps(float64(s.Links[0].Kbps) * d.between(0.5, 0.9))
+	s.fromS = 24
+	return s.with(scenario.Event{AtS: d.between(24, 26), Do: scenario.Rate, Node: "L0", Kbps: kbps, ForS: d.between(1, 6), Silent: true})
+}
+
 func (d draw) radio() shortage {
 	s := d.crowd(1, 1.5, 20).with(d.noPlans()...)
 	for i := range s.Viewers {
@@ -149,6 +157,7 @@ var shortageKinds = []struct {
 	{"stranded", func(d draw) shortage { return d.stranded(float64(d.IntN(2))) }},
 	{"no plans, stranded", func(d draw) shortage { return d.stranded(float64(d.IntN(2))).with(d.noPlans()...) }},
 	{"strays", draw.strays},
+	{"no plans, sag", draw.sag},
 }
 
 // losses add up some evenings.
@@ -192,6 +201,8 @@ func (s shortage) play(dir string, seed uint64) (gaps []judge.Gap, breach error)
 }
 
 // With -v and -shortages 30 it prints the table by which to judge a change of admission (journal/one-list.md).
+//
+//suite:test full
 func TestShortLinksKeepToTheirBudget(t *testing.T) {
 	var mutex sync.Mutex
 	all := make([]losses, len(shortageKinds))

@@ -6,9 +6,9 @@
 // alike on a full link would stall them all. The invariants are:
 //
 //   - Only a viewer with a share in the plan in force is entitled to more than the lowest rung. Package ledger bounds those shares.
-//   - Any other viewer is entitled to that rung while the link has room for it beside all who rank before it (places.go, unplaced.go).
-//   - Edges that hear each other send no more on a link than five slots' bytes in any four slots (guest.go, loans.go).
-//   - Room that an edge out of hearing may be using is neither sent in nor offered to the plan (passes.go, takeover.go).
+//   - Any other viewer is entitled to that rung while the link has room for it beside all who rank before it (list.go).
+//   - Edges that hear each other send no more on a link than five slots' bytes in any four slots (budget.go, loans.go).
+//   - Room that an edge out of hearing may be using is neither sent in nor offered to the plan (passes.go, list.go).
 //
 // It does not choose whose bytes go first, which is package schedule's job.
 package admission
@@ -64,16 +64,14 @@ type Admission struct {
 	born      time.Duration // its true date; the ledger's is earlier if its grants are to end early
 	// changes counts those of the placement, of withheld and of the dismissal.
 	changes int
-	// Plans have made this edge the sender from sentFrom on, and last did so at sentUntil.
-	sentFrom, sentUntil time.Duration
-	partsUntil          time.Duration // see handover.go
-	calledAt            time.Duration // likewise; 0 unless its phones are being called to the next edge
-	awaitedKbps         plan.Kbps     // see takeover.go
+	// A plan last made this edge the sender at sentUntil.
+	sentUntil  time.Duration
+	partsUntil time.Duration // see handover.go
+	calledAt   time.Duration // likewise; 0 unless its phones are being called to the next edge
 
-	guest     guest
+	budget    budget
 	passes    passes
-	places    places
-	unplaced  unplaced
+	list      list
 	dismissal dismissal
 
 	startedAt, tickedAt time.Duration
@@ -86,9 +84,7 @@ func New(now time.Duration, config Config) *Admission {
 
 // Place takes in which edge some orders have send on the link, and tells whether that is news. Follow takes in the rest.
 func (a *Admission) Place(now time.Duration, orders *proto.Orders, table proto.Table) (changed bool) {
-	if a.followLoan(now, orders, table); a.Guest() {
-		a.sentFrom = now
-	}
+	a.followLoan(now, orders, table)
 	was := a.placement
 	sender, named := orders.Senders.Of(table.Link)
 	if a.placement = nil; named {
@@ -119,8 +115,8 @@ func (a *Admission) Follow(now time.Duration, orders *proto.Orders, table proto.
 
 // Seat entitles every viewer by a new plan.
 func (a *Admission) Seat(now time.Duration) {
-	a.reviewLoan(now)
-	a.seatUnplaced(now)
+	a.Review(now)
+	a.fillUp(now)
 	for v := range a.Link.Viewers() {
 		a.Entitle(now, v)
 	}
@@ -129,7 +125,12 @@ func (a *Admission) Seat(now time.Duration) {
 // Review follows the other edges' claims, and gives places if no plan does. Call it often, and in the next tick once Asked.
 func (a *Admission) Review(now time.Duration) {
 	a.reviewLoan(now)
-	a.reviewPlaces(now)
+	a.list.awaitedKbps, a.list.takeoverKbps = 0, 0
+	if a.GivesPlaces(now) {
+		a.givePlaces(now, a.watchers(now))
+	} else if a.budget.others.LapsedKbps > 0 {
+		a.watchers(now)
+	}
 }
 
 // EndTick ends one.

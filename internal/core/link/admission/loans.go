@@ -8,11 +8,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// This file works out what a shared link borrows and lends, by the rules of package loan. guest.go holds its sending to that.
+// This file works out what a shared link borrows and lends, by the rules of package loan. budget.go holds its sending to that.
 
 // followLoan comes before the link takes its placement from the orders.
 func (a *Admission) followLoan(now time.Duration, orders *proto.Orders, table proto.Table) {
-	g, was := &a.guest, a.placement
+	g, was := &a.budget, a.placement
 	g.offered, g.unplaced = plan.Grant{Split: orders.Loans}.On(a.ID), orders.Unplaced
 	g.guestKbps, g.unplanned = table.Estimates.GuestKbps, table.Estimates.UnplannedKbps
 	if sender, _ := orders.Senders.Of(a.ID); was == nil && sender.Pending || was != nil && was.Backup != a.Edge {
@@ -21,21 +21,24 @@ func (a *Admission) followLoan(now time.Duration, orders *proto.Orders, table pr
 }
 
 // planless is the lowest rung of the phones at edges that hear no plans, as far as the sender lends it.
-func (g *guest) planless() plan.Kbps { return min(g.lends, g.others.LowestKbps) }
+func (g *budget) planless() plan.Kbps { return min(g.lends, g.others.LowestKbps) }
 
 // Usable is what is bookable and not taken by the guests' phones that have no grants.
 func (a *Admission) Usable() plan.Kbps {
-	return max(0, a.Link.Bookable()-a.guest.unplanned-a.guest.planless()-a.elsewhereKbps())
+	return max(0, a.Link.Bookable()-a.budget.unplanned-a.budget.planless()-a.elsewhereKbps())
 }
+
+// elsewhereKbps is what an edge out of hearing may be sending on the link. A sender that falls silent may be only cut off, and serves its
+// watchers until they have found the next. If that gave the whole link to others, the jam would hold up their dials.
+func (a *Admission) elsewhereKbps() plan.Kbps { return a.passes.awayKbps + a.list.takeoverKbps }
 
 // reviewLoan follows the other edges' claims.
 func (a *Admission) reviewLoan(now time.Duration) {
 	if !a.Shared {
 		return
 	}
-	g, capacity, away := &a.guest, a.Estimator.Wire.MostDeclarable(), a.passes.awayKbps
+	g, capacity, away := &a.budget, a.Estimator.Wire.MostDeclarable(), a.passes.awayKbps
 	g.others, g.lends = a.Link.Claims().On(now, a.ID, capacity, a.Edge), 0
-	a.reviewTakeover(now)
 	g.uncounted = a.Link.Claims().Heard(now, loan.Unaware) > 0
 	g.yields = a.asks(now) && !a.Ledger.Fresh(now) && (g.others.AskedKbps > 0 || a.Overdue(now) && g.others.KeptKbps > 0)
 	switch {
@@ -51,7 +54,7 @@ func (a *Admission) reviewLoan(now time.Duration) {
 	case g.others.AskedKbps > 0:
 		own := plan.Status{DeclaredKbps: a.Ledger.Declared(), WireKbps: a.Estimator.Wire.Kbps()}
 		own.LowestKbps, own.NeedKbps = a.need(now)
-		g.lends = max(0, min(g.others.AskedKbps, loan.Spare(own, g.others.LowestKbps)-a.guest.guestKbps-away))
+		g.lends = max(0, min(g.others.AskedKbps, loan.Spare(own, g.others.LowestKbps)-a.budget.guestKbps-away))
 	}
 }
 
@@ -64,12 +67,12 @@ func (a *Admission) asks(now time.Duration) bool {
 func (a *Admission) Claim(now time.Duration) loan.Claim {
 	a.reviewLoan(now)
 	away := a.passes.awayKbps
-	c := loan.Claim{Asks: a.asks(now), KeepsKbps: a.guest.lent + away}
+	c := loan.Claim{Asks: a.asks(now), KeepsKbps: a.budget.lent + away}
 	if c.Asks {
 		lowest, wanted := a.need(now)
 		c.LowestKbps, c.NeedKbps = lowest+away, wanted+away
 	} else {
-		c.Backup, c.KeepsKbps = a.placement.Backup, a.guest.offered
+		c.Backup, c.KeepsKbps = a.placement.Backup, a.budget.offered
 	}
 	if !c.Asks && !a.Guest() {
 		c.LowestKbps, _ = a.need(now)
@@ -82,9 +85,9 @@ func (a *Admission) Claim(now time.Duration) loan.Claim {
 
 // leftToGuests is what a sender does not use of its link.
 func (a *Admission) leftToGuests(now time.Duration) plan.Kbps {
-	kbps := a.guest.lends
+	kbps := a.budget.lends
 	if a.Ledger.Fresh(now) || !a.Overdue(now) {
-		kbps += a.guest.guestKbps
+		kbps += a.budget.guestKbps
 	}
 	return min(kbps, a.Estimator.Wire.MostDeclarable())
 }
@@ -100,11 +103,11 @@ func (a *Admission) bookedUp(now time.Duration) bool {
 
 // Describe completes a link's status with what the edge needs, and what it offers the plan if most is all that it could.
 func (a *Admission) Describe(now time.Duration, s *plan.Status, most plan.Kbps) {
-	a.guest.steady = 0
+	a.budget.steady = 0
 	if s.LowestKbps, s.NeedKbps = a.need(now); a.Guest() {
-		s.SentKbps, a.guest.steady = plan.RateOf(a.guest.lastSpent, plan.Slot), plan.Kbps(Headroom*float64(s.LowestKbps))
+		s.SentKbps, a.budget.steady = plan.RateOf(a.budget.lastSpent, plan.Slot), plan.Kbps(Headroom*float64(s.LowestKbps))
 		return
 	}
 	s.BookableKbps = max(0, most-a.elsewhereKbps())
-	s.BookableKbps = loan.Offer(*s, a.guest.planless())
+	s.BookableKbps = loan.Offer(*s, a.budget.planless())
 }

@@ -64,7 +64,7 @@ func (a *Admission) ReviewPasses(now time.Duration, cut Partition) (needed bool)
 			ps.awayKbps += a.Ladder[0]
 		}
 	}
-	room := a.Estimator.Wire.Bookable(a.Estimator.BookPercent) - a.guest.others.LowestKbps
+	room := a.Estimator.Wire.Bookable(a.Estimator.BookPercent) - a.budget.others.LowestKbps
 	ps.free = int(room/a.Ladder[0]) - len(ps.seenAt)
 	for v := range a.Link.Connected() {
 		if p := v.Newest(now); p.Subscribed && v.Seated().served && !p.CutOff {

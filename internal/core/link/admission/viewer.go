@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -68,9 +69,7 @@ type Seat struct {
 	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
 	// overloaded link may read too late.
 	waits bool
-	// fitsUnplaced is as of the last plan (unplaced.go).
-	fitsUnplaced bool
-	place
+	entry
 }
 
 // NewSeat is for a viewer who has just come.
@@ -114,7 +113,7 @@ func (s *Seat) Hear(r plan.Report) {
 }
 
 // Roamed says that the viewer has come from another radio, where it had a seat, and has no place on this one.
-func (s *Seat) Roamed(from *Seat) { s.place = place{links: from.links, idle: from.idle} }
+func (s *Seat) Roamed(from *Seat) { s.entry = entry{links: from.links, idle: from.idle} }
 
 // Waits tells whether a viewer that no grant names is to wait.
 func (a *Admission) Waits(now time.Duration, s *Seat) bool { return s.waits || a.Refuses(now, s) }
@@ -126,14 +125,14 @@ func (a *Admission) Entitle(now time.Duration, v Viewer) {
 	s, lowest := v.Seated(), a.Ladder[0]
 	g, granted := a.Ledger.Grant(now, s.id)
 	s.Bitrate.note(now, a.Ladder[min(g.Rung, a.Ladder.Top())])
-	var planned plan.Kbps
+	var all plan.Kbps
 	for _, share := range g.Split {
-		planned += share.Kbps
+		all += share.Kbps
 	}
-	if planned > 0 {
-		s.elsewhere = 1 - float64(g.On(a.ID))/float64(planned)
+	if all > 0 {
+		s.elsewhere = 1 - float64(g.On(a.ID))/float64(all)
 	}
-	s.Rate.note(now, max(planned, lowest))
+	s.Rate.note(now, max(all, lowest))
 	s.Level, s.CutTo = 0, plan.Unlimited
 	if share := a.Ledger.Share(g); share < g.On(a.ID) {
 		s.CutTo = share
@@ -146,12 +145,10 @@ func (a *Admission) Entitle(now time.Duration, v Viewer) {
 	s.waits = a.Link.Overloaded() && (g.Waiting || !granted && s.waits)
 	full := a.full(now) || a.CrowdsOut(now, s)
 	if granted && !g.Waiting {
-		s.keptUntil = now + plan.SegmentTime
-		s.keep(now)
-		s.planned, s.known = true, true
+		s.keptUntil, s.known = now+plan.SegmentTime, true
+		s.give(now, planned)
 	} else if granted || a.turnsAway(now, s.id) {
-		s.refuse(now)
-		s.planned, s.known = false, true
+		s.class, s.refused, s.known, s.since = min(s.class, placed), true, true, cmp.Or(s.since, now)
 	}
 	if a.Refuses(now, s) {
 		full, s.Level = true, -1

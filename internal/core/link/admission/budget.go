@@ -21,8 +21,8 @@ import (
 // An edge whose plans are overdue cannot ask the leader, and promise 4 owes all its phones the lowest rung. So it takes what the other edges
 // leave it. So does a sender whose grants have run out, since the link may have another by now.
 
-// guest is what a link keeps as one.
-type guest struct {
+// budget is what an edge keeps of that.
+type budget struct {
 	// sent is its bytes, less those that the sender made room for, in this slot and in those before it.
 	sent [loan.SharedSlots]int
 	// spent is all that it has sent as one in this slot, and lastSpent in the one before.
@@ -47,13 +47,13 @@ type guest struct {
 
 // EndSlot ends one.
 func (a *Admission) EndSlot() {
-	g := &a.guest
+	g := &a.budget
 	copy(g.sent[1:], g.sent[:])
 	g.sent[0], g.spent, g.lastSpent = 0, 0, g.spent
 }
 
 // repay takes bytes off what has been sent, the newest first. What is lent cannot be saved up.
-func (g *guest) repay(bytes int) {
+func (g *budget) repay(bytes int) {
 	for i, sent := range g.sent {
 		g.sent[i], bytes = max(0, sent-bytes), max(0, bytes-sent)
 	}
@@ -64,11 +64,11 @@ func (g *guest) repay(bytes int) {
 func (a *Admission) guestBytes() int {
 	all, others := a.Estimator.Wire.MostDeclarable().Bytes(plan.Slot)*15/16, a.Edges-2
 	switch at := a.placement; {
-	case a.guest.uncounted:
-		return min(all/4/max(1, others), a.guest.lent.Bytes(loan.SharedSlots*plan.Slot))
+	case a.budget.uncounted:
+		return min(all/4/max(1, others), a.budget.lent.Bytes(loan.SharedSlots*plan.Slot))
 	case others <= 0:
 		return all
-	case at != nil && at.Backup == a.Edge && !a.guest.others.OtherBackup && a.tickedAt >= a.guest.backupFrom:
+	case at != nil && at.Backup == a.Edge && !a.budget.others.OtherBackup && a.tickedAt >= a.budget.backupFrom:
 		return all * 3 / 4
 	}
 	return all / 4 / others
@@ -108,11 +108,11 @@ func (a *Admission) need(now time.Duration) (lowest, wanted plan.Kbps) {
 }
 
 // borrows tells whether the edge may send only a guest's own part of the link, or what it is lent.
-func (a *Admission) borrows() bool { return a.Guest() || a.guest.yields }
+func (a *Admission) borrows() bool { return a.Guest() || a.budget.yields }
 
 // turnsAway tells whether a guest is to have a viewer wait, as the sender would.
 func (a *Admission) turnsAway(now time.Duration, id plan.ViewerID) bool {
-	_, waits := slices.BinarySearch(a.guest.unplaced, id)
+	_, waits := slices.BinarySearch(a.budget.unplaced, id)
 	return waits && a.SentElsewhere(now)
 }
 
@@ -122,7 +122,7 @@ func (a *Admission) Budget() int {
 		return max(0, a.Ledger.Budget()-a.passes.awayKbps.Bytes(plan.Slot))
 	}
 	left := a.guestBytes()
-	for _, sent := range a.guest.sent {
+	for _, sent := range a.budget.sent {
 		left -= sent
 	}
 	return max(0, min(left, a.Ledger.Budget()))
@@ -131,11 +131,11 @@ func (a *Admission) Budget() int {
 // Spend counts a piece that plays for some time against the budget.
 func (a *Admission) Spend(s *Seat, bytes int, playTime time.Duration) {
 	if a.Ledger.Spend(bytes); a.borrows() {
-		a.guest.sent[0] += bytes
-		a.guest.spent += bytes
+		a.budget.sent[0] += bytes
+		a.budget.spent += bytes
 	}
 	if s.sent += playTime; s.Level <= 0 {
-		a.unplaced.sentBytes += bytes
+		a.list.sentBytes += bytes
 	}
 }
 
@@ -155,10 +155,10 @@ func (a *Admission) BeginTick(now time.Duration, paths int) (foreignBytes int) {
 	passed := min(now-a.tickedAt, plan.Slot)
 	if !a.borrows() {
 		others = min(a.leftToGuests(now)+a.elsewhereKbps(), a.Estimator.Wire.Kbps().Payload()) + a.callKbps(now, paths)
-	} else if own := plan.RateOf(a.guestBytes(), loan.SharedSlots*plan.Slot); a.guest.lent > own {
-		a.guest.repay((a.guest.lent - own).Bytes(passed))
-		if a.guest.lent < a.guest.steady {
-			others = a.Estimator.Wire.Kbps().Payload() - a.guest.lent
+	} else if own := plan.RateOf(a.guestBytes(), loan.SharedSlots*plan.Slot); a.budget.lent > own {
+		a.budget.repay((a.budget.lent - own).Bytes(passed))
+		if a.budget.lent < a.budget.steady {
+			others = a.Estimator.Wire.Kbps().Payload() - a.budget.lent
 		}
 	}
 	return max(0, others).Bytes(passed)
