@@ -58,6 +58,7 @@ An encoder that echoes only its stamp finds the count in that stamp's low byte. 
 
 Until an origin has heard of a cutoff that was never confirmed, its count can be too low to cover a take that knew of that one. The take then goes when the origins meet.
 A clock is still read for one thing: whether a cutoff from before an origin's start is over an hour old, so that a camera need not wait for its backlog after every power cut.
+Within that hour it does wait: an origin that has just started refuses a new take until it has run for as long as the take's first picture is old.
 
 ## First disks
 
@@ -73,3 +74,5 @@ Two tries at origins that are apart, with no edge between them, still get two st
 ## The simulation
 
 `lab/sim/origins` has a mode with three keepers that stop, fill up and lose their disks, and 11 mutants for it. 1,000 seeds pass. The first run failed in 6 of 100, all since the judge did not know that a replay could be held without a twin.
+
+On real processes, v0.5.3 played the withdrawn replay, counted events 1 and 2 for one request, and listed nothing from a recopied folder. On a venue that was upgraded from it with one origin down, the same steps gave 404, event 1 twice, and 503.
