@@ -40,7 +40,9 @@ Keeping Paxos, and bypassing it when its quorum is away, was considered and not 
 
 **Why 202, and not 204 with a header.** A script takes 204 for "cannot be lost". With three machines and one down that is false, and always was.
 
-**With no majority of the controllers, changes are still refused.** A controller could add a mark to its own copy. But nothing would order that against the caller's next try elsewhere, so it would come back after a confirmed undo: [the late try](bugs/late-try-of-a-revocation.md) again.
+**With no majority of the controllers**, a revocation goes into the copy of each that answers, and joins the store later. At first it was refused: nothing orders it against the caller's next try, so it would come back after a confirmed undo, as [the late try](bugs/late-try-of-a-revocation.md) did.
+That ends if the caller draws the mark's ID, once for all its tries. So a call with no `id` is still refused. So are undos, which must see what they name, and drains, which act only through plans.
+The copy's list is one version above the last that it knew. A higher one would make an edge drop revocations that this controller has missed, so such an edge does not take it.
 
 **What is weaker.** Paxos kept one value for each version of any key through a snapshot. A key that does not join by union now has that only while the store forgets nothing. So sign-outs became a set, and only the history's name is such a key.
 

@@ -68,10 +68,33 @@ func (c *Controller) Revoke(ctx context.Context, asked revoked.Call) error {
 	}
 	select {
 	case err := <-call.done:
-		return err
+		settled := func(answer error) bool { return errors.Is(err, answer) }
+		if !asked.Revoked || slices.ContainsFunc([]error{nil, register.ErrUnconfirmed, revoked.ErrLate, revoked.ErrFull}, settled) {
+			return err
+		} else if asked.ID == 0 { // so a try that is late could not be told from a new revocation
+			return fmt.Errorf("%w. Only a revocation that gives an id is taken with no majority", err)
+		}
+		return c.revokeAlone(ctx, asked)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// revokeAlone is for a call that the store has not answered. The edges get the list of this controller's copy.
+func (c *Controller) revokeAlone(ctx context.Context, call revoked.Call) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
+	defer cancel()
+	records, err := c.mover.Keep(ctx, register.RevocationsKey, func(has register.Record) (string, error) {
+		set, err := parseRevocations(has)
+		if err == nil {
+			set, err = revoked.Add(set, call, time.Now())
+		}
+		return set.String(), err
+	})
+	if records != nil { // also if the disk has failed
+		_, _ = c.hearRecords(records) // it has just been written
+	}
+	return cmp.Or(err, fmt.Errorf("%w: %s reaches no majority of the controllers, so only it and the edges that it hears have it", register.ErrUnconfirmed, c.node.Name))
 }
 
 type revocationCall struct {

@@ -67,6 +67,11 @@ func (c *console) revoke(w http.ResponseWriter, r *http.Request) (any, error) {
 			return nil, refuse(http.StatusBadRequest, "version must be the number that GET /api/v1/revocations gives")
 		}
 	}
+	if r.URL.Query().Has("id") {
+		if call.ID, err = strconv.ParseInt(r.URL.Query().Get("id"), 10, 64); err != nil || call.ID < 1 || call.ID > operator.MaxRevocationID {
+			return nil, refuse(http.StatusBadRequest, "id must be a random number from 1 to %d", int64(operator.MaxRevocationID))
+		}
+	}
 	slog.Info("an operator revokes a ticket, or undoes that", "viewer", viewer, "revoked", call.Revoked, "from", r.RemoteAddr)
 	switch err = c.revoker.Revoke(r.Context(), call); {
 	case errors.Is(err, revoked.ErrFull):

@@ -87,23 +87,40 @@ func NewMover(s *Store, name, dataDir string, peers *peer.Peers) *Mover {
 
 // note adds a record to the copy before it is confirmed, since an outside etcd may be lost before the next glance.
 func (m *Mover) note(key string, r register.Record) {
-	for had := m.has.Load(); had != nil && had.Records[key].Version < r.Version; had = m.has.Load() {
+	for had := m.has.Load(); had != nil; had = m.has.Load() {
+		joined := register.Join(key, had.Records[key], r)
 		next := carried{Store: had.Store, Epoch: had.Epoch, Records: map[string]register.Record{}}
 		maps.Copy(next.Records, had.Records)
-		next.Records[key] = r
-		m.has.CompareAndSwap(had, &next)
+		if next.Records[key] = joined; joined == had.Records[key] || m.has.CompareAndSwap(had, &next) {
+			return
+		}
 	}
 }
 
 // awaitSaved follows note.
 func (m *Mover) awaitSaved(ctx context.Context, key string, r register.Record) error {
 	for {
-		if saved := m.saved.Load(); saved != nil && saved.Records[key].Version >= r.Version {
+		if saved := m.saved.Load(); saved != nil && register.Join(key, saved.Records[key], r) == saved.Records[key] {
 			return nil
 		} else if !sleep.For(ctx, glanceEvery/4) {
-			return errors.New("etcd has it, but this controller has not saved its own copy")
+			return errors.New("this controller has not saved its own copy")
 		}
 	}
+}
+
+// Keep joins what next makes of a record into the copy alone, and saves that. The store gets it once it answers. The key must join by union.
+func (m *Mover) Keep(ctx context.Context, key string, next func(has register.Record) (string, error)) (map[string]register.Record, error) {
+	had := m.has.Load()
+	if had == nil || had.Store == "" {
+		return nil, errUnsettled
+	}
+	value, err := next(had.Records[key])
+	if err != nil {
+		return nil, err
+	}
+	r := register.Record{Version: had.Records[key].Version + 1, Value: value}
+	m.note(key, r)
+	return m.has.Load().Records, m.awaitSaved(ctx, key, r)
 }
 
 // Run gives take the records of this controller's copy, then those of the store before it opens, and again soon after each change, until ctx ends.
@@ -117,15 +134,17 @@ func (m *Mover) Run(ctx context.Context, take func(map[string]register.Record)) 
 	} else if err := m.disk.forgetOverrule(); err != nil { // it may not have got so far yet
 		return err
 	}
-	for err := m.moveIn(ctx, take); err != nil; err = m.moveIn(ctx, take) {
+	saved := make(chan struct{})
+	go func() { defer close(saved); m.keepSaved(ctx) }()
+	err := m.moveIn(ctx, take)
+	for ; err != nil; err = m.moveIn(ctx, take) {
 		if m.store.closeFor(err); !sleep.For(ctx, askEvery) {
-			return nil
+			break
 		}
 	}
-	saved := make(chan struct{})
-	m.saved.Store(m.has.Load())
-	go func() { defer close(saved); m.keepSaved(ctx) }()
-	m.follow(ctx, take)
+	if err == nil {
+		m.follow(ctx, take)
+	}
 	select {
 	case <-saved:
 	case <-time.After(writeTime): // the disk hangs
@@ -139,6 +158,7 @@ func (m *Mover) moveIn(ctx context.Context, take func(map[string]register.Record
 		if err != nil {
 			return err
 		}
+		m.saved.Store(&own)
 		m.has.Store(&own)
 		if own.Store != "" {
 			take(own.Records)
@@ -340,7 +360,7 @@ func (m *Mover) follow(ctx context.Context, take func(map[string]register.Record
 func (m *Mover) keepSaved(ctx context.Context) {
 	for ok := true; ok; {
 		ok = sleep.For(ctx, glanceEvery)
-		if has := m.has.Load(); has == m.saved.Load() {
+		if has := m.has.Load(); has == nil || has == m.saved.Load() {
 			continue
 		} else if err := has.write(m.disk.path(carriedFile)); err == nil {
 			m.saved.Store(has)

@@ -32,6 +32,8 @@ type Call struct {
 	Revoked bool
 	// After is a version that the set had reached before the call was sent.
 	After int64
+	// ID, unless 0, is the caller's for all tries of one revocation. They then make one mark, which a late try cannot bring back.
+	ID int64
 }
 
 // Writer is the controller that stores calls.
@@ -48,6 +50,13 @@ type Writer struct {
 
 // Apply is the set after a call. Even one that leaves the list as it is counts as a change, so that it ends the tries before it.
 func (w Writer) Apply(s marks.Set, call Call) (marks.Set, error) {
+	if call.Revoked && call.ID != 0 {
+		w.NewID = func() int64 { return call.ID }
+		if slices.ContainsFunc(s.Marks, func(m marks.Mark) bool { return m.Subject == call.Viewer && m.ID == call.ID }) {
+			s.Version++ // an earlier try has made the mark, and this one confirms it
+			return s, nil
+		}
+	}
 	subjects, list := []plan.ViewerID{call.Viewer}, List(s).List
 	listed, lasting := false, false
 	for _, r := range list {
@@ -75,6 +84,15 @@ func (w Writer) Apply(s marks.Set, call Call) (marks.Set, error) {
 		s = w.with(s, subject, call.Revoked)
 	}
 	return s.Trimmed(mostUndos), nil
+}
+
+// Add is Apply for a controller's own copy, while it has no majority. The call must have an ID. Nothing orders it, so it replaces no mark.
+func Add(s marks.Set, call Call, now time.Time) (marks.Set, error) {
+	if len(List(s).List) >= proto.MaxRevocations {
+		return s, ErrFull
+	}
+	made := marks.Mark{Subject: call.Viewer, ID: call.ID, Version: s.Version + 1, At: now.Unix()}
+	return marks.Union(s, marks.Set{Marks: []marks.Mark{made}}), nil
 }
 
 func (w Writer) with(s marks.Set, viewer plan.ViewerID, revoked bool) marks.Set {

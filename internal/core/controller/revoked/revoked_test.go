@@ -24,7 +24,7 @@ func at(unix int64) Writer {
 func (w Writer) after(t *testing.T, s marks.Set, calls ...int) marks.Set {
 	for _, n := range calls {
 		var err error
-		if s, err = w.Apply(s, Call{plan.ViewerID(max(n, -n)), n > 0, s.Version}); err != nil {
+		if s, err = w.Apply(s, Call{plan.ViewerID(max(n, -n)), n > 0, s.Version, 0}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -48,7 +48,7 @@ func TestNoLateTryChangesTheList(t *testing.T) {
 		model := map[plan.ViewerID]bool{}
 		for step := range int64(1500) {
 			now := 1_800_000_000 + step/10 + random.Int64N(5)
-			call := Call{plan.ViewerID(random.Uint64N(viewers)), random.IntN(2) == 0, s.Version}
+			call := Call{plan.ViewerID(random.Uint64N(viewers)), random.IntN(2) == 0, s.Version, 0}
 			var err error
 			if s, err = at(now).Apply(s, call); err != nil {
 				t.Fatalf("seed %d: %+v is refused: %v", seed, call, err)
@@ -70,7 +70,7 @@ func TestNoLateTryChangesTheList(t *testing.T) {
 
 func TestCallsThatAgreeOrAreAboutOthersDoNotConflict(t *testing.T) {
 	var s marks.Set
-	for _, call := range []Call{{1, true, 0}, {1, true, 0}, {2, true, 0}, {3, false, 0}, {3, false, 0}} {
+	for _, call := range []Call{{1, true, 0, 0}, {1, true, 0, 0}, {2, true, 0, 0}, {3, false, 0, 0}, {3, false, 0, 0}} {
 		var err error
 		if s, err = at(100).Apply(s, call); err != nil {
 			t.Errorf("%+v: %v", call, err)
@@ -83,7 +83,7 @@ func TestARecordOfAnEarlierReleaseMayHideAnyChange(t *testing.T) {
 	if s = at(10).after(t, s, 8); err != nil || !slices.Equal(List(s).List, []proto.Revocation{{Viewer: 7, At: 8}, {Viewer: 8, At: 10, UntilUndone: true}}) {
 		t.Fatalf("%+v, %v", List(s), err)
 	}
-	if _, err := at(10).Apply(s, Call{7, false, 8999}); !errors.Is(err, ErrLate) {
+	if _, err := at(10).Apply(s, Call{7, false, 8999, 0}); !errors.Is(err, ErrLate) {
 		t.Errorf("an undo from before that record ends with %v", err)
 	}
 	if got := List(at(11).after(t, s, 7)).List[0]; !got.UntilUndone {
@@ -160,5 +160,24 @@ func TestTheLargestSetFitsTheStore(t *testing.T) {
 	}
 	if size := len(s.String()) + 2*len(s.Marks); size > 1<<20 {
 		t.Errorf("it takes %d bytes", size)
+	}
+}
+
+// One try is stored and undone. Another reaches a controller that has no majority, whose copy is of any age.
+func TestALateTryOnACopyNeitherRevokesAgainNorUndoes(t *testing.T) {
+	call := Call{Viewer: 7, Revoked: true, ID: 42}
+	stored, _ := at(100).Apply(marks.Set{}, call)
+	undone := at(101).after(t, stored, -7)
+	again := at(102).after(t, undone, 7)
+	history := []marks.Set{{}, stored, undone, again}
+	for i, store := range history[1:] {
+		for _, old := range history[:i+2] {
+			own, err := Add(old, call, time.Unix(103, 0))
+			call.After = store.Version
+			retried, _ := at(103).Apply(store, call)
+			if want := listed(store); err != nil || !slices.Equal(listed(marks.Union(store, own)), want) || !slices.Equal(listed(retried), want) {
+				t.Errorf("after step %d it changes the list: %v", i, err)
+			}
+		}
 	}
 }
