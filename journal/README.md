@@ -19,6 +19,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Shedding](shedding.md): a link's ceiling, against a plan that books less.
 - [A second path](second-path.md): a late part is asked for twice, and not moved.
 - [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
+- [Four parts of a link, and one list](one-list.md): the split of `Link`, why one budget for all without a grant lost, and what each rule of admission buys.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [One choice of rung](one-choice-of-rung.md): one forecast of the buffer in place of four sets of rules, and what each remaining rule buys.

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// A phone that roams keeps its connection, so its path moves from one link to another with all that it has been sent and still wishes for.
+// A phone that roams keeps its connection, so its path moves from one link to another with all that it has been sent and still asks for.
 // Its account goes with it, so roaming earns nothing. The two links may belong to different workers, so a move has two halves.
 
 // Link is the one that the path is on.

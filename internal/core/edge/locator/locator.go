@@ -63,7 +63,7 @@ type Place struct {
 
 func (p Place) left() bool { return !p.Known && p.Name == "" }
 
-// beats settles a tie between two different places. The word that a station has left comes last, and one that is listed says more than a name.
+// beats settles a tie between two different places. The notice that a station has left comes last, and one that is listed says more than a name.
 func (p Place) beats(o Place) bool {
 	switch {
 	case p.left() || o.left():
@@ -192,13 +192,13 @@ func (t *Table) Find(address netip.Addr) Place {
 	return byMAC.Place
 }
 
-// Revive dates the word that a station is on a radio now. If it is taken to have left, that is just after the association that has ended.
+// Revive dates the notice that a station is on a radio now. If it is taken to have left, that is just after the association that has ended.
 func (t *Table) Revive(station string, since time.Time) time.Time {
 	a := t.stations[station]
 	return a.fact.outlast(a, since)
 }
 
-// Reclaim is Revive for the word that an address is in use now, if the station that last had it has left.
+// Reclaim is Revive for the notice that an address is in use now, if the station that last had it has left.
 func (t *Table) Reclaim(address netip.Addr, since time.Time) time.Time {
 	l := t.leases[address.Unmap()]
 	return l.fact.outlast(t.stations[l.station], since)

@@ -83,12 +83,12 @@ func (s *spell) pressed() bool { return 10*s.late >= 7*s.arrived }
 // starved tells whether those paths were also getting far less than they lately did.
 func (s *spell) starved() bool { return s.pressed() && 2*s.wanted >= 3*s.delivered }
 
-// forget takes the wire at its word again.
+// forget goes back to the rate in the venue file.
 func (w *Wire) forget() {
 	w.carried, w.announced, w.rate, w.trial, w.verdict.prior = w.pace, w.pace, w.pace, trial{}, 0
 }
 
-// Inherit takes another edge's word that the wire is slow.
+// Inherit takes another edge's estimate of a slow wire.
 func (w *Wire) Inherit(now time.Duration, kbps plan.Kbps) {
 	if kbps < w.carried {
 		w.carried, w.announced = kbps, kbps
@@ -165,7 +165,7 @@ func (w *Wire) rise(now time.Duration, kbps plan.Kbps) {
 }
 
 // rest is called when nothing has lately filled the wire, though the link would have let it. That may be only because the plan and the phones have spared
-// a slow one, so it tries just a little more, and less if the plan would book that. A wire that has shown no rate of its own is taken at its word again.
+// a slow one, so it tries just a little more, and less if the plan would book that. A wire that has shown no rate of its own gets the rate in the venue file again.
 func (w *Wire) rest(now time.Duration) {
 	switch used := plan.RateOf(w.spent, now-w.settledAt); {
 	case w.passing:

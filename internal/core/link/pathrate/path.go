@@ -112,7 +112,7 @@ func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
 // Measured is what the plan is told, or zero while there is only the first guess. On a path that loses packets the estimate dips
 // with each run of losses. A plan that followed it down would leave the path parts too short to show that it carries more. So the plan
-// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit. It also hears what is only hoped (overestimate.go),
+// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit. It also hears any overestimate (overestimate.go),
 // and no dip that a slow wire may have caused (jam.go).
 func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {

@@ -24,7 +24,7 @@ func (r *Rate) Queued(now time.Duration, stand bool) {
 	}
 }
 
-// compareTurns is the first bound. It holds against the access point's word too, which may be from before the fade.
+// compareTurns is the first bound. It holds against the access point's report too, which may be from before the fade.
 func (p *period) compareTurns() {
 	var most float64
 	for _, t := range p.terms {

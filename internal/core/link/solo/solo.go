@@ -3,7 +3,7 @@
 //
 // Access points give that rate late, roughly or never. But while a radio is never idle, the airtimes of all that it delivers in some
 // period add up to that period. Each short period has a different few phones in it, so each is one more equation in their rates (learner.go).
-// An estimate is a logarithm with a variance, as in a Kalman filter, so those equations and the access point's word each count by how
+// An estimate is a logarithm with a variance, as in a Kalman filter, so those equations and the access point's report each count by how
 // well they have agreed so far. jump.go has what shows a sudden change.
 package solo
 
@@ -16,14 +16,14 @@ import (
 
 // params has every number that the package depends on.
 var params = struct {
-	// guessDoubt and toldDoubt are the standard deviations of the logarithm of plan.GuessSolo, and of an access point's first word.
+	// guessDoubt and toldDoubt are the standard deviations of the logarithm of plan.GuessSolo, and of an access point's first report.
 	guessDoubt, toldDoubt float64
-	// Its wobble is a mean of wordMemory words. One that is moved standard deviations from the estimate shows that the phone has moved.
+	// Its wobble is a mean of wordMemory reports. One that is moved standard deviations from the estimate shows that the phone has moved.
 	wordMemory, moved float64
-	// Equations take a rate no more than underTold standard deviations under its last word, and no word is surer than leastDoubt.
+	// Equations take a rate no more than underTold standard deviations under its last report, and no report is surer than leastDoubt.
 	underTold, leastDoubt float64
-	// That holds for wordLife after the word, which outlasts the 10 s at which some access points speak.
-	wordLife time.Duration
+	// That holds for reportLife after the report, which outlasts the 10 s at which some access points speak.
+	reportLife time.Duration
 	// drift is how far a rate may wander in a second, likewise.
 	drift float64
 	// period is the shortest time for one equation: a few turns of the radio, so that it matters little when within one a poll came.
@@ -38,7 +38,7 @@ var params = struct {
 	least plan.Kbps
 }{
 	guessDoubt: 0.7, toldDoubt: 0.3, wordMemory: 16, moved: 4, underTold: 0.5, leastDoubt: 0.03, drift: 0.02,
-	wordLife: 15 * time.Second, period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
+	reportLife: 15 * time.Second, period: 16 * time.Millisecond, boundPeriod: 400 * time.Millisecond, idleUse: 0.7,
 	noiseMemory: 64, leastNoise: 1.0 / 8, caution: 3, least: 5000,
 }
 
@@ -48,9 +48,9 @@ type Rate struct {
 	// variance is of the logarithm, as of at.
 	variance float64
 	at       time.Duration
-	// told is the access point's last word, and wobble the variance that its words have shown.
+	// told is the access point's last report, and wobble the variance that its reports have shown.
 	told, wobble float64
-	words        float64 // how many that is a mean of
+	reports      float64 // how many that is a mean of
 	toldAt       time.Duration
 	// queuedAt, unless it is 0, is since when the radio has had packets waiting for the phone.
 	queuedAt time.Duration
@@ -67,7 +67,7 @@ func (r *Rate) Kbps() plan.Kbps {
 
 // least is as far as equations can lower the rate. A run of other traffic sways hundreds of them in the same way, and they would outvote an access point that has been steady.
 func (r *Rate) least() float64 {
-	if r.at > r.toldAt+params.wordLife {
+	if r.at > r.toldAt+params.reportLife {
 		return float64(params.least)
 	}
 	return max(float64(params.least), r.told*math.Exp(-params.underTold*math.Hypot(math.Sqrt(r.wobble), params.leastDoubt)))
@@ -102,8 +102,8 @@ func (r *Rate) Tell(now time.Duration, kbps plan.Kbps) {
 	if surprise*surprise > params.moved*params.moved*(r.variance+r.wobble) {
 		r.variance = surprise * surprise
 	}
-	r.words = min(r.words+1, params.wordMemory)
-	r.wobble += (min(change*change/2, params.toldDoubt*params.toldDoubt) - r.wobble) / r.words
+	r.reports = min(r.reports+1, params.wordMemory)
+	r.wobble += (min(change*change/2, params.toldDoubt*params.toldDoubt) - r.wobble) / r.reports
 	gain := r.variance / (r.variance + r.wobble + 1e-9)
 	r.kbps, r.variance, r.told = r.kbps*math.Exp(gain*surprise), r.variance*(1-gain), told
 }

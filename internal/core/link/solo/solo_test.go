@@ -92,7 +92,7 @@ func TestAnOldWordDoesNotHoldARateUp(t *testing.T) {
 	}
 }
 
-// An access point's first word has shown no wobble yet, and a run of other traffic took a third off it.
+// An access point's first report has shown no wobble yet, and a run of other traffic took a third off it.
 func TestOtherTrafficDoesNotOutvoteAFirstWord(t *testing.T) {
 	r, l := &Rate{}, &Learner{}
 	r.Tell(0, 100_000)
