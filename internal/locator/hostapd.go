@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
+	"github.com/kestrel-fabric/kestrel/internal/net/datagram"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -61,7 +62,7 @@ func (a *accessPoint) follow(ctx context.Context) (err error) {
 		return err
 	}
 	defer conn.Close()
-	stampArrivals(conn.(syscall.Conn))
+	datagram.StampArrivals(conn.(syscall.Conn))
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if a.conn, a.cookie = conn, ""; network == "udp" {
 		if a.cookie, err = a.ask("GET_COOKIE"); err != nil {
@@ -119,7 +120,7 @@ func (a *accessPoint) read(within time.Duration) (string, error) {
 	deadline := time.Now().Add(within)
 	_ = a.conn.SetReadDeadline(deadline)
 	for {
-		n, _, arrived, err := receive(a.conn, a.buffer[:])
+		n, _, arrived, err := datagram.Receive(a.conn, a.buffer[:])
 		if time.Since(deadline) > time.Second { // hostapd may have dropped events, or its listener
 			return "", errors.New("the locator has been paused")
 		}

@@ -21,6 +21,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/edge/locator"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/locations"
+	"github.com/kestrel-fabric/kestrel/internal/net/datagram"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
@@ -237,13 +238,13 @@ func TestAPacketIsDatedByItsArrivalAndNotByItsReading(t *testing.T) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	rig.Must(t, err)
 	defer conn.Close()
-	stampArrivals(conn)
+	datagram.StampArrivals(conn)
 	time.Sleep(100 * time.Millisecond) // the kernel turns its stamps on a moment later
 	_, err = conn.WriteTo([]byte("x"), conn.LocalAddr())
 	rig.Must(t, err)
 	time.Sleep(100 * time.Millisecond)
 	woke := time.Now()
-	if _, _, arrived, err := receive(conn, make([]byte, 9)); err != nil || !arrived.Before(woke) {
+	if _, _, arrived, err := datagram.Receive(conn, make([]byte, 9)); err != nil || !arrived.Before(woke) {
 		t.Errorf("it is dated %v after the reader woke (%v)", arrived.Sub(woke), err)
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"layeh.com/radius/rfc6911"
 
 	"github.com/kestrel-fabric/kestrel/internal/locations"
+	"github.com/kestrel-fabric/kestrel/internal/net/datagram"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -34,31 +35,31 @@ import (
 func (s *source) serveRadius(ctx context.Context, conn *net.UDPConn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetReadBuffer(4 << 20) // access points repeat what is dropped
-	stampArrivals(conn)
-	noteDestinations(conn)
+	datagram.StampArrivals(conn)
+	datagram.NoteDestinations(conn)
 	var secret []byte
 	rereads, buffer := rate.Sometimes{Interval: time.Second}, make([]byte, radius.MaxPacketLength)
 	for ctx.Err() == nil {
-		n, from, arrived, err := receive(conn, buffer)
+		n, from, arrived, err := datagram.Receive(conn, buffer)
 		if err != nil {
 			continue
 		}
 		rereads.Do(func() { secret, _ = os.ReadFile(filepath.Join(filepath.Dir(s.node.DataDir), node.RadiusSecretFile)) }) // with none, no packet is authentic
 		if response, err := s.account(arrived, buffer[:n], bytes.TrimSpace(secret)); err != nil {
-			s.fail(fmt.Errorf("from %v: %w", from.address.IP, err))
+			s.fail(fmt.Errorf("from %v: %w", from.Address.IP, err))
 		} else {
-			s.onceKept(func() { _, _, _ = conn.WriteMsgUDP(response, from.asAsked, from.address) }) // the access point repeats what gets no answer
+			s.onceKept(func() { _, _, _ = conn.WriteMsgUDP(response, from.AsAsked, from.Address) }) // the access point repeats what gets no answer
 		}
 	}
 }
 
 // account takes in one datagram, and returns its answer.
-func (s *source) account(arrived time.Time, datagram, secret []byte) ([]byte, error) {
-	p, err := radius.Parse(datagram, secret)
+func (s *source) account(arrived time.Time, received, secret []byte) ([]byte, error) {
+	p, err := radius.Parse(received, secret)
 	if err != nil {
 		return nil, err
 	}
-	request := datagram[:binary.BigEndian.Uint16(datagram[2:])] // what follows is padding (RFC 2866, section 3)
+	request := received[:binary.BigEndian.Uint16(received[2:])] // what follows is padding (RFC 2866, section 3)
 	switch {
 	case p.Code != radius.CodeAccountingRequest && p.Code != radius.CodeStatusServer:
 		return nil, fmt.Errorf("%v is not accounting", p.Code)

@@ -1,4 +1,5 @@
-package locator
+// Package datagram reads datagrams with what the kernel knows of them: when they came, and to which address.
+package datagram
 
 import (
 	"encoding/binary"
@@ -9,12 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A packet may wait in its socket while the locator is paused, and another locator hears newer ones. So it is dated by the kernel.
+// StampArrivals has the kernel time each packet, which may wait in its socket while the program is paused.
+func StampArrivals(conn syscall.Conn) { turnOn(conn, unix.SOL_SOCKET, unix.SO_TIMESTAMP) }
 
-func stampArrivals(conn syscall.Conn) { turnOn(conn, unix.SOL_SOCKET, unix.SO_TIMESTAMP) }
-
-// noteDestinations has the kernel say to which of the machine's addresses each packet was sent. Its sender takes an answer from no other.
-func noteDestinations(conn syscall.Conn) {
+// NoteDestinations has the kernel say to which of the machine's addresses each packet was sent. Its sender takes an answer from no other.
+func NoteDestinations(conn syscall.Conn) {
 	turnOn(conn, unix.IPPROTO_IP, unix.IP_PKTINFO)
 	turnOn(conn, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO)
 }
@@ -25,20 +25,20 @@ func turnOn(conn syscall.Conn, level, option int) {
 	}
 }
 
-// asker is whom to answer. asAsked is the control message that sends from the address that it used.
-type asker struct {
-	address *net.UDPAddr
-	asAsked []byte
+// Sender is whom to answer. AsAsked is the control message that sends from the address that it used.
+type Sender struct {
+	Address *net.UDPAddr
+	AsAsked []byte
 }
 
-// receive reads a datagram of UDP, or of a Unix socket.
-func receive(conn net.Conn, buffer []byte) (n int, from asker, arrived time.Time, err error) {
+// Receive reads a datagram of UDP, or of a Unix socket.
+func Receive(conn net.Conn, buffer []byte) (n int, from Sender, arrived time.Time, err error) {
 	var control [256]byte
 	var controls int
 	if local, is := conn.(*net.UnixConn); is {
 		n, controls, _, _, err = local.ReadMsgUnix(buffer, control[:])
 	} else {
-		n, controls, _, from.address, err = conn.(*net.UDPConn).ReadMsgUDP(buffer, control[:])
+		n, controls, _, from.Address, err = conn.(*net.UDPConn).ReadMsgUDP(buffer, control[:])
 	}
 	arrived = time.Now()
 	messages, _ := unix.ParseSocketControlMessage(control[:controls])
@@ -46,9 +46,9 @@ func receive(conn net.Conn, buffer []byte) (n int, from asker, arrived time.Time
 		if stamp, is := decode[unix.Timeval](m, unix.SOL_SOCKET, unix.SCM_TIMESTAMP); is {
 			arrived = time.Unix(stamp.Unix())
 		} else if to, is := decode[unix.Inet4Pktinfo](m, unix.IPPROTO_IP, unix.IP_PKTINFO); is {
-			from.asAsked = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: to.Spec_dst})
+			from.AsAsked = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: to.Spec_dst})
 		} else if to, is := decode[unix.Inet6Pktinfo](m, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO); is {
-			from.asAsked = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: to.Addr})
+			from.AsAsked = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: to.Addr})
 		}
 	}
 	return n, from, arrived, err
