@@ -23,8 +23,9 @@ A port must therefore take two passphrases, and libsrt's listener in ffmpeg take
 | Keep SRT on the master key, since it never sends it | Whoever is given an SRT camera's key could derive the others. Not built. |
 | gosrt, which shows the handshake before it is answered | Chosen. It also saves a process for each camera, the reading of libsrt's log, and the gap in which nothing listened after a drop. |
 
-Its cost: gosrt 0.19 turns away a caller that has `tlpktdrop`, `nakreport` or `tsbpd` off, which libsrt took. A relay in front could set those flags, but needs state for each stranger's address, which SRT's cookie exists to avoid.
-So a URL with its own `passphrase=` still goes to ffmpeg, and the log names that way out. No hardware encoder was tried.
+Its cost: gosrt 0.19 turns away a caller that has `tlpktdrop`, `nakreport` or `tsbpd` off, which libsrt took. At first those were refused, since a relay in front that sets the flags needs state for each stranger. But cameras that had played then stopped.
+So there is such a front now. It has one socket for all callers, a bounded table of handshakes, and the address of the camera on air outside that table. The cookie no longer proves an address, but the key is checked as before.
+`transtype=file` and SRT before 1.3 are still refused. A URL with its own `passphrase=` goes to ffmpeg, and the log names that way out. No hardware encoder was tried.
 
 ## Not done
 

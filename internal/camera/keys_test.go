@@ -85,3 +85,14 @@ func TestNoListenerTakesACameraWithNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAnSRTCameraWithItsKeyMayHaveAnyLiveOptions(t *testing.T) {
+	t.Parallel()
+	for _, camera := range []string{
+		"127.0.0.1:PORT?tlpktdrop=0", "127.0.0.1:PORT?nakreport=0&tsbpd=0&pbkeylen=32&streamid=north", "127.0.0.2:PORT?mss=1200&payload_size=1128",
+	} {
+		if !goesOnAir(t, "srt://0.0.0.0:PORT", "-f mpegts srt://"+camera+"&connect_timeout=20000&passphrase="+testKey) {
+			t.Errorf("%s is turned away", camera)
+		}
+	}
+}

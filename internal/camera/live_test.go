@@ -142,7 +142,7 @@ func TestTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
 	)
 	for words, c := range map[string]struct{ source, camera string }{
 		"passphrase is not the camera's key": {srt, camera + "-f mpegts srt://127.0.0.1:PORT?passphrase=another-passphrase"},
-		"tlpktdrop":                          {srt, camera + "-f mpegts srt://127.0.0.1:PORT?tlpktdrop=0&passphrase=KEY"},
+		"transtype=file":                     {srt, camera + "-f mpegts srt://127.0.0.1:PORT?transtype=file&passphrase=KEY"},
 		"no SRT passphrase":                  {srt, camera + "-f mpegts srt://127.0.0.1:PORT"},
 		"AV1":                                {rtmp, "-f data -i " + enhanced(t, fileOf(t, "flv", flashes+"-t 5"+x264), "av01") + " -map 0 -c copy -f data" + toRTMP},
 	} {

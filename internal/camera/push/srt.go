@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/net/datagram"
 )
 
 const (
@@ -23,21 +26,30 @@ const (
 	srtTurnTime = 500 * time.Millisecond
 	// heldPackets is how many may wait for a decoder that is behind: about 4 s at 20 Mbit/s. SRT drops what is not read.
 	heldPackets = 8192
+	// ownPassphrase is the way out for a camera that only ffmpeg's listener can take.
+	ownPassphrase = "add passphrase= with its key to the feed's source"
 )
 
 // SRTPort is where one feed's camera calls by SRT, with a key for its passphrase. It has one camera on air at a time.
 type SRTPort struct {
 	open     context.Context
-	listener srt.Listener
+	front    *srtFront
+	close    func()
 	keys     Keys
 	log      *slog.Logger
-	waiting  chan srt.ConnRequest
+	waiting  chan srtCaller
 	refusals rate.Sometimes
+}
+
+// srtCaller has signed in.
+type srtCaller struct {
+	srt.ConnRequest
+	from datagram.Sender
 }
 
 // ListenSRT opens the port of an srt URL until ctx ends. Of its options, only the latency counts.
 func ListenSRT(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger) (*SRTPort, error) {
-	p := &SRTPort{open: ctx, keys: keys, log: log, waiting: make(chan srt.ConnRequest), refusals: rate.Sometimes{Interval: warnEvery}}
+	p := &SRTPort{open: ctx, keys: keys, log: log, waiting: make(chan srtCaller), refusals: rate.Sometimes{Interval: warnEvery}}
 	config := srt.DefaultConfig()
 	config.ReceiverLatency, config.PeerLatency, config.Logger = leastLatency, leastLatency, srt.NewLogger([]string{"handshake:recv:error"})
 	for _, option := range []string{"latency", "tsbpddelay", "rcvlatency"} {
@@ -45,15 +57,22 @@ func ListenSRT(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger
 			config.ReceiverLatency = time.Duration(micros) * time.Microsecond
 		}
 	}
-	config.ListenerControl = func(_, _ string, raw syscall.RawConn) error { // or else a second encoder would take the port over in silence
+	config.ListenerControl = func(_, _ string, raw syscall.RawConn) error { // or else two listeners could be given one port
 		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 0) })
 	}
-	listener, err := srt.Listen("srt", addressOf(source, ""), config)
+	listener, err := srt.Listen("srt", "127.0.0.1:0", config)
 	if err != nil {
 		return nil, err
 	}
-	p.listener = listener
-	context.AfterFunc(ctx, listener.Close)
+	if p.front, err = listenInFront(addressOf(source, ""), listener.Addr()); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	p.close = sync.OnceFunc(func() {
+		listener.Close()
+		p.front.close()
+	})
+	context.AfterFunc(ctx, p.close)
 	go func() {
 		for request, err := listener.Accept2(); err == nil; request, err = listener.Accept2() {
 			p.admit(request)
@@ -68,8 +87,8 @@ func (p *SRTPort) reportHandshakes(ctx context.Context, failures srt.Logger) {
 	for {
 		select {
 		case failure := <-failures.Listen():
-			if strings.Contains(failure.Message, "required flags") {
-				failure.Message = "it has tlpktdrop, nakreport or tsbpd off: turn them on, or add passphrase= with its key to the feed's source"
+			if strings.Contains(failure.Message, "only live") {
+				failure.Message = "it has transtype=file: make that live, or " + ownPassphrase
 			}
 			p.refusals.Do(func() { p.log.Warn("turned away a camera", "why", failure.Message) })
 		case <-ctx.Done():
@@ -80,19 +99,22 @@ func (p *SRTPort) reportHandshakes(ctx context.Context, failures srt.Logger) {
 
 func (p *SRTPort) admit(request srt.ConnRequest) {
 	why, code := "another camera is on air", packet.REJX_CONFLICT
+	from := p.front.caller(request.PeerSocketId())
 	switch {
+	case request.Version() < 5:
+		why, code = "its SRT is older than 1.3, and shows no key in its handshake: "+ownPassphrase, packet.REJ_VERSION
 	case !request.IsEncrypted():
 		why, code = "it has no SRT passphrase, which must be the camera's key", packet.REJ_UNSECURE
 	case !slices.ContainsFunc(p.keys(), func(key string) bool { return key != "" && request.SetPassphrase(key) == nil }):
 		why, code = "its SRT passphrase is not the camera's key", packet.REJ_BADSECRET
 	default:
 		select {
-		case p.waiting <- request:
+		case p.waiting <- srtCaller{request, from}:
 			return
 		case <-time.After(srtTurnTime):
 		}
 	}
-	p.refusals.Do(func() { p.log.Warn("turned away a camera", "from", request.RemoteAddr().String(), "why", why) })
+	p.refusals.Do(func() { p.log.Warn("turned away a camera", "from", from.Address.String(), "why", why) })
 	request.Reject(code)
 }
 
@@ -100,15 +122,16 @@ func (p *SRTPort) admit(request srt.ConnRequest) {
 func (p *SRTPort) Next(ctx context.Context, read func(io.ReadCloser) error) error {
 	defer func() {
 		if p.open.Err() != nil { // so that a feed which is restarted finds its port free
-			p.listener.Close()
+			p.close()
 		}
 	}()
-	var request srt.ConnRequest
+	var request srtCaller
 	select {
 	case request = <-p.waiting:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	p.front.putOnAir(request.from)
 	conn, err := request.Accept()
 	if err != nil {
 		return err
