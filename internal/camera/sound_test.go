@@ -125,6 +125,31 @@ func TestStatedSurroundSoundKeepsItsCentre(t *testing.T) {
 	}
 }
 
+func TestTheRarerLayoutsOfSurroundSoundKeepTheirCentre(t *testing.T) {
+	for layout, c := range map[string]struct {
+		channels int
+		want     string
+	}{"4.1": {5, "[3 5 7] [4 5 7]"}, "hexagonal": {6, "[3 5 6 8] [4 5 7 8]"}, "7.0(front)": {7, "[3 5 6 8] [4 5 7 9]"}, "octagonal": {8, "[3 5 6 8 9] [4 5 7 8 10]"}} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			file := fileOf(t, "avi", flashes+chord(upTo(c.channels)...)+x264+"-t 2 -c:a pcm_s16le -af channelmap=channel_layout="+layout)
+			if m, _ := heardWith(t, file, decode.Choice{}); m.tonesAt(t, 1) != c.want {
+				t.Errorf("fans hear %s", m.tonesAt(t, 1))
+			}
+		})
+	}
+}
+
+func TestFourPairsKeepTheirTalkbackWhateverTheyAreLabelled(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, "avi", flashes+chord(upTo(8)...)+x264+"-t 2 -c:a pcm_s16le -af channelmap=channel_layout=FL+FR+BL+BR+FLC+FRC+SL+SR")
+	for want, channels := range map[string][]int{"[3] [4]": nil, "[7] [8]": {5, 6}, "[3 5 7] [4 5 8]": {1, 2, 3, 4, 5, 6}} {
+		if m, _ := heardWith(t, file, decode.Choice{Channels: channels}); m.tonesAt(t, 1) != want {
+			t.Errorf("of the channels %v, fans hear %s", channels, m.tonesAt(t, 1))
+		}
+	}
+}
+
 func TestSixNamedChannelsAreMixedDown(t *testing.T) {
 	t.Parallel()
 	file := fileOf(t, "ts", flashes+chord(upTo(8)...)+x264+"-t 2 -c:a s302m -strict -2")

@@ -26,6 +26,7 @@ const keptChannels = 8
 var surround = map[string]string{
 	"3.0": "LRb", "3.1": "LRb", "5.0": "LRblr", "5.0(side)": "LRblr", "5.1": "LRb-lr", "5.1(side)": "LRb-lr", "6.0": "LRbblr",
 	"6.1": "LRb-blr", "6.1(back)": "LRb-lrb", "7.0": "LRblrlr", "7.1": "LRb-lrlr", "7.1(wide)": "LRb-lrlr", "7.1(wide-side)": "LRb-lrlr",
+	"4.1": "LRb-b", "hexagonal": "LRblrb", "7.0(front)": "LRblrlr", "octagonal": "LRblrblr",
 	"5.1.2": "LRb-lrlr", "5.1.4": "LRb-lrlr", "7.1.2": "LRb-lrlr", "7.1.4": "LRb-lrlr", "22.2": "LRb-lrlr",
 }
 
@@ -72,10 +73,13 @@ func (c Choice) soundArgs(track string, joined int) []string {
 			filters += fmt.Sprintf("|c%d=c%d", i, c.Channels[i%len(c.Channels)]-1)
 		}
 	} else {
-		for i := range keptChannels {
+		for i := range keptChannels - 1 {
 			filters += fmt.Sprintf("|c%d=c%[1]d", i)
 		}
 	}
+	// If pan only has to copy channels, and gets as many as it gives, it mixes them by their layout after all. So the last is a sum,
+	// with one that hardly any source has. Only surround sound uses that.
+	filters += fmt.Sprintf("|c%d=c%[1]d+c63", keptChannels-1)
 	args := track + " -af " + filters
 	if joined > 1 {
 		var padded, inputs string // amerge would end with the shortest, and sort channels that have labels
