@@ -27,6 +27,9 @@ Its cost: gosrt 0.19 turns away a caller that has `tlpktdrop`, `nakreport` or `t
 So there is such a front now. It has one socket for all callers, a bounded table of handshakes, and the address of the camera on air outside that table. The cookie no longer proves an address, but the key is checked as before.
 `transtype=file` and SRT before 1.3 are still refused. A URL with its own `passphrase=` goes to ffmpeg, and the log names that way out. No hardware encoder was tried.
 
+At first a caller waited 0.5 s for a busy port, and was then refused. Its repeated handshakes stayed in the queue, so after a camera had died, the port often went to a call that had already given up, for 5 s, and then to the next such. One that called every second was back after 10 s, or not within 14 s, against 6 s with libsrt.
+Now nothing waits, and a busy port does not answer. libsrt repeats its handshake four times a second. gosrt as a caller does not, and has to call again.
+
 ## Not done
 
 All encoders share one folder and one certificate, so each has every source. Any of them may write any feed already.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,10 +23,10 @@ import (
 const (
 	// leastLatency leaves the choice to the camera, since SRT takes the longer of the two ends' latencies.
 	leastLatency = 20 * time.Millisecond
-	// srtTurnTime is for how long a caller waits for the last one's take to end. Callers give up after a second or more.
-	srtTurnTime = 500 * time.Millisecond
 	// heldPackets is how many may wait for a decoder that is behind: about 4 s at 20 Mbit/s. SRT drops what is not read.
 	heldPackets = 8192
+	// busy is a refusal that the front keeps from the caller. That then repeats its handshake, until the port is free or it gives up.
+	busy = packet.REJX_CONFLICT
 	// ownPassphrase is the way out for a camera that only ffmpeg's listener can take.
 	ownPassphrase = "add passphrase= with its key to the feed's source"
 )
@@ -39,6 +40,7 @@ type SRTPort struct {
 	log      *slog.Logger
 	waiting  chan srtCaller
 	refusals rate.Sometimes
+	onAir    atomic.Bool
 }
 
 // srtCaller has signed in.
@@ -97,8 +99,9 @@ func (p *SRTPort) reportHandshakes(ctx context.Context, failures srt.Logger) {
 	}
 }
 
+// admit never waits. A caller could give up meanwhile, and would then hold the port in silence against its own next call.
 func (p *SRTPort) admit(request srt.ConnRequest) {
-	why, code := "another camera is on air", packet.REJX_CONFLICT
+	why, code := "another camera is on air", busy
 	from := p.front.caller(request.PeerSocketId())
 	switch {
 	case request.Version() < 5:
@@ -111,10 +114,12 @@ func (p *SRTPort) admit(request srt.ConnRequest) {
 		select {
 		case p.waiting <- srtCaller{request, from}:
 			return
-		case <-time.After(srtTurnTime):
+		default:
 		}
 	}
-	p.refusals.Do(func() { p.log.Warn("turned away a camera", "from", from.Address.String(), "why", why) })
+	if code != busy || p.onAir.Load() {
+		p.refusals.Do(func() { p.log.Warn("turned away a camera", "from", from.Address.String(), "why", why) })
+	}
 	request.Reject(code)
 }
 
@@ -137,6 +142,8 @@ func (p *SRTPort) Next(ctx context.Context, read func(io.ReadCloser) error) erro
 		return err
 	}
 	defer conn.Close()
+	p.onAir.Store(true)
+	defer p.onAir.Store(false)
 	stream, out := io.Pipe()
 	defer stream.Close()
 	packets := make(chan packet.Packet, heldPackets)

@@ -27,9 +27,9 @@ const (
 	// goodbyeTime is for the library's last packets to get through.
 	goodbyeTime = 20 * time.Millisecond
 
-	// Where a packet has its destination's socket ID, and a handshake its sender's, its first extension, and the flags of that.
-	destinationAt, socketAt, extensionAt, flagsAt = 12, 40, 64, 72
-	requiredFlags                                 = packet.SRTFLAG_TSBPDSND | packet.SRTFLAG_TSBPDRCV | packet.SRTFLAG_TLPKTDROP | packet.SRTFLAG_PERIODICNAK
+	// Where a packet has its destination's socket ID, and a handshake its type, its sender's ID, its first extension, and the flags of that.
+	destinationAt, typeAt, socketAt, extensionAt, flagsAt = 12, 36, 40, 64, 72
+	requiredFlags                                         = packet.SRTFLAG_TSBPDSND | packet.SRTFLAG_TSBPDRCV | packet.SRTFLAG_TLPKTDROP | packet.SRTFLAG_PERIODICNAK
 )
 
 type srtFront struct {
@@ -106,6 +106,9 @@ func (f *srtFront) passOut() {
 		to := f.onAir
 		f.mu.Unlock()
 		if isHandshake(buffer[:n]) {
+			if binary.BigEndian.Uint32(buffer[typeAt:]) == uint32(busy) {
+				continue
+			}
 			to = f.caller(binary.BigEndian.Uint32(buffer[destinationAt:]))
 		}
 		_, _, _ = f.outer.WriteMsgUDP(buffer[:n], to.AsAsked, to.Address) // it fails for a caller that is forgotten
