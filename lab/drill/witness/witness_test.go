@@ -81,7 +81,8 @@ func (v evening) watch(viewer, firstSeq int) {
 		note(t, entry{Status: status})
 		if at.Index() == 0 {
 			rung = status.Granted.Grant.Rung
-			wish := proto.Wish{Seq: at.Seq(), Rung: rung, Slices: proto.PartSlices(slices.Repeat([]media.Slices{media.AllSlices}, media.Parts))}
+			wish := proto.Wish{Seq: at.Seq(), Rung: rung}
+			copy(wish.Slices[:], slices.Repeat([]media.Slices{media.AllSlices}, media.Parts))
 			note(t, entry{Subscription: &proto.Subscription{Stamp: scenario.Duration(t), Viewing: 1, Take: 1, Seen: number, Wishes: []proto.Wish{wish}}})
 			v.segments = append(v.segments, record.Segment{
 				Viewer: plan.ViewerID(viewer), Feed: "main", Seq: at.Seq(), Rung: rung, Parts: make([]record.PartTimes, 1),
