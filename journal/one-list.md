@@ -32,6 +32,7 @@ Designs were chosen on some seeds, and each row below is from seeds that its des
 | **One list, with the old rules for taking places back** (dfacde21) | 300 | 7,819 | 138 | 40,182 | 1,190 | None that passed before |
 
 None of these evenings broke the shared budget, with any design.
+On seven new random wired evenings and seven on Wi-Fi, the chosen design had the same long stalls as before, and waits and quality within 0.001.
 
 ## One list and one budget lost
 
@@ -40,7 +41,7 @@ The list ran with plans too, and gave the passes. Plans lent nothing, so every g
 - It broke the shared budget of promise 1 by 1.5%, with a crowd at the guests while the sender failed.
 - When an edge died with no controllers, watchers lost 1,115 s where they had lost 352. The likely cause is that room is of two kinds. A pass is certainly in use, and must come out of the budget. A silent edge's claim may count fans who have already arrived, and may only hold back new places.
 - Guests on an overfull wire stalled for good.
-- It served viewers whom a full plan had waiting, since the list counts a little more room than the solver does.
+- It served viewers whom a full plan had waiting, probably since the list counts a little more room than the solver does.
 
 It won where the sender was cut off (6 evenings with a stall, against 13), and on a radio with no plans (0 against 8). Neither gain was traced, and both are worth a second look.
 
@@ -69,3 +70,5 @@ One rule is new. A place that the link gave leaves half the reserve free even on
 
 - **Two links that a plan has filled can collapse** after a rush or an edge's death, with plans in force. On one evening each of 49 watchers lost a third of the time from then on, in stalls that were mostly short. Every design above has it, and it was not traced.
 - With no plans, an edge's death or a lost path stalls some watcher of a full link for over a second, on nearly every evening.
+- **Hostile phones at guests, on a wire that they fill,** made some honest fan wait 1.3 to 1.6 s in all with three of eight crowds of 52 to 66. `TestHostilePhonesAtGuestsDoNotMakeFansWait` has met such a crowd since tracks changed the messages' lengths, and fails with the old admission too.
+  Giving the sender's fans a quarter more weight against phones that do not report left that evening exactly as it was, so the leader's share of a tight wire is not the cause.
