@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -102,6 +103,23 @@ func TestPCMByRTSPKeepsItsTalkbackToo(t *testing.T) {
 	select {
 	case m := <-filmed:
 		if got := m.tonesAt(t, 1.5); got != "[3] [4]" {
+			t.Errorf("fans hear %s", got)
+		}
+	case <-time.After(time.Minute):
+		book.wantSaid(t, errEnough.Error())
+	}
+}
+
+// A newer ffmpeg than 5.1 may name the layout itself.
+func TestAACThatListsItsCentreKeepsItByRTSP(t *testing.T) {
+	if knownbug.MayFail(t, "N-camera-7", "fans hear [3] [4]") {
+		return
+	}
+	filmed, book := film(t, "rtsp://0.0.0.0:PORT", flashes+chord(upTo(6)...)+"-t 80 -vf realtime"+x264+
+		"-tune zerolatency -c:a aac -af channelmap=channel_layout=5.1(side) -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
+	select {
+	case m := <-filmed:
+		if got := m.tonesAt(t, 1.5); got != "[3 5 7] [4 5 8]" {
 			t.Errorf("fans hear %s", got)
 		}
 	case <-time.After(time.Minute):
