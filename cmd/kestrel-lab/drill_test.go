@@ -134,7 +134,7 @@ func TestRadiosPlayOnManyMachinesAsAnEdgeFails(t *testing.T) {
 	wantEdgesPlay(t, file, dir, threeServers()...)
 }
 
-// The server is down when a link's rate changes, and must learn of it when it is back.
+// A link's rate changes while the server is down, and changes back once it is up.
 func TestWiresPlayOnManyMachinesAsAServerLosesPower(t *testing.T) {
 	file, dir := small(t, "edge-night")
 	s, err := scenario.Load(file)
