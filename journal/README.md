@@ -132,9 +132,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## How it is checked
 
-- [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind.
+- [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind. (Its phones' ports on many machines are [replaced](drill-many-machines.md).)
 - [Edges and radios in the drill](drill-edges-and-radios.md): a wire that edges share, packets that wait for airtime, radios taken for wires, and every full-size run.
 - [No hooks for the lab](lab-hooks.md): corrupting, taping and killing are done from outside the product.
+- [Edges and radios on many machines](drill-many-machines.md): one emulated network over tunnels, each link on one machine, and how it compares with one machine.
 - [Delay, jitter and loss](drill-delay.md): a real round trip on a kernel without netem, and what it costs a full hall. (Its loss and its cores set aside are replaced by the next entry.)
 - [A drill that measures Kestrel](drill-instrument.md): a crowd that ticks, a clock for each path, loss that cuts few trains, and what a full hall still costs.
 - [One clock, and power cuts](drill-clocks.md): uptime in place of dates, and what a machine loses with its power.
