@@ -641,3 +641,4 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [Two paths](two-paths-lost-together.md) | The Go client panicked when two paths dropped together | Mended |
 | [RADIUS and JWKS](radius-and-key-sets.md) | Lawful accounting, leases and keys were refused | Mended |
 | [A radio's reserve](radio-turns-away-fans-that-fit.md) | A radio turned away fans whom it could carry | Mended |
+| [N-chance-1 to -3](n-chance-tests-that-passed-by-luck.md) | Eight simulations passed only on their own dice, and fail since messages changed size | **Open** |

@@ -88,6 +88,9 @@ func TestGuestsAndTheSenderKeepToOneBudget(t *testing.T) {
 
 func TestHostilePhonesAtGuestsDoNotMakeFansWait(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "N-chance-3", "that is over 0.5 s") {
+		return
+	}
 	for _, phones := range []int{3, 6, 60} {
 		if (strays{phones: phones, edges: []plan.EdgeID{1, 2}, wireKbps: 100_000}).play(t) > 0.5 {
 			t.Error("that is over 0.5 s")

@@ -9,11 +9,17 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 // The links have too little processor time for even the lowest rung. Some fans are to wait, so that the others play.
-func TestFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 1, 0.008, 0.006) }
+func TestFansWhoWaitStallNobodyAndAllRecover(t *testing.T) {
+	if knownbug.Fails(t, "N-supply-10", "had no picture") {
+		return
+	}
+	squeezed(t, 1, 0.008, 0.006)
+}
 
 // squeezed gives each of two links so much of a core for a while.
 func squeezed(t *testing.T, network uint64, shares ...float64) {

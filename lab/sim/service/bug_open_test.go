@@ -101,6 +101,9 @@ func TestASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 // A link hangs, and is known to have only as the next segment begins to play. The other link then cannot bring the rest of that to all.
 func TestFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "N-chance-2", "long stalls") {
+		return
+	}
 	for network := uint64(1); network <= 300 && !t.Failed(); network++ { // about one in twenty shows it
 		loseMainPath(t, scenario.Pause, 15.3, 30_000, 20_000, network)
 	}

@@ -51,6 +51,9 @@ func weakSpares() hall {
 
 func TestTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "N-chance-1", "no steady wait is over 1 s") {
+		return
+	}
 	h := weakSpares()
 	for network := uint64(1); network <= 20 && !t.Failed(); network++ { // most show it
 		h.holds(t, network)

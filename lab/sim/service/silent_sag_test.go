@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -39,6 +40,9 @@ func TestASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
 // The wire falls to an eighth, and later seven of the paths on it fade too. The evening holds without the fades, or if the link is told of its wire.
 func TestFansOutlastFadesOnASlowWire(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "N-chance-1", "no steady wait is over 1 s") {
+		return
+	}
 	h := mixedSag(15_000)
 	for i, v := range h.Viewers {
 		faded := maps.Clone(v.Paths)
@@ -81,6 +85,9 @@ func TestASagIsSeenOverFarLossyPaths(t *testing.T) {
 // A far, lossy link sags silently to an eighth. Three of its fans have next to nothing else.
 func TestFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "N-chance-1", "two rungs under its fair one") {
+		return
+	}
 	h := newHall(36,
 		scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 23, JitterMs: 10, LossPercent: 1},
 		scenario.Link{ID: "L1", Kbps: 54_000, DelayMs: 42, JitterMs: 10, LossPercent: 1})

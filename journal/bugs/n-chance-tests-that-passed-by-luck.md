@@ -1,0 +1,26 @@
+# N-chance-1 to -3: eight simulations that passed by luck
+
+[Tracks](../tracks.md) changed the size of a subscription, a piece and a status by a few bytes. Eight simulated fault tests then failed, each on one of its networks.
+
+**It is not a regression.** With the new fields left off the wire, all eight pass. Four of their halls were then played on networks that no test uses:
+
+| Evenings that broke promise 5 | `a861d372` | With tracks |
+|---|---|---|
+| A far link's silent sag, networks 101 to 160 | 5 of 60 | 12 of 60 |
+| The same, networks 201 to 400 | 29 of 200 | 25 of 200 |
+| A wire that is slow from the start | 0 of 60 | 1 of 60 |
+| Fades on a slow wire | 0 of 60 | 0 of 60 |
+| The first trial of a weak spare | 0 of 60 | 1 of 60 |
+| All | 34 of 440 | 39 of 440 |
+
+The first row alone looked like a regression, which is why the second was run. With the new fields off the wire, the second row is 29 again. The other four halls were not measured.
+So the last release broke its promise in the first hall on one evening in eight, and its test of six networks passed by chance. Any change to what a phone or an edge sends throws all such dice again.
+
+| Option | |
+|---|---|
+| Encode the new fields so that a plain take's messages keep their old sizes | The tests would pass and the product would be no better. That is choosing a seed. |
+| Other networks, or wider limits | The same, and weaker. |
+| A rule for each failure | Not tried. Each such rule throws the other tests' dice, and the estimators' rules are about to be replaced by one loop on slack. |
+| **Leave the tests as they are, and mark them as open bugs** | Chosen. |
+
+**Cost.** While they are marked, these eight guard against nothing. No cause has been traced. A mend should be judged by the rate over hundreds of networks, as above, and not by these tests' turning green.
