@@ -107,10 +107,11 @@ type Catalog struct {
 	expireAt   time.Time
 	probe      probe
 
-	event      media.Event // the newest
-	eventWrite write
-	proposal   media.Event // the last that was given for a next one
-	proposedAt time.Time
+	event        media.Event // the newest
+	eventWrite   write
+	eventHeardAt time.Time
+	proposal     media.Event // the last that was given for a next one
+	proposedAt   time.Time
 
 	successions Successions
 	rivals      map[string][]media.Description  // by feed

@@ -44,8 +44,9 @@ func (c *Catalog) ProposeEvent(now time.Time, title string, after *uint64) (_ me
 	madeSince := func(t *take) bool {
 		return isReplay(t) && t.Event == c.event.Start() && !t.Created.Before(c.event.Started)
 	}
+	recent := now.Sub(c.eventHeardAt) <= media.RepeatTime // one that a fast clock has started is always just before the next
 	switch {
-	case after == nil && c.event.RepeatedBy(next) && (title != "" || !slices.ContainsFunc(c.kept, madeSince)):
+	case after == nil && recent && c.event.RepeatedBy(next) && (title != "" || !slices.ContainsFunc(c.kept, madeSince)):
 		return c.event, true
 	case after != nil && *after+1 == c.event.Number && title == c.event.Title:
 		return c.event, true
@@ -61,7 +62,7 @@ func (c *Catalog) ProposeEvent(now time.Time, title string, after *uint64) (_ me
 // StartEvent takes in an event from an operator or a peer.
 func (c *Catalog) StartEvent(e media.Event) {
 	if newer := c.event.Newer(e); newer != c.event {
-		c.event, c.eventWrite = newer, write{due: true}
+		c.event, c.eventWrite, c.eventHeardAt = newer, write{due: true}, c.time.now
 		c.tellAll()
 	}
 }

@@ -124,3 +124,17 @@ func TestOnlyARequestThatNamesTheEventThatItEndsIsARepeatHoursLater(t *testing.T
 		t.Errorf("the next night's is given %v", e)
 	}
 }
+
+// The origin that started it had a clock that was a day fast, and has since been put right.
+func TestAnEventThatAFastClockStartedIsNotRepeatedByTheNextOfItsTitle(t *testing.T) {
+	for _, title := range []string{"", "Match"} {
+		c, later := alone(), now.Add(3*time.Hour)
+		c.StartEvent(media.Event{Number: 1, Title: title, Started: now.Add(24 * time.Hour)})
+		if e, begun := c.ProposeEvent(now.Add(time.Minute), title, nil); e.Number != 1 || !begun {
+			t.Errorf("a minute later, %q is given %v", title, e)
+		}
+		if e, begun := c.ProposeEvent(later, title, nil); e.Number != 2 || begun {
+			t.Errorf("three hours later, %q is given %v", title, e)
+		}
+	}
+}

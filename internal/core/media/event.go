@@ -31,7 +31,7 @@ func (e Event) Newer(other Event) Event {
 
 // RepeatedBy tells whether a later event has this one's title, and starts so soon that its caller may only have tried again.
 func (e Event) RepeatedBy(later Event) bool {
-	return e.Start() > 0 && e.Title == later.Title && later.Started.Sub(e.Started).Abs() <= repeatTime
+	return e.Start() > 0 && e.Title == later.Title && later.Started.Sub(e.Started).Abs() <= RepeatTime
 }
 
 // Start is Started as an Instant, and zero before the first event.

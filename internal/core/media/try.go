@@ -64,15 +64,15 @@ func (t Try) request() string {
 // open tells whether it is a cut of which an origin may have made another take, unheard. Every origin has saved a settled one.
 func (t Try) open() bool { return t.Key != "" && !t.Settled && t.Hold != Cleared }
 
-// repeatTime is far longer than a caller goes on repeating a cut that runs up to now, since a later try would not have its play.
-const repeatTime = 5 * time.Minute
+// RepeatTime is far longer than a caller goes on repeating a cut that runs up to now, since a later try would not have its play.
+const RepeatTime = 5 * time.Minute
 
 // near decides only whether two takes are listed as one. No withdrawal that is heard of later depends on it.
 func (t Try) near(other Try) bool {
 	if t.To == 0 || other.To == 0 {
 		return !t.Answered || !other.Answered
 	}
-	return t.To.Sub(other.To).Abs() <= repeatTime && !t.overBefore(other) && !other.overBefore(t)
+	return t.To.Sub(other.To).Abs() <= RepeatTime && !t.overBefore(other) && !other.overBefore(t)
 }
 
 // overBefore tells whether another run can be no repeat of this one: that had no reason to be repeated, and none of its play is in the other.
@@ -124,5 +124,5 @@ func (d Description) KeyCutoff() (_ Description, ok bool) {
 
 // Reaches tells whether a KeyCutoff means a cut that has its key. Unless that is exact, a button may send it again for another play.
 func (d Description) Reaches(cut Description) bool {
-	return cut.Try().Exact() || Instant(d.Take).Sub(InstantOf(cut.Created)).Abs() <= repeatTime
+	return cut.Try().Exact() || Instant(d.Take).Sub(InstantOf(cut.Created)).Abs() <= RepeatTime
 }
