@@ -54,6 +54,8 @@ type Download struct {
 	// Led leaves Ref.Rung to the link.
 	Led    bool
 	Player Player
+	// TakesLower says that a whole segment may come at the next lower rung, if it lacks Ref.Rung.
+	TakesLower bool
 	// Movable says that the player can be sent to a neighbour for it.
 	Movable bool
 	// GoesOn says that the player has been watching for a while, here or elsewhere.
@@ -225,6 +227,8 @@ func (c *Conn) Download(now time.Duration, d Download) (plan.Rung, error) {
 	due := player.asked(now, d, l.Ladder)
 	finishes, kind := begun != nil && d.First > 0, l.Store.Feed(d.Ref.ID().String()).Kind
 	switch {
+	case !d.Led && d.TakesLower && whole:
+		d.Ref.Rung = l.Store.Missing(d.Ref.ID(), d.Ref.Seq).Below(d.Ref.Rung)
 	case !d.Led:
 	case finishes || begun != nil && standing.Planned:
 		d.Ref.Rung = begun.ref.Rung

@@ -580,3 +580,23 @@ func TestANamelessPlayerThatIsALittleLateKeepsItsViewing(t *testing.T) {
 		t.Errorf("it is told as %+v", told)
 	}
 }
+
+// unevenReplay lacks rung 2 in seq 1.
+type unevenReplay struct{ oneReplay }
+
+func (unevenReplay) Missing(_ media.ID, seq int) media.Tracks { return media.Tracks(seq%2) << 2 }
+
+func TestAPlayerThatTakesAnyRungGetsTheNextLowerWhereItsOwnIsMissing(t *testing.T) {
+	b := newStockBench(t, plan.Grant{Rung: 3, Split: []plan.Share{{Kbps: 4000}}})
+	b.Store = unevenReplay{}
+	for seq, want := range []plan.Rung{2, 1, 2} {
+		d := wholeSegment(seq, 2, Hints{})
+		d.TakesLower = true
+		if rung, err := b.path.Download(b.now, d); rung != want || err != nil {
+			t.Errorf("seq %d comes at rung %d, want %d: %v", seq, rung, want, err)
+		}
+	}
+	if rung, _ := b.path.Download(b.now, wholeSegment(1, 2, Hints{})); rung == 1 {
+		t.Error("any other player is given a rung that its init segment may not fit")
+	}
+}

@@ -392,6 +392,8 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	if isPart {
 		download.Count = 1
 	}
+	// After a 404 other players change down, but ffmpeg leaves the segment out. It heeds each key frame under any init segment.
+	download.TakesLower = c.byFfmpeg() && switchable(c.feed)
 	w.Header().Set("Content-Type", "video/mp4")
 	if c.Method == http.MethodHead {
 		return

@@ -37,9 +37,13 @@ type givenInit struct {
 	at   time.Time
 }
 
+func (c call) byFfmpeg() bool {
+	return strings.HasPrefix(c.UserAgent(), "Lavf") || strings.Contains(c.UserAgent(), "mpv")
+}
+
 // serve gives what a call is to get for an init segment.
 func (f *ffmpegs) serve(c call, init []byte) []byte {
-	if agent := c.UserAgent(); c.feed.Kind == media.Replay || !strings.HasPrefix(agent, "Lavf") && !strings.Contains(agent, "mpv") {
+	if c.feed.Kind == media.Replay || !c.byFfmpeg() {
 		return init
 	}
 	last := f.swap(ffmpegPlaylist{c.viewer, c.feed.Feed, c.PathValue("rung")}, init)
