@@ -3,6 +3,7 @@ package origin_test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -71,4 +72,26 @@ func TestAShortNameOnlyHoldsItsReplayWhileNoRunningNodeCanKnowOfAnother(t *testi
 	_, err := operator.Relist(t.Context(), names[1])
 	rig.Must(t, err)
 	wantServed(t, l, names[1], 0, r.Rungs(0, 1))
+}
+
+// Only the origin that is away knows of the first replay, as if it had been cut off from the other servers.
+func TestAShortNameWarnsOfAndSparesAnotherReplayThatWasCutWithNoMajority(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, nil)
+	r.Stop("c0")
+	r.Launch("o0", origin.Run)
+	film(t, r, "main", 0, 0, "o0")
+	unknown := cut(t, r, "injury", "main", "o0").Name
+	r.Stop("o0")
+	r.Launch("c0", rig.KeepLog)
+	r.Start("o1", origin.Run)
+	film(t, r, "main", 0, 1, "o1")
+	listed := cut(t, r, "injury", "main", "o1").Name
+	w, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "injury")
+	if err != nil || !slices.Equal(w.FullNames, []string{listed}) || !w.Confirmed || !strings.Contains(w.Doubt, "give its full name") {
+		t.Fatalf("withdrawn as %+v: %v", w, err)
+	}
+	r.Start("o0", origin.Run)
+	waitUntilHeld(t, r, unknown)
+	waitForSaved(t, r, "o1", unknown)
 }

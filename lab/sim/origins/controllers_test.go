@@ -140,6 +140,17 @@ func (j *judge) given(o *origin, id media.ID) {
 	}
 }
 
+// held is told of a short name that was taken, and removed nothing. That is right only while its origin may lack a majority.
+func (j *judge) held(o *origin, name string) {
+	const settling = 3 * time.Second
+	j.onlyHeld[name] = true
+	if !j.withControllers || j.now.Sub(j.noMajorityAt) > settling && j.now.Sub(o.started) > settling {
+		j.breach("stuck: %s has only held %s, with a majority at hand", o.name, name)
+	} else if len(o.catalog.HeldAs(name)) == 0 {
+		j.breach("withdrawn, and back: %s has neither removed nor held %s", o.name, name)
+	}
+}
+
 func (j *judge) watchControllers() {
 	if 2*len(slices.DeleteFunc(slices.Clone(j.controllers), func(c *controller) bool { return !c.counts() })) <= len(j.controllers) {
 		j.noMajorityAt = j.now

@@ -358,7 +358,7 @@ func (o *origin) cut(name string, footage ...catalog.Footage) error {
 func (o *origin) withdraw(name media.ID) error {
 	takes, err := o.catalog.Withdraw(o.now, name)
 	if err == nil && len(takes) == 0 {
-		o.judge.onlyHeld[name.Feed] = true
+		o.judge.held(o, name.Feed)
 	}
 	for _, id := range takes {
 		o.judge.asked[id] = true

@@ -122,6 +122,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"the log's withdrawals are ignored", catalog + "log.go", "c.learn(now, d)", "_ = d", "withdrawn, and back"},
 		{"the log's claims are ignored", catalog + "log.go", "c.claimed(id, e.Detail)", "_ = id", "lost"},
 		{"the log is not needed to delete by a short name", catalog + "calls.go", "&& !c.log.Fresh(now)", "&& false", "lost"},
+		{"the log is of no use to a short name", catalog + "calls.go", "&& !c.log.Fresh(now)", "&& true", "stuck"},
 		{"the log's founding is ignored", catalog + "founding.go", "&& !c.log.Has(originlog.FoundingOf(c.config.Name))", "", "lost"},
 		{"the log's cutoffs count as one", segment + "description.go", "after++", "after = 2", "withdrawn, and back"},
 	} {
