@@ -28,7 +28,7 @@ So it judged bytes and answers, and not times. No machine's clock could be set, 
 
 ## The tests that changed
 
-- The simulation's judge took any short name that removed nothing for a hold. It now requires that the replay is held, and that a majority was lacking. A mutant that always holds shows it.
+- The simulation's judge took any short name that removed nothing for a hold. It now requires that the replay is held, and that a majority was lacking. A mutant that always holds shows it. This check's first form failed 2 of 500 seeds, since it overlooked that no controller calls while the simulation leaps a day.
 - `TestAShortNameThatMayHaveARivalIsNeverSimplyWithdrawn` had lost its rival. Two stricter tests cover a rival in the log, and none covered one outside it. `TestAShortNameWarnsOfAndSparesAnotherReplayThatWasCutWithNoMajority` does now.
 - The two marked tests of withdrawals and names, the one of v0.2.0's angles, and the tests of cutoffs have replacements that are as strict or stricter. `TestAnOldDisksWithdrawalLeavesAnotherPlayOfTheSameRequest` stops the controller to keep its case, and asserts the same.
 - Three mutants follow code that has moved, and expect the same breaches.

@@ -142,9 +142,9 @@ func (j *judge) given(o *origin, id media.ID) {
 
 // held is told of a short name that was taken, and removed nothing. That is right only while its origin may lack a majority.
 func (j *judge) held(o *origin, name string) {
-	const settling = 3 * time.Second
+	j.watchControllers()
 	j.onlyHeld[name] = true
-	if !j.withControllers || j.now.Sub(j.noMajorityAt) > settling && j.now.Sub(o.started) > settling {
+	if calm := min(j.now.Sub(j.noMajorityAt), j.now.Sub(j.leaptAt), j.now.Sub(o.started)); !j.withControllers || calm > 3*time.Second {
 		j.breach("stuck: %s has only held %s, with a majority at hand", o.name, name)
 	} else if len(o.catalog.HeldAs(name)) == 0 {
 		j.breach("withdrawn, and back: %s has neither removed nor held %s", o.name, name)
@@ -152,6 +152,10 @@ func (j *judge) held(o *origin, name string) {
 }
 
 func (j *judge) watchControllers() {
+	if j.now.Sub(j.watchedAt) > time.Second {
+		j.leaptAt = j.now
+	}
+	j.watchedAt = j.now
 	if 2*len(slices.DeleteFunc(slices.Clone(j.controllers), func(c *controller) bool { return !c.counts() })) <= len(j.controllers) {
 		j.noMajorityAt = j.now
 	}

@@ -39,6 +39,8 @@ type judge struct {
 	// confirmedAt is when a majority of the controllers first had each, and noMajorityAt when there last was none.
 	confirmedAt  map[media.ID]time.Time
 	noMajorityAt time.Time
+	// watchedAt is the last step, and leaptAt the last before which time leapt, so that no controller had called.
+	watchedAt, leaptAt time.Time
 }
 
 // prefix names a segment's first parts.
