@@ -5,6 +5,7 @@
 import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, relative } from "node:path";
+import zopfli from "@gfx/zopfli";
 import { build } from "esbuild";
 import { format, resolveConfig } from "prettier";
 
@@ -45,8 +46,11 @@ async function bundle(folder) {
   const mangleProps = folder === "fan" ? namesOfThePhone((await build(options)).metafile) : undefined;
   const { outputFiles } = await build({ ...options, mangleProps });
   const files = outputFiles.map((file) => [relative(".", file.path), file.contents]);
-  return folder === "fan" ? inlined(files) : files;
+  return folder === "fan" ? [...inlined(files), await precompressed(files, "dist/fan/main.js")] : files;
 }
+
+// A full house loads this at once. Zopfli's gzip is 4% smaller than Go's, and too slow to make at an edge.
+const precompressed = async (files, path) => [`${path}.gz`, await zopfli.gzipAsync(new Map(files).get(path), {})];
 
 const uncommented = (path) => readFileSync(path, "utf8").replace(/^\s*(\/\/|\/\*\*|\*) .*$/gm, "");
 

@@ -57,13 +57,21 @@ type file struct {
 	etag          string
 }
 
-// load cannot fail: it reads an embedded file and writes to memory.
+// load compresses a file, unless the build has. It cannot fail: it reads embedded files and writes to memory.
 func load(name string) file {
 	plain, _ := dist.ReadFile(name)
+	zipped, err := dist.ReadFile(name + ".gz")
+	if err != nil {
+		zipped = compress(plain)
+	}
+	sum := sha256.Sum256(plain)
+	return file{plain, zipped, fmt.Sprintf(`W/"%x"`, sum[:8])}
+}
+
+func compress(plain []byte) []byte {
 	var zipped bytes.Buffer
 	zipper, _ := gzip.NewWriterLevel(&zipped, gzip.BestCompression)
 	_, _ = zipper.Write(plain)
 	_ = zipper.Close()
-	sum := sha256.Sum256(plain)
-	return file{plain, zipped.Bytes(), fmt.Sprintf(`W/"%x"`, sum[:8])}
+	return zipped.Bytes()
 }
