@@ -29,7 +29,7 @@ RADIUS and key sets were read against their specifications, with no find. Wrong 
 
 ## Left
 
-- **N-camera-7.** `decode/pce.go` needs the stream's bytes or a second reader, and has neither where ffmpeg fetches a camera itself. Guessing 5.1 again would leak talkback.
+- **N-camera-7** was mended afterwards, but for MPEG-TS inside RTP, which was read and not tried. `decode/pce.go` now takes the list of channels from the SDP, and from a playlist's first frame of ADTS. Guessing 5.1 again would leak talkback. A copy of the sound from the decoding ffmpeg would cover every protocol, but adds an output that can fail to every source, and was not tried.
 - SRT with `transtype=file`, or before 1.3, played and is now refused. The log names the setting.
 - An ended playlist that does not call itself a recording, such as ffmpeg's usual DASH, played and is now refused by name. A camera's that has ended has the same bytes.
 - Six separate channels that their file calls 5.1 are mixed down. Nothing tells them from a film's.

@@ -7,13 +7,15 @@ import (
 	"log/slog"
 	"math"
 	"math/cmplx"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -110,20 +112,46 @@ func TestPCMByRTSPKeepsItsTalkbackToo(t *testing.T) {
 	}
 }
 
-// A newer ffmpeg than 5.1 may name the layout itself.
-func TestAACThatListsItsCentreKeepsItByRTSP(t *testing.T) {
-	if knownbug.MayFail(t, "N-camera-7", "fans hear [3] [4]") {
-		return
-	}
-	filmed, book := film(t, "rtsp://0.0.0.0:PORT", flashes+chord(upTo(6)...)+"-t 80 -vf realtime"+x264+
-		"-tune zerolatency -c:a aac -af channelmap=channel_layout=5.1(side) -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", 2)
+// listings has the two kinds of six channels that AAC describes by a PCE, by what fans should hear of each.
+var listings = map[string]string{"[3 5 7] [4 5 8]": " -af channelmap=channel_layout=5.1(side)", "[3] [4]": threePairs}
+
+func wantFilmedTones(t *testing.T, source, output, want string) {
+	t.Helper()
+	filmed, book := film(t, source, flashes+chord(upTo(6)...)+"-t 80 -vf realtime"+x264+"-tune zerolatency -c:a aac"+listings[want]+output, 2)
 	select {
 	case m := <-filmed:
-		if got := m.tonesAt(t, 1.5); got != "[3 5 7] [4 5 8]" {
+		if got := m.tonesAt(t, 1.5); got != want {
 			t.Errorf("fans hear %s", got)
 		}
 	case <-time.After(time.Minute):
 		book.wantSaid(t, errEnough.Error())
+	}
+}
+
+func TestAACThatListsItsCentreKeepsItByRTSP(t *testing.T) {
+	for want := range listings {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			wantFilmedTones(t, "rtsp://0.0.0.0:PORT", " -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY", want)
+		})
+	}
+}
+
+func TestAACThatListsItsCentreKeepsItInALivePlaylist(t *testing.T) {
+	for name, output := range map[string]string{
+		"ts.m3u8":   " -f segment -segment_time 1 -segment_list_flags live -segment_list FILE FILE%d.ts", // which lists them in each segment
+		"fmp4.m3u8": " -hls_time 1 -hls_segment_type fmp4 FILE",
+		"dash.mpd":  " -seg_duration 1 FILE",
+	} {
+		for want := range listings {
+			t.Run(name+want, func(t *testing.T) {
+				t.Parallel()
+				dir := t.TempDir()
+				server := httptest.NewServer(http.FileServer(http.Dir(dir)))
+				t.Cleanup(server.Close)
+				wantFilmedTones(t, server.URL+"/"+name, " -force_key_frames expr:gte(t,n_forced)"+strings.ReplaceAll(output, "FILE", filepath.Join(dir, name)), want)
+			})
+		}
 	}
 }
 

@@ -149,6 +149,7 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
 	f.decoder.Told, f.decoder.EachField = t.told, t.fps >= decode.FieldRate
 	f.news, f.repeats = cmp.Or(in.news, new(rtsp.News)), cmp.Or(t.repeats, new(repeats))
+	f.decoder.SDP = &f.news.SDP
 	f.repeats.reconnected()
 	return f
 }

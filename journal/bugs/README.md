@@ -490,7 +490,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [T53-8](T53-8-rate-near-25.md) | A JPEG camera at 24.7 a second was in doubt for good | Mended |
 | [N-camera-1](n-camera-1-recording-rushes.md) | A recording of no stated length rushed its first 12 s | Mended |
 | [N-camera-5](n-camera-5-dash-lag.md) | DASH was dated seconds late | Mended. Where no segment can be found, it is flagged |
-| [N-camera-7](../check-of-v0.6.0-video-in.md#left) | AAC that lists its channels loses its centre by RTSP or from a playlist | Open |
+| [N-camera-7](../check-of-v0.6.0-video-in.md#left) | AAC that lists its channels lost its centre by RTSP or from a playlist | Mended, but for MPEG-TS inside RTP |
 | [N-camera-6](n-camera-6-restart-replays-a-playlist.md) | A restarted encoder played an ended playlist again | Mended |
 | [Cameras](n-camera-doubts-come-late.md) | A doubt missed early cuts, and never reached fans | Mended |
 | [T34-1](T34-1-app-and-a-silent-edge.md) | No app could start while the first edge at the doors was silent | Mended |

@@ -82,6 +82,8 @@ type Decoder struct {
 	Rendition Rendition
 	// EachField may be too. It gives a picture for each field of an interlaced frame, and not only for the first.
 	EachField bool
+	// SDP may be too. It has the description of a camera by RTSP, from before its first frame.
+	SDP *atomic.Pointer[string]
 	// Facts may be replaced before the first use.
 	Facts *Facts
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.

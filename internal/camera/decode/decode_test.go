@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,8 +117,32 @@ func TestOnlyAACThatListsOneSingleChannelBesideAPairInFrontHasACentre(t *testing
 			value, _ := strconv.ParseUint(string(eight), 2, 8)
 			config = append(config, byte(value))
 		}
-		if configHasCentre(config) != want {
+		if configHasCentre(config, 0) != want {
 			t.Errorf("with the pairs %s, want %v", front, want)
+		}
+	}
+}
+
+func TestOnlyTheChosenTracksConfigInAnSDPGivesItACentre(t *testing.T) {
+	const (
+		picture  = "v=0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\n"
+		generic  = "m=audio 0 RTP/AVP 97\r\na=rtpmap:97 mpeg4-generic/48000/6\r\na=fmtp:97 mode=AAC-hbr;config="
+		surround = generic + "118004C844002000C400\r\n"
+		pairs    = generic + "118004CC000021194000\r\n"
+		latm     = "m=audio 0 RTP/AVP 97\r\na=rtpmap:97 MP4A-LATM/48000/6\r\na=fmtp:97 cpresent=0; config=40002300099088004001880\r\n"
+		pcm      = "m=audio 0 RTP/AVP 98\r\na=rtpmap:98 L24/48000/6\r\n"
+	)
+	for _, c := range []struct {
+		sounds string
+		track  int
+		want   bool
+	}{
+		{surround, 0, true}, {latm, 1, true}, {pairs + surround, 2, true},
+		{pairs + surround, 0, false}, {surround + pairs, 2, false}, {pcm + surround, 1, false}, {surround, 2, false}, {generic + "11", 1, false}, {"", 0, false},
+	} {
+		d := Decoder{Choice: Choice{Track: c.track}, SDP: new(atomic.Pointer[string])}
+		if d.SDP.Store(new(picture + c.sounds)); d.describesCentre() != c.want {
+			t.Errorf("of track %d in %q, want %v", c.track, c.sounds, c.want)
 		}
 	}
 }

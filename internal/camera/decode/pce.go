@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
@@ -36,39 +37,86 @@ func hasCentre(b []byte, at int) bool {
 	return pairs > 0 && front-pairs == 1
 }
 
-// configHasCentre takes an AudioSpecificConfig.
-func configHasCentre(config []byte) bool {
-	return len(config) > 2 && config[1]&0x78 == 0 && hasCentre(config, 16)
+// configHasCentre takes an AudioSpecificConfig at some bit.
+func configHasCentre(b []byte, at int) bool {
+	const channelsAt, elementAt = 9, 16
+	channels, err := bits.ReadBits(b, new(at+channelsAt), 4)
+	return err == nil && channels == 0 && hasCentre(b, at+elementAt)
+}
+
+// frameHasCentre takes a frame of ADTS, which need not have an element.
+func frameHasCentre(frame []byte) (centre, found bool) {
+	const head, element = 7, 5
+	found = len(frame) > head && frame[0] == 0xff && frame[1]&0xf7 == 0xf1 && frame[2]&1 == 0 && frame[3]>>6 == 0 && frame[head]>>5 == element
+	return found && hasCentre(frame, 8*head+3), found
 }
 
 // centreIn looks for an element in what package tracks hands on: the sequence header of FLV, or the start of a PES of ADTS.
 func centreIn(format string, b []byte) (centre, found bool) {
-	const flvTag, pesHead, adtsHead, element = 11, 9, 7, 5
+	const flvTag, pesHead = 11, 9
 	if format == "flv" {
 		found = len(b) > flvTag+2 && b[flvTag]>>4 == 10 && b[flvTag+1] == 0
-		return found && configHasCentre(b[flvTag+2:]), found
+		return found && configHasCentre(b[flvTag+2:], 0), found
 	}
 	at := bytes.Index(b, []byte("\x00\x00\x01\xc0"))
 	if at < 0 || len(b) < at+pesHead {
 		return false, false
 	}
-	frame := b[min(at+pesHead+int(b[at+pesHead-1]), len(b)):]
-	found = len(frame) > adtsHead && frame[0] == 0xff && frame[1]&0xf7 == 0xf1 && frame[2]&1 == 0 && frame[3]>>6 == 0 && frame[adtsHead]>>5 == element
-	return found && hasCentre(frame, 8*adtsHead+3), found
+	return frameHasCentre(b[min(at+pesHead+int(b[at+pesHead-1]), len(b)):])
+}
+
+var (
+	aacMap    = regexp.MustCompile(`(?i)\na=rtpmap:\d+ +(?:MPEG4-GENERIC|(MP4A-LATM))/`)
+	aacConfig = regexp.MustCompile(`(?i)\na=fmtp:.*[; ]config=([0-9a-f]+)`)
+)
+
+// describesCentre reads the chosen track's config in the SDP, as RFC 3640 and RFC 6416 have it.
+func (d *Decoder) describesCentre() bool {
+	const latmHead = 15 // bits
+	if d.SDP == nil || d.SDP.Load() == nil {
+		return false
+	}
+	sounds, chosen := strings.Split(*d.SDP.Load(), "\nm=audio")[1:], max(0, d.Choice.Track-1)
+	if chosen >= len(sounds) {
+		return false
+	}
+	section, _, _ := strings.Cut(sounds[chosen], "\nm=")
+	codec, config := aacMap.FindStringSubmatch(section), aacConfig.FindStringSubmatch(section)
+	if codec == nil || config == nil {
+		return false
+	}
+	b, _ := hex.DecodeString(config[1]) // which leaves out an odd last digit
+	if codec[1] != "" {
+		return configHasCentre(b, latmHead)
+	}
+	return configHasCentre(b, 0)
 }
 
 var firstDumpLine = regexp.MustCompile(`00000000: ([0-9a-f ]{39})`)
 
-// askCentre opens a source a second time.
-func (d *Decoder) askCentre(ctx context.Context, url string) bool {
+// dumped gives the first bytes of one of ffprobe's hex dumps.
+func dumped(dump string) (start []byte) {
+	if m := firstDumpLine.FindStringSubmatch(dump); m != nil {
+		start, _ = hex.DecodeString(strings.ReplaceAll(m[1], " ", "")) // the pattern has matched digits
+	}
+	return start
+}
+
+// askCentre opens an input a second time. ADTS has no config, and perhaps an element only in the first frame, so it begins at the same segment.
+func (d *Decoder) askCentre(ctx context.Context, input []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, containerTime)
 	defer cancel()
-	found, _ := ffmpeg.Describe(ctx, []string{"-nofind_stream_info", "-show_data", "-select_streams", d.Rendition.sound(d.Choice), url}, d.rewinder.start())
-	for _, t := range found.Tracks {
-		if m := firstDumpLine.FindStringSubmatch(t.Config); m != nil && t.Codec == "aac" {
-			config, _ := hex.DecodeString(strings.ReplaceAll(m[1], " ", "")) // the pattern has matched digits
-			return configHasCentre(config)
-		}
+	args := strings.Fields("-nofind_stream_info -show_data -show_entries packet=data -read_intervals %+#1 -select_streams " + d.Rendition.sound(d.Choice))
+	if at := slices.Index(input, "-live_start_index"); at >= 0 {
+		args = append(args, input[at:at+2]...)
 	}
-	return false
+	found, _ := ffmpeg.Describe(ctx, append(args, input[len(input)-1]), d.rewinder.start())
+	if len(found.Tracks) == 0 || found.Tracks[0].Codec != "aac" {
+		return false
+	}
+	if config := dumped(found.Tracks[0].Config); config != nil || len(found.Packets) == 0 {
+		return configHasCentre(config, 0)
+	}
+	centre, _ := frameHasCentre(dumped(found.Packets[0].Data))
+	return centre
 }

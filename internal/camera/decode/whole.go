@@ -78,9 +78,9 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = slices.Concat(output, []string{"-map", "0:" + a.Rendition.picture()}, copyArgs)
 	}
-	input = slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
-	hasCentre := sync.OnceValue(func() bool { return a.reopens(a.url) && a.askCentre(ctx, a.url) })
-	p, err := a.start(running, input, output, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
+	hasCentre := sync.OnceValue(func() bool { return a.describesCentre() || a.reopens(a.url) && a.askCentre(ctx, input) })
+	inputs := slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
+	p, err := a.start(running, inputs, output, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
 		a.hasSound = !a.mute && len(opened.soundTracks) >= max(1, a.Choice.Track)
 		if a.container == nil && opened.container != "" {
 			a.container = sync.OnceValues(func() (stated, error) { return a.askContainer(ctx, a.url, opened.container) })

@@ -21,6 +21,8 @@ type Description struct {
 	Programmes []struct {
 		Tracks []Track `json:"streams"`
 	} `json:"programs"`
+	// Packets have a hex dump each, if those were asked for.
+	Packets []struct{ Data string }
 }
 
 // Track is one of a source's. Names are ffmpeg's.

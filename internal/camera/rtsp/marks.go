@@ -56,6 +56,7 @@ func (k *marker) see(m []byte) {
 func (k *marker) seeText(m []byte) {
 	if sections := strings.Split(string(m), "\nm=")[1:]; len(sections) > 0 {
 		k.tracks = nil
+		k.news.SDP.Store(new(string(m)))
 		for _, section := range sections {
 			t := markedTrack{pictures: strings.HasPrefix(section, "video") && !isMPEGTS.MatchString(section), rate: 8000}
 			if rate := rateOfTrack.FindStringSubmatch(section); rate != nil {

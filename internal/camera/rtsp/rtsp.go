@@ -40,6 +40,8 @@ type News struct {
 	Stepped atomic.Bool
 	// Marks has the capture times that the reports state.
 	Marks decode.Marks
+	// SDP is the last message that has described the tracks.
+	SDP atomic.Pointer[string]
 
 	setUp sync.Map // the number of each track, by the URL that ffmpeg has asked for it by
 }
