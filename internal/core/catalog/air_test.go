@@ -73,3 +73,25 @@ func TestTheLastPartsOfADeadCameraDoNotPutItBackOnTheAir(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowCamerasSpeedIsToldAtEveryCadence(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for _, cadence := range []media.Cadence{media.Usual, 20, 40, 50} {
+		for percent, want := range map[time.Duration]int{100: 0, 80: 80, 56: 56, 25: 25} {
+			c, d := alone(), media.Description{Feed: "main", Take: 1, Kind: media.Live, Cadence: cadence}
+			var parts []*media.Part
+			for n := range cadence.At(12, 0) {
+				at := now.Add(cadence.Time(n) * 100 / percent)
+				segment := media.SignParts(key, media.Header{Ref: d.ID().Ref(cadence.Seq(n), 0), Cadence: cadence}, parts[:cadence.Index(n)], [][]byte{make([]byte, media.PartAlign)})
+				if err := errors.Join(c.Declare(at, d), c.Publish(at, []*media.Segment{segment})); err != nil {
+					t.Fatal(err)
+				}
+				parts = segment.Parts
+				if got := c.Cameras()[0].SlowPercent; at.Sub(now) > 8*time.Second && (got < want-1 || got > want) {
+					t.Errorf("with %d parts in a segment, a camera at %d%% has a SlowPercent of %d after %v", cadence.Parts(), percent, got, at.Sub(now))
+					break
+				}
+			}
+		}
+	}
+}

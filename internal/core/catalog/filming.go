@@ -108,7 +108,7 @@ func (c *Catalog) stir(now time.Time, t *take, a media.Announcement) {
 	if now.Sub(t.active) >= media.OffAir {
 		c.describe(t) // subscribers may have forgotten it
 	}
-	t.pace.Note(a.Born, time.Duration(media.PositionOf(a.Seq, a.Filled()))*media.PartTime)
+	t.pace.Note(a.Born, a.Cadence.Time(a.Cadence.At(a.Seq, a.Filled())))
 	t.active, t.front, t.filmed = now, max(t.front, a.Seq), max(t.filmed, c.time.at(a.Born))
 }
 
