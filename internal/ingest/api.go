@@ -103,8 +103,9 @@ type Status struct {
 	SilentMs  int64         `json:"silent_ms,omitempty"`
 	// LostMs is how much of a live take the window has passed before it came. A gap in Seqs may still be filled.
 	LostMs int64 `json:"lost_ms,omitempty"`
-	// LostAgoMs is how long ago that last rose.
+	// LostAgoMs is how long ago that last rose. CountedMs is for how long this origin has counted it, which a restart begins anew.
 	LostAgoMs int64 `json:"lost_ago_ms,omitempty"`
+	CountedMs int64 `json:"counted_ms,omitempty"`
 	// SlowPercent is the speed of a live take that is falling behind real time, and otherwise 0.
 	SlowPercent int `json:"slow_percent,omitempty"`
 	// CaptureTimes says how a camera's newest capture time is known: TimesStated or TimesByArrival. It is empty if it has none.

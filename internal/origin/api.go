@@ -292,6 +292,9 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		if status.SlowPercent = s.SlowPercent; s.Lost > 0 {
 			status.LostAgoMs = now.Sub(s.LostAt).Milliseconds()
 		}
+		if !s.CountedAt.IsZero() {
+			status.CountedMs = now.Sub(s.CountedAt).Milliseconds()
+		}
 	}
 	return status
 }

@@ -87,4 +87,8 @@ func TestAHoleThatTheWindowPassesIsReportedAndOneThatIsFilledIsNot(t *testing.T)
 	if s := after(105, 106, 107, 108, 109); s.LostMs != 2000 || !slices.Equal(s.Seqs, []int{106, 107, 108, 109}) {
 		t.Errorf("it has the seqs %v, and has lost %d ms, want the 2000 of seq 103", s.Seqs, s.LostMs)
 	}
+	time.Sleep(media.PartTime)
+	if s := after(); before.CountedMs != 0 || s.LostAgoMs == 0 || s.CountedMs < s.LostAgoMs {
+		t.Errorf("it had counted for %d ms before any seq left, and has for %d ms with a loss %d ms ago", before.CountedMs, s.CountedMs, s.LostAgoMs)
+	}
 }

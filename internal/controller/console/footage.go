@@ -16,6 +16,9 @@ import (
 // lossShownFor is how long lost footage stays in the verdict. The camera's own line keeps it for as long as its encoder runs.
 const lossShownFor = 5 * time.Minute
 
+// windowSkew allows for the origins' windows passing a seq, and their answers coming, at slightly different times.
+const windowSkew = plan.SegmentTime / 2
+
 // camerasOf lists the cameras of the venue file and any others that the origins hold, each by its newest video on any origin.
 func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
 	takes := slices.DeleteFunc(slices.Concat(lists...), func(s ingest.Status) bool { return s.Length > 0 })
@@ -46,13 +49,10 @@ func judgeFootage(camera *operator.Camera, views []ingest.Status) {
 	}
 	newest := slices.MinFunc(views, ingest.BySilence)
 	views = slices.DeleteFunc(views, func(s ingest.Status) bool { return s.FullName != newest.FullName })
-	slow, least, held := newest.SlowPercent, newest, map[int]bool{}
+	slow, held := newest.SlowPercent, map[int]bool{}
 	for _, s := range views {
 		if s.OnAir && s.SlowPercent == 0 {
 			slow = 0
-		}
-		if s.OnAir == newest.OnAir && s.LostMs < least.LostMs {
-			least = s
 		}
 		for _, seq := range s.Seqs {
 			held[seq] = true
@@ -61,7 +61,8 @@ func judgeFootage(camera *operator.Camera, views []ingest.Status) {
 	if camera.OnAir {
 		camera.SlowPercent = slow
 	}
-	camera.LostMs, camera.LostLately = least.LostMs, least.LostMs > 0 && least.LostAgoMs < lossShownFor.Milliseconds()
+	lost := leastLost(slices.DeleteFunc(views, func(s ingest.Status) bool { return s.OnAir != newest.OnAir }))
+	camera.LostMs, camera.LostLately = lost.LostMs, lost.LostMs > 0 && lost.LostAgoMs < lossShownFor.Milliseconds()
 	if n := len(newest.Seqs); n > 0 {
 		first, last := newest.Seqs[0], newest.Seqs[n-1]
 		missing := last + 1 - first
@@ -72,6 +73,18 @@ func judgeFootage(camera *operator.Camera, views []ingest.Status) {
 		}
 		camera.MissingMs = int64(missing) * plan.SegmentTime.Milliseconds()
 	}
+}
+
+// leastLost is the view with the least loss, but for origins that began to count too late to have seen the greatest, as after a restart.
+func leastLost(views []ingest.Status) ingest.Status {
+	most := slices.MaxFunc(views, func(a, b ingest.Status) int { return cmp.Compare(a.LostMs, b.LostMs) })
+	least := most
+	for _, s := range views {
+		if s.LostMs < least.LostMs && s.CountedMs > most.LostAgoMs+windowSkew.Milliseconds() {
+			least = s
+		}
+	}
+	return least
 }
 
 func stateOf(camera operator.Camera, silentMs int64) string {

@@ -240,10 +240,11 @@ func TestTheEdgesCountOnlyTheLinksOfTheVenueFile(t *testing.T) {
 }
 
 func TestTheStatusTellsOfSlowCamerasAndMissingFootage(t *testing.T) {
-	well := ingest.Status{Name: "main", FullName: "main~1", OnAir: true, LastOnAir: 1, Seqs: []int{4, 5, 6, 7}}
+	well := ingest.Status{Name: "main", FullName: "main~1", OnAir: true, LastOnAir: 1, Seqs: []int{4, 5, 6, 7}, CountedMs: 600_000}
 	with := func(change func(*ingest.Status)) ingest.Status { s := well; change(&s); return s }
 	slow, holed := with(func(s *ingest.Status) { s.SlowPercent = 56 }), with(func(s *ingest.Status) { s.Seqs = []int{4, 7} })
 	lost, lostLongAgo := with(func(s *ingest.Status) { s.LostMs = 6000 }), with(func(s *ingest.Status) { s.LostMs, s.LostAgoMs = 6000, 400_000 })
+	restarted := with(func(s *ingest.Status) { s.CountedMs = 100 })
 	cutOff := with(func(s *ingest.Status) { s.OnAir, s.SilentMs, s.Seqs = false, 9000, []int{0, 1} })
 	slowStandby := with(func(s *ingest.Status) {
 		s.FullName, s.SlowPercent = media.ID{Feed: "main", Take: 2}.String(), 56
@@ -258,6 +259,9 @@ func TestTheStatusTellsOfSlowCamerasAndMissingFootage(t *testing.T) {
 		{holed, with(func(s *ingest.Status) { s.Seqs = []int{4, 5, 7} }), "warn; footage has not arrived: 2 s of main; on the air; 2 s of footage has not arrived"},
 		{lost, lost, "warn; footage lost: 6 s of main; on the air; 6 s of footage was lost"},
 		{cutOff, lost, "warn; footage lost: 6 s of main; on the air; 6 s of footage was lost"},
+		{restarted, lost, "warn; footage lost: 6 s of main; on the air; 6 s of footage was lost"},
+		{lost, restarted, "warn; footage lost: 6 s of main; on the air; 6 s of footage was lost"},
+		{lostLongAgo, with(func(s *ingest.Status) { s.CountedMs = 300_000 }), "good; on the air; 6 s of footage was lost"},
 		{lostLongAgo, lostLongAgo, "good; on the air; 6 s of footage was lost"},
 		{slow, well, "good; on the air"}, {holed, well, "good; on the air"}, {lost, well, "good; on the air"},
 		{cutOff, well, "good; on the air"}, {slowStandby, well, "good; on the air"},

@@ -158,7 +158,9 @@ func (c *Catalog) fitWindows(now time.Time, live []*take) (over int) {
 
 // leave moves a live take's window past its oldest seq.
 func (t *take) leave(now time.Time, seq int) (bytes int) {
-	if t.floor > 0 && seq > t.floor { // a take may begin at any seq
+	if t.floor == 0 { // a take may begin at any seq
+		t.countedAt = now
+	} else if seq > t.floor {
 		t.lost, t.lostAt = t.lost+seq-t.floor, now
 	}
 	left := *t.sets[seq]

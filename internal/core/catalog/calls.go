@@ -311,8 +311,9 @@ type Status struct {
 	Partial map[int]int
 	// Lost counts a live take's seqs that the window has passed before they came.
 	Lost int
-	// LostAt is when that last rose. SlowPercent is as in pace.Meter.Slow.
-	LostAt      time.Time
+	// LostAt is when that last rose, and CountedAt when this origin began to count it, if it has.
+	LostAt, CountedAt time.Time
+	// SlowPercent is as in pace.Meter.Slow.
 	SlowPercent int
 }
 
@@ -337,7 +338,7 @@ func (c *Catalog) status(t *take) Status {
 	s.Seqs = t.heldSeqs()
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
-		s.Partial, s.Lost, s.LostAt, s.SlowPercent = t.partial(), t.lost, t.lostAt, t.pace.Slow()
+		s.Partial, s.Lost, s.LostAt, s.CountedAt, s.SlowPercent = t.partial(), t.lost, t.lostAt, t.countedAt, t.pace.Slow()
 	}
 	if begun := t.begun[t.front]; begun.parts() > 0 {
 		s.Filmed = t.Cadence.Position(t.Cadence.At(t.front, begun.Parts()))

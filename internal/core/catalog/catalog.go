@@ -126,9 +126,9 @@ type take struct {
 	front int // a live take's highest seq, begun or whole
 	floor int // a live take's seqs under this have left the window
 	lost  int // how many of those no origin ever had whole
-	// lostAt is when that last rose.
-	lostAt time.Time
-	pace   pace.Meter
+	// lostAt is when that last rose, and countedAt when the first seq left, before which it knows of no loss.
+	lostAt, countedAt time.Time
+	pace              pace.Meter
 	// cramped says that the last of them left for its bytes or its date, before the window was full.
 	cramped bool
 	// lostDates has the dates of seqs in the window, or leaving it, for which its description no longer has room.
