@@ -275,7 +275,7 @@ func (c *Counter) render(choice Choice, brief bool, unheard []string) (audience.
 	if earlier+1 < len(kept) {
 		next = kept[earlier+1]
 	}
-	r.Doubts = slices.Concat(r.Doubts, c.ledger.Doubts(kept[earlier], next), c.silentEdges(time.Now(), kept[earlier], next))
+	r.Doubts = slices.Concat(r.Doubts, c.ledger.Doubts(kept[earlier], next), kept[earlier].Strays(kept[0], next), c.silentEdges(time.Now(), kept[earlier], next))
 	if r.Earlier = earlier; brief {
 		for _, count := range slices.Backward(kept[:earlier]) {
 			r.EarlierEvents = append(r.EarlierEvents, count.Event)

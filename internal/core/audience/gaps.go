@@ -84,6 +84,17 @@ func (l *Ledger) Doubts(c, next *Count) (doubts []string) {
 	return doubts
 }
 
+// Strays words what of an event is in the count of no event. Origins with empty disks name none, and a new event closes that count, so a
+// backup that comes later finds it gone. next is the event after it, or nil.
+func (c *Count) Strays(first, next *Count) []string {
+	fromMs, untilMs, some := first.extent()
+	from, until := time.UnixMilli(max(fromMs, c.BeganMs)), time.UnixMilli(untilMs)
+	if last := until.Add(-first.Period - goneAfter); !some || first == c || !first.Event.Started.IsZero() || first.Overran || !c.During(last, last, next) {
+		return nil
+	}
+	return []string{fmt.Sprintf("viewings from %s to %s may be in the report before the first event, since no origin then knew of this one", Clock(from), Clock(until))}
+}
+
 // During tells whether some of a time was in its event. next is the one after it, or nil.
 func (c *Count) During(from, until time.Time, next *Count) bool {
 	began := func(c *Count) int64 { return cmp.Or(c.BeganMs, c.key()) }

@@ -177,7 +177,7 @@ func (m merger) mergeViewing(seen, told *viewing) {
 			seen.pass(fact)
 		case i == 0 && (m.added || fact.AtMs < m.counts[0].BeganMs), fact.AtMs < max(1, closedMs): // it is in sums that are kept, or have left
 			seen.RunsOn = seen.RunsOn || seen.HeardMs == 0
-			if seen.pass(fact); seen.Refused != nil && fact.AtMs < m.closedMs { // or it would be believed, in the wrong event
+			if seen.pass(fact); seen.Refused != nil && (i == 0 && m.added || fact.AtMs < m.closedMs) { // or it would be believed, twice or in the wrong event
 				seen.Refused = new(seen.Refused.max(fact.Totals).minus(fact.Totals))
 			}
 		case seen.note(fact):
