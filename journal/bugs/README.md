@@ -80,7 +80,7 @@ Those that are open, wholly or in part, are in [the known issues](../../docs/kno
 | [H15](h15-far-behind.md) | An encoder that was away for 1 s cost 3.7 s, and a phone that had been stopped stayed far behind | Mended |
 | [H16](h16-venues-that-cannot-run.md) | A link hung on the fan page after a reload, and `init` accepted venues that cannot run | Mended |
 | [H17](h17-window-and-abandoned-upload.md) | `window_mb` counted nominal sizes, and an abandoned upload stayed listed | Mended |
-| [H18](h18-vlc-and-webkit.md) | VLC loses a second at each change of rung, and WebKitGTK waited for a tap after an underrun | **Open** |
+| [H18](h18-vlc-and-webkit.md) | VLC loses a second at each change of rung, and WebKitGTK waited for a tap after an underrun | Mended for WebKitGTK. For VLC it is a limit |
 | [X1](X1-slow-takeovers.md) | Controllers on too few cores evicted each other, and sent no plan | Mended |
 
 ## Security

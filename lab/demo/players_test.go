@@ -83,9 +83,9 @@ func TestPlayers(t *testing.T) {
 				t.Error(err)
 			}
 			verdict := "plays"
-			if p.name == "VLC" && os.Getenv(knownbug.Unmarked) == "" && onlyH18(seen.losses, received.rungChanges()) {
-				verdict = "falls short at changes of rung, as expected while H18 is open"
-				t.Logf("VLC failed as expected, since bug H18 is open: %s", strings.Join(seen.breaks, "; "))
+			if p.name == "VLC" && onlyAtRungChanges(seen.losses, received.rungChanges()) {
+				verdict = "loses a second at changes of rung, as it does with any server"
+				t.Logf("VLC broke only there: %s", strings.Join(seen.breaks, "; "))
 			} else if seen.start == 0 || len(seen.breaks) > 0 {
 				verdict = "FALLS SHORT"
 				t.Errorf("%s started after %.1f s (0 is never): %s", p.name, seen.start.Seconds(), strings.Join(seen.breaks, "; "))
@@ -107,9 +107,9 @@ func TestPlayers(t *testing.T) {
 	fmt.Printf("\nThe links sent %.0f%% of what they could. The machine's load is %.5s.\n\n", 100*h.fullness(t, opened), load)
 }
 
-// onlyH18 tells whether something broke, and only what that bug explains: the second that VLC has decoded ahead, as it comes to a change
-// of rung that it was sent. It holds up to four segments.
-func onlyH18(losses []loss, rungChanges []time.Time) bool {
+// onlyAtRungChanges tells whether something broke, and only what VLC loses with any server: the second that it has decoded ahead, as it
+// comes to a change of rung that it was sent. It holds up to four segments.
+func onlyAtRungChanges(losses []loss, rungChanges []time.Time) bool {
 	for _, lost := range losses {
 		i := slices.IndexFunc(rungChanges, func(sent time.Time) bool { return sent.Before(lost.at) && lost.at.Sub(sent) < 4*plan.SegmentTime })
 		if i < 0 || lost.length >= time.Second+rebuffering {
@@ -126,18 +126,18 @@ func TestOnlyTheLossAtAChangeOfRungIsExpectedOfVLC(t *testing.T) {
 	for i, losses := range [][]loss{
 		{usual}, nil, {usual, usual}, {{usual.at, 5 * time.Second}}, {{sent.Add(-time.Second), time.Second}}, {{sent.Add(time.Minute), time.Second}},
 	} {
-		if got := onlyH18(losses, []time.Time{sent}); got != (i == 0) {
+		if got := onlyAtRungChanges(losses, []time.Time{sent}); got != (i == 0) {
 			t.Errorf("%v: got %v", losses, got)
 		}
 	}
 }
 
 // playAlone has one of the players watch a camera on idle links for 22 s, early in which something happens.
-func playAlone(t *testing.T, name, playlist string, happens func(*hall)) showing {
+func playAlone(t *testing.T, name, playlist string, happens func(*hall)) (_ showing, rungChanges []time.Time) {
 	h := openHallOnLoop(t, numberedFootage(t), loopSeconds, demo.Config{Ladder: thin, LinkKbps: 30_000})
 	s, seen := openScreen(t), make(chan showing, 1)
 	p := players[slices.IndexFunc(players, func(p struct{ name, command string }) bool { return p.name == name })]
-	h.startPlayer(t, p.name, p.command, playlist, h.Venue.Links[0], s)
+	received := h.startPlayer(t, p.name, p.command, playlist, h.Venue.Links[0], s)
 	rig.Eventually(t, func() error {
 		if _, ok := s.frame(); !ok {
 			return errors.New("there is no picture")
@@ -147,7 +147,8 @@ func playAlone(t *testing.T, name, playlist string, happens func(*hall)) showing
 	go func() { seen <- s.watch(t.Context(), 5*time.Second, 22*time.Second) }()
 	time.Sleep(6 * time.Second)
 	happens(h)
-	return <-seen
+	all := <-seen
+	return all, received.rungChanges()
 }
 
 // needPlayers is for a test that needs more than `make test-full` installs. `make players` runs it, and it then fails if a file is missing.
@@ -164,20 +165,17 @@ func needPlayers(t *testing.T, patterns ...string) {
 }
 
 // With no controller the link leads a player from the top rung to the lowest, whose picture is smaller.
-func TestVLCPlaysOnAtAChangeOfRung(t *testing.T) {
+func TestVLCLosesAtMostASecondAtAChangeOfRung(t *testing.T) {
 	if exec.Command("sh", "-c", "command -v vlc && command -v Xvfb").Run() != nil { // where they are installed, `make test-full` runs this too
 		needPlayers(t, "vlc")
 	}
-	if knownbug.MayFail(t, "H18", "it started after") {
-		return
-	}
-	seen := playAlone(t, "VLC", "index.m3u8", func(h *hall) {
+	seen, changes := playAlone(t, "VLC", "index.m3u8", func(h *hall) {
 		for _, controller := range h.Venue.Controllers {
 			rig.Must(t, h.Kill(controller.Name))
 		}
 	})
-	if seen.start == 0 || len(seen.breaks) > 0 {
-		t.Errorf("it started after %.1f s (0 is never): %s", seen.start.Seconds(), strings.Join(seen.breaks, "; "))
+	if seen.start == 0 || len(changes) == 0 || len(seen.breaks) > 0 && !onlyAtRungChanges(seen.losses, changes) {
+		t.Errorf("it started after %.1f s (0 is never), and had %d changes of rung: %s", seen.start.Seconds(), len(changes), strings.Join(seen.breaks, "; "))
 	}
 }
 
@@ -202,14 +200,14 @@ func TestWebKitGTKPlaysOnAfterItsFirstPicture(t *testing.T) {
 	if knownbug.MayFail(t, "N-players-9", "it started after") {
 		return
 	}
-	if seen := playAlone(t, "WebKitGTK", "", func(*hall) {}); seen.start == 0 || len(seen.breaks) > 0 {
+	if seen, _ := playAlone(t, "WebKitGTK", "", func(*hall) {}); seen.start == 0 || len(seen.breaks) > 0 {
 		t.Errorf("it started after %.1f s (0 is never): %s", seen.start.Seconds(), strings.Join(seen.breaks, "; "))
 	}
 }
 
 // underrunWebKitGTK keeps so many cores busy from when the links go.
 func underrunWebKitGTK(t *testing.T, busy int) {
-	seen := playAlone(t, "WebKitGTK", "", func(h *hall) {
+	seen, _ := playAlone(t, "WebKitGTK", "", func(h *hall) {
 		for range busy {
 			spinner := exec.CommandContext(t.Context(), "timeout", "--foreground", "30", "sh", "-c", "while :; do :; done")
 			spinner.Cancel = func() error { return spinner.Process.Signal(syscall.SIGTERM) } // which timeout passes on
@@ -232,7 +230,7 @@ func underrunWebKitGTK(t *testing.T, busy int) {
 // Shaka follows no steering to a link that the top playlist does not list. Its link is drained, and later switched off.
 func TestShakaLeavesADrainedLink(t *testing.T) {
 	needPlayers(t, "chromium", "testdata/players/node_modules/shaka-player")
-	seen := playAlone(t, "Shaka", "ladder.m3u8", func(h *hall) {
+	seen, _ := playAlone(t, "Shaka", "ladder.m3u8", func(h *hall) {
 		h.drain(t, "L0")
 		time.Sleep(8 * time.Second)
 		rig.Must(t, h.Kill("L0"))

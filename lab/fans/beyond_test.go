@@ -55,4 +55,7 @@ func TestAStockPlayerIsToldToWaitForAReplayThatIsOnlyBeyondAPartition(t *testing
 	if status != http.StatusServiceUnavailable {
 		t.Errorf("the edge on the other side answers %d, %q: %v", status, text, err)
 	}
+	_, gateway := h.startGateway("L0")
+	h.wait(4) // for it to find the sender, which is on the other side
+	h.within(40, "P150", "a gateway plays it", func() bool { return len(h.playReplay(gateway, "goal", func(int) {})) > 0 })
 }
