@@ -146,6 +146,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The list of promises](promise-list.md), with stable ids, and the checks of [v0.5.2](check-of-v0.5.2.md), [v0.5.1](check-of-v0.5.1.md), [v0.5.0](check-of-v0.5.0.md) and [v0.4.0](check-of-v0.4.0.md).
 - [Testing the mends of v0.5.3](tests-of-v0.5.3.md): the finds of each pass, what the mends cost, and [the tests that changed](changed-tests-of-v0.5.3.md). [A second review](second-review-of-v0.5.3.md) also judges the claims that no fix is possible, [a third](third-review-of-v0.5.3.md) the tests that were removed, and [a fourth](fourth-review-of-v0.5.3.md) the last changes.
 - [The check of replays for v0.6.0](check-of-v0.6.0-replays.md): upgrades, restores and withdrawals on real processes, five finds, and the tests that changed.
+- [The check of players, the console and reports for v0.6.0](check-of-v0.6.0-screens.md): sound in step in each client, four finds, and the tests that changed.
 - [The check of video in for v0.6.0](check-of-v0.6.0-video-in.md): real senders, slow origins, four finds, and the tests that changed.
 - [The check of changed tests for v0.6.0](check-of-v0.6.0-tests.md): the link's, the drill's, eight marked simulations, and those that are gone.
 - [Where the documents disagreed](contradictions.md): 25 contradictions of v0.5.2, and which remain.

@@ -63,7 +63,7 @@ None.
 ## Tests
 
 `TestAChangeOfRateLeavesTheSoundAsTheFanHadIt` in `web/player`, and `TestWebKitGTKPlaysOnAfterAnUnderrun` in the browser itself.
-`TestVLCPlaysOnAtAChangeOfRung` is marked as expected to fail. It runs wherever VLC is installed.
+For VLC this is a limit. `TestVLCLosesAtMostASecondAtAChangeOfRung` holds it to that, wherever VLC is installed.
 `make players` and `make bugs` install both players, and the tests then fail if one is missing. `make bugs` also fails if any test skips itself.
 
 ## Attacked
