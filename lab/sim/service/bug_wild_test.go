@@ -2,6 +2,7 @@ package service
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -70,7 +71,10 @@ func TestOnlyATapsFirstSegmentsAreDatedByIt(t *testing.T) {
 	if *slow {
 		networks = 60
 	}
-	for network := uint64(1); network <= networks && !t.Failed(); network++ { // one in twelve shows it
-		h.holds(t, network)
+	for network := uint64(1); network <= networks; network++ { // one in twelve shows it
+		t.Run(fmt.Sprint("network ", network), func(t *testing.T) {
+			t.Parallel()
+			h.holds(t, network)
+		})
 	}
 }
