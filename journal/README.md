@@ -132,6 +132,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## How it is checked
 
+- [The check of v0.6.0](check-of-v0.6.0.md): match night beside the last release, the bugs' scripts, and the suite's time.
 - [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind. (Its phones' ports on many machines are [replaced](drill-many-machines.md).)
 - [Edges and radios in the drill](drill-edges-and-radios.md): a wire that edges share, packets that wait for airtime, radios taken for wires, and every full-size run.
 - [No hooks for the lab](lab-hooks.md): corrupting, taping and killing are done from outside the product.
