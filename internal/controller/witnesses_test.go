@@ -93,8 +93,13 @@ func (h *hall) switchOff(names ...string) {
 func (h *hall) awaitConfirmed() {
 	h.t.Helper()
 	client := newOperator(h)
+	var said string
 	h.await("all is confirmed", func() bool {
 		s, err := client.Status(h.t.Context())
+		if now := fmt.Sprintf("leader %q, drains %q, changes %q, plans %v: %v", s.Leader, s.DrainsUnknown, s.Unconfirmed, s.Slot.Unconfirmed, err); now != said {
+			said = now
+			h.t.Log("unconfirmed?", now)
+		}
 		return err == nil && s.Leader != "" && s.DrainsUnknown == "" && s.Unconfirmed == "" && !s.Slot.Unconfirmed
 	})
 }

@@ -122,7 +122,7 @@ func TestAWriteThatTheStoreHasPassedOverIsNotConfirmed(t *testing.T) {
 		v.meanwhile, v.stored = func() {}, map[string]Record{}
 		_ = v.client().Write(t.Context(), "plain", 0, "another")
 	}
-	if err := v.client().Write(t.Context(), "plain", 0, "first"); err == nil || v.stored["plain"].Value != "another" {
+	if err := v.client().Write(t.Context(), "plain", 0, "first"); !errors.Is(err, ErrUnsure) || v.stored["plain"].Value != "another" {
 		t.Errorf("beside %+v it ends with %v", v.stored, err)
 	}
 }

@@ -11,7 +11,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/marks"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
@@ -28,8 +30,8 @@ var (
 )
 
 const (
-	// Writes to the first are compared and swapped. The second joins by union.
-	plainKey, setKey = "plain", register.SetKeys + "items"
+	// Writes to the first are compared and swapped. The others join by union.
+	plainKey, setKey, drainKey = "plain", register.SetKeys + "items", register.DrainKeys + "1"
 	// A run has so many steps, with at most so many calls under way.
 	steps, mostCalls = 3000, 3
 )
@@ -163,9 +165,28 @@ func (w *world) tell(r register.Record, atLeast int64) {
 	w.told[r.Version], w.newest = r.Value, max(w.newest, r.Version)
 }
 
+// items is a set's, or one for each of a link's marks and one for each undo. They are sorted.
+func (w *world) items(r register.Record) (items []string) {
+	if w.key == setKey {
+		return register.Items(r)
+	}
+	set, _ := register.Marks(w.key, r) // a malformed one lacks them all
+	for _, m := range set.Marks {
+		if items = append(items, fmt.Sprint("mark ", m.ID)); m.Undone {
+			items = append(items, fmt.Sprint("the undo of ", m.ID))
+		}
+	}
+	slices.Sort(items)
+	return items
+}
+
+func (w *world) confirm(r register.Record) {
+	w.confirmed = slices.Compact(slices.Sorted(slices.Values(append(w.items(r), w.confirmed...))))
+}
+
 // find holds a read of the set against the items that were confirmed before it began.
 func (w *world) find(r register.Record, confirmed []string) {
-	items := register.Items(r)
+	items := w.items(r)
 	for _, item := range confirmed {
 		if _, found := slices.BinarySearch(items, item); !found {
 			w.fail("wrong answer: %s was confirmed, and version %d lacks it", item, r.Version)
@@ -190,15 +211,19 @@ func (w *world) look(c register.Client) {
 	} else if w.key == plainKey {
 		w.tell(view.Records[w.key], atLeast)
 	} else if w.find(view.Records[w.key], confirmed); !view.Unconfirmed[w.key] {
-		w.confirmed = slices.Compact(slices.Sorted(slices.Values(append(register.Items(view.Records[w.key]), w.confirmed...))))
+		w.confirm(view.Records[w.key])
 	}
 }
 
 // write follows the newest version or, as a try that was long on its way, the one before.
 func (w *world) write(c register.Client) {
 	known, after, value := w.newest, w.newest, fmt.Sprint(w.random.Uint32())
-	if w.key == setKey {
+	switch w.key {
+	case setKey:
 		w.add(c, value)
+		return
+	case drainKey:
+		w.drain(c)
 		return
 	}
 	if after > 0 && w.chance(w.loss) {
@@ -215,6 +240,24 @@ func (w *world) write(c register.Client) {
 func (w *world) add(c register.Client, item string) {
 	if err := c.Add(context.Background(), w.key, item); err == nil {
 		w.writes, w.confirmed = w.writes+1, append(slices.Clip(w.confirmed), item)
+	} else if errors.Is(err, register.ErrUnconfirmed) {
+		w.unconfirmed++
+	}
+}
+
+// drain is a drain or an undo, on any clock. One that is confirmed must have seen all that were before it began, or it would not end them.
+func (w *world) drain(c register.Client) {
+	change := marks.Change{On: w.chance(0.5), ID: 1 + w.random.Int64N(1<<60), Now: time.Unix(w.random.Int64N(1000), 0)}
+	before, written := w.confirmed, register.Record{}
+	err := c.Update(context.Background(), w.key, func(has register.Record) (string, error) {
+		set, err := register.Marks(w.key, has)
+		written.Value = set.With(change).String()
+		return written.Value, err
+	})
+	if err == nil {
+		w.writes++
+		w.find(written, before)
+		w.confirm(written)
 	} else if errors.Is(err, register.ErrUnconfirmed) {
 		w.unconfirmed++
 	}
@@ -298,20 +341,26 @@ func run(t *testing.T, key string, snapshot func(*world) (restore func())) {
 
 // At worst the whole store goes back with the machine.
 func TestOneMachineThatIsPutBackLosesNoRecord(t *testing.T) {
-	run(t, setKey, func(w *world) func() {
-		then, stored := map[int]register.Copies{}, w.stored
-		for i, machine := range w.machines {
-			if machine == w.machines[0] {
-				then[i] = maps.Clone(w.witnesses[i])
-			}
+	run(t, setKey, snapshotOneMachine)
+}
+
+func TestOneMachineThatIsPutBackLosesNoDrainAndNoUndo(t *testing.T) {
+	run(t, drainKey, snapshotOneMachine)
+}
+
+func snapshotOneMachine(w *world) (restore func()) {
+	then, stored := map[int]register.Copies{}, w.stored
+	for i, machine := range w.machines {
+		if machine == w.machines[0] {
+			then[i] = maps.Clone(w.witnesses[i])
 		}
-		return func() {
-			w.stored = stored
-			for i, copies := range then {
-				w.witnesses[i] = maps.Clone(copies)
-			}
+	}
+	return func() {
+		w.stored = stored
+		for i, copies := range then {
+			w.witnesses[i] = maps.Clone(copies)
 		}
-	})
+	}
 }
 
 func TestWhateverTheWitnessesForgetARecordIsAsSafeAsTheStore(t *testing.T) {
