@@ -23,7 +23,7 @@ And with three machines there were no witnesses, since a write would have needed
 **Cost.** An undo cannot end a drain that its store has never had. After a loss of the store, "undo, then restore the backup" now leaves the drain standing, where dates took it away. A replacement ticket needs a new subject.
 
 **Earlier formats** are read as marks whose IDs are made from the record's version, so every controller makes the same ones. Among themselves they keep their old order, and they never affect a new mark.
-Their revocations still spare later tickets, or an upgrade would lock out every fan who had been given a replacement. Two forks that are both of an earlier format are no better ordered than they were.
+Their revocations still spare later tickets, or an upgrade would lock out every fan who had been given a replacement. Two forks that are both of an earlier format are no better ordered than they were, and a drain that v0.5.2 made after a rollback now yields to an undo of a higher version.
 
 **Edges** took a list only if its version was higher, and versions follow the clock. After a loss of the store, one list from a fast clock hid all later ones. A list of a later epoch is now taken too.
 Union at the edges was not built: an edge would keep revocations that no controller lists, and that no undo can name.
@@ -42,7 +42,7 @@ Keeping Paxos, and bypassing it when its quorum is away, was considered and not 
 
 **With no majority of the controllers**, a revocation goes into the copy of each that answers, and joins the store later. At first it was refused: nothing orders it against the caller's next try, so it would come back after a confirmed undo, as [the late try](bugs/late-try-of-a-revocation.md) did.
 That ends if the caller draws the mark's ID, once for all its tries. So a call with no `id` is still refused. So are undos, which must see what they name, and drains, which act only through plans.
-The copy's list is one version above the last that it knew. A higher one would make an edge drop revocations that this controller has missed, so such an edge does not take it.
+At first the edges got the copy's list, one version above the last that it knew. [That lost revocations](check-of-v0.6.0-control.md), so they now add each to the list that they have.
 
 **What is weaker.** Paxos kept one value for each version of any key through a snapshot. A key that does not join by union now has that only while the store forgets nothing. So sign-outs became a set, and only the history's name is such a key.
 

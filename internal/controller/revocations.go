@@ -80,7 +80,7 @@ func (c *Controller) Revoke(ctx context.Context, asked revoked.Call) error {
 	}
 }
 
-// revokeAlone is for a call that the store has not answered. The edges get the list of this controller's copy.
+// revokeAlone is for a call that the store has not answered. The edges add it to whatever list they have.
 func (c *Controller) revokeAlone(ctx context.Context, call revoked.Call) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
@@ -91,8 +91,11 @@ func (c *Controller) revokeAlone(ctx context.Context, call revoked.Call) error {
 		}
 		return set.String(), err
 	})
-	if records != nil { // also if the disk has failed
-		_, _ = c.hearRecords(records) // it has just been written
+	kept, _ := parseRevocations(records[register.RevocationsKey]) // it has just been written, also if the disk has failed
+	for _, m := range kept.Standing() {
+		if m.Subject == call.Viewer && m.ID == call.ID {
+			c.revocations.addUnstored(proto.Revocation{Viewer: m.Subject, At: m.At, UntilUndone: true})
+		}
 	}
 	return cmp.Or(err, fmt.Errorf("%w: %s reaches no majority of the controllers, so only it and the edges that it hears have it", register.ErrUnconfirmed, c.node.Name))
 }
@@ -185,6 +188,17 @@ func (h *heardRevocations) hear(all proto.Revocations) {
 	if known := h.newest.Load(); known == nil || all.Supersedes(known) {
 		h.newest.Store(&all)
 		h.hearings = append(h.hearings[max(len(h.hearings)+1-mostHearings, 0):], hearing{time.Now(), all.Version})
+	}
+}
+
+// addUnstored lasts until the store gives a newer list.
+func (h *heardRevocations) addUnstored(r proto.Revocation) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if known := h.newest.Load(); known != nil { // or else the copy is about to be heard
+		next := *known
+		next.Unstored = append(slices.Clip(next.Unstored), r)
+		h.newest.Store(&next)
 	}
 }
 

@@ -274,7 +274,7 @@ func (s *session) write(ctx context.Context, revocations func() *proto.Revocatio
 			frame = proto.AppendFramed(frame[:0], p.change(s.peer.Edge, &planned))
 		}
 		if newest := revocations(); newest != told {
-			frame, told = proto.AppendFramed(frame, newest), newest
+			frame, told = proto.AppendFramed(frame, newest.Following(told)), newest
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {
 			return

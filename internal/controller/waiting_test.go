@@ -45,7 +45,7 @@ func (h *hall) wantEdgeTold(revocations int) {
 	defer conn.Close()
 	var first proto.Message
 	_ = proto.ReadControl(conn, func(m proto.Message) error { first = m; return io.EOF })
-	if all, _ := first.(*proto.Revocations); all == nil || len(all.List) != revocations {
+	if all, _ := first.(*proto.Revocations); all == nil || len(all.List)+len(all.Unstored) != revocations {
 		h.t.Errorf("the edge is first told %+v", first)
 	}
 }

@@ -125,6 +125,32 @@ func TestARevocationOutlastsTheLeaderAndAnEdgesDisk(t *testing.T) {
 	}
 }
 
+// c0 misses a revocation, and is then the only controller. So the edges have a newer list than its own.
+func TestARevocationActsAtOnceThroughALoneControllerThatIsBehind(t *testing.T) {
+	h := fansOpen(t, fansSetup{edges: 1, links: 1})
+	tickets := map[string]string{}
+	for _, subject := range []string{"missed", "since", "kept"} {
+		ticket, err := h.Authority.Ticket(subject, time.Hour)
+		rig.Must(t, err)
+		tickets[subject] = ticket
+	}
+	h.kill("c0")
+	rig.Eventually(t, func() error { _, err := h.command(node.OperatorFolder, "revoke", "missed"); return err })
+	h.wait(2)
+	h.kill("c1", "c2")
+	h.start("c0")
+	h.wait(3)
+	if said := h.asOperator("revoke", "since"); !strings.Contains(said, "not yet confirmed") {
+		t.Errorf("it says %s", said)
+	}
+	h.wait(2)
+	for subject, ticket := range tickets {
+		if admitted := h.admits("e0", ticket); admitted != (subject == "kept") {
+			t.Errorf("%q is admitted: %v", subject, admitted)
+		}
+	}
+}
+
 //suite:test cores=1.3
 func TestAFloodOfTicketsIsBoundedAndPushesNobodyOff(t *testing.T) {
 	h := fansOpen(t, fansSetup{edges: 1, links: 1, linkKbps: 4000, edit: openDoors})

@@ -40,6 +40,18 @@ type Revocations struct {
 	Version int64        `json:"version"`
 	Epoch   plan.Epoch   `json:"epoch,omitempty"`
 	List    []Revocation `json:"list"`
+	// Unstored is what the controller has taken since, with no majority. Nothing orders those, so they raise no version, and an edge adds
+	// them to the list that it has. The last Fresh of them were made since the last list on this connection.
+	Unstored []Revocation `json:"-"`
+	Fresh    int          `json:"-"`
+}
+
+// Following is the message for a connection whose last was told, or nil.
+func (m Revocations) Following(told *Revocations) *Revocations {
+	if m.Fresh = len(m.Unstored); told != nil && !m.Supersedes(told) {
+		m.Fresh -= len(told.Unstored)
+	}
+	return &m
 }
 
 // Supersedes tells whether the list takes the place of another. A store that has been lost may use versions again, but its epochs climb
@@ -61,9 +73,12 @@ func (*Revocations) kind() byte { return 58 }
 func (m *Revocations) code(c *coder) {
 	upTo(c, &m.Version, maxDateMs)
 	upTo(c, &m.Epoch, math.MaxUint64)
-	list(c, &m.List, 10*MaxRevocations, func(c *coder, r *Revocation) {
-		upTo(c, &r.Viewer, math.MaxUint64)
-		upTo(c, &r.At, maxDateMs)
-		flag(c, &r.UntilUndone)
-	})
+	for _, items := range []*[]Revocation{&m.List, &m.Unstored} {
+		list(c, items, 10*MaxRevocations, func(c *coder, r *Revocation) {
+			upTo(c, &r.Viewer, math.MaxUint64)
+			upTo(c, &r.At, maxDateMs)
+			flag(c, &r.UntilUndone)
+		})
+	}
+	upTo(c, &m.Fresh, 10*MaxRevocations)
 }

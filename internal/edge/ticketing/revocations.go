@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,18 +39,39 @@ func (r *Revocations) Run(ctx context.Context) { r.file.Run(ctx) }
 // Known tells whether a controller or a sound disk has said what is revoked.
 func (r *Revocations) Known() bool { return r.known.Load() }
 
-// Take never waits for the disk.
+// Take never waits for the disk. Of a controller that is behind it adds only the fresh revocations, since the others may have been undone.
 func (r *Revocations) Take(m *proto.Revocations) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m.Supersedes(&r.newest) {
-		r.newest = *m
-		r.set(m.List)
+	newer, unstored := m.Supersedes(&r.newest), m.Unstored
+	if newer {
+		r.newest = proto.Revocations{Version: m.Version, Epoch: m.Epoch, List: m.List}
+	} else if r.newest.Supersedes(m) {
+		unstored = unstored[max(len(unstored)-m.Fresh, 0):]
+	}
+	if newer || len(unstored) > 0 {
+		r.newest.List = withAll(r.newest.List, unstored)
+		r.set(r.newest.List)
 		r.file.Changed()
 	}
 	if !r.known.Swap(true) { // which mends a damaged file, also in a venue that has revoked nothing
 		r.file.Changed()
 	}
+}
+
+// withAll appends the lasting revocations that a list lacks. Of two for one viewer, the later counts.
+func withAll(list, more []proto.Revocation) []proto.Revocation {
+	has := make(map[proto.Revocation]bool, len(list))
+	for _, r := range list {
+		has[r] = true
+	}
+	list = slices.Clip(list)
+	for _, r := range more {
+		if r.UntilUndone && !has[r] {
+			list, has[r] = append(list, r), true
+		}
+	}
+	return list
 }
 
 func (r *Revocations) restore(text []byte) {
@@ -70,6 +92,9 @@ func (r *Revocations) restore(text []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.newest.Supersedes(&kept) {
+		if !kept.Supersedes(&r.newest) { // either may have revocations that the store lacks
+			kept.List = withAll(kept.List, r.newest.List)
+		}
 		r.newest = kept
 		r.set(kept.List)
 	}

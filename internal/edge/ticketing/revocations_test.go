@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -63,4 +64,34 @@ func TestAListOfALaterEpochIsTakenWhateverItsVersion(t *testing.T) {
 	if r.Take(&proto.Revocations{Version: 5, Epoch: 1004, List: confirmed.List}); !slices.Equal(list, confirmed.List) {
 		t.Errorf("it goes by %v", list)
 	}
+}
+
+func TestRevocationsOfControllersWithNoMajorityAddUpAndUndoNothing(t *testing.T) {
+	var got []plan.ViewerID
+	r := NewRevocations("", func(list []proto.Revocation) {
+		got = nil
+		for _, revoked := range list {
+			got = append(got, revoked.Viewer)
+		}
+	})
+	of := func(viewers ...plan.ViewerID) (list []proto.Revocation) {
+		for _, viewer := range viewers {
+			list = append(list, proto.Revocation{Viewer: viewer, UntilUndone: true})
+		}
+		return list
+	}
+	take := func(when string, m *proto.Revocations, want ...plan.ViewerID) {
+		t.Helper()
+		if r.Take(m); !slices.Equal(got, want) {
+			t.Errorf("%s, the revoked are %v, not %v", when, got, want)
+		}
+	}
+	first := proto.Revocations{Version: 5, List: of(1), Unstored: of(2)}
+	take("on joining one controller", &first, 1, 2)
+	r.restore(withChecksum([]byte(`{"version":5,"list":[{"viewer":"1","at":0,"until_undone":true}]}`)))
+	take("on reading the disk late and joining another", &proto.Revocations{Version: 5, List: of(1), Unstored: of(3, 4)}, 1, 2, 3, 4)
+	take("once the store has had 2 and undone it", &proto.Revocations{Version: 9, List: of(3, 4)}, 3, 4)
+	take("on joining the first again", &first, 3, 4)
+	second := proto.Revocations{Version: 5, List: of(1), Unstored: of(2, 6)}
+	take("once that has taken another", second.Following(&first), 3, 4, 6)
 }
