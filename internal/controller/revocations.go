@@ -97,7 +97,7 @@ func (c *Controller) revokeAlone(ctx context.Context, call revoked.Call) error {
 			c.revocations.addUnstored(proto.Revocation{Viewer: m.Subject, At: m.At, UntilUndone: true})
 		}
 	}
-	return cmp.Or(err, fmt.Errorf("%w: %s reaches no majority of the controllers, so only it and the edges that it hears have it", register.ErrUnconfirmed, c.node.Name))
+	return cmp.Or(err, fmt.Errorf("%w: %s reaches %w, so only it and the edges that it hears have it", register.ErrUnconfirmed, c.node.Name, revoked.ErrNoMajority))
 }
 
 type revocationCall struct {

@@ -57,7 +57,8 @@ func TestARevocationWithNoMajorityActsAtOnceAndIsConfirmedLater(t *testing.T) {
 	h.links[0].stop()
 	h.kill("c1", "c2")
 	client := newOperator(h)
-	if err := client.Revoke(t.Context(), 8, true); !errors.As(err, new(*operator.Unconfirmed)) {
+	var kept *operator.Unconfirmed
+	if err := client.Revoke(t.Context(), 8, true); !errors.As(err, &kept) || !kept.Alone {
 		t.Fatalf("it ends with %v", err)
 	}
 	h.wantEdgeTold(2)

@@ -182,6 +182,8 @@ type Drain struct {
 // Unconfirmed is the answer to a change that is stored and acts, but that too few witnesses have yet. The leader goes on offering it.
 type Unconfirmed struct {
 	Why string `json:"unconfirmed"`
+	// Alone says that the controller has no majority, so that only its own copy has the revocation.
+	Alone bool `json:"alone,omitempty"`
 }
 
 func (u *Unconfirmed) Error() string { return u.Why }

@@ -40,7 +40,7 @@ func (c *Client) Revoke(ctx context.Context, viewer plan.ViewerID, revoked bool)
 			}
 		}
 	})
-	if !revoked || isFinal(err) {
+	if kept, ok := errors.AsType[*Unconfirmed](err); !revoked || isFinal(err) && (!ok || !kept.Alone) { // the others may have a majority
 		return err
 	}
 	consoles := c.consoles()

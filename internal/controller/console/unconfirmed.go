@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/revoked"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
@@ -17,7 +18,7 @@ type unconfirmed struct {
 // answerWrite is the answer to a change that has ended with err.
 func answerWrite(err error) (any, error) {
 	if errors.Is(err, register.ErrUnconfirmed) {
-		return unconfirmed{http.StatusAccepted, operator.Unconfirmed{Why: err.Error()}}, nil
+		return unconfirmed{http.StatusAccepted, operator.Unconfirmed{Why: err.Error(), Alone: errors.Is(err, revoked.ErrNoMajority)}}, nil
 	}
 	return nil, err
 }

@@ -24,6 +24,8 @@ var (
 	ErrFull = fmt.Errorf("%d tickets are revoked already: undo those that have expired, or replace the key that signed them", proto.MaxRevocations)
 	// ErrLate means that a call may be older than another about the same viewer.
 	ErrLate = errors.New("another call about this ticket may have been stored since this one was sent")
+	// ErrNoMajority means that a revocation is only in one controller's copy.
+	ErrNoMajority = errors.New("no majority of the controllers")
 )
 
 // Call revokes a viewer's tickets, or undoes that.
