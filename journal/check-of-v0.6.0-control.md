@@ -18,7 +18,7 @@ The command now goes on to the others with the same ID. `TestARevocationThatOneC
 **What remains**, all about revocations that are not yet confirmed:
 
 - One that only an absent controller has comes back with it, also after an undo.
-- An edge with a newer list misses one that was made before it had connected to that controller. That was seen once, at one edge.
+- An edge with a newer list misses one that was made before it had connected to that controller. That seems to be what two of 85 such revocations met, each just after the lone controller had started.
 - A lone controller that restarts sends its copy as a list, which can replace what another lone one has added. That is from reading the code.
 
 ## What held
@@ -27,7 +27,7 @@ The command now goes on to the others with the same ID. `TestARevocationThatOneC
 |---|---|
 | v0.5.3 with drains, revocations, undos and a replacement ticket is upgraded. Two of its backups are restored after new undos. It is twice wiped, and restored in both orders. | The right drains and tickets at all ten steps |
 | Each server is killed or paused, with three machines and with four | Only the top rung. Commands act, and the API answers 202 with three and 204 with four. A paused first controller costs each command 3 s. |
-| Ten operators and nine phones, amid kills, pauses, hung witnesses, partitions and old disks. Marks were made on clocks that were an hour fast and an hour slow, and each ticket was issued after its revocation. | Seed 1: 14 faults and 1,457 sightings, of which 13 were the second find and one the edge above. Seed 2, after the mends: 15 faults, and none of 1,772 wrong. |
+| Ten operators and nine phones, amid kills, pauses, hung witnesses, partitions and old disks. Marks were made on clocks that were an hour fast and an hour slow, and each ticket was issued after its revocation. | Seed 1: 14 faults and 1,457 sightings, of which 13 were the second find and one the edge above. Seed 2, after the mends: 15 faults, and none of 1,772 wrong. Seed 3: 14 faults, and of 1,621 only two edges that missed one such revocation. |
 
 The time-out of `TestADrainIsTakenWithAnyOneMachineDown/five_controllers` did not recur in four runs under load, and its cause is unknown. The test now logs what is unconfirmed.
 No machine's real clock was changed. An outside etcd met only a move and a new prefix, and no kills.
