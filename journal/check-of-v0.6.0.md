@@ -1,6 +1,6 @@
 # The check of v0.6.0's mends
 
-Independent, model-run checks of each area have their own pages: [video in](check-of-v0.6.0-video-in.md), [replays](check-of-v0.6.0-replays.md), [screens](check-of-v0.6.0-screens.md) and [the changed tests](check-of-v0.6.0-tests.md).
+Independent, model-run checks of each area have their own pages: [video in](check-of-v0.6.0-video-in.md), [replays](check-of-v0.6.0-replays.md), [screens](check-of-v0.6.0-screens.md), [controllers](check-of-v0.6.0-control.md) and [the changed tests](check-of-v0.6.0-tests.md).
 
 ## Match night
 

@@ -33,6 +33,9 @@ A goal in a hall of 900, with the origins short for 24 s. Old and new in turn on
 
 The two that were left had no hole in a camera. The studio uploads the goal's replay with one try for each segment, where `kestrel publish` keeps trying. It now does too.
 
-The waits did not move: 14 to 28 s, against 17 to 27. Only shedding can cure those.
+Played again on seeds 3 to 5 with that and with tracks, `a861d372` lost footage in 6 of those 9 runs, and the outbox in 1. In that one the host withheld 382 core-seconds from 88 s, and one camera lacked seq 23 of about 28.
+That is within the window, so it was most likely still waiting when the run ended. Its log was not kept. With every connection reset, `a861d372` panicked in all six runs, and the new client in none.
+
+The waits of the first three seeds did not move: 14 to 28 s, against 17 to 27. Only shedding can cure those.
 
 **A wrong guess.** The first run shared its cores with compilers, and the origins never recovered. That looked like a collapse from the outbox's retries. On cores of its own, every run recovered.
