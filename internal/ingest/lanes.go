@@ -30,6 +30,9 @@ func (c *Client) NewLanes(ctx context.Context) *Lanes {
 // Post is Outbox.Post, for a parcel that has all of its feed's tracks.
 func (l *Lanes) Post(p Parcel) { l.base.Post(p) }
 
+// OnAir is Outbox.OnAir, of the base.
+func (l *Lanes) OnAir() <-chan struct{} { return l.base.OnAir() }
+
 // Close is Outbox.Close.
 func (l *Lanes) Close() {
 	l.base.Close()

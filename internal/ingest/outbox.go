@@ -46,6 +46,7 @@ type Outbox struct {
 	put    Put
 	window int
 	posted chan struct{}
+	onAir  chan struct{}
 	done   chan struct{}
 
 	mu     sync.Mutex
@@ -58,7 +59,7 @@ type Outbox struct {
 
 // NewOutbox starts an outbox that keeps as many seqs as the origins' window has. It works until ctx ends, or Close.
 func NewOutbox(ctx context.Context, put Put, window int) *Outbox {
-	o := &Outbox{put: put, window: window, posted: make(chan struct{}, 1), done: make(chan struct{})}
+	o := &Outbox{put: put, window: window, posted: make(chan struct{}, 1), onAir: make(chan struct{}), done: make(chan struct{})}
 	go o.deliver(ctx)
 	return o
 }
@@ -79,6 +80,9 @@ func (o *Outbox) Post(p Parcel) {
 	}
 	o.wake()
 }
+
+// OnAir is closed once an origin has taken a parcel.
+func (o *Outbox) OnAir() <-chan struct{} { return o.onAir }
 
 // Close returns once all that was posted is delivered, or a call for it has failed.
 func (o *Outbox) Close() {
@@ -121,11 +125,15 @@ func (p Parcel) lose(why error) {
 
 func (o *Outbox) deliver(ctx context.Context) {
 	defer close(o.done)
+	taken := sync.OnceFunc(func() { close(o.onAir) })
 	for failing := false; ctx.Err() == nil; {
 		p, found, closed := o.next()
 		var again <-chan time.Time
 		if found {
 			err := o.put(ctx, p)
+			if err == nil {
+				taken()
+			}
 			kept := o.settle(p, err)
 			if kept && !failing && ctx.Err() == nil {
 				slog.Warn("no origin has taken a part, so the footage is kept for later", "feed", p.Feed.Name, "seq", p.Seq, "error", err)

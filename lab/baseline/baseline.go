@@ -69,12 +69,14 @@ func RunPackager(ctx context.Context, players, dir string, beat time.Time, line 
 	if err != nil {
 		return err
 	}
-	return studio.Play(ctx, s, func(_ context.Context, parcel ingest.Parcel) error {
+	put := func(_ context.Context, parcel ingest.Parcel) error {
 		if len(parcel.Parts) < scenario.Parts {
 			return nil
 		}
 		return p.put(parcel.Feed.Name, parcel.Feed.Length, parcel.Seq, parcel.Parts)
-	}, liveWindow, beat, line)
+	}
+	camera := func(ctx context.Context) studio.Queue { return ingest.NewOutbox(ctx, put, liveWindow) }
+	return studio.Play(ctx, s, studio.Destination{Put: put, Camera: camera}, beat, line)
 }
 
 // RunCrowd plays one part of the crowd of the drill in dir.

@@ -31,10 +31,24 @@ const (
 	patience = time.Minute
 )
 
+// Destination takes a studio's feeds.
+type Destination struct {
+	// Put takes a replay's seq.
+	Put ingest.Put
+	// Camera starts the queue of one live feed.
+	Camera func(context.Context) Queue
+}
+
+// Queue is an ingest.Lanes or an ingest.Outbox.
+type Queue interface {
+	Post(ingest.Parcel)
+	OnAir() <-chan struct{}
+	Close()
+}
+
 type studio struct {
 	scenario *scenario.Scenario
-	put      ingest.Put
-	window   int  // how many seqs a camera keeps while they cannot be put
+	to       Destination
 	seeks    bool // fans will name takes, which no link lists for generated video
 }
 
@@ -56,13 +70,13 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 			return err
 		}
 	}
-	return Play(ctx, s, client.PutParcel, client.Window(), beat, line)
+	return Play(ctx, s, Destination{Put: client.PutParcel, Camera: func(ctx context.Context) Queue { return client.NewLanes(ctx) }}, beat, line)
 }
 
 // Play is Run for feeds that go somewhere other than the origins.
-func Play(ctx context.Context, s *scenario.Scenario, put ingest.Put, window int, beat time.Time, line cue.Line) error {
+func Play(ctx context.Context, s *scenario.Scenario, to Destination, beat time.Time, line cue.Line) error {
 	seeks := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Seek })
-	return studio{s, put, window, seeks}.run(ctx, cue.Clock{Zero: beat}, line)
+	return studio{s, to, seeks}.run(ctx, cue.Clock{Zero: beat}, line)
 }
 
 // Filming is when each live feed's camera began on seq 0. They are spread evenly over the 2 s that follow beat. A studio
@@ -92,8 +106,14 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 	}
 	var opening, running sync.WaitGroup
 	for _, feed := range live {
-		opening.Add(1)
-		running.Go(func() { s.film(ctx, feed, Filming(s.scenario, beat.Zero)[feed.ID], sync.OnceFunc(opening.Done)) })
+		out := s.to.Camera(ctx)
+		running.Go(func() { s.film(ctx, feed, Filming(s.scenario, beat.Zero)[feed.ID], out) })
+		opening.Go(func() {
+			select {
+			case <-out.OnAir():
+			case <-ctx.Done():
+			}
+		})
 	}
 	opening.Wait()
 	line.Say(cue.Status{})
@@ -109,16 +129,8 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 	return nil
 }
 
-// film sends each part of a live feed when its time is over. It calls onAir when an origin has taken one, or at the end.
-func (s studio) film(ctx context.Context, feed scenario.Feed, began time.Time, onAir func()) {
-	defer onAir()
-	out := ingest.NewOutbox(ctx, func(ctx context.Context, p ingest.Parcel) error {
-		err := s.put(ctx, p)
-		if err == nil {
-			onAir()
-		}
-		return err
-	}, s.window)
+// film sends each part of a live feed when its time is over.
+func (s studio) film(ctx context.Context, feed scenario.Feed, began time.Time, out Queue) {
 	defer out.Close()
 	camera := s.declaration(feed)
 	for seq := int(max(0, time.Since(began)) / plan.SegmentTime); ; seq++ {
@@ -157,7 +169,7 @@ func (s studio) upload(ctx context.Context, feed scenario.Feed, seq int, parts [
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		err := s.put(ctx, ingest.Parcel{Feed: s.declaration(feed), Seq: seq, Parts: parts})
+		err := s.to.Put(ctx, ingest.Parcel{Feed: s.declaration(feed), Seq: seq, Parts: parts})
 		if err == nil {
 			return
 		}
