@@ -73,3 +73,12 @@ Not tried: a machine that is restored with its memory has lost time. Controllers
 
 **Epochs leap to the date.** The pinned seed of `TestARestoredControllerClaimsNoEpochTwice` no longer reached its case, so it was scripted. The script showed that a leap of 1,000 is too little if the old disk has missed other leaps.
 The first claim after a resumption now also passes the date in hundredths of a second. Milliseconds were tried first, and passed the false epoch of `TestAFalseEpochStopsNeitherFoundingNorReturn`. The cost is epochs of 12 digits, and four more bytes wherever a plan is named.
+
+## The loss of a single plan went unreported
+
+`TestPlansThatHadTooFewWitnessesAreUnconfirmedAndTheirLossIsReported` failed once in a full run, and 20 times of 60 with ten copies side by side.
+The returning controller judged by what its database had applied. It notes how much it holds up to a slot after a plan, and the database is flushed 0.1 s later. Stopped within that time, it had nothing to show.
+
+It now also compares the last entry that its log marks as committed with the same place in the log that it takes. That mark is synced with each later entry, and Raft never replaces a committed entry, so there is no false alarm. The unchanged test then passed 60 of 60 under more load.
+
+What is left: the log keeps at most 100 entries. If under 0.6 s of plans were lost and the third controller returns after that, nobody reports it. A history of terms in the store would close that, and was not built.

@@ -147,7 +147,14 @@ func (s *summary) addRevision(_, record []byte) error {
 // addLog comes after the database. It counts a plan that was only proposed too: a log that holds it holds every plan acknowledged before it.
 func (s *summary) addLog(l raftLog) {
 	s.End, s.Term, s.Committed, s.HeldCommitted = l.end(), l.Term, s.Plan, maps.Clone(s.Held)
+	s.Commit, s.Terms = l.Base, []rejoin.Position{l.Base}
 	for _, e := range l.Entries {
+		if e.At.Index <= l.Commit {
+			s.Commit = e.At
+		}
+		if e.At.Term != s.Terms[len(s.Terms)-1].Term {
+			s.Terms = append(s.Terms, e.At)
+		}
 		var request pb.InternalRaftRequest
 		if e.Type != raftpb.EntryNormal || proto.Unmarshal(e.Data, &request) != nil {
 			continue

@@ -53,6 +53,10 @@ func (p Position) Before(o Position) bool { return p.Compare(o) < 0 }
 // Log sums up a replica's disk. The zero Log is an empty or unreadable one.
 type Log struct {
 	End Position
+	// Commit is the last entry that the replica's log marks as committed. Unlike Committed, it is synced with each entry that follows it.
+	Commit Position
+	// Terms is where the log begins, and then the first entry of each later term.
+	Terms []Position
 	// Term is the highest that the replica has heard of.
 	Term uint64
 	// Plan is the newest on the disk, committed or not. Committed is the newest that the replica has applied.
@@ -66,6 +70,16 @@ type Log struct {
 }
 
 func (l Log) empty() bool { return l.End == Position{} }
+
+// replaced tells whether the log has another term's entry in the place of p. It cannot tell of a place before its beginning.
+func (l Log) replaced(p Position) bool {
+	for _, first := range slices.Backward(l.Terms) {
+		if first.Index <= p.Index {
+			return first.Term != p.Term && (p.Index <= l.End.Index || p.Term < first.Term)
+		}
+	}
+	return false
+}
 
 // Links is what the links have told one controller.
 type Links struct {

@@ -31,8 +31,9 @@ func LeftBehind(r Replica, taken Log) string {
 	case own.End.Before(taken.Held[r.Name]):
 	case found.Before(own.Committed):
 		return fmt.Sprintf("this controller had plan %v, but the others went on from plan %v while it was away", own.Committed, found)
-	case taken.Held[r.Name].Before(own.HeldCommitted[r.Name]): // a resumption soon after another leaves no note
-		return fmt.Sprintf("this controller had plan %v, and the others went on from an earlier point while it was away", own.Committed)
+	// A resumption soon after another leaves no note. Held then shows the loss, but lags a slot, and the log shows it until it is compacted.
+	case taken.Held[r.Name].Before(own.HeldCommitted[r.Name]), taken.replaced(own.Commit):
+		return fmt.Sprintf("this controller had plan %v, and the others went on from an earlier point while it was away", own.Plan)
 	}
 	return ""
 }
