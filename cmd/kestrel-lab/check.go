@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
-	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 func init() {
@@ -17,10 +16,11 @@ func init() {
 
 type checkCmd struct {
 	Dir     string `arg:"" type:"existingdir" help:"The drill's folder."`
-	JSON    bool   `help:"Print the measures and the verdicts as JSON." xor:"slowest,viewer,losses"`
+	JSON    bool   `help:"Print the measures and the verdicts as JSON." xor:"slowest,viewer,losses,time"`
 	Slowest int    `placeholder:"N" help:"Tell the story of the N slowest viewings." xor:"slowest"`
 	Viewer  []int  `placeholder:"ID" help:"List every segment that these viewers played." xor:"viewer"`
 	Losses  bool   `help:"Show where quality was lost, by cause and by time." xor:"losses"`
+	Time    bool   `help:"Show where the time went: in each phase, and in each process." xor:"time"`
 	Against string `type:"existingdir" placeholder:"DIR" help:"Compare the honest fans of a drill with --hostile to the same fans in this one, which had none."`
 }
 
@@ -46,25 +46,24 @@ func (c *checkCmd) Run() error {
 	if c.Losses {
 		verdict.PrintLosses(os.Stdout)
 	}
+	account, err := drill.ReadAccount(c.Dir)
+	if err != nil {
+		return err
+	}
+	if c.Time {
+		verdict.PrintTimes(os.Stdout)
+		account.PrintTimes(os.Stdout)
+	}
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(verdict)
 	} else {
 		verdict.Print(os.Stdout)
-		err = printOverload(c.Dir, run.Scenario)
+		if overload := account.Overload(run.Scenario); overload != nil {
+			fmt.Println(overload)
+		}
 	}
 	if !verdict.Held() {
 		return errors.New("a promise or a rule was broken")
 	}
 	return err
-}
-
-func printOverload(dir string, s *scenario.Scenario) error {
-	account, err := drill.ReadAccount(dir)
-	if err != nil {
-		return err
-	}
-	if overload := account.Overload(s); overload != nil {
-		fmt.Println(overload)
-	}
-	return nil
 }

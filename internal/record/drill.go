@@ -10,6 +10,10 @@ type Usage struct {
 	PeakBytes   int64   `json:"peak_bytes"` // the most memory since it started
 	DiskBytes   int64   `json:"disk_bytes"`
 	Files       int     `json:"files"`
+	// KernelSeconds is part of CPUSeconds. QueuedSeconds is how long its threads waited for a core, and WrittenBytes what it wrote to disks.
+	KernelSeconds float64 `json:"kernel_s,omitempty"`
+	QueuedSeconds float64 `json:"queued_s,omitempty"`
+	WrittenBytes  int64   `json:"written_bytes,omitempty"`
 }
 
 // Ev implements Line.
@@ -32,6 +36,8 @@ type Machine struct {
 	SentBytes int64 `json:"sent_bytes,omitempty"`
 	// StolenCores is how many of the busy ones a virtual machine's host withheld.
 	StolenCores float64 `json:"stolen_cores,omitempty"`
+	// DiskCores is how many were idle while a thread waited for a disk.
+	DiskCores float64 `json:"disk_cores,omitempty"`
 }
 
 // Ev implements Line.

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -28,7 +27,7 @@ type actor struct {
 
 	mu      sync.Mutex
 	process *emulate.Process // nil while it is down
-	counted time.Duration    // the CPU time of this life that is already in the records
+	counted emulate.Spent    // what this life has used that is already in the records
 }
 
 // The roles of the processes that are not nodes.
@@ -152,7 +151,7 @@ func (a *actor) start() error {
 	if nice, isServer := map[string]int{string(trust.Controller): -15, string(trust.Link): -5}[a.role]; isServer {
 		a.process.Favour(nice)
 	}
-	a.counted = 0
+	a.counted = emulate.Spent{}
 	go a.mourn(a.process)
 	return nil
 }

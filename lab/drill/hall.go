@@ -111,7 +111,7 @@ type Hall struct {
 	beat            time.Time         // when the first camera began
 	studio, locator *player           // each is nil if it does not run here
 
-	counted time.Duration // the runner's CPU time that has been written down
+	counted emulate.Spent // what the runner has used that has been written down
 
 	// broken ends, with the cause, when a process ends by itself.
 	broken context.Context

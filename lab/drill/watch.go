@@ -62,9 +62,9 @@ func (g *gauge) read(t time.Time, crowd cue.Status, processes int) record.Machin
 	h, before := g.hall, g.delays
 	g.delays = h.delayStats()
 	overflowed := g.delays.Overflowed - before.Overflowed
-	busy, stolen := g.cores.Busy()
+	busy, stolen, disk := g.cores.Busy()
 	m := record.Machine{
-		T: h.records.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(busy, g.ownCores), float64(g.cores.Cores())), StolenCores: stolen,
+		T: h.records.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(busy, g.ownCores), float64(g.cores.Cores())), StolenCores: stolen, DiskCores: disk,
 		LateMs: crowd.Late.Seconds() * 1000, StalledShare: crowd.Stalled.Seconds() / float64(max(1, processes)),
 		DelayedPackets: g.delays.Packets - before.Packets + overflowed, LatePackets: g.delays.Late - before.Late + overflowed,
 	}
@@ -126,6 +126,7 @@ func (h *Hall) writeUsage(t time.Time) (cpu time.Duration) {
 		}
 		h.records.Write(record.Usage{
 			T: h.records.Seconds(t), Node: name, Role: role, CPUSeconds: u.CPU.Seconds(),
+			KernelSeconds: u.Kernel.Seconds(), QueuedSeconds: u.Queued.Seconds(), WrittenBytes: u.WrittenBytes,
 			MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(name),
 		})
 	}
@@ -149,7 +150,7 @@ const runnerRole = "runner"
 func (h *Hall) ownUsage() emulate.Usage {
 	u, err := emulate.UsageOf(os.Getpid())
 	if err == nil {
-		u.CPU, h.counted = u.CPU-h.counted, u.CPU
+		u.Spent, h.counted = u.Since(h.counted), u.Spent
 	}
 	return u
 }
@@ -165,6 +166,6 @@ func (a *actor) usage() (emulate.Usage, bool) {
 	if err != nil {
 		return u, false
 	}
-	u.CPU, a.counted = u.CPU-a.counted, u.CPU
+	u.Spent, a.counted = u.Since(a.counted), u.Spent
 	return u, true
 }

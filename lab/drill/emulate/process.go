@@ -68,9 +68,21 @@ func (p *Process) Wait() error {
 
 // Usage is what a process costs.
 type Usage struct {
-	CPU                    time.Duration // since it started, in the kernel too
-	MemoryBytes, PeakBytes int64         // resident
+	Spent
+	MemoryBytes, PeakBytes int64 // resident
 	Files                  int
+}
+
+// Spent is what a process has used up since it started.
+type Spent struct {
+	CPU, Kernel  time.Duration // CPU includes Kernel
+	Queued       time.Duration // for which its threads waited for a core
+	WrittenBytes int64         // to disks
+}
+
+// Since is what came after an earlier reading. A thread that has ended takes its time in the queue with it.
+func (s Spent) Since(before Spent) Spent {
+	return Spent{s.CPU - before.CPU, s.Kernel - before.Kernel, max(0, s.Queued-before.Queued), s.WrittenBytes - before.WrittenBytes}
 }
 
 // Usage reads what the process costs now, with its children if it forks. It fails once the process has ended.
@@ -83,7 +95,8 @@ func (p *Process) Usage() (Usage, error) {
 	for _, other := range all {
 		if stat, err := other.Stat(); err == nil && stat.PPID == p.cmd.Process.Pid {
 			u, _ := UsageOf(other.PID) // one that has just ended costs nothing
-			sum = Usage{sum.CPU + u.CPU, sum.MemoryBytes + u.MemoryBytes, sum.PeakBytes + u.PeakBytes, sum.Files + u.Files}
+			spent := Spent{sum.CPU + u.CPU, sum.Kernel + u.Kernel, sum.Queued + u.Queued, sum.WrittenBytes + u.WrittenBytes}
+			sum = Usage{spent, sum.MemoryBytes + u.MemoryBytes, sum.PeakBytes + u.PeakBytes, sum.Files + u.Files}
 		}
 	}
 	return sum, err
@@ -103,9 +116,15 @@ func UsageOf(pid int) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
+	const tick = time.Second / 100 // of /proc, on every kernel
+	spent := Spent{CPU: time.Duration(stat.UTime+stat.STime) * tick, Kernel: time.Duration(stat.STime) * tick}
+	io, _ := proc.IO() // like the queues, it is 0 on a kernel that does not count it
+	spent.WrittenBytes = int64(io.WriteBytes)
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		queue, _ := thread.Schedstat()
+		spent.Queued += time.Duration(queue.WaitingNanoseconds)
+	}
 	files, err := proc.FileDescriptorsLen()
-	return Usage{
-		CPU:         time.Duration(stat.CPUTime() * float64(time.Second)),
-		MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM), Files: files,
-	}, err
+	return Usage{Spent: spent, MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM), Files: files}, err
 }
