@@ -7,6 +7,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
+// An edge that is dead, hears no origin or has lost its phones has a fault of its own. One that looks slow may not: short origins make every edge
+// look so, each at its own moment, and an edge that is given another's links looks slower for it. So the invariant is:
+//
+//	At most one live edge at a time is emptied for looking slow, from then until it has links again.
+
 // fitness says how well an edge could send. The lowest is the best.
 type fitness int
 
@@ -28,6 +33,8 @@ const (
 	leastRest, mostRest = plan.GrantLife, time.Minute
 	// Only phones can show that an edge which has failed them is mended, and they shun one that sent wrong bytes for unprovenRest.
 	unprovenRest = 5 * plan.SegmentTime
+	// refillTime is ample for a link to be moved to an edge that is fit again. One that gets none in that time is not needed.
+	refillTime = 3 * callFor
 	// An edge has room for one more link while it is under fullPercent busy, and for its part of another edge's under busyPercent.
 	// One that has lacked room within busyFor may soon do so again.
 	fullPercent, busyPercent, busyFor = 60, 40, 5 * plan.SegmentTime
@@ -46,6 +53,7 @@ type history struct {
 	busyUntil, strainedUntil time.Duration
 	rest                     time.Duration // 0 if it has never been unfit
 	deserted                 bool          // since it last had a link while fit
+	slow                     bool          // it is the one that is emptied for looking so
 }
 
 // serves tells whether the edge's fans are well off until their links have moved.
@@ -61,8 +69,11 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout, excused 
 	for _, id := range in.Topology.Edges() {
 		e := in.Edges[id]
 		phones, sends := byEdge[id]
-		deserted := !excused.deaf && (phones.abandoned() || phones.choked(hall))
-		failing := e.Deaf && !excused.deaf || deserted || excused.lags(e)
+		maySlow := h[id].slow || all.slow == 0
+		abandoned := !excused.deaf && !excused.slow && phones.abandoned() // phones also leave an edge for being slow
+		broken := e.Deaf && !excused.deaf || abandoned
+		deserted := abandoned || maySlow && !excused.deaf && (phones.abandoned() || !excused.slow && phones.choked(hall))
+		failing := broken || deserted || (maySlow || e.Drained) && excused.lags(e)
 		// Overload has all the same signs. If others are busy too, its links and their handshakes would only overload them in turn.
 		if now < h[id].strainedUntil && all.busy > 1 {
 			failing, deserted = false, false
@@ -76,12 +87,15 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout, excused 
 			h[id].seems(now, drained)
 		case failing:
 			h[id].seems(now, impaired)
-		case e.Overloaded && all.troubled == 1: // a venue has room for the loss of one edge
+		case e.Overloaded && all.troubled == 1 && maySlow: // a venue has room for the loss of one edge
 			h[id].seems(now, overloaded)
 		default:
 			h[id].seems(now, fit)
 		}
-		if e.reaches(fullPercent) {
+		emptied := h[id].fitness == overloaded || h[id].fitness == impaired
+		refilling := h[id].fitness == recovering || h[id].fitness == fit && !sends && now < h[id].unfitAt+h[id].rest+refillTime
+		h[id].slow = maySlow && emptied && !broken || h[id].slow && refilling
+		if count(&all.slow, h[id].slow); e.reaches(fullPercent) {
 			h[id].fitness = max(h[id].fitness, recovering)
 		}
 		h[id].deserted = !(h[id].fitness == fit && sends) && h[id].fitness < leaving && (h[id].deserted || deserted)
@@ -94,7 +108,7 @@ func (h health) review(now time.Duration, in Input, turnouts []turnout, excused 
 func (e Edge) reaches(percent int) bool { return e.Overloaded || e.BusyPercent >= percent }
 
 // census counts the edges in each state.
-type census struct{ busy, troubled int }
+type census struct{ busy, troubled, slow int }
 
 func (h health) census(now time.Duration, in Input, excused excuses) (all census) {
 	for _, id := range in.Topology.Edges() {
@@ -108,6 +122,7 @@ func (h health) census(now time.Duration, in Input, excused excuses) (all census
 		if e.Alive && e.reaches(busyPercent) {
 			h[id].busyUntil = now + busyFor
 		}
+		count(&all.slow, e.Alive && h[id].slow)
 		count(&all.busy, now < h[id].busyUntil)
 		count(&all.troubled, !e.Alive || e.Leaving || e.Drained || e.Overloaded || e.Slow || excused.lags(e))
 	}
