@@ -47,8 +47,13 @@ edges:
     public: e0.watch.hall.example:443 # phones dial it, and the certificate that they see must name this host
     address: server0.hall.example:7300 # other edges must reach it there
     ops: server0.hall.example:7309
+    kbps: 0 # the most that it can send, so that init and can-stop can tell whether the other edges suffice; 0 is unknown
   - { name: e1, id: 10001, public: e1.watch.hall.example:443, address: server1.hall.example:7300, ops: server1.hall.example:7309 }
   - { name: e2, id: 10002, public: e2.watch.hall.example:443, address: server2.hall.example:7300, ops: server2.hall.example:7309 }
+
+# The servers that can fail together (docs/rooms.md). With none listed, each is taken to fail alone.
+rooms: []
+#  - { name: north, nodes: [c0, o0, e0], links: ["north-*"] } # those links are sent from this room while it works
 
 # One for each bottleneck on the way to the phones.
 links:

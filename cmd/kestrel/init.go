@@ -79,6 +79,9 @@ func (c *initCmd) Run() error {
 			fmt.Printf("Warning: links[%d].kbps is 0, so %s will carry nothing.\n", i, link.Name)
 		}
 	}
+	for _, risk := range v.RoomRisks() {
+		fmt.Printf("Warning: %s.\n", risk)
+	}
 	run, founded := c.fill, node.Founded(c.Out)
 	if founded {
 		run = c.change

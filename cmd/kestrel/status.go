@@ -14,7 +14,7 @@ import (
 func init() {
 	program.Add("status", "Operate", "Show how the night is going, or explain one viewer's rung.", &statusCmd{})
 	program.Add("drain", "Operate", "Move the viewers off a link or an edge, or let them back.", &drainCmd{})
-	program.Add("can-stop", "Operate", "Fail, and say why, unless the venue can spare a node now, or all those of one machine.", &canStopCmd{})
+	program.Add("can-stop", "Operate", "Fail, and say why, unless the venue can spare a node now, or all those of one machine or room.", &canStopCmd{})
 }
 
 // operatorFlags are the flags of every subcommand that acts as the operator.
@@ -92,8 +92,8 @@ func sayStored(err error, outcome string) error {
 
 type canStopCmd struct {
 	operatorFlags
-	Nodes   []string `arg:"" name:"node" help:"The name of an edge, a controller, an origin or a link, and at most one of each kind."`
-	Without []string `placeholder:"NAME" help:"Nodes that are known to be away. They count as lost."`
+	Nodes   []string `arg:"" name:"node" help:"The name of a room, or of an edge, a controller, an origin or a link, and at most one of each kind."`
+	Without []string `placeholder:"NAME" help:"Nodes or rooms that are known to be away. They count as lost."`
 }
 
 func (c *canStopCmd) Run(ctx context.Context) error {

@@ -17,7 +17,7 @@ func TestAPhoneIsToldItsSenderThenItsBackupAndNoOtherLink(t *testing.T) {
 		"dbac": {{Link: 7, Edge: 3, Backup: 1}},
 		"cabd": {{Link: 7, Edge: 2, Backup: 2}},
 	} {
-		told, got := describe(v, 7, 1, senders), ""
+		told, got := describe(v, v.Topology(), 7, 1, senders), ""
 		for _, e := range told.Edges {
 			got += e.Name
 		}

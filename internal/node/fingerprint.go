@@ -69,7 +69,7 @@ func shared(opened, newest *venue.Venue) string {
 // takes a restart until it is listed here.
 func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	edge, _ := v.Edge(id.Name)
-	edge.Address = ""
+	edge.Address, edge.Kbps, v.Rooms = "", 0, nil
 	controller, _ := v.Controller(id.Name)
 	controller.Address, controller.Peer, controller.Console = "", "", ""
 	v.Edges, v.Links, v.Controllers, v.WitnessPort = []venue.Edge{edge}, nil, []venue.Controller{controller}, 0

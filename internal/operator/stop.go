@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -134,17 +135,11 @@ func withoutSpareOrigins(doubts []Doubt, asked []Origin, gone []string) []Doubt 
 	return doubts
 }
 
-// CanStopAll is CanStop for the nodes of one machine. Two of a kind are refused, since each might be spared only thanks to the other.
+// CanStopAll is CanStop for the nodes of one machine or room. A room's name stands for all its nodes, also among those that are away.
 func (c *Client) CanStopAll(ctx context.Context, names, away []string) error {
-	byKind := map[[2]bool]string{}
-	for _, name := range names {
-		_, isController := c.node.Venue().Controller(name)
-		_, isOrigin := c.node.Venue().Origin(name)
-		kind := [2]bool{isController, isOrigin}
-		if other, taken := byKind[kind]; taken {
-			return fmt.Errorf("ask about %s and %s one at a time: only a controller, an origin and an edge can be spared together", other, name)
-		}
-		byKind[kind] = name
+	names, away = nodesOf(c.node.Venue(), names), nodesOf(c.node.Venue(), away)
+	if err := checkTogether(c.node.Venue(), names); err != nil {
+		return err
 	}
 	refusals := make([]error, len(names))
 	var asking sync.WaitGroup
@@ -153,6 +148,34 @@ func (c *Client) CanStopAll(ctx context.Context, names, away []string) error {
 	}
 	asking.Wait()
 	return errors.Join(slices.CompactFunc(refusals, func(a, b error) bool { return fmt.Sprint(a) == fmt.Sprint(b) })...)
+}
+
+func nodesOf(v *venue.Venue, names []string) (nodes []string) {
+	for _, name := range names {
+		if room, isRoom := v.Room(name); isRoom {
+			nodes = append(nodes, room.Nodes...)
+		} else {
+			nodes = append(nodes, name)
+		}
+	}
+	return nodes
+}
+
+// checkTogether refuses two of a kind, since each might be spared only thanks to the other. But a room's controllers and shared edges
+// are judged by those outside it alone. Two origins never are: the status does not tell of a replay that only they have.
+func checkTogether(v *venue.Venue, names []string) error {
+	byKind := map[[2]bool]string{}
+	for _, name := range names {
+		_, isController := v.Controller(name)
+		_, isOrigin := v.Origin(name)
+		_, isLink := v.Link(name)
+		kind := [2]bool{isController, isOrigin}
+		if other, taken := byKind[kind]; taken && (isOrigin || isLink || !v.RoomOf(name).Has(other)) {
+			return fmt.Errorf("ask about %s and %s one at a time: only a controller, an origin and an edge can be spared together", other, name)
+		}
+		byKind[kind] = name
+	}
+	return nil
 }
 
 func (s Status) canStop(v *venue.Venue, name string, away []string) error {
@@ -203,6 +226,11 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	for _, e := range v.Edges {
 		edges += serving(e.Name)
 	}
+	var sent plan.Kbps
+	for _, e := range s.Edges {
+		sent += e.SentKbps
+	}
+	left, known := v.KbpsWithout(append(slices.Clone(away), name))
 	for _, l := range v.Links {
 		if !l.Shared() && l.Kbps > 0 {
 			links += serving(l.Name)
@@ -224,6 +252,8 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 		refuse("%s is the last link", name)
 	case isEdge && !isLink && edges == 0:
 		refuse("%s is the last edge", name)
+	case isEdge && !isLink && known && left < sent:
+		refuse("fans are being sent %s Mbit/s, and the edges that would be left can send %s", mbps(sent), mbps(left))
 	}
 	return errors.Join(reasons...)
 }

@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -87,6 +89,38 @@ func TestCanStopOnEdges(t *testing.T) {
 		status.Edges, status.Links = []Edge{{Service: c.e0}, {Service: c.e1}}, []Link{link("L0", Unreachable)} // a dead wire holds up no node
 		err := status.canStop(v, c.stop, strings.Fields(c.away))
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestCanStopARoom(t *testing.T) {
+	v, status := inService(3)
+	v.Links = []venue.Link{{Name: "L0", Subnets: []string{"::/0"}}}
+	v.Rooms = []venue.Room{{Name: "north", Nodes: []string{"c0", "o0", "e0", "e1"}}, {Name: "south", Nodes: []string{"c1", "c2", "o1", "e2"}}}
+	for _, name := range []string{"e0", "e1", "e2"} {
+		v.Edges, status.Edges = append(v.Edges, venue.Edge{Name: name, Kbps: 10_000}), append(status.Edges, Edge{Service: Service{Name: name, State: Up}})
+	}
+	for _, c := range []struct {
+		stop    string
+		sent    plan.Kbps
+		refusal string
+	}{
+		{stop: "north", sent: 10_000},
+		{stop: "e0 e1", sent: 10_000},
+		{stop: "e0", sent: 20_000},
+		{stop: "north", sent: 11_000, refusal: "the edges that would be left can send 10"},
+		{stop: "south", refusal: "no majority"},
+		{stop: "e0 e2", refusal: "one at a time"},
+		{stop: "north o1", refusal: "one at a time"},
+	} {
+		status.Edges[0].SentKbps = c.sent
+		nodes := nodesOf(v, strings.Fields(c.stop))
+		err := checkTogether(v, nodes)
+		for _, node := range nodes {
+			err = cmp.Or(err, status.canStop(v, node, nodes))
+		}
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
 			t.Errorf("%+v: got %v", c, err)
 		}
 	}

@@ -153,7 +153,7 @@ func (o *origin) routesOf(peer trust.Identity) func(*proto.Fetch) core.Route {
 		mu.Lock()
 		defer mu.Unlock()
 		if v := o.node.Venue(); v != known {
-			tree := v.Tree()
+			tree := v.TreeOf(peer.Name)
 			_, listed = v.Edge(peer.Name)
 			known, place, links = v, slices.IndexFunc(tree, func(l venue.Edge) bool { return l.Name == peer.Name }), len(tree)
 		}

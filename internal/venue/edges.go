@@ -20,6 +20,8 @@ type Edge struct {
 	Public  string      `yaml:"public"`            // phones dial it
 	Address string      `yaml:"address,omitempty"` // other edges dial it
 	Ops     string      `yaml:"ops,omitempty"`
+	// Kbps is the most that it can send, or 0 if that is not known. It is only for telling whether a room can be spared.
+	Kbps plan.Kbps `yaml:"kbps,omitempty"`
 }
 
 // Link is one bottleneck between the edges and some phones. It has either Subnets or Air, and any of the venue's Edges may then send on
@@ -65,8 +67,8 @@ func (v *Venue) LinkName(id plan.LinkID) string {
 	return link.Name
 }
 
-// Tree lists the edges that relay video, by their places in the tree. One with no address for the others stays out of it.
-func (v *Venue) Tree() []Edge {
+// Relays lists the edges that relay video, by ID. One with no address for the others does not.
+func (v *Venue) Relays() []Edge {
 	tree := slices.DeleteFunc(v.AllEdges(), func(e Edge) bool { return e.Address == "" })
 	slices.SortFunc(tree, func(a, b Edge) int { return cmp.Compare(a.ID, b.ID) })
 	return tree
@@ -85,7 +87,16 @@ func (v *Venue) Topology() *topology.Topology {
 			links[i].Edges, links[i].Shared, links[i].Air = edges, true, plan.AirFrom(l.Air)
 		}
 	}
-	return topology.New(links...)
+	rooms := make([][]plan.EdgeID, len(v.Rooms))
+	for i, r := range v.Rooms {
+		rooms[i] = v.edgesIn(r)
+		for j, l := range v.Links {
+			if r.isNear(l) {
+				links[j].Near = append(links[j].Near, rooms[i]...)
+			}
+		}
+	}
+	return topology.New(links...).InRooms(rooms...)
 }
 
 // Addresses tells which link an address stands for. It does not change, and is safe for concurrent use.
@@ -151,6 +162,7 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 		m.checkName(key+"name", e.Name, names)
 		m.claim(key+"id", strconv.Itoa(int(e.ID)), edgeIDs)
 		checkAddresses(key, e.Public, e.Address, e.Ops)
+		m.checkRate(key+"kbps", e.Kbps)
 	}
 	if len(v.Links) == 0 {
 		m.add("links", "has none, want at least one")

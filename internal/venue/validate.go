@@ -93,6 +93,7 @@ func (m *mistakes) checkNodes(v *Venue) {
 		m.checkOps(key+"ops", o.Ops, addresses)
 	}
 	m.checkEdgesAndLinks(v, names, addresses)
+	m.checkRooms(v, names)
 }
 
 func (m *mistakes) checkRate(key string, kbps plan.Kbps) {

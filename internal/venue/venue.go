@@ -22,6 +22,7 @@ type Venue struct {
 	Controllers []Controller `yaml:"controllers"`
 	Origins     []Origin     `yaml:"origins"`
 	Edges       []Edge       `yaml:"edges,omitempty"`
+	Rooms       []Room       `yaml:"rooms,omitempty"`
 	WiFi        WiFi         `yaml:"wifi,omitempty"`
 	Links       []Link       `yaml:"links"`
 	Doors       Doors        `yaml:"doors,omitempty"`

@@ -42,8 +42,6 @@ func (m *Machines) check(s *scenario.Scenario) error {
 	switch n := len(m.Hosts); {
 	case n < 3 || m.Place < 0 || m.Place >= n:
 		return fmt.Errorf("want at least 3 hosts and a place among them, have place %d of %d", m.Place, n)
-	case len(s.Rooms) > 0:
-		return errors.New(`rooms: a drill cannot yet tell the nodes of rooms, or seat them by room; take "rooms" out of the scenario to play it without`)
 	case m.NetworkDelays && s.Edges > 0:
 		return errors.New("--network-delays: with edges a packet may cross the network twice, so leave the delay to the drill")
 	}

@@ -61,6 +61,9 @@ func (m *Machines) seatNodes(s *scenario.Scenario, nodes map[string]int) (crowd 
 		if crowd = n - 1 - m.Servers; m.Servers < 0 || crowd < 1 || m.Crowd != 0 && m.Crowd != crowd {
 			return 0, fmt.Errorf("cannot make %d of %d hosts servers: the first judges, and the crowd needs all the rest, at least one", m.Servers, n)
 		}
+		if len(s.Rooms) > 0 {
+			return crowd, seatRooms(s, m.Servers, nodes)
+		}
 		dealt := map[trust.Role]int{}
 		for _, member := range members(s) {
 			nodes[member.name] = 1 + dealt[member.role]%m.Servers
@@ -74,6 +77,9 @@ func (m *Machines) seatNodes(s *scenario.Scenario, nodes map[string]int) (crowd 
 	if crowd < 1 || forEdges < 1 {
 		return 0, fmt.Errorf("cannot give %d of the last %d hosts to the crowd: the edges and the crowd need one each", crowd, n-core)
 	}
+	if len(s.Rooms) > 0 {
+		return crowd, seatRooms(s, n-1-crowd, nodes)
+	}
 	for i, member := range members(s) {
 		nodes[member.name] = (1 + i) % core
 	}
@@ -83,6 +89,38 @@ func (m *Machines) seatNodes(s *scenario.Scenario, nodes map[string]int) (crowd 
 		nodes[edge] = core + i%forEdges
 	}
 	return crowd, nil
+}
+
+// seatRooms shares out the machines that follow the first, so that none has nodes of two rooms. Each further one goes to the room with
+// the most nodes for each. A room's edges are dealt to its machines from one end, and its other nodes from the other.
+func seatRooms(s *scenario.Scenario, machines int, nodes map[string]int) error {
+	rooms := s.AllRooms()
+	if machines < len(rooms) {
+		return fmt.Errorf("cannot seat %d rooms on %d servers: each needs one of its own", len(rooms), machines)
+	}
+	has := slices.Repeat([]int{1}, len(rooms))
+	for range machines - len(rooms) {
+		fullest := 0
+		for i, room := range rooms {
+			if len(room)*has[fullest] > len(rooms[fullest])*has[i] {
+				fullest = i
+			}
+		}
+		has[fullest]++
+	}
+	first, edgeNames := 1, s.EdgeNames()
+	for i, room := range rooms {
+		edges, others := 0, 0
+		for _, node := range room {
+			if slices.Contains(edgeNames, node) {
+				nodes[node], edges = first+edges%has[i], edges+1
+			} else {
+				nodes[node], others = first+has[i]-1-others%has[i], others+1
+			}
+		}
+		first += has[i]
+	}
+	return nil
 }
 
 // checkPowerCuts refuses a power cut that would take down more than the scenario says, which the judge would hold against the system.

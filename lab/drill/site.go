@@ -230,7 +230,7 @@ func (st *site) setPaths(viewer int, paths scenario.Paths) (err error) {
 	return nil
 }
 
-// venue is all that the nodes are told of the scenario: the ladder, the delay, the nodes, the cameras and the links' first rates.
+// venue is all that the nodes are told of the scenario: the ladder, the delay, the nodes, their rooms, the cameras and the links' first rates.
 func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 	v := venue.Default()
 	v.Ladder, v.LiveDelaySeconds = s.Ladder, s.LiveDelay().Seconds()
@@ -262,6 +262,9 @@ func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 	}
 	if s.Edges == 0 {
 		v.Edges = nil
+	}
+	for i, nodes := range s.AllRooms() {
+		v.Rooms = append(v.Rooms, venue.Room{Name: fmt.Sprint("room", i), Nodes: nodes})
 	}
 	for _, feed := range s.Feeds {
 		if feed.Kind == scenario.Live {

@@ -26,7 +26,7 @@ type Scenario struct {
 	Origins     int     `json:"origins"`
 	// Edges is how many servers share all the links. With none, each link is an edge of its own.
 	Edges int `json:"edges,omitempty"`
-	// Rooms lists the nodes that can fail together. Nothing tells the system of them yet.
+	// Rooms lists the nodes that can fail together.
 	Rooms [][]string `json:"rooms,omitempty"`
 	// Locator matters only if there are radios.
 	Locator Locator `json:"locator,omitzero"`

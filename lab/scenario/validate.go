@@ -94,6 +94,7 @@ func (s *Scenario) Validate() error {
 	v.checkLocator()
 	v.checkViewers()
 	v.checkEvents()
+	v.checkRooms()
 	return v.err()
 }
 

@@ -52,13 +52,17 @@ func (b *backhaul) reply(to *edgeNode, ref media.Ref, part *media.Part) {
 // hangUp has the links find that the node's process has ended.
 func (b *backhaul) hangUp() {
 	for _, l := range b.process.edges {
-		if together(b.process, &l.process) {
+		if together(b.process, &l.process) && (b.source.Origin || b.isRelayOf(l)) {
 			l.later(backhaulTime, func() {
 				l.relay.Lost(l.clock(), b.source)
 				l.fetch()
 			})
 		}
 	}
+}
+
+func (b *backhaul) isRelayOf(l *edgeNode) bool {
+	return b.source.Place < len(l.tree) && &l.edges[l.tree[b.source.Place]].backhaul == b
 }
 
 // fetch carries out the relay's work.
@@ -84,7 +88,7 @@ func (l *edgeNode) fetch() {
 		if r.Part != nil && l.corrupt {
 			r.Part = &media.Part{Header: r.Part.Header, Signed: r.Part.Signed, Video: l.contents.altered(r.Part.Video, l.random)}
 		}
-		l.reply(l.edges[r.To], r.Ref, r.Part)
+		l.reply(l.edges[l.tree[r.To]], r.Ref, r.Part)
 	}
 	for _, ref := range work.Grown {
 		l.worker.Grown(l.clock(), ref)
@@ -96,9 +100,9 @@ func (l *edgeNode) request(r relay.Request) {
 		if o := l.origins[r.To.Place]; together(&o.process, &l.process) {
 			o.later(backhaulTime, func() { o.serve(l, r) })
 		}
-	} else if parent := l.edges[r.To.Place]; together(&parent.process, &l.process) {
+	} else if parent := l.edges[l.tree[r.To.Place]]; together(&parent.process, &l.process) {
 		parent.later(backhaulTime, func() {
-			parent.relay.Serve(parent.clock(), int(l.id), r.Ref, r.From)
+			parent.relay.Serve(parent.clock(), l.source.Place, r.Ref, r.From)
 			parent.fetch()
 		})
 	}
@@ -111,13 +115,13 @@ func (l *edgeNode) cancel(r relay.Request) {
 				o.subscribed = slices.DeleteFunc(o.subscribed, func(s subscriber) bool { return s.edge == l && s.ref == r.Ref })
 			})
 		}
-	} else if parent := l.edges[r.To.Place]; together(&parent.process, &l.process) {
-		parent.later(backhaulTime, func() { parent.relay.Cancelled(int(l.id), r.Ref) })
+	} else if parent := l.edges[l.tree[r.To.Place]]; together(&parent.process, &l.process) {
+		parent.later(backhaulTime, func() { parent.relay.Cancelled(l.source.Place, r.Ref) })
 	}
 }
 
 func (l *edgeNode) probe(source relay.Source) {
-	parent := l.edges[source.Place]
+	parent := l.edges[l.tree[source.Place]]
 	if !together(&parent.process, &l.process) {
 		return
 	}

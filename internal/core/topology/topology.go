@@ -16,6 +16,8 @@ type Link struct {
 	Kbps plan.Kbps
 	// Edges may send on it, one at a time. The list is sorted and never empty. Links may share one.
 	Edges []plan.EdgeID
+	// Near are those of them that should send on it while any is fit to. It is empty if all are as near.
+	Near []plan.EdgeID
 	// Shared is false for a link that has an edge of its own.
 	Shared bool
 	// Air makes the link a radio, and is the time in which that can send. Kbps is then the wire behind it.
@@ -38,6 +40,7 @@ type Topology struct {
 	movable   []Link
 	edges     []plan.EdgeID
 	shared    map[plan.EdgeID][]plan.LinkID
+	rooms     map[plan.EdgeID]Room
 	unlocated int // how many of the links are
 }
 
@@ -74,17 +77,32 @@ func (t *Topology) Edges() []plan.EdgeID { return t.edges }
 // SharedBy lists the shared links that an edge may serve. The list is sorted, and must not be changed.
 func (t *Topology) SharedBy(edge plan.EdgeID) []plan.LinkID { return t.shared[edge] }
 
-// Carried is about the most that an edge has to send: its own link, or an even part of those that it shares once another edge has failed.
+// Carried is about the most that an edge has to send: its own link, or an even part of those that it shares once another room has failed.
 func (t *Topology) Carried(edge plan.EdgeID) (kbps plan.Kbps) {
 	for _, l := range t.links {
-		if l.Air > 0 {
-			l.Kbps = min(l.Kbps, plan.GuessSolo)
-		}
-		if slices.Contains(l.Edges, edge) && !l.Unlocated {
-			kbps += l.Kbps / plan.Kbps(max(1, len(l.Edges)-1))
+		if slices.Contains(l.Edges, edge) {
+			kbps += l.fullKbps() / plan.Kbps(t.survivors(l.Edges))
 		}
 	}
 	return kbps
+}
+
+// SharedKbps is about the most that all the shared links carry together.
+func (t *Topology) SharedKbps() (kbps plan.Kbps) {
+	for _, l := range t.movable {
+		kbps += l.fullKbps()
+	}
+	return kbps
+}
+
+func (l Link) fullKbps() plan.Kbps {
+	switch {
+	case l.Unlocated: // its phones are on the radios
+		return 0
+	case l.Air > 0:
+		return min(l.Kbps, plan.GuessSolo)
+	}
+	return l.Kbps
 }
 
 // Link finds one. Nodes read a changed venue file at different times, so one that is not listed is taken for a link with an

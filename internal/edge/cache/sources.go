@@ -60,7 +60,7 @@ func (s *source) brought(h *media.Header) {
 
 // connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
 func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) {
-	tree := v.Tree()
+	tree := v.TreeOf(c.node.Name)
 	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheBytes(c.node.Topology().Carried(c.node.Keys.Identity().Edge))}
 	if place := slices.IndexFunc(tree, func(l venue.Edge) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)
@@ -139,7 +139,7 @@ func (c *Cache) carriers() (all []relay.Carrier) {
 		return nil
 	}
 	config := c.node.Keys.ClientTLS(trust.Link)
-	for _, e := range c.node.Venue().Tree() {
+	for _, e := range c.node.Venue().Relays() {
 		if e.Name != c.node.Name {
 			all = append(all, relay.Carrier{Address: e.Address, TLS: config})
 		}

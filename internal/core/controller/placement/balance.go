@@ -8,21 +8,25 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
-// Links are placed so that the edges' loads are even, and so that few phones have two paths at one edge. Both are one cost:
+// Links are placed so that the edges' loads are even, so that few phones have two paths that fail together, and near their edges. All are one cost:
 //
-//	evenness * (the sum of the edges' loads squared) / (2 * their mean) + (the pairs of one phone's paths that share an edge)
+//	evenness * (the sum of the edges' loads squared) / (2 * their mean)
+//	+ (the pairs of one phone's paths that share an edge) + (those that share a room of several edges)
+//	+ distance * (the load of the links that are not at an edge near them)
 //
 // A link whose edge is unfit goes to its backup, where its phones go too. Any other moves only if that lowers the cost
 // by more than the move itself is worth. The cost cannot fall for ever, so while the crowd stands still the moves come to an end.
 //
-// Backups are placed in the same way, once for each edge, in the venue as it would be without that edge. So its links would spread
-// over all the others, which is what leaves room for it to die.
+// Backups are placed in the same way, once for each room, in the venue as it would be without that room. So its links would spread
+// over all the other edges, which is what leaves room for it to fail. If no other room could take a link, only its sender is taken away.
 
 const (
 	// idleLoad is what a link weighs besides its viewers. It spreads the links of an empty hall, and keeps a few fans from moving any.
 	idleLoad = 32
 	// evenness makes a gap of a quarter of the mean load between two edges worth a shared edge for all of a link's viewers.
 	evenness = 4
+	// distance outweighs any gap between the loads of up to 256 edges. A near edge that is busy is not fit, and takes no more.
+	distance = evenness << 8
 	// leastGain is what a move must gain for each of the link's viewers, who pay for it with a handshake.
 	leastGain = 0.25
 	// One link in moveShare may move in a slot without need. An edge that returns to two others has its third of them in 4 s.
@@ -42,8 +46,11 @@ type venue struct {
 
 type edgeLoad struct {
 	fitness fitness
+	room    topology.Room
 	load    int
 	shared  int // with the link that is being priced
+	// These are of the room that has the edge's ID.
+	sharedInRoom, roomSize int
 }
 
 // candidate is a link that is to be placed.
@@ -51,12 +58,28 @@ type candidate struct {
 	*topology.Link
 	history *linkHistory
 	load    int
-	// kept are the edges that it would rather have, the first most. It may not have without. All may be nowhere.
+	// kept are the edges that it would rather have, the first most. Both may be nowhere.
 	kept    [2]int
-	without int
+	without loss
 	// stays says that it is not to be moved without need: the crowd has yet to be counted, its phones have just lost a sender, or it is
 	// pressed. A move loses what is in flight, and starts TCP and the estimates afresh.
 	stays bool
+}
+
+// loss is what a backup stands by for: a whole room, or else one edge. The other is nowhere.
+type loss struct{ room, edge int }
+
+func (v *venue) takes(l loss, edge int) bool {
+	return edge == l.edge || int(v.edges[edge].room) == l.room
+}
+
+// lossOf is the greatest that could take a link's sender, and leave it an edge that works.
+func (v *venue) lossOf(l topology.Link, sender int) loss {
+	room := v.edges[sender].room
+	if slices.ContainsFunc(l.Edges, func(e plan.EdgeID) bool { return v.edges[e].room != room && v.edges[e].fitness <= overloaded }) {
+		return loss{int(room), nowhere}
+	}
+	return loss{nowhere, sender}
 }
 
 // balance chooses the edge that each shared link should have, and its backup.
@@ -64,7 +87,8 @@ func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) pl
 	links, edges := in.Topology.Shared(), in.Topology.Edges()
 	*v = venue{crowd: &crowd.Crowd, edges: make([]edgeLoad, int(edges[len(edges)-1])+1)}
 	for _, id := range edges {
-		v.edges[id].fitness = h[id].fitness
+		v.edges[id].fitness, v.edges[id].room = h[id].fitness, in.Topology.Room(id)
+		v.edges[v.edges[id].room].roomSize++
 	}
 	pressed := map[plan.LinkID]bool{}
 	for i := range in.Links {
@@ -75,7 +99,7 @@ func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) pl
 	}
 	all, backups := make([]candidate, len(links)), make([]int, len(links))
 	for i, l := range links {
-		c := candidate{Link: &links[i], history: ms[l.ID], load: idleLoad + crowd.Viewers(l.ID), kept: [2]int{nowhere, nowhere}, without: nowhere}
+		c := candidate{Link: &links[i], history: ms[l.ID], load: idleLoad + crowd.Viewers(l.ID), kept: [2]int{nowhere, nowhere}, without: loss{nowhere, nowhere}}
 		c.stays = !crowd.Counted || pressed[l.ID]
 		if last, known := in.Last.Of(l.ID); known {
 			if c.kept, c.stays = [2]int{int(last.Edge), int(last.Backup)}, c.stays || last.Pending; last.Stage != plan.Steady {
@@ -86,19 +110,20 @@ func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) pl
 	}
 	v.place(all)
 
-	senders, byEdge := make(plan.Senders, len(links)), map[int][]int{}
+	senders, byLoss := make(plan.Senders, len(links)), map[loss][]int{}
 	for i, l := range links {
 		edge := v.edgeOf(l.ID)
 		senders[i] = plan.Sender{Link: l.ID, Edge: plan.EdgeID(edge), Backup: plan.EdgeID(edge)}
 		if len(l.Edges) > 1 {
-			byEdge[edge] = append(byEdge[edge], i)
+			lost := v.lossOf(l, edge)
+			byLoss[lost] = append(byLoss[lost], i)
 		}
 	}
-	for edge, places := range byEdge {
+	for lost, places := range byLoss {
 		its := make([]candidate, len(places))
 		for j, i := range places {
 			its[j] = all[i]
-			its[j].kept, its[j].without, its[j].stays = [2]int{backups[i], nowhere}, edge, !crowd.Counted
+			its[j].kept, its[j].without, its[j].stays = [2]int{backups[i], nowhere}, lost, !crowd.Counted
 			v.put(&its[j], nowhere)
 		}
 		v.place(its)
@@ -106,7 +131,7 @@ func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) pl
 			if backup := v.edgeOf(its[j].ID); v.edges[backup].fitness < leaving {
 				senders[i].Backup = plan.EdgeID(backup)
 			}
-			v.put(&its[j], edge)
+			v.put(&its[j], int(senders[i].Edge))
 		}
 	}
 	return senders
@@ -153,7 +178,7 @@ func (v *venue) place(links []candidate) {
 // fitness is an edge's for one link.
 func (v *venue) fitness(c *candidate, edge int) fitness {
 	switch {
-	case edge == c.without:
+	case v.takes(c.without, edge):
 		return absent + 1
 	case c.history.bars(plan.EdgeID(edge)):
 		return max(v.edges[edge].fitness, impaired)
@@ -187,11 +212,12 @@ func (v *venue) bestMove(c *candidate) move {
 // cheapest is among the fittest edges. It readies cost for the same link.
 func (v *venue) cheapest(c *candidate) int {
 	for _, edge := range c.Edges {
-		v.edges[edge].shared = 0
+		v.edges[edge].shared, v.edges[v.edges[edge].room].sharedInRoom = 0, 0
 	}
 	for _, n := range v.crowd.Neighbours(c.ID) {
 		if edge := v.edgeOf(n.Link); edge != nowhere {
 			v.edges[edge].shared += n.Viewers
+			v.edges[v.edges[edge].room].sharedInRoom += n.Viewers
 		}
 	}
 	found, best := nowhere, v.bestFitness(c)
@@ -209,7 +235,15 @@ func (v *venue) cost(c *candidate, edge int) float64 {
 	if v.edgeOf(c.ID) == edge {
 		others -= c.load
 	}
-	return evenness*float64(others)/v.mean + float64(v.edges[edge].shared)/float64(c.load)
+	shared := v.edges[edge].shared
+	if room := v.edges[v.edges[edge].room]; room.roomSize > 1 {
+		shared += room.sharedInRoom
+	}
+	cost := evenness*float64(others)/v.mean + float64(shared)/float64(c.load)
+	if len(c.Near) > 0 && !slices.Contains(c.Near, plan.EdgeID(edge)) {
+		cost += distance
+	}
+	return cost
 }
 
 func (v *venue) edgeOf(link plan.LinkID) int { return int(v.on[link]) - 1 }
