@@ -45,7 +45,7 @@ func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool, speed plan
 	for i := range ps.Used() {
 		a := ps.Used()[(r.turn+1+i)%len(ps.Used())]
 		switch {
-		case !a.IsConnected() || !a.Rests && (resting || a.Grade > ps.Best):
+		case !a.IsConnected() || !a.Rests && (resting || a.Grade > ps.Best()):
 		case a.Subscribes() && (speed != r.speed || c.Now >= r.sentAt+plan.Slot/2):
 			return a
 		case next == nil:

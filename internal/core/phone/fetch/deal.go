@@ -53,7 +53,7 @@ func handsOf(now time.Duration, ps *paths.Set, started bool) (hands []*hand) {
 	var granted, onBest plan.Kbps
 	for _, a := range ps.All {
 		granted += grant.On(a.Crosses)
-		if a.Grade == ps.Best {
+		if a.Grade == ps.Best() {
 			onBest += grant.On(a.Crosses)
 		}
 	}
@@ -69,12 +69,12 @@ func handsOf(now time.Duration, ps *paths.Set, started bool) (hands []*hand) {
 		if !started {
 			h.free += a.Kbps().Time(inTheWay)
 		}
-		if a.Grade == ps.Best && onBest > 0 {
+		if a.Grade == ps.Best() && onBest > 0 {
 			h.share = grant.On(a.Crosses)
-		} else if a.Grade == ps.Best {
+		} else if a.Grade == ps.Best() {
 			h.share = a.Kbps()
 		}
-		if a.Grade != paths.Down || ps.Best == paths.Down && !a.OnProbation() && !a.OnTrial() {
+		if a.Grade != paths.Down || ps.Best() == paths.Down && !a.OnProbation() && !a.OnTrial() {
 			hands = append(hands, h)
 		}
 	}

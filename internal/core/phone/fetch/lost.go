@@ -20,7 +20,7 @@ type search struct {
 
 // NobodyHasNext tells whether the playhead's part is lost to the links too. It is in time to fetch a segment in its place, if they have room for that.
 func (b *Buffer) NobodyHasNext(c *clock.Clock) bool {
-	if len(b.Segments) == 0 || b.paths.Best == paths.Down {
+	if len(b.Segments) == 0 || b.paths.Best() == paths.Down {
 		return false
 	}
 	s, slack, roundTrip := b.Segments[0], plan.SegmentTime+rescueLead, time.Duration(0)

@@ -57,7 +57,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 		for at, s := range b.pending { // whether it owes them alone or not, since the other path may refuse too
 			refuses = refuses || a.IsConnected() && s.part(at).owed[a.Slot] != 0 && !a.Serves(s.Rung, b.Feed.Index(at))
 		}
-		if refuses || a.OnProbation() || a.Grade == paths.Down && a.IsConnected() && b.paths.Best < paths.Down {
+		if refuses || a.OnProbation() || a.Grade == paths.Down && a.IsConnected() && b.paths.Best() < paths.Down {
 			b.Withdraw(a, 0)
 			continue
 		}

@@ -45,6 +45,8 @@ type dialer struct {
 	seed   uint32
 	stage  stage
 	failed bool // the last dial or connection did
+	// redials says that its connection was reset, and that the one dial which follows that has not ended (redial.go).
+	redials bool
 	// misses counts the dials that TCP did not answer in time. An answer leaves it alone, so a path that needed patience has it at once the next time.
 	misses int
 	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
@@ -57,11 +59,11 @@ type dialer struct {
 
 func (d *dialer) lost(now, pause time.Duration) {
 	d.seed = d.seed*1664525 + 1013904223 // a generator that a browser can follow, in 32 bits
-	d.stage, d.failed, d.dialAt = idle, true, now+d.spread(pause)
+	d.stage, d.failed, d.redials, d.dialAt = idle, true, false, now+d.spread(pause)
 }
 
 func (d *dialer) welcomed() {
-	if d.stage, d.failed = connected, false; d.hurried {
+	if d.stage, d.failed, d.redials = connected, false, false; d.hurried {
 		d.misses = 0
 	}
 }
@@ -84,7 +86,7 @@ func (d *dialer) giveUp(c *clock.Clock, dead bool) bool {
 		d.quickUntil = c.Now + quickFor
 	}
 	if over {
-		d.stage, d.failed, d.dialAt = idle, true, c.Now
+		d.stage, d.failed, d.redials, d.dialAt = idle, true, false, c.Now
 	}
 	return over
 }

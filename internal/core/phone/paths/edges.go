@@ -60,6 +60,8 @@ type steering struct {
 	turn     int
 	// canWait is what the viewing had to spare when the path went down, and 0 once the fan has tapped.
 	canWait time.Duration
+	// resetAt is when its connection was last reset, or 0.
+	resetAt time.Duration
 	// searchAt is when its next scout is due, and 0 while it has no need of one.
 	searchAt time.Duration
 	// These are as of the last step.
@@ -158,10 +160,11 @@ func (a *Path) reviewWait(now time.Duration, inHand func(now time.Duration) time
 }
 
 func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
-	failing, missed := a.failing(c, watching), a.MissedAt != 0 && ps.Best != Good && c.Reached(a.doubtsAt())
+	failing, missed := a.failing(c, watching), a.MissedAt != 0 && ps.Best() != Good && c.Reached(a.doubtsAt())
 	if missed {
 		a.waryUntil = a.MissedAt + waryFor
 	}
+	redials := ps.redial(c, a, watching)
 	if ps.scout(c, a, failing) {
 		return
 	}
@@ -177,7 +180,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if !failing && !a.missesPlans() {
 		a.turn = 0
 	}
-	if failing && ps.Best == Down {
+	if failing && ps.Best() == Down {
 		ps.widen(c, a)
 	}
 	news := a.stranded() && !a.wasStranded || a.hearsPlans() && !a.heardPlans
@@ -191,7 +194,7 @@ func (ps *Set) steerOne(c *clock.Clock, a *Path, watching bool) {
 	if wanted && !a.wanted {
 		a.wantedAt = c.Now
 	}
-	if a.wanted = wanted; wanted || a.standby != nil {
+	if a.wanted = wanted; wanted && !redials || a.standby != nil {
 		ps.dialStandby(c, a, failing || missed && a.MissedAt != 0, delay)
 	}
 }
@@ -323,13 +326,13 @@ func (ps *Set) standbyDelay(c *clock.Clock, a *Path, failing bool) (_ time.Durat
 	switch {
 	case failing && ps.covers(c.Now, a): // the link has no grants until 2 to 3.5 s after its edge has failed
 		return a.within(3 * unhurried), true
-	case (failing || astray) && ps.Best == Good:
+	case (failing || astray) && ps.Best() == Good:
 		return a.spread(redialPause), true
 	case failing || astray || !c.Reached(a.waryUntil):
 		return a.within(a.canWait), true
 	case a.placement != nil && a.placement.Moving && a.placement.Edge == a.edge && slices.Contains(ps.Config.Edges, a.placement.Backup):
 		return a.within(proto.CallSpread), true
-	case a.stranded() && ps.Best == Good:
+	case a.stranded() && ps.Best() == Good:
 		return a.spread(unhurried), true
 	case a.stranded(): // it has had no video for as long as its edge took to find that out
 		return a.spread(redialPause), true

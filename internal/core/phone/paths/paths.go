@@ -34,7 +34,6 @@ type Set struct {
 	Config  Config
 	fetcher Fetcher
 	All     []*Path // those that the plan is told of, and then any others (spares.go)
-	Best    Grade   // of any of them
 	spares  spares
 	watched media.ID // as it was tapped
 	// lastGrant may be from a connection that has ended.
@@ -97,7 +96,11 @@ func (ps *Set) Lost(now time.Duration, r Route, rejected bool) {
 	} else if l == a.standby && a.Grade != Down && a.MissedAt == 0 || l != a.standby && a.Shared && ps.covers(now, a) {
 		pause = unhurried
 	}
-	if l.lost(now, pause); l != a.standby {
+	reset := l != a.standby && !rejected && a.worthRedial(now)
+	if l.lost(now, pause); reset {
+		a.redials, a.resetAt, a.dialAt = true, now, clock.Never
+	}
+	if l != a.standby {
 		ps.disconnected(a)
 	}
 }
@@ -146,11 +149,17 @@ func (ps *Set) hangUp(a *Path) {
 
 // disconnected regrades the path at once, since more inputs may come before the next Regrade. A path that is not Down always has a ladder.
 func (ps *Set) disconnected(a *Path) {
-	a.connection, a.Grade, ps.Best = connection{}, Down, Down
-	for _, other := range ps.All {
-		ps.Best = min(ps.Best, other.Grade)
-	}
+	a.connection, a.Grade = connection{}, Down
 	ps.fetcher.Withdraw(a, 0)
+}
+
+// Best is the best grade of any path.
+func (ps *Set) Best() Grade {
+	best := Down
+	for _, a := range ps.All {
+		best = min(best, a.Grade)
+	}
+	return best
 }
 
 // Used is those that the plan is told of.
@@ -211,7 +220,6 @@ func (ps *Set) Outdate() {
 
 // Regrade judges every path. Silence counts only while the phone is watching.
 func (ps *Set) Regrade(c *clock.Clock, watching bool) {
-	ps.Best = Down
 	for _, a := range ps.All {
 		if a.probe != nil && c.Reached(a.probeAt) {
 			a.probeAt, a.Outdated = clock.Never, true
@@ -226,13 +234,12 @@ func (ps *Set) Regrade(c *clock.Clock, watching bool) {
 		default:
 			a.Grade = Good
 		}
-		ps.Best = min(ps.Best, a.Grade)
 	}
 }
 
 // Resting tells whether no path can be used, and some link has said that this is for want of a place.
 func (ps *Set) Resting() bool {
-	return ps.Best == Down && slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Rests })
+	return ps.Best() == Down && slices.ContainsFunc(ps.All, func(a *Path) bool { return a.Rests })
 }
 
 // Describe is for the controller. A path that was merely late stays up, since its own link sees to that. So does one
@@ -246,7 +253,7 @@ func (ps *Set) Describe() []plan.Path {
 			continue
 		case a.probe != nil:
 			state = plan.Corrupt
-		case a.Grade == Down && !a.Rests && !(a.idles && ps.Best == Down):
+		case a.Grade == Down && !a.Rests && !(a.idles && ps.Best() == Down):
 			state = plan.Down
 		case a.placement != nil && a.placement.Edge != a.edge:
 			state = plan.Elsewhere

@@ -14,6 +14,7 @@ import type { Clock } from "../clock";
 export class Dialer {
   stage = Stage.Idle;
   failed = false;
+  redials = false;
   dialAt: Duration = 0;
   private hurried = false;
   private quickUntil: Duration = 0;
@@ -44,11 +45,11 @@ export class Dialer {
 
   lost(now: Duration, pause: Duration): void {
     this.seed = (Math.imul(this.seed, 1664525) + 1013904223) >>> 0;
-    [this.stage, this.failed, this.dialAt] = [Stage.Idle, true, now + this.spread(pause)];
+    this.end(now + this.spread(pause));
   }
 
   welcomed(): void {
-    [this.stage, this.failed] = [Stage.Connected, false];
+    [this.stage, this.failed, this.redials] = [Stage.Connected, false, false];
     if (this.hurried) this.misses = 0;
   }
 
@@ -64,7 +65,7 @@ export class Dialer {
     const over = dead || (this.dialling && c.reached(this.giveUpAt()));
     if (over && this.stage === Stage.Connecting && !this.hurried) this.misses++;
     if (dead && this.misses % PATIENT_EVERY !== PATIENT_EVERY - 1) this.quickUntil = c.now + QUICK_FOR;
-    if (over) [this.stage, this.failed, this.dialAt] = [Stage.Idle, true, c.now];
+    if (over) this.end(c.now);
     return over;
   }
 
@@ -74,6 +75,10 @@ export class Dialer {
     this.hurried = this.patient && (c.now < this.quickUntil || Boolean(other?.patient));
     c.reached(this.giveUpAt());
     return true;
+  }
+
+  private end(dialAt: Duration): void {
+    [this.stage, this.failed, this.redials, this.dialAt] = [Stage.Idle, true, false, dialAt];
   }
 
   private giveUpAt(): Duration {

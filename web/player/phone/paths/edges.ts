@@ -18,6 +18,7 @@ import type { FromLink } from "../../proto";
 import type { Clock } from "../clock";
 import { Leg } from "./leg";
 import type { Path } from "./path";
+import { redial } from "./redial";
 import { scout } from "./scout";
 import type { Paths } from "./set";
 
@@ -83,6 +84,7 @@ export class Steerer {
       : a.dialer.failed || c.reached(a.dialer.dialAt + ANSWER_WITHIN);
     const missed = a.missedAt !== 0 && paths.best !== Grade.Good && c.reached(doubtsAt(a));
     if (missed) a.waryUntil = a.missedAt + WARY_FOR;
+    const redials = redial(c, paths, a, watching, () => this.standbyDelay(a, true)!);
     if (scout(c, paths, a, failing)) return;
     const s = a.standby;
     const outlasts = () => missed && c.reached(Math.max(a.hastyAt, a.missedAt + REPAIR_TIME));
@@ -104,7 +106,7 @@ export class Steerer {
     const delay = this.standbyDelay(a, failing);
     if (delay !== undefined && !a.wanted) a.wantedAt = c.now;
     a.wanted = delay !== undefined;
-    if (a.wanted || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), delay ?? 0);
+    if ((a.wanted && !redials) || a.standby) this.dialStandby(a, failing || (missed && a.missedAt !== 0), delay ?? 0);
   }
 
   private widen(a: Path): void {

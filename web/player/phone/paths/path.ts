@@ -55,6 +55,7 @@ export class Path extends Leg {
   searchAt: Duration = 0;
   wasStranded = false;
   heardPlans = false;
+  resetAt: Duration = 0;
   canWait: Duration = 0;
   waryUntil: Duration = 0;
   hastyAt: Duration = 0;

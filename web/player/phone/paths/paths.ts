@@ -7,6 +7,7 @@ import type { Clock } from "../clock";
 import { Steerer, covers, hearStandby } from "./edges";
 import type { Route } from "./leg";
 import type { Path, Reach } from "./path";
+import { worthRedial } from "./redial";
 import { Paths } from "./set";
 
 export class Connections extends Paths {
@@ -77,7 +78,9 @@ export class Connections extends Paths {
     const leg = a?.legTo(edge);
     if (!a || !leg || leg.dialer.stage === Stage.Idle) return;
     const canWait = leg === a ? a.shared && covers(now, this, a) : a.grade !== Grade.Down && a.missedAt === 0;
+    const reset = leg === a && !rejected && worthRedial(now, a);
     leg.dialer.lost(now, rejected ? REJECTED_PAUSE : canWait ? UNHURRIED : REDIAL_PAUSE);
+    if (reset) [a.dialer.redials, a.resetAt, a.dialer.dialAt] = [true, now, Infinity];
     if (leg === a) this.disconnected(a);
   }
 

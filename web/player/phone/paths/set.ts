@@ -32,16 +32,19 @@ interface Fetcher {
 
 export class Paths {
   all: Path[] = [];
-  best = Grade.Good;
   hangups: Route[] = [];
   dials: Route[] = [];
   watchedID = parseID("");
-  protected lastGrant = NO_GRANT;
+  lastGrant = NO_GRANT;
 
   constructor(
     readonly config: Dialling,
     readonly fetcher: () => Fetcher,
   ) {}
+
+  get best(): Grade {
+    return Math.min(Grade.Down, ...this.all.map(({ grade }) => grade));
+  }
 
   hangUp(a: Path): void {
     this.hangups.push(a.route);
@@ -73,7 +76,6 @@ export class Paths {
   protected disconnected(a: Path): void {
     a.forgetConnection();
     a.grade = Grade.Down;
-    this.best = Math.min(Grade.Down, ...this.all.map(({ grade }) => grade));
     this.fetcher().withdraw(a, 0);
   }
 
@@ -132,7 +134,6 @@ export class Paths {
             ? Grade.Benched
             : Grade.Good;
     }
-    this.best = Math.min(Grade.Down, ...this.all.map((a) => a.grade));
   }
 
   resting(): boolean {

@@ -1,0 +1,55 @@
+package paths
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone/clock"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A connection that is reset says little of its edge: when the Wi-Fi restarts, the whole hall's are, and every edge is well. If each path
+// then dials its own edge and a standby, the handshakes take all the edges' time, and their lateness brings more dials. So after a reset:
+//
+//   - A path first redials its own edge, which has its grant and can resume its session. One that has died refuses that within a round trip.
+//   - A phone redials one path at a time, the one with most of its grant first. Once that is back, the others take their time.
+//
+// So a storm costs one handshake for each phone before all play (journal/reconnection-storm.md).
+
+// redialAlone is how long a redial that TCP has answered has to itself. An edge that hangs resets nothing, so this one is only busy.
+const redialAlone = 2 * answerWithin
+
+// worthRedial tells whether a connection that has just ended was one to keep. One that ends as soon as it begins is left to the usual pauses.
+func (a *Path) worthRedial(now time.Duration) bool {
+	sends := a.placement == nil || a.placement.Edge == a.edge
+	return a.Shared && a.stage == connected && now >= a.dialAt+redialAlone && sends && !a.Status.Draining && !a.OnProbation()
+}
+
+// redialling tells whether a redial is under way, and has not had its time.
+func (a *Path) redialling(c *clock.Clock) bool {
+	return a.redials && a.stage != idle && !c.Reached(a.dialAt+redialAlone)
+}
+
+// redial dials a path that has been reset, once it is its turn. It tells whether a standby must wait for that.
+func (ps *Set) redial(c *clock.Clock, a *Path, watching bool) bool {
+	if !a.redials || a.stage != idle {
+		return a.redialling(c)
+	}
+	share := ps.lastGrant.Grant.On
+	goesFirst := func(other *Path) bool {
+		return other.redialling(c) || other.redials && other.stage == idle && share(other.Crosses) > share(a.Crosses)
+	}
+	isBack := func(other *Path) bool {
+		return other.resetAt != 0 && other.resetAt > a.resetAt-proto.SilentAfter && other.Grade != Down && other.Kbps() >= other.ladder[min(1, other.ladder.Top())]
+	}
+	delay, _ := ps.standbyDelay(c, a, true)
+	if !watching || slices.ContainsFunc(ps.All, isBack) {
+		delay = unhurried + a.within(2*unhurried)
+	}
+	if !slices.ContainsFunc(ps.All, goesFirst) && c.Reached(a.resetAt+delay) {
+		a.dialAt = c.Now
+		a.dial(c, a.standby)
+		ps.Dials = append(ps.Dials, a.Route())
+	}
+	return true
+}

@@ -1,0 +1,35 @@
+// After a reset, a phone redials its paths' own edges, one at a time, as in redial.go.
+import { Grade, REDIAL_ALONE, SILENT_AFTER, Stage, UNHURRIED } from "../../generated";
+import { type Duration, shareOn } from "../../plan";
+import type { Clock } from "../clock";
+import type { Path } from "./path";
+import type { Paths } from "./set";
+
+export const worthRedial = (now: Duration, a: Path) =>
+  a.shared &&
+  a.connected &&
+  now >= a.dialer.dialAt + REDIAL_ALONE &&
+  (a.placement?.edge ?? a.edge) === a.edge &&
+  !a.status.draining &&
+  !a.probe;
+
+const redialling = (c: Clock, { dialer }: Path) =>
+  dialer.redials && dialer.stage !== Stage.Idle && !c.reached(dialer.dialAt + REDIAL_ALONE);
+
+const waits = ({ dialer }: Path) => dialer.redials && dialer.stage === Stage.Idle;
+
+export function redial(c: Clock, paths: Paths, a: Path, watching: boolean, standbyDelay: () => Duration): boolean {
+  if (!waits(a)) return redialling(c, a);
+  const share = ({ crosses }: Path) => shareOn(paths.lastGrant.grant, crosses);
+  const goesFirst = (other: Path) => redialling(c, other) || (waits(other) && share(other) > share(a));
+  const isBack = ({ resetAt, grade, kbps, ladder }: Path) =>
+    resetAt !== 0 && resetAt > a.resetAt - SILENT_AFTER && grade !== Grade.Down && kbps >= (ladder[1] ?? ladder[0]);
+  let delay = standbyDelay();
+  if (!watching || paths.all.some(isBack)) delay = UNHURRIED + a.dialer.within(2 * UNHURRIED);
+  if (!paths.all.some(goesFirst) && c.reached(a.resetAt + delay)) {
+    a.dialer.dialAt = c.now;
+    a.dialer.dial(c, a.standby?.dialer);
+    paths.dials.push(a.route);
+  }
+  return true;
+}
