@@ -71,6 +71,7 @@ type edge struct {
 	open      atomic.Int64 // connections that carry HTTP
 	unasked   atomic.Int64 // those that have brought no request yet
 
+	checked     checkedTickets
 	keySet      *ticketing.KeySet
 	revocations *ticketing.Revocations
 	briefing    uplink.Briefing

@@ -47,7 +47,7 @@ func (l *link) verify(ctx context.Context, token string) (trust.Pass, error) {
 		return trust.Pass{}, err
 	}
 	overdue, lacking := l.keysOverdue() != nil, l.missingKeys() != nil // before the check, since the keys may come during it
-	pass, err := l.node.Keys.CheckTicket(token, time.Now())
+	pass, err := l.checked.check(l.node.Keys, token, time.Now())
 	var awaited func() error
 	if errors.Is(err, trust.ErrUnknownSigner) {
 		if l.keySet.Doubt(); lacking {

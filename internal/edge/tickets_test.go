@@ -161,3 +161,16 @@ func TestAStockPlayersAnswerEndsWithItsTicket(t *testing.T) {
 		t.Errorf("it got %d bytes more, and the error %v", len(more), err)
 	}
 }
+
+func TestATicketThatWasFoundGoodIsRefusedOnceItIsRevokedOrAltered(t *testing.T) {
+	t.Parallel()
+	h := linksOpenHall(t, 1, 0)
+	ticket := h.ticket(1)
+	if first, again, altered := h.verdict(ticket), h.verdict(ticket), h.verdict(ticket+"A"); first != admitted || again != admitted || altered != refused {
+		t.Errorf("it was %s, then %s, and with another ending %s", first, again, altered)
+	}
+	h.links[0].Keys.SetRevocations(firstIsRevoked.List)
+	if got := h.verdict(ticket); got != refused {
+		t.Errorf("once revoked, it was %s", got)
+	}
+}
