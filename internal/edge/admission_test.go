@@ -305,15 +305,3 @@ func TestAViewerHasOneAllowanceForPlaylists(t *testing.T) {
 		}
 	})
 }
-
-func TestAnOverloadedLinkBeginsOneHandshakeForEachTick(t *testing.T) {
-	for overloaded, want := range map[bool]int{false: handshakesPerTick, true: 1} {
-		turns := newHandshakes(1)
-		for range handshakesPerTick {
-			turns <- struct{}{}
-		}
-		if turns.allow(overloaded); cap(turns)-len(turns) != want {
-			t.Errorf("overloaded: %v, and %d may begin", overloaded, cap(turns)-len(turns))
-		}
-	}
-}

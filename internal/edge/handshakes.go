@@ -1,11 +1,6 @@
 package edge
 
-import (
-	"crypto/tls"
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
-)
+import "crypto/tls"
 
 // keyExchanges leaves out ML-KEM, which makes a handshake a third dearer, and thousands come at once when an edge fails. It guards a
 // recording against the computers of years to come, and what crosses these connections is public video and tickets for one evening.
@@ -20,21 +15,12 @@ type handshakes chan struct{}
 
 func newHandshakes(workers int) handshakes { return make(handshakes, workers*handshakesPerTick) }
 
-// hasNoTime tells whether a worker whose last tick took so long must hold handshakes back. To be overloaded is not enough: that lasts for
-// a second or more after its cause, and those who wait have no video at all.
-func hasNoTime(g *overload.Governor, took time.Duration) bool {
-	return g.Overloaded() && took >= g.NextTick()
-}
-
-// allow lets more begin, or only one.
-func (h handshakes) allow(onlyOne bool) {
+// allow lets more begin, however late the worker is. A fan who waits for one has no video at all, and dials elsewhere if it takes long.
+func (h handshakes) allow() {
 	for range handshakesPerTick {
 		select {
 		case <-h:
 		default:
-			return
-		}
-		if onlyOne {
 			return
 		}
 	}

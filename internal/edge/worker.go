@@ -131,7 +131,7 @@ func (w *worker) run(ctx context.Context) {
 			slots = w.tick()
 			took := w.now() - began
 			w.core.Governor.Took(took)
-			w.handshakes.allow(hasNoTime(w.core.Governor, took))
+			w.handshakes.allow()
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
 			if next := w.core.Governor.NextTick(); next != every || took > 4*core.TickEvery {
 				every = next
