@@ -223,7 +223,10 @@ func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan
 	notes, open := map[plan.LinkID]note{}, map[plan.LinkID]bool{}
 	var own []plan.LinkID
 	for _, link := range l.node.Venue().Links {
-		if notes[link.ID] = (note{drain: drained[link.ID], setAside: l.intake.SetAside(now, link.ID)}); !link.Shared() {
+		for _, id := range l.node.Topology().Shards(link.ID) {
+			notes[id] = note{drain: drained[link.ID], setAside: l.intake.SetAside(now, id)}
+		}
+		if !link.Shared() {
 			own = append(own, link.ID)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -87,7 +88,9 @@ type Replica struct {
 
 // Link is one link as the controller sees it.
 type Link struct {
-	Name string
+	// Shard is set if it is a part of the link of that Name.
+	Shard topology.Shard
+	Name  string
 	// Status is its last word, which has only Link set if it has never spoken.
 	Status plan.Status
 	// Edge is its sender, whose word that is.
@@ -112,8 +115,9 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	s.Witnesses, s.Twins = c.store.Witnesses.Failures(), c.store.Witnesses.Twins()
 	s.Stalling = c.counter.Stalling()
 	links := map[plan.LinkID]Link{}
+	network := c.node.Topology()
 	for id, name := range c.linkNames() {
-		links[id] = Link{Name: name, Status: plan.Status{Link: id}, Drain: state.Draining[id]}
+		links[id] = Link{Name: name, Shard: network.Link(id).Shard, Status: plan.Status{Link: id}, Drain: state.Draining[network.Whole(id)]}
 	}
 
 	c.mu.Lock()
@@ -126,10 +130,10 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	s.Silent, s.SilentOn = c.intake.Silent(now)
 	s.Planned, s.Deaf, s.Returning = mostArePlanned(now, c.intake.Links()), self.Deaf, time.Since(c.askedAt) > othersLife
 	for _, l := range c.intake.Links() {
-		if _, named := links[l.Link]; !named { // it has left the venue file
-			continue
+		if link, named := links[l.Link]; named { // or else it has left the venue file
+			link.Status, link.Edge, link.Alive = l.Status, l.Edge, l.Alive(now)
+			links[l.Link] = link
 		}
-		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Edge: l.Edge, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
 	}
 	for id, phones := range c.intake.GuestPhones(now) {
 		if l, named := links[id]; named {
@@ -249,7 +253,9 @@ func (c *Controller) linkNames() map[plan.LinkID]string {
 		}
 	}
 	for _, l := range c.node.Venue().Links {
-		names[l.ID] = l.Name
+		for _, id := range c.node.Topology().Shards(l.ID) {
+			names[id] = l.Name
+		}
 	}
 	return names
 }

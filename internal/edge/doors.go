@@ -53,8 +53,9 @@ func (l *link) serveTicket(w http.ResponseWriter, r *http.Request) {
 		answer(http.StatusForbidden, discovery.Entry{Error: "the doors are not open: ask the venue for a ticket", SignIn: v.Doors.SignIn})
 		return
 	}
-	start, kbps := l.id, l.told()
-	if !l.node.Topology().Link(l.id).Shared {
+	listed := l.node.Topology().Link(l.id)
+	start, kbps := l.id, l.told()*plan.Kbps(max(1, listed.Shard.Count)) // one address may bring all of a link's phones
+	if !listed.Shared {
 		start, kbps = spread(v.Links, l.id)
 	}
 	if !l.door.admits(socketOf(r).caller.tickets, cmp.Or(v.Doors.TicketsPerMinute, max(leastTickets, int(kbps/v.Ladder[0])))) {

@@ -15,10 +15,10 @@ const locateEvery = plan.Slot / 4
 // locate finds the shared link of a viewer's connection from some address, whether or not that is a radio.
 func (e *edge) locate(phone netip.Addr, viewer plan.ViewerID) (at locator.Place, placed bool) {
 	network, placed := e.node.Addresses().NetworkOf(phone)
-	if !network.WiFi {
-		return locator.Place{Radio: network.Link}, placed
-	}
 	venue := e.node.Topology()
+	if !network.WiFi {
+		return locator.Place{Radio: venue.ShardOf(network.Link, viewer)}, placed
+	}
 	if at = e.locations.Find(phone); !at.Known || venue.Link(at.Radio).Air == 0 {
 		at = locator.Place{Radio: venue.Unlocated(viewer)}
 	}

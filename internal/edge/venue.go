@@ -43,7 +43,7 @@ func describe(v *venue.Venue, network *topology.Topology, asker plan.LinkID, sel
 		e := edges[id]
 		told.Edges = append(told.Edges, discovery.Edge{ID: e.ID, Name: e.Name, URL: e.URL()})
 		if e.ID == self {
-			told.Links = []discovery.Link{{ID: asker, Name: v.LinkName(asker), URL: e.URL(), Shared: true}}
+			told.Links = []discovery.Link{{ID: asker, Name: v.LinkName(network.Whole(asker)), URL: e.URL(), Shared: true}}
 		}
 	}
 	if sender, named := senders.Of(asker); named {

@@ -141,6 +141,9 @@ func (w *worker) run(ctx context.Context) {
 		for _, s := range slots {
 			w.record(s)
 		}
+		if records := w.node.Records; records != nil {
+			w.slots.Passed(records, w, len(w.workers), records.Seconds(w.started.Add(slot*plan.Slot)))
+		}
 	}
 }
 
@@ -217,8 +220,9 @@ func (w *worker) serve(l *link, c *core.Link, ticks pathrate.Ticks) []ledger.Slo
 func (w *worker) record(s endedSlot) {
 	w.metrics.sentBytes.Add(float64(s.SentBytes))
 	if records := w.node.Records; records != nil {
-		line := record.SlotOf(w.node.Name, w.node.Venue().LinkName(s.link.id), records.Seconds(w.started.Add(s.End)), s.Slot)
+		network := w.node.Topology()
+		line := record.SlotOf(w.node.Name, w.node.Venue().LinkName(network.Whole(s.link.id)), records.Seconds(w.started.Add(s.End)), s.Slot)
 		line.Writes = s.writes
-		w.slots.Write(records, line)
+		w.slots.Write(records, network.Link(s.link.id), line)
 	}
 }

@@ -52,7 +52,7 @@ type Service struct {
 // Link is one link. Its rates are payload, but for WireKbps, which is the venue file's.
 type Link struct {
 	Service
-	// Edge sends on it. It is empty for a link that is an edge of its own.
+	// Edge sends on it, or has the names of several, with spaces between. It is empty for a link that is an edge of its own.
 	Edge         string    `json:"edge,omitempty"`
 	WireKbps     plan.Kbps `json:"wire_kbps"`
 	DeclaredKbps plan.Kbps `json:"declared_kbps"`

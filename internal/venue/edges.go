@@ -31,6 +31,8 @@ type Link struct {
 	ID      plan.LinkID `yaml:"id"`
 	Kbps    plan.Kbps   `yaml:"kbps"`                   // on the wire
 	Subnets []string    `yaml:"subnets,omitempty,flow"` // the addresses of its phones
+	// Senders is how many edges, or cores of one, send on a link with Subnets at a time. Zero leaves that to its rate.
+	Senders int `yaml:"senders,omitempty"`
 	// Air makes it a radio, and is the share of all time in which that can send. Aliases are what the Wi-Fi calls it, such as its BSSIDs.
 	Air     float64  `yaml:"air,omitempty"`
 	Aliases []string `yaml:"aliases,omitempty,flow"`
@@ -58,7 +60,7 @@ func (v *Venue) Edge(name string) (Edge, bool) {
 	return find(v.AllEdges(), func(e Edge) bool { return e.Name == name })
 }
 
-// LinkName is empty for a link that is not listed.
+// LinkName is empty for a link that is not listed, such as a shard: see topology.Whole.
 func (v *Venue) LinkName(id plan.LinkID) string {
 	if id > topology.MaxWiFiLinkID && len(v.WiFi.Subnets) > 0 {
 		return topology.UnlocatedName
@@ -85,6 +87,9 @@ func (v *Venue) Topology() *topology.Topology {
 	for i, l := range v.Links {
 		if links[i] = topology.Own(l.ID, l.Kbps); l.Shared() {
 			links[i].Edges, links[i].Shared, links[i].Air = edges, true, plan.AirFrom(l.Air)
+		}
+		if len(l.Subnets) > 0 {
+			links[i].Senders = cmp.Or(l.Senders, topology.ShardsFor(l.Kbps))
 		}
 	}
 	rooms := make([][]plan.EdgeID, len(v.Rooms))
@@ -174,6 +179,7 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 		m.checkName(key+"name", l.Name, names)
 		m.claim(key+"id", id, linkIDs)
 		m.checkRate(key+"kbps", l.Kbps)
+		m.checkSenders(key+"senders", l, v.Ladder)
 		switch {
 		case l.Shared():
 			m.checkSharedLink(key, l, len(v.Edges), subnets)
@@ -188,6 +194,20 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 	m.checkWiFi(v, subnets)
 	if key := names[LocatorName]; key != "" && len(v.WiFi.Subnets) > 0 {
 		m.add(key, "is %q, which is the locator's in a venue with radios", LocatorName)
+	}
+}
+
+// leastPlaces is how many viewers a sender that was asked for must have room for. Chance deals a smaller crowd too unevenly.
+const leastPlaces = 16
+
+func (m *mistakes) checkSenders(key string, l Link, ladder plan.Ladder) {
+	m.checkRange(key, l.Senders, 0, topology.MaxShards)
+	switch {
+	case l.Senders <= 1:
+	case len(l.Subnets) == 0:
+		m.add(key, "is %d, but only a link with subnets can have several", l.Senders)
+	case l.Kbps > 0 && len(ladder) > 0 && l.Kbps/plan.Kbps(l.Senders) < leastPlaces*ladder[0]:
+		m.add(key, "is %d, which leaves each %d kbit/s, too little for %d viewers: want fewer", l.Senders, l.Kbps/plan.Kbps(l.Senders), leastPlaces)
 	}
 }
 

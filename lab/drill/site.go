@@ -252,7 +252,7 @@ func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 	for i, l := range s.Links {
 		link := venue.Link{Name: l.ID, ID: plan.LinkID(i), Kbps: l.Kbps}
 		if subnet, shared := st.subnets[l.ID]; shared {
-			link.Subnets = []string{subnet.String()}
+			link.Subnets, link.Senders = []string{subnet.String()}, s.Senders(l)
 		} else if l.IsRadio() {
 			link.Air, v.WiFi.Subnets = l.Air, []string{emulate.WiFiRange.String()}
 		} else {

@@ -73,6 +73,7 @@ func (v *Verdict) checkCapacity() {
 			v.checkSharing(v.slots[link.ID], senders)
 		}
 		if !link.IsRadio() {
+			v.checkShards(link)
 			v.checkBooks(link)
 		}
 	}
@@ -81,6 +82,25 @@ func (v *Verdict) checkCapacity() {
 	}
 	if v.s.HasRadios() {
 		v.checkRadiosBooks()
+	}
+}
+
+// checkShards holds each part of a link that has several senders to its own part of the rate.
+func (v *Verdict) checkShards(link scenario.Link) {
+	byShard := map[int]slotList{}
+	for _, sum := range v.slots[link.ID] {
+		told := v.peakRate(link.ID, sum.T-3*slotS, sum.T+skewS, true)
+		for _, s := range sum.Shards {
+			byShard[s.Shard] = append(byShard[s.Shard], s.Slot)
+			fits := s.GrantedKbps <= s.DeclaredKbps && float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS)
+			v.require(fits && s.Shard < s.Of && s.DeclaredKbps*plan.Kbps(s.Of) <= told, capacity, "each of a link's senders keeps to its part", func() string {
+				return fmt.Sprintf("%s at %.2f s, in shard %d of %d: told %d in all, declared %d, granted %d kbit/s, sent %d bytes",
+					senderOf(sum), sum.T, s.Shard, s.Of, told, s.DeclaredKbps, s.GrantedKbps, s.SentBytes)
+			})
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		v.checkSharing(byShard[shard], byShard[shard].byEdge())
 	}
 }
 

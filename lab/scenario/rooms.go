@@ -1,6 +1,19 @@
 package scenario
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
+)
+
+// Senders is how many a link has. It goes by the first rate, so no later one deals the phones anew.
+func (s *Scenario) Senders(l Link) int {
+	if s.Edges == 0 || l.IsRadio() {
+		return 1
+	}
+	return cmp.Or(l.Senders, topology.ShardsFor(l.Kbps))
+}
 
 // NodeNames lists the controllers, the origins and the edges.
 func (s *Scenario) NodeNames() (names []string) {

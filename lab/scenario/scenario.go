@@ -64,6 +64,8 @@ type Feed struct {
 
 // Link is one edge link and its wire.
 type Link struct {
+	// Senders is the venue file's. Scenario.Senders resolves it.
+	Senders     int       `json:"senders,omitempty"`
 	ID          string    `json:"id"`
 	Kbps        plan.Kbps `json:"kbps"`
 	DelayMs     float64   `json:"delay_ms,omitempty"`     // one way

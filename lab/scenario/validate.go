@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
 // Bounds far beyond any venue, which keep every sum of rates and every time.Duration from overflowing.
@@ -95,6 +96,9 @@ func (s *Scenario) Validate() error {
 	v.checkViewers()
 	v.checkEvents()
 	v.checkRooms()
+	for i, l := range s.Links {
+		within(&v.mistakes, field{"links", i, "senders"}, l.Senders, 0, topology.MaxShards)
+	}
 	return v.err()
 }
 

@@ -29,7 +29,9 @@ type promises struct {
 	edges   []edgeBook
 	senders map[plan.LinkID]plan.EdgeID   // the last to hold grants
 	sent    map[plan.LinkID][]ledger.Slot // by all edges, in about the last four slots, with their ends in true time
-	viewers []viewerBook
+	// sentOnAll is the same by listed link, for those that have shards.
+	sentOnAll map[plan.LinkID][]ledger.Slot
+	viewers   []viewerBook
 	// apart, unless it is nil, is an edge that hears no other server. It has a budget of its own, in apartSent.
 	apart     *edgeNode
 	apartSent map[plan.LinkID][]ledger.Slot
@@ -37,7 +39,8 @@ type promises struct {
 }
 
 // tally shows that a run was worth checking.
-type tally struct{ plans, takeovers, handovers, segments, granted int }
+// sideBySide counts the plans that an edge took for a link while another held grants for a part of it.
+type tally struct{ plans, takeovers, handovers, segments, granted, sideBySide int }
 
 type judgedPlan struct {
 	rungs        []uint8 // by viewer
@@ -73,7 +76,7 @@ type viewerBook struct {
 
 func newPromises(w *world) promises {
 	return promises{
-		world: w, sent: map[plan.LinkID][]ledger.Slot{}, apartSent: map[plan.LinkID][]ledger.Slot{},
+		world: w, sent: map[plan.LinkID][]ledger.Slot{}, sentOnAll: map[plan.LinkID][]ledger.Slot{}, apartSent: map[plan.LinkID][]ledger.Slot{},
 		plans: map[plan.ID]*judgedPlan{}, leaders: map[plan.Epoch]string{},
 		edges: make([]edgeBook, len(w.scenario.EdgeNames())), senders: map[plan.LinkID]plan.EdgeID{}, viewers: make([]viewerBook, len(w.scenario.Viewers)),
 	}
@@ -139,6 +142,7 @@ func (p *promises) declares(e *edgeNode, l *link.Link) *linkBook {
 	if declared := l.State(now).DeclaredKbps; declared != b.declared {
 		b.declared, b.most = declared, max(b.most, declared)
 		p.checkShares(e, l, b)
+		p.checkWholeLink(e, l)
 	}
 	return b
 }
@@ -161,6 +165,10 @@ func (p *promises) worked(e *edgeNode, l *link.Link, work link.Work) {
 			p.checkSharedBudget(p.apartSent, l.ID, slot)
 		} else {
 			p.checkSharedBudget(p.sent, l.ID, slot)
+		}
+		if shard := p.world.venue.Topology.Link(l.ID).Shard; shard.Count > 0 { // by the wire's rate, and not by what anyone declares
+			slot.DeclaredKbps = p.world.scenario.Links[shard.Of].Kbps
+			p.checkSharedBudget(p.sentOnAll, shard.Of, slot)
 		}
 	}
 }
@@ -195,6 +203,7 @@ func (p *promises) accepted(e *edgeNode, orders *proto.Orders) {
 		}
 		p.checkShares(e, l, b)
 		p.checkSoleSender(e, l)
+		p.checkWholeLink(e, l)
 	}
 }
 
@@ -225,6 +234,33 @@ func (p *promises) checkSoleSender(e *edgeNode, l *link.Link) {
 		if other != e && other.alive() && slices.ContainsFunc(other.worker.Links(), holds) {
 			p.fail("promise 1: booked twice: %s and %s both hold grants for %s", e.name, other.name, p.world.linkName(l.ID))
 		}
+	}
+}
+
+// checkWholeLink adds up what is declared for a link's shards, wherever they have grants in force. checkShares holds the grants to that.
+func (p *promises) checkWholeLink(e *edgeNode, l *link.Link) {
+	venue := p.world.venue.Topology
+	shard := venue.Link(l.ID).Shard
+	if shard.Count == 0 || !l.State(e.clock()).Fresh {
+		return
+	}
+	var declared plan.Kbps
+	besideAnother := false
+	for _, other := range p.world.edges {
+		if !other.alive() {
+			continue
+		}
+		for _, theirs := range other.worker.Links() {
+			if venue.Whole(theirs.ID) == shard.Of && theirs.State(other.clock()).Fresh {
+				declared, besideAnother = declared+theirs.State(other.clock()).DeclaredKbps, besideAnother || other != e
+			}
+		}
+	}
+	if besideAnother {
+		p.tally.sideBySide++
+	}
+	if wire := p.world.scenario.Links[shard.Of]; declared > wire.Kbps {
+		p.fail("promise 1: over the whole link: the senders on %s declare %d kbit/s of its %d", wire.ID, declared, wire.Kbps)
 	}
 }
 

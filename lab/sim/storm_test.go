@@ -61,11 +61,16 @@ func runStorm(seed uint64, story func(string, ...any)) *promises { return runSto
 
 // runStormOn has so many edges share the links. With none, each has its own.
 func runStormOn(edges int, seed uint64, story func(string, ...any), more ...func(*world)) *promises {
+	return runStormIn(func(hall *scenario.Scenario) { hall.Edges = edges }, seed, story, more...)
+}
+
+// runStormIn changes the tiny hall first.
+func runStormIn(change func(*scenario.Scenario), seed uint64, story func(string, ...any), more ...func(*world)) *promises {
 	random := rand.New(rand.NewPCG(seed, 1))
 	level := func() float64 { return []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)] }
 	from, until := zero+stormBeginsS*time.Second, zero+stormEndsS*time.Second
 	hall := tinyHall(random)
-	hall.Edges = edges
+	change(hall)
 	w := newWorld(hall, seed, storm{from, until, level(), level(), level(), 400e-6, true}, "")
 	w.story, w.MostFired = story, mostEvents
 	for range 4 + random.IntN(12) {
@@ -144,7 +149,7 @@ func TestASeedIsOneStorm(t *testing.T) {
 }
 
 func (a tally) plus(b tally) tally {
-	return tally{a.plans + b.plans, a.takeovers + b.takeovers, a.handovers + b.handovers, a.segments + b.segments, a.granted + b.granted}
+	return tally{a.plans + b.plans, a.takeovers + b.takeovers, a.handovers + b.handovers, a.segments + b.segments, a.granted + b.granted, a.sideBySide + b.sideBySide}
 }
 
 func TestPromisesHoldInEveryStorm(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
@@ -190,6 +191,23 @@ func BenchmarkAStadiumsStatus(b *testing.B) {
 	for b.Loop() {
 		text, _ := json.Marshal(hall.status())
 		b.ReportMetric(float64(len(text)), "bytes")
+	}
+}
+
+func TestALinkWithSeveralSendersIsOneRowInTheStateOfItsWorstShard(t *testing.T) {
+	s := snapshot{venue: venue.Default()}
+	s.venue.Links = []venue.Link{{Name: "cellular", ID: 4, Kbps: 3001, Subnets: []string{"::/0"}}}
+	s.Edges = []controller.Edge{{ID: 0, Name: "e0"}, {ID: 1, Name: "e1"}}
+	for i, edge := range []plan.EdgeID{1, 0, 1} {
+		id := plan.LinkID(4 + 100*i)
+		s.Links = append(s.Links, controller.Link{
+			Name: "cellular", Shard: topology.Shard{Of: 4, Index: i, Count: 3}, Edge: edge, Alive: i > 0, Status: plan.Status{Link: id, Phones: 5, SentKbps: 700},
+		})
+		s.Plan.Senders = append(s.Plan.Senders, plan.Sender{Link: id, Edge: edge})
+	}
+	want := operator.Link{Service: operator.Service{Name: "cellular", State: operator.Down, Phones: 10, SentKbps: 1400}, Edge: "e0 e1", WireKbps: 3001}
+	if links := s.links(); len(links) != 1 || links[0] != want {
+		t.Errorf("the links are %+v", links)
 	}
 }
 

@@ -3,6 +3,7 @@ package console
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -77,8 +78,12 @@ func (s snapshot) links() []operator.Link {
 		id, link := l.Status.Link, operator.Link{Service: operator.Service{Name: l.Name, State: operator.Up}}
 		link.CutOff, link.Unheard = s.SilentOn[id].CutOff, s.SilentOn[id].Unheard
 		sender, placed := s.Plan.Senders.Of(id)
-		if entry := listed[id]; entry != nil {
-			if link.WireKbps = entry.Kbps; entry.Shared() && placed {
+		whole, shards := id, plan.Kbps(max(1, l.Shard.Count))
+		if l.Shard.Count > 0 {
+			whole = l.Shard.Of
+		}
+		if entry := listed[whole]; entry != nil {
+			if link.WireKbps = entry.Kbps / shards; entry.Shared() && placed {
 				link.Edge = edgeNames[sender.Edge]
 			}
 		}
@@ -109,6 +114,31 @@ func (s snapshot) links() []operator.Link {
 			link.State = operator.Idle
 		}
 		links[i] = link
+	}
+	return s.joinShards(links)
+}
+
+// joinShards is given one for each of the snapshot's Links, and leaves one for each of the venue file's, in the state of its worst shard.
+func (s snapshot) joinShards(shards []operator.Link) []operator.Link {
+	links, at := make([]operator.Link, 0, len(shards)), map[string]int{}
+	for i, shard := range shards {
+		place, begun := at[shard.Name]
+		if !begun {
+			if s.Links[i].Shard.Count > 0 {
+				at[shard.Name] = len(links)
+			}
+			links = append(links, shard)
+			continue
+		}
+		l := &links[place]
+		listed, _ := s.venue.Link(l.Name)
+		l.WireKbps, l.DeclaredKbps, l.GrantedKbps, l.SentKbps = listed.Kbps, l.DeclaredKbps+shard.DeclaredKbps, l.GrantedKbps+shard.GrantedKbps, l.SentKbps+shard.SentKbps
+		l.Phones, l.Dependents, l.CutOff, l.Unheard = l.Phones+shard.Phones, l.Dependents+shard.Dependents, l.CutOff+shard.CutOff, l.Unheard+shard.Unheard
+		l.SafeToStop, l.Unsupplied, l.LowestOnly = l.SafeToStop && shard.SafeToStop, l.Unsupplied || shard.Unsupplied, l.LowestOnly || shard.LowestOnly
+		if slices.Index(operator.LinkStates, shard.State) > slices.Index(operator.LinkStates, l.State) {
+			l.State = shard.State
+		}
+		l.Edge = strings.Join(slices.Compact(slices.Sorted(strings.FieldsSeq(l.Edge+" "+shard.Edge))), " ")
 	}
 	return links
 }

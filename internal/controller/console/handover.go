@@ -65,7 +65,11 @@ func (c *console) handover(_ http.ResponseWriter, r *http.Request) (any, error) 
 		}
 		h.Doubts = append(h.Doubts, unheard(name, peers, contacts)...)
 	case link >= 0:
-		h.Doubts = slices.Concat(h.Doubts, s.doubtsOfStranding(s.Links[link]), s.doubtsWithoutLink(s.Links[link]))
+		for _, shard := range s.Links {
+			if shard.Name == name {
+				h.Doubts = slices.Concat(h.Doubts, s.doubtsOfStranding(shard), s.doubtsWithoutLink(shard))
+			}
+		}
 	case edge >= 0:
 		h.Doubts = append(h.Doubts, doubtsWithoutEdge(s.Edges[edge], h.Status)...)
 	default:

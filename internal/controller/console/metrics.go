@@ -125,8 +125,12 @@ func (c *console) gather() (all []prometheus.Metric) {
 		gauge(edgeSentDesc, e.SentKbps.Bytes(time.Second), e.Name)
 	}
 	states := map[operator.State]int{}
-	for i, l := range s.links() {
-		l.SetDrain(s.Links[i].Drain) // the leader's replica is not behind
+	drained := map[string]bool{}
+	for _, l := range s.Links {
+		drained[l.Name] = l.Drain
+	}
+	for _, l := range s.links() {
+		l.SetDrain(drained[l.Name]) // the leader's replica is not behind
 		if states[l.State]++; !l.State.IsWell() {
 			gauge(troubleDesc, 1, l.Name, string(l.State))
 		}

@@ -57,7 +57,9 @@ func (c *console) surveyOf(at time.Time, s snapshot, origins []operator.Origin, 
 		}
 	}
 	for _, l := range s.Links { // last, since an edge of one link is drained as that link
-		targets[l.Name] = store.OfLink(l.Status.Link)
+		if l.Shard.Index == 0 {
+			targets[l.Name] = store.OfLink(l.Status.Link)
+		}
 	}
 	return survey{at, status, targets}
 }

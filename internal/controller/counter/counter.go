@@ -153,8 +153,8 @@ func (c *Counter) count(ctx context.Context, titlesAge time.Duration) {
 	v := audience.Venue{Ladder: file.Ladder, Feeds: c.origins.feeds, Links: make(map[plan.LinkID]string, len(file.Links))}
 	if c.node.Topology().HasRadios() {
 		v.Links[unlocated] = topology.UnlocatedName
-		joinUnlocated(queue)
 	}
+	joinLinks(queue, c.node.Topology())
 	for _, l := range file.Links {
 		v.Links[l.ID] = l.Name
 	}
@@ -200,11 +200,14 @@ func (c *Counter) take(queue []arrival, event datedEvent, v audience.Venue) {
 // unlocated stands for all the links that are no radio's.
 const unlocated = topology.MaxWiFiLinkID + 1
 
-func joinUnlocated(queue []arrival) {
+// joinLinks has tallies name links as the venue file does.
+func joinLinks(queue []arrival, network *topology.Topology) {
 	for _, a := range queue {
 		for _, t := range a.tallies {
 			for i, link := range t.Links {
-				t.Links[i] = min(link, unlocated)
+				if t.Links[i] = network.Whole(link); network.HasRadios() {
+					t.Links[i] = min(t.Links[i], unlocated)
+				}
 			}
 		}
 	}

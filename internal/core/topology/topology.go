@@ -22,6 +22,9 @@ type Link struct {
 	Shared bool
 	// Air makes the link a radio, and is the time in which that can send. Kbps is then the wire behind it.
 	Air plan.Air
+	// Senders, if above 1, has New replace the link by so many shards, each with a Shard (shards.go). It is at most MaxShards.
+	Senders int
+	Shard   Shard
 	// Unlocated links are added by New (unlocated.go).
 	Unlocated bool
 }
@@ -40,6 +43,7 @@ type Topology struct {
 	movable   []Link
 	edges     []plan.EdgeID
 	shared    map[plan.EdgeID][]plan.LinkID
+	shards    map[plan.LinkID][]plan.LinkID
 	rooms     map[plan.EdgeID]Room
 	unlocated int // how many of the links are
 }
@@ -47,8 +51,10 @@ type Topology struct {
 // New takes links with distinct IDs, in any order.
 func New(links ...Link) *Topology {
 	unlocated := unlocatedLinks(links)
-	t := &Topology{links: slices.Concat(links, unlocated), unlocated: len(unlocated)}
-	slices.SortFunc(t.links, func(a, b Link) int { return cmp.Compare(a.ID, b.ID) })
+	byID := func(a, b Link) int { return cmp.Compare(a.ID, b.ID) }
+	links, shards := cut(slices.SortedFunc(slices.Values(links), byID))
+	t := &Topology{links: slices.Concat(links, unlocated), shards: shards, unlocated: len(unlocated)}
+	slices.SortFunc(t.links, byID)
 	t.shared = map[plan.EdgeID][]plan.LinkID{}
 	for _, l := range t.links {
 		if t.edges = append(t.edges, l.Edges...); l.Shared {

@@ -1,0 +1,76 @@
+package record
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
+)
+
+// Slots writes those of one life of an edge. Records know of one unlocated link, and of no link's shards, so it adds those up. They may
+// be with different workers, and a sum is written once all have passed the end of its slot. It is safe for concurrent use.
+type Slots struct {
+	mu     sync.Mutex
+	sums   []Slot
+	passed map[any]float64 // by worker
+}
+
+// ShardSlot is what one shard adds to a Slot.
+type ShardSlot struct {
+	// Shard counts from 0, and Of is how many the link has.
+	Shard int `json:"shard"`
+	Of    int `json:"of"`
+	Slot
+}
+
+// Write takes in one of a link.
+func (s *Slots) Write(to *Writer, link topology.Link, slot Slot) {
+	if !link.Unlocated && link.Shard.Count == 0 {
+		to.Write(slot)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(s.sums, func(sum Slot) bool { return sum.T == slot.T && sum.Link == slot.Link })
+	if i < 0 {
+		i, s.sums = len(s.sums), append(s.sums, Slot{T: slot.T, Edge: slot.Edge, Link: slot.Link})
+	}
+	sum := &s.sums[i]
+	if slot.Epoch > sum.Epoch || slot.Epoch == sum.Epoch && slot.Slot > sum.Slot {
+		sum.Epoch, sum.Slot = slot.Epoch, slot.Slot
+	}
+	sum.DeclaredKbps += slot.DeclaredKbps
+	sum.GrantedKbps += slot.GrantedKbps
+	sum.SentBytes += slot.SentBytes
+	sum.Writes += slot.Writes
+	sum.BeforeGrantsMs, sum.AfterGrantsMs = max(sum.BeforeGrantsMs, slot.BeforeGrantsMs), max(sum.AfterGrantsMs, slot.AfterGrantsMs)
+	if link.Shard.Count > 0 {
+		// The record declares the whole link, in which the other edges' shards count at their rates.
+		if sum.Shards == nil {
+			sum.DeclaredKbps += link.Kbps * plan.Kbps(link.Shard.Count)
+		}
+		sum.DeclaredKbps -= link.Kbps
+		sum.Shards = append(sum.Shards, ShardSlot{link.Shard.Index, link.Shard.Count, slot})
+	}
+}
+
+// Passed says that one of so many workers has written all its slots that end by some time.
+func (s *Slots) Passed(to *Writer, worker any, workers int, t float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.passed == nil {
+		s.passed = map[any]float64{}
+	}
+	if s.passed[worker] = t; len(s.sums) == 0 || len(s.passed) < workers {
+		return
+	}
+	all := slices.Min(slices.Collect(maps.Values(s.passed)))
+	s.sums = slices.DeleteFunc(s.sums, func(sum Slot) bool {
+		if sum.T <= all {
+			to.Write(sum)
+		}
+		return sum.T <= all
+	})
+}

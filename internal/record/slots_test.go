@@ -1,0 +1,33 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
+)
+
+func TestAnEdgeWritesOneSlotForItsShardsOnceEveryWorkerHasEndedIt(t *testing.T) {
+	var text bytes.Buffer
+	var slots Slots
+	to := NewWriter(&text)
+	shard := func(i int) topology.Link { return topology.Link{Kbps: 1000, Shard: topology.Shard{Index: i, Count: 3}} }
+	slots.Write(to, shard(0), Slot{T: 1, Link: "cellular", Epoch: 2, Slot: 9, DeclaredKbps: 900, GrantedKbps: 800, SentBytes: 5})
+	slots.Passed(to, "quick", 2, 1)
+	slots.Passed(to, "late", 2, 0.5)
+	slots.Write(to, shard(0), Slot{T: 1.5, Link: "cellular", SentBytes: 100})
+	slots.Passed(to, "quick", 2, 1.5)
+	if text.Len() > 0 {
+		t.Fatalf("written too soon: %s", &text)
+	}
+	slots.Write(to, shard(2), Slot{T: 1, Link: "cellular", Epoch: 2, Slot: 8, DeclaredKbps: 400, GrantedKbps: 300, SentBytes: 7})
+	slots.Passed(to, "late", 2, 1)
+	var sum Slot
+	if err := json.Unmarshal(text.Bytes(), &sum); err != nil {
+		t.Fatalf("%v: %s", err, &text)
+	}
+	if sum.T != 1 || sum.Slot != 9 || sum.DeclaredKbps != 900+1000+400 || sum.GrantedKbps != 1100 || sum.SentBytes != 12 || len(sum.Shards) != 2 || sum.Shards[1].Slot.Slot != 8 {
+		t.Errorf("got %s", &text)
+	}
+}
