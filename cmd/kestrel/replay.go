@@ -38,6 +38,8 @@ type replayCmd struct {
 	Seconds int      `xor:"start" help:"How long it is, if there is no --from. Default: 16."`
 	Angles  []string `placeholder:"CAMERA" help:"Cut only these cameras besides. Default: every one."`
 	Title   string   `help:"What fans see. Default: the name."`
+
+	OverrideBlackout bool `help:"Also take footage that was filmed in a blackout."`
 }
 
 func (c *replayCmd) Run(ctx context.Context) error {
@@ -47,7 +49,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}
-	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, ToNow: true, Angles: c.Angles}
+	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, ToNow: true, Angles: c.Angles, OverrideBlackout: c.OverrideBlackout}
 	if cut.Relative = ingest.IsRelative(c.From) || ingest.IsRelative(c.To); from == 0 {
 		cut.Seconds = cmp.Or(c.Seconds, 16)
 	}
@@ -78,7 +80,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 
 type withdrawCmd struct {
 	operatorFlags
-	Name string `arg:"" help:"A replay is deleted for good, with its angles. A live feed loses its footage, and returns with its camera's next segments."`
+	Name string `arg:"" help:"A replay is deleted for good, with its angles. A live feed loses its footage, and returns with its camera's next segments: to keep it off, use blackout."`
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {

@@ -141,6 +141,8 @@ type Feed struct {
 	Doubts []Doubt `json:"doubts,omitempty"`
 	// OffAir says that no video of the camera has reached the link for some seconds. What it filmed before can still be sought.
 	OffAir bool `json:"offAir,omitempty"`
+	// Blackout says that the venue keeps the camera from fans until further notice. It then has no take, and is OffAir too.
+	Blackout bool `json:"blackout,omitempty"`
 	// Before has the camera's earlier takes that can still be sought, the newest first, each with its EndMs. WindowMs comes with them, and is
 	// how far back the origins keep footage.
 	Before   []Feed `json:"before,omitempty"`

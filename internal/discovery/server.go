@@ -220,6 +220,9 @@ func playable(all iter.Seq2[string, media.Description]) iter.Seq[Feed] {
 				Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
 				EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles, OffAir: d.OffAir, Doubts: doubtsOf(d),
 			}
+			if d.IsMark() {
+				f, plays = Feed{Name: name, Title: f.Title, OffAir: true, Blackout: true}, true
+			}
 			if d.FinalAt > 0 {
 				f.Dates, f.Provisional = nil, d.Dates
 			}

@@ -57,6 +57,7 @@ type Client struct {
 	unreachedFor time.Duration // see GiveUpUnreached
 	calls        sync.WaitGroup
 	clocks       clocks
+	marks        marks
 
 	mu      sync.Mutex
 	runs    map[string]run    // by short name
@@ -204,7 +205,7 @@ func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Fee
 	c.mu.Unlock()
 	f.Stamp, f.Ladder = known.stamp, c.ladder
 	var declared Declared
-	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String())+known.query(f.Began), f, &declared)
+	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String())+known.query(f.Began)+c.marks.query(id.Feed), f, &declared)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known = c.ranks[id]; declared.Stamp != 0 {
@@ -349,6 +350,7 @@ func (c *Client) call(ctx context.Context, o venue.Origin, method, path string, 
 	if err != nil {
 		return 0, err
 	}
+	c.marks.hear(answer.Header.Get(MarksHeader))
 	switch c.clocks.hear(o.Name, answer.Header.Get(ClockHeader), called, time.Now()); {
 	case answer.Err() != nil:
 		err = &Refusal{answer.StatusCode, answer.Err().Error()}

@@ -40,6 +40,8 @@ type Cut struct {
 	Angles []string `json:"angles,omitzero"`
 	// Key is any text. With it, the repeat of a cut with no To gets the first answer, as any other does: see Keyed.
 	Key string `json:"key,omitempty"`
+	// OverrideBlackout lets it have footage that was filmed in a blackout.
+	OverrideBlackout bool `json:"override_blackout,omitempty"`
 
 	// A cut with a FirstSeq is settled: it names its footage exactly, so it can be repeated, and sent to every origin.
 	// It is so many Parts long, or else Seconds, and has the angles in Also.

@@ -27,7 +27,7 @@ func LongestDelay(v *venue.Venue) (longest time.Duration) {
 
 // Settle finds a cut's footage among what one origin holds now.
 func (c Cut) Settle(cameras []Camera) (Cut, error) {
-	return c.settledBy(c.cutter(0).Look(originsOf([][]Camera{cameras}), 0))
+	return c.settledBy(c.look(c.cutter(0), [][]Camera{cameras}, 0))
 }
 
 // SettleWhenFilmed is Settle for a play that may still be on its way. look lists the cameras of each origin that answers, and delay is
@@ -47,7 +47,7 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 		} else if err != nil { // the last decision says what it lacks
 			break
 		}
-		if decision = cutter.Look(originsOf(views), time.Since(began)); !decision.Wait {
+		if decision = c.look(cutter, views, time.Since(began)); !decision.Wait {
 			break
 		}
 		if !sleep.For(ctx, lookEvery) {
@@ -65,6 +65,13 @@ func CamerasOf(lacks []Lack) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+func (c Cut) look(cutter *cut.Cutter, views [][]Camera, waited time.Duration) cut.Decision {
+	if c.OverrideBlackout {
+		return cutter.Look(originsOf(views), waited)
+	}
+	return cutter.LookPastBlackouts(originsOf(views), waited)
 }
 
 func (c Cut) cutter(delay time.Duration) *cut.Cutter {
@@ -92,7 +99,7 @@ func (c Cut) settledBy(d cut.Decision) (Cut, error) {
 	}
 	lead := newest[0]
 	return Cut{
-		Name: c.Name, Title: c.Title, Key: c.Key,
+		Name: c.Name, Title: c.Title, Key: c.Key, OverrideBlackout: c.OverrideBlackout,
 		Feed: lead.Feed, FirstSeq: &lead.FirstSeq, Parts: lead.Parts, Also: newest[1:], Earlier: earlier, Lacks: d.Lacks,
 		playFrom: d.From, playTo: d.To,
 	}, nil
@@ -106,6 +113,7 @@ func originsOf(views [][]Camera) []cut.Origin {
 				origins[i] = append(origins[i], cut.Take{
 					Camera: camera.Name, FullName: t.FullName, Seqs: t.Seqs, Partial: t.Partial, End: t.End,
 					Silence: time.Duration(t.SilentMs) * time.Millisecond, Dates: t.Dates, FinalAt: t.FinalAt, Doubts: t.Doubts,
+					BlackedOutFrom: t.BlackedOutFrom,
 				})
 			}
 		}

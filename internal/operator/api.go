@@ -129,6 +129,8 @@ type Camera struct {
 	Title string `json:"title"`
 	OnAir bool   `json:"on_air"`
 	State string `json:"state"`
+	// BlackedOut says that fans cannot get its newest video.
+	BlackedOut bool `json:"blacked_out,omitempty"`
 	// SlowPercent is the speed of one that is falling behind real time, and otherwise 0.
 	SlowPercent int `json:"slow_percent,omitempty"`
 	// MissingMs is the footage in the window that no origin has, and that its encoder may yet send.

@@ -150,8 +150,11 @@ func (v *Verdict) judgeLinks(links []Link) {
 }
 
 func (v *Verdict) judgeCameras(cameras []Camera, origins []Origin) {
-	var off, unknown, slow, missing, lost []string
+	var off, unknown, slow, missing, lost, blackedOut []string
 	for _, c := range cameras {
+		if c.BlackedOut {
+			blackedOut = append(blackedOut, c.Name)
+		}
 		if c.SlowPercent > 0 {
 			slow = append(slow, fmt.Sprintf("%s at %d%% speed", c.Name, c.SlowPercent))
 		}
@@ -177,6 +180,7 @@ func (v *Verdict) judgeCameras(cameras []Camera, origins []Origin) {
 	} else {
 		v.addAll(Warn, "off the air"+where, "cameras", off)
 	}
+	v.addAll(Warn, "blacked out", "cameras", blackedOut)
 	v.addAll(Bad, "falling behind real time", "cameras", slow)
 	v.addAll(Warn, "footage lost", "cameras", lost)
 	v.addAll(Warn, "footage has not arrived", "cameras", missing)

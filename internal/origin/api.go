@@ -28,6 +28,8 @@ import (
 // call answers with a status and a value for JSON, or with an error.
 type call func(r *http.Request) (status int, value any, err error)
 
+const declaring = "PUT /v1/feeds/{feed}"
+
 func (o *origin) handler() http.Handler {
 	// Controllers call on behalf of the operators who are signed in to their console.
 	operators := []trust.Role{trust.Operator, trust.Controller}
@@ -35,7 +37,7 @@ func (o *origin) handler() http.Handler {
 	open, informed := (*catalog.Catalog).Open, (*catalog.Catalog).Informed
 	mux := http.NewServeMux()
 	mux.Handle("GET "+relay.URL, trust.Only(&o.server, trust.Link, trust.Origin))
-	mux.Handle("PUT /v1/feeds/{feed}", trust.Only(o.answer(open, o.serveDeclare), trust.Encoder, trust.Operator))
+	mux.Handle(declaring, trust.Only(o.answer(open, o.serveDeclare), trust.Encoder, trust.Operator))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", trust.Only(o.answer(open, o.fromEncoder(o.servePut)), trust.Encoder))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}", trust.Only(o.answer(open, o.fromEncoder(o.servePutParts)), trust.Encoder, trust.Operator))
 	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", trust.Only(http.HandlerFunc(o.servePlayed), trust.Origin))
@@ -54,6 +56,9 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("DELETE /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveWithdraw), operators...))
 	mux.Handle("DELETE /v1/replays/{feed}", trust.Only(o.answer(informed, o.serveWithdrawReplay), operators...))
 	mux.Handle("PATCH /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveEdit), operators...))
+	mux.Handle("GET /v1/blackouts", trust.Only(o.answer(informed, o.serveBlackouts), anyone...))
+	mux.Handle("POST /v1/blackouts", trust.Only(o.answer(open, o.serveBlackOut), operators...))
+	mux.Handle("POST /v1/blackouts/lift", trust.Only(o.answer(open, o.serveLift), operators...))
 	mux.Handle("GET /v1/event", trust.Only(o.answer(informed, o.forVenue(o.serveEvent)), anyone...))
 	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
@@ -100,7 +105,7 @@ func (o *origin) answer(state func(*catalog.Catalog) bool, c call) http.HandlerF
 			return
 		}
 		status, value, err := c(r)
-		if err != nil {
+		if o.passMarks(w, r, err); err != nil {
 			o.refused.Inc()
 			slog.Warn("refused", "call", r.Method+" "+r.URL.Path, "error", err)
 			http.Error(w, err.Error(), httpStatus(err))
@@ -280,6 +285,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	if n := len(s.Dates); s.Kind == media.Live && n > 0 {
 		status.CaptureTimes = map[bool]string{true: ingest.TimesStated, false: ingest.TimesByArrival}[s.Dates[n-1].Stated]
 	}
+	status.BlackedOutFrom = s.BlackedOutFrom
 	if s.IsAngle() {
 		status.AngleOf = s.Shot.Lead.String()
 	}

@@ -210,7 +210,7 @@ func (o *origin) anglesOf(settled ingest.Cut) (angles []angle, _ error) {
 	}
 	var lead media.ID
 	for _, spans := range settled.Footage() {
-		splices, err := o.splicesOf(spans)
+		splices, err := o.splicesOf(spans, settled.OverrideBlackout)
 		if errors.Is(err, catalog.ErrLeft) && settled.Fresh {
 			return nil, ingest.Refuse(http.StatusPreconditionFailed, "%v: settle the cut again", err)
 		} else if err != nil && angles == nil {
@@ -246,11 +246,14 @@ func angleName(replay, camera string, index int, lead media.ID) string {
 }
 
 // splicesOf finds all of one camera's spans, or none.
-func (o *origin) splicesOf(spans []ingest.Span) ([]catalog.Splice, error) {
+func (o *origin) splicesOf(spans []ingest.Span, overrideBlackout bool) ([]catalog.Splice, error) {
 	runs, errs := make([]catalog.Footage, len(spans)), make([]error, len(spans))
 	o.look(func(time.Time) {
 		for i, span := range spans {
-			runs[i], errs[i] = o.catalog.Footage(media.ParseID(span.Feed), span.FirstSeq, span.Parts)
+			id := media.ParseID(span.Feed)
+			if runs[i], errs[i] = o.catalog.Footage(id, span.FirstSeq, span.Parts); errs[i] == nil && !overrideBlackout {
+				errs[i] = o.catalog.MayCut(id, span.FirstSeq, span.Parts)
+			}
 		}
 	})
 	if err := cmp.Or(errs...); err != nil {

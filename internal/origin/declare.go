@@ -61,7 +61,10 @@ func isSmallJPEG(picture []byte) bool {
 }
 
 // encoderRun is what the query of a live declaration says of the encoder.
-type encoderRun struct{ after, place, ageMs uint64 }
+type encoderRun struct {
+	after, place, ageMs uint64
+	marks               string
+}
 
 func runOf(query url.Values) (run encoderRun, err error) {
 	for name, value := range map[string]*uint64{"after": &run.after, "place": &run.place, "age_ms": &run.ageMs} {
@@ -72,6 +75,7 @@ func runOf(query url.Values) (run encoderRun, err error) {
 	if run.after > uint64(media.MaxTake) || run.ageMs > math.MaxInt32 {
 		return run, ingest.Refuse(http.StatusBadRequest, "after must be what an origin has answered, and age_ms under 2^31")
 	}
+	run.marks = query.Get("blackouts")
 	return run, nil
 }
 
@@ -85,6 +89,9 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, run en
 		return err
 	}
 	o.update(func(now time.Time) {
+		if d.Kind == media.Live {
+			o.catalog.Carried(now, d.Feed, ingest.ParseMarks(d.Feed, run.marks)...)
+		}
 		switch {
 		case d.Kind == media.Live && f.Stamp == 0:
 			err = o.catalog.Begin(now, d, run.place, time.Duration(run.ageMs)*time.Millisecond)
@@ -113,6 +120,8 @@ func (o *origin) describeFitting(name media.ID) (media.Description, error) {
 	d, err := o.describe(name)
 	if err == nil && !o.limits().Fits(d) {
 		err = ingest.Refuse(http.StatusConflict, "%v was declared with another ladder", name)
+	} else if err == nil {
+		o.look(func(time.Time) { err = o.catalog.Accepts(name) })
 	}
 	return d, err
 }

@@ -89,7 +89,9 @@ export interface Status {
   cameras:
     | {
         name: string;
+        title: string;
         on_air: boolean;
+        blacked_out?: boolean;
         state: string;
         capture_times?: string;
         slow_percent?: number;
@@ -178,6 +180,19 @@ export interface Withdrawal {
   saved_on: string[];
 }
 
+export interface Blackout {
+  camera: string;
+  since: number;
+  full_names: string[];
+  unconfirmed?: string;
+}
+
+export interface Blackouts {
+  blackouts: Blackout[];
+  /** Why the call's own order is not yet confirmed. */
+  unconfirmed?: string;
+}
+
 export interface VenueEvent {
   number: number;
   title: string;
@@ -223,7 +238,7 @@ export const runs = (base = "") =>
 
 /** The failure of a call that a controller has held up though it runs. It is then waiting for the nodes that it must ask. */
 export function overdue(path: string): Refusal {
-  const others = /^(replays|event|cameras)/.test(path) ? "the origins" : "other nodes";
+  const others = /^(replays|event|cameras|blackouts)/.test(path) ? "the origins" : "other nodes";
   return new Refusal(504, `the controller runs, but ${others} do not answer it in time`);
 }
 

@@ -17,7 +17,7 @@ import {
   whyNotOffered,
 } from "./api";
 import { link, make, say } from "./dom";
-import { cutThrough, otherConsoles, routes } from "./failover";
+import { otherConsoles, postThrough, routes } from "./failover";
 import { type Listing, onListing, refreshListing } from "./listing";
 
 /** How long a replay is if its start is not marked. */
@@ -38,6 +38,7 @@ export interface Play {
   /** Neither is known for a camera that gives no dates. */
   from?: number;
   to?: number;
+  override_blackout?: boolean;
 }
 
 interface Cut {
@@ -61,8 +62,8 @@ export const timeOfDay = (instant: number) =>
 /** The names of replays that have been withdrawn, which are never used again. */
 const withdrawn = new Set<string>();
 
-function nameOf({ title, feed, from, to = Date.now() }: Play): string {
-  const digest = sha256(utf8ToBytes(JSON.stringify([title, feed, from])));
+function nameOf({ title, feed, from, to = Date.now(), ...options }: Play): string {
+  const digest = sha256(utf8ToBytes(JSON.stringify([title, feed, from, ...Object.keys(options)])));
   const first = `replay-${to.toString(36)}-${bytesToHex(digest).slice(0, 4)}`;
   let name = first;
   for (let n = 2; withdrawn.has(name); n++) name = `${first}-${n}`;
@@ -160,7 +161,7 @@ export class Cuts {
       const errors: unknown[] = [];
       for (const other of routes()) {
         try {
-          const replay = await cutThrough(other, request);
+          const replay = await postThrough<Replay>(other, "replays", request);
           say(line, ...tell(play, replay, "was cut"));
           cut.doubted = false;
           return replay;

@@ -1,6 +1,6 @@
-// The ways to the origins that a cut can take: the page's own controller, and then each of the others.
+// The ways to the origins that a cut or a blackout can take: the page's own controller, and then each of the others.
 // internal/controller/console/failover.go says how those know the page.
-import { CHANGE_MS, type Replay, type Status, answerTo, call, overdue, pause, runs } from "./api";
+import { CHANGE_MS, type Status, answerTo, call, overdue, pause, runs } from "./api";
 import { onListing } from "./listing";
 
 /** A cut can rightly take many seconds. So its controller is asked this often whether it still runs. */
@@ -37,12 +37,12 @@ export const forgetPass = () => (pass = undefined);
 /** The consoles to ask in turn. Undefined stands for the page's own. */
 export const routes = (): (Console | undefined)[] => [undefined, ...(pass ? others : [])];
 
-export async function cutThrough(other: Console | undefined, request: object): Promise<Replay> {
+export async function postThrough<T>(other: Console | undefined, path: string, request: object): Promise<T> {
   const over = new AbortController();
   void abortWhenSilent(other?.url ?? "", over);
   const [url, headers] = other
-    ? [`${other.url}api/v1/desk/replays`, { Authorization: `Bearer ${pass}` }]
-    : ["api/v1/replays", undefined];
+    ? [`${other.url}api/v1/desk/${path}`, { Authorization: `Bearer ${pass}` }]
+    : [`api/v1/${path}`, undefined];
   try {
     return await (
       await answerTo(url, { method: "POST", headers, body: JSON.stringify(request), signal: over.signal })

@@ -24,7 +24,8 @@ export function showHealth(s: Status) {
       row("camera", {
         ...camera,
         state: camera.state + (camera.on_air && camera.capture_times ? `, capture times ${camera.capture_times}` : ""),
-        healthy: camera.on_air && !camera.slow_percent && !camera.missing_ms && !camera.lost_lately,
+        healthy:
+          camera.on_air && !camera.blacked_out && !camera.slow_percent && !camera.missing_ms && !camera.lost_lately,
       }),
     ) ?? [row("cameras", { name: "", healthy: false, state: NOT_KNOWN })]),
   );

@@ -1,5 +1,6 @@
 // The operator's console. It signs in, then asks its controller for the status every slot.
 import { type Status, call, isSignedOut, pause } from "./api";
+import { followCameras } from "./blackouts";
 import { showChosen } from "./chosen";
 import { find } from "./dom";
 import { showEdges } from "./edges";
@@ -45,6 +46,7 @@ async function refresh() {
   page.classList.remove("stale");
   for (const show of [followConsoles, followOrigins, showHealth, showFigures, showEdges, showLinks, showViewers])
     show(last);
+  followCameras(last);
   showChosen(last, askedAt);
   showNight();
   keepListing();

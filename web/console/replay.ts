@@ -1,5 +1,6 @@
 // The replay desk: every camera at one instant, two marks, and the button that cuts. Times are as in monitor.ts.
 import { type Camera, call, pause, reason, whyNotOffered } from "./api";
+import { isBlackedOut } from "./blackouts";
 import { Cuts, DOUBLE_MS, type Play, USUAL_S, playOf, seconds, timeOfDay } from "./cuts";
 import { find, say } from "./dom";
 import { onListing } from "./listing";
@@ -16,6 +17,7 @@ const desk = find<HTMLDetailsElement>("#desk");
 const form = find<HTMLFormElement>("#replay");
 const slider = find<HTMLInputElement>("#timeline input");
 const caption = find<HTMLInputElement>("#replay [name=caption]");
+const override = find<HTMLInputElement>("#replay [name=override]");
 const cuts = new Cuts(find("#replay output"));
 const monitors = new Map<string, Monitor>();
 
@@ -110,6 +112,7 @@ function draw() {
   for (const monitor of monitors.values()) {
     monitor.show(shown, motion !== "paused");
     monitor.element.setAttribute("aria-pressed", String(monitor === camera));
+    monitor.element.classList.toggle("blacked-out", isBlackedOut(monitor.camera.name));
   }
 
   const share = (instant: number) => Math.max(0, Math.min((instant - oldest) / (now - oldest), 1));
@@ -180,9 +183,10 @@ form.onsubmit = async (event) => {
   const untouched = !typed && !marks.from && !marks.to && motion === "live" && play.feed === cleared.feed;
   if (untouched && performance.now() - cleared.at < DOUBLE_MS) return;
   const times = camera.dated ? { from: marks.from, to: marks.to ?? Math.round(meant("to")) } : {};
+  const options = override.checked && { override_blackout: true };
   const pressed = { at: performance.now(), feed: play.feed };
-  if (!(await cuts.press({ ...play, ...times }, marks.to !== undefined || motion === "paused"))) return;
-  cleared = pressed;
+  if (!(await cuts.press({ ...play, ...times, ...options }, marks.to !== undefined || motion === "paused"))) return;
+  [cleared, override.checked] = [pressed, false];
   if (marks === cutMarks) [marks, motion] = [{}, "live"]; // unless the next play is being marked
   if (caption.value === typed) caption.value = "";
 };

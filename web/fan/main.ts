@@ -19,7 +19,7 @@ import { byID, setText } from "./dom";
 import { askAtDoor, seemsExpired } from "./door";
 import { markWatched, showAngles, showFeeds } from "./feeds";
 import { wireFullScreen } from "./fullscreen";
-import { NO_TICKET, OFFLINE, QUIET_MS, remark, showNotice } from "./notice";
+import { NO_TICKET, OFFLINE, QUIET_MS, SLATE, remark, showNotice } from "./notice";
 import { type Screen, openScreen } from "./screen";
 import { holdPictures } from "./still";
 import { forGood, forThisTab } from "./storage";
@@ -280,7 +280,7 @@ function remarkOnSkips(): void {
 function refresh(): void {
   const still = viewing.paused() && video.readyState >= video.HAVE_CURRENT_DATA;
   if (still || video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
-  showNotice(screen.explain(stillMs(), ranOut()));
+  showNotice(watched?.blackout ? SLATE : screen.explain(stillMs(), ranOut()));
   remarkOnSkips();
   settleTicket();
   refreshControls(viewing);

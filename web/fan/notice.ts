@@ -19,6 +19,7 @@ export const REFUSALS: Record<"refused" | "revoked", Notice> = {
   revoked: ["This ticket was not accepted", "The venue has revoked it. Please ask the staff."],
 };
 export const OFF_AIR: Notice = ["This camera is off the air", "It plays again by itself when it returns."];
+export const SLATE: Notice = ["Coverage is paused", "It goes on here by itself."];
 
 /** Says why a fan has been waiting for a picture so long, if it is time to say anything. */
 export function explain(status: Status, waitedMs: number, offAir: boolean): Notice | undefined {
@@ -34,6 +35,7 @@ export function explain(status: Status, waitedMs: number, offAir: boolean): Noti
 
 export function showNotice(notice: Notice | undefined): void {
   byID("notice").hidden = !notice;
+  byID("notice").classList.toggle("slate", notice === SLATE);
   setText("notice-title", notice?.[0] ?? "");
   setText("notice-text", notice?.[1] ?? "");
 }

@@ -53,6 +53,8 @@ export interface Feed {
   doubts?: Doubt[];
   /** No video of the camera has come for some seconds. */
   offAir?: boolean;
+  /** The venue keeps the camera from fans until further notice. It has no take, and is offAir too. */
+  blackout?: boolean;
   /** A camera's earlier takes that can still be sought, the newest first, each with its endMs; and how far back footage is kept. */
   before?: Feed[];
   windowMs?: number;

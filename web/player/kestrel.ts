@@ -197,7 +197,7 @@ export class Client {
   /** Fetches the init segments that a tap on a camera could start with, one camera's at a time. */
   private readyCameras(): void {
     const rungs = [...Array(this.status().grant.rung + 1).keys()];
-    for (const { name, take } of this.feeds.filter((feed) => feed.length === 0).slice(0, READY_CAMERAS)) {
+    for (const { name, take } of this.feeds.filter((feed) => feed.length === 0 && feed.take).slice(0, READY_CAMERAS)) {
       if (rungs.map((rung) => this.inits.get({ feed: parseID(name).feed, take, rung })).includes(undefined)) return;
     }
   }

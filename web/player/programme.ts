@@ -156,6 +156,7 @@ const checked = (feeds: Feed[]): Feed[] =>
     ...checkedAngle(feed),
     ...(feed.provisional && { provisional: checkedDates(feed.provisional) }),
     ...(feed.offAir && { offAir: true }),
+    ...(feed.blackout && { blackout: true }),
     ...(feed.before && {
       before: feed.before
         .slice(0, MOST_ITEMS)
@@ -183,9 +184,9 @@ const checkedDates = (dates: SeqDate[]) =>
 
 /**
  * One feed as two links list it. A camera on whose take or dates they differ is undated, so that no change to it shows a wrong instant.
- * It is provisional or off the air only if both say so, or one could make every change wait, or hide the camera.
+ * It is provisional, off the air or blacked out only if both say so, or one could make every change wait, or hide the camera.
  */
-function join({ provisional, offAir, ...first }: Feed, second: Feed): Feed {
+function join({ provisional, offAir, blackout, ...first }: Feed, second: Feed): Feed {
   const agreed = (a?: SeqDate[], b?: SeqDate[]) =>
     first.take === second.take && JSON.stringify(a) === JSON.stringify(b) ? a : [];
   return {
@@ -194,6 +195,7 @@ function join({ provisional, offAir, ...first }: Feed, second: Feed): Feed {
     ...(provisional && second.provisional && { provisional: agreed(provisional, second.provisional) }),
     ...(second.doubts && first.take === second.take && !first.doubts?.length && { doubts: second.doubts }),
     ...(offAir && second.offAir && { offAir }),
+    ...(blackout && second.blackout && { blackout }),
     picture: first.picture || second.picture,
     angles: merge([first.angles ?? [], second.angles ?? []], (angle) => angle),
   };

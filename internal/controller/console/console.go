@@ -115,7 +115,9 @@ func (c *console) handler() http.Handler {
 	mux.Handle("POST /api/v1/session", call(c.signIn))
 	mux.Handle("DELETE /api/v1/session", call(c.signOut))
 	for _, method := range []string{"OPTIONS ", "POST "} {
-		mux.Handle(method+passedCuts, fromAnyPage(onlyIf(c.hasDeskPass, c.atOrigins(cut))))
+		for path, answer := range c.passedCalls() {
+			mux.Handle(method+path, fromAnyPage(onlyIf(c.hasDeskPass, answer)))
+		}
 	}
 	for pattern, answer := range map[string]call{
 		"GET /api/v1/session":                  c.deskPass,
@@ -136,6 +138,9 @@ func (c *console) handler() http.Handler {
 		"DELETE /api/v1/replays/{name}":        c.atOrigins(withdrawReplay),
 		"GET /api/v1/event":                    c.atOrigins(event),
 		"POST /api/v1/event":                   c.atOrigins(startEvent),
+		"GET /api/v1/blackouts":                c.atOrigins(blackouts),
+		"POST /api/v1/blackouts":               c.atOrigins(blackOut),
+		"POST /api/v1/blackouts/lift":          c.atOrigins(lift),
 		"GET /api/v1/cameras":                  c.cameras,
 		"GET /api/v1/cameras/{feed}/{seq}":     c.preview,
 	} {

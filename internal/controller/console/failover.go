@@ -11,10 +11,16 @@ import (
 
 // A marked play leaves the origins' window within seconds, which is too soon to sign in at another console. So a desk whose
 // controller fails sends its cut straight to the others. A browser shows no cookie to another host, and no script may read it.
-// The page is given a pass instead, which is good for cuts alone, and ends with its session.
+// The page is given a pass instead, which is good for cuts and blackouts alone, and ends with its session.
 
-// passedCuts takes no cookie and no certificate, so a page of another site gains nothing by being allowed to call it.
-const passedCuts = "/api/v1/desk/replays"
+// passedCalls take no cookie and no certificate, so a page of another site gains nothing by being allowed to make them.
+func (c *console) passedCalls() map[string]call {
+	return map[string]call{
+		"/api/v1/desk/replays":        c.atOrigins(cut),
+		"/api/v1/desk/blackouts":      c.atOrigins(blackOut),
+		"/api/v1/desk/blackouts/lift": c.atOrigins(lift),
+	}
+}
 
 // deskPass gives none to a caller that has signed in without a cookie.
 func (c *console) deskPass(_ http.ResponseWriter, r *http.Request) (_ any, err error) {

@@ -35,6 +35,7 @@ func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
 	cameras := []operator.Camera{}
 	for _, s := range slices.CompactFunc(takes, func(a, b ingest.Status) bool { return a.Name == b.Name }) {
 		camera := operator.Camera{Name: s.Name, Title: s.Title, OnAir: s.OnAir, CaptureTimes: s.CaptureTimes}
+		camera.BlackedOut = slices.ContainsFunc(current[s.Name], func(s ingest.Status) bool { return s.BlackedOutFrom != nil })
 		judgeFootage(&camera, current[s.Name])
 		camera.State = stateOf(camera, s.SilentMs)
 		cameras = append(cameras, camera)
@@ -96,6 +97,9 @@ func stateOf(camera operator.Camera, silentMs int64) string {
 		state = "on the air"
 	case silentMs > 0:
 		state += fmt.Sprint(" for ", time.Duration(silentMs/1000)*time.Second)
+	}
+	if camera.BlackedOut {
+		state += "; blacked out"
 	}
 	if camera.MissingMs > 0 {
 		state += fmt.Sprintf("; %d s of footage has not arrived", camera.MissingMs/1000)

@@ -18,7 +18,9 @@ const (
 // guard refuses any change that another site asks a browser to make, and keeps the page out of frames and caches.
 func (c *console) guard(next http.Handler) http.Handler {
 	protection := http.NewCrossOriginProtection()
-	protection.AddInsecureBypassPattern(passedCuts)
+	for path := range c.passedCalls() {
+		protection.AddInsecureBypassPattern(path)
+	}
 	next = protection.Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy",

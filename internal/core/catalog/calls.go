@@ -32,6 +32,9 @@ const (
 func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
 	takes = slices.Clone(takes)
 	for i, d := range takes {
+		if d.Kind == media.Live {
+			c.coverNewcomer(now, d.Feed)
+		}
 		if d.Stamps.High > maxStamp {
 			takes[i].Stamps.High = 0
 		} else if d.Kind == media.Live && d.Stamps.High != 0 {
@@ -59,7 +62,7 @@ func (c *Catalog) checkDeclaration(now time.Time, d media.Description) error {
 		return d.Kind == media.Replay || t.Kind == media.Replay && t.Claim != media.Rivalled && (isKept(t) || !c.config.Limits.HasCamera(d.Feed))
 	})
 	switch t := c.find(d.ID()); {
-	case t != nil && (!isKept(t) || c.held(t)), t == nil && d.Stamps.High != 0 && c.covered(d):
+	case t != nil && (!isKept(t) || isReplay(t) && c.held(t) || c.ended(t) && d.AfterCutoff <= t.AfterCutoff), t == nil && d.Stamps.High != 0 && c.covered(d):
 		return refuse(ErrRemoved, "%v has been withdrawn", d.ID())
 	case t != nil && !t.SameMedia(d):
 		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
@@ -315,6 +318,8 @@ type Status struct {
 	LostAt, CountedAt time.Time
 	// SlowPercent is as in pace.Meter.Slow.
 	SlowPercent int
+	// BlackedOutFrom, unless nil, is the first position of a live take that only a cut which overrides blackouts may have.
+	BlackedOutFrom *media.Position
 }
 
 // Status describes a take, by its short or its full name.
@@ -339,6 +344,7 @@ func (c *Catalog) status(t *take) Status {
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
 		s.Partial, s.Lost, s.LostAt, s.CountedAt, s.SlowPercent = t.partial(), t.lost, t.lostAt, t.countedAt, t.pace.Slow()
+		s.BlackedOutFrom = c.blackedOutFrom(t)
 	}
 	if begun := t.begun[t.front]; begun.parts() > 0 {
 		s.Filmed = t.Cadence.Position(t.Cadence.At(t.front, begun.Parts()))

@@ -116,6 +116,7 @@ type Catalog struct {
 	successions Successions
 	rivals      map[string][]media.Description  // by feed
 	claims      map[string]map[media.Take]claim // likewise
+	withMarks   map[string]bool                 // the cameras that have ever been blacked out
 }
 
 type take struct {
@@ -149,6 +150,7 @@ type take struct {
 	stated    stated
 	// madeHere says that this life has made the replay, and claimLogged that the log has its claim.
 	madeHere, claimLogged bool
+	carried               bool // it is a mark that an encoder has brought
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -203,7 +205,7 @@ func (s *set) held() bool { return s != nil && s.state != absent }
 
 // New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
 func New(now time.Time, config Config) *Catalog {
-	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}, successions: Successions{}}
+	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}, successions: Successions{}, withMarks: map[string]bool{}}
 	c.rivals, c.claims = map[string][]media.Description{}, map[string]map[media.Take]claim{}
 	c.log = originlog.New(now, config.Life, config.Controllers)
 	c.current = c.log.Read()
@@ -269,7 +271,7 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 	if isKept(t) {
 		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)
 	}
-	c.applyCutoffs(d.Feed)
+	c.applyCutoffs(t)
 	if c.mustHold(t) { // before any link hears of it
 		t.Hold = media.Held
 	}
@@ -277,6 +279,10 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 		c.retell(t)
 	}
 	c.applyKeyCutoffs(t)
+	if c.holdIfBlackedOut(t); t.IsMark() {
+		c.withMarks[t.Feed] = true
+		c.applyMark(now, t)
+	}
 	return t
 }
 
@@ -295,7 +301,7 @@ func (c *Catalog) learn(now time.Time, d media.Description) *take {
 
 // raise merges what is now known of a take. Whether it is broken is left to broken.go.
 func (c *Catalog) raise(t *take, to media.Description) {
-	dates, hold, draft := t.Dates, t.Hold, t.IsDraft()
+	dates, hold, draft, hidden := t.Dates, t.Hold, t.IsDraft(), c.hidden(t)
 	if to.Broken = t.Broken; t.Merge(to) {
 		t.dropMisdated(c.time.now, dates)
 		c.changed(t)
@@ -304,7 +310,7 @@ func (c *Catalog) raise(t *take, to media.Description) {
 	if !draft && t.IsDraft() && !isKept(t) {
 		c.releaseFor(t)
 	}
-	if t.Hold != hold || t.IsDraft() != draft {
+	if c.holdIfBlackedOut(t); t.Hold != hold || t.IsDraft() != draft || isKept(t) && c.hidden(t) != hidden {
 		c.retell(t)
 	}
 }

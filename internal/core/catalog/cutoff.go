@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -90,13 +91,13 @@ func (c *Catalog) stamp(d *media.Description, place uint64) {
 // Begin is Declare for a live take that no origin has stamped. place is the stamp of its encoder's last take, which it keeps, or 0.
 // age is how old its first picture may be, and it is refused if that may be from before a withdrawal.
 func (c *Catalog) Begin(now time.Time, d media.Description, place uint64, age time.Duration) error {
-	if c.find(d.ID()) != nil {
+	if c.coverNewcomer(now, d.Feed); c.find(d.ID()) != nil {
 		return c.Declare(now, d)
 	}
 	for _, t := range c.feeds[d.Feed] {
 		// A cutoff is at least as old as this life's knowledge of it. Only a wall clock can show that one from before the start is older.
 		ago := min(now.Sub(t.active), now.Sub(c.started))
-		old := t.active.Sub(c.started) < aloneAfter && media.InstantOf(now).Sub(media.Instant(t.Take)) > longAgo+age
+		old := t.active.Sub(c.started) < aloneAfter && media.InstantOf(now).Sub(t.Take.OrderedAt()) > longAgo+age
 		if isCutoff(t) && ago < age && !old {
 			return refuse(ErrRemoved, "%s may have been withdrawn only %v ago, and %v may have older pictures", d.Feed, ago.Round(time.Second), d.ID())
 		}
@@ -109,10 +110,15 @@ func isCutoff(t *take) bool { return t.Kind == media.Cutoff }
 
 func (c *Catalog) covered(d media.Description) bool { return d.IsCutOff(c.afterCutoff(d.Feed)) }
 
-// applyCutoffs follows the addition of a take, or of a cutoff.
-func (c *Catalog) applyCutoffs(feed string) {
-	for _, t := range c.feeds[feed] {
-		if isKept(t) && c.covered(t.Description) {
+// applyCutoffs follows the addition of a take, or of a cutoff. A blackout's marks count as cutoffs, but delete nothing by themselves.
+func (c *Catalog) applyCutoffs(added *take) {
+	deletes := func(t *take) bool { return isCutoff(t) && !t.IsMark() }
+	takes := c.feeds[added.Feed]
+	if !slices.ContainsFunc(takes, deletes) {
+		return
+	}
+	for _, t := range takes {
+		if (t == added || deletes(added)) && isKept(t) && c.covered(t.Description) {
 			c.raise(t, media.Description{Removal: media.Withdrawn})
 		}
 	}

@@ -113,13 +113,10 @@ func (c *Catalog) mayBeWithdrawn(t *take) bool {
 	return !c.current && isReplay(t) && isKept(t) && !t.madeHere && !c.held(t)
 }
 
-// Withholds tells whether an edge is to be refused a take's video for that reason.
+// Withholds tells whether an edge is to be refused a take's video: for that reason, or for a blackout.
 func (c *Catalog) Withholds(id media.ID) bool {
-	if c.current {
-		return false
-	}
 	t := c.find(id)
-	return t != nil && c.mayBeWithdrawn(t)
+	return t != nil && (c.mayBeWithdrawn(t) || c.blackedOut(t))
 }
 
 // ErrNotCurrent is why saved replays are not offered.

@@ -170,24 +170,27 @@ func (c *Catalog) describeTo(s *subscription, t *take, saved bool) {
 func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 	if !s.link {
 		s.Announce(a.Only(a.Whole()))
-	} else if !t.IsDraft() && !c.held(t) && !c.mayBeWithdrawn(t) {
+	} else if !t.IsDraft() && !c.hidden(t) && !c.mayBeWithdrawn(t) {
 		s.Announce(a)
 	}
 }
 
+// hidden tells whether a take is kept here, and links are told that it has expired.
+func (c *Catalog) hidden(t *take) bool { return c.held(t) || c.blackedOut(t) }
+
 // forLinks is a take's description as links are told it.
 func (c *Catalog) forLinks(t *take) media.Description {
 	d := t.Description
-	if d.Lineage = (media.Lineage{}); c.held(t) {
+	if d.Lineage = (media.Lineage{}); c.hidden(t) {
 		d.Merge(media.Description{Removal: media.Expired})
 	}
 	return d
 }
 
-// retell follows a change in whether links may hear of a replay and its angles.
+// retell follows a change in whether links may hear of a take, and of a replay's angles.
 func (c *Catalog) retell(lead *take) {
 	for _, t := range append(c.anglesOf([]*take{lead}), lead) {
-		if c.held(t) {
+		if c.hidden(t) {
 			c.describe(t)
 			continue
 		}

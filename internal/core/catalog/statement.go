@@ -82,7 +82,8 @@ func (c *Catalog) sign(t *take, s *media.Statement, since media.Instant) []byte 
 
 // prove brings up to date the statement that goes with a take's description.
 func (c *Catalog) prove(t *take) {
-	if isLive(t) && isKept(t) {
+	if isLive(t) && isKept(t) && !c.hidden(t) {
+		t.Proof = nil
 		return
 	}
 	s, since := c.forLinks(t).Statement(), media.Instant(0)
@@ -125,7 +126,7 @@ func (c *Catalog) offered(s *set) bool {
 // Filming lists the cameras' takes, for an attestation.
 func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 	for _, t := range c.kept {
-		if !isLive(t) || !isKept(t) {
+		if !isLive(t) || !isKept(t) || c.hidden(t) {
 			continue
 		}
 		_, newest := announced{t}.Candidacy()
@@ -140,7 +141,7 @@ func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 // Expired lists, for an attestation, those of some replays that have expired here. One that is not known may be held by a peer.
 func (c *Catalog) Expired(replays []media.ID) (all []media.Filming) {
 	for _, id := range replays {
-		if t := c.find(id); t != nil && (t.Removal == media.Expired || c.held(t)) {
+		if t := c.find(id); t != nil && (t.Removal == media.Expired || c.hidden(t)) {
 			all = append(all, media.ExpiredLine(t.ID()))
 		}
 	}

@@ -22,6 +22,8 @@ type Take struct {
 	Dates   media.Dates
 	FinalAt int
 	Doubts  media.Doubts
+	// BlackedOutFrom, unless nil, is the first position of footage of a blackout.
+	BlackedOutFrom *media.Position
 }
 
 // Origin is all that one origin holds. Of a camera's takes, the one that fans see comes first.

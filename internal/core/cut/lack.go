@@ -35,6 +35,7 @@ const (
 	TooMany     Reason = "a replay has no room for more angles"
 	Split       Reason = "its encoder came back with other settings, so that video is in a further angle"
 	NotSaved    Reason = "no origin that answered has saved it"
+	BlackedOut  Reason = "it was blacked out"
 	Unheard     Reason = "no origin that answered has that video, but another may: if it can be reached, cut again there"
 )
 

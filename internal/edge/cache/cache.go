@@ -372,7 +372,8 @@ func (c *Cache) Listing(name string) media.Listing {
 
 // Feeds yields what a fan can pick, each with the name to watch: the cameras in the venue's order, and then the replays, the
 // newest first, each just after its other angles. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
-func (c *Cache) Feeds() iter.Seq2[string, media.Description] { return c.feeds(c.core.Shown) }
+// A camera that is blacked out has its blackout's mark, with its title from the venue file.
+func (c *Cache) Feeds() iter.Seq2[string, media.Description] { return c.feeds(c.core.WithBlackouts) }
 
 // Earlier yields the replays of earlier events in the same way.
 func (c *Cache) Earlier() iter.Seq2[string, media.Description] { return c.feeds(c.core.Earlier) }
@@ -393,7 +394,12 @@ func (c *Cache) feeds(list func() []*directory.Take) iter.Seq2[string, media.Des
 	return func(yield func(string, media.Description) bool) {
 		defer c.lock()()
 		for _, t := range list() {
-			if !yield(c.core.Name(t), t.Current()) {
+			name, d := c.core.Name(t), t.Current()
+			if d.IsMark() {
+				camera, _ := c.node.Venue().Feed(d.Feed)
+				name, d.Title = d.Feed, camera.Title
+			}
+			if !yield(name, d) {
 				return
 			}
 		}

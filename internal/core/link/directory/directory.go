@@ -171,6 +171,7 @@ type Directory struct {
 	compareCameras func(a, b string) int
 	event          media.Event
 	hidesReplays   bool
+	blackouts      map[string]*Take // one that stands, by camera
 	// latest is the statement with the latest time, of any take. It outlasts its take.
 	latest     []byte
 	latestAsOf media.Instant
@@ -178,7 +179,7 @@ type Directory struct {
 
 // New returns an empty directory.
 func New() *Directory {
-	return &Directory{feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}, compareCameras: cmp.Compare[string]}
+	return &Directory{feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}, blackouts: map[string]*Take{}, compareCameras: cmp.Compare[string]}
 }
 
 // Take finds a take by its full name. It returns nil if that is unknown or removed.
@@ -201,7 +202,7 @@ func (d *Directory) Removed(id media.ID) bool {
 // HeardOf tells whether a short or a full name is that of any take, removed or not, that it does not hide. A camera's removed take does not
 // count for its short name, since another may have followed.
 func (d *Directory) HeardOf(name media.ID) bool {
-	return slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool {
+	return d.blackouts[name.Feed] != nil || slices.ContainsFunc(d.feeds[name.Feed], func(t *Take) bool {
 		return (t.Take == name.Take || name.Take == 0 && (t.Kind == media.Replay || t.Removal == media.Kept)) && !d.Hides(t)
 	})
 }
@@ -289,6 +290,9 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	if desc.IsAngle() && d.withdrawn(desc.Shot.Lead) {
 		desc = unproven(desc.ID())
 	}
+	if media.BlackedOut(desc, d.feeds[desc.Feed]) { // this origin has yet to hear of it
+		return false, false
+	}
 	t, known := media.Resolve(d.feeds, desc.ID())
 	if known && t.Removal == media.Expired && desc.Removal == media.Kept {
 		// An origin that crashes may forget that a replay expired, and keep it. It does no harm if the replay is shown again.
@@ -337,8 +341,9 @@ func (d *Directory) withdrawn(id media.ID) bool {
 func (d *Directory) removeWith(withdrawn *Take) {
 	after := media.AfterCutoffs(d.feeds[withdrawn.Feed])
 	goes := func(t *Take) bool {
-		return t.Shot.Lead == withdrawn.ID() || t.Feed == withdrawn.Feed && t.IsCutOff(after)
+		return t.Shot.Lead == withdrawn.ID() || t.Feed == withdrawn.Feed && (t.IsCutOff(after) || media.BlackedOut(t.Description, d.feeds[t.Feed]))
 	}
+	d.noteMark(withdrawn)
 	for _, id := range d.forget(goes) {
 		d.unlisted[id.Feed] = true
 	}

@@ -1,0 +1,80 @@
+package origin
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
+
+func (o *origin) serveBlackouts(*http.Request) (int, any, error) {
+	return http.StatusOK, o.blackouts(), nil
+}
+
+func (o *origin) blackouts() ingest.OriginBlackouts {
+	all := ingest.OriginBlackouts{Standing: []ingest.StandingBlackout{}, Lifted: []string{}}
+	o.look(func(time.Time) {
+		standing, lifted := o.catalog.Blackouts()
+		for _, b := range standing {
+			all.Standing = append(all.Standing, ingest.StandingBlackout{FullName: b.ID.String(), Logged: b.Logged, Carried: b.Carried})
+		}
+		for _, id := range lifted {
+			all.Lifted = append(all.Lifted, id.String())
+		}
+	})
+	return all
+}
+
+func (o *origin) serveBlackOut(r *http.Request) (_ int, _ any, err error) {
+	var order ingest.BlackoutOrder
+	if err := decode(r, &order); err != nil {
+		return 0, nil, err
+	} else if order.At <= 0 || !plausible(order.At) {
+		return 0, nil, ingest.Refuse(http.StatusBadRequest, "at must be the time of the first try, in milliseconds of Unix time")
+	}
+	var marks []media.ID
+	if o.update(func(now time.Time) {
+		marks, err = o.catalog.BlackOut(now, media.NewBlackout(order.At), order.Cameras...)
+	}); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, o.confirmMarks(r, marks), nil
+}
+
+func (o *origin) serveLift(r *http.Request) (_ int, _ any, err error) {
+	var order ingest.LiftOrder
+	if err := decode(r, &order); err != nil {
+		return 0, nil, err
+	}
+	var blackouts, marks []media.ID
+	for _, name := range order.FullNames {
+		id := media.ParseID(name)
+		if blackouts = append(blackouts, id); !id.Take.IsBlackout() || !plan.ValidName(id.Feed) && id.Feed != media.AllCameras {
+			return 0, nil, ingest.Refuse(http.StatusBadRequest, "nothing was lifted: %q is not the full name of a blackout", name)
+		}
+	}
+	o.update(func(now time.Time) { marks = o.catalog.Lift(now, blackouts...) })
+	return http.StatusOK, o.confirmMarks(r, marks), nil
+}
+
+// confirmMarks does not wait for this origin's disk, which may hang. The controllers' copies are the ones that count.
+func (o *origin) confirmMarks(r *http.Request, marks []media.ID) ingest.OriginBlackouts {
+	logged := o.awaitMajority(r.Context(), func(time.Time) bool { return o.catalog.Confirmed(marks) })
+	answer := o.blackouts()
+	answer.Logged = logged
+	return answer
+}
+
+// passMarks gives an encoder its camera's newest marks, with each declaration and with the refusal that ends a take.
+func (o *origin) passMarks(w http.ResponseWriter, r *http.Request, err error) {
+	if r.Pattern != declaring && (err == nil || httpStatus(err) != http.StatusGone) {
+		return
+	}
+	camera := media.ParseID(r.PathValue("feed")).Feed
+	var marks []media.Take
+	if o.look(func(time.Time) { marks = o.catalog.NewestMarks(camera) }); len(marks) > 0 {
+		w.Header().Set(ingest.MarksHeader, ingest.FormatMarks(camera, marks))
+	}
+}
