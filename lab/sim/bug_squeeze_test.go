@@ -15,8 +15,8 @@ func TestSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 	squeezed(t, 1, 0.004, 0.003)
 }
 
-// This is the harder squeeze of TestFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 500.
-// Any change of a message draws them all anew, so the mark cannot count on one. A slightly harder squeeze does so on about one in 20.
+// This is the harder squeeze of TestFansWhoWaitStallNobodyAndAllRecover, and a slightly harder one, which settles too late on about one network in 40.
+// Any change of a message draws them all anew, so the mark cannot count on one.
 //
 //suite:test full
 func TestASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {

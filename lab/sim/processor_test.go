@@ -5,19 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 // The links have too little processor time for even the lowest rung. Some fans are to wait, so that the others play.
 func TestFansWhoWaitStallNobodyAndAllRecover(t *testing.T) {
-	if knownbug.Fails(t, "N-supply-10", "had no picture") {
-		return
-	}
 	squeezed(t, 1, 0.008, 0.006)
 }
 
@@ -71,5 +68,45 @@ func squeezed(t *testing.T, network uint64, shares ...float64) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+// fullCores is what each edge of a ring of 180 fans takes while it has time to spare.
+const fullCores = 0.04
+
+func (w *world) giveEdges(cores float64) {
+	for _, e := range w.edges {
+		e.cores = cores
+	}
+}
+
+func TestEdgesThatLoseHalfOfTheirProcessorTimeStallNobodyAtAGoal(t *testing.T) {
+	t.Parallel()
+	s := ring(6, 180, 16_000, 30)
+	for i := range 144 {
+		s.Events = append(s.Events, scenario.Event{AtS: 16 + float64(i)/48, Do: scenario.Watch, Viewer: i, Feed: "goal"})
+	}
+	w, gaps := playJudged(t, s, 0.3, func(w *world) { w.at(12, func() { w.giveEdges(fullCores / 2) }) })
+	if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < 12 }); len(gaps) > 0 || !w.edges[0].worker.Governor.Thrifty() {
+		t.Errorf("there were %d waits: %+v", len(gaps), gaps[:min(3, len(gaps))])
+	}
+}
+
+// Its phones expect longer silences of it. Half of them reach no other link. The other edges then get the time to take them.
+func TestAnEdgeThatHangsWhileItIsThriftyStallsNobody(t *testing.T) {
+	t.Parallel()
+	for _, atS := range []float64{18, 18.5, 19, 19.5} {
+		_, gaps := playJudged(t, ring(6, 180, 16_000, 27), 0.2, func(w *world) {
+			w.at(12, func() { w.giveEdges(fullCores * 0.6) })
+			w.at(atS, func() {
+				if w.giveEdges(0); !w.edges[1].worker.Governor.Thrifty() {
+					t.Error("it is not thrifty")
+				}
+				w.edges[1].pause()
+			})
+		})
+		if gaps = slices.DeleteFunc(gaps, func(g judge.Gap) bool { return g.ToS < atS }); len(gaps) > 0 {
+			t.Errorf("a hang at %v s cost %d waits: %+v", atS, len(gaps), gaps[:min(3, len(gaps))])
+		}
 	}
 }

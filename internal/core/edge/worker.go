@@ -41,7 +41,6 @@ type Worker struct {
 	// Governor says when the next tick is due, and is to be told how long each took.
 	Governor *overload.Governor
 
-	slotEnd  time.Duration
 	config   Config
 	settings Settings
 	links    []*link.Link
@@ -53,7 +52,7 @@ type Worker struct {
 
 // NewWorker has no links.
 func NewWorker(now time.Duration, config Config, settings Settings) *Worker {
-	return &Worker{Governor: overload.New(now), slotEnd: now.Truncate(plan.Slot) + plan.Slot, config: config, settings: settings, claims: loan.Board{}}
+	return &Worker{Governor: overload.New(now), config: config, settings: settings, claims: loan.Board{}}
 }
 
 // Links lists them. The caller ticks each as package link says. The list is good until the next call of any other method.
@@ -128,16 +127,10 @@ func (w *Worker) Begin(now time.Duration) pathrate.Ticks {
 	return w.Governor.Woke(now)
 }
 
-// turn brings the governor up to now.
+// turn brings the links' slots up to now.
 func (w *Worker) turn(now time.Duration) {
-	var most plan.Kbps
 	for _, l := range w.links {
 		l.Turn(now)
-		most += l.Pace()
-	}
-	if w.Governor.Carry(most); now >= w.slotEnd {
-		w.Governor.EndSlot()
-		w.slotEnd = now.Truncate(plan.Slot) + plan.Slot
 	}
 }
 

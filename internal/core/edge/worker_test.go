@@ -188,18 +188,27 @@ func TestALinkThatIsGivenAwayHoldsNoGrantsAndIsSoonForgotten(t *testing.T) {
 
 func TestAWorkersLinksShedTogetherAndANewOneBringsNoTime(t *testing.T) {
 	b := newBench(here, here, there)
-	b.run(3*time.Second, 60*time.Millisecond)
-	before := b.statuses()
-	if small, large := before[0].BookableKbps, before[1].BookableKbps; small > 50_000 || large < 3*small-3 || large > 3*small+3 {
-		t.Fatalf("links of 100 and 300 Mbit/s offer %d and %d kbit/s", small, large)
+	crawl := func(span time.Duration) {
+		b.Governor.Took(60 * time.Millisecond)
+		b.run(span, 60*time.Millisecond)
+	}
+	ceilings := func() (all []proto.Ceiling) {
+		for _, l := range b.Links() {
+			all = append(all, l.State(b.now).Ceiling)
+		}
+		return all
+	}
+	if crawl(time.Second); !slices.Equal(ceilings(), []proto.Ceiling{0, 0}) {
+		t.Fatalf("its links' ceilings are %v", ceilings())
 	}
 	b.senders[2] = here
 	b.plan()
-	if s := b.statuses(); s[0].BookableKbps+s[1].BookableKbps+s[2].BookableKbps > before[0].BookableKbps+before[1].BookableKbps+2 {
-		t.Errorf("it offered %+v, and now %+v", before, s)
+	if crawl(time.Millisecond); !slices.Equal(ceilings(), []proto.Ceiling{0, 0, 0}) {
+		t.Errorf("with one more link they are %v", ceilings())
 	}
-	if b.run(15*time.Second, link.TickEvery); b.statuses()[2].BookableKbps < 90_000 {
-		t.Errorf("with time to spare it offers %+v", b.statuses())
+	b.Governor.Took(0)
+	if b.run(time.Second, link.TickEvery); slices.Min(ceilings()) < proto.CeilingAt(1) || b.statuses()[2].BookableKbps < 90_000 {
+		t.Errorf("with time to spare they are %v, and it offers %+v", ceilings(), b.statuses())
 	}
 }
 

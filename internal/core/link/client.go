@@ -81,6 +81,7 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, granted := l.ledger.Grant(now, id)
 	v := l.viewers[id]
 	grant.Waiting = grant.Waiting || v != nil && l.admission.Waits(now, &v.Seat)
+	grant.Rung = min(grant.Rung, plan.Rung(l.ceiling.Strained()/proto.CeilingAt(1))) // a stock player hears of no ceiling
 	standing := Standing{
 		Grant: grant, Granted: granted, Planned: l.isSound(now) && !l.supply.catchingUp, Draining: l.leaving(now) || l.supply.setAside && l.supply.unsupplied(),
 	}

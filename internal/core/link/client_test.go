@@ -61,6 +61,5 @@ func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
 }
 
 func (l *Link) tick(now time.Duration) Work {
-	l.Governor.Carry(l.Pace())
 	return l.Advance(now, l.Governor.Woke(now))
 }

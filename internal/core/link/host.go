@@ -18,7 +18,7 @@ func (h host) Store() schedule.Store                 { return h.l.Store }
 func (h host) Governor() *overload.Governor          { return h.l.Governor }
 func (h host) Claims() loan.Board                    { return h.l.Claims }
 func (h host) Bookable() plan.Kbps                   { return h.l.bookable() }
-func (h host) Overloaded() bool                      { return h.l.Governor.LowestOnly() }
+func (h host) Overloaded() bool                      { return h.l.ceiling.LowestOnly() || h.l.Governor.Overloaded() }
 func (h host) LowestOnly() bool                      { return h.l.lowestOnly() }
 func (h host) Leaving(now time.Duration) bool        { return h.l.leaving(now) }
 func (h host) RoamersAir(now time.Duration) plan.Air { return h.l.roamersAir(now) }

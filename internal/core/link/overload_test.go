@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 )
 
@@ -20,6 +22,21 @@ func (b *bench) crawl(d time.Duration, each func()) {
 	}
 }
 
+// runDry has it crawl while eight fans ask for more than it can send. They then leave.
+func (b *bench) runDry(d time.Duration) {
+	b.t.Helper()
+	var ears []*ear
+	for id := range plan.ViewerID(8) {
+		ears = append(ears, b.open(id).ask(0, 0, 0).ask(1, 0, 0))
+	}
+	if b.crawl(d, func() {}); !b.Batch(b.now).Status.LowestOnly {
+		b.t.Fatal("it has not given way")
+	}
+	for _, e := range ears {
+		e.leave()
+	}
+}
+
 func (b *bench) recovers() {
 	b.t.Helper()
 	b.Took(0)
@@ -29,15 +46,36 @@ func (b *bench) recovers() {
 	}
 }
 
-func TestAnOverloadedLinkShedsBitrateAndRecovers(t *testing.T) {
+// A lower offer would lower the floors of promise 5 too.
+func TestAnOverloadedLinkShedsBitrateByItsCeilingAndRecovers(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(8, 2)
-	b.crawl(4*time.Second, func() {})
-	if offered, lowest := b.Batch(b.now).Status.BookableKbps, 8*ladder[0]; offered < lowest/2 || offered > lowest || !b.State(b.now).Overloaded {
-		t.Errorf("it offers %d kbit/s", offered)
+	e := b.open(0)
+	e.subscribe()
+	b.crawl(plan.SegmentTime, func() {})
+	if s := b.Batch(b.now).Status; e.status().Ceiling != 0 || !e.status().Planned || s.BookableKbps < benchKbps*9/10 || !b.State(b.now).Overloaded {
+		t.Errorf("it says %+v, and offers %+v", e.status(), s)
 	}
-	b.recovers()
+	rung, err := b.player(7, &ear{bench: b}).Download(b.now, stock.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 3}, Count: media.Parts, Led: true})
+	if err != nil || rung != 0 {
+		t.Errorf("a stock player's next segment is at rung %d, with the error: %v", rung, err)
+	}
+	if b.recovers(); e.status().Ceiling < proto.CeilingAt(2) || e.status().Overloaded {
+		t.Errorf("afterwards it says %+v", e.status())
+	}
+}
+
+func TestALinkThatItsMachineWakesLateGivesUpNoRung(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(8, 2)
+	for ; b.now < time.Minute; b.tick() {
+		b.Took(ms)
+		if b.now += b.NextTick() + 30*ms; b.State(b.now).Ceiling < proto.CeilingAt(2) || b.Batch(b.now).Status.BookableKbps < benchKbps*9/10 {
+			t.Fatalf("at %v it is %+v", b.now, b.State(b.now))
+		}
+	}
 }
 
 func TestAnOverloadedLinkWhoseViewersRunDryServesOnlyTheLowestRung(t *testing.T) {
@@ -61,34 +99,55 @@ func TestAnOverloadedLinkWhoseViewersRunDryServesOnlyTheLowestRung(t *testing.T)
 
 func TestAnOverloadedLinkWritesToAPathSeldomAndYetInTime(t *testing.T) {
 	t.Parallel()
-	b := newBench(t)
+	b := newBench(t, relaytest.Live(take, 0, 0))
 	b.govern(8, 0)
-	b.crawl(4*time.Second, func() {})
+	b.crawl(4*time.Second-b.now, func() {})
 	e := b.open(0)
 	b.crawl(100*ms, func() {})
-	writes, last := 0, b.now
-	for n := range 20 { // a part is wished for five times a second, 2 s before it plays
-		index := n % media.Parts
-		if index == 0 {
-			e.wants.Wishes = append(e.wants.Wishes, proto.Wish{Seq: n / media.Parts, Plays: b.now + 2*time.Second})
-		}
-		e.wants.Wishes[n/media.Parts].Slices[index] = media.AllSlices
-		e.subscribe()
-		b.crawl(media.PartTime, func() {
-			if e.heardAt != last {
-				writes, last = writes+1, e.heardAt
-			}
-			if b.now >= last+proto.SilentAfter {
-				t.Fatalf("the path has been silent since %v, at %v", last, b.now)
-			}
-		})
+	for seq := 2; seq < 4; seq++ { // a part is filmed five times a second
+		e.ask(seq, 0, time.Duration(seq)*plan.SegmentTime+liveDelay-b.now)
 	}
+	writes, last := 0, b.now
+	b.crawl(2*plan.SegmentTime, func() {
+		if e.heardAt != last {
+			writes, last = writes+1, e.heardAt
+		}
+		if b.now > last+proto.OverloadedQuiet {
+			t.Fatalf("the path has been silent since %v, at %v", last, b.now)
+		}
+	})
 	if writes > 8 || len(e.pieces) < 16 {
 		t.Errorf("%d pieces came in %d writes", len(e.pieces), writes)
 	}
-	tap := b.open(1).ask(50, 0, 0)
+	for _, p := range e.pieces {
+		if plays := time.Duration(p.Position())*media.PartTime + liveDelay; p.at > plays-schedule.GatherLead {
+			t.Errorf("a part that plays at %v came at %v", plays, p.at)
+		}
+	}
+	tap := b.open(1).ask(3, 0, 0)
 	if b.crawl(100*ms, func() {}); tap.video == 0 {
 		t.Error("a tap had to wait")
+	}
+}
+
+func TestAnOverloadedLinkKeepsFreshOnlyTheGrantsThatAreMostlyItsOwn(t *testing.T) {
+	t.Parallel()
+	const span = 20 * time.Second
+	b := newBench(t)
+	b.govern(2, 1)
+	b.grants[1].Split = []plan.Share{{Kbps: 400}, {Link: 1, Kbps: 1000}}
+	main, minor := b.open(0), b.open(1)
+	main.subscribe()
+	minor.subscribe()
+	b.crawl(2*time.Second, func() {})
+	before := len(minor.statuses)
+	b.crawl(span, func() {
+		if b.now >= main.status().Granted.Born+plan.GrantLife || b.now > minor.heardAt+minor.status().Quiet(0)+proto.MostQuiet {
+			t.Fatalf("at %v it last wrote to them at %v and %v", b.now, main.heardAt, minor.heardAt)
+		}
+	})
+	if writes := len(minor.statuses) - before; writes > int(span/proto.RestingQuiet) {
+		t.Errorf("it wrote %d times to a phone whose grant is mostly elsewhere", writes)
 	}
 }
 
@@ -287,16 +346,16 @@ func recoversToBusy(t *testing.T, tick time.Duration, percent int, within time.D
 	b := newBench(t)
 	b.govern(fans, 0)
 	b.grants[0] = plan.Grant{Waiting: true}
+	var ears []*ear
+	for id := range plan.ViewerID(fans) {
+		ears = append(ears, b.open(id).ask(90, 0, 0).ask(91, 0, 0))
+	}
 	for end := b.now + 3*time.Second; b.now < end; b.Took(tick) {
 		b.now += tick
 		b.tick()
 	}
 	if !b.Batch(b.now).Status.LowestOnly {
 		t.Fatal("it has not given way")
-	}
-	var ears []*ear
-	for id := range plan.ViewerID(fans) {
-		ears = append(ears, b.open(id))
 	}
 	for part := range media.Position(within / media.PartTime) {
 		placed := min(fans, int(b.Batch(b.now).Status.BookableKbps/ladder[0]))
@@ -374,29 +433,23 @@ func TestALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload(t *testing.T) {
 	}
 	b.govern(8, 0)
 	asUsual("before the overload")
-	b.grants[0] = plan.Grant{Waiting: true}
-	b.crawl(3*time.Second, func() {})
-	b.grants = grantsOf(8, 0)
+	b.runDry(3 * time.Second)
 	asUsual("5 s after the overload")
 }
 
-// Others keep its core busy, so that it is a little late at the lowest rung, and overloaded by any more.
-func TestALinkWhoseLatenessIsNotItsMachinesTriesAgainEverLessOften(t *testing.T) {
+// Others keep its core busy, so that it is on time while it is thrifty, and would be overloaded again as soon as it was not.
+func TestABusyLinkStaysThrifty(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(8, 0)
-	tries := 0
-	for end := b.now + 3*time.Minute; b.now < end; tries++ {
-		b.grants[0] = plan.Grant{Waiting: true}
-		b.crawl(3*time.Second, func() {})
-		b.grants = grantsOf(8, 0)
-		for ; b.now < end && b.Batch(b.now).Status.LowestOnly; b.tick() {
-			b.Took(0)
-			b.now += b.NextTick() + 20*ms
+	for b.crawl(time.Second, func() {}); b.now < 3*time.Minute; b.tick() {
+		b.Took(8 * ms)
+		if b.now += b.NextTick(); !b.Thrifty() {
+			t.Fatalf("it tried its usual pace at %v", b.now)
 		}
 	}
-	if tries < 4 || tries > 6 {
-		t.Errorf("in three minutes it tried the higher rungs %d times", tries)
+	if b.recovers(); b.Thrifty() {
+		t.Error("it is thrifty with time to spare")
 	}
 }
 
@@ -453,6 +506,11 @@ func TestALinkRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) 
 	recoversEachTime(t, 4*ms, 10*time.Second)
 }
 
+func TestALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce(t *testing.T) {
+	t.Parallel()
+	recoversEachTime(t, 10*ms, 2*time.Second)
+}
+
 func TestALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
 	t.Parallel()
 	recoversEachTime(t, 10*ms, 10*time.Second)
@@ -471,13 +529,11 @@ func recoversEachTime(t *testing.T, late, between time.Duration) {
 	for n := range 4 {
 		from := b.now + between
 		runUntil(func() bool { return b.now >= from })
-		b.grants[0] = plan.Grant{Waiting: true}
-		b.crawl(3*time.Second, func() {})
-		b.grants = grantsOf(8, 0)
+		b.runDry(3 * time.Second)
 		ended := b.now
 		runUntil(func() bool {
 			s := b.Batch(b.now).Status
-			return !s.LowestOnly && s.BookableKbps >= benchKbps*9/10 || b.now > ended+2*time.Minute
+			return !s.LowestOnly && s.BookableKbps >= benchKbps*9/10 && b.State(b.now).Ceiling > 0 || b.now > ended+2*time.Minute
 		})
 		if b.now > ended+5*time.Second {
 			t.Errorf("it offers all of its wire %v after overload %d", b.now-ended, n+1)

@@ -50,11 +50,11 @@ func (s *supply) unsupplied() bool { return s.deaf || s.tooSlow.On() }
 
 // lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
 func (l *Link) lowestOnly() bool {
-	return l.Governor.LowestOnly() || l.supply.lowestOnly.On() || l.supply.catchingUp
+	return l.ceiling.LowestOnly() || l.supply.lowestOnly.On() || l.supply.catchingUp
 }
 
 // isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
 // lowers them by its ceiling alone.
 func (l *Link) isSound(now time.Duration) bool {
-	return l.admission.Planned(now) && !l.Governor.LowestOnly() && !l.supply.lowestOnly.On()
+	return l.admission.Planned(now) && !l.ceiling.LowestOnly() && !l.supply.lowestOnly.On()
 }

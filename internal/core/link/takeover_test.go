@@ -24,7 +24,6 @@ func TestNoRoomIsKeptForAWatcherWhoHasCome(t *testing.T) {
 		l := New(0, config, Settings{Kbps: 2000, BookPercent: 98, Shared: true, Edges: 2})
 		l.Claims.Post(0, 1, loan.Listed, loan.Claims{l.ID: {LowestKbps: 1600}})
 		l.Follow(now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: now, Senders: plan.Senders{{Backup: 1}}})
-		l.Governor.Carry(l.Pace())
 		for id, want := range []plan.Kbps{800, 0} {
 			come(l, plan.ViewerID(id))
 			l.Expect(now, plan.ViewerID(id), now+time.Second)

@@ -13,7 +13,7 @@ import (
 // over a slot, so that every fourth report finds the next segment's subscription, and needs no write of its own.
 const reportWithin = plan.Slot + plan.Slot/16
 
-// restingReport takes its place while the fan waits at overloaded links. The controller keeps a report though the next one is lost.
+// restingReport takes its place while the fan waits at overloaded links, or uses only one of them. The controller keeps a report though the next one is lost.
 const restingReport = 2 * reportWithin
 
 // reporter sends each report through another link, so no one link can keep a viewer out of the plan.
@@ -39,14 +39,14 @@ func (r *reporter) carrier(c *clock.Clock, ps *paths.Set, wants bool, speed plan
 	}
 	var next *paths.Path
 	within, resting := reportWithin, ps.Resting()
-	if resting {
+	if resting || ps.Sole(c.Now) != nil {
 		within = restingReport
 	}
 	for i := range ps.Used() {
 		a := ps.Used()[(r.turn+1+i)%len(ps.Used())]
 		switch {
 		case !a.IsConnected() || !a.Rests && (resting || a.Grade > ps.Best()):
-		case a.Subscribes() && (speed != r.speed || c.Now >= r.sentAt+plan.Slot/2):
+		case a.Subscribes() && (speed != r.speed || c.Now >= r.sentAt+within-reportWithin+plan.Slot/2):
 			return a
 		case next == nil:
 			next = a

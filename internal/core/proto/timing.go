@@ -1,6 +1,7 @@
 package proto
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -21,8 +22,23 @@ const (
 	GiveUpAfter = 4 * HangUpAfter
 	// RestingQuiet takes the place of MostQuiet on a path that is Resting, and OverloadedHangUp that of HangUpAfter at a link that is Overloaded.
 	RestingQuiet, OverloadedHangUp = 2 * plan.SegmentTime, GiveUpAfter
+	// OverloadedQuiet takes the place of MostQuiet at such a link. It is the longest that keeps a grant from expiring.
+	OverloadedQuiet = plan.GrantLife - plan.Slot - 3*RepairTime/2
 	// MostBuffer is the furthest ahead that a phone wishes for any part at full speed, and that a link believes a deadline.
 	MostBuffer = 3 * plan.SegmentTime
 	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a usual part to film, one to send, and one to spare.
 	LeastLiveDelay = 600 * time.Millisecond
 )
+
+// Quiet is the longest that the link which sent a status may then write nothing to the path. An overloaded link's time goes on writes, so it
+// spares itself most of those that would bring no video, and nearly all to a phone whose grant is on other links.
+func (s *Status) Quiet(link plan.LinkID) time.Duration {
+	own := s.Granted.Grant.On(link)
+	switch {
+	case s.Resting || s.Overloaded && slices.ContainsFunc(s.Granted.Grant.Split, func(other plan.Share) bool { return other.Kbps > own }):
+		return RestingQuiet
+	case s.Overloaded:
+		return OverloadedQuiet
+	}
+	return MostQuiet
+}

@@ -19,6 +19,7 @@ func TestTheTimingsFitTogether(t *testing.T) {
 		{"a path is left before it is hung up on, even at the longest round trip that counts", proto.SilentAfter + 2*proto.MostQuiet, proto.HangUpAfter},
 		{"a phone has dialled again before its link gives up on it", proto.HangUpAfter, proto.GiveUpAfter},
 		{"the same holds of a path that rests", proto.RestingQuiet + proto.SilentAfter + 2*proto.MostQuiet, proto.OverloadedHangUp},
+		{"an overloaded link renews a grant before it expires, though a packet is lost", plan.Slot + proto.OverloadedQuiet + proto.RepairTime, plan.GrantLife},
 		{"a phone with a full buffer is not given up on before that has run out", proto.MostBuffer, proto.GiveUpAfter},
 		{"a grant is renewed before it expires, though a plan is missed and a packet lost", 2*plan.Slot + proto.MostQuiet + proto.RepairTime, plan.GrantLife},
 		{"a grant outlasts the silence that shows its link to be down", plan.Slot + proto.SilentAfter, plan.GrantLife},

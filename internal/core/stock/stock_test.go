@@ -432,7 +432,6 @@ func TestALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
 }
 
 func (b *stockBench) tick(now time.Duration) link.Work {
-	b.Governor.Carry(b.Pace())
 	return b.Advance(now, b.Governor.Woke(now))
 }
 

@@ -32,11 +32,12 @@ export class Reporter {
   carrier(c: Clock, paths: Paths, wants: boolean, speed: Speed): Path | undefined {
     if (!wants && !this.inPlan) return undefined;
     const [{ all, best }, resting] = [paths, paths.resting()];
-    const within = resting ? RESTING_REPORT : REPORT_WITHIN;
+    const within = resting || paths.sole(c.now) ? RESTING_REPORT : REPORT_WITHIN;
     const inTurn = all
       .map((_, i) => all[(this.turn + 1 + i) % all.length])
       .filter((a) => a.connected && (a.rests || (!resting && a.grade <= best)));
-    const writing = inTurn.find((a) => a.subscribes && (speed !== this.speed || c.now >= this.sentAt + SLOT / 2));
+    const ridesFrom = this.sentAt + within - REPORT_WITHIN + SLOT / 2;
+    const writing = inTurn.find((a) => a.subscribes && (speed !== this.speed || c.now >= ridesFrom));
     return (
       writing ??
       (wants !== this.inPlan || speed !== this.speed || c.reached(this.sentAt + within) ? inTurn[0] : undefined)

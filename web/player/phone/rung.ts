@@ -93,7 +93,7 @@ export class Chooser {
       peak: paths.peak(),
       granted: Math.ceil(ladder[grant.rung] / 2 ** v.speed),
       sure: paths.dependable(grant, (rate) => v.weight.of(rate)),
-      most: paths.most((bitrate) => v.needs(bitrate)),
+      most: paths.most(now, (bitrate) => v.needs(bitrate)),
       left: paths.left(now, v.plays(now, v.start(i)) - now > IN_GOOD_TIME, grant, (rate) => v.weight.of(rate)),
       burst: paths.bring(START_WITHIN),
       inHand: v.inHand(now),

@@ -36,7 +36,7 @@ type Link interface {
 	Claims() loan.Board
 	// Bookable is the most that a plan may grant, if no other edge sends.
 	Bookable() plan.Kbps
-	// Overloaded tells whether it has the processor time only for the lowest rung.
+	// Overloaded tells whether it has no processor time to spare for a viewer who waits.
 	Overloaded() bool
 	// Leaving tells whether phones and plan are asked to use other links.
 	Leaving(now time.Duration) bool

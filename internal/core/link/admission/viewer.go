@@ -66,7 +66,7 @@ type Seat struct {
 	playing   bool          // by its last report
 	// elsewhere is the part of its last grant that was on other links.
 	elsewhere float64
-	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
+	// waits says that the last plan to name it had it waiting, while the link was overloaded. It outlasts the plan, which an
 	// overloaded link may read too late.
 	waits bool
 	entry

@@ -6,7 +6,9 @@
 //
 //	The dearest rungs give way first, and to no more than one under the fair rung, unless fans would otherwise stall.
 //
-// That is promise 5. wire.go has the rule for a wire, and radio.go and turns.go those for a radio.
+// That is promise 5. Slack falls whether the wire, the air or the processor is short, and the link gives way by that one signal, and comes back by it:
+// first on sending early (package schedule), then on rungs, and last on places. wire.go says how much room a wire has, radio.go and turns.go a
+// radio, and processor.go a worker.
 package ceiling
 
 import (
@@ -53,6 +55,7 @@ type Controller struct {
 	neediest             *schedule.Viewer
 	weighed              float64
 	weighAt              time.Duration
+	strain               strain
 }
 
 // limit is what a link has room for. On a radio each viewer must also take less time than under, as far as its floor allows, and less
@@ -66,7 +69,7 @@ type limit struct {
 func New(id plan.LinkID, link Link, s *schedule.Scheduler) *Controller {
 	return &Controller{
 		id: id, ladder: s.Ladder, link: link, scheduler: s, estimator: s.Estimator,
-		slack: proto.MostBuffer, limit: limit{ceiling: proto.NoCeiling}, weighed: 1,
+		slack: proto.MostBuffer, limit: limit{ceiling: proto.NoCeiling}, weighed: 1, strain: strain{ceiling: proto.NoCeiling, places: allPlaces},
 	}
 }
 
@@ -81,26 +84,27 @@ func (c *Controller) Follow(grants []plan.Grant) {
 func (c *Controller) Slack() time.Duration { return c.slack }
 
 // Ceiling is the link's.
-func (c *Controller) Ceiling() proto.Ceiling { return c.limit.ceiling }
+func (c *Controller) Ceiling() proto.Ceiling { return min(c.limit.ceiling, c.strain.ceiling) }
 
-// Review works both out for a link of so many viewers, unless its wire is on trial, and tells the governor whether it is behind.
+// Review works both out for a link of so many viewers, unless its wire is on trial.
 //
 // A small link's slack leaves nobody out, since one fan who runs dry is much of its hall. But that one may be lying, so its deadlines lower
 // only its own ceiling.
 func (c *Controller) Review(now time.Duration, viewers int, last ledger.Slot) {
-	s, g, liars := c.scheduler, c.link.Governor(), estimate.Liars(viewers)
+	s, liars := c.scheduler, estimate.Liars(viewers)
 	if c.estimator.Wire.Trying() {
 		return
 	}
 	c.slack, c.neediest = s.Slack(now, viewers, liars, c.roomy(last))
-	g.Behind(c.slack < min(schedule.GatherLead/2, s.LiveDelay/4) || !g.LowestOnly() && s.Ledger.TurnsAway(now))
 	if c.neediestLimit = c.limitFor(now, c.slack); c.estimator.Radio != nil {
 		c.estimator.Radio.Press(c.pressure(now))
 	}
+	others := c.slack
 	if c.setLimit(c.neediestLimit); liars == 0 {
-		others, _ := s.Slack(now, viewers, 1, c.roomy(last))
+		others, _ = s.Slack(now, viewers, 1, c.roomy(last))
 		c.setLimit(c.limitFor(now, others))
 	}
+	c.reviewStrain(now, others, plan.RateOf(last.SentBytes, plan.Slot))
 }
 
 // roomy tells whether the link left a quarter of its last slot unused.
@@ -130,9 +134,9 @@ func (c *Controller) Of(now time.Duration, p *schedule.Path, lag Lag) proto.Ceil
 		limit = c.neediestLimit
 	}
 	if g, granted := c.scheduler.Ledger.Grant(now, p.Viewer.Seat.ID()); granted && c.estimator.Radio != nil && !c.link.LowestOnly() {
-		return c.radioCeiling(now, p, now < lag.until, g, limit)
+		return min(c.radioCeiling(now, p, now < lag.until, g, limit), c.strain.ceiling)
 	}
-	return limit.ceiling
+	return min(limit.ceiling, c.strain.ceiling)
 }
 
 // weight is the mean weight of the segments that the link's viewers will ask for next, each by its share.

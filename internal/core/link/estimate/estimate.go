@@ -112,9 +112,8 @@ func (e *Estimator) Begin(now time.Duration, ticks pathrate.Ticks) { e.wire.Begi
 // Open tells whether more video may be written in this tick.
 func (e *Estimator) Open() bool { return e.wire.Open() && (e.window == nil || e.window.Open()) }
 
-// End ends them. held says that video was left unwritten for which a socket had room. The result says the same, unless that video
-// waits for the air, which says nothing of the wire or the processor.
-func (e *Estimator) End(now time.Duration, ticks pathrate.Ticks, held bool, viewers int) bool {
+// End ends them. held says that video was left unwritten for which a socket had room.
+func (e *Estimator) End(now time.Duration, ticks pathrate.Ticks, held bool, viewers int) {
 	slow := Liars(viewers)
 	if e.window != nil {
 		e.learner.Tick(now, e.window.Delivers(), e.window.Full())
@@ -124,7 +123,6 @@ func (e *Estimator) End(now time.Duration, ticks pathrate.Ticks, held bool, view
 		held, slow = held && !e.wire.Open(), viewers
 	}
 	e.wire.End(now, held, slow)
-	return held
 }
 
 // Add puts a path on the link that has been started, or has moved here.

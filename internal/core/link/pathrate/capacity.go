@@ -203,10 +203,8 @@ func (w *Wire) measure(now time.Duration) {
 		w.rise(now, kbps*3/2)
 	case kbps > w.carried && !alike(kbps, w.carried):
 		w.rise(now, kbps)
-	case w.ticks.Thrifty: // one low measurement proves nothing, since what is written at its end arrives in the next
-		if w.settledAt = now; w.ticks.Overloaded && (max(kbps, w.last) < w.carried*keepUpPercent/100 || kbps < w.carried*2/3) {
-			w.carried = kbps
-		}
+	case w.ticks.Thrifty: // it may be the processor that is slow
+		w.settledAt = now
 	case dead && m.starved() && !proven: // there is nothing to try
 		w.carried, w.settledAt = least, now
 	case !m.pressed() || kbps >= w.rate*92/100 && (!w.slow() || !m.starved()): // it is not full

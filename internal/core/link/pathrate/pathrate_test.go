@@ -220,11 +220,11 @@ func TestALinkThatRunsSeldomWritesMoreAtATime(t *testing.T) {
 	}
 }
 
-func TestALinkThatIsShortOfTimeOffersWhatItSends(t *testing.T) {
+func TestALinkThatIsShortOfTimeDoesNotBlameItsWire(t *testing.T) {
 	b := newBench()
 	b.run(time.Second)
 	b.starve(4*time.Second, 500_000)
-	within(t, "the starved link", b.wire.Kbps(), 35_000, 50_000)
+	within(t, "the starved link", b.wire.Kbps(), 298_000, 300_000)
 	if b.run(3 * time.Second); b.governor.Overloaded() {
 		t.Error("it is still overloaded")
 	}

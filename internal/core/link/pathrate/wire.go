@@ -128,14 +128,9 @@ func (w *Wire) outruns(kbps plan.Kbps) bool {
 }
 
 // Declarable is the link's byte budget, as payload. It fits the pace, with room for one burst in a slot. A link that
-// carries less declares half as much again as it does, or it could never find that it carries more. An overloaded
-// one sends in fewer slots than there are, and needs twice that.
+// carries less declares half as much again as it does, or it could never find that it carries more.
 func (w *Wire) Declarable() plan.Kbps {
-	kbps := w.Kbps() * 3 / 2
-	if w.ticks.Overloaded {
-		kbps *= 2
-	}
-	return min(w.MostDeclarable(), kbps)
+	return min(w.MostDeclarable(), w.Kbps()*3/2)
 }
 
 // MostDeclarable is Declarable for a wire that is whole.
@@ -145,8 +140,8 @@ func (w *Wire) MostDeclarable() plan.Kbps { return w.pace * 98 / 100 }
 type Ticks struct {
 	// Late is how long the worker may well be kept from running, and Most how much of the wire's time this tick may write.
 	Late, Most time.Duration
-	// Thrifty says that it makes fewer and longer writes, and Overloaded that it is late even so.
-	Thrifty, Overloaded bool
+	// Thrifty says that it makes fewer and longer writes.
+	Thrifty bool
 }
 
 // Begin starts a tick.

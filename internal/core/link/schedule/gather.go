@@ -22,29 +22,49 @@ const (
 	wholeWrite = 3 * time.Millisecond
 	// GatheredLack is how much of the live delay a piece that waits may lack. A phone that lacks a third lowers its rung.
 	GatheredLack = 0.3
+	// ThriftyLack takes its place at a thrifty link.
+	ThriftyLack = 0.45
 )
 
-// quiet tells whether a path must be written to before the next review. A thrifty link takes all the time that a phone waits,
-// and leaves none for a lost packet.
-func (s *Scheduler) quiet(now time.Duration, p *Path) bool {
-	g, most := s.Link.Governor(), proto.MostQuiet
-	if s.Patient(p) {
-		return p.Subscription.Feed != "" && now >= p.RestsUntil()
+// NextReview is how long after one review the next is due.
+func (s *Scheduler) NextReview() time.Duration {
+	if s.Link.Governor().Thrifty() {
+		return 2 * ReviewEvery
 	}
-	if g.Thrifty() {
-		most = proto.SilentAfter - g.Lateness()
-	}
-	return p.Subscription.Feed != "" && now+ReviewEvery+g.NextTick() > p.wroteAt+most
+	return ReviewEvery
 }
 
-// gathers tells whether a piece that is due at some time should wait for the path's next write. Unless the link is thrifty, it
-// does so only on a path that has caught up with its camera and keeps most of the live delay in hand, until there is a whole write.
-func (s *Scheduler) gathers(now time.Duration, p *Path, due time.Duration) bool {
+// Sparing tells whether the link is thrifty, and a path's phone has been told so.
+func (s *Scheduler) Sparing(p *Path) bool {
+	return s.Link.Governor().Thrifty() && p.ToldQuiet > proto.MostQuiet
+}
+
+// quiet tells whether a path must be written to before the next review. A link that crawls cannot keep its paths from seeming down, and to
+// try would leave it no time for batches and plans. It writes as to those that rest, and a phone that has heard of the overload stays connected.
+func (s *Scheduler) quiet(now time.Duration, p *Path) bool {
+	g, most := s.Link.Governor(), proto.MostQuiet
+	switch {
+	case p.Subscription.Feed == "":
+		return false
+	case !s.Sparing(p) || p.blocked:
+	case g.Crawling() || p.ToldQuiet == proto.RestingQuiet && !p.Queued():
+		return now >= p.RestsUntil()
+	default:
+		most = proto.OverloadedQuiet - g.Lateness()
+	}
+	return now+s.NextReview()+g.NextTick() > p.wroteAt+most
+}
+
+// gathers tells whether a piece that is due at some time should wait for the path's next write. A thrifty link has it wait while more of its
+// segment is being filmed. A radio does so only on a path that has caught up with its camera, until there is a whole write.
+func (s *Scheduler) gathers(now time.Duration, p *Path, due time.Duration, filmed bool) bool {
 	if !p.IsPhone() || p.frame != 0 || due <= now+GatherLead || s.quiet(now+ReviewEvery, p) {
 		return false
 	}
-	return s.Link.Governor().Thrifty() ||
-		s.Estimator.Radio != nil && p.caughtUp && s.Lacking(due-now) < GatheredLack && p.Rate.Airtime(s.atHand(now, &p.Subscription)) < wholeWrite
+	if s.Link.Governor().Thrifty() {
+		return !filmed && s.Lacking(due-now-s.NextReview()) < ThriftyLack
+	}
+	return s.Estimator.Radio != nil && p.caughtUp && s.Lacking(due-now) < GatheredLack && p.Rate.Airtime(s.atHand(now, &p.Subscription)) < wholeWrite
 }
 
 // atHand counts the bytes that a subscription is owed, and that the store has.
@@ -99,10 +119,6 @@ func (p *Path) RestsUntil() time.Duration {
 	beat := time.Duration(p.Viewer.Seat.ID()%1000) * proto.RestingQuiet * 618 / 1000
 	return p.wroteAt + proto.RestingQuiet - (p.wroteAt+beat)%proto.RestingQuiet
 }
-
-// Patient tells whether a path is written to only as often as one that rests, unless there is video for it. A link that crawls cannot keep
-// its paths from seeming down, and to try would leave it no time for batches and plans. A phone that has heard of the overload stays connected.
-func (s *Scheduler) Patient(p *Path) bool { return s.Link.Governor().Crawling() && p.ToldOverloaded }
 
 // gatheredParts is how many are filmed between two writes to a quiet path, rounded up.
 func (p *Path) gatheredParts() int { return int(p.Subscription.cadence.In(proto.MostQuiet)) + 1 }

@@ -26,10 +26,10 @@ type Path struct {
 	Client Client // nil for a phone
 	// Oldest says that it is the first of its viewer's open paths.
 	Oldest bool
-	// ToldOverloaded says that its phone was last told that the link is short of processor time.
-	ToldOverloaded bool
-	Rate           estimate.Path
-	Subscription   Subscription
+	// ToldQuiet is the silence that its phone was last told to expect.
+	ToldQuiet    time.Duration
+	Rate         estimate.Path
+	Subscription Subscription
 
 	// next is the piece that it is owed, and has a part while the path is in the queue. Otherwise awaits names the segment
 	// that the store is fetching for it, or blocked says that no fetch could be begun.
@@ -100,7 +100,7 @@ func (s *Scheduler) Requeue(now time.Duration, p *Path) {
 		case !fetched && !s.fetch(now, p.Viewer, ref):
 			p.blocked = true
 		case p.Queued(): // the store has begun on this segment, which is all that it needs for now
-		case index < len(parts) && s.gathers(now, p, sub.plays(r, index)):
+		case index < len(parts) && s.gathers(now, p, sub.plays(r, index), len(parts) == sub.cadence.Parts()):
 			p.gatheredUntil = sub.plays(r, index) - GatherLead
 			if len(parts) < sub.cadence.Parts() && !s.Link.Governor().Thrifty() {
 				s.await(p, ref)
@@ -149,7 +149,7 @@ func (s *Scheduler) sidesOf(now time.Duration, p *Path, part *media.Part, some m
 // Review tries a path again that no event would bring into the queue, and tells whether it must be written to before the next review.
 func (s *Scheduler) Review(now time.Duration, p *Path) (quiet bool) {
 	quiet = s.quiet(now, p)
-	gathered := p.gatheredUntil != 0 && !s.gathers(now, p, p.gatheredUntil+GatherLead)
+	gathered := p.gatheredUntil != 0 && !s.gathers(now, p, p.gatheredUntil+GatherLead, false)
 	if p.blocked || gathered || quiet && !p.Queued() { // the store may have dropped the segment that it awaits
 		s.Requeue(now, p)
 	}

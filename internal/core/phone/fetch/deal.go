@@ -57,6 +57,9 @@ func handsOf(now time.Duration, ps *paths.Set, started bool) (hands []*hand) {
 			onBest += grant.On(a.Crosses)
 		}
 	}
+	if a := ps.Sole(now); a != nil {
+		return []*hand{{Path: a, share: a.Kbps(), free: now, bySplit: true}}
+	}
 	for _, a := range ps.All {
 		h := &hand{Path: a, free: now + a.Status.RoundTrip, minor: 3*grant.On(a.Crosses) < granted, bySplit: onBest == granted}
 		if a.Grade == paths.Benched {

@@ -15,7 +15,7 @@ import (
 // A path that would be later still is not asked. Where all are slow, they would only pass the same parts round.
 //
 // If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
-// link says that it would serve the part at once, and clearly sooner than the first. That does not hold for a part that has strayed
+// link says that it would serve the part at once, and clearly sooner than the first, and is not overloaded. That does not hold for a part that has strayed
 // to a link with next to none of the split. The link that the plan meant it for has room for it, and is asked as soon as its path is idle.
 
 const (
@@ -65,6 +65,9 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 			continue
 		}
 		busy := a.Status.Slack < b.Plays(now, d.at)-now+rescueLead/2 && now < a.Heard+proto.MostQuiet
+		if a.Status.Overloaded { // its slack may have been told long ago
+			busy = now < a.Heard+proto.OverloadedQuiet
+		}
 		if a.Status.Viewing != b.Number || !busy && d.at < a.Status.Feed.End {
 			b.paths.Miss(c, a)
 		}
@@ -87,7 +90,7 @@ func (b *Buffer) Rescue(c *clock.Clock) (late bool) {
 func (b *Buffer) helperFor(now time.Duration, late *paths.Path, d debt, busy bool) (best *paths.Path) {
 	lead, grant := b.Plays(now, d.at)-now, b.paths.Granted(now).Grant
 	for _, a := range b.paths.All {
-		sooner := a.Status.Slack >= lead && (!busy || a.Status.Slack >= late.Status.Slack+rescueLead/2)
+		sooner := a.Status.Slack >= lead && (!busy || !a.Status.Overloaded && a.Status.Slack >= late.Status.Slack+rescueLead/2)
 		able := a != late && a.Grade != paths.Down && a.MissedAt == 0 && a.Serves(d.segment.Rung, b.Feed.Index(d.at)) && b.debtOf(now, a).overdue > now
 		entitled := grant.On(a.Crosses) > strayed*grant.On(late.Crosses) && !a.Status.Overloaded && b.debtOf(now, a).segment == nil
 		if (sooner || entitled) && able && b.wouldGain(now, a, late, d) && (best == nil || a.Grade < best.Grade || a.Grade == best.Grade && a.Kbps() > best.Kbps()) {

@@ -104,7 +104,7 @@ func (a *Path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	if a.stage != connected {
 		return false
 	}
-	a.stops = a.stops || a.Status.Feed.Take != 0 && now > a.Heard+proto.MostQuiet+proto.RepairTime/2
+	a.stops = a.stops || a.Status.Feed.Take != 0 && now > a.Heard+a.Status.Quiet(a.Crosses)+proto.RepairTime/2
 	if a.Heard, a.MissedAt = now, 0; !a.Status.Lacks {
 		a.hadAt = now
 	}
@@ -207,11 +207,11 @@ func (a *Path) Kbps() plan.Kbps {
 
 // silentAt is when the path is taken for down, and hangUpAt when it is dialled again, unless something comes.
 func (a *Path) silentAt() time.Duration {
-	at := a.Heard + proto.SilentAfter + 2*a.Status.RoundTrip
-	if a.Status.Resting {
-		at += proto.RestingQuiet
+	quiet := a.Status.Quiet(a.Crosses)
+	if quiet == proto.RestingQuiet { // a link begins that write only when the time is up
+		quiet += proto.MostQuiet
 	}
-	return at
+	return a.Heard + quiet + proto.SilentAfter - proto.MostQuiet + 2*a.Status.RoundTrip
 }
 
 func (a *Path) hangUpAt() time.Duration {

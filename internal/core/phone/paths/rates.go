@@ -31,11 +31,11 @@ func (ps *Set) Peak() (kbps plan.Kbps) {
 }
 
 // Most is the best that a viewing can hope for: each path's peak, or else the rung that its link has room for, rounded up.
-func (ps *Set) Most(needs func(bitrate plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
-	ladder := ps.Ladder()
+func (ps *Set) Most(now time.Duration, needs func(bitrate plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
+	ladder, sole := ps.Ladder(), ps.Sole(now)
 	for _, a := range ps.All {
 		switch room := plan.Rung((a.Status.Ceiling + proto.CeilingAt(1) - 1) / proto.CeilingAt(1)); {
-		case a.Grade == Down:
+		case a.Grade == Down, sole != nil && a != sole:
 		case room < ladder.Top():
 			kbps += min(max(a.high, a.Kbps()), needs(ladder[room]))
 		default:
@@ -115,4 +115,25 @@ func (ps *Set) Planned() bool {
 		}
 	}
 	return kbps > 0 && (2*kbps >= ps.Reach() || kbps >= ps.Ladder()[0])
+}
+
+// Sole is the path that is to bring all of the video, or nil. An overloaded edge's time goes on writes, and each path that a phone uses takes
+// its own. So if all its edges are overloaded and it is to give up rungs, which leaves the wires room, it uses the path that has most of its grant.
+func (ps *Set) Sole(now time.Duration) (sole *Path) {
+	for _, a := range ps.All {
+		if a.Grade != Down && !a.Status.Overloaded {
+			return nil
+		}
+		if a.Grade != Down && a.Grade == ps.Best() && a.Status.Quiet(a.Crosses) == proto.OverloadedQuiet {
+			sole = cmp.Or(sole, a)
+		}
+	}
+	if sole == nil {
+		return nil
+	}
+	rung := min(ps.Granted(now).Grant.Rung, sole.ladder.Top())
+	if sole.Status.Ceiling >= proto.CeilingAt(max(1, rung)) || sole.Kbps() <= 2*sole.ladder[rung] {
+		return nil
+	}
+	return sole
 }

@@ -32,6 +32,8 @@ const inTurn = (h: Hand, bytes: number) => Math.max(h.free, h.turn) + timeFor(h.
 
 function handsOf(now: Duration, paths: Paths, started: boolean): Hand[] {
   const [{ all, best }, newest] = [paths, paths.granted(now)];
+  const sole = paths.sole(now);
+  if (sole) return [{ path: sole, share: sole.kbps, minor: false, bySplit: true, turn: 0, free: now }];
   const granted = (path: Path) => shareOn(newest.grant, path.crosses);
   const queue = ({ status: { granted: told, overloaded } }: Path) =>
     told.plan.epoch === 0 || overloaded ? 0 : Math.max(0, newest.born - told.born - SLOT);

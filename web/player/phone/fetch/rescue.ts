@@ -1,5 +1,15 @@
 // Asks a second path for a part that is late, as in rescue.go.
-import { ALL_SLICES, GRACE, Grade, MOST_QUIET, RESCUE_LEAD, SILENT_AFTER, SLOT, STRAYED } from "../../generated";
+import {
+  ALL_SLICES,
+  GRACE,
+  Grade,
+  MOST_QUIET,
+  OVERLOADED_QUIET,
+  RESCUE_LEAD,
+  SILENT_AFTER,
+  SLOT,
+  STRAYED,
+} from "../../generated";
 import { type Position, type Slices, union, without } from "../../media";
 import { type Duration, MILLISECOND, div, shareOn, timeFor } from "../../plan";
 import type { Clock } from "../clock";
@@ -41,7 +51,9 @@ export class Rescuer {
       }
       if (!d || clock.now < d.overdue) continue;
       const lead = v.plays(clock.now, d.at) - clock.now;
-      const busy = a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
+      const busy = a.status.overloaded
+        ? clock.now < a.heard + OVERLOADED_QUIET
+        : a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
       if (a.status.viewing !== v.number || (!busy && d.at < a.status.feed.end)) miss(clock, paths, a);
       const helper = this.helperFor(a, d, lead, busy);
       if (helper) {
@@ -98,7 +110,7 @@ export class Rescuer {
     const { now } = this.clock;
     const { grant } = this.paths.granted(now);
     const sooner = ({ status }: Path) =>
-      status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2);
+      status.slack >= lead && (!busy || (!status.overloaded && status.slack >= late.status.slack + RESCUE_LEAD / 2));
     const entitled = (a: Path) =>
       shareOn(grant, a.crosses) > STRAYED * shareOn(grant, late.crosses) && !a.status.overloaded && !this.debtOf(a);
     return this.paths.all

@@ -7,6 +7,7 @@ import {
   MOST_QUIET,
   NO_CEILING,
   OVERLOADED_HANG_UP,
+  OVERLOADED_QUIET,
   PEAK_TIME,
   PROBE_INDEX,
   REPAIR_TIME,
@@ -18,7 +19,7 @@ import {
 } from "../../generated";
 import type { Header, Keys } from "../../header";
 import { Joiner, type Piece } from "../../joiner";
-import { type Duration, type EdgeID, type Kbps, type LinkID, type Rung, ceiling, div } from "../../plan";
+import { type Duration, type EdgeID, type Kbps, type LinkID, type Rung, ceiling, div, shareOn } from "../../plan";
 import type { FromLink } from "../../proto";
 import { NO_FEED } from "../feed";
 import type { Dialer } from "./dial";
@@ -87,7 +88,15 @@ export class Path extends Leg {
   }
 
   get silentAt(): Duration {
-    return this.heard + SILENT_AFTER + 2 * this.status.roundTrip + (this.status.resting ? RESTING_QUIET : 0);
+    const { quiet } = this;
+    return this.heard + quiet + SILENT_AFTER - (quiet === RESTING_QUIET ? 0 : MOST_QUIET) + 2 * this.status.roundTrip;
+  }
+
+  /** The longest that its link may write nothing to it. */
+  get quiet(): Duration {
+    const { resting, overloaded, granted } = this.status;
+    const minor = () => granted.grant.split.some(({ kbps }) => kbps > shareOn(granted.grant, this.crosses));
+    return resting || (overloaded && minor()) ? RESTING_QUIET : overloaded ? OVERLOADED_QUIET : MOST_QUIET;
   }
 
   get hangUpAt(): Duration {
@@ -109,7 +118,7 @@ export class Path extends Leg {
   hear(now: Duration, m: FromLink, viewing: number): boolean {
     if (m.type === "welcome" && (this.shared || m.link === this.link)) this.welcome(now, m);
     if (!this.connected) return false;
-    this.stops ||= this.status.feed.take !== 0 && now > this.heard + MOST_QUIET + REPAIR_TIME / 2;
+    this.stops ||= this.status.feed.take !== 0 && now > this.heard + this.quiet + REPAIR_TIME / 2;
     [this.heard, this.missedAt] = [now, 0];
     if (m.type === "piece") [this.seen, this.pieceAt, this.lately] = [m.number, now, this.lately + m.video.length];
     if (m.type === "cameras") this.cameras = m;

@@ -1,5 +1,14 @@
 // All of a phone's paths: how fit each is, what they carry together, and whose word counts, as in paths.go, rates.go and told.go.
-import { GRANT_LIFE, Grade, NO_CEILING, PathState, REPAIR_TIME, SILENT_AFTER, Stage } from "../../generated";
+import {
+  GRANT_LIFE,
+  Grade,
+  NO_CEILING,
+  OVERLOADED_QUIET,
+  PathState,
+  REPAIR_TIME,
+  SILENT_AFTER,
+  Stage,
+} from "../../generated";
 import { type Position, parseID } from "../../media";
 import {
   type Duration,
@@ -148,10 +157,18 @@ export class Paths {
     return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : Math.max(a.high, a.kbps)), 0);
   }
 
-  most(needs: (bitrate: Kbps) => Kbps): Kbps {
-    const ladder = this.ladder();
+  sole(now: Duration): Path | undefined {
+    const up = this.all.filter(({ grade }) => grade !== Grade.Down);
+    const a = up.find((a) => a.grade === this.best && a.quiet === OVERLOADED_QUIET);
+    if (!a || up.some((a) => !a.status.overloaded)) return undefined;
+    const rung = Math.min(this.granted(now).grant.rung, a.ladder.length - 1);
+    return a.status.ceiling < ONE_RUNG * Math.max(1, rung) && a.kbps > 2 * a.ladder[rung] ? a : undefined;
+  }
+
+  most(now: Duration, needs: (bitrate: Kbps) => Kbps): Kbps {
+    const [ladder, sole] = [this.ladder(), this.sole(now)];
     let kbps = 0;
-    for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {
+    for (const a of sole ? [sole] : this.all.filter(({ grade }) => grade !== Grade.Down)) {
       const [peak, room] = [Math.max(a.high, a.kbps), Math.ceil(a.status.ceiling / ONE_RUNG)];
       kbps += room < ladder.length - 1 ? Math.min(peak, needs(ladder[room])) : peak;
     }
