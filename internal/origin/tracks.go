@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"unicode/utf8"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"golang.org/x/text/language"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
@@ -90,6 +92,9 @@ func (o *origin) signRenditions(d *media.Description) error {
 		if err == nil {
 			err = fitsAmong(headers, t, h)
 		}
+		if err == nil && t > media.FirstSound {
+			err = soundsAlike(filled.Renditions[media.FirstSound].Init, r.Init)
+		}
 		if err != nil {
 			return ingest.Refuse(http.StatusUnprocessableEntity, "%s: %v", nameOf(t), err)
 		}
@@ -119,6 +124,21 @@ func fitsAmong(before map[media.Track]*cmaf.Header, t media.Track, h *cmaf.Heade
 		case !t.IsRung() && h.Beside(rung) != nil:
 			return h.Beside(rung)
 		}
+	}
+	return nil
+}
+
+// soundsAlike holds a sound's header to the first's, with which players decode them all.
+func soundsAlike(first, other []byte) error {
+	a, errA := cmaf.ReadInit(first)
+	b, errB := cmaf.ReadInit(other)
+	if err := errors.Join(errA, errB); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(a.Tracks, b.Tracks, func(a, b *fmp4.InitTrack) bool {
+		return a.ID == b.ID && a.TimeScale == b.TimeScale && reflect.DeepEqual(a.Codec, b.Codec)
+	}) {
+		return errors.New("every sound must have the first one's track ID, time scale, AAC profile, sample rate and channels")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,4 +182,16 @@ func TestRungsThatComeByTwoCallsMustLineUp(t *testing.T) {
 	}
 	wantRefusal(t, top(chunks(t, cmaftest.Segment{Start: 0.02}.Bytes(), 0)[0]), http.StatusUnprocessableEntity, "misaligned rungs")
 	wantRefusal(t, top(trackOf(t, 0, 2)[0], nil), http.StatusUnprocessableEntity, "end at the same part")
+}
+
+func TestASoundThatTheFirstsHeaderWouldNotDecodeIsRefused(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	c, f := r.Client(node.EncoderFolder), withSound
+	rig.Must(t, putTracks(t, c, f, 0, base))
+	f.Name, f.Sound = "other", []ingest.Side{f.Sound[0], {Init: cmaftest.SoundHeader(3)}}
+	if err := putTracks(t, c, f, 0, base); err == nil || !strings.Contains(err.Error(), "sound1: every sound must have the first one's track ID") {
+		t.Errorf("got %v", err)
+	}
 }
