@@ -95,20 +95,21 @@ func (c *conn) askForEdges(now time.Duration) {
 	}
 	c.route.askAt = now + askEvery
 	go func(given Path) {
-		if venue, err := c.fetchVenue(given); err == nil {
+		if venue, err := ask(context.Background(), c, given, discovery.Client.Venue); err == nil {
 			v.do(func(now time.Duration) { v.learn(now, given.Address, venue) })
 		}
 	}(c.route.Path)
 }
 
-func (c *conn) fetchVenue(given Path) (discovery.Venue, error) {
-	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), pathKey{}, given), askEvery)
+// ask puts a question to a connection's server, over a path as it was given.
+func ask[T any](ctx context.Context, c *conn, given Path, question func(discovery.Client, context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, pathKey{}, given), askEvery)
 	defer cancel()
 	transport := &http.Transport{
 		DialContext: c.dialer(), TLSClientConfig: c.viewer.config.TLS.Clone(), DisableKeepAlives: true, MaxResponseHeaderBytes: greeting.MaxBytes,
 	}
 	url := strings.Replace(strings.TrimSuffix(c.path.url(), proto.PathURL), "ws", "http", 1)
-	return discovery.Client{HTTP: &http.Client{Transport: transport}, URLs: []string{url}}.Venue(ctx)
+	return question(discovery.Client{HTTP: &http.Client{Transport: transport}, URLs: []string{url}}, ctx)
 }
 
 // learn takes in the answer of a server, which was reached at a path's own address unless that is empty.

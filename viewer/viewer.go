@@ -195,21 +195,6 @@ func (v *Viewer) tap(feed string, cue Cue, paused *Cue) (viewing int) {
 	return viewing
 }
 
-// Select picks a sound track and captions by their names in the feed's list of tracks, such as "sound1" and "captions0". It holds from the
-// next Watch or Seek, so Seek to Showing to change at once. A feed that lacks that sound plays its first. No names means that, and no captions.
-func (v *Viewer) Select(tracks ...string) error {
-	var sides media.Tracks
-	for _, name := range tracks {
-		track, ok := media.ParseTrack(name)
-		if !ok || track.IsRung() {
-			return fmt.Errorf("viewer: %q is no track of sound or captions", name)
-		}
-		sides |= media.TracksOf(track)
-	}
-	v.do(func(time.Duration) { v.phone.Select(sides) })
-	return nil
-}
-
 // Showing is the cue that goes on from what is now on the screen. To scrub, step or change speed, alter it and Seek to it.
 func (v *Viewer) Showing() Cue {
 	v.mu.Lock()

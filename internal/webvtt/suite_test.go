@@ -1,0 +1,3 @@
+package webvtt_test
+
+//suite:tree quick virtual
