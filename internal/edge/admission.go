@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"net"
@@ -28,6 +29,8 @@ const (
 	maxHLSPerViewer = 2 * stock.MaxPaths
 	// A low-latency player loads a playlist of about 2 kB for every part. A viewer has an allowance for that, on top of its address's.
 	playlistBytesPerSecond, playlistBurstBytes = 24 << 10, 32 << 10
+	// sideBurstBytes is the two segments of usual sound with which a player starts.
+	sideBurstBytes = 72 << 10
 
 	// An address may connect so often, and be sent so much that is neither video nor a page. The bursts cover a player's start.
 	dialsPerSecond, dialBurst              = 1, 20
@@ -75,6 +78,7 @@ type admission struct {
 	holders   map[net.Conn]holder
 	held      map[plan.ViewerID][]net.Conn
 	playlists map[plan.ViewerID]*rate.Limiter
+	sides     map[plan.ViewerID]*rate.Limiter
 	swept     time.Time
 }
 
@@ -100,8 +104,8 @@ func newAdmission(refusals *refusals) *admission {
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
-		playlists: map[plan.ViewerID]*rate.Limiter{},
-		visits:    rate.NewLimiter(rate.Limit(visitsPerSecond), visitsPerSecond), refusals: refusals,
+		playlists: map[plan.ViewerID]*rate.Limiter{}, sides: map[plan.ViewerID]*rate.Limiter{},
+		visits: rate.NewLimiter(rate.Limit(visitsPerSecond), visitsPerSecond), refusals: refusals,
 	}
 	a.expect(0)
 	return a
@@ -154,7 +158,9 @@ func (a *admission) sweep() {
 		return
 	}
 	a.swept = time.Now()
-	maps.DeleteFunc(a.playlists, func(viewer plan.ViewerID, limit *rate.Limiter) bool { return a.held[viewer] == nil && full(limit) })
+	unused := func(viewer plan.ViewerID, limit *rate.Limiter) bool { return a.held[viewer] == nil && full(limit) }
+	maps.DeleteFunc(a.playlists, unused)
+	maps.DeleteFunc(a.sides, unused)
 	for address, c := range a.callers {
 		if len(a.lobby.Of(c))+c.ticketed == 0 && full(c.dials) && full(c.bytes) && full(c.tickets) {
 			delete(a.callers, address)
@@ -215,6 +221,25 @@ func (a *admission) spend(playlists *rate.Limiter, bytes int) bool {
 	}
 	a.unpaced.Add(int64(pathrate.Cost(bytes)))
 	return true
+}
+
+// awaitSides takes an answer's bytes from a viewer's allowance for side tracks. That covers their playlists, and half as much again as a
+// track of some rate, so that a player can fill its buffer.
+func (a *admission) awaitSides(ctx context.Context, viewer plan.ViewerID, track plan.Kbps, bytes int) error {
+	a.mu.Lock()
+	if a.sides[viewer] == nil {
+		a.sides[viewer] = rate.NewLimiter(playlistBytesPerSecond, sideBurstBytes)
+	}
+	limit := a.sides[viewer]
+	a.mu.Unlock()
+	limit.SetLimit(rate.Limit(playlistBytesPerSecond + track.Bytes(time.Second)*3/2))
+	for left := max(bytes, leastAnswerBytes); left > 0; left -= sideBurstBytes {
+		if err := limit.WaitN(ctx, min(left, sideBurstBytes)); err != nil {
+			return err
+		}
+	}
+	a.unpaced.Add(int64(pathrate.Cost(bytes)))
+	return nil
 }
 
 // refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/stock"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
@@ -32,6 +33,20 @@ func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 // Vouch implements hlsserver.Link.
 func (l *link) Vouch(jwt string, at plan.EdgeID) (string, error) {
 	return l.node.Keys.Vouch(jwt, at)
+}
+
+// SideParts implements hlsserver.Link.
+func (l *link) SideParts(ref media.Ref) (_ []*media.Part, expected bool) {
+	expected = l.store.Fetch(l.now(), ref)
+	parts, _ := l.store.Parts(l.now(), ref)
+	return parts, expected
+}
+
+// AwaitSides implements hlsserver.Link.
+func (l *link) AwaitSides(r *http.Request, id plan.ViewerID, rate plan.Kbps, bytes int) error {
+	err := l.admission.awaitSides(r.Context(), id, rate, bytes+answerHeadBytes)
+	socketOf(r).paid.Store(err == nil)
+	return err
 }
 
 // LiveDelay implements hlsserver.Link.
@@ -84,6 +99,7 @@ func (l *link) download(s *socket, id plan.ViewerID, d stock.Download) (rung pla
 			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
 			s.stock.path = l.players.Open(now, l.core, id, s.stock)
 		}
+		s.stock.silent = d.Silent
 		rung, err = s.stock.path.Download(now, d)
 	}))
 	return rung, err

@@ -35,6 +35,7 @@ type stockConn struct {
 	pieces     []*proto.Piece
 	unfinished bool // a body has begun, and has not all been written
 	closed     bool
+	silent     bool // as the last download
 }
 
 func (c *stockConn) signal() {
@@ -50,6 +51,9 @@ func (c *stockConn) send(send core.Send) {
 	}
 	for _, m := range send.Messages {
 		piece := m.(*proto.Piece)
+		if c.silent {
+			piece = &proto.Piece{Slices: piece.Slices, Video: piece.Video}
+		}
 		c.pieces, c.unfinished = append(c.pieces, piece), true
 		c.socket.promise(piece.MediaBytes())
 	}

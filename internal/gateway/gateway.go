@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,13 +62,15 @@ type Gateway struct {
 	config   Config
 	arrivals chan arrival
 	paths    []viewer.Path
-	links    discovery.Client // those with addresses of their own
+	links    discovery.Client // with no URLs: see servers
 	onEdges  bool
 	keys     []ed25519.PublicKey
 	refused  atomic.Bool // as the viewer last said of the ticket, unless that is to be renewed
 	// walksIn says that its ticket is from the doors, and so is replaced once it is refused. awaitsTurn says that it has lately tried that.
 	walksIn    bool
 	awaitsTurn atomic.Bool
+	sidesFrom  atomic.Int64 // the place among the edges of the one that last gave a side track
+	lastInit   atomic.Pointer[signedInit]
 
 	mu      sync.Mutex // guards the rest, and keeps it in step with the viewer
 	viewer  *viewer.Viewer
@@ -92,13 +95,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	arrivals := make(chan arrival, window*media.MaxParts)
 	g := &Gateway{config: config, arrivals: arrivals, paths: paths, links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys, wanted: map[media.Ref]int{}}
 	g.walksIn = walksIn
-	for _, path := range paths {
-		if path.Address == "" {
-			g.onEdges = true
-		} else {
-			g.links.URLs = append(g.links.URLs, path.Address)
-		}
-	}
+	g.onEdges = slices.ContainsFunc(paths, func(p viewer.Path) bool { return p.Address == "" })
 	var edges []viewer.Edge
 	for _, e := range venue.Edges {
 		edges = append(edges, viewer.Edge{ID: e.ID, Address: e.URL})
@@ -156,6 +153,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET /{feed}/index.m3u8", g.servePlaylist)
 	mux.HandleFunc("GET /{feed}/{segment}", g.serveSegment)
 	mux.HandleFunc(replayRoute, g.serveReplay)
+	mux.HandleFunc(trackPlaylistRoute, g.servePlaylist)
+	mux.HandleFunc(trackSegmentRoute, g.serveCameraTrack)
+	mux.HandleFunc(trackReplayRoute, g.serveReplayTrack)
 	server := &http.Server{Handler: onlyFor(g.config.Host, http.StripPrefix(g.config.Prefix, mux)), ReadHeaderTimeout: patience}
 	defer server.Close()
 	stopped := make(chan error, 1)
@@ -428,9 +428,17 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, g.Problem(), http.StatusForbidden)
 		return
 	}
-	if take, replay, _ := v.state(); replay {
+	take, replay, _ := v.state()
+	if r.PathValue("track") == "" && v.hasChoice() {
+		g.serveChoice(ctx, w, take)
+		return
+	}
+	if replay {
 		listed, _ := g.segmentsOf(ctx, take) // without them each segment is said to last 2 s
 		playlist.Cadence, playlist.Filled, playlist.Shortfall = listed.PerSegment, listed.Parts, time.Duration(listed.ShortfallMs)*time.Millisecond
+	}
+	if r.PathValue("track") != "" {
+		playlist = inFolder(r, playlist, take)
 	}
 	w.Header().Set("Content-Type", hls.ContentType)
 	w.Header().Set("Cache-Control", "no-store")
@@ -459,6 +467,15 @@ func (g *Gateway) Problem() string {
 
 // serveSegment is for a camera.
 func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
+	if v, s := g.cameraSegment(r); s == nil {
+		http.NotFound(w, r)
+	} else {
+		_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
+	}
+}
+
+// cameraSegment gives no segment unless it has the one that a request names, and may still pass that on.
+func (g *Gateway) cameraSegment(r *http.Request) (*viewing, *segment) {
 	g.mu.Lock()
 	v := g.last // a player that was paused goes on with the segments that it knows of
 	g.mu.Unlock()
@@ -469,10 +486,9 @@ func (g *Gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if s == nil || slices.ContainsFunc(v.unheard(s), func(take media.ID) bool { return g.gone(r.Context(), v, take) }) {
-		http.NotFound(w, r)
-		return
+		return nil, nil
 	}
-	_, _ = send(w, v.parts(r.Context(), s)) // fails only if the player has gone
+	return v, s
 }
 
 // gone tells whether an edge has called a camera's take withdrawn, while none had it. Only that answer is kept, since any other may change.
@@ -490,7 +506,8 @@ func (g *Gateway) gone(ctx context.Context, v *viewing, take media.ID) bool {
 }
 
 func segmentOf(r *http.Request) (number int, ok bool) {
-	number, err := strconv.Atoi(strings.TrimSuffix(r.PathValue("segment"), ".ts"))
+	name := r.PathValue("segment")
+	number, err := strconv.Atoi(strings.TrimSuffix(name, path.Ext(name)))
 	return number, err == nil && number >= 0
 }
 

@@ -79,10 +79,21 @@ func (c Config) dialer(radio viewer.Path) dialer {
 // servers are those that the viewer may use.
 func (g *Gateway) servers() discovery.Client {
 	servers := g.links
-	if g.onEdges {
-		for _, e := range g.presentViewer().Edges() {
-			servers.URLs = append(slices.Clip(servers.URLs), e.Address)
-		}
+	for _, e := range g.edges() {
+		servers.URLs = append(servers.URLs, e.Address)
 	}
 	return servers
+}
+
+// edges are the same servers, each with the ID for which it is shown the ticket.
+func (g *Gateway) edges() (all []viewer.Edge) {
+	for _, p := range g.paths {
+		if p.Address != "" {
+			all = append(all, viewer.Edge{ID: plan.EdgeID(p.Link), Address: p.Address})
+		}
+	}
+	if g.onEdges {
+		all = append(all, g.presentViewer().Edges()...)
+	}
+	return all
 }

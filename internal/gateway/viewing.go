@@ -57,16 +57,20 @@ type viewing struct {
 	take                 media.ID
 	length               int
 	ready, replay, ended bool
-	missing              bool      // no link has its replay any more
-	stopped              bool      // it gets no more parts, though its feed may go on
-	asked                time.Time // when a player last asked for anything
-	grown                time.Time // when it last gained a part
-	readers              int       // the responses that wait for a part
+	// sides are those of its first part, once it is sided. They settle which kind of playlist its address gives, which a player cannot see change.
+	sides   media.Tracks
+	sided   bool
+	missing bool      // no link has its replay any more
+	stopped bool      // it gets no more parts, though its feed may go on
+	asked   time.Time // when a player last asked for anything
+	grown   time.Time // when it last gained a part
+	readers int       // the responses that wait for a part
 }
 
 // segment stays with the responses that have it, after it has left the window.
 type segment struct {
-	parts [][]byte
+	parts  [][]byte
+	places []placed // of each
 	// left is the playing time that it still has room for, of the length that was left of the seq in which it began.
 	length, left time.Duration
 	whole        bool
@@ -117,6 +121,19 @@ func (v *viewing) isShort(s *segment) bool {
 	return s.length-s.left < plan.SegmentTime
 }
 
+func (v *viewing) hasChoice() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return hls.HasChoice(v.sides)
+}
+
+// placeOf is for a part that has been yielded.
+func (v *viewing) placeOf(s *segment, index int) placed {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return s.places[index]
+}
+
 // change calls edit under the lock, and wakes all who wait.
 func (v *viewing) change(edit func()) {
 	v.mu.Lock()
@@ -136,6 +153,9 @@ func (v *viewing) reach(h media.Header) {
 	v.change(func() {
 		if v.stopped {
 			return
+		}
+		if !v.sided {
+			v.sided, v.sides = true, h.Sides
 		}
 		if h.Length > 0 && v.length == 0 {
 			v.startAt(0, 0)
@@ -165,6 +185,7 @@ func (v *viewing) finish() {
 	}
 }
 
+// add takes the part that the remuxer has just written.
 func (v *viewing) add(h *media.Header, stream []byte) {
 	v.change(func() {
 		if v.stopped {
@@ -177,7 +198,7 @@ func (v *viewing) add(h *media.Header, stream []byte) {
 			v.begun++
 		}
 		s := v.at(v.begun - 1)
-		s.parts = append(s.parts, stream)
+		s.parts, s.places = append(s.parts, stream), append(s.places, placed{*h, v.remuxer.ticks - ticksOf(h.Cadence, 1)})
 		s.takes, v.grown = slices.Compact(append(s.takes, v.take)), time.Now()
 		v.withdrawn.Delete(v.take)
 		s.left -= h.Cadence.PartTime()

@@ -3,6 +3,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // ContentType is that of every playlist.
 const ContentType = "application/vnd.apple.mpegurl"
+
+// With SignedQuery in its address, a part of a side track comes as it was published, and SignedHeader has the origin's header in base64.
+const SignedQuery, SignedHeader = "signed", "Kestrel-Signed"
 
 // Variant is one way to play a feed.
 type Variant struct {
@@ -26,6 +30,7 @@ type Variant struct {
 // Multivariant is the playlist that a player opens. It has one pathway; Steering adds the others.
 type Multivariant struct {
 	Variants    []Variant
+	Renditions  []Rendition
 	Pathway     string
 	SteeringURI string
 }
@@ -33,13 +38,16 @@ type Multivariant struct {
 func (m Multivariant) String() string {
 	var b strings.Builder
 	b.WriteString("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n")
-	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathway)
+	if m.SteeringURI != "" {
+		fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathway)
+	}
+	groups := writeRenditions(&b, m.Renditions)
 	for _, v := range m.Variants {
-		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,", v.Kbps*1000, v.Codecs)
+		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,%s", v.Kbps*1000, v.Codecs, groups)
 		if v.Width > 0 {
 			fmt.Fprintf(&b, "RESOLUTION=%dx%d,", v.Width, v.Height)
 		}
-		fmt.Fprintf(&b, "STABLE-VARIANT-ID=%q,PATHWAY-ID=%q\n%s/index.m3u8\n", v.ID, m.Pathway, v.Folder)
+		fmt.Fprintf(&b, "STABLE-VARIANT-ID=%q,PATHWAY-ID=%q\n%s/index.m3u8\n", v.ID, cmp.Or(m.Pathway, "."), v.Folder)
 	}
 	return b.String()
 }
@@ -58,7 +66,8 @@ type Clone struct {
 	Of          string `json:"BASE-ID"`
 	ID          string `json:"ID"`
 	Replacement struct {
-		URIs map[string]string `json:"PER-VARIANT-URIS"` // by stable ID
+		URIs       map[string]string `json:"PER-VARIANT-URIS"` // by stable ID
+		Renditions map[string]string `json:"PER-RENDITION-URIS,omitempty"`
 	} `json:"URI-REPLACEMENT"`
 }
 

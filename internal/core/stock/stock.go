@@ -56,6 +56,8 @@ type Download struct {
 	Player Player
 	// TakesLower says that a whole segment may come at the next lower rung, if it lacks Ref.Rung.
 	TakesLower bool
+	// Silent leaves the sound out, since the player fetches that by itself.
+	Silent bool
 	// Movable says that the player can be sent to a neighbour for it.
 	Movable bool
 	// GoesOn says that the player has been watching for a while, here or elsewhere.

@@ -1,5 +1,6 @@
 // Package hlsserver serves standard HLS to players that know nothing of Kestrel. A live feed's playlists are low-latency
-// ones (LL-HLS), and a player that does not know their tags plays whole segments. Each part has the first sound track's too, before the picture.
+// ones (LL-HLS), and a player that does not know their tags plays whole segments. Each part has the first sound track's too, before the picture, unless
+// there is a choice of sounds (sides.go).
 //
 // A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
 // which stands for the feed's current take, or a full one.
@@ -112,6 +113,10 @@ type Link interface {
 	HandOver(plan.ViewerID, stock.Handover) stock.Player
 	SenderChange() SenderChange
 	LiveDelay() time.Duration
+	// SideParts fetches a segment of a side track, and returns what there is of it. It tells whether more may come.
+	SideParts(media.Ref) (_ []*media.Part, expected bool)
+	// AwaitSides waits until a viewer's allowance for side tracks, which suits one of some rate, has covered the answer to a request.
+	AwaitSides(r *http.Request, viewer plan.ViewerID, rate plan.Kbps, bytes int) error
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
 	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d stock.Download) error
 }
@@ -156,6 +161,7 @@ type call struct {
 	feed   media.Description
 	rung   plan.Rung // 0 if the address has none, or leaves it to the link
 	led    bool
+	side   media.Track  // 0 unless the address is of a rendition
 	player stock.Player // 0 if the address has no name
 }
 
@@ -225,16 +231,18 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		if feed.Renditions == nil && strings.HasSuffix(r.Pattern, ".m3u8") {
 			feed = s.awaitReturn(r.Context(), r.PathValue("feed"))
 		}
+		variant = strings.TrimSuffix(variant, silent)
 		rung, err := strconv.Atoi(cmp.Or(variant, "0"))
 		led := variant == granted && switchable(feed)
-		if err != nil && !led || rung < 0 || !s.rungsOf(feed).Has(media.Track(rung)) {
+		side := sideOf(variant, feed)
+		if err != nil && !led && side == 0 || rung < 0 || !s.rungsOf(feed).Has(media.Track(rung)) {
 			http.Error(w, "no such feed or rung", http.StatusNotFound)
 			return
 		}
-		if r.PathValue("rung") != "" && !led {
+		if r.PathValue("rung") != "" && !led && side == 0 {
 			s.advise(w, viewer)
 		}
-		serve(w, call{r, viewer, feed, plan.Rung(rung), led, player})
+		serve(w, call{r, viewer, feed, plan.Rung(rung), led, side, player})
 	}
 }
 
@@ -261,11 +269,11 @@ func switchable(feed media.Description) bool {
 }
 
 // variants has one for each rung.
-func (s *Server) variants(feed media.Description, player stock.Player) (all []hls.Variant) {
+func (s *Server) variants(feed media.Description, suffix string, player stock.Player) (all []hls.Variant) {
 	for rung := range s.rungsOf(feed).All() {
 		r, _ := cmaf.ForPlayers(feed, rung) // an origin has done the same
 		name := rung.String()
-		all = append(all, hls.Variant{ID: name, Folder: folderOf(name, player), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
+		all = append(all, hls.Variant{ID: name, Folder: folderOf(name+suffix, player), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
 	}
 	return all
 }
@@ -276,34 +284,37 @@ func (s *Server) serveIndex(w http.ResponseWriter, c call) {
 		return
 	}
 	player := newPlayer(s.id)
-	variants := s.variants(c.feed, player)
+	variants := s.variants(c.feed, suffixOf(c.feed), player)
 	if switchable(c.feed) {
 		top := variants[len(variants)-1] // a variant is described by the most that it may need
-		top.ID, top.Folder, top.Codecs = granted, folderOf(granted, player), cmaf.CodecsForAnyRung(top.Codecs)
+		top.ID, top.Folder, top.Codecs = granted, folderOf(granted+suffixOf(c.feed), player), cmaf.CodecsForAnyRung(top.Codecs)
 		variants = []hls.Variant{top}
 	}
-	s.serveVariants(w, variants)
+	s.serveVariants(w, c, variants)
 }
 
 func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 	s.advise(w, c.viewer)
-	s.serveVariants(w, s.variants(c.feed, newPlayer(s.id)))
+	s.serveVariants(w, c, s.variants(c.feed, suffixOf(c.feed), newPlayer(s.id)))
 }
 
 // serveRung gives one rung as a top playlist, since only that can name a steering manifest.
 func (s *Server) serveRung(w http.ResponseWriter, c call) {
-	variants := s.variants(c.feed, newPlayer(s.id))
+	variants := s.variants(c.feed, suffixOf(c.feed), newPlayer(s.id))
 	variants = slices.DeleteFunc(variants, func(v hls.Variant) bool { return v.ID != c.URL.Query().Get("rung") })
 	if len(variants) == 0 {
 		http.Error(w, "no such rung", http.StatusNotFound)
 		return
 	}
-	s.serveVariants(w, variants)
+	s.serveVariants(w, c, variants)
 }
 
-func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
+func (s *Server) serveVariants(w http.ResponseWriter, c call, variants []hls.Variant) {
+	_, player := parseFolder(variants[0].Folder)
 	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder})
+	fmt.Fprint(w, hls.Multivariant{
+		Variants: variants, Renditions: s.renditions(c.feed, player), Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder,
+	})
 }
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
@@ -324,7 +335,7 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 		switch {
 		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
 			w.Header().Set("Content-Type", hls.ContentType)
-			fmt.Fprint(w, playlist)
+			s.write(w, c, []byte(playlist.String()))
 			s.hold(c)
 			return
 		case held.Err() != nil:
@@ -362,11 +373,18 @@ func awaitedEnd(query url.Values) (func(media.Cadence) media.PartNumber, error) 
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	w.Header().Set("Content-Type", "video/mp4")
+	if c.side != 0 {
+		_, _ = w.Write(c.feed.Renditions[c.side].Init) // fails only if the player has gone
+		return
+	}
 	rung := c.rung
 	if c.led {
 		rung = (^s.rungsOf(c.feed)).Below(s.ladder.Top())
 	}
 	r, _ := cmaf.ForPlayers(c.feed, media.Track(rung)) // an origin has done the same
+	if suffixIn(c.PathValue("rung")) == silent {
+		r = c.feed.Renditions[rung]
+	}
 	if c.led {
 		r.Init = cmaf.ForAnyRung(r.Init)
 	}
@@ -375,22 +393,24 @@ func (s *Server) serveInit(w http.ResponseWriter, c call) {
 
 // serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.
 func (s *Server) serveSegment(w http.ResponseWriter, c call) {
-	number, part, isPart := strings.Cut(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), ".")
+	number, part, isPart := strings.Cut(strings.TrimSuffix(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), ".vtt"), ".")
 	seq, badSeq := strconv.ParseUint(number, 10, 48)
 	index, badIndex := strconv.ParseUint(cmp.Or(part, "0"), 10, 8)
 	if badSeq != nil || badIndex != nil || int(index) >= c.feed.Cadence.Parts() {
 		http.NotFound(w, c.Request)
 		return
 	}
+	count := map[bool]int{true: 1, false: c.feed.Cadence.Parts()}[isPart]
+	if c.side != 0 {
+		s.serveSide(w, c, int(seq), int(index), count)
+		return
+	}
 	spare := s.spare(c, s.link.Standing(c.viewer), !isPart)
 	sinceHandover := time.Since(s.link.SenderChange().Made)
 	download := stock.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil, Silent: suffixIn(c.PathValue("rung")) == silent,
 		GoesOn:  goesOn(c.player) || c.player == 0 && sinceHandover < longestHold, // only a name tells a player's age
-		Cadence: c.feed.Cadence, First: int(index), Count: c.feed.Cadence.Parts(), Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
-	}
-	if isPart {
-		download.Count = 1
+		Cadence: c.feed.Cadence, First: int(index), Count: count, Said: stock.Hints(cmcdOf(c.Request)), HandedOver: sinceHandover < plan.GrantLife,
 	}
 	// After a 404 other players change down, but ffmpeg leaves the segment out. It heeds each key frame under any init segment.
 	download.TakesLower = c.byFfmpeg() && switchable(c.feed)

@@ -43,6 +43,9 @@ type model struct {
 	dates              media.Dates
 	gone, unsure, deaf bool
 	withdrawals        []media.Description
+	tracks             map[media.Track]media.Rendition // besides the rungs
+	sides              map[media.Ref][]*media.Part
+	sideBytes          int // that have been paid for
 
 	shared    bool // it is edge 1 of three, of which edge 2 sends on the link
 	sends     bool // it does so itself, and edge 2 is its backup
@@ -103,6 +106,13 @@ func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d
 	return m.refusal
 }
 
+func (m *model) SideParts(ref media.Ref) ([]*media.Part, bool) { return m.sides[ref], false }
+
+func (m *model) AwaitSides(_ *http.Request, _ plan.ViewerID, _ plan.Kbps, bytes int) error {
+	m.sideBytes += bytes
+	return nil
+}
+
 func (m *model) Listing(string) media.Listing { return m.listing }
 
 func (m *model) Unsure(string) bool { return m.unsure }
@@ -117,6 +127,9 @@ func (m *model) Describe(feed string) (media.Description, bool) {
 		return media.Description{}, false
 	}
 	renditions := slices.Repeat([]media.Rendition{{Init: m.init, Codecs: "avc1.42c00c"}}, 4)
+	for track, r := range m.tracks {
+		renditions = media.WithTrack(renditions, track, r)
+	}
 	return media.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: renditions, Dates: m.dates}, true
 }
 

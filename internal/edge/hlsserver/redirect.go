@@ -112,7 +112,7 @@ func (s *Server) sendOn(w http.ResponseWriter, c call, spare *neighbour, name st
 
 // handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.
 func (s *Server) handOver(c call, spare *neighbour, playlist bool) stock.Player {
-	if c.player.Visits(s.id) {
+	if c.player.Visits(s.id) || c.side != 0 {
 		return c.player
 	}
 	return s.link.HandOver(c.viewer, stock.Handover{From: c.player, To: renew(c.player, spare.Home), Playlist: playlist})

@@ -46,9 +46,16 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 		}
 		clone := hls.Clone{Of: base.id, ID: r.id}
 		clone.Replacement.URIs = map[string]string{}
+		address := func(folder string) string {
+			return fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8%s", r.to.url, ticket, c.PathValue("feed"), folder, r.query)
+		}
 		if player != 0 { // another link could take one with no name for another
-			for _, v := range append(s.variants(c.feed, r.name), hls.Variant{ID: granted, Folder: folderOf(granted, r.name)}) {
-				clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8%s", r.to.url, ticket, c.PathValue("feed"), v.Folder, r.query)
+			for _, v := range append(s.variants(c.feed, suffixIn(folder), r.name), hls.Variant{ID: granted, Folder: folderOf(granted+suffixIn(folder), r.name)}) {
+				clone.Replacement.URIs[v.ID] = address(v.Folder)
+			}
+			clone.Replacement.Renditions = map[string]string{}
+			for _, side := range s.renditions(c.feed, r.name) {
+				clone.Replacement.Renditions[side.Track] = address(side.Folder)
 			}
 		}
 		steering.Clones = append(steering.Clones, clone)

@@ -169,17 +169,20 @@ func (s *Server) media(c call) hls.Media {
 		s.list(media.ID{Feed: name, Take: take})
 		s.timelines[name] = t
 	}
+	if media.AllCaptions.Has(c.side) {
+		m.Suffix, m.InitURI = ".vtt", ""
+	}
 	if m.Count > 0 && l.Kind != media.Replay {
 		m.HoldBack = s.link.LiveDelay()
 		if c.player.Visits(s.id) || c.player == 0 && s.shared {
 			m = m.Whole()
 		} else if change := s.link.SenderChange(); c.URL.Query().Has(steered) && change.settling() {
 			m.Begun = change.mayList(m.Cadence, m.Begun)
-		} else if c.URL.Query().Has(steered) {
+		} else if c.URL.Query().Has(steered) && c.side == 0 {
 			m.PartsFrom = s.joins.partsFrom(c, take, m.First+m.Count)
 		}
-		if _, own := parseFolder(variant); !c.led {
-			for _, other := range s.variants(c.feed, own) {
+		if _, own := parseFolder(variant); !c.led && c.side == 0 {
+			for _, other := range s.variants(c.feed, suffixIn(variant), own) {
 				if other.ID != media.Track(c.rung).String() {
 					m.Others = append(m.Others, "../"+other.Folder+"/index.m3u8")
 				}
