@@ -1,7 +1,7 @@
 // Builds player/generated.ts from the Go, and then dist/. Both are committed, so that `go build` needs no Node. With
 // --check it only says whether they are fresh.
 //
-// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, any worker.js, and the folder's HTML, CSS and SVG files.
+// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, any worker.js or tracks.js, and the folder's HTML, CSS and SVG files.
 import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, relative } from "node:path";
@@ -30,8 +30,10 @@ const withoutMessages = {
 
 async function bundle(folder) {
   const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$|^worker\.ts$/.test(name));
+  const onDemand = folder === "fan" ? ["tracks.ts"] : [];
   const options = {
-    entryPoints: ["main.ts", ...assets].map((name) => join(folder, name)),
+    external: onDemand.map((name) => `./${name.replace(/ts$/, "js")}`),
+    entryPoints: ["main.ts", ...onDemand, ...assets].map((name) => join(folder, name)),
     outdir: join("dist", folder),
     loader: { ".html": "copy", ".svg": "copy" },
     bundle: true,
@@ -44,7 +46,7 @@ async function bundle(folder) {
     plugins: folder === "fan" ? [withoutMessages] : [],
   };
   const mangleProps = folder === "fan" ? namesOfThePhone((await build(options)).metafile) : undefined;
-  const { outputFiles } = await build({ ...options, mangleProps });
+  const { outputFiles } = await build({ ...options, mangleProps, mangleCache: {} }); // which has all scripts agree
   const files = outputFiles.map((file) => [relative(".", file.path), file.contents]);
   return folder === "fan" ? [...inlined(files), await precompressed(files, "dist/fan/main.js")] : files;
 }
@@ -63,7 +65,7 @@ const ALSO_THE_PHONES =
   delayMs describe dials entropy feeder finder fittestFirst follow givesUp goLive greeting hangUp inits lacks ladder
   playback receive refusal rests sends servers setEdges showing unanswered unknownEdge zeroMs
   aheadS blindDial failing handed leastMs liveMs liveWithinMs onFeeds onPart overslept refusedByAll retimed review setRate setSpeed
-  settle signedEdge skippedMs suggest whenMs`.split(/\s+/);
+  settle signedEdge skippedMs suggest whenMs tuner tune sources vouched sides last`.split(/\s+/);
 
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 // Members of enums keep their names, so that they are inlined.

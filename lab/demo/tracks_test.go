@@ -25,7 +25,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -43,9 +42,10 @@ type ownEncoder struct {
 	feed    ingest.Feed
 	streams []*fmp4.PartTrack // each with all its samples, in the order of the feed's tracks
 	scales  []int64
+	sound   []byte // the first commentary's header
 }
 
-func newOwnEncoder(t *testing.T) *ownEncoder {
+func newOwnEncoder(t testing.TB) *ownEncoder {
 	const beep = `-f lavfi -i aevalsrc=0.5*sin(6000*t)*between(mod(t\,2)\,%[1]v\,%[1]v+0.2):s=48000 `
 	film := []byte(run(t, `ffmpeg -v error -f lavfi -i color=black:256x144:r=30,drawbox=c=white:t=fill:enable=between(mod(t\,2)\,0.999\,1.19) %s%s-t %d `+
 		"-map 0 -map 0 -map 1 -map 2 -s:v:1 640x360 -c:v libx264 -preset ultrafast -g 60 -bf 0 -sc_threshold 0 -c:a aac -b:a 32k "+
@@ -78,12 +78,19 @@ func newOwnEncoder(t *testing.T) *ownEncoder {
 		rig.Must(t, (&fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: stream.ID, TimeScale: track.TimeScale, Codec: track.Codec}}}).Marshal(&init))
 		inits, e.streams, e.scales = append(inits, init.Bytes()), append(e.streams, stream), append(e.scales, int64(track.TimeScale))
 	}
+	e.sound = inits[2]
 	e.feed = ingest.Feed{
 		Name: "own", Title: "Own", Parts: shortParts.Parts(), Inits: [][]byte{inits[0], nil, inits[1]},
 		Sound:    []ingest.Side{{Init: inits[2], Label: "Home", Language: "en"}, {Init: inits[3], Label: "Described", Language: "cy", Role: "description"}},
 		Captions: []ingest.Side{{Label: "English", Language: "en", Role: "caption"}},
 	}
 	return e
+}
+
+// soundAlone is another encoder, of only the first commentary.
+func (e *ownEncoder) soundAlone() *ownEncoder {
+	feed := ingest.Feed{Name: "radio", Title: "Radio", Parts: shortParts.Parts(), Inits: [][]byte{e.sound, nil, nil}}
+	return &ownEncoder{feed: feed, streams: e.streams[2:3], scales: e.scales[2:3]}
 }
 
 func cueOf(index int) []byte {
@@ -104,11 +111,14 @@ func (e *ownEncoder) part(n media.PartNumber) (part ingest.Part, _ error) {
 			return nil, err
 		}
 	}
+	if e.feed.Captions == nil {
+		return part, nil
+	}
 	return append(part, cueOf(shortParts.Index(n))), nil
 }
 
 // film sends each part on time, until ctx ends.
-func (e *ownEncoder) film(ctx context.Context, t *testing.T, client *ingest.Client) {
+func (e *ownEncoder) film(ctx context.Context, t testing.TB, client *ingest.Client) {
 	out, began := client.NewLanes(ctx), time.Now()
 	defer out.Close()
 	e.feed.Dates = media.Dates{{Filmed: media.InstantOf(began)}}
@@ -151,6 +161,17 @@ func wantHLS(t *testing.T, playlist string) {
 	wantBeeps(t, file, 0)
 }
 
+// wantRenditions has ffmpeg record a multivariant playlist with its first sound, and at the same time with its second. It counts
+// a sound that is inside the variant last.
+func wantRenditions(t *testing.T, playlist string, firstSound int) {
+	t.Helper()
+	first, second := filepath.Join(t.TempDir(), "first.mkv"), filepath.Join(t.TempDir(), "second.mkv")
+	run(t, "timeout 40 ffmpeg -v error -i %s -t 6 -map 0:v:0 -map 0:a:%d -c copy %s -t 6 -map 0:v:0 -map 0:a:m:language:cy -c copy %s",
+		playlist, firstSound, first, second)
+	wantBeeps(t, first, 0)
+	wantBeeps(t, second, 0.5)
+}
+
 // viewed has a Go viewer play three segments of a feed from a cue, at the rung of the last. It returns them as a file, with their parts.
 func (h *hall) viewed(t *testing.T, feed string, cue viewer.Cue, tracks ...string) (file string, parts []viewer.Part) {
 	var mu sync.Mutex
@@ -185,6 +206,10 @@ func (h *hall) viewed(t *testing.T, feed string, cue viewer.Cue, tracks ...strin
 		}
 		return nil
 	})
+	listed, err := phone.Tracks(t.Context(), feed, parts[0].Ref.Take)
+	if err != nil || len(listed) != 3 || listed[1].Track != "sound1" || listed[1].Label != "Described" {
+		t.Errorf("the viewer lists the tracks %+v: %v", listed, err)
+	}
 	site := discovery.Client{HTTP: http.DefaultClient, URLs: []string{h.door + "/L0"}}
 	told, err := site.Venue(t.Context())
 	rig.Must(t, err)
@@ -197,11 +222,7 @@ func (h *hall) viewed(t *testing.T, feed string, cue viewer.Cue, tracks ...strin
 
 //suite:test takes=100s
 func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.T) {
-	h, encoder := startHall(t, demo.Config{Ladder: thin, LinkKbps: 30_000, Loopback: true}, (*demo.Demo).Door), newOwnEncoder(t)
-	var filming sync.WaitGroup
-	t.Cleanup(filming.Wait)
-	filming.Go(func() { encoder.film(t.Context(), t, h.Encoder) })
-	h.awaitFeed(t, "own")
+	h, encoder := hallWithOwnEncoder(t)
 
 	t.Run("the Go viewer", func(t *testing.T) {
 		file, parts := h.viewed(t, "own", viewer.Cue{Live: true})
@@ -216,6 +237,9 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 		for _, p := range parts {
 			if len(p.Sides) != 2 || !bytes.Equal(p.Sides[1].Video, cueOf(p.Index)) {
 				t.Fatalf("part %d has the side tracks %+v", p.Index, p.Sides)
+			}
+			if want := []viewer.Caption{{To: 100 * time.Millisecond, Text: fmt.Sprint("part ", p.Index)}}; !slices.Equal(p.Captions(), want) {
+				t.Fatalf("part %d has the captions %+v", p.Index, p.Captions())
 			}
 		}
 	})
@@ -243,13 +267,14 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 	background(t, exec.Command(h.Program("kestrel"), "gateway", "--ticket", h.ticket(t), "--listen", gateway, h.door+"/L2"))
 	t.Run("the gateway", func(t *testing.T) {
 		rig.Eventually(t, func() error { _, _, err := rig.Get(t.Context(), http.DefaultClient, "http://"+gateway); return err })
-		wantHLS(t, "http://"+gateway+"/own/index.m3u8")
+		wantRenditions(t, "http://"+gateway+"/own/index.m3u8", 1)
 	})
 	cut, err := h.Origins.Cut(t.Context(), ingest.Cut{Name: "goal", Title: "Goal", Feed: "own", Seconds: 8})
 	rig.Must(t, err)
 	t.Run("a cut", func(t *testing.T) {
 		wantHLS(t, stock(t, cut.Name)+"0/index.m3u8")
-		wantHLS(t, "http://"+gateway+"/goal/index.m3u8")
+		wantRenditions(t, stock(t, cut.Name)+"index.m3u8?rung=0", 0)
+		wantRenditions(t, "http://"+gateway+"/goal/index.m3u8", 1)
 		file, _ := h.viewed(t, cut.Name, viewer.Cue{}, "sound1")
 		wantBeeps(t, file, 0.5)
 	})
@@ -262,5 +287,15 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 		b.watch(t, "goal")
 		b.awaitPlay(t, 4)
 		b.await(t, "Math.abs(video.duration - 8) < 2.1 && video.webkitAudioDecodedByteCount > 0")
+		b.watch(t, "own")
+		b.picksTracks(t)
+
+		h.filmOwn(t, encoder.soundAlone())
+		b.watch(t, "radio")
+		b.await(t, "!listening.hidden && !video.muted && video.currentTime > 0 && navigator.mediaSession.metadata.title === 'Radio'")
+		b.do(t, "eval", `Object.defineProperty(document, "hidden", { value: true }), document.dispatchEvent(new Event("visibilitychange"))`)
+		b.await(t, "!video.paused && video.currentTime > %f", eval[float64](t, b, "video.currentTime")+2)
+
+		b.picksRenditions(t, h.door, stock(t, "own")+"ladder.m3u8")
 	})
 }

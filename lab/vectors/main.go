@@ -53,6 +53,7 @@ func main() {
 }
 
 type step struct {
+	Sides  media.Tracks  `json:"sides,omitempty"`
 	Now    time.Duration `json:"now"`
 	Do     string        `json:"do"`
 	Link   plan.LinkID   `json:"link"`
@@ -176,6 +177,9 @@ func (e *evening) run() {
 }
 
 func (e *evening) tap() {
+	sides := media.Tracks(e.IntN(4))<<media.FirstSound | media.Tracks(e.IntN(4))<<media.FirstCaptions
+	e.phone.Select(sides)
+	e.record(step{Do: "select", Sides: sides})
 	feed := []string{camera, camera, camera, replay, media.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
 	if feed != "" && e.IntN(2) == 0 {
 		e.seek(feed)
@@ -271,7 +275,7 @@ func (e *evening) record(s step) {
 			want("piece %d %x", piece.Link, sha256.Sum256(piece.Video))
 		}
 		for _, side := range part.Sides {
-			want("sound %x", sha256.Sum256(side.Video))
+			want("side %x", sha256.Sum256(side.Video))
 		}
 	}
 	for _, route := range out.Hangups {

@@ -10,12 +10,15 @@ import {
   type Venue,
   hasMediaSource,
 } from "../player/main";
+import { FIRST_SOUND } from "../player/generated";
 import { Client } from "../player/kestrel";
 import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
-import { type Notice, OFFLINE, OFF_AIR, REFUSALS, explain } from "./notice";
+import type { Tuner } from "../player/tracks";
+import { type Notice, OFFLINE, OFF_AIR, REFUSALS, explain, remark } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
+import { forGood } from "./storage";
 import { type Answer, answerOf } from "./ticket";
 
 export interface Screen {
@@ -47,9 +50,11 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
   runPanel(kestrel);
   video.onerror = on.failed;
   addEventListener("pagehide", ({ persisted }) => persisted || kestrel.leave()); // which frees its share, and tallies its last seconds
+  let playback: Playback | undefined;
+  offerTracks(video, kestrel.tuner, () => playback);
   return {
     venue: kestrel.venue,
-    play: (feed, cue) => kestrel.play(video, feed, cue),
+    play: (feed, cue) => (playback = kestrel.play(video, feed, cue)),
     picture: (feed) => kestrel.picture(feed),
     gone: (replay) => kestrel.gone(replay),
     relist: () => kestrel.relist(),
@@ -60,6 +65,22 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
       return admitted ? "taken" : refusal ? answerOf(refusal) : undefined;
     },
   };
+}
+
+/** Shows the button for a feed that has a choice of tracks. Their script is loaded at its first use, or for a feed of sound alone. */
+function offerTracks(video: HTMLVideoElement, tuner: Tuner, playing: () => Playback | undefined): void {
+  let loaded: Promise<void> | undefined;
+  const load = (tap?: Event) =>
+    (loaded ??= import("./tracks.js").then(
+      ({ wireTracks }) => wireTracks(video, tuner, playing, Boolean(tap)),
+      () => remark("Reload the page to choose tracks."),
+    ));
+  byID("tracks").onclick = load;
+  video.addEventListener("timeupdate", () => {
+    const last = playing()?.last;
+    if (last) byID("tracks").hidden = !(last.sides & ~(1 << FIRST_SOUND));
+    if (video.readyState > 0 && (!video.videoWidth || forGood?.getItem("tracks"))) void load();
+  });
 }
 
 /** For an iPhone before iOS 17.1, which has no Media Source: its own player, on one link. If an edge fails it, it goes to the next. */

@@ -3,7 +3,7 @@
 export function holdPictures(video: HTMLVideoElement, still: HTMLCanvasElement): void {
   let source = "";
   const hold = () => {
-    if (!still.hidden || video.readyState < video.HAVE_CURRENT_DATA) return;
+    if (!still.hidden || !video.videoWidth || video.readyState < video.HAVE_CURRENT_DATA) return;
     [still.width, still.height, source] = [video.videoWidth, video.videoHeight, video.src];
     still.getContext("2d")!.drawImage(video, 0, 0);
     still.hidden = false;

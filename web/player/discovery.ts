@@ -143,12 +143,17 @@ export const reaches = (link: Link, withinMs = PATIENCE_MS) =>
     () => false,
   );
 
+/** Whether an origin has signed some bytes under a name. */
+export function vouched(keys: Keys, name: Rendition, signed: string, bytes: Uint8Array): boolean {
+  const header = keys.open(fromBase64(signed));
+  return header !== undefined && renditionName(header) === renditionName(name) && matches(header, [bytes]);
+}
+
 /** Fetches an init segment, and fails unless an origin has signed it for that rendition. */
 export async function getInit(link: Link, rendition: Rendition, keys: Keys): Promise<Uint8Array<ArrayBuffer>> {
   const url = `${link.url}/v1/feeds/${renditionName(rendition)}`;
   const answer = await get<{ init: string; signed: string }>(url, AbortSignal.timeout(PATIENCE_MS));
-  const [init, header] = [fromBase64(answer.init), keys.open(fromBase64(answer.signed))];
-  const name = renditionName({ ...rendition, feed: `${rendition.feed}/init` });
-  if (header && renditionName(header) === name && matches(header, [init])) return init;
+  const init = fromBase64(answer.init);
+  if (vouched(keys, { ...rendition, feed: `${rendition.feed}/init` }, answer.signed, init)) return init;
   throw new Error(`${link.name} sent an init segment that no origin signed`);
 }

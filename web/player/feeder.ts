@@ -8,7 +8,7 @@ import type { Part } from "./phone/phone";
 export type Bytes = Uint8Array<ArrayBuffer>;
 
 /** A part as a decoder needs it. The init segment has the sound's track too, whether or not that is inside the rung. */
-export interface Chunk extends Pick<Part, "header" | "plays" | "partTime" | "skip"> {
+export interface Chunk extends Pick<Part, "header" | "plays" | "partTime" | "skip" | "captions"> {
   init: Bytes;
   bytes: Bytes;
 }
@@ -56,7 +56,7 @@ export class Feeder {
     if (failed && (this.ended || this.waiting.some(({ header }) => this.init(header))))
       this.waiting = this.waiting.filter(({ header }) => renditionName(header) !== renditionName(failed));
     while (this.waiting.length > 0) {
-      const { header, sound, pieces, plays, partTime, skip } = this.waiting[0];
+      const { header, sound, captions, pieces, plays, partTime, skip } = this.waiting[0];
       const decodable = header.index === 0 || (this.last && follows(this.last, header));
       const init = decodable && this.init(header);
       const replaced = () => this.waiting.some((later) => later.header.take !== header.take && this.init(later.header));
@@ -69,6 +69,7 @@ export class Feeder {
         plays,
         partTime,
         skip,
+        captions,
         init,
         bytes: concatBytes(...(sound ? [sound] : []), ...pieces.map((piece) => piece.video)),
       });

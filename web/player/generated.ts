@@ -63,6 +63,7 @@ export const RESTATED = 4000000000;
 export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
 export const FIRST_SOUND = 16;
+export const FIRST_CAPTIONS = 24;
 export const MAX_TRACKS = 30;
 export const ALL_SIDES = 1073676288;
 export const ALL_SOUNDS = 16711680;

@@ -6,7 +6,7 @@ import { test } from "node:test";
 // This reads the sources, since a bundler's graph leaves out imports of types.
 const imports = (file: string): string[] =>
   [...readFileSync(file, "utf8").matchAll(/(?:from|import)\s*\(?"(\.[^"]*)"/g)].map(([, to]) =>
-    join(dirname(file), `${to}.ts`),
+    join(dirname(file), `${to.replace(/\.js$/, "")}.ts`),
   );
 
 test("no files import each other in a circle, even for types", () => {

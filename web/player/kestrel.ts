@@ -1,5 +1,15 @@
 // Joins the viewer, its servers and discovery into the one object that a page uses.
-import { type Angle, type Feed, type Venue, fromBase64, getVenue, isGone, pictureURL, reaches } from "./discovery";
+import {
+  type Angle,
+  type Feed,
+  type Venue,
+  fromBase64,
+  getVenue,
+  isGone,
+  pictureURL,
+  reaches,
+  vouched,
+} from "./discovery";
 import { Feeder, type Player } from "./feeder";
 import { Keys } from "./header";
 import { Inits } from "./inits";
@@ -9,6 +19,7 @@ import type { Cue as PhoneCue } from "./phone/seek";
 import { type Cue, Playback } from "./playback";
 import { Programme } from "./programme";
 import { Edges, OwnLinks, type Servers } from "./servers";
+import type { Tuner } from "./tracks";
 import { Viewer } from "./viewer";
 
 const REVIEW_EVERY_MS = 1000;
@@ -52,12 +63,13 @@ export class Client {
   /** Called when a part has been checked, and goes to the player. */
   onPart: (part: Part) => void = () => {};
 
+  readonly tuner: Tuner;
   private readonly inits: Inits;
   protected readonly viewer: Viewer;
   private readonly servers: Servers;
   /** Undefined while the fan is not watching. */
   protected feeder?: Feeder;
-  private playback?: Pacer;
+  protected playback?: Pacer;
   private following?: AbortController;
   private feeds: Feed[] = [];
   private readonly programme: Programme;
@@ -92,6 +104,11 @@ export class Client {
     );
     const own = venue.links.find((link) => link.id === venue.link && !link.shared);
     this.servers = own ? new OwnLinks(venue.links, own, this.viewer, venue.near) : new Edges(venue, this.viewer);
+    this.tuner = {
+      tune: (sides) => (this.viewer.phone.sides = sides),
+      sources: () => this.servers.fittestFirst(),
+      vouched: (...claim) => vouched(keys, ...claim),
+    };
     void this.keepUp();
     this.followProgramme();
   }
@@ -173,7 +190,7 @@ export class Client {
     if (!this.closed && this.viewer.phone.paths.all.length === 0) this.servers.dial();
   }
 
-  private advanced(parts: Part[]): void {
+  protected advanced(parts: Part[]): void {
     const { viewing } = this.viewer.phone;
     for (const part of parts) {
       this.feeder?.add(part);

@@ -1,12 +1,41 @@
-// What the library has beyond the fan page's needs, and so stays out of the script that every fan loads: a way in for hls.js.
+// What the library has beyond the fan page's needs, and so stays out of the script that every fan loads: a way in for hls.js, and the choice of tracks.
 import type { HlsConfig } from "hls.js";
+import type { Angle, Feed } from "./discovery";
 import { Client } from "./kestrel";
 import { hlsConfig } from "./loader";
+import { parseID } from "./media";
+import type { Part } from "./phone/phone";
+import type { Cue, Playback } from "./playback";
 import { Playlist } from "./playlist";
+import { type Choice, type Track, TrackChooser } from "./tracks";
 
 export class Kestrel extends Client {
   /** For a page that plays with its own hls.js instead of `play`: pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
   readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
+
+  private playing?: [HTMLVideoElement, Playback];
+  private readonly chooser = new TrackChooser(this.tuner, () =>
+    this.playing?.[1] === this.playback ? this.playing : undefined,
+  );
+
+  play(video: HTMLVideoElement, feed: string, cue?: Cue): Playback {
+    return (this.playing = [video, super.play(video, feed, cue)])[1];
+  }
+
+  /** The sound tracks and captions of a feed or an angle, as an origin has signed them. */
+  tracks({ name, take }: Feed | Angle): Promise<Track[]> {
+    return this.chooser.list({ ...parseID(name), take });
+  }
+
+  /** Picks among those for `play`, at once. Later feeds play the tracks that have the same label, or else the same language. */
+  select(choice: Choice): Promise<void> {
+    return this.chooser.choose(choice);
+  }
+
+  protected advanced(parts: Part[]): void {
+    super.advanced(parts);
+    if (parts.length > 0) void this.chooser.follow();
+  }
 
   source(feed: string): string {
     return `kestrel://venue/${encodeURIComponent(feed)}/index.m3u8`;

@@ -7,3 +7,4 @@ export { type Doubt, inDoubt } from "./dates";
 export { type Cue, type Playback, type Point, across } from "./playback";
 export { hasMediaSource } from "./mediasource";
 export type { Part } from "./phone/phone";
+export type { Choice, Track } from "./tracks";

@@ -40,8 +40,11 @@ export const indexOf = (at: Position, cadence?: Cadence) => at % partsOf(cadence
 /** A set of tracks: bit i stands for track i. */
 export type Tracks = number;
 
-/** The track that plays beside a rung, of a take's side tracks, and 0 if there is none. */
-export const firstSound = (sides: Tracks) => Math.max(0, 31 - Math.clz32(sides & ALL_SOUNDS & -(sides & ALL_SOUNDS)));
+/** Which of a take's side tracks play for a fan who wants some, as in track.go. */
+export function pick(sides: Tracks, wanted: Tracks): Tracks {
+  const [sounds, captions] = [sides & ALL_SOUNDS & wanted || sides & ALL_SOUNDS, sides & ~ALL_SOUNDS & wanted];
+  return (sounds & -sounds) | (captions & -captions);
+}
 
 /** The highest rung, up to one, that is not missing. */
 export const below = (missing: Tracks, rung: Rung): Rung =>

@@ -48,10 +48,12 @@ export function mimeType(init: Bytes): string {
   const text = Array.from(init, (byte) => String.fromCharCode(byte)).join("");
   const profile = text.indexOf("avcC") + "avcC".length + 1;
   const hex = Array.from(init.subarray(profile, profile + 3), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  if (!hasPicture(text)) return 'audio/mp4; codecs="mp4a.40.2"';
   return `video/mp4; codecs="avc1.${hex}${hasSound(text) ? ",mp4a.40.2" : ""}"`;
 }
 
 const hasSound = (initOrType: string) => initOrType.includes("mp4a");
+const hasPicture = (initOrType: string) => /avcC|avc1\./.test(initOrType);
 
 export class MediaSourcePlayer implements Player {
   private source!: MediaSource;
@@ -154,7 +156,7 @@ export class MediaSourcePlayer implements Player {
     if (!chunk || lead < 0) return this.rest();
     const sameInit = chunk.init === this.last?.init;
     const type = sameInit ? this.type : mimeType(chunk.init);
-    if (this.buffer && hasSound(type) !== hasSound(this.type)) return this.reopen();
+    if (this.buffer && [hasSound, hasPicture].some((has) => has(type) !== has(this.type))) return this.reopen();
     if (!this.buffer) {
       this.buffer = this.source.addSourceBuffer(type);
       this.buffer.addEventListener("updateend", () => this.append(), { signal: this.listening.signal });
@@ -170,6 +172,8 @@ export class MediaSourcePlayer implements Player {
       this.buffer.timestampOffset = this.endS - atMs / 1000;
       this.runs = [...this.runs.slice(-KEPT_S), { fromS: this.endS, take: chunk.header.take, atMs }];
     }
+    const detail = [chunk.captions, this.buffer.timestampOffset + chunk.header.seq * (SEGMENT_TIME / SECOND)];
+    if (chunk.captions) this.video.dispatchEvent(new CustomEvent("kestrelcaptions", { detail })); // for captions.ts
     [this.last, this.type, this.endS] = [this.waiting.shift(), type, this.endS + lengthOf(chunk) / SECOND];
     this.buffer.appendBuffer(sameInit ? chunk.bytes : concatBytes(chunk.init, chunk.bytes));
   }
@@ -191,7 +195,7 @@ export class MediaSourcePlayer implements Player {
     this.video.currentTime = this.endS + leadS;
   }
 
-  /** A source's tracks are fixed, so a take that has gained or lost its sound needs a new one. */
+  /** A source's tracks are fixed, so a take that has gained or lost its sound or its picture needs a new one. */
   private reopen(): void {
     const { paused } = this.video;
     this.open();

@@ -67,10 +67,11 @@ export class Playback {
   frameRate = 30;
   /** Whether it is meant to keep up with its camera, if it has one. `behindMs` tells whether it does. */
   live = true;
+  /** Of the last part that has gone to the element since it started. */
+  last?: Header;
 
   private player!: MediaSourcePlayer;
   private sought?: Point;
-  private last?: Header;
   /** The speed that the phone is fetching for, or undefined while it rests. */
   private fetching?: Speed;
   /** Whether the phone's times are those at which the element plays. */

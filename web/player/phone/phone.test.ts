@@ -16,10 +16,23 @@ import type { Cue } from "./seek";
 /** One line from lab/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
-  do: "new" | "move" | "greet" | "accepted" | "lost" | "rejected" | "watch" | "seek" | "edges" | "receive" | "advance";
+  do:
+    | "new"
+    | "move"
+    | "greet"
+    | "accepted"
+    | "lost"
+    | "rejected"
+    | "watch"
+    | "seek"
+    | "edges"
+    | "select"
+    | "receive"
+    | "advance";
   link: number;
   edge: number;
   edges: number[];
+  sides: number;
   feed: string;
   cue: Cue;
   reach: Reach[];
@@ -50,6 +63,7 @@ const hex = (messages: FromPhone[]) => Buffer.from(encode(messages)).toString("h
 function apply(p: Phone, { do: input, now, link, edge, ...step }: Step): string[] {
   const route = { link, edge };
   if (input === "edges") p.setEdges(step.edges);
+  if (input === "select") p.sides = step.sides ?? 0;
   if (input === "greet") return p.greeting(now, route).map((message) => `greet ${hex([message])}`);
   if (input === "move") p.move(now, step.reach);
   if (input === "watch") p.watch(now, step.feed);
@@ -61,10 +75,10 @@ function apply(p: Phone, { do: input, now, link, edge, ...step }: Step): string[
   return [];
 }
 
-const describe = ({ header: h, pieces, sound, done, plays, partTime, skip }: Part) => [
+const describe = ({ header: h, pieces, sound, captions, done, plays, partTime, skip }: Part) => [
   `part ${fullName(h)}/${h.seq}/${h.rung} ${h.index} ${done} ${plays} ${partTime} ${skip}`,
   ...pieces.map(({ link, video }) => `piece ${link} ${createHash("sha256").update(video).digest("hex")}`),
-  ...(sound ? [`sound ${createHash("sha256").update(sound).digest("hex")}`] : []),
+  ...[sound, captions].flatMap((side) => (side ? [`side ${createHash("sha256").update(side).digest("hex")}`] : [])),
 ];
 
 function outcome(p: Phone, now: number): string[] {

@@ -56,6 +56,8 @@ export interface Part {
   pieces: Piece[];
   /** The same part of the sound track, unless the take has none, or has its sound inside. */
   sound?: Uint8Array;
+  /** The same part of the captions that the fan wants, as WebVTT cues. */
+  captions?: Uint8Array;
   done: Duration;
   plays: Duration;
   partTime: Duration;
@@ -96,6 +98,8 @@ export interface PhoneStatus {
 export class Phone {
   readonly paths: Connections;
   viewing: Viewing;
+  /** The side tracks that the fan wants, from the next tap or seek on. */
+  sides = 0;
   private readonly programme: Programme;
   private readonly aim = new Aim();
   private readonly dealer = new Dealer();
@@ -140,6 +144,7 @@ export class Phone {
     this.chooser.disturb(now);
     this.reporter.waited += v.stalled(now);
     this.viewing = new Viewing(now, v.number + 1, name, cue, this.paths);
+    this.viewing.sides = this.sides;
   }
 
   accepted(route: Route): void {
@@ -273,6 +278,7 @@ export class Phone {
         header,
         pieces: part.pieces,
         sound: part.sound,
+        captions: part.captions,
         done: part.done,
         plays,
         partTime: v.partTime,
@@ -313,7 +319,7 @@ export class Phone {
       partTime: v.partTime,
       wishes: v.wishes(now, a),
       rewound: v.rewound,
-      sides: 0,
+      sides: v.sides,
     };
   }
 

@@ -27,6 +27,8 @@ import type { Choice, Fetch, Segment } from "./segment";
 
 export class PartBuffer extends Playhead {
   segments: Segment[] = [];
+  /** The side tracks that the fan wants. */
+  sides = 0;
   undealt = false;
   /** These two are for lost.ts. */
   cameAt: Duration = 0;
@@ -182,7 +184,8 @@ export class PartBuffer extends Playhead {
     }
     const part = this.find(header, from.status);
     if (!part || probing || !part.wants(piece, from)) return;
-    if (!part.vouched(header, keys) || !part.takeSound(part.header ?? header, m, keys)) return from.blame(now);
+    if (!part.vouched(header, keys) || !part.takeSides(part.header ?? header, m, this.sides, keys))
+      return from.blame(now);
     this.scale.see(header, this.paths.ladder());
     [this.cameAt, this.askedAt] = [now, 0];
     part.take(header, piece, from, this.paths);

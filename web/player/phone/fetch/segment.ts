@@ -1,8 +1,20 @@
 // The parts that are being fetched, as in segment.go.
-import { ALL_SLICES, MAX_PATHS } from "../../generated";
+import { ALL_SLICES, ALL_SOUNDS, MAX_PATHS } from "../../generated";
 import { type Header, type Keys, matches } from "../../header";
 import { Joiner, type Piece } from "../../joiner";
-import { type Cadence, type Position, type Slices, firstSound, indexOf, partsOf, union, without } from "../../media";
+import {
+  type Cadence,
+  type Position,
+  type Slices,
+  type Tracks,
+  head,
+  pick,
+  size,
+  indexOf,
+  partsOf,
+  union,
+  without,
+} from "../../media";
 import { type Duration, type Kbps, type Rung, div } from "../../plan";
 import type { FromLink } from "../../proto";
 import type { Weight } from "../abr/weight";
@@ -56,8 +68,9 @@ export class Fetch extends Joiner {
   readonly owed: Slices[] = Array(MAX_PATHS).fill(0);
   dealt: Duration = 0;
   done: Duration = 0;
-  /** The same part of the sound track, if the take has one. It comes with the first slice. */
+  /** The same part of the side tracks that play. They come with the first slice. */
   sound?: Uint8Array;
+  captions?: Uint8Array;
 
   owedExcept(slot: number): Slices {
     return this.owed.reduce((all, owed, i) => (i === slot ? all : union(all, owed)), 0);
@@ -67,14 +80,19 @@ export class Fetch extends Joiner {
     return !this.whole && (!this.doubted || without(piece.slices, this.owed[from.slot]) === 0);
   }
 
-  /** Checks and keeps the sound that must come with a piece, and is false if that is not there, or is wrong. */
-  takeSound(h: Header, { slices, sides }: Extract<FromLink, { type: "piece" }>, keys: Keys): boolean {
-    const track = firstSound(h.sides);
-    if (this.sound || track === 0 || slices % 2 === 0 || h.bytes === 0) return true;
-    const s = sides.length === 1 && keys.open(sides[0].signed);
-    const same = s && s.feed === h.feed && s.take === h.take && s.seq === h.seq && s.index === h.index;
-    if (same && s.rung === track && matches(s, [sides[0].bytes])) this.sound = sides[0].bytes;
-    return this.sound !== undefined;
+  /** Checks and keeps the side tracks that must come with a piece, and is false if they are not all there, or are wrong. */
+  takeSides(h: Header, { slices, sides }: Extract<FromLink, { type: "piece" }>, wanted: Tracks, keys: Keys): boolean {
+    const tracks = pick(h.sides, wanted);
+    if (this.sound || this.captions || tracks === 0 || slices % 2 === 0 || h.bytes === 0) return true;
+    const genuine = ({ signed, bytes }: (typeof sides)[0], i: number) => {
+      const s = keys.open(signed);
+      const same = s && s.feed === h.feed && s.take === h.take && s.seq === h.seq && s.index === h.index;
+      return same && 1 << s.rung === head(tracks, i + 1) - head(tracks, i) && matches(s, [bytes]);
+    };
+    if (sides.length !== size(tracks) || !sides.every(genuine)) return false;
+    if (tracks & ALL_SOUNDS) this.sound = sides[0].bytes;
+    if (tracks & ~ALL_SOUNDS) this.captions = sides.at(-1)!.bytes;
+    return true;
   }
 
   take(header: Header, piece: Piece, from: Path, paths: Paths): void {
