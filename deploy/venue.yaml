@@ -166,4 +166,8 @@ book_percent: 100
 # does not. An edge whose kernel does not offer it says so at its start, and uses the machine's default.
 congestion_control: bbr
 
+# How edges mark their packets to phones: a class such as af41 or cs4, or its number. Access points send af41 in Wi-Fi's
+# video class, ahead of downloads. cs0 leaves packets unmarked.
+dscp: af41
+
 # end of venue

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -44,6 +45,10 @@ func (e *edge) listen(address string) (net.Listener, error) {
 		slog.Warn("the kernel does not offer this congestion control, so the edge uses the machine's default. "+
 			"With Cubic, a path that loses 2% of its packets over a round trip of 70 ms carries only about 1.4 Mbit/s",
 			"wanted", wanted, "remedy", "install kestrel-link.sysctl", "error", err)
+	}
+	dscp, _ := e.node.Venue().DSCP.Number()
+	if err := rawsock.Mark(listener.(*net.TCPListener), dscp); err != nil {
+		return nil, errors.Join(fmt.Errorf("marking packets to phones: %w", err), listener.Close())
 	}
 	return listener, nil
 }

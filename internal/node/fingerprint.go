@@ -86,7 +86,7 @@ func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 		v.Origins = nil
 	}
 	if id.Role != trust.Link {
-		v.CacheMB, v.CongestionControl = 0, ""
+		v.CacheMB, v.CongestionControl, v.DSCP = 0, "", ""
 	}
 	if id.Role != trust.Locator {
 		v.WiFi.Locator = venue.Locator{}

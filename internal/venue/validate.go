@@ -28,6 +28,9 @@ func (v *Venue) Validate() error {
 	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
 		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
 	}
+	if _, known := v.DSCP.Number(); !known && v.DSCP != "" {
+		m.add("dscp", "is %q, want a class such as af41, or cs0 for no mark, or a number from 0 to 63", v.DSCP)
+	}
 	m.checkRange("witness_port", v.WitnessPort, 1, 65535)
 	m.checkRange("window_seconds", v.WindowSeconds, 8, 600)
 	m.checkRange("max_replays", v.MaxReplays, 1, 10_000)

@@ -38,6 +38,8 @@ type Venue struct {
 	BookPercent int `yaml:"book_percent,omitempty"`
 	// CongestionControl is the kernel's name for the one that links use towards phones.
 	CongestionControl string `yaml:"congestion_control,omitempty"`
+	// DSCP marks all that edges send to phones.
+	DSCP DSCP `yaml:"dscp,omitempty"`
 	// WindowSeconds is how much of each live feed an origin holds in memory, and so the longest replay that can be cut.
 	WindowSeconds int `yaml:"window_seconds,omitempty"`
 	// WindowMB bounds the windows of all live feeds together, by making them shorter.
@@ -76,6 +78,7 @@ func Default() *Venue {
 		WitnessPort:       7400,
 		BookPercent:       100,
 		CongestionControl: "bbr",
+		DSCP:              "af41",
 		WindowSeconds:     30,
 		WindowMB:          1024,
 		MaxReplays:        200,
