@@ -13,7 +13,7 @@ import (
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a track throughout.
 //
 // Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, the Doubts' revision, Retitled,
-// Event, Claim, Removal, Hold, Stage, AfterCutoff and Numbering only rise. So nodes that Merge what they hear come to agree, in whatever
+// Event, Claim, Removal, Hold, Stage, Review, AfterCutoff and Numbering only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -34,6 +34,7 @@ type Description struct {
 	Lineage Lineage `json:",omitzero"`
 	Hold    Hold    `json:",omitempty"`
 	Stage   Stage   `json:",omitempty"`
+	Review  Review  `json:",omitempty"`
 	// AfterCutoff is one more than the number of its camera's Cutoffs that were known when a live take began.
 	AfterCutoff uint64    `json:",omitempty"`
 	Numbering   Numbering `json:",omitzero"`
@@ -67,8 +68,9 @@ type Description struct {
 // Each angle of a play is a replay of its own, so all rules on saving and copying hold for each. The one that the operator
 // named is the lead. Fans are shown the others with it, and they are removed with it.
 type Shot struct {
-	// Camera is that camera's title.
+	// Camera is that camera's title, and Source its short name, by which tickets open the replay. Releases before v0.6.0 saved none.
 	Camera string
+	Source string `json:",omitempty"`
 	// End is the position after the last that has video, and Shortfall is by how much that one is shorter than PartTime. An
 	// upload that ends short has these two as well, from when its last seq has come.
 	End       Position
@@ -159,6 +161,15 @@ const (
 	Answered
 )
 
+// Review is 0 unless a replay was made to await an operator's approval.
+type Review uint8
+
+// The values of a Review.
+const (
+	Unapproved Review = iota + 1
+	Approved
+)
+
 // Removal says whether a take has been removed, and why. Origins remember a removed take for ever, so that an old disk
 // cannot bring it back.
 type Removal uint8
@@ -203,6 +214,9 @@ func (d *Description) Merge(other Description) (changed bool) {
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	changed = changed || other.Hold > d.Hold || other.Stage > d.Stage || other.AfterCutoff > d.AfterCutoff
 	d.Hold, d.Stage, d.AfterCutoff = max(d.Hold, other.Hold), max(d.Stage, other.Stage), max(d.AfterCutoff, other.AfterCutoff)
+	if other.Review > d.Review {
+		d.Review, changed = other.Review, true
+	}
 	if other.Numbering.replaces(d.Numbering) {
 		d.Numbering, d.NumberingProof, changed = other.Numbering, other.NumberingProof, true
 	}

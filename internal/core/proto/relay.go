@@ -179,6 +179,9 @@ func placeOf(c *coder, d *media.Description) {
 	list(c, &d.Lineage.After, media.MaxLives, made)
 	if d.Kind == media.Live {
 		numbering(c, &d.Numbering, &d.NumberingProof)
+	} else if c.reading && len(c.b) > 0 || d.Review != 0 || d.Shot.Source != "" {
+		upTo(c, &d.Review, media.Approved)
+		text(c, &d.Shot.Source, maxNameBytes)
 	}
 }
 
