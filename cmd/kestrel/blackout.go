@@ -30,7 +30,7 @@ func (c *blackoutCmd) Validate() error {
 }
 
 func (c *blackoutCmd) Run(ctx context.Context) error {
-	return c.callOrigins(func(client *ingest.Client) error {
+	run := func(client *ingest.Client) error {
 		all, err := c.order(ctx, client)
 		if err != nil {
 			return err
@@ -55,7 +55,11 @@ func (c *blackoutCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(os.Stderr, "warning: it is in effect, but not yet confirmed:", all.Unconfirmed)
 		}
 		return nil
-	})
+	}
+	if !c.All && len(c.Cameras) == 0 {
+		return c.callOrigins(run)
+	}
+	return c.act(ctx, run)
 }
 
 func (c *blackoutCmd) order(ctx context.Context, client *ingest.Client) (ingest.Blackouts, error) {

@@ -23,7 +23,7 @@ type newEventCmd struct {
 }
 
 func (c *newEventCmd) Run(ctx context.Context) error {
-	return c.callOrigins(func(client *ingest.Client) error {
+	return c.act(ctx, func(client *ingest.Client) error {
 		for _, name := range c.Keep {
 			if found, err := client.Find(ctx, name); err != nil {
 				return fmt.Errorf("no event was started: %w", err)

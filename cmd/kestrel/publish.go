@@ -25,6 +25,7 @@ type publishCmd struct {
 	File          string         `arg:"" type:"existingfile"`
 	Name          string         `arg:"" optional:"" help:"The replay's name, which no other feed has had. Default: the file's, and the time."`
 	Title         string         `help:"What fans see. Default: the file's name."`
+	Draft         bool           `help:"Keep it from fans until kestrel approve."`
 	Poster        *time.Duration `placeholder:"TIME" help:"About where to take its small picture, such as 1m30s. Default: the middle."`
 	SoundTrack    uint8          `placeholder:"N" help:"The track of sound to take. Default: 1."`
 	SoundChannels []int          `placeholder:"N" help:"Its left and right channel, such as 3,4, one for both, or the six of 5.1. Default: the first two, or stated surround sound mixed down."`
@@ -40,10 +41,10 @@ func (c *publishCmd) Run(ctx context.Context) error {
 	name, title := camera.NameAndTitleOf(c.File, time.Now())
 	progress := cli.NewProgress(os.Stderr)
 	clip := camera.Clip{
-		File: c.File, Name: cmp.Or(c.Name, name), Title: cmp.Or(strings.TrimSpace(c.Title), title), PosterAt: c.Poster,
+		File: c.File, Name: cmp.Or(c.Name, name), Title: cmp.Or(strings.TrimSpace(c.Title), title), PosterAt: c.Poster, Draft: c.Draft,
 		Sound: decode.Choice{Track: int(c.SoundTrack), Channels: c.SoundChannels}, Progress: progress.Show,
 	}
-	return c.callOrigins(func(client *ingest.Client) error {
+	return c.act(ctx, func(client *ingest.Client) error {
 		replay, err := clip.Publish(ctx, client, n.Venue())
 		if progress.End(); err != nil {
 			return err
@@ -59,5 +60,8 @@ func printReplay(client *ingest.Client, replay ingest.Listed, ifAbsent string) {
 		name = replay.FullName
 	}
 	fmt.Printf("%s: %q, %v, saved on %s\n", name, replay.Title, time.Duration(replay.LengthMs)*time.Millisecond, strings.Join(replay.SavedOn, " and "))
+	if replay.Unapproved {
+		fmt.Println(awaitsApproval)
+	}
 	warnAbsent(client, replay.SavedOn, ifAbsent)
 }

@@ -34,11 +34,12 @@ type replayCmd struct {
 	Feed    string   `arg:"" help:"The camera that fans see it from first."`
 	Name    string   `arg:"" help:"The replay's name, which no other feed has had."`
 	From    string   `placeholder:"TIME" xor:"start" help:"Where the play starts: a time of day such as 20:31:05.2, or how long ago, such as 12s."`
-	To      string   `placeholder:"TIME" help:"Where it ends. Default: now."`
+	To      string   `placeholder:"TIME" help:"Where it ends. If that is still to come, such as +8s, the cut waits for it. Default: now."`
 	Seconds int      `xor:"start" help:"How long it is, if there is no --from. Default: 16."`
 	Angles  []string `placeholder:"CAMERA" help:"Cut only these cameras besides. Default: every one."`
 	Title   string   `help:"What fans see. Default: the name."`
 
+	Draft            bool `help:"Keep it from fans until kestrel approve."`
 	OverrideBlackout bool `help:"Also take footage that was filmed in a blackout."`
 }
 
@@ -49,11 +50,11 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}
-	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, ToNow: true, Angles: c.Angles, OverrideBlackout: c.OverrideBlackout}
+	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, ToNow: true, Angles: c.Angles, Draft: c.Draft, OverrideBlackout: c.OverrideBlackout}
 	if cut.Relative = ingest.IsRelative(c.From) || ingest.IsRelative(c.To); from == 0 {
 		cut.Seconds = cmp.Or(c.Seconds, 16)
 	}
-	return c.callOrigins(func(client *ingest.Client) error {
+	return c.act(ctx, func(client *ingest.Client) error {
 		replay, err := client.Cut(ctx, cut)
 		if err != nil {
 			return err
@@ -64,6 +65,9 @@ func (c *replayCmd) Run(ctx context.Context) error {
 		}
 		cameras := append([]string{replay.Feed}, replay.Angles...)
 		fmt.Printf("%s: %s of %s, saved on %s\n", replay.Name, what, strings.Join(cameras, ", "), strings.Join(replay.SavedOn, " and "))
+		if replay.Unapproved {
+			fmt.Println(awaitsApproval)
+		}
 		if len(replay.Angles) > 0 && len(replay.ByArrival) > 0 {
 			fmt.Printf("Aligned by arrival, less delay_ms: %s\n", strings.Join(replay.ByArrival, ", "))
 		}
@@ -84,7 +88,7 @@ type withdrawCmd struct {
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
-	return c.callOrigins(func(client *ingest.Client) error {
+	return c.act(ctx, func(client *ingest.Client) error {
 		w, err := client.Withdraw(ctx, c.Name)
 		if err = cmp.Or(err, client.Unknown(c.Name, w)); err != nil {
 			return err

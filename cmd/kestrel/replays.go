@@ -15,9 +15,13 @@ func init() {
 	program.Add("replays", "Operate", "List the replays, the newest first.", &replaysCmd{})
 	program.Add("retitle", "Operate", "Change the title of a replay.", &retitleCmd{})
 	program.Add("offer", "Operate", "Offer fans a replay that is held, or is of an earlier event.", &offerCmd{})
+	program.Add("approve", "Operate", "Offer fans a replay that was made as a draft.", &approveCmd{})
 }
 
-const hearsLater = "it will hear of this from the other origins"
+const (
+	hearsLater     = "it will hear of this from the other origins"
+	awaitsApproval = "It is a draft, and is kept from fans until kestrel approve."
+)
 
 type replaysCmd struct{ operatorFlags }
 
@@ -45,6 +49,9 @@ func (c *replaysCmd) Run(ctx context.Context) error {
 			if r.Earlier {
 				event = "earlier"
 			}
+			if r.Unapproved {
+				event += ", draft"
+			}
 			made, length := time.UnixMilli(int64(r.Created)).Format(time.DateTime), time.Duration(r.LengthMs)*time.Millisecond
 			table += fmt.Sprintf("%s\t%q\t%s\t%v\t%s\t%s\n", r.Name, r.Title, made, length, event, strings.Join(r.SavedOn, ", "))
 		}
@@ -64,8 +71,23 @@ type offerCmd struct {
 }
 
 func (c *offerCmd) Run(ctx context.Context) error {
-	return c.callOrigins(func(client *ingest.Client) error {
+	return c.act(ctx, func(client *ingest.Client) error {
 		replay, err := client.Relist(ctx, c.Name)
+		if err == nil {
+			printReplay(client, replay, hearsLater)
+		}
+		return err
+	})
+}
+
+type approveCmd struct {
+	operatorFlags
+	Name string `arg:"" help:"The replay's short or full name."`
+}
+
+func (c *approveCmd) Run(ctx context.Context) error {
+	return c.act(ctx, func(client *ingest.Client) error {
+		replay, err := client.Approve(ctx, c.Name)
 		if err == nil {
 			printReplay(client, replay, hearsLater)
 		}
@@ -80,7 +102,7 @@ type retitleCmd struct {
 }
 
 func (c *retitleCmd) Run(ctx context.Context) error {
-	return c.callOrigins(func(client *ingest.Client) error {
+	return c.act(ctx, func(client *ingest.Client) error {
 		replay, err := client.Retitle(ctx, c.Name, c.Title)
 		if err == nil {
 			printReplay(client, replay, hearsLater)

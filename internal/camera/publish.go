@@ -28,6 +28,10 @@ import (
 type Clip struct {
 	File, Name, Title string
 	Sound             decode.Choice
+	// Draft keeps it from fans until an operator approves it.
+	Draft bool
+	// Encoded, unless it is nil, is called before any of it is sent, and may call that off.
+	Encoded func() error
 	// PosterAt is about where the small picture is taken. Nil is the middle.
 	PosterAt *time.Duration
 	// Progress hears how much of the clip has been through a stage. Its length is zero while that is not known. Calls may come at once.
@@ -60,8 +64,13 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 	} else if err != nil {
 		return ingest.Listed{}, fmt.Errorf("cannot encode %s: %w", c.File, err)
 	}
+	if c.Encoded != nil {
+		if err := c.Encoded(); err != nil {
+			return ingest.Listed{}, err
+		}
+	}
 	name, length := media.ID{Feed: c.Name, Take: ingest.NewTake()}.String(), s.length()
-	feed := ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), WhenWhole: true, Inits: s.tracks.Inits, Sound: s.tracks.Sound, Picture: c.poster(s)}
+	feed := ingest.Feed{Name: name, Title: c.Title, Length: s.seqs(), WhenWhole: true, Unapproved: c.Draft, Inits: s.tracks.Inits, Sound: s.tracks.Sound, Picture: c.poster(s)}
 	savedOn, err := client.Upload(ctx, ingest.Upload{
 		Feed: feed, Seq: s.read,
 		Progress: func(saved int) { c.Progress("sending", min(time.Duration(saved)*plan.SegmentTime, length), length) },
@@ -73,7 +82,7 @@ func (c Clip) Publish(ctx context.Context, client *ingest.Client, v *venue.Venue
 			err = fmt.Errorf("%w; the name %s is used up, so publish it again under another", err, c.Name)
 		}
 	}
-	return ingest.Listed{Name: c.Name, FullName: name, Title: c.Title, LengthMs: length.Milliseconds(), SavedOn: savedOn}, err
+	return ingest.Listed{Name: c.Name, FullName: name, Title: c.Title, LengthMs: length.Milliseconds(), SavedOn: savedOn, Unapproved: c.Draft}, err
 }
 
 // refusedRoom tells whether an upload has failed before any origin took its name, which then stays free.

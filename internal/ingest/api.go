@@ -23,6 +23,8 @@ type Feed struct {
 	Length int `json:"length,omitempty"`
 	// WhenWhole keeps a replay out of the fans' list until all of it has come.
 	WhenWhole bool `json:"when_whole,omitempty"`
+	// Unapproved keeps a replay from fans until an operator approves it.
+	Unapproved bool `json:"unapproved,omitempty"`
 	// Inits holds the CMAF header of each rung of the ladder, and none for a rung that the take lacks. Without any, the segments are opaque bytes.
 	Inits [][]byte `json:"inits,omitempty"`
 	// Sound and Captions are its side tracks. The first sound is the one that plays unless a fan picks another.
@@ -128,6 +130,9 @@ type Status struct {
 	Cleared  bool          `json:"cleared,omitempty"`
 	// Draft says that it is an upload with when_whole that is not whole, and so has no claim to its short name.
 	Draft bool `json:"draft,omitempty"`
+	// Unapproved says that it is kept from fans until an operator approves it, and Approved that one has.
+	Unapproved bool `json:"unapproved,omitempty"`
+	Approved   bool `json:"approved,omitempty"`
 	// Settled says that every origin saved the replay before any knew of another of its name.
 	Settled bool `json:"settled,omitempty"`
 	// Removed replays have been withdrawn, or have expired. Only GET /v1/feeds?name=NAME and ?removed list any.
@@ -186,6 +191,8 @@ type Replay struct {
 	// Lacks says what each camera's angle lacks of the play, and why. Short names those cameras.
 	Lacks []Lack   `json:"lacks,omitempty"`
 	Short []string `json:"short,omitempty"`
+	// Unapproved is as in a Status.
+	Unapproved bool `json:"unapproved,omitempty"`
 	// ByArrival names the cameras of which any capture time is an estimate from when the video arrived.
 	ByArrival []string `json:"by_arrival,omitempty"`
 	// SavedOn names the origins that have it safely on disk, with all of those.

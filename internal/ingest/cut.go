@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
@@ -40,6 +41,8 @@ type Cut struct {
 	Angles []string `json:"angles,omitzero"`
 	// Key is any text. With it, the repeat of a cut with no To gets the first answer, as any other does: see Keyed.
 	Key string `json:"key,omitempty"`
+	// Draft keeps it from fans until an operator approves it.
+	Draft bool `json:"draft,omitempty"`
 	// OverrideBlackout lets it have footage that was filmed in a blackout.
 	OverrideBlackout bool `json:"override_blackout,omitempty"`
 
@@ -55,6 +58,8 @@ type Cut struct {
 
 	// Cameras is for whoever settles it, and names those of the venue file.
 	Cameras []string `json:"-"`
+	// WindowSeqs is for the same, and is how many seqs of each the origins keep.
+	WindowSeqs int `json:"-"`
 	// ToNow is as in cut.Request. An operator's cut has it.
 	ToNow bool `json:"-"`
 	// Relative says that a mark was given as how long ago, so that the same words give other marks at a repeat.
@@ -65,17 +70,20 @@ type Cut struct {
 	playFrom, playTo media.Instant // what it has just been settled for
 }
 
-// ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.
+// ParseMark reads a time of day, such as 20:31:05.2, how long ago, such as 12s, or how long from now, such as +8s. Empty text is no mark.
 func ParseMark(text string, now time.Time) (media.Instant, error) {
 	if text == "" {
 		return 0, nil
 	}
 	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
+		if strings.HasPrefix(text, "+") {
+			ago = -ago
+		}
 		return media.InstantOf(now.Add(-ago)), nil
 	}
 	mark, err := time.ParseInLocation(time.DateTime, now.Format(time.DateOnly+" ")+text, now.Location())
 	if err != nil {
-		return 0, fmt.Errorf("%q is neither a time of day, such as 20:31:05.2, nor how long ago, such as 12s", text)
+		return 0, fmt.Errorf("%q is neither a time of day, such as 20:31:05.2, nor how long ago, such as 12s, nor how long from now, such as +8s", text)
 	}
 	if mark.Sub(now) > 12*time.Hour { // it was before midnight
 		mark = mark.AddDate(0, 0, -1)

@@ -91,7 +91,7 @@ func (c *Client) settleAndPost(ctx context.Context, request Cut) ([]Replay, erro
 
 // settleOnce settles a request, unless an origin knows how it was settled before. It asks that meanwhile, since fans are waiting.
 func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
-	request.Cameras = CameraNames(c.cameras)
+	request.Cameras, request.WindowSeqs = CameraNames(c.cameras), c.Window()
 	settling, stop := context.WithCancel(ctx)
 	defer stop()
 	recalled := make(chan *Cut, 1)

@@ -46,10 +46,15 @@ type Listed struct {
 	Held bool `json:"held,omitempty"`
 	// Draft is as in a Status.
 	Draft bool `json:"draft,omitempty"`
+	// Unapproved says that it is kept from fans until an operator approves it.
+	Unapproved bool `json:"unapproved,omitempty"`
+	// Angles has the full names of its other angles, in a list of replays.
+	Angles []string `json:"angles,omitempty"`
 	// Twins has the full names of the other takes that origins made of the same cut while they were apart.
 	Twins []string `json:"twins,omitempty"`
 
 	retitled media.Instant
+	approved bool
 }
 
 // StartedEvent confirms a new event.
@@ -150,6 +155,8 @@ func (l *Listed) add(s Status, origin string, saved bool) {
 	if l.Draft = l.Draft && s.Draft; s.Fault == "" {
 		l.Fault = ""
 	}
+	l.approved = l.approved || s.Approved
+	l.Unapproved = (l.Unapproved || s.Unapproved) && !l.approved
 	if saved {
 		l.SavedOn = append(l.SavedOn, origin)
 	}
@@ -190,6 +197,19 @@ func (c *Client) Relist(ctx context.Context, name string) (Listed, error) {
 		return Listed{}, err
 	}
 	return c.edit(ctx, found.FullName, Edit{Event: event.Start()})
+}
+
+// Approve offers fans a replay that awaits that.
+func (c *Client) Approve(ctx context.Context, name string) (approved Listed, _ error) {
+	found, err := c.Find(ctx, name)
+	if err != nil {
+		return Listed{}, err
+	}
+	answers, err := askJSON[Status](ctx, c, grace, http.MethodPut, "/v1/replays/"+url.PathEscape(found.FullName)+"/approved", nil)
+	for _, answer := range answers {
+		approved.add(answer.value, answer.origin, true)
+	}
+	return approved, err
 }
 
 func (c *Client) edit(ctx context.Context, name string, e Edit) (edited Listed, _ error) {

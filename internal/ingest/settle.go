@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/cut"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -42,7 +43,11 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 				views = fresh
 			}
 		}
-		if err != nil && decision.Angles == nil {
+		if err != nil && decision.Ahead > 0 && ctx.Err() == nil && time.Since(asked) < decision.Ahead { // the origins may be back by then
+			decision.Ahead -= time.Since(asked) + lookEvery
+			sleep.For(ctx, lookEvery)
+			continue
+		} else if err != nil && decision.Angles == nil {
 			return Cut{}, nil, err
 		} else if err != nil { // the last decision says what it lacks
 			break
@@ -50,7 +55,7 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 		if decision = c.look(cutter, views, time.Since(began)); !decision.Wait {
 			break
 		}
-		if !sleep.For(ctx, lookEvery) {
+		if !sleep.For(ctx, min(max(lookEvery, decision.Ahead), time.Second)) {
 			return Cut{}, nil, ctx.Err()
 		}
 	}
@@ -77,7 +82,7 @@ func (c Cut) look(cutter *cut.Cutter, views [][]Camera, waited time.Duration) cu
 func (c Cut) cutter(delay time.Duration) *cut.Cutter {
 	return &cut.Cutter{Request: cut.Request{
 		Feed: c.Feed, InVenue: slices.Contains(c.Cameras, c.Feed), Expected: c.Cameras, Angles: c.Angles, From: c.From, To: c.To, Seconds: c.Seconds, ToNow: c.ToNow,
-		Delay: delay, Asked: media.InstantOf(time.Now()),
+		Delay: delay, Window: time.Duration(c.WindowSeqs) * plan.SegmentTime, Asked: media.InstantOf(time.Now()),
 	}}
 }
 
@@ -99,7 +104,7 @@ func (c Cut) settledBy(d cut.Decision) (Cut, error) {
 	}
 	lead := newest[0]
 	return Cut{
-		Name: c.Name, Title: c.Title, Key: c.Key, OverrideBlackout: c.OverrideBlackout,
+		Name: c.Name, Title: c.Title, Key: c.Key, Draft: c.Draft, OverrideBlackout: c.OverrideBlackout,
 		Feed: lead.Feed, FirstSeq: &lead.FirstSeq, Parts: lead.Parts, Also: newest[1:], Earlier: earlier, Lacks: d.Lacks,
 		playFrom: d.From, playTo: d.To,
 	}, nil

@@ -53,12 +53,16 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/replays", trust.Only(o.answer(informed, o.serveRecall), anyone...))
 	mux.Handle("POST /v1/replays", trust.Only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("PUT /v1/replays/{feed}/answered", trust.Only(o.answer(informed, o.serveAnswered), anyone...))
+	mux.Handle("PUT /v1/replays/{feed}/approved", trust.Only(o.answer(informed, o.serveApprove), operators...))
+	mux.Handle("GET /v1/replays/{feed}/mp4", trust.Only(http.HandlerFunc(o.serveMP4), operators...))
 	mux.Handle("DELETE /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveWithdraw), operators...))
 	mux.Handle("DELETE /v1/replays/{feed}", trust.Only(o.answer(informed, o.serveWithdrawReplay), operators...))
 	mux.Handle("PATCH /v1/feeds/{feed}", trust.Only(o.answer(informed, o.serveEdit), operators...))
 	mux.Handle("GET /v1/blackouts", trust.Only(o.answer(informed, o.serveBlackouts), anyone...))
 	mux.Handle("POST /v1/blackouts", trust.Only(o.answer(open, o.serveBlackOut), operators...))
 	mux.Handle("POST /v1/blackouts/lift", trust.Only(o.answer(open, o.serveLift), operators...))
+	mux.Handle("GET /v1/actions", trust.Only(o.answer(open, o.serveActions), operators...))
+	mux.Handle("POST /v1/actions", trust.Only(o.answer(open, o.serveLogAction), operators...))
 	mux.Handle("GET /v1/event", trust.Only(o.answer(informed, o.forVenue(o.serveEvent)), anyone...))
 	mux.Handle("GET /v1/event/next", trust.Only(o.answer(informed, o.serveNextEvent), operators...))
 	mux.Handle("PUT /v1/event", trust.Only(o.answer(informed, o.serveStartEvent), operators...))
@@ -274,6 +278,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 		status.CutKey, status.CutTo, status.Held, status.Cleared = s.Shot.Key, s.Try().To, s.Hold == media.Held, s.Hold == media.Cleared
 		status.CutFrom, status.Answered = s.Try().From, s.Try().Answered
 		status.Withdrawn, status.Draft = s.Removal == media.Withdrawn, s.IsDraft()
+		status.Unapproved, status.Approved = s.Review == media.Unapproved, s.Review == media.Approved
 	}
 	if s.IsDraft() {
 		status.Fault = "its upload has not been finished"

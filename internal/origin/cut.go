@@ -53,7 +53,7 @@ func (o *origin) cut(ctx context.Context, request ingest.Cut) (_ ingest.Replay, 
 func (o *origin) settleAndMake(ctx context.Context, c ingest.Cut) (settled ingest.Cut, lead media.ID, err error) {
 	if c.FirstSeq == nil {
 		look := func() ([][]ingest.Camera, error) { return [][]ingest.Camera{o.cameras()}, nil }
-		c.Cameras = ingest.CameraNames(o.node.Venue().Feeds)
+		c.Cameras, c.WindowSeqs = ingest.CameraNames(o.node.Venue().Feeds), o.limits().Window(len(o.node.Venue().Feeds))
 		if c, _, err = c.SettleWhenFilmed(ctx, ingest.LongestDelay(o.node.Venue()), look); err != nil {
 			return c, lead, err
 		}
@@ -155,6 +155,7 @@ func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.
 	}
 	first, d := settled.Footage()[0][0], play[0].Description
 	replay := ingest.Replay{Feed: first.Camera(), FirstSeq: first.FirstSeq, Seconds: 2 * d.Length, Lacks: settled.Lacks, SavedOn: []string{o.node.Name}}
+	replay.Unapproved = d.Review == media.Unapproved
 	if from, to := d.Dates.FilmedAt(0), d.Dates.FilmedAt(d.Duration()); from != 0 && to != 0 {
 		replay.From, replay.To = from, to
 	}
@@ -219,7 +220,7 @@ func (o *origin) anglesOf(settled ingest.Cut) (angles []angle, _ error) {
 			slog.Warn("leaving out an angle", "replay", settled.Name, "camera", spans[0].Camera(), "error", err)
 		}
 		for i, footage := range splices {
-			a, err := o.angleOf(angleName(settled.Name, footage[0].From.Feed, i, lead), settled.Title, footage, lead)
+			a, err := o.angleOf(angleName(settled.Name, footage[0].From.Feed, i, lead), settled, footage, lead)
 			if err != nil {
 				return nil, err
 			}
@@ -262,14 +263,14 @@ func (o *origin) splicesOf(spans []ingest.Span, overrideBlackout bool) ([]catalo
 	return catalog.Splices(runs)
 }
 
-func (o *origin) angleOf(name, title string, footage catalog.Splice, lead media.ID) (angle, error) {
+func (o *origin) angleOf(name string, settled ingest.Cut, footage catalog.Splice, lead media.ID) (angle, error) {
 	camera := footage[0].From
-	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, ingest.Feed{Title: title, Length: footage.Length(), Dates: footage.Dates()})
+	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, ingest.Feed{Title: settled.Title, Length: footage.Length(), Dates: footage.Dates(), Unapproved: settled.Draft})
 	if d.Cadence, d.Renditions = camera.Cadence, camera.Renditions; err == nil {
 		err = o.signRenditions(&d)
 	}
 	d.Doubts = footage.Doubts()
-	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), End: footage.End(), Shortfall: footage.Shortfall(), Lead: lead}
+	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), Source: camera.Feed, End: footage.End(), Shortfall: footage.Shortfall(), Lead: lead}
 	return angle{d, footage}, err
 }
 

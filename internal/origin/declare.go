@@ -27,6 +27,9 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	} else {
 		d.Stamps.High, d.FinalAt, d.Doubts = f.Stamp, f.FinalAt, f.Doubts
 	}
+	if f.Unapproved {
+		d.Review = media.Unapproved
+	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
 		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", id.Feed, plan.NameRule)
@@ -36,6 +39,8 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 		return d, ingest.CheckTitle(f.Title)
 	case len(f.Picture) > 0 && (len(f.Picture) > media.MaxPictureBytes || !isSmallJPEG(f.Picture)):
 		return d, ingest.Refuse(http.StatusBadRequest, "the picture must be a JPEG of at most %d by %d, and %d bytes", thumbnail.Width, thumbnail.Height, media.MaxPictureBytes)
+	case f.Unapproved && f.Length == 0:
+		return d, ingest.Refuse(http.StatusBadRequest, "only a replay can await approval")
 	case f.Length < 0 || f.Length > media.MaxLength:
 		return d, ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", media.MaxLength, f.Length)
 	case slices.ContainsFunc(f.Dates, func(date media.Date) bool { return !date.Valid() }):

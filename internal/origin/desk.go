@@ -50,6 +50,17 @@ func (o *origin) serveEdit(r *http.Request) (_ int, _ any, err error) {
 	return o.serveStatus(r)
 }
 
+func (o *origin) serveApprove(r *http.Request) (_ int, _ any, err error) {
+	var takes []media.ID
+	if o.update(func(time.Time) { takes, err = o.catalog.Approve(media.ParseID(r.PathValue("feed"))) }); err == nil {
+		err = o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Recorded(takes) })
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	return o.serveStatus(r)
+}
+
 func (o *origin) serveAnswered(r *http.Request) (_ int, _ any, err error) {
 	var takes []media.ID
 	if o.update(func(time.Time) { takes, err = o.catalog.Answered(media.ParseID(r.PathValue("feed"))) }); err != nil {

@@ -179,16 +179,7 @@ func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
 
 // servePlayed gives a whole segment of a rung as players get it, which is what an audit holds their bytes against.
 func (o *origin) servePlayed(w http.ResponseWriter, r *http.Request) {
-	o.serveRuns(w, r, func(ref media.Ref) ([][]byte, error) {
-		rung, err := o.get(r.Context(), ref)
-		if err != nil {
-			return nil, err
-		} else if !rung.Parts[0].Sides.Has(media.FirstSound) {
-			return rung.Runs, nil
-		}
-		sound, err := o.get(r.Context(), ref.ID().TrackRef(ref.Seq, media.FirstSound))
-		return media.Played(rung, sound), err
-	})
+	o.serveRuns(w, r, func(ref media.Ref) ([][]byte, error) { return o.played(r.Context(), ref) })
 }
 
 func (o *origin) serveRuns(w http.ResponseWriter, r *http.Request, find func(media.Ref) ([][]byte, error)) {

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -64,11 +65,18 @@ func (r *keyring) deskKey() []byte {
 type SignIn struct {
 	ID    string
 	Until time.Time
+	Login Login
 }
 
 // Session makes a token that stands for a sign-in, on every controller and across restarts.
-func (k *Keys) Session(until time.Time) (string, error) {
-	return SignIn{rand.Text(), until}.token(k.current.Load().sessionKey())
+func (k *Keys) Session(until time.Time) (string, error) { return k.SessionOf(SharedPassword, until) }
+
+// SessionOf is Session for any login. It does not outlast that.
+func (k *Keys) SessionOf(l Login, until time.Time) (string, error) {
+	if !l.Until.IsZero() && l.Until.Before(until) {
+		until = l.Until
+	}
+	return SignIn{rand.Text(), until, l}.token(k.current.Load().sessionKey())
 }
 
 // CheckSession is nil unless Session made the token, and it has not run out.
@@ -84,19 +92,28 @@ func (k *Keys) CheckDeskPass(token string, now time.Time) *SignIn {
 	return checkSignIn(k.current.Load().deskKey(), token, now)
 }
 
+type sessionClaims struct {
+	jwt.RegisteredClaims
+	// Login is left out for the shared password.
+	Login *Login `json:"login,omitempty"`
+}
+
 func (s SignIn) token(key []byte) (string, error) {
-	claims := jwt.RegisteredClaims{ID: s.ID, ExpiresAt: jwt.NewNumericDate(s.Until)}
+	claims := sessionClaims{RegisteredClaims: jwt.RegisteredClaims{ID: s.ID, ExpiresAt: jwt.NewNumericDate(s.Until)}}
+	if s.Login != SharedPassword {
+		claims.Login = &s.Login
+	}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(key)
 }
 
 func checkSignIn(key []byte, token string, now time.Time) *SignIn {
-	var claims jwt.RegisteredClaims
+	var claims sessionClaims
 	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return key, nil },
 		jwt.WithValidMethods([]string{"HS256"}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil || len(key) == 0 || claims.ID == "" {
 		return nil
 	}
-	return &SignIn{claims.ID, claims.ExpiresAt.Time}
+	return &SignIn{claims.ID, claims.ExpiresAt.Time, *cmp.Or(claims.Login, &SharedPassword)}
 }
 
 // Cameras cannot hold a certificate either, so they show a key of the same kind.

@@ -163,12 +163,16 @@ export interface ListedReplay {
   fault?: string;
   /** It may be a play that was withdrawn, and is kept from fans until it is offered. */
   held?: boolean;
+  unapproved?: boolean;
+  /** The full names of its other angles. */
+  angles?: string[];
   saved_on: string[];
 }
 
 /** Why fans are not offered a replay, or nothing if they are. */
-export function whyNotOffered({ held, fault, earlier }: ListedReplay): string | undefined {
+export function whyNotOffered({ held, unapproved, fault, earlier }: ListedReplay): string | undefined {
   if (held) return "it is held, since it may be a play that was withdrawn";
+  if (unapproved) return fault ?? "it is a draft, and awaits approval";
   return fault ?? (earlier ? "it is of an earlier event" : undefined);
 }
 
@@ -191,6 +195,22 @@ export interface Blackouts {
   blackouts: Blackout[];
   /** Why the call's own order is not yet confirmed. */
   unconfirmed?: string;
+}
+
+export interface Session {
+  name: string;
+  role: "draft" | "replay" | "operator";
+  /** Only a person's own login has an end. */
+  until?: string;
+  desk_pass: string;
+}
+
+export interface Action {
+  at: number;
+  who: string;
+  what: string;
+  detail?: string;
+  outcome: string;
 }
 
 export interface VenueEvent {
@@ -238,7 +258,7 @@ export const runs = (base = "") =>
 
 /** The failure of a call that a controller has held up though it runs. It is then waiting for the nodes that it must ask. */
 export function overdue(path: string): Refusal {
-  const others = /^(replays|event|cameras|blackouts)/.test(path) ? "the origins" : "other nodes";
+  const others = /^(replays|event|cameras|blackouts|actions)/.test(path) ? "the origins" : "other nodes";
   return new Refusal(504, `the controller runs, but ${others} do not answer it in time`);
 }
 

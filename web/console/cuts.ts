@@ -39,6 +39,7 @@ export interface Play {
   from?: number;
   to?: number;
   override_blackout?: boolean;
+  draft?: boolean;
 }
 
 interface Cut {
@@ -98,6 +99,7 @@ function tell({ title, feed }: Play, replay: Replay, state: string): [words: str
 function tellListed(play: Play, replay: Replay, listed: ListedReplay | undefined): [words: string, level: string] {
   if (!listed) return [`“${play.title}” has been withdrawn, or has expired.`, "warn"];
   const why = whyNotOffered(listed);
+  if (why && listed.unapproved) return tell(play, replay, "awaits approval under Replays and events. It was cut");
   if (why) return [`“${listed.title}” was cut, but fans are not offered it: ${why}. See Replays and events.`, "warn"];
   return tell(play, replay, `is on fans' screens${listed.title === play.title ? "" : ` as “${listed.title}”`}`);
 }

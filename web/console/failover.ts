@@ -1,7 +1,8 @@
 // The ways to the origins that a cut or a blackout can take: the page's own controller, and then each of the others.
 // internal/controller/console/failover.go says how those know the page.
-import { CHANGE_MS, type Status, answerTo, call, overdue, pause, runs } from "./api";
+import { CHANGE_MS, type Session, type Status, answerTo, call, overdue, pause, runs } from "./api";
 import { onListing } from "./listing";
+import { showSession } from "./logins";
 
 /** A cut can rightly take many seconds. So its controller is asked this often whether it still runs. */
 const PROBE_EVERY_MS = 500;
@@ -24,15 +25,16 @@ export function followConsoles({ controllers, via }: Status) {
     .map((c) => ({ name: c.name, url: `https://${c.console}/` }));
 }
 
-// Another tab may have begun a new session meanwhile, so the pass is asked for as often as the replays are.
-onListing(() =>
-  call<{ desk_pass: string }>("GET", "session").then(
-    (session) => (pass = session.desk_pass),
+export const askSession = () =>
+  call<Session>("GET", "session").then(
+    (session) => ((pass = session.desk_pass), showSession(session)),
     () => {},
-  ),
-);
+  );
 
-export const forgetPass = () => (pass = undefined);
+// Another tab may have begun a new session meanwhile, so the pass is asked for as often as the replays are.
+onListing(askSession);
+
+export const forgetPass = () => ((pass = undefined), showSession());
 
 /** The consoles to ask in turn. Undefined stands for the page's own. */
 export const routes = (): (Console | undefined)[] => [undefined, ...(pass ? others : [])];

@@ -1,7 +1,7 @@
-// The replays that the origins hold, and the event: retitle, withdraw, offer again, and start anew.
-import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, call, whyNotOffered } from "./api";
+// The replays that the origins hold, and the event: watch, approve, retitle, withdraw, offer again, and start anew.
+import { type ListedReplay, type Status, type VenueEvent, type Withdrawal, answerTo, call, whyNotOffered } from "./api";
 import { seconds } from "./cuts";
-import { count, dateOf, find, make, report, say } from "./dom";
+import { count, dateOf, find, link, make, report, say } from "./dom";
 import { onListing, refreshListing } from "./listing";
 
 const MOST_ROWS = 50;
@@ -28,20 +28,42 @@ async function act(change: string, action: () => Promise<string>) {
   await refreshListing();
 }
 
-function button(text: string, press: () => void): HTMLElement {
-  return Object.assign(make("button", "", text), { onclick: press });
+function button(text: string, needs: string, press: () => void): HTMLElement {
+  const element = Object.assign(make("button", "", text), { onclick: press });
+  element.dataset.needs = needs;
+  return element;
+}
+
+const pathOf = (fullName: string) => `replays/${encodeURIComponent(fullName)}`;
+
+/** It is fetched whole, so that it can be sought. */
+async function preview(fullName: string, title: string) {
+  const video = find<HTMLVideoElement>("#preview");
+  await report(output, "The preview", async () => {
+    const file = await (await answerTo(`api/v1/${pathOf(fullName)}/mp4?lowest`, {})).blob();
+    URL.revokeObjectURL(video.src);
+    [video.src, video.hidden] = [URL.createObjectURL(file), false];
+    video.play().catch(() => {}); // its controls then show that it is paused
+    video.scrollIntoView({ block: "nearest" });
+    return `This is ${title}.`;
+  });
 }
 
 class Row {
   private readonly title = make("b");
   private readonly facts = make("small", "dim");
-  private readonly offer = button("Offer again", () => this.offerAgain());
-  private readonly buttons = [button("Retitle", () => this.retitle()), button("Withdraw", () => this.withdraw())];
+  private readonly offer = button("Offer again", "replay", () => this.offerAgain());
+  private readonly approval = button("Approve", "replay", () => this.approve());
+  private readonly files = make("small");
+  private readonly buttons = [
+    button("Retitle", "replay", () => this.retitle()),
+    button("Withdraw", "operator", () => this.withdraw()),
+  ];
   readonly element = make(
     "tr",
     "",
-    make("td", "", this.title, this.facts),
-    make("td", "", this.offer, ...this.buttons),
+    make("td", "", this.title, this.facts, this.files),
+    make("td", "", this.approval, this.offer, ...this.buttons),
   );
 
   constructor(private replay: ListedReplay) {}
@@ -55,11 +77,34 @@ class Row {
     say(this.title, replay.title || replay.name, why ? "dim" : "");
     say(this.facts, facts.join(" · "));
     this.offer.hidden = !replay.earlier && !replay.held;
+    this.approval.hidden = !replay.unapproved;
+    this.showFiles([replay.full_name, ...(replay.angles ?? [])]);
     return this;
   }
 
+  private showFiles(fullNames: string[]) {
+    if (this.files.childElementCount === 2 * fullNames.length) return;
+    this.files.replaceChildren(
+      ...fullNames.flatMap((name, i) => {
+        const camera = i ? ` ${name.slice(fullNames[0].indexOf("~") + 1, name.indexOf("~"))}` : "";
+        const onclick = () => (void preview(name, this.quoted + (camera && ` from${camera}`)), false);
+        return [
+          Object.assign(link(`Watch${camera}`, "#"), { onclick }),
+          Object.assign(link("MP4", `api/v1/${pathOf(name)}/mp4`), { download: "" }),
+        ];
+      }),
+    );
+  }
+
   private get path(): string {
-    return `replays/${encodeURIComponent(this.replay.full_name)}`;
+    return pathOf(this.replay.full_name);
+  }
+
+  private approve() {
+    void act(`The approval of ${this.quoted}`, async () => {
+      const approved = await call<ListedReplay>("POST", `${this.path}/approve`);
+      return `${this.quoted} is approved. ${savedOn(approved.saved_on)}`;
+    });
   }
 
   private get quoted(): string {

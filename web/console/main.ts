@@ -4,7 +4,7 @@ import { followCameras } from "./blackouts";
 import { showChosen } from "./chosen";
 import { find } from "./dom";
 import { showEdges } from "./edges";
-import { followConsoles } from "./failover";
+import { askSession, followConsoles } from "./failover";
 import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
 import { followOrigins } from "./library";
@@ -53,6 +53,7 @@ async function refresh() {
   await followViewer();
 }
 
+void askSession();
 void runDesk();
 for (;;) {
   const slot = pause(SLOT_MS);

@@ -18,6 +18,8 @@ const form = find<HTMLFormElement>("#replay");
 const slider = find<HTMLInputElement>("#timeline input");
 const caption = find<HTMLInputElement>("#replay [name=caption]");
 const override = find<HTMLInputElement>("#replay [name=override]");
+const draft = find<HTMLInputElement>("#replay [name=draft]");
+const runOn = find<HTMLSelectElement>("#replay [name=runOn]");
 const cuts = new Cuts(find("#replay output"));
 const monitors = new Map<string, Monitor>();
 
@@ -89,7 +91,8 @@ function offer(from: number, to: number) {
   if (held >= to) return say(find("#marked"), "No camera has pictures of that time.", "warn");
   const length = marks.from || held > from ? seconds(to - held) : `${USUAL_S} s`;
   const end = marks.to || to !== shown ? timeOfDay(to) : "this picture";
-  const words = marks.from ? `${timeOfDay(held)} up to ${end}: ${length}` : `${length} up to ${end}`;
+  let words = marks.from ? `${timeOfDay(held)} up to ${end}: ${length}` : `${length} up to ${end}`;
+  if (!marks.to && Number(runOn.value)) words += `, and the ${runOn.value} s after it`;
   if (held > from) say(find("#marked"), `${words}. The origins hold nothing older.`, "warn");
   else if (lead().unheard)
     say(find("#marked"), `${words}. No pictures reach this page, so marks go by the clock.`, "warn");
@@ -183,7 +186,9 @@ form.onsubmit = async (event) => {
   const untouched = !typed && !marks.from && !marks.to && motion === "live" && play.feed === cleared.feed;
   if (untouched && performance.now() - cleared.at < DOUBLE_MS) return;
   const times = camera.dated ? { from: marks.from, to: marks.to ?? Math.round(meant("to")) } : {};
-  const options = override.checked && { override_blackout: true };
+  if (times.to && !marks.to && Number(runOn.value))
+    [times.from, times.to] = [marks.from ?? times.to - 1000 * USUAL_S, times.to + 1000 * Number(runOn.value)];
+  const options = { ...(override.checked && { override_blackout: true }), ...(draft.checked && { draft: true }) };
   const pressed = { at: performance.now(), feed: play.feed };
   if (!(await cuts.press({ ...play, ...times, ...options }, marks.to !== undefined || motion === "paused"))) return;
   [cleared, override.checked] = [pressed, false];

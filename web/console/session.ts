@@ -1,7 +1,7 @@
 // Signing in and out. Only a controller can end a session, so a sign-out is remembered, also across a reload, until one has.
 import { call, isSignedOut, reason } from "./api";
 import { find, say } from "./dom";
-import { forgetPass } from "./failover";
+import { askSession, forgetPass } from "./failover";
 
 const LEAVING = "signing-out";
 const form = find<HTMLFormElement>("#sign-in");
@@ -42,6 +42,7 @@ form.onsubmit = async (event) => {
   }
   say(output, "");
   forgetPass();
+  await askSession();
   showSignIn(false);
 };
 

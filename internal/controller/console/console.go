@@ -26,7 +26,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/web"
 )
 
 // The console shares a process with the slot loop, so what strangers can make it hold is small.
@@ -109,51 +108,14 @@ func (c *console) tlsConfig() *tls.Config {
 	}}
 }
 
-func (c *console) handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /", web.Bundle("console"))
-	mux.Handle("POST /api/v1/session", call(c.signIn))
-	mux.Handle("DELETE /api/v1/session", call(c.signOut))
-	for _, method := range []string{"OPTIONS ", "POST "} {
-		for path, answer := range c.passedCalls() {
-			mux.Handle(method+path, fromAnyPage(onlyIf(c.hasDeskPass, answer)))
-		}
-	}
-	for pattern, answer := range map[string]call{
-		"GET /api/v1/session":                  c.deskPass,
-		"GET /api/v1/status":                   c.status,
-		"GET /api/v1/report":                   c.report,
-		"GET /api/v1/viewers/{subject}":        c.viewer,
-		"GET /api/v1/links/{name}/drain":       c.about(namedLink, c.readDrain),
-		"PUT /api/v1/links/{name}/drain":       c.about(namedLink, c.drain),
-		"GET /api/v1/edges/{name}/drain":       c.about(namedEdge, c.readDrain),
-		"PUT /api/v1/edges/{name}/drain":       c.about(namedEdge, c.drain),
-		"GET /api/v1/nodes/{name}/handover":    c.handover,
-		"GET /api/v1/revocations":              c.revocations,
-		"PUT /api/v1/revocations/{subject}":    c.revoke,
-		"DELETE /api/v1/revocations/{subject}": c.revoke,
-		"POST /api/v1/replays":                 c.atOrigins(cut),
-		"GET /api/v1/replays":                  c.atOrigins(replays),
-		"PATCH /api/v1/replays/{name}":         c.atOrigins(editReplay),
-		"DELETE /api/v1/replays/{name}":        c.atOrigins(withdrawReplay),
-		"GET /api/v1/event":                    c.atOrigins(event),
-		"POST /api/v1/event":                   c.atOrigins(startEvent),
-		"GET /api/v1/blackouts":                c.atOrigins(blackouts),
-		"POST /api/v1/blackouts":               c.atOrigins(blackOut),
-		"POST /api/v1/blackouts/lift":          c.atOrigins(lift),
-		"GET /api/v1/cameras":                  c.cameras,
-		"GET /api/v1/cameras/{feed}/{seq}":     c.preview,
-	} {
-		mux.Handle(pattern, onlyIf(c.admits, answer))
-	}
-	return c.guard(mux)
-}
-
 // document is an answer that is already encoded.
 type document struct {
 	mediaType string
 	bytes     []byte
 }
+
+// written stands for one that has been sent.
+type written struct{}
 
 // call answers one request with a value for JSON, with a document, with nothing, or with an error.
 type call func(w http.ResponseWriter, r *http.Request) (any, error)
@@ -168,6 +130,8 @@ func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			problem = &operator.Problem{Status: http.StatusServiceUnavailable, Message: err.Error()}
 		}
 		status, value = problem.Status, problem
+	} else if _, ok := value.(written); ok {
+		return
 	} else if value == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return

@@ -3,11 +3,12 @@ package console
 import (
 	"cmp"
 	"errors"
-	"log/slog"
 	"net/http"
 	"strings"
 	"time"
 
+	corecut "github.com/kestrel-fabric/kestrel/internal/core/cut"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -38,8 +39,11 @@ func cut(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, e
 	if err := decode(w, r, &cut); err != nil {
 		return nil, err
 	}
-	slog.Info("an operator cuts a replay", "replay", cut.Name, "feed", cut.Feed, "from", r.RemoteAddr)
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute)) // it may wait for a late camera, and then for a slow disk
+	if err := allow(r, trust.OperatorPost); err != nil && cut.OverrideBlackout {
+		return nil, err
+	}
+	cut.Draft = cut.Draft || !callerOf(r).Post.May(trust.ReplayPost)
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(corecut.MostAhead + time.Minute)) // it may wait for its end, for a late camera, and then for a slow disk
 	return origins.Cut(r.Context(), cut)
 }
 
@@ -58,7 +62,6 @@ func editReplay(w http.ResponseWriter, r *http.Request, origins *ingest.Client) 
 	if err := decode(w, r, &edit); err != nil {
 		return nil, err
 	}
-	slog.Info("an operator edits a replay", "replay", r.PathValue("name"), "from", r.RemoteAddr)
 	switch {
 	case edit.Title != nil && edit.Earlier == nil:
 		return origins.Retitle(r.Context(), r.PathValue("name"), *edit.Title)
@@ -68,8 +71,40 @@ func editReplay(w http.ResponseWriter, r *http.Request, origins *ingest.Client) 
 	return nil, refuse(http.StatusBadRequest, `give either a "title" or "earlier": false`)
 }
 
+func approveReplay(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	return origins.Approve(r.Context(), r.PathValue("name"))
+}
+
+func downloadReplay(w http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
+	replay, err := origins.Find(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	file := &attachment{w: w, name: media.ParseID(replay.FullName).Feed + ".mp4"}
+	if err = origins.Download(r.Context(), file, replay, r.URL.Query().Has("lowest")); err != nil && file.begun {
+		panic(http.ErrAbortHandler) // so that a part of the replay cannot pass for all of it
+	}
+	return written{}, err
+}
+
+// attachment is an answer that is a file. Until its first bytes, it can still be an error.
+type attachment struct {
+	w     http.ResponseWriter
+	name  string // a feed's, which needs no quoting
+	begun bool
+}
+
+func (a *attachment) Write(b []byte) (int, error) {
+	if !a.begun {
+		a.begun = true
+		a.w.Header().Set("Content-Type", ingest.MP4)
+		a.w.Header().Set("Content-Disposition", "attachment; filename="+a.name)
+	}
+	http.NewResponseController(a.w).SetWriteDeadline(time.Now().Add(time.Minute))
+	return a.w.Write(b)
+}
+
 func withdrawReplay(_ http.ResponseWriter, r *http.Request, origins *ingest.Client) (any, error) {
-	slog.Info("an operator withdraws a replay", "replay", r.PathValue("name"), "from", r.RemoteAddr)
 	withdrawal, err := origins.WithdrawReplay(r.Context(), r.PathValue("name"))
 	return withdrawal, cmp.Or(err, origins.Unknown(r.PathValue("name"), withdrawal))
 }
@@ -86,6 +121,5 @@ func startEvent(w http.ResponseWriter, r *http.Request, origins *ingest.Client) 
 	if err := decode(w, r, &event); err != nil {
 		return nil, err
 	}
-	slog.Info("an operator starts an event", "from", r.RemoteAddr)
 	return origins.StartEventAfter(r.Context(), event.Title, event.After)
 }

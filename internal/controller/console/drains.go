@@ -3,7 +3,6 @@ package console
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"strconv"
 
@@ -65,7 +64,6 @@ func (c *console) drain(w http.ResponseWriter, r *http.Request, target store.Tar
 		}
 		asked.Version = &version
 	}
-	slog.Info("an operator drains a link or an edge", "name", r.PathValue("name"), "drain", asked.Drain, "from", r.RemoteAddr)
 	err := c.controller.SetDrain(r.Context(), target, store.Drain{On: asked.Drain, Version: *asked.Version})
 	if errors.Is(err, store.ErrOvertaken) {
 		return nil, refuse(http.StatusConflict, "%v", err)

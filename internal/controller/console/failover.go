@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -13,29 +14,24 @@ import (
 // controller fails sends its cut straight to the others. A browser shows no cookie to another host, and no script may read it.
 // The page is given a pass instead, which is good for cuts and blackouts alone, and ends with its session.
 
-// passedCalls take no cookie and no certificate, so a page of another site gains nothing by being allowed to make them.
-func (c *console) passedCalls() map[string]call {
-	return map[string]call{
-		"/api/v1/desk/replays":        c.atOrigins(cut),
-		"/api/v1/desk/blackouts":      c.atOrigins(blackOut),
-		"/api/v1/desk/blackouts/lift": c.atOrigins(lift),
-	}
-}
+// passedCalls begins the paths of those. They take no cookie and no certificate, so a page of another site gains nothing by being allowed
+// to make them.
+const passedCalls = "/api/v1/desk/"
 
-// deskPass gives none to a caller that has signed in without a cookie.
-func (c *console) deskPass(_ http.ResponseWriter, r *http.Request) (_ any, err error) {
-	var answer struct {
+// describeSession gives no pass to a caller that has signed in without a cookie.
+func (c *console) describeSession(_ http.ResponseWriter, r *http.Request) (_ any, err error) {
+	answer := struct {
+		trust.Login
 		Pass string `json:"desk_pass"`
-	}
-	if session := c.session(r); session != nil {
+	}{Login: callerOf(r)}
+	if session := c.session(r); session != nil && session.Login.Name == answer.Name && session.Login.Post == answer.Post {
 		answer.Pass, err = c.node.Keys.DeskPass(*session)
 	}
 	return answer, err
 }
 
-func (c *console) hasDeskPass(r *http.Request) bool {
-	session := c.node.Keys.CheckDeskPass(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), time.Now())
-	return session != nil && c.sessions.passStands(r.Context(), c.controller.Register(), *session)
+func (c *console) passHolder(r *http.Request) *trust.Login {
+	return c.loginOf(r, c.node.Keys.CheckDeskPass(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), time.Now()), c.sessions.passStands)
 }
 
 // fromAnyPage lets a page of any host POST to next, and read the answer.

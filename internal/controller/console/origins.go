@@ -76,7 +76,7 @@ func (c *console) askOrigin(ctx context.Context, origin venue.Origin) (_ operato
 func feedsOf(lists [][]ingest.Status) []operator.Feed {
 	feeds := []operator.Feed{}
 	for _, f := range slices.MaxFunc(lists, func(a, b []ingest.Status) int { return len(a) - len(b) }) {
-		if f.AngleOf == "" && !f.Earlier && !f.Held && !f.Draft {
+		if f.AngleOf == "" && !f.Earlier && !f.Held && !f.Draft && !f.Unapproved {
 			feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
@@ -72,7 +71,6 @@ func (c *console) revoke(w http.ResponseWriter, r *http.Request) (any, error) {
 			return nil, refuse(http.StatusBadRequest, "id must be a random number from 1 to %d", int64(operator.MaxRevocationID))
 		}
 	}
-	slog.Info("an operator revokes a ticket, or undoes that", "viewer", viewer, "revoked", call.Revoked, "from", r.RemoteAddr)
 	switch err = c.revoker.Revoke(r.Context(), call); {
 	case errors.Is(err, revoked.ErrFull):
 		return nil, refuse(http.StatusConflict, "%v", err)

@@ -104,11 +104,22 @@ func (s *sessions) passStands(ctx context.Context, records register.Client, sess
 	return s.followed && !s.known[session.ID].ended
 }
 
-func (s *sessions) end(ctx context.Context, records register.Client, session trust.SignIn) error {
+func (s *sessions) hasEnded(session trust.SignIn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.known[session.ID].ended
+}
+
+// record ends a session here at once, and at the other controllers unless it fails.
+func (s *sessions) record(ctx context.Context, records register.Client, session trust.SignIn) error {
 	s.note(session, true)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()
-	err := records.Add(ctx, signOutsKey, fmt.Sprint(session.Until.Unix()+1, " ", session.ID))
+	return records.Add(ctx, signOutsKey, fmt.Sprint(session.Until.Unix()+1, " ", session.ID))
+}
+
+func (s *sessions) end(ctx context.Context, records register.Client, session trust.SignIn) error {
+	err := s.record(ctx, records, session)
 	if err != nil && !errors.Is(err, register.ErrUnconfirmed) { // or else every controller reads it in the store
 		return fmt.Errorf("you are signed out here, but the other controllers would still take a copy of your cookie: %w", err)
 	}

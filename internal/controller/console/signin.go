@@ -1,10 +1,12 @@
 package console
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -15,13 +17,8 @@ const (
 	sessionLife = 12 * time.Hour
 )
 
-// guard refuses any change that another site asks a browser to make, and keeps the page out of frames and caches.
+// guard keeps the page out of frames and caches.
 func (c *console) guard(next http.Handler) http.Handler {
-	protection := http.NewCrossOriginProtection()
-	for path := range c.passedCalls() {
-		protection.AddInsecureBypassPattern(path)
-	}
-	next = protection.Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy",
 			"default-src 'self'; connect-src 'self'"+consoleSources(c.node.Venue())+"; media-src blob:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
@@ -31,26 +28,59 @@ func (c *console) guard(next http.Handler) http.Handler {
 	})
 }
 
-func onlyIf(admits func(*http.Request) bool, next call) call {
+type callerKey struct{}
+
+// callerOf is who has made a call that has passed signedIn.
+func callerOf(r *http.Request) trust.Login { return r.Context().Value(callerKey{}).(trust.Login) }
+
+// signedIn refuses a call unless find knows who has made it.
+func signedIn(find func(*http.Request) *trust.Login, next call) call {
 	return func(w http.ResponseWriter, r *http.Request) (any, error) {
-		if !admits(r) {
+		caller := find(r)
+		if caller == nil {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return nil, refuse(http.StatusUnauthorized, "sign in first")
 		}
 		inbound.SignedIn(inbound.ConnOf(r))
+		return next(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, *caller)))
+	}
+}
+
+func needing(post trust.Post, next call) call {
+	return func(w http.ResponseWriter, r *http.Request) (any, error) {
+		if err := allow(r, post); err != nil {
+			return nil, err
+		}
 		return next(w, r)
 	}
 }
 
-func (c *console) admits(r *http.Request) bool {
+func allow(r *http.Request, needed trust.Post) error {
+	if caller := callerOf(r); !caller.Post.May(needed) {
+		return refuse(http.StatusForbidden, "that takes the role %s, and %s has the role %s", needed, caller.Name, caller.Post)
+	}
+	return nil
+}
+
+func (c *console) caller(r *http.Request) *trust.Login {
 	if _, err := trust.PeerOf(*r.TLS); err == nil {
-		return true // the handshake has checked the role
+		return &trust.Certificate // the handshake has checked the role
 	}
 	if password, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
-		return c.node.Keys.CheckPassword(password)
+		if login := c.node.Keys.CheckLogin(password, time.Now()); login != nil && c.loginStands(r.Context(), *login) {
+			return login
+		}
+		return nil
 	}
-	session := c.session(r)
-	return session != nil && c.sessions.stands(r.Context(), c.controller.Register(), *session)
+	return c.loginOf(r, c.session(r), c.sessions.stands)
+}
+
+// loginOf is that of a session, unless either has been ended.
+func (c *console) loginOf(r *http.Request, session *trust.SignIn, stands func(context.Context, register.Client, trust.SignIn) bool) *trust.Login {
+	if session == nil || !stands(r.Context(), c.controller.Register(), *session) || c.sessions.hasEnded(signInsOf(session.Login.Name)) {
+		return nil
+	}
+	return &session.Login
 }
 
 // session is nil unless the request has a genuine cookie.
@@ -69,10 +99,15 @@ func (c *console) signIn(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := decode(w, r, &form); err != nil {
 		return nil, err
 	}
-	if !c.node.Keys.CheckPassword(form.Password) {
+	login := c.node.Keys.CheckLogin(form.Password, time.Now())
+	if login == nil && strings.Contains(form.Password, ":") {
+		return nil, refuse(http.StatusUnauthorized, "That login has run out, or is not whole.")
+	} else if login == nil {
 		return nil, refuse(http.StatusUnauthorized, "That is not the password.")
+	} else if !c.loginStands(r.Context(), *login) {
+		return nil, refuse(http.StatusUnauthorized, "That login has been ended, or this controller has yet to hear from a majority that it has not.")
 	}
-	session, err := c.node.Keys.Session(time.Now().Add(sessionLife))
+	session, err := c.node.Keys.SessionOf(*login, time.Now().Add(sessionLife))
 	if made := c.node.Keys.CheckSession(session, time.Now()); made != nil {
 		c.sessions.note(*made, false)
 		setCookie(w, session, int(sessionLife.Seconds()))

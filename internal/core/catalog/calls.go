@@ -340,6 +340,9 @@ func (c *Catalog) status(t *take) Status {
 	if c.held(t) {
 		s.Hold = media.Held
 	}
+	if s.Review == media.Unapproved && !c.unapproved(t) {
+		s.Review = media.Approved
+	}
 	s.Seqs = t.heldSeqs()
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {

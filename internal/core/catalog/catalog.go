@@ -282,6 +282,8 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 	if c.holdIfBlackedOut(t); t.IsMark() {
 		c.withMarks[t.Feed] = true
 		c.applyMark(now, t)
+	} else if t.Review == media.Approved { // its angles may have come first
+		c.retell(t)
 	}
 	return t
 }

@@ -113,10 +113,10 @@ func (c *Catalog) mayBeWithdrawn(t *take) bool {
 	return !c.current && isReplay(t) && isKept(t) && !t.madeHere && !c.held(t)
 }
 
-// Withholds tells whether an edge is to be refused a take's video: for that reason, or for a blackout.
+// Withholds tells whether an edge is to be refused a take's video: for that reason, for a blackout, or until it is approved.
 func (c *Catalog) Withholds(id media.ID) bool {
 	t := c.find(id)
-	return t != nil && (c.mayBeWithdrawn(t) || c.blackedOut(t))
+	return t != nil && (c.mayBeWithdrawn(t) || c.blackedOut(t) || c.unapproved(t))
 }
 
 // ErrNotCurrent is why saved replays are not offered.

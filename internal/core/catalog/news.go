@@ -176,7 +176,7 @@ func (c *Catalog) announceTo(s *subscription, t *take, a media.Announcement) {
 }
 
 // hidden tells whether a take is kept here, and links are told that it has expired.
-func (c *Catalog) hidden(t *take) bool { return c.held(t) || c.blackedOut(t) }
+func (c *Catalog) hidden(t *take) bool { return c.held(t) || c.blackedOut(t) || c.unapproved(t) }
 
 // forLinks is a take's description as links are told it.
 func (c *Catalog) forLinks(t *take) media.Description {

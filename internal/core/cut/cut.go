@@ -10,6 +10,7 @@
 //     to the camera that has the most (decide.go).
 //   - Every instant of the play is, for every camera, either in its angle or in a Lack, which says why. Footage that is kept by a
 //     provisional or a doubted date is in both (lack.go).
+//   - A play that ends in the future is waited for, if the window can hold all of it.
 //   - The cut waits, for a bounded time, while that can give it more of the play, a better date or the outcome of a pending doubt, and costs it none of the play.
 package cut
 
@@ -30,6 +31,8 @@ const (
 	DatingTime = 10 * time.Second
 	// GoodFor is how long an origin can still cut what it has listed, since it keeps one segment more than its window.
 	GoodFor = plan.SegmentTime
+	// MostAhead is the longest that a cut waits for its play to end. A later end is more likely a slip of the hand.
+	MostAhead = 5 * time.Minute
 	// arrivalTime is the longest that pictures are waited for, beyond a request's Delay. An encoder that sends whole segments to one
 	// origin needs a segment's time, and so may the copy to the other.
 	arrivalTime = 2*plan.SegmentTime + copyTime
@@ -74,6 +77,8 @@ type Request struct {
 	ToNow bool
 	// Delay is how long the pictures of the venue's slowest camera take to reach their encoder.
 	Delay time.Duration
+	// Window is how much of each camera the origins keep.
+	Window time.Duration
 	// Asked is when the request was made, by the clock of whoever settles it, or zero.
 	Asked media.Instant
 }
@@ -99,6 +104,8 @@ type Decision struct {
 	Err error
 	// Wait says that a later look may do better.
 	Wait bool
+	// Ahead, unless it is zero, is how long the play has yet to last. Nothing else has been decided.
+	Ahead time.Duration
 }
 
 // Cutter follows one request from look to look.
@@ -111,6 +118,8 @@ type Cutter struct {
 	answered int
 	// arrivingAt is the last look at which some of the play was still on its way.
 	arrivingAt time.Duration
+	// endedAt is when the play ended, if that was after the request. All other times count from then.
+	endedAt time.Duration
 }
 
 // Look decides by what each origin that has answered holds, so long after the request was made.
@@ -122,7 +131,12 @@ func (c *Cutter) Look(origins []Origin, waited time.Duration) Decision {
 	if err != nil {
 		return Decision{Err: err}
 	}
-	if c.To != 0 {
+	if ahead := l.ahead(); ahead > 0 && c.end == nil {
+		c.endedAt = waited + ahead
+		return Decision{Wait: true, Ahead: ahead}
+	}
+	c.endedAt = min(c.endedAt, waited)
+	if waited -= c.endedAt; c.To != 0 {
 		c.end = &end{instant: c.To}
 	} else if c.end == nil {
 		c.end = new(l.findNow())
@@ -143,6 +157,21 @@ func (c *Cutter) Look(origins []Origin, waited time.Duration) Decision {
 	pending := waited < c.arrivingAt+pendingTime && slices.ContainsFunc(l.all, chosen.hasPending)
 	d.Err, d.Wait = err, d.Wait || copying || dating || pending
 	return d
+}
+
+// ahead is how long a play has yet to last, by the cameras' own time, or zero if it is not to be waited for.
+func (l look) ahead() time.Duration {
+	var now media.Instant
+	for _, t := range l.all {
+		if newest := t.footage().extent().to; newest != 0 {
+			now = max(now, newest.Add(t.Silence))
+		}
+	}
+	ahead := l.To.Sub(now)
+	if now == 0 || ahead <= plan.SegmentTime || ahead > MostAhead || l.play(end{instant: l.To}).length() > l.Window {
+		return 0
+	}
+	return ahead - plan.SegmentTime/2 // the last of it is waited for as any pictures on their way are
 }
 
 func (c choice) decision() Decision {

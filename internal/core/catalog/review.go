@@ -1,0 +1,48 @@
+package catalog
+
+import "github.com/kestrel-fabric/kestrel/internal/core/media"
+
+// A replay may be made to await approval. It is saved and copied as any other, but edges are told that it has expired. Its angles are made
+// so too, since they are declared before it, and then go by their lead.
+
+func (c *Catalog) unapproved(t *take) bool {
+	if !isKept(t) || t.Review != media.Unapproved {
+		return false
+	}
+	lead := c.leadOf(t)
+	return lead == nil || lead.Review != media.Approved
+}
+
+// Approve offers fans a replay that awaits that. It returns the take, for Recorded. A twin may have other footage, and is not approved with it.
+func (c *Catalog) Approve(name media.ID) ([]media.ID, error) {
+	t, err := c.lookUpSaved(name)
+	switch {
+	case err != nil:
+		return nil, err
+	case isLive(t):
+		return nil, refuse(ErrConflict, "%v is a camera, and not a replay", name)
+	case t.IsAngle():
+		return nil, refuse(ErrConflict, "%v is an angle, and is approved with its lead %v", name, t.Shot.Lead)
+	case t.Review == media.Unapproved:
+		c.raise(t, media.Description{Review: media.Approved})
+	}
+	return []media.ID{t.ID()}, nil
+}
+
+// WholeRungs describes a replay for an operator to look at, and gives the rungs of which all is here. It has at least the lowest.
+func (c *Catalog) WholeRungs(name media.ID) (media.Description, media.Tracks, error) {
+	t, err := c.lookUpSaved(name)
+	if err != nil {
+		return media.Description{}, 0, err
+	} else if isLive(t) {
+		return t.Description, 0, refuse(ErrConflict, "%v is a camera: cut a replay of it first", name)
+	}
+	rungs := media.AllRungs
+	for seq := range t.Length {
+		if !t.sets[seq].held() {
+			return t.Description, 0, refuse(ErrConflict, "this origin does not have all of %v", name)
+		}
+		rungs &= t.sets[seq].Whole()
+	}
+	return t.Description, rungs, nil
+}
