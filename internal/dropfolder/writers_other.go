@@ -1,0 +1,5 @@
+//go:build !linux
+
+package dropfolder
+
+func isOpenForWriting(string) bool { return false }
