@@ -95,10 +95,22 @@ feeds:
     # a play on the same instant. The console shows all cameras at one instant, so a wrong value can be seen there.
     delay_ms: 0
     capture_time: "" # `arrival` ignores the times that the camera states, for one whose clock is a few seconds slow
-    sound_track: 1 # of those that the picture's programme has
-    # That track's left and right channel, such as [3, 4], one for both, or six to mix down as L, R, C, LFE, Ls and Rs.
-    # With none, the first two, or stated surround sound mixed down.
-    sound_channels: []
+    # What fans can hear. The first plays unless they pick another. With none, it is the source's first track.
+    sounds:
+      - track: 1 # of those that the picture's programme has
+        # That track's left and right channel, such as [3, 4], one for both, or six to mix down as L, R, C, LFE, Ls and Rs.
+        # With none, the first two, or stated surround sound mixed down.
+        channels: []
+        label: "" # what fans pick it by
+        language: "" # such as en or pt-BR
+        role: main # or alternate, commentary, dub, or description for audio description
+    sound_track: 1 # short for the track of one sound
+    sound_channels: [] # and for its channels
+    captions: "" # the language of its CEA-608 captions, such as en; with none, they are offered from when the first come
+    # The rungs of ladder_kbps that your own encoder sends, as H.264 with a key frame every 2 s. They go out with no transcoding.
+    passthrough_kbps: []
+    more_sources: [] # that encoder's further streams, if it does not send all its pictures in one MPEG-TS
+    encoder: libx264 # for transcoding: or h264_nvenc, h264_qsv or h264_vaapi on a GPU, or libopenh264
 
 # Of every camera and published clip: 25, 30, 50 or 60. Use the cameras' own rate, or half of it; 30 and 60 suit 29.97 and 59.94.
 # Any other source judders. 50 and 60 take twice the encoder's processor time.

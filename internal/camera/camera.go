@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/push"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -40,59 +41,116 @@ func Run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.
 	return run(ctx, client, v, feed, key, loop, "")
 }
 
+// station is one feed that runs.
+type station struct {
+	feed   venue.Feed
+	ladder plan.Ladder
+	rate   fps
+	client *ingest.Client
+	sender *sender
+	keys   push.Keys
+	loop   *node.Loop
+	log    *slog.Logger
+	// grew is what the liveMark said at the start.
+	grew    bool
+	setMark func()
+}
+
 func run(ctx context.Context, client *ingest.Client, v *venue.Venue, feed venue.Feed, key func() string, loop *node.Loop, mark liveMark) error {
 	loop.Rest()
-	log := slog.With("feed", feed.Name)
-	rate, delay := fps(v.FrameRate), time.Duration(feed.DelayMs)*time.Millisecond
-	keys := func() []string { return trust.CameraKeys(key(), feed.Name) }
-	take, err := open(ctx, feed.Source, v.Ladder, rate, keys, log)
-	if err != nil {
-		return err
-	}
-	t := transcoder{
-		ladder: v.Ladder, fps: rate, preset: cmp.Or(feed.Preset, presetFor(1, rate)), log: log,
-		sound: decode.Choice{Track: feed.SoundTrack, Channels: feed.SoundChannels},
-		told:  decode.Told{Live: feed.SourceKind == venue.LiveSource, Recording: feed.SourceKind == venue.RecordedSource, Rate: feed.SourceFPS},
-	}
-	t.told.Grew = mark.exists()
-	setMark := sync.OnceFunc(func() { go mark.set(log) }) // no feed waits for a disk
-	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
-	defer s.stop()
-	send := func(f *footage) error {
-		if t.facts.Schedule.Load() != nil {
-			setMark()
+	ctx, stop := context.WithCancel(ctx) // which frees the ports that have been opened, if another cannot be
+	defer stop()
+	st := &station{feed: feed, ladder: v.Ladder, rate: fps(v.FrameRate), client: client, loop: loop, log: slog.With("feed", feed.Name), grew: mark.exists()}
+	st.keys = func() []string { return trust.CameraKeys(key(), feed.Name) }
+	st.setMark = sync.OnceFunc(func() { go mark.set(st.log) }) // no feed waits for a disk
+	return st.run(ctx, func() *sender { return startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title}) })
+}
+
+// run begins a take only once all of the sources have been opened.
+func (st *station) run(ctx context.Context, begin func() *sender) error {
+	var takes []take
+	for _, source := range st.feed.Sources() {
+		take, err := open(ctx, source, st.ladder, st.rate, st.keys, st.log)
+		if err != nil {
+			return err
 		}
-		s.audit.unsure, s.audit.counted, s.flushing = t.facts.InDoubt(), t.facts.Counted.Load(), t.facts.Ended.Load()
-		s.dater.starved = t.facts.Starved.Load()
-		s.skew = client.Skew()
-		lag := t.facts.Lag(delay, rate.timeOf(1)) + t.facts.Transit(rate.timeOf(1))
-		return s.sendLive(f, time.Now().Add(time.Duration(t.facts.Drift.Load())-lag))
+		takes = append(takes, take)
 	}
+	st.sender = begin()
+	defer st.sender.stop()
+	if len(st.feed.PassthroughKbps) > 0 {
+		st.passThrough(ctx, takes)
+	} else {
+		st.transcode(ctx, takes[0])
+	}
+	return nil
+}
+
+func (st *station) delay() time.Duration { return time.Duration(st.feed.DelayMs) * time.Millisecond }
+
+func (st *station) told() decode.Told {
+	kind := st.feed.SourceKind
+	return decode.Told{Live: kind == venue.LiveSource, Recording: kind == venue.RecordedSource, Rate: st.feed.SourceFPS, Grew: st.grew}
+}
+
+func (st *station) noteLive(facts *decode.Facts) {
+	if facts.Schedule.Load() != nil {
+		st.setMark()
+	}
+}
+
+// follow reads a source again whenever it drops, until ctx ends. read tells whether a connection gave any picture.
+func (st *station) follow(ctx context.Context, source string, take take, read func(context.Context, input) (gave bool, _ error)) {
 	for logged := ""; ; {
-		first, shown := s.next, keys()
-		err := take(ctx, func(in input) error {
-			defer loop.Rest()
-			defer s.endShort()
-			if t.outages, t.facts = new(outages), new(decode.Facts); in.pushed || t.repeats == nil {
-				t.repeats = new(repeats)
-			}
-			s.dater.received = receivedBy(t.facts, first.Seq(), func() time.Duration { return s.skew - delay })
-			use := t.outages.around(s, send)
-			if feed.CaptureTime != venue.ByArrival {
-				t.captures = &captures{delay: delay, skew: client.Skew}
-				use = t.captures.around(s, use)
-			}
-			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, rate, use) })
+		gave, shown := false, st.keys()
+		err := take(ctx, func(in input) (err error) {
+			gave, err = read(ctx, in)
+			return err
 		})
 		if ctx.Err() != nil {
-			return nil
+			return
 		}
-		if why := redact(err, feed.Source, append(shown, keys()...)...); s.next != first || why != logged {
-			log.Warn("no picture from the camera", "why", why)
+		if why := redact(err, source, append(shown, st.keys()...)...); gave || why != logged {
+			st.log.Warn("no picture from the camera", "why", why)
 			logged = why
 		}
 		sleep.For(ctx, restartPause)
 	}
+}
+
+func (st *station) transcode(ctx context.Context, take take) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	s, first := st.sender, st.feed.AllSounds()[0]
+	t := transcoder{
+		ladder: st.ladder, fps: st.rate, encoder: st.feed.Encoder, preset: cmp.Or(st.feed.Preset, presetFor(1, st.rate)), log: st.log,
+		sound: decode.Choice{Track: first.Track, Channels: first.Channels}, told: st.told(),
+		sides: startSides(ctx, &running, st.ladder, st.feed, 1, func() {}, st.log),
+	}
+	send := func(f *footage) error {
+		st.noteLive(t.facts)
+		s.audit.unsure, s.audit.counted, s.flushing = t.facts.InDoubt(), t.facts.Counted.Load(), t.facts.Ended.Load()
+		s.dater.starved = t.facts.Starved.Load()
+		s.skew = st.client.Skew()
+		lag := t.facts.Lag(st.delay(), t.timeOf(1)) + t.facts.Transit(t.timeOf(1))
+		return s.sendLive(f, time.Now().Add(time.Duration(t.facts.Drift.Load())-lag))
+	}
+	st.follow(ctx, st.feed.Source, take, func(ctx context.Context, in input) (bool, error) {
+		defer st.loop.Rest()
+		defer s.endShort()
+		if t.outages, t.facts = new(outages), new(decode.Facts); in.pushed || t.repeats == nil {
+			t.repeats = new(repeats)
+		}
+		first := s.next
+		s.dater.received = receivedBy(t.facts, first.Seq(), func() time.Duration { return s.skew - st.delay() })
+		use := t.outages.around(s, send)
+		if st.feed.CaptureTime != venue.ByArrival {
+			t.captures = &captures{delay: st.delay(), skew: st.client.Skew}
+			use = t.captures.around(s, use)
+		}
+		err := t.run(ctx, in, func(stream io.Reader) error { return cutWith(resting{stream, st.loop}, t.fps, t.sides, use) })
+		return s.next != first, err
+	})
 }
 
 // receivedBy dates a source's first seq by when its bytes came, and some correction.

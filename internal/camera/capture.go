@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -40,7 +39,7 @@ func (f *feeder) noteCapture(picture decode.Frame) {
 		arrived = f.began.Add(at + time.Duration(facts.Drift.Load()))
 	}
 	arrived = arrived.Add(f.captures.skew() - facts.Lag(f.captures.delay, f.timeOf(1)))
-	f.capture.Picture(at, arrived, cmp.Or(f.news.Marks.Take(picture.Stamp, at), facts.Marks.Take(picture.Stamp, at)))
+	f.capture.Picture(at, arrived, facts.Marks.Take(picture.Stamp, at))
 	delay, stated := f.capture.Delay()
 	if believed := !f.capture.At(at).Filmed.IsZero(); stated && (f.believed == nil || believed != *f.believed) {
 		f.beliefs.Do(func() {
@@ -56,6 +55,9 @@ func (f *feeder) writePicture() error {
 		c.mu.Lock()
 		c.parts = append(c.parts, f.capture.At(f.timeOf(f.out.frames+f.skipped)))
 		c.mu.Unlock()
+	}
+	if f.sides != nil && f.out.frames%f.partFrames() == 0 {
+		f.sides.begin(f.timeOf(f.out.frames+f.skipped) + f.offset)
 	}
 	return f.out.picture(f.shown.Bytes)
 }

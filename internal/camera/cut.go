@@ -11,11 +11,10 @@ import (
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/side"
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
@@ -23,17 +22,14 @@ import (
 )
 
 const (
-	videoScale = 90_000
-	soundRate  = 48_000
-	soundFrame = mpeg4audio.SamplesPerAccessUnit
+	soundRate = timeline.SampleRate
+	partTicks = uint64(cmaf.PictureScale * media.PartTime / time.Second)
 	// soundWait is how much video may pass while a part waits for its sound, before silence stands in. The timeline
 	// gives every frame its sound a second sooner, so this bounds only what the encoder itself holds back.
 	soundWait = timeline.MaxWait + time.Second
 	// maxSoundFrames bounds the sound that is held while no picture comes: about 20 s.
 	maxSoundFrames = 1000
 	maxBoxBytes    = 64 << 20
-	videoTrack     = 1
-	soundTrack     = 2
 )
 
 // fps is a feed's frames a second. A part has a whole number of them.
@@ -47,15 +43,6 @@ func (r fps) timeOf(frames int) time.Duration {
 	return time.Duration(frames) * time.Second / time.Duration(r)
 }
 
-// silence is one frame of stereo AAC-LC.
-var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
-
-// firstSoundFrame is the first frame of sound in a part. 200 ms are 9.375 frames, so parts have 9 or 10.
-func firstSoundFrame(at media.Position) int {
-	const partSamples = int(soundRate * media.PartTime / time.Second)
-	return (int(at)*partSamples + soundFrame - 1) / soundFrame
-}
-
 // footage is what ffmpeg has encoded and no part has yet taken.
 type footage struct {
 	fps
@@ -66,12 +53,17 @@ type footage struct {
 	soundID    int         // ffmpeg's track ID; 0 if the source has no sound
 	sound      [][]byte
 	// skip is how many frames of sound must still be dropped, since silence has stood in for them.
-	skip int
+	skip  int
+	sides *sides // nil if it has only that sound
 }
 
 // cut reads ffmpeg's stream to its end, and calls use whenever a part can be taken. Use must take it. The first part
 // must go to the start of a segment, since it has a key frame.
 func cut(stream io.Reader, rate fps, use func(*footage) error) error {
+	return cutWith(stream, rate, nil, use)
+}
+
+func cutWith(stream io.Reader, rate fps, sides *sides, use func(*footage) error) error {
 	in := bufio.NewReader(stream)
 	header, err := readThrough(in, "moov")
 	if err != nil {
@@ -81,6 +73,7 @@ func cut(stream io.Reader, rate fps, use func(*footage) error) error {
 	if err != nil {
 		return err
 	}
+	f.sides = sides
 	for ended := false; !ended; {
 		fragment, err := readThrough(in, "mdat")
 		if ended = errors.Is(err, io.EOF); err == nil {
@@ -133,12 +126,12 @@ func newFootage(header []byte, rate fps) (*footage, error) {
 		if err != nil {
 			return nil, err
 		}
-		init, err := initOf(&fmp4.InitTrack{ID: videoTrack, TimeScale: videoScale, Codec: track.Codec})
+		init, err := cmaf.PictureInit(video.SPS, video.PPS)
 		if err != nil {
 			return nil, err
 		}
 		f.rungOf[track.ID] = len(f.headers)
-		f.headers, f.parameters, f.frames = append(f.headers, cmaf.MarkSwitchable(init)), append(f.parameters, parameters), append(f.frames, nil)
+		f.headers, f.parameters, f.frames = append(f.headers, init), append(f.parameters, parameters), append(f.frames, nil)
 	}
 	if len(f.headers) == 0 {
 		return nil, errors.New("no video")
@@ -146,20 +139,11 @@ func newFootage(header []byte, rate fps) (*footage, error) {
 	return f, nil
 }
 
-// soundHeader is the init segment of every feed's sound.
-var soundHeader, _ = initOf(&fmp4.InitTrack{ID: soundTrack, TimeScale: soundRate, Codec: &codecs.MPEG4Audio{ // it cannot fail
-	Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: soundRate, ChannelConfig: 2},
-}})
-
-func initOf(track *fmp4.InitTrack) ([]byte, error) {
-	var b seekablebuffer.Buffer
-	err := (&fmp4.Init{Tracks: []*fmp4.InitTrack{track}}).Marshal(&b)
-	return b.Bytes(), err
-}
-
-// declare gives a feed the footage's tracks: the rungs, and one of sound.
+// declare gives a feed the footage's tracks: the rungs, and its side tracks.
 func (f *footage) declare(feed *ingest.Feed) {
-	feed.Inits, feed.Sound = f.headers, []ingest.Side{{Init: soundHeader, Role: "main"}}
+	if feed.Inits, feed.Sound = f.headers, []ingest.Side{{Init: side.SoundHeader, Role: "main"}}; f.sides != nil {
+		f.sides.declare(feed)
+	}
 }
 
 func (f *footage) add(fragment []byte) error {
@@ -193,25 +177,18 @@ func (f *footage) held() int {
 
 func (f *footage) ready(ended bool) bool {
 	frames := f.held()
-	hasSound := f.soundID == 0 || len(f.sound) >= firstSoundFrame(1)
+	hasSound := f.soundID == 0 || len(f.sound) >= side.FirstFrame(1)
+	if hasSound && f.sides != nil && frames < f.framesIn(media.PartTime+side.Patience) {
+		hasSound = !f.sides.awaits(f.sides.oldest(false))
+	}
 	return frames >= f.framesIn(media.PartTime+soundWait) || frames >= f.partFrames() && (hasSound || ended)
 }
 
 // take makes the oldest 200 ms into the part at a position: that of each rung, and then the sound.
 func (f *footage) take(at media.Position) (part ingest.Part, err error) {
-	sound := &fmp4.PartTrack{ID: soundTrack, BaseTime: uint64(firstSoundFrame(at) * soundFrame)}
-	for range firstSoundFrame(at+1) - firstSoundFrame(at) {
-		frame := silence
-		if len(f.sound) > 0 {
-			frame, f.sound = f.sound[0], f.sound[1:]
-		} else {
-			f.skip++
-		}
-		sound.Samples = append(sound.Samples, &fmp4.Sample{Duration: soundFrame, Payload: frame})
-	}
-	partFrames, ticks := f.partFrames(), videoScale/int(f.fps)
+	partFrames, ticks := f.partFrames(), cmaf.PictureScale/int(f.fps)
 	for rung, frames := range f.frames {
-		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(at) * uint64(partFrames*ticks)}
+		video := &fmp4.PartTrack{ID: cmaf.PictureID, BaseTime: uint64(at) * partTicks}
 		if at.Index() == 0 { // so that the take is switchable
 			frames[0] = slices.Concat(f.parameters[rung], frames[0])
 		}
@@ -225,6 +202,18 @@ func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 		}
 		part = append(part, chunk)
 	}
-	chunk, err := cmaf.Chunk(at, sound)
-	return append(part, chunk), err
+	chunk, err := side.SoundPart(at, f.nextSound)
+	if part = append(part, chunk); err != nil || f.sides == nil {
+		return part, err
+	}
+	return f.sides.take(part, at, f.sides.oldest(true))
+}
+
+func (f *footage) nextSound() (frame []byte) {
+	if len(f.sound) == 0 {
+		f.skip++
+		return nil
+	}
+	frame, f.sound = f.sound[0], f.sound[1:]
+	return frame
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/side"
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
 )
 
@@ -18,7 +19,7 @@ func TestSoundThatComesLateStaysInStep(t *testing.T) {
 		t.Fatal("it waits for the sound for ever")
 	}
 	tracks, err := f.take(0)
-	if silent := bytes.Count(played(tracks), silence); err != nil || silent != 9 || f.skip != 9 {
+	if silent := bytes.Count(played(tracks), side.Silence); err != nil || silent != 9 || f.skip != 9 {
 		t.Errorf("%d frames of silence, and %d to skip: %v", silent, f.skip, err)
 	}
 }

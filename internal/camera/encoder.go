@@ -1,13 +1,16 @@
 package camera
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/side"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 type size struct{ width, height int }
@@ -49,24 +52,39 @@ func presetFor(cameras int, rate fps) string {
 // boxesKbps is what a rung carries besides frames: the boxes of its parts and of the sound's, and the signed headers of the sound's.
 const boxesKbps = 18
 
-// encoderArgs has ffmpeg encode what a matroska writes. They fix all that the headers depend on.
-func encoderArgs(ladder plan.Ladder, rate fps, preset string) []string {
-	graph := fmt.Sprintf("[0:v]settb=1/%d,setpts=N,%s,split=%d", rate, decode.Tags, len(ladder))
-	soundKbps := min(max(ladder[0]/8, 16), 128)
+// pictureKbps is what a rung leaves for its picture.
+func pictureKbps(ladder plan.Ladder, rung int) plan.Kbps {
+	return max(ladder[rung]*98/100-side.SoundKbps(ladder)-boxesKbps, 8)
+}
+
+// encoders has what each of venue.Encoders needs in order to hold back no picture, and to add no key frame of its own.
+var encoders = map[string]struct{ device, filter, options string }{
+	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.
+	"libx264":     {options: "-preset PRESET -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -sc_threshold 0"},
+	"libopenh264": {options: "-rc_mode bitrate"},
+	"h264_nvenc":  {options: "-preset p4 -tune ll -rc cbr -zerolatency 1 -delay 0 -no-scenecut 1 -forced-idr 1"},
+	"h264_qsv":    {filter: ",format=nv12", options: "-async_depth 1 -look_ahead 0 -idr_interval 0 -forced_idr 1"},
+	"h264_vaapi":  {device: "-vaapi_device /dev/dri/renderD128", filter: ",format=nv12,hwupload", options: "-async_depth 1 -idr_interval 0"},
+}
+
+// encoderArgs has ffmpeg encode what a raw writes. They fix all that the headers depend on.
+func (t transcoder) encoderArgs() []string {
+	name := cmp.Or(t.encoder, venue.Encoders[0])
+	encoder := encoders[name]
+	graph := fmt.Sprintf("[0:v]settb=1/%d,setpts=N,%s,split=%d", t.fps, decode.Tags, len(t.ladder))
 	var scales, maps string
-	for rung, kbps := range ladder {
+	for rung, kbps := range t.ladder {
 		graph += fmt.Sprintf("[in%d]", rung)
-		scales += fmt.Sprintf(";[in%[1]d]scale=%d:%d:flags=bilinear,setsar=1[out%[1]d]", rung, sizeAt(kbps).width, sizeAt(kbps).height)
+		scales += fmt.Sprintf(";[in%[1]d]scale=%d:%d:flags=bilinear,setsar=1%s[out%[1]d]", rung, sizeAt(kbps).width, sizeAt(kbps).height, encoder.filter)
 		// A rate buffer of a quarter of a second bounds the key frame, which all of a camera's viewers get at the same moment.
-		video := max(kbps*98/100-soundKbps-boxesKbps, 8)
+		video := pictureKbps(t.ladder, rung)
 		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/4)
 	}
-	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.
 	// The muxer passes each frame on at once, since cut waits for the sound itself.
-	return strings.Fields(fmt.Sprintf("-probesize 32 -f matroska -i "+ffmpeg.In+" -filter_complex %s%s%s"+
-		" -c:v libx264 -preset %s -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -bf 0 -g %[5]d -keyint_min %[5]d -sc_threshold 0 -chroma_sample_location left"+
-		" -map 0:a -af asettb=1/%[6]d,asetpts=N -c:a aac -b:a %[7]dk"+
+	return strings.Fields(fmt.Sprintf("%s -probesize 32 -f matroska -i "+ffmpeg.In+" -filter_complex %s%s%s"+
+		" -c:v %s %s -bf 0 -g %[7]d -keyint_min %[7]d -force_key_frames:v expr:eq(mod(n,%[7]d),0) -chroma_sample_location left"+
+		" -map 0:a -af asettb=1/%[8]d,asetpts=N -c:a aac -b:a %[9]dk"+
 		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 1 -max_muxing_queue_size 4096 -flush_packets 1"+
 		" -f mp4 -movflags empty_moov+default_base_moof+frag_every_frame "+ffmpeg.Out,
-		graph, scales, maps, preset, rate.framesIn(plan.SegmentTime), soundRate, soundKbps))
+		encoder.device, graph, scales, maps, name, strings.Replace(encoder.options, "PRESET", t.preset, 1), t.framesIn(plan.SegmentTime), soundRate, side.SoundKbps(t.ladder)))
 }

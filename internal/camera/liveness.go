@@ -14,10 +14,10 @@ import (
 // takeFacts comes before each frame. A source that may be live is so by the decoder's word, until it is further ahead of the clock than a
 // camera can be. From there on it is paced.
 func (f *feeder) takeFacts() {
-	if f.news.Stepped.Swap(false) || f.decoder.Facts.Spliced.Load() {
+	if f.decoder.Facts.Spliced.Load() {
 		f.timeline.ExpectJump()
 	}
-	if f.news.Related.Swap(false) {
+	if f.decoder.Facts.Related.Swap(false) {
 		f.timeline.Relate()
 	}
 	if !f.mayBeLive {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/matroska"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
@@ -44,7 +45,7 @@ func eachPiece(pieces []piece, do func(i int) error) error {
 // signatures are how files begin, with ? for any byte. Each has at least 8 others, so that none turns up by chance in a terabyte.
 // Streams that have no header, such as MPEG-TS, are not parted from each other here.
 var signatures = []string{
-	oggStart + "\x00\x00\x00\x00\x00\x00\x00\x00", idEBML + "?\x42?\x81\x01\x42", idEBML + "?\x42\x82?mat", idEBML + "?\x42\x82?web", idEBML + "\x01\x00\x00\x00",
+	oggStart + "\x00\x00\x00\x00\x00\x00\x00\x00", matroska.EBML + "?\x42?\x81\x01\x42", matroska.EBML + "?\x42\x82?mat", matroska.EBML + "?\x42\x82?web", matroska.EBML + "\x01\x00\x00\x00",
 	"\x00\x00\x00?ftyp????\x00", "\x00\x00\x00?ftypqt", "\x00\x00\x00?ftypXAVC", "\x00\x00\x00?ftypMSNV",
 	"RIFF????AVI LIST", asfHeader, "FLV\x01?\x00\x00\x00\x09", "DKIF\x00\x00\x20\x00", "YUV4MPEG2 ", "nut/multimedia container\x00", ".RMF\x00\x00\x00\x12",
 	"\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02", // MXF
@@ -178,14 +179,14 @@ func matroskaSize(file io.ReaderAt) (end int64) {
 		if rest[0] == void {
 			id = id[:1]
 		}
-		if rest = rest[len(id):]; (id == idEBML) != (end == 0) || id[0]>>4 != 1 && id[0] != void || rest[0] == 0 {
+		if rest = rest[len(id):]; (id == matroska.EBML) != (end == 0) || id[0]>>4 != 1 && id[0] != void || rest[0] == 0 {
 			return end
 		}
 		width := bits.LeadingZeros8(rest[0]) + 1
 		ones := uint64(1)<<(7*width) - 1
 		end += int64(len(id) + width)
 		if size := binary.BigEndian.Uint64(rest) >> (64 - 8*width) & ones; size != ones {
-			if end += int64(size); id == idSegment {
+			if end += int64(size); id == matroska.Segment {
 				return end
 			}
 		}

@@ -56,3 +56,24 @@ func TestACameraOfAnyProtocolKeepsItsLengthSyncShapeAndColour(t *testing.T) {
 		})
 	}
 }
+
+func TestEachCodecOfRTPPlays(t *testing.T) {
+	const h264 = "libx264 -preset ultrafast -tune zerolatency"
+	for _, codecs := range [][2]string{
+		{"mjpeg -huffman 0 -pix_fmt yuvj420p", "pcm_mulaw -ar 8000"}, {"libvpx -deadline realtime -lag-in-frames 0", "g722 -ar 16000"},
+		{"libvpx-vp9 -deadline realtime -lag-in-frames 0 -strict experimental", "mp2"}, {"mpeg2video -q:v 2", "libmp3lame"},
+		{h264, "g726le -ar 8000 -b:a 32k"}, {h264, "g726 -ar 8000 -b:a 24k"}, {h264, "pcm_s16be"}, {h264, "libspeex -ar 16000"},
+	} {
+		t.Run(codecs[0][:7]+" "+codecs[1], func(t *testing.T) {
+			t.Parallel()
+			filmed, book := film(t, "rtsp://0.0.0.0:PORT", fmt.Sprintf("%s%s -t 80 -vf realtime,scale=320:176 -g 30 -c:v %s -c:a %s -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY",
+				flashes, beeps, codecs[0], codecs[1]), 2)
+			select {
+			case m := <-filmed:
+				m.wantInStep(t, 2, 0)
+			case <-time.After(time.Minute):
+				book.wantSaid(t, errEnough.Error())
+			}
+		})
+	}
+}

@@ -59,7 +59,7 @@ func runFeeds(ctx context.Context, wanted func() []venue.Feed, run func(context.
 	for sleep.For(all, restartPause) {
 		now := wanted()
 		for name, old := range feeds {
-			if !slices.ContainsFunc(now, func(f venue.Feed) bool { return f.Name == name && f.Source == old.Source }) {
+			if !slices.ContainsFunc(now, func(f venue.Feed) bool { return f.Name == name && slices.Equal(f.Sources(), old.Sources()) }) {
 				slog.Info("stopping a feed whose source has left the venue file", "feed", name)
 				old.stop()
 				delete(feeds, name)

@@ -36,6 +36,14 @@ type sender struct {
 	flushing bool
 }
 
+// parter has a feed's next part.
+type parter interface {
+	// take makes it into the one at a position: that of each rung, and then of each side track.
+	take(media.Position) (ingest.Part, error)
+	// declare gives a feed the tracks of the part that was taken last.
+	declare(*ingest.Feed)
+}
+
 // outbox is an ingest.Lanes.
 type outbox interface {
 	Post(ingest.Parcel)
@@ -69,7 +77,7 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 }
 
 // send makes footage the feed's next part, which had been filmed by a given time. It never waits.
-func (s *sender) send(f *footage, filmed time.Time) error {
+func (s *sender) send(f parter, filmed time.Time) error {
 	part, err := f.take(s.next)
 	if err == nil {
 		by := media.InstantOf(filmed.Add(s.skew))

@@ -16,14 +16,15 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/depacket"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/push"
 	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
+	"github.com/kestrel-fabric/kestrel/internal/camera/whip"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -41,7 +42,6 @@ type input struct {
 	looped  bool         // likewise
 	pushed  bool         // its camera has called, so it has nothing in store
 	stalls  *stall.Watch // of its connections, if it has any
-	news    *rtsp.News   // nil for other protocols
 	// spans has one for each piece of a clip, of which nothing may be left out at either end. It is empty for any other source.
 	spans []*span
 }
@@ -94,10 +94,17 @@ func open(ctx context.Context, source string, ladder plan.Ladder, rate fps, keys
 		return func(ctx context.Context, read func(input) error) error {
 			return port.Next(ctx, func(stream io.ReadCloser) error { return read(srtInput(stream, stalls)) })
 		}, err
+	case entry == venue.Keyed && u.Scheme == "whip":
+		port, err := whip.Listen(ctx, push.AddressOf(u, ""), keys, log)
+		return func(ctx context.Context, read func(input) error) error {
+			return port.Next(ctx, func(receive func(context.Context, *depacket.Session) error) error {
+				return read(rtpInput(true, nil, receive))
+			})
+		}, err
 	case entry == venue.Keyed:
 		port, err := push.Listen(ctx, u, keys, log)
 		return func(ctx context.Context, read func(input) error) error {
-			return port.Next(ctx, func(camera push.Camera) error { return read(pushedInput(u.Scheme, port, camera)) })
+			return port.Next(ctx, func(camera push.Camera) error { return read(pushedInput(u.Scheme, &port.Stalls, camera)) })
 		}, err
 	case entry == venue.OwnPassphrase:
 		in = streamInput(true, in.stalls, "-mode", "listener", "-latency", "20000", "-i", source) // the URL's own options outrank these
@@ -135,7 +142,7 @@ func inputOf(source string, ladder plan.Ladder, rate fps) (input, error) {
 	case err != nil:
 		return input{}, errors.New("the source is not a well-formed URL")
 	case slices.Contains([]string{"rtsp", "rtsps"}, u.Scheme):
-		return pulledInput(u, stalls), nil
+		return rtpInput(false, stalls, func(ctx context.Context, s *depacket.Session) error { return rtsp.Pull(ctx, u, stalls, s) }), nil
 	case slices.Contains([]string{"srt", "rtmp", "rtmps", "udp", "rist"}, u.Scheme):
 		return streamInput(true, stalls, "-i", source), nil
 	case slices.Contains([]string{"http", "https"}, u.Scheme):
@@ -170,32 +177,20 @@ func streamInput(live bool, stalls *stall.Watch, args ...string) input {
 }
 
 // pushedInput is for a camera that has signed in at a port.
-func pushedInput(scheme string, port *push.Port, camera push.Camera) input {
-	if scheme != "rtsp" {
-		in := streamInput(true, &port.Stalls, camera.Args...)
-		in.pushed = true
-		return in
+func pushedInput(scheme string, stalls *stall.Watch, camera push.Camera) input {
+	in := input{live: true, pushed: true, stalls: stalls}
+	in.decode = func(ctx context.Context, d *decode.Decoder) error {
+		defer context.AfterFunc(ctx, camera.HangUp)()
+		if scheme == "rtsp" {
+			return d.RTP(ctx, func(_ context.Context, s *depacket.Session) error { return rtsp.Serve(camera, s) })
+		}
+		return d.Stream(ctx, camera)
 	}
-	return input{live: true, pushed: true, stalls: &port.Stalls, news: camera.News, decode: func(ctx context.Context, d *decode.Decoder) error {
-		ctx, giveUp := context.WithCancelCause(ctx)
-		defer giveUp(nil)
-		defer context.AfterFunc(camera.Connected, func() { // an ffmpeg that has got no picture would listen for it again
-			if sleep.For(ctx, stall.Time/2) && !d.Began() {
-				giveUp(errors.New("it has gone before its first picture"))
-			}
-		})()
-		return d.Input(ctx, slices.Concat(queueArgs, camera.Args))
-	}}
+	return in
 }
 
-// pulledInput is for a camera that is fetched by RTSP.
-func pulledInput(source *url.URL, stalls *stall.Watch) input {
-	news := new(rtsp.News)
-	return input{live: true, stalls: stalls, news: news, decode: func(ctx context.Context, d *decode.Decoder) error {
-		return rtsp.Pull(ctx, source, stalls, news, func(ctx context.Context, local string) error {
-			return d.Input(ctx, slices.Concat(queueArgs, []string{"-rtsp_transport", "tcp", "-i", local}))
-		})
-	}}
+func rtpInput(pushed bool, stalls *stall.Watch, receive func(context.Context, *depacket.Session) error) input {
+	return input{live: true, pushed: pushed, stalls: stalls, decode: func(ctx context.Context, d *decode.Decoder) error { return d.RTP(ctx, receive) }}
 }
 
 // receive has an ffmpeg speak a protocol, and write the bytes as they come.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
 	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
-	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
+	"github.com/kestrel-fabric/kestrel/internal/camera/matroska"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -51,6 +51,10 @@ type transcoder struct {
 	facts *decode.Facts
 	// repeats, unless nil, knows what the source's earlier connections gave.
 	repeats *repeats
+	// sides, unless nil, gets the captions and all sounds but the first.
+	sides *sides
+	// encoder is one of venue.Encoders, or empty for the first.
+	encoder string
 }
 
 // stallLimit is longer for a clip, for which no fan waits. A busy machine takes seconds to open the next of files that were joined.
@@ -70,7 +74,7 @@ func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) erro
 	watchdog := time.AfterFunc(startTime, func() { fail(stall.Err) })
 	defer watchdog.Stop()
 
-	encoder, err := ffmpeg.Start(ctx, encoderArgs(t.ladder, t.fps, t.preset), nil)
+	encoder, err := ffmpeg.Start(ctx, t.encoderArgs(), nil)
 	if err != nil {
 		return err
 	}
@@ -112,9 +116,8 @@ type feeder struct {
 	sounds    <-chan decode.Frame // the decoder's, or nil while what it holds belongs to a recording's next piece
 	timeline  timeline.Timeline
 	converter decode.Converter
-	out       matroska
+	out       raw
 	watchdog  *time.Timer
-	news      *rtsp.News
 	spans     []*span // of the files that have not ended
 
 	shown     decode.Frame   // the picture of the last frame
@@ -123,6 +126,7 @@ type feeder struct {
 	skipped   int            // the timeline's frames, less those that were written
 	fileFrom  int            // how many frames were written before the file that is playing
 	ahead     []decode.Frame // the picture that has come, and any that were read after it
+	offset    time.Duration  // from the feed's time to the source's stamps
 	editor    soundEditor
 	pace      pace
 	heard     bool
@@ -139,7 +143,7 @@ type feeder struct {
 func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer) *feeder {
 	size := topSize(t.ladder)
 	f := &feeder{
-		transcoder: t, watchdog: watchdog, spans: in.spans, out: matroska{to: encoder, rate: t.fps}, began: time.Now(),
+		transcoder: t, watchdog: watchdog, spans: in.spans, out: raw{Writer: matroska.Writer{To: encoder}, rate: t.fps}, began: time.Now(),
 		mayBeLive: !in.live && t.frames == 0,
 		decoder:   decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
 		timeline: timeline.Timeline{FrameRate: int(t.fps), Live: in.live, Indexed: in.indexed, Looped: in.looped, Unpaced: t.frames > 0},
@@ -148,9 +152,11 @@ func (t transcoder) newFeeder(in input, encoder io.Writer, watchdog *time.Timer)
 	}
 	f.decoder.Choice, f.decoder.Facts, f.sounds = t.sound, cmp.Or(t.facts, f.decoder.Facts), f.decoder.Sound
 	f.decoder.Told, f.decoder.EachField = t.told, t.fps >= decode.FieldRate
-	f.news, f.repeats = cmp.Or(in.news, new(rtsp.News)), cmp.Or(t.repeats, new(repeats))
-	f.decoder.SDP = &f.news.SDP
+	f.repeats = cmp.Or(t.repeats, new(repeats))
 	f.repeats.reconnected()
+	if t.sides != nil {
+		t.sides.connect(f.decoder, in.live, t.log)
+	}
 	return f
 }
 
@@ -313,6 +319,7 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 	f.timeline.Mute, f.timeline.SoundTrails = picture.Mute, picture.SoundTrails
 	if f.decoder.EachField || f.field != decode.TopField || picture.Format.Field != decode.BottomField {
 		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)
+		f.offset = picture.Stamp - f.timeline.Newest()
 	}
 	if f.field = picture.Format.Field; placing.Jump != 0 && f.timeline.Live {
 		f.jumps.Do(func() {

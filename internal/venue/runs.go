@@ -47,6 +47,9 @@ func (v *Venue) checkRuns() error {
 			m.add(key+"title", "has %d bytes, want at most %d", len(f.Title), MaxTitleBytes)
 		}
 		m.checkSource(key+"source", f, waiting)
+		for j, source := range f.MoreSources {
+			m.checkSource(fmt.Sprintf("%smore_sources[%d]", key, j), Feed{Host: f.Host, Source: source}, waiting)
+		}
 		m.checkHost(key+"host", f.Host)
 	}
 	doors, _, _ := net.SplitHostPort(v.Doors.Public())

@@ -19,7 +19,7 @@ func (v *Venue) For(needs Needs) *Venue {
 	if !needs.Sources {
 		own.Feeds = slices.Clone(v.Feeds)
 		for i := range own.Feeds {
-			own.Feeds[i].Source = ""
+			own.Feeds[i].Source, own.Feeds[i].MoreSources = "", nil
 		}
 	}
 	if !needs.KeySet {

@@ -13,11 +13,11 @@ import (
 )
 
 // pushed has the protocols by which an encoder can wait for a camera, with their usual ports.
-var pushed = map[string]struct{ transport, port string }{"srt": {"UDP", ""}, "rtmp": {"TCP", "1935"}, "rtsp": {"TCP", "554"}}
+var pushed = map[string]struct{ transport, port string }{"srt": {"UDP", ""}, "rtmp": {"TCP", "1935"}, "rtsp": {"TCP", "554"}, "whip": {"TCP UDP", ""}}
 
-// fetched has the schemes of the URLs that Debian's ffmpeg reads. The machine that runs init may have no ffmpeg to ask.
+// fetched has the schemes of the URLs that the encoder or Debian's ffmpeg reads. The machine that runs init may have no ffmpeg to ask.
 var fetched = strings.Fields(`amqp async bluray cache concat concatf crypto file ftp gopher gophers hls http httpproxy https ipfs ipns mmsh mmst
-	rist rtmp rtmps rtmpt rtmpts rtp rtsp rtsps sap satip sctp sftp srt srtp tcp tls udp udplite unix zmq`)
+	rist rtmp rtmps rtmpt rtmpts rtp rtsp rtsps sap satip sctp sftp srt srtp tcp tls udp udplite unix whip zmq`)
 
 var addressLike = regexp.MustCompile(`\.[\w-]+:\d+$|^[\w.:\[\]-]*:\d+([/?]|$)`)
 
@@ -64,7 +64,7 @@ func EntryOf(source string) (Entry, error) {
 		return Fetched, nil
 	case slices.Contains(datagrams, scheme), scheme == "rist" && strings.HasPrefix(rest, "@"), waits && slices.Contains([]string{"tcp", "tls", "sctp"}, scheme):
 		return Keyless, nil
-	case !hasKey, !waits && (scheme != "srt" || len(modes) == 0):
+	case !hasKey, !waits && scheme != "whip" && (scheme != "srt" || len(modes) == 0):
 		return Fetched, nil
 	case inner != source:
 		return Fetched, fmt.Errorf("waits for a camera within another protocol, where no key is asked for: begin it with %s://", scheme)
@@ -127,17 +127,21 @@ func (m *mistakes) checkWaiting(key, host string, source *url.URL, waiting taken
 	protocol, canWait := pushed[source.Scheme]
 	text := cmp.Or(source.Port(), protocol.port)
 	port, err := strconv.ParseUint(text, 10, 16)
-	place := fmt.Sprint(strings.ToLower(host), " ", protocol.transport, port)
+	transports := strings.Fields(protocol.transport)
+	place := func(transport string) string { return fmt.Sprint(strings.ToLower(host), " ", transport, port) }
+	used := slices.IndexFunc(transports, func(transport string) bool { return waiting[place(transport)] != "" })
 	switch {
 	case !canWait:
-		m.add(key, "waits for a camera by %s, and only srt, rtmp and rtsp can", source.Scheme)
+		m.add(key, "waits for a camera by %s, and only srt, rtmp, rtsp and whip can", source.Scheme)
 	case text == "":
 		m.add(key, "has no port, which %s needs", source.Scheme)
 	case err != nil || port == 0:
 		m.add(key, "has the port %s, want 1 to 65535", text)
-	case waiting[place] != "":
-		m.add(key, "waits on %s port %d, and so does %s: give each feed its own port, or its own host", protocol.transport, port, waiting[place])
+	case used >= 0:
+		m.add(key, "waits on %s port %d, and so does %s: give each feed its own port, or its own host", transports[used], port, waiting[place(transports[used])])
 	default:
-		waiting[place] = key
+		for _, transport := range transports {
+			waiting[place(transport)] = key
+		}
 	}
 }

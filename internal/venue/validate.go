@@ -18,7 +18,7 @@ func (v *Venue) Validate() error {
 	m.checkLadder(v.Ladder)
 	m.checkNodes(v)
 	m.checkDoors(v.Doors)
-	m.checkFeeds(v.Feeds)
+	m.checkFeeds(v.Feeds, v.Ladder)
 	if delay := v.LiveDelay(); delay < proto.LeastLiveDelay || delay > proto.MostBuffer {
 		m.add("live_delay_s", "is %v, want %v to %v", v.LiveDelaySeconds, proto.LeastLiveDelay.Seconds(), proto.MostBuffer.Seconds())
 	}
@@ -105,7 +105,7 @@ func (m *mistakes) checkRate(key string, kbps plan.Kbps) {
 	}
 }
 
-func (m *mistakes) checkFeeds(feeds []Feed) {
+func (m *mistakes) checkFeeds(feeds []Feed, ladder plan.Ladder) {
 	names := taken{}
 	for i, f := range feeds {
 		m.checkName(fmt.Sprintf("feeds[%d].name", i), f.Name, names)
@@ -124,12 +124,9 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 		if f.DelayMs < 0 || f.DelayMs > 10_000 {
 			m.add(fmt.Sprintf("feeds[%d].delay_ms", i), "is %d, want 0 to 10000", f.DelayMs)
 		}
-		if f.SoundTrack < 0 || f.SoundTrack > 64 {
-			m.add(fmt.Sprintf("feeds[%d].sound_track", i), "is %d, want 1 to 64", f.SoundTrack)
-		}
-		if !ValidChannels(f.SoundChannels) {
-			m.add(fmt.Sprintf("feeds[%d].sound_channels", i), "is %v, want %s", f.SoundChannels, ChannelsRule)
-		}
+		key := fmt.Sprintf("feeds[%d].", i)
+		m.checkSound(key+"sound_track", key+"sound_channels", Sound{Track: f.SoundTrack, Channels: f.SoundChannels})
+		m.checkTracks(key, f, ladder)
 	}
 }
 

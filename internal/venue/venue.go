@@ -158,6 +158,16 @@ type Feed struct {
 	// SoundChannels picks that track's left and right channel, or one for both, or the six of 5.1, counted from 1.
 	// With none, the first two are taken, or stated surround sound is mixed down.
 	SoundChannels []int `yaml:"sound_channels,omitempty,flow"`
+	// Sounds lists several. The first plays unless a fan picks another, and those two are short for its Track and Channels.
+	Sounds []Sound `yaml:"sounds,omitempty"`
+	// Captions is the language of the source's CEA-608. If it is empty, a take has their track only once some have come.
+	Captions string `yaml:"captions,omitempty"`
+	// PassthroughKbps, unless empty, has the rungs that the venue's own encoder sends. They are not transcoded.
+	PassthroughKbps []plan.Kbps `yaml:"passthrough_kbps,omitempty,flow"`
+	// MoreSources are further streams of that encoder. Only the Source's sound and captions are taken.
+	MoreSources []string `yaml:"more_sources,omitempty" venue:"prose"`
+	// Encoder is one of Encoders, or empty for the first.
+	Encoder string `yaml:"encoder,omitempty"`
 }
 
 // ByArrival is the one value of a Feed's CaptureTime.

@@ -25,8 +25,8 @@ import (
 const (
 	// queuedPictures lets the decoder work on while the encoder is busy with a key frame.
 	queuedPictures = 4
-	// queuedFrames is how many frames of sound, or lines of the log, may wait: more than the pipes can hold.
-	queuedFrames = 4096
+	// QueuedFrames is how many frames of sound, or lines of the log, may wait: more than the pipes can hold.
+	QueuedFrames = 4096
 )
 
 // Size is a picture's, in pixels.
@@ -44,6 +44,7 @@ type Frame struct {
 	SoundTrails bool   // it may send the sound of a whole fragment after its pictures
 	Channels    int    // that sound had in the source
 	Bytes       []byte
+	Coded       tracks.Coded // stands for all else of a picture that is passed through
 	// EndsPiece marks, in place of a frame, the end of a looped file or of one that another is joined to.
 	// Each channel gets one, and that of the sound first.
 	EndsPiece bool
@@ -82,32 +83,38 @@ type Decoder struct {
 	Rendition Rendition
 	// EachField may be too. It gives a picture for each field of an interlaced frame, and not only for the first.
 	EachField bool
-	// SDP may be too. It has the description of a camera by RTSP, from before its first frame.
-	SDP *atomic.Pointer[string]
+	// Passes may be too. Pictures of H.264 then come as they were coded, from all of the source's tracks, and only the sound is decoded.
+	Passes bool
+	// Mute may be too. It leaves the sound of a source that Passes undecoded.
+	Mute bool
+	// Others may be too. Each decodes one more sound of this source, by its own Choice and onto its own channel.
+	Others []*Decoder
+	// Captions may be too. It is that of a tracks.Splitter.
+	Captions func(stamp time.Duration, data []byte)
 	// Facts may be replaced before the first use.
 	Facts *Facts
 	// Damage is what ffmpeg complained of, or what else was wrong, once Input or Stream has returned.
 	Damage string
 
-	heard, saw atomic.Bool
-	bitstream  atomic.Bool // see ErrBitstream
-	retagged   bool        // the colour tags have changed midway
-	rewinder   rewinder    // of a stream that package tracks does not take
-	cadence    *cadence    // nil until one has been looked for
-	size       Size
-	live       atomic.Bool
-	impatient  bool // its protocol may drop what is not read at once
-	fetched    bool // see Fetch
-	log        *slog.Logger
-	unused     chan []byte
-	openings   map[string]*opening // by URL
-	unmixed    sync.Once
+	heard, saw       atomic.Bool
+	bitstream        atomic.Bool // see ErrBitstream
+	retagged         bool        // the colour tags have changed midway
+	rewinder         rewinder    // of a stream that package tracks does not take
+	cadence          *cadence    // nil until one has been looked for
+	size             Size
+	live             atomic.Bool
+	impatient        bool // its protocol may drop what is not read at once
+	fetched          bool // see Fetch
+	log              *slog.Logger
+	unused           chan []byte
+	openings         map[string]*opening // by URL
+	unmixed, unsplit sync.Once
 }
 
 // New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
 func New(size Size, live bool, log *slog.Logger) *Decoder {
 	d := &Decoder{
-		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, queuedFrames),
+		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, QueuedFrames),
 		Facts: new(Facts), openings: map[string]*opening{}, size: size, impatient: live, log: log, unused: make(chan []byte, queuedPictures),
 	}
 	d.live.Store(live)
@@ -151,11 +158,9 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 	if !tracks.Splits(start) {
 		return d.piped(ctx, in, FormatOptions(start)...)
 	}
-	if d.Live() {
-		err = tracks.Split(in, d.Choice.Track, d.opener(ctx), d.Facts.Receipts.of(stream), d.Facts.Marks.Add)
-	} else {
-		err = tracks.SplitRecording(in, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
-	}
+	shared, done := d.share(ctx, in)
+	defer done()
+	err = d.splitter(ctx, stream).Split(shared)
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		d.Damage, err = "it stops in the middle of a packet", nil
 	}
@@ -185,7 +190,12 @@ func (d *Decoder) piped(ctx context.Context, stream *bufio.Reader, options ...st
 
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
 func (d *Decoder) Loop(ctx context.Context, file io.ReadSeeker) error {
-	return tracks.Loop(ctx, file, d.Choice.Track, d.opener(ctx), func(kind tracks.Kind) { d.endPiece(ctx, kind) })
+	shared, done := d.share(ctx, file)
+	defer done()
+	return d.splitter(ctx, nil).Loop(ctx, struct {
+		io.Reader
+		io.Seeker
+	}{shared, file})
 }
 
 func (d *Decoder) endPiece(ctx context.Context, kind tracks.Kind) {
@@ -193,7 +203,9 @@ func (d *Decoder) endPiece(ctx context.Context, kind tracks.Kind) {
 	if kind == tracks.Sound {
 		to = d.Sound
 	}
-	send(ctx, to, Frame{EndsPiece: true})
+	if !d.Passes { // whose sound goes by its stamps alone
+		send(ctx, to, Frame{EndsPiece: true})
+	}
 }
 
 // EndFile parts one file from the next.
@@ -232,7 +244,7 @@ func (d *Decoder) start(ctx context.Context, input, output []string, hear func(e
 	} else if d.fetched {
 		args = append(args, "-threads", fetchThreads)
 	}
-	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
+	pictures, sound := make(chan entry, QueuedFrames), make(chan entry, QueuedFrames)
 	var clock clock
 	var steps stepWatch
 	var log frameLog

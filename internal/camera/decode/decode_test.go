@@ -2,16 +2,17 @@ package decode
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/depacket"
 	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
@@ -117,31 +118,43 @@ func TestOnlyAACThatListsOneSingleChannelBesideAPairInFrontHasACentre(t *testing
 			value, _ := strconv.ParseUint(string(eight), 2, 8)
 			config = append(config, byte(value))
 		}
-		if configHasCentre(config, 0) != want {
+		if configHasCentre(config) != want {
 			t.Errorf("with the pairs %s, want %v", front, want)
 		}
 	}
 }
 
 func TestOnlyTheChosenTracksConfigInAnSDPGivesItACentre(t *testing.T) {
-	const (
-		picture  = "v=0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\n"
-		generic  = "m=audio 0 RTP/AVP 97\r\na=rtpmap:97 mpeg4-generic/48000/6\r\na=fmtp:97 mode=AAC-hbr;config="
-		surround = generic + "118004C844002000C400\r\n"
-		pairs    = generic + "118004CC000021194000\r\n"
-		latm     = "m=audio 0 RTP/AVP 97\r\na=rtpmap:97 MP4A-LATM/48000/6\r\na=fmtp:97 cpresent=0; config=40002300099088004001880\r\n"
-		pcm      = "m=audio 0 RTP/AVP 98\r\na=rtpmap:98 L24/48000/6\r\n"
+	type described [2]string // its rtpmap and its fmtp
+	var (
+		surround = described{"mpeg4-generic/48000/6", "mode=AAC-hbr;config=118004C844002000C400"}
+		pairs    = described{"mpeg4-generic/48000/6", "mode=AAC-hbr;config=118004CC000021194000"}
+		short    = described{"mpeg4-generic/48000/6", "mode=AAC-hbr;config=11"}
+		latm     = described{"MP4A-LATM/48000/6", "cpresent=0; config=40002300099088004001880"}
+		pcm      = described{"L24/48000/6"}
 	)
 	for _, c := range []struct {
-		sounds string
+		sounds []described
 		track  int
 		want   bool
 	}{
-		{surround, 0, true}, {latm, 1, true}, {pairs + surround, 2, true},
-		{pairs + surround, 0, false}, {surround + pairs, 2, false}, {pcm + surround, 1, false}, {surround, 2, false}, {generic + "11", 1, false}, {"", 0, false},
+		{[]described{surround}, 0, true}, {[]described{latm}, 1, true}, {[]described{pairs, surround}, 2, true},
+		{[]described{pairs, surround}, 0, false}, {[]described{surround, pairs}, 2, false}, {[]described{pcm, surround}, 1, false},
+		{[]described{surround}, 2, false}, {[]described{short}, 1, false}, {nil, 0, false},
 	} {
-		d := Decoder{Choice: Choice{Track: c.track}, SDP: new(atomic.Pointer[string])}
-		if d.SDP.Store(new(picture + c.sounds)); d.describesCentre() != c.want {
+		var centre bool
+		receiver := tracks.Splitter{Sound: c.track, Open: func(opened tracks.Track) (io.WriteCloser, error) {
+			centre = opened.Codec == "AAC" && configHasCentre(opened.Config)
+			return Skip(opened)
+		}}.Receiver()
+		var session depacket.Session
+		session.Add("video", 96, "H264/90000", "")
+		for _, sound := range c.sounds {
+			if err := receiver.Take(tracks.Packet{Track: &session.Add("audio", 97, sound[0], sound[1]).Described}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if centre != c.want {
 			t.Errorf("of track %d in %q, want %v", c.track, c.sounds, c.want)
 		}
 	}

@@ -27,6 +27,8 @@ type Facts struct {
 	// Spliced says that a step of the stamps may be where pieces were joined.
 	Spliced atomic.Bool
 
+	// Related says that the source has just told how the stamps of its tracks relate. Its reader clears it.
+	Related atomic.Bool
 	// Receipts may have when its first pictures came.
 	Receipts Receipts
 	// Marks has the capture times that it states.
@@ -65,7 +67,7 @@ func heldPictures(opened frameLog) int64 {
 	switch {
 	case opened.container == "mpegts":
 		return 4
-	case opened.container == "rtsp" && opened.codec != "mjpeg", opened.container == opened.codec && opened.codec != "flv":
+	case opened.container == opened.codec && opened.codec != "flv":
 		return 3
 	}
 	return 2

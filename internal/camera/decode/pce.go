@@ -37,11 +37,11 @@ func hasCentre(b []byte, at int) bool {
 	return pairs > 0 && front-pairs == 1
 }
 
-// configHasCentre takes an AudioSpecificConfig at some bit.
-func configHasCentre(b []byte, at int) bool {
+// configHasCentre takes an AudioSpecificConfig.
+func configHasCentre(b []byte) bool {
 	const channelsAt, elementAt = 9, 16
-	channels, err := bits.ReadBits(b, new(at+channelsAt), 4)
-	return err == nil && channels == 0 && hasCentre(b, at+elementAt)
+	channels, err := bits.ReadBits(b, new(channelsAt), 4)
+	return err == nil && channels == 0 && hasCentre(b, elementAt)
 }
 
 // frameHasCentre takes a frame of ADTS, which need not have an element.
@@ -56,40 +56,13 @@ func centreIn(format string, b []byte) (centre, found bool) {
 	const flvTag, pesHead = 11, 9
 	if format == "flv" {
 		found = len(b) > flvTag+2 && b[flvTag]>>4 == 10 && b[flvTag+1] == 0
-		return found && configHasCentre(b[flvTag+2:], 0), found
+		return found && configHasCentre(b[flvTag+2:]), found
 	}
 	at := bytes.Index(b, []byte("\x00\x00\x01\xc0"))
 	if at < 0 || len(b) < at+pesHead {
 		return false, false
 	}
 	return frameHasCentre(b[min(at+pesHead+int(b[at+pesHead-1]), len(b)):])
-}
-
-var (
-	aacMap    = regexp.MustCompile(`(?i)\na=rtpmap:\d+ +(?:MPEG4-GENERIC|(MP4A-LATM))/`)
-	aacConfig = regexp.MustCompile(`(?i)\na=fmtp:.*[; ]config=([0-9a-f]+)`)
-)
-
-// describesCentre reads the chosen track's config in the SDP, as RFC 3640 and RFC 6416 have it.
-func (d *Decoder) describesCentre() bool {
-	const latmHead = 15 // bits
-	if d.SDP == nil || d.SDP.Load() == nil {
-		return false
-	}
-	sounds, chosen := strings.Split(*d.SDP.Load(), "\nm=audio")[1:], max(0, d.Choice.Track-1)
-	if chosen >= len(sounds) {
-		return false
-	}
-	section, _, _ := strings.Cut(sounds[chosen], "\nm=")
-	codec, config := aacMap.FindStringSubmatch(section), aacConfig.FindStringSubmatch(section)
-	if codec == nil || config == nil {
-		return false
-	}
-	b, _ := hex.DecodeString(config[1]) // which leaves out an odd last digit
-	if codec[1] != "" {
-		return configHasCentre(b, latmHead)
-	}
-	return configHasCentre(b, 0)
 }
 
 var firstDumpLine = regexp.MustCompile(`00000000: ([0-9a-f ]{39})`)
@@ -115,7 +88,7 @@ func (d *Decoder) askCentre(ctx context.Context, input []string) bool {
 		return false
 	}
 	if config := dumped(found.Tracks[0].Config); config != nil || len(found.Packets) == 0 {
-		return configHasCentre(config, 0)
+		return configHasCentre(config)
 	}
 	centre, _ := frameHasCentre(dumped(found.Packets[0].Data))
 	return centre

@@ -48,7 +48,7 @@ func TestAStreamsBytesTellWhenItWasFilmed(t *testing.T) {
 				time.Sleep(time.Minute)
 				var r Receipts
 				tried := ahead.fromStart()
-				err := tracks.Split(tried, 0, func(tracks.Track) (io.WriteCloser, error) { return discarded{io.Discard}, nil }, r.of(tried), nil)
+				err := tracks.Splitter{Open: func(tracks.Track) (io.WriteCloser, error) { return discarded{io.Discard}, nil }, Read: r.of(tried)}.Split(tried)
 				r.Begin(first)
 				if by, is := r.Filmed(); err != nil || !by.Equal(filmed) || is != prompt {
 					t.Errorf("%s with %v in store is dated %v late, and is prompt: %v: %v", format, stored, by.Sub(filmed), is, err)

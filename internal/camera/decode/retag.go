@@ -78,13 +78,15 @@ type coded struct {
 }
 
 // newRetagger takes ffmpeg's name for the codec.
-func newRetagger(pipe *os.File, codec string) *retagger {
+func newRetagger(pipe *os.File, codec string, captions func(time.Duration, []byte)) *retagger {
 	r := &retagger{buffer: make([]byte, 64<<10)}
 	r.pipe, _ = pipe.SyscallConn() // which fails only for a nil file
 	if watch := tracks.WatchPackets(codec); watch != nil {
 		r.demuxer = &nut.Demuxer{Parameters: watch.Parameters, Packet: func(p nut.Packet) {
-			if colours, known := watch.Picture(p.Bytes); known {
-				r.expect(p, colours)
+			if colours, data, known := watch.Picture(p.Bytes); known {
+				if r.expect(p, colours); data != nil && captions != nil {
+					captions(r.ahead[len(r.ahead)-1].stamp, data)
+				}
 			}
 		}}
 	}
@@ -99,7 +101,7 @@ func (r *retagger) expect(p nut.Packet, colours tracks.Colours) {
 	if r.opening == nil {
 		r.opening = &colours
 	}
-	r.ahead = append(r.ahead[max(0, len(r.ahead)-queuedFrames):], c)
+	r.ahead = append(r.ahead[max(0, len(r.ahead)-QueuedFrames):], c)
 }
 
 // watch reads until the pipe ends, so that ffmpeg never waits for it.

@@ -32,7 +32,7 @@ var surround = map[string]string{
 
 // isUnordered tells the formats that state no order of channels, but for which ffmpeg names one all the same. Names are ffmpeg's.
 func isUnordered(container, codec string) bool {
-	byRTP := slices.Contains([]string{"rtsp", "rtp", "sdp"}, container)
+	byRTP := slices.Contains([]string{"rtp", "sdp"}, container)
 	return slices.Contains([]string{"s302m", "pcm_dvd", "tta"}, codec) || byRTP && strings.HasPrefix(codec, "pcm_")
 }
 

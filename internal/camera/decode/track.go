@@ -32,7 +32,13 @@ type track struct {
 func (d *Decoder) opener(ctx context.Context) tracks.Open {
 	var hasSound atomic.Bool
 	return func(opened tracks.Track) (io.WriteCloser, error) {
+		if opened.Kind == tracks.Picture && d.Passes {
+			return skipped{io.Discard}, checkPassable(opened)
+		} else if d.Mute {
+			return Skip(opened)
+		}
 		t := &track{Track: opened, log: d.log}
+		t.centre.Store(opened.Codec == "AAC" && configHasCentre(opened.Config))
 		hasSound.CompareAndSwap(false, opened.Kind == tracks.Sound)
 		see := func(_ entry, picture Frame) {
 			picture.Mute = !hasSound.Load()
@@ -61,7 +67,7 @@ func (t *track) restart(first []byte) (err error) {
 }
 
 func (t *track) Write(b []byte) (int, error) {
-	if strings.HasPrefix(t.Codec, "AAC") {
+	if strings.HasPrefix(t.Codec, "AAC") && t.Config == nil {
 		if centre, found := centreIn(t.Format, b); found {
 			t.centre.Store(centre)
 		}

@@ -28,11 +28,11 @@ func TestTheSoundOfFLVGoesOnAfterItsDecoderHasEnded(t *testing.T) {
 		_, _ = sound.running.In.Close(), sound.running.Wait()
 		sound.started = sound.started.Add(-restartEvery)
 	})
-	err = tracks.Split(io.MultiReader(bytes.NewReader(flv[:len(flv)/4]), kill, bytes.NewReader(flv[len(flv)/4:])), 0, func(opened tracks.Track) (io.WriteCloser, error) {
+	err = tracks.Splitter{Open: func(opened tracks.Track) (io.WriteCloser, error) {
 		w, err := d.opener(t.Context())(opened)
 		sound = w.(*track)
 		return w, err
-	}, nil, nil)
+	}}.Split(io.MultiReader(bytes.NewReader(flv[:len(flv)/4]), kill, bytes.NewReader(flv[len(flv)/4:])))
 	if err != nil || len(d.Sound) < 170 {
 		t.Errorf("%d frames of about 188: %v", len(d.Sound), err)
 	}

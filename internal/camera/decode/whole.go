@@ -35,6 +35,14 @@ type opening struct {
 
 // whole decodes a source to its end. input ends with its URL, and each call of stdin gives that from the start.
 func (d *Decoder) whole(ctx context.Context, input []string, stdin func() io.Reader) error {
+	if d.Passes {
+		return d.remux(ctx, input, stdin())
+	}
+	if len(d.Others) > 0 {
+		d.unsplit.Do(func() {
+			d.log.Warn("only MPEG-TS, FLV and RTSP can have several sounds, so silence stands in for all but the first")
+		})
+	}
 	url := input[len(input)-1]
 	o := cmp.Or(d.openings[url], &opening{url: url})
 	for d.openings[url], o.passed = o, 0; ; {
@@ -78,7 +86,7 @@ func (a *attempt) run(ctx context.Context, input []string, stdin io.Reader) erro
 	if !slices.Contains(input, "lavfi") { // whose pictures ffmpeg draws itself, so that a copy would be large and tell nothing
 		output = slices.Concat(output, []string{"-map", "0:" + a.Rendition.picture()}, copyArgs)
 	}
-	hasCentre := sync.OnceValue(func() bool { return a.describesCentre() || a.reopens(a.url) && a.askCentre(ctx, input) })
+	hasCentre := sync.OnceValue(func() bool { return a.reopens(a.url) && a.askCentre(ctx, input) })
 	inputs := slices.Concat(a.inputArgs(), input, strings.Fields("-f rawvideo -s 2x2 -i "+os.DevNull))
 	p, err := a.start(running, inputs, output, a.mixer(hasCentre, func(sound Frame) { a.hear(running, sound) }), func(p *process, opened frameLog) func(entry, Frame) {
 		a.hasSound = !a.mute && len(opened.soundTracks) >= max(1, a.Choice.Track)
@@ -133,12 +141,11 @@ func (a *attempt) release(ctx context.Context) bool {
 
 // seer gives what takes each picture. That corrects the colour tags and the stamp that the log has.
 func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAgain func()) func(entry, Frame) {
-	tags := newRetagger(p.Copy, opened.codec)
+	tags := newRetagger(p.Copy, opened.codec, a.Captions)
 	p.passing.Go(tags.watch)
 	discarded := opened.codec != "h264" && slices.Contains(taggedContainers, opened.container) && a.reopens(a.url)
 	var said stated
 	var count int
-	var madeUp bool
 	return func(e entry, picture Frame) {
 		discarded = discarded && e.format.untagged() // they stand only for the opening pictures
 		if count++; count == 1 {
@@ -165,8 +172,7 @@ func (a *attempt) seer(ctx context.Context, p *process, opened frameLog, startAg
 		}
 		picture.Format, picture.Stamp, picture.Mute = tags.formatOf(e), e.stamp-said.delay, !a.hasSound
 		picture.SoundTrails = a.hasSound && a.fetched && opened.container == "mov"
-		madeUp = count == 1 && e.stamp == 0 && opened.container == "rtsp" || madeUp && e.secondField // ffmpeg loses the first one's stamp, however late that is
-		if a.retagged = a.retagged || tags.changed; count > a.passed && !madeUp {
+		if a.retagged = a.retagged || tags.changed; count > a.passed {
 			a.passed = count
 			send(ctx, a.Pictures, picture)
 		}

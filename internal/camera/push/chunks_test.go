@@ -19,7 +19,7 @@ func tag(kind message.Type, stamp uint32, body string) string {
 func relayed(chunks string) (string, error) {
 	var flv strings.Builder
 	in := newChunkReader(strings.NewReader(chunks), 1<<20)
-	err := relayRTMP(&flv, func() (rtmpMessage, error) { return nextMessage(in, func(message.Message) error { return nil }) })
+	_, err := io.Copy(&flv, asFLV(func() (rtmpMessage, error) { return nextMessage(in, func(message.Message) error { return nil }) }))
 	return strings.TrimPrefix(flv.String(), flvHeader), err
 }
 
@@ -47,7 +47,7 @@ var chunkForms = map[string]struct{ chunks, want string }{
 
 func TestEveryFormOfRTMPIsRead(t *testing.T) {
 	for name, c := range chunkForms {
-		if got, err := relayed(c.chunks); got != c.want || !errors.Is(err, io.EOF) {
+		if got, err := relayed(c.chunks); got != c.want || err != nil {
 			t.Errorf("%s gives %q: %v", name, got, err)
 		}
 	}

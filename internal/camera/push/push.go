@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 )
@@ -34,22 +33,17 @@ const (
 // Keys gives those that open a port now: first the camera's own, and then the master key. It is asked at each sign-in.
 type Keys func() []string
 
-// A greeting reads a caller's first words. It returns the URL that the caller pushes to, and how to hand the rest to ffmpeg.
-type greeting func(camera io.ReadWriter) (*url.URL, relay, error)
+// A greeting reads a caller's first words. It returns the URL that the caller pushes to, and the rest.
+type greeting func(camera io.ReadWriter) (*url.URL, rest, error)
 
-// A relay meets ffmpeg at the address of a listener, and runs until either end hangs up. That of RTSP goes through pushed.
-type relay func(ctx context.Context, meeting net.Listener, pushed *rtsp.Pushed) error
+// rest lets a caller on the air, and gives what a Camera reads.
+type rest func() (io.Reader, error)
 
-// protocols has, by scheme, the usual port, and the scheme and options by which ffmpeg meets the relay.
+// protocols has each scheme's usual port.
 var protocols = map[string]struct {
 	port  string
 	greet greeting
-	inner string
-	args  []string
-}{
-	"rtmp": {"1935", greetRTMP, "tcp", nil},
-	"rtsp": {"554", greetRTSP, "rtsp", []string{"-rtsp_flags", "listen", "-listen_timeout", "60"}}, // ffmpeg 9.0 refuses its own default, which is no limit
-}
+}{"rtmp": {"1935", greetRTMP}, "rtsp": {"554", greetRTSP}}
 
 // Port is where one feed's camera calls. It has one camera on air at a time.
 type Port struct {
@@ -68,27 +62,25 @@ type Port struct {
 // caller has signed in.
 type caller struct {
 	net.Conn
-	key   string // that it showed
-	relay relay
-	via   *readWriter // by which the relay reaches it
+	key  string // that it showed
+	rest rest
+	via  *readWriter // by which the rest is read
 }
 
-// Camera is on air.
+// Camera is on air. That of RTMP reads as FLV, and that of RTSP as it sends.
 type Camera struct {
-	// Args are the options by which ffmpeg gets its video.
-	Args []string
-	// Connected ends when nothing more will come of it.
-	Connected context.Context
-	News      *rtsp.News
+	io.Reader
+	io.Writer
+	HangUp func()
 }
 
 // Listen opens the port of an rtmp or rtsp URL until ctx ends.
 func Listen(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger) (*Port, error) {
 	protocol, ok := protocols[source.Scheme]
 	if !ok {
-		return nil, errors.New("only srt, rtmp and rtsp can wait for a camera, since no other has a sign-in")
+		return nil, errors.New("only srt, rtmp, rtsp and whip can wait for a camera, since no other has a sign-in")
 	}
-	listener, err := inbound.Port{Strangers: maxCallers}.Listen(addressOf(source, protocol.port))
+	listener, err := inbound.Port{Strangers: maxCallers}.Listen(AddressOf(source, protocol.port))
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +97,8 @@ func Listen(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger) (
 	return p, nil
 }
 
-// addressOf is where to listen. 0.0.0.0 stands for IPv6 too.
-func addressOf(source *url.URL, usualPort string) string {
+// AddressOf is where to listen. 0.0.0.0 stands for IPv6 too.
+func AddressOf(source *url.URL, usualPort string) string {
 	host := source.Hostname()
 	if net.ParseIP(host).IsUnspecified() {
 		host = ""
@@ -120,7 +112,7 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 	deadline, _ := ctx.Deadline()
 	_ = conn.SetDeadline(deadline) // a closed connection fails the greeting
 	keys, via := p.keys(), &readWriter{conn, conn}
-	key, relay, err := signIn(via, protocols[p.scheme].greet, keys)
+	key, rest, err := signIn(via, protocols[p.scheme].greet, keys)
 	if err == nil {
 		if inbound.SignedIn(conn); key != keys[0] {
 			p.exposed.Do(func() {
@@ -128,7 +120,7 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 			})
 		}
 		select {
-		case p.waiting <- caller{conn, key, relay, via}:
+		case p.waiting <- caller{conn, key, rest, via}:
 			return
 		case <-ctx.Done():
 			err = errors.New("another camera is on air")
@@ -144,9 +136,9 @@ type readWriter struct {
 }
 
 // signIn returns the key that was shown. Its errors never quote the caller, whose words may hold the key.
-func signIn(camera io.ReadWriter, greet greeting, keys []string) (string, relay, error) {
+func signIn(camera io.ReadWriter, greet greeting, keys []string) (string, rest, error) {
 	heard := &io.LimitedReader{R: camera, N: signInBytes}
-	to, relay, err := greet(readWriter{heard, camera})
+	to, rest, err := greet(readWriter{heard, camera})
 	if err != nil {
 		return "", nil, errors.New("it did not offer video in this port's protocol")
 	}
@@ -155,44 +147,29 @@ func signIn(camera io.ReadWriter, greet greeting, keys []string) (string, relay,
 		return "", nil, errors.New("its URL does not end in the camera's key")
 	}
 	heard.N = 1 << 62
-	return shown, relay, nil
+	return shown, rest, nil
 }
 
 // Next waits for a camera, and calls read with it. It hangs up when read returns.
-func (p *Port) Next(ctx context.Context, read func(Camera) error) (err error) {
+func (p *Port) Next(ctx context.Context, read func(Camera) error) error {
 	var camera caller
 	select {
 	case camera = <-p.waiting:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	var relaying sync.WaitGroup
-	var relayed error
-	defer func() {
-		if relaying.Wait(); errors.Is(relayed, rtsp.ErrUDP) || errors.Is(relayed, errRTMP) || errors.Is(relayed, stall.Err) { // any other end of the relay, read tells better
-			err = relayed
-		}
-	}()
-	defer camera.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
+	hangUp := func() { _ = camera.Close() } // it may be closed already
+	defer hangUp()
 	if !slices.Contains(p.keys(), camera.key) {
 		return errors.New("the camera's key was replaced while it signed in")
 	}
+	camera.via.Reader = p.Stalls.Guard(camera.Conn, hangUp)
 	if err := camera.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	meeting, err := net.Listen("tcp", "127.0.0.1:0")
+	stream, err := camera.rest()
 	if err != nil {
 		return err
 	}
-	defer meeting.Close()
-	var pushed rtsp.Pushed
-	camera.via.Reader = p.Stalls.Guard(camera.Conn, func() { _ = camera.Close() })
-	relaying.Go(func() {
-		defer cancel()
-		relayed = camera.relay(ctx, meeting, &pushed)
-	})
-	return read(Camera{append(protocols[p.scheme].args, "-i", protocols[p.scheme].inner+"://"+meeting.Addr().String()+"/live/camera"), ctx, &pushed.News})
+	return read(Camera{stream, camera.Conn, hangUp})
 }

@@ -118,21 +118,3 @@ func TestAStrangersWordSetsNoMemoryAside(t *testing.T) {
 		t.Errorf("it waited for the rest: %v, and then said: %v", rest.awaited, err)
 	}
 }
-
-func TestTheDialToFFmpegIsNotTakenByAChildsCopyOfTheListener(t *testing.T) {
-	meeting, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	copied, err := meeting.File()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer copied.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	if conn, err := dialInstead(ctx, meeting); err == nil {
-		conn.Close()
-		t.Error("it has connected, though no ffmpeg listens")
-	}
-}

@@ -3,20 +3,17 @@ package push
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
-
-	"github.com/kestrel-fabric/kestrel/internal/camera/rtsp"
 )
 
 const (
@@ -28,14 +25,18 @@ const (
 
 // greetRTMP has to answer for itself, since the key comes only after several round trips. The library that does so would also parse
 // the video and sound, and drop or refuse what it does not know. So it gets only the handshake and the commands.
-func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
+func greetRTMP(camera io.ReadWriter) (*url.URL, rest, error) {
 	in := newChunkReader(camera, signInBytes)
 	if version, err := in.in.Peek(1); err != nil || version[0] != plainRTMP {
 		return nil, nil, errors.New("not plain RTMP")
 	}
 	conn := new(gortmplib.ServerConn)
-	next := func() (rtmpMessage, error) { return nextMessage(in, conn.Write) }
-	conn.RW = readWriter{io.MultiReader(io.LimitReader(in.in, handshakeBytes), &commands{next: next}), camera}
+	answer := func(m message.Message) error {
+		_ = conn.Write(m) // a camera that has gone may have left pictures to read
+		return nil
+	}
+	next := func() (rtmpMessage, error) { return nextMessage(in, answer) }
+	conn.RW = readWriter{io.MultiReader(io.LimitReader(in.in, handshakeBytes), &messages{next: next, write: rtmpMessage.writeCommand}), camera}
 	if err := conn.Initialize(); err != nil {
 		return nil, nil, err
 	}
@@ -45,17 +46,9 @@ func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
 	if !conn.Publish {
 		return nil, nil, errors.New("not a publisher")
 	}
-	return conn.URL, func(_ context.Context, meeting net.Listener, _ *rtsp.Pushed) error {
-		ffmpeg, err := meeting.Accept()
-		if err != nil {
-			return err
-		}
-		defer ffmpeg.Close()
-		if err := cmp.Or(conn.Write(&message.UserControlStreamBegin{StreamID: 1}), conn.AcceptAction()); err != nil {
-			return err
-		}
+	return conn.URL, func() (io.Reader, error) {
 		in.room += maxHeldBytes
-		return relayRTMP(ffmpeg, next)
+		return asFLV(next), cmp.Or(conn.Write(&message.UserControlStreamBegin{StreamID: 1}), conn.AcceptAction())
 	}, nil
 }
 
@@ -125,35 +118,37 @@ func answersTo(body []byte) (answers []message.Message) {
 	return answers
 }
 
-// commands reads as a caller that sends only libraryCommands, and those in AMF0.
-type commands struct {
+// messages reads as what write makes of each.
+type messages struct {
 	next   func() (rtmpMessage, error)
+	write  func(rtmpMessage, io.Writer) error
 	unread bytes.Buffer
+	err    error
 }
 
-func (c *commands) Read(b []byte) (int, error) {
-	for c.unread.Len() == 0 {
-		m, err := c.next()
-		if err != nil {
-			return 0, err
-		}
-		if name, _, _ := readCommand(m.body); m.kind == message.TypeCommandAMF0 && slices.Contains(libraryCommands, name) {
-			c.unread.Write(m.plainChunks())
+func (r *messages) Read(b []byte) (int, error) {
+	for r.unread.Len() == 0 {
+		var m rtmpMessage
+		if r.err != nil {
+			return 0, r.err
+		} else if m, r.err = r.next(); r.err == nil {
+			r.err = r.write(m, &r.unread)
 		}
 	}
-	return c.unread.Read(b)
+	return r.unread.Read(b)
 }
 
-// relayRTMP writes what a camera sends as FLV.
-func relayRTMP(flv io.Writer, next func() (rtmpMessage, error)) error {
-	_, err := io.WriteString(flv, flvHeader)
-	for err == nil {
-		var m rtmpMessage
-		if m, err = next(); err == nil {
-			err = m.writeTags(flv)
-		}
+// writeCommand leaves out all but libraryCommands, and writes those in AMF0.
+func (m rtmpMessage) writeCommand(library io.Writer) (err error) {
+	if name, _, _ := readCommand(m.body); m.kind == message.TypeCommandAMF0 && slices.Contains(libraryCommands, name) {
+		_, err = library.Write(m.plainChunks())
 	}
 	return err
+}
+
+// asFLV reads what a camera sends.
+func asFLV(next func() (rtmpMessage, error)) io.Reader {
+	return io.MultiReader(strings.NewReader(flvHeader), &messages{next: next, write: rtmpMessage.writeTags})
 }
 
 // writeTags leaves out all but video and sound. An aggregate holds tags, whose stamps count from its own at the first.

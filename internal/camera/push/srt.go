@@ -66,7 +66,7 @@ func ListenSRT(ctx context.Context, source *url.URL, keys Keys, log *slog.Logger
 	if err != nil {
 		return nil, err
 	}
-	if p.front, err = listenInFront(addressOf(source, ""), listener.Addr()); err != nil {
+	if p.front, err = listenInFront(AddressOf(source, ""), listener.Addr()); err != nil {
 		listener.Close()
 		return nil, err
 	}

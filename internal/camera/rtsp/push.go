@@ -2,137 +2,119 @@ package rtsp
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/textproto"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
-	"sync"
-	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/conn"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/depacket"
 )
 
-// ErrUDP is why a camera that would not push over TCP has gone.
+// ErrUDP is why a camera that would not push over TCP has gone. Datagrams would go round the sign-in.
 var ErrUDP = errors.New("the camera offered RTSP only over UDP: set its transport to TCP")
 
-// Pushed stands between a camera that pushes and an ffmpeg that listens. It refuses an offer of UDP, after which cameras try TCP.
-// Datagrams would go round both the sign-in and this package, and ffmpeg would ask for them on loopback.
-//
-// ffmpeg takes no gap in the requests' numbers. So it is asked for its options in place of that offer, and its answer becomes the refusal.
-type Pushed struct {
-	News News
+// Public lists the methods of a port that cameras push to.
+const Public = "OPTIONS, ANNOUNCE, SETUP, RECORD, GET_PARAMETER, TEARDOWN"
 
-	refused  sync.Map // the numbers of such requests
-	answered sync.Map // those of all that have had an answer, which a second ffmpeg would repeat
+var firstChannel = regexp.MustCompile(`(?i)RTP/AVP/TCP[^,]*?(?:interleaved=(\d{1,3})|,|$)`)
+
+// pushed is the state of a camera that pushes. The library's own server would want the port, whose strangers package push keeps in check.
+type pushed struct {
+	session    *depacket.Session
+	media      []medium
+	channels   map[int]medium // by that of their RTP, whose RTCP has the next
+	offeredUDP bool
 }
 
-// AnswerOptions reads the headers of an OPTIONS request, answers it in ffmpeg's place, and gives its number.
-func AnswerOptions(camera io.Writer, in *bufio.Reader) (number string, _ error) {
-	headers, err := textproto.NewReader(in).ReadMIMEHeader()
-	if number = headers.Get("CSeq"); err == nil {
-		_, err = fmt.Fprintf(camera, "RTSP/1.0 200 OK\r\nCSeq: %s\r\nPublic: OPTIONS, ANNOUNCE, PAUSE, SETUP, TEARDOWN, RECORD\r\n\r\n", number)
+// Serve takes a camera that has signed in, from its first request until it ends.
+func Serve(camera io.ReadWriter, session *depacket.Session) (err error) {
+	p := &pushed{session: session, channels: map[int]medium{}}
+	for c := conn.NewConn(bufio.NewReaderSize(camera, 64<<10), camera); err == nil; {
+		var message any
+		message, err = c.Read()
+		switch m := message.(type) {
+		case nil:
+		case *base.InterleavedFrame:
+			if err == nil {
+				err = p.take(m)
+			}
+		case *base.Request:
+			if err == nil {
+				err = p.answer(c, m)
+			}
+		}
 	}
-	return number, err
-}
-
-// Answered gives a request that stands in for the one of AnswerOptions. The camera is spared its answer.
-func (p *Pushed) Answered(number, url string) string {
-	p.answered.Store(number, true)
-	return fmt.Sprintf("OPTIONS %s RTSP/1.0\r\nCSeq: %s\r\n\r\n", url, number)
-}
-
-// recordMode has spellings of which ffmpeg knows only one.
-var recordMode = regexp.MustCompile(`(?i); *mode="?record"?`)
-
-// Requests is Pass.
-func (p *Pushed) Requests(ffmpeg io.Writer, camera io.Reader) error {
-	var udp bool
-	pass := passer(&p.News)
-	err := copyMessages(ffmpeg, camera, func(m []byte) []byte {
-		rest, setsUp := bytes.CutPrefix(m, []byte("SETUP "))
-		if !setsUp {
-			return pass(m)
-		}
-		if udp = !strings.HasPrefix(strings.ToUpper(header(m, "Transport")), "RTP/AVP/TCP"); !udp {
-			return recordMode.ReplaceAllLiteral(m, []byte(";mode=record"))
-		}
-		p.refused.Store(header(m, "CSeq"), true)
-		return append([]byte("OPTIONS "), rest...)
-	})
-	if udp {
+	if p.offeredUDP {
 		return ErrUDP
+	} else if errors.Is(err, io.EOF) {
+		return nil
 	}
 	return err
 }
 
-// Answers copies what ffmpeg sends, until either end fails.
-func (p *Pushed) Answers(camera io.Writer, ffmpeg io.Reader) error {
-	return copyMessages(camera, ffmpeg, func(m []byte) []byte {
-		number := header(m, "CSeq")
-		if _, repeated := p.answered.LoadOrStore(number, true); repeated && m[0] != '$' {
-			return nil
+func (p *pushed) take(frame *base.InterleavedFrame) error {
+	if m := p.channels[frame.Channel]; m.Track != nil {
+		if packet := new(rtp.Packet); packet.Unmarshal(frame.Payload) == nil {
+			return m.RTP(packet)
 		}
-		if _, refused := p.refused.LoadAndDelete(number); refused {
-			return fmt.Appendf(nil, "RTSP/1.0 461 Unsupported Transport\r\nCSeq: %s\r\n\r\n", number)
-		}
-		if m[0] != '$' { // no standard has ffmpeg's word
-			m = bytes.Replace(m, []byte(";mode=receive"), []byte(";mode=record"), 1)
-		}
-		return m
-	})
-}
-
-// OwnSession wraps a connection to an ffmpeg that listens, to which each Write must be a whole message. Requests get the session that
-// this ffmpeg has named, since the camera may know an earlier one's.
-func OwnSession(ffmpeg net.Conn) net.Conn {
-	return &session{Conn: ffmpeg, answers: bufio.NewReader(ffmpeg), named: make(chan struct{})}
-}
-
-type session struct {
-	net.Conn
-	answers *bufio.Reader
-	unread  bytes.Buffer
-	id      string
-	naming  sync.Once
-	named   chan struct{} // closed once id is set, or never will be
-}
-
-var sessionHeader = regexp.MustCompile(`(?im)^Session:[^\r\n]*`)
-
-func (s *session) Read(b []byte) (int, error) {
-	if s.unread.Len() == 0 {
-		answer, err := read(s.answers)
-		if id := header(answer, "Session"); id != "" || err != nil {
-			s.naming.Do(func() {
-				s.id = id
-				close(s.named)
-			})
-		}
-		if err != nil {
-			return 0, err
-		}
-		s.unread.Write(answer)
-	}
-	return s.unread.Read(b)
-}
-
-func (s *session) Write(message []byte) (int, error) {
-	size := len(message)
-	if size > 0 && message[0] != '$' && sessionHeader.Match(message) {
-		select {
-		case <-s.named:
-			message = sessionHeader.ReplaceAllLiteral(message, []byte("Session: "+s.id))
-		case <-time.After(dialTime): // the camera has made one up before its first SETUP
+	} else if m := p.channels[frame.Channel-1]; m.Track != nil {
+		if report := new(rtcp.SenderReport); report.Unmarshal(frame.Payload) == nil {
+			m.RTCP(report)
 		}
 	}
-	_, err := s.Conn.Write(message)
-	return size, err
+	return nil
 }
 
-func header(message []byte, name string) string {
-	_, rest, _ := bytes.Cut(message, []byte("\n"))
-	headers, _ := textproto.NewReader(bufio.NewReader(bytes.NewReader(rest))).ReadMIMEHeader() // what cannot be read has none
-	return headers.Get(name)
+func (p *pushed) answer(c *conn.Conn, request *base.Request) (end error) {
+	answer := &base.Response{StatusCode: base.StatusOK, Header: base.Header{"CSeq": request.Header["CSeq"], "Session": {"1"}}}
+	switch request.Method {
+	case base.Options:
+		answer.Header = base.Header{"CSeq": request.Header["CSeq"], "Public": {Public}}
+	case base.Announce:
+		if p.media != nil {
+			answer.StatusCode = base.StatusMethodNotValidInThisState
+		} else if p.media, end = describe(p.session, request.Body, func(int) bool { return false }); end != nil {
+			answer.StatusCode, end = base.StatusBadRequest, fmt.Errorf("the camera's SDP cannot be read: %w", end)
+		}
+	case base.Setup:
+		p.setUp(request, answer)
+	case base.Teardown:
+		end = io.EOF
+	case base.Describe, base.Play:
+		answer.StatusCode = base.StatusMethodNotAllowed
+	}
+	if err := c.WriteResponse(answer); end == nil {
+		return err
+	}
+	return end
+}
+
+// setUp refuses an offer of UDP, after which cameras try TCP. A medium that is not named is the next.
+func (p *pushed) setUp(request *base.Request, answer *base.Response) {
+	offer := firstChannel.FindStringSubmatch(strings.Join(request.Header["Transport"], ","))
+	i := slices.IndexFunc(p.media, func(m medium) bool { return request.URL != nil && m.isAt(request.URL.String()) })
+	if i < 0 {
+		i = len(p.channels)
+	}
+	if p.offeredUDP = offer == nil; p.offeredUDP {
+		answer.StatusCode = base.StatusUnsupportedTransport
+		return
+	} else if i >= len(p.media) {
+		answer.StatusCode = base.StatusNotFound
+		return
+	}
+	channel, err := strconv.Atoi(offer[1])
+	if err != nil {
+		channel = 2 * i
+	}
+	p.channels[channel] = p.media[i]
+	answer.Header["Transport"] = base.HeaderValue{fmt.Sprintf("RTP/AVP/TCP;unicast;interleaved=%d-%d;mode=record", channel, channel+1)}
 }

@@ -2,91 +2,119 @@ package rtsp
 
 import (
 	"bufio"
-	"bytes"
-	"encoding/binary"
+	"crypto/md5"
 	"errors"
+	"fmt"
 	"io"
+	"net"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/conn"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/depacket"
+	"github.com/kestrel-fabric/kestrel/internal/camera/stall"
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
-const ms = time.Millisecond
+const (
+	sdp = "v=0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=control:one\r\nm=application 0 RTP/AVP 107\r\na=rtpmap:107 vnd.onvif.metadata/90000\r\na=control:two\r\n" +
+		"m=audio 0 RTP/AVP 97\r\na=rtpmap:97 MPEG4-GENERIC/8000\r\na=fmtp:97 sizelength=13;indexlength=3;config=ffff\r\na=control:three\r\n"
+	// A picture on channel 0, and sound on channel 2. Their RTP times are 90 and 80.
+	packets = "$\x00\x00\x0e\x80\xe0\x00\x01\x00\x00\x00\x5a\x00\x00\x00\x01\x05\x05" + "$\x02\x00\x11\x80\xe1\x00\x01\x00\x00\x00\x50\x00\x00\x00\x02\x00\x10\x00\x08\x07"
+)
 
-var rates = map[byte]float64{1: 90_000, 3: 48_000}
-
-// report is made at some time of the stream, by a clock that is so far ahead.
-func report(channel byte, at, ahead time.Duration) []byte {
-	m := []byte{'$', channel, 0, 28, 0x80, 200, 0, 6, 0, 0, 0, 1}
-	m = binary.BigEndian.AppendUint64(m, uint64((time.Hour+at+ahead).Seconds()*(1<<32)))
-	return append(binary.BigEndian.AppendUint32(m, uint32(int64(at.Seconds()*rates[channel])-200_000)), make([]byte, 8)...)
+func listening(got *[]tracks.Packet) *depacket.Session {
+	return &depacket.Session{Now: time.Now, Related: func() {}, Stream: io.Discard, Take: func(p tracks.Packet) error {
+		*got = append(*got, p)
+		return nil
+	}}
 }
 
-// ffmpeg follows what is passed on, and keeps how far ahead each track's clock is.
-type ffmpeg map[byte]time.Duration
-
-func (f ffmpeg) take(passed []byte) {
-	for in := bufio.NewReader(bytes.NewReader(passed)); ; {
-		m, err := read(in)
-		if err != nil {
-			return
-		}
-		at := float64(binary.BigEndian.Uint32(m[20:])+200_000) / rates[m[1]]
-		f[m[1]] = time.Duration((float64(binary.BigEndian.Uint64(m[12:]))/(1<<32)-at)*float64(time.Second)) - time.Hour
-	}
+func push(said string) (answers string, got []tracks.Packet, _ error) {
+	var heard strings.Builder
+	err := Serve(struct {
+		io.Reader
+		io.Writer
+	}{strings.NewReader(said), &heard}, listening(&got))
+	return heard.String(), got, err
 }
 
-func TestAStepOfTheClockReachesAllTracksAtOnce(t *testing.T) {
-	for _, by := range []time.Duration{-time.Minute, -900 * ms, -50 * ms, 50 * ms, 150 * ms, 600 * ms, time.Hour} {
-		for stepAt := 2500 * ms; stepAt < 30*time.Second; stepAt += time.Second {
-			r, f := reports{tracks: map[byte]*track{}}, ffmpeg{}
-			for at := time.Duration(0); at < time.Minute; at += time.Second {
-				ahead := at / 5000 // it drifts too
-				if at > stepAt {
-					ahead += by
-				}
-				if channel := map[time.Duration]byte{0: 1, 2: 3}[at/time.Second%5]; channel != 0 {
-					f.take(r.pass(time.Unix(0, 0).Add(at), report(channel, at, ahead)))
-				}
-				if (f[1] - f[3]).Abs() > leastStep {
-					t.Fatalf("%v after a step of %v at %v, the tracks have %v", at-stepAt, by, stepAt, f)
-				}
-			}
-			if (f[1] - by - 11*ms).Abs() > ms {
-				t.Fatalf("after a step of %v at %v, the tracks end with %v", by, stepAt, f)
-			}
+var announce = fmt.Sprintf("ANNOUNCE rtsp://hall/key RTSP/1.0\r\nCSeq: 1\r\nContent-Length: %d\r\n\r\n%s", len(sdp), sdp)
+
+func setUp(track, transport string) string {
+	return "SETUP rtsp://hall/key/" + track + " RTSP/1.0\r\nCSeq: 3\r\ntransport: RTP/AVP" + transport + "\r\n\r\n"
+}
+
+func TestAModeMayBeInCapitalsOrQuotesAndIsAnsweredAsTheStandardHasIt(t *testing.T) {
+	for _, mode := range []string{"mode=RECORD", `mode="RECORD"`, "mode=record"} {
+		answers, got, err := push(announce + setUp("three", "/TCP;unicast;interleaved=2-3;"+mode) + setUp("one", "/TCP;"+mode+";interleaved=0-1") + packets)
+		if err != nil || len(got) != 2 || !got[0].Track.IsPicture() || got[1].Track.Name != "AAC" || !strings.Contains(answers, "interleaved=2-3;mode=record") {
+			t.Errorf("with %s the camera gets %q, and gives %+v: %v", mode, answers, got, err)
 		}
 	}
 }
 
-func TestATrackThatStopsReportingHoldsNoOtherBackForLong(t *testing.T) {
-	r, f := reports{tracks: map[byte]*track{}}, ffmpeg{}
-	f.take(r.pass(time.Unix(0, 0), report(3, 0, 0)))
-	for at := time.Duration(0); at <= 15*time.Second+longestHold; at += 5 * time.Second {
-		f.take(r.pass(time.Unix(0, 0).Add(at), report(1, at, min(at/(15*time.Second), 1)*time.Second)))
-	}
-	if f[1].Round(ms) != time.Second {
-		t.Errorf("the tracks have %v", f)
+func TestACameraThatOffersUDPIsAskedForTCP(t *testing.T) {
+	for then, want := range map[string]error{setUp("one", "/TCP;interleaved=0-1"): nil, "": ErrUDP} {
+		answers, _, err := push(announce + setUp("one", ";unicast;client_port=5000-5001") + then)
+		if !strings.Contains(answers, "RTSP/1.0 461 Unsupported Transport\r\nCSeq: 3\r\n") || !errors.Is(err, want) {
+			t.Errorf("the camera gets %q: %v", answers, err)
+		}
 	}
 }
 
-func TestAllElsePassesAsItIs(t *testing.T) {
-	const stream = "RTSP/1.0 200 OK\r\ncontent-length: 7\r\n\r\n$\x01\x00\x09\r\n\r" + "$\x00\x00\x03a\n\n" + "OPTIONS * RTSP/1.0\n\n"
-	var passed strings.Builder
-	if err := Pass(&passed, strings.NewReader(stream), new(News)); passed.String() != stream || !errors.Is(err, io.EOF) {
-		t.Errorf("got %q: %v", &passed, err)
-	}
-	if err := Pass(io.Discard, strings.NewReader("RTSP/1.0 200 OK\r\nContent-Length: 2000000000\r\n\r\n"), new(News)); !errors.Is(err, errTooLong) {
+func TestAHugeRequestIsRefused(t *testing.T) {
+	if _, _, err := push("ANNOUNCE rtsp://hall/key RTSP/1.0\r\nContent-Length: 2000000000\r\n\r\n"); err == nil || !strings.Contains(err.Error(), "Content-Length") {
 		t.Errorf("a body of 2 GB gives %v", err)
 	}
 }
 
-func FuzzPass(f *testing.F) {
-	f.Add(bytes.Repeat(report(1, 0, 0), 3))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		var passed bytes.Buffer
-		if _ = Pass(&passed, bytes.NewReader(stream), new(News)); passed.Len() > len(stream) {
-			t.Errorf("%d bytes became %d", len(stream), passed.Len())
+func FuzzServe(f *testing.F) {
+	f.Add(announce + setUp("one", "/TCP") + setUp("any", "/TCP") + packets)
+	f.Fuzz(func(_ *testing.T, said string) { _, _, _ = push(said) }) // it must not panic
+}
+
+// By RTP-Info, the picture is 1 ms into the stream and the sound 10.
+func TestAFetchedCameraGetsADigestOfItsOwnAddressAndRelatesItsTracksByRTPInfo(t *testing.T) {
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	own := "rtsp://" + server.Addr().String() + "/live"
+	sum := func(text string) string { return fmt.Sprintf("%x", md5.Sum([]byte(text))) }
+	go func() {
+		socket, err := server.Accept()
+		if err != nil {
+			return
 		}
-	})
+		defer socket.Close()
+		c := conn.NewConn(bufio.NewReader(socket), socket)
+		for r, err := c.ReadRequest(); err == nil; r, err = c.ReadRequest() {
+			answer := &base.Response{StatusCode: base.StatusOK, Header: base.Header{"CSeq": r.Header["CSeq"], "Session": {"1"}, "Transport": r.Header["Transport"]}}
+			digest := sum(sum("admin:hall:se same") + ":n:" + sum(fmt.Sprint(r.Method, ":", r.URL)))
+			switch {
+			case !strings.HasPrefix(r.URL.String(), own) || !strings.Contains(fmt.Sprint(r.Header["Authorization"]), digest):
+				answer.StatusCode, answer.Header["WWW-Authenticate"] = base.StatusUnauthorized, base.HeaderValue{`Digest realm="hall", nonce="n"`}
+			case r.Method == base.Describe:
+				answer.Body = []byte(sdp)
+			case r.Method == base.Play:
+				answer.Header["RTP-Info"] = base.HeaderValue{fmt.Sprintf("url=%s/one;seq=1;rtptime=0,url=%[1]s/three;rtptime=0", own)}
+			}
+			if _ = c.WriteResponse(answer); r.Method == base.Play {
+				socket.Write([]byte(packets))
+				return
+			}
+		}
+	}()
+	var got []tracks.Packet
+	source, _ := url.Parse(own)
+	source.User = url.UserPassword("admin", "se same")
+	if err := Pull(t.Context(), source, new(stall.Watch), listening(&got)); len(got) != 2 || got[1].Stamp-got[0].Stamp != 9*time.Millisecond {
+		t.Errorf("got %+v: %v", got, err)
+	}
 }

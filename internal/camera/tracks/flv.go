@@ -56,7 +56,7 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			return err
 		}
 		kind, ok := kindOfTag(tag[0])
-		if !ok || size == 0 || kind == Sound && out.sound > 1 {
+		if !ok || size == 0 || kind == Sound && out.Sound > 1 {
 			continue
 		}
 		codec := FLVCodec(kind, tag[tagHeaderBytes:])
@@ -66,11 +66,14 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 		}
 		tag[topOfStamp] &= 0x7f // ffmpeg may take a stamp with its top bit set for a negative one. This way it reports a jump.
 		stamp := time.Duration(bits.RotateLeft32(binary.BigEndian.Uint32(tag[4:]), -8)) * time.Millisecond
-		if kind == Picture && out.read != nil && !hasParameters(kind, tag[tagHeaderBytes:][:size]) {
-			out.read(stamp)
+		if kind == Picture && out.Read != nil && !hasParameters(kind, tag[tagHeaderBytes:][:size]) {
+			out.Read(stamp)
 		}
 		if kind == Picture {
 			out.markTag(stamp, tag[tagHeaderBytes:][:size])
+		}
+		if kind == Picture && out.Coded != nil {
+			out.codedTag(stamp, tag[tagHeaderBytes:][:size])
 		}
 		var needed []byte // by any decoder of the track
 		if body := tag[tagHeaderBytes:][:size]; hasParameters(kind, body) && parameters[kind] != string(body) {
@@ -80,7 +83,7 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			parameters[kind], needed = string(body), tag
 		}
 		if codec != codecs[kind] {
-			if err := out.start(Track{kind, "flv", codec, append([]byte(flvHeaders[kind]), needed...)}, []byte(flvHeaders[kind])); err != nil {
+			if err := out.start(Track{Kind: kind, Format: "flv", Codec: codec, Resume: append([]byte(flvHeaders[kind]), needed...)}, []byte(flvHeaders[kind])); err != nil {
 				return err
 			}
 			codecs[kind] = codec

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"time"
 
@@ -100,13 +101,17 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 	var playing [kinds]stream
 	var colours colourWatch
 	joins := joinWatch{counts: map[uint16]byte{}}
+	pictures := assembler{give: out.Coded}
 	for p := make(packet, packetBytes); ; {
 		if err := readPacket(in, p); err != nil {
+			if errors.Is(err, io.EOF) && out.Ended != nil { // a live stream may have been cut off anywhere
+				pictures.flush()
+			}
 			return cmp.Or(joins.release(out), err)
 		}
 		if joins.count(p); tables.read(p) {
 			in = tables.measure(in)
-			chosen, err := tables.choose(playing, out.sound)
+			chosen, err := tables.choose(playing, out.Sound)
 			if err != nil {
 				return err
 			}
@@ -118,19 +123,22 @@ func splitTS(in *bufio.Reader, out *outputs) error {
 			if !chosen[Picture].is(playing[Picture]) {
 				colours = colourWatch{}
 			}
-			playing = chosen
+			if playing = chosen; out.Coded != nil {
+				pictures.list(tables.programmes)
+			}
 		}
+		pictures.take(p)
 		for kind, s := range playing {
 			if s.codec == "" || s.ElementaryPID != p.pid() {
 				continue
 			}
 			p.hideWrap()
 			p.setPID(trackPID)
-			if Kind(kind) == Picture && out.read != nil && p.startsUnit() {
+			if Kind(kind) == Picture && out.Read != nil && p.startsUnit() {
 				_, dts := p.stamps()
-				out.read(time.Duration(dts) * time.Millisecond / 90)
+				out.Read(time.Duration(dts) * time.Millisecond / 90)
 			}
-			if out.ended != nil {
+			if out.Ended != nil {
 				if kept, err := joins.part(out, Kind(kind), p, playing); err != nil {
 					return err
 				} else if kept {
@@ -196,5 +204,5 @@ func (o *outputs) follow(kind Kind, from, to stream) error {
 		header.Write(filler)
 	}
 	o.unused[kind] = true
-	return o.start(Track{kind, "mpegts", to.codec, header.Bytes()}, header.Bytes())
+	return o.start(Track{Kind: kind, Format: "mpegts", Codec: to.codec, Resume: header.Bytes()}, header.Bytes())
 }

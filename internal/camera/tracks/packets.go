@@ -53,8 +53,8 @@ func (w *PacketColours) Parameters(record []byte) {
 	w.hear(said)
 }
 
-// Picture takes in the next one, and gives its tags. They are not known until parameters have come.
-func (w *PacketColours) Picture(coded []byte) (_ Colours, known bool) {
+// Picture takes in the next one, and gives its tags and its captions. The tags are not known until parameters have come.
+func (w *PacketColours) Picture(coded []byte) (_ Colours, captions []byte, known bool) {
 	units := startCodeUnits(coded)
 	if w.lengthBytes > 0 {
 		units = countedUnits(coded, w.lengthBytes)
@@ -64,9 +64,9 @@ func (w *PacketColours) Picture(coded []byte) (_ Colours, known bool) {
 		said.sps = cmp.Or(said.sps, w.sps)
 	}
 	if w.hear(said); w.sps == nil {
-		return Colours{}, false
+		return Colours{}, nil, false
 	}
-	return w.colours(), true
+	return w.colours(), said.captions(), true
 }
 
 func countedUnits(b []byte, lengthBytes int) iter.Seq[[]byte] {

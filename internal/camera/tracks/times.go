@@ -28,12 +28,24 @@ var misbNames = []string{"MISPmicrosectime", "\xa8\x68\x7d\xd4\xd7\x59\x37\x58\x
 type timeWatch struct{ vui *h264.SPS_VUI }
 
 func (o *outputs) markPicture(stamp time.Duration, codec astits.StreamType, units iter.Seq[[]byte]) {
-	if o.mark == nil {
-		return
+	said, _ := readPreamble(codec, units)
+	if at := o.times.filmed(codec, said, time.Now()); !at.IsZero() && o.Mark != nil {
+		o.Mark(timeline.Mark{Stamp: stamp, Filmed: at})
 	}
-	if at := o.times.filmed(codec, units, time.Now()); !at.IsZero() {
-		o.mark(timeline.Mark{Stamp: stamp, Filmed: at})
+	if data := said.captions(); data != nil && o.Captions != nil {
+		o.Captions(stamp, data)
 	}
+}
+
+// captions is the cc_data of ATSC A/53, or nil.
+func (p preamble) captions() (data []byte) {
+	const registered, atsc = 4, "\xb5\x00\x31GA94\x03"
+	for _, m := range p.messages {
+		if rest, ok := bytes.CutPrefix(m.body, []byte(atsc)); ok && m.kind == registered && len(rest) > 2 {
+			data = append(data, rest[2:][:min(3*int(rest[0]&0x1f), (len(rest)-2)/3*3)]...)
+		}
+	}
+	return data
 }
 
 // markTag takes the body of a picture's tag of FLV, if that is H.264: its type, by how much it is shown later than it is decoded, and units.
@@ -47,13 +59,15 @@ func (o *outputs) markTag(decoded time.Duration, body []byte) {
 		sps := body[headerBytes+beforeSPS:]
 		units = slices.Values([][]byte{cutUnit(&sps, 2)})
 	}
-	later := int32(binary.BigEndian.Uint32(body[1:])) << 8 >> 8
-	o.markPicture(decoded+time.Duration(later)*time.Millisecond, astits.StreamTypeH264Video, units)
+	o.markPicture(decoded+shownLater(body), astits.StreamTypeH264Video, units)
 }
 
-// filmed takes a picture's units, and gives zero if they state no time.
-func (w *timeWatch) filmed(codec astits.StreamType, units iter.Seq[[]byte], now time.Time) (at time.Time) {
-	said, _ := readPreamble(codec, units)
+func shownLater(body []byte) time.Duration {
+	return time.Duration(int32(binary.BigEndian.Uint32(body[1:]))<<8>>8) * time.Millisecond
+}
+
+// filmed is zero if a picture states no time.
+func (w *timeWatch) filmed(codec astits.StreamType, said preamble, now time.Time) (at time.Time) {
 	if said.sps != nil {
 		w.vui = said.vui
 	}

@@ -40,7 +40,8 @@ func TestATimeCodeIsTheNearestSuchTimeOfDay(t *testing.T) {
 			codec, unit = astits.StreamTypeH265Video, []byte{39 << 1, 1, timeCode}
 		}
 		body, w := packed(c.bits), timeWatch{c.vui}
-		got := w.filmed(codec, slices.Values([][]byte{slices.Concat(unit, []byte{byte(len(body))}, body, []byte{0x80})}), now)
+		said, _ := readPreamble(codec, slices.Values([][]byte{slices.Concat(unit, []byte{byte(len(body))}, body, []byte{0x80})}))
+		got := w.filmed(codec, said, now)
 		if c.stated && !got.Equal(now.Add(-3*time.Second)) || !c.stated && !got.IsZero() {
 			t.Errorf("%s states %v", name, got)
 		}

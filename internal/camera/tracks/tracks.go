@@ -36,11 +36,18 @@ type Track struct {
 	Codec  string // for people
 	// Resume, unless nil, is the header after which a new reader can join the stream at any write.
 	Resume []byte
+	// Config is what its decoder is set up with, if that is not in its packets.
+	Config []byte
 }
 
 // HasFields tells whether its codec may code each field as a picture.
 func (t Track) HasFields() bool {
 	return t.Codec == "HEVC" || t.Codec == astits.StreamTypeH265Video.String()
+}
+
+// IsH264 tells whether its pictures can be Coded.
+func (t Track) IsH264() bool {
+	return t.Codec == "H.264" || t.Codec == astits.StreamTypeH264Video.String()
 }
 
 // HasAlpha tells whether its pictures may be transparent.
@@ -57,24 +64,33 @@ func Splits(start []byte) bool { return isFLV(start) || isTS(start) }
 
 func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
 
-// Split reads a stream to its end, and closes every track that it has opened. It takes the programme's sound that has a number,
-// counted from 1, or with 0 the first. If the stream ends within a packet, the error is io.ErrUnexpectedEOF.
-// Unless nil, read hears the stamp at which each picture is decoded, as soon as that has been read, and mark each capture time that one states.
-func Split(stream io.Reader, sound int, open Open, read func(stamp time.Duration), mark func(timeline.Mark)) error {
-	out := &outputs{open: open, sound: sound, read: read, mark: mark}
+// Splitter says what becomes of a stream's tracks. All but Open may be left out.
+type Splitter struct {
+	// Sound is the number of the programme's sound that is wanted, counted from 1. Zero is the first.
+	Sound int
+	Open  Open
+	// Ended is for a recording, which may have been joined from pieces. Between any two it is called for the sound and then for the
+	// pictures, as soon as that kind's last track is closed.
+	Ended func(Kind)
+	// Read hears the stamp at which each picture is decoded, as soon as that has been read.
+	Read func(stamp time.Duration)
+	// Mark hears each capture time that a picture states, and Captions each cc_data of ATSC A/53 that one carries.
+	Mark     func(timeline.Mark)
+	Captions func(stamp time.Duration, data []byte)
+	// Coded gets every picture of every track of H.264, and may keep it.
+	Coded func(Coded)
+}
+
+// Split reads a stream to its end, and closes every track that it has opened. If the stream ends within a packet, the error is
+// io.ErrUnexpectedEOF.
+func (s Splitter) Split(stream io.Reader) error {
+	out := &outputs{Splitter: s}
 	return out.finish(split(stream, out))
 }
 
-// SplitRecording is Split for a stream that may have been joined from pieces. Between any two it calls ended for the sound and then
-// for the pictures, as soon as that kind's last track is closed.
-func SplitRecording(stream io.Reader, sound int, open Open, ended func(Kind)) error {
-	out := &outputs{open: open, sound: sound, ended: ended}
-	return out.finish(split(stream, out))
-}
-
-// Loop is SplitRecording for a file that is read over and over until ctx ends. Each round ends a piece.
-func Loop(ctx context.Context, file io.ReadSeeker, sound int, open Open, ended func(Kind)) (err error) {
-	out := &outputs{open: open, sound: sound, ended: ended}
+// Loop is Split for a file that is read over and over until ctx ends. Each round ends a piece.
+func (s Splitter) Loop(ctx context.Context, file io.ReadSeeker) (err error) {
+	out := &outputs{Splitter: s}
 	for err == nil && ctx.Err() == nil {
 		if _, err = file.Seek(0, io.SeekStart); err == nil {
 			err = split(file, out)
@@ -106,22 +122,19 @@ func split(stream io.Reader, out *outputs) error {
 
 // outputs is the open track of each kind.
 type outputs struct {
-	open    Open
-	sound   int                       // the number of the one that is wanted
-	ended   func(Kind)                // nil if pieces are not told apart
-	read    func(stamp time.Duration) // may be nil
-	mark    func(timeline.Mark)       // likewise
-	times   timeWatch
-	tracks  [kinds]io.WriteCloser
-	unused  [kinds]bool // the track has had no packet yet
-	buffers [kinds]bufio.Writer
+	Splitter
+	parameters [][]byte // see codedTag
+	times      timeWatch
+	tracks     [kinds]io.WriteCloser
+	unused     [kinds]bool // the track has had no packet yet
+	buffers    [kinds]bufio.Writer
 }
 
 func (o *outputs) start(t Track, header []byte) error {
 	if err := o.end(t.Kind); err != nil {
 		return err
 	}
-	track, err := o.open(t)
+	track, err := o.Open(t)
 	if err != nil {
 		return err
 	}
@@ -139,7 +152,7 @@ func (o *outputs) endPiece() error {
 				return err
 			}
 		}
-		o.ended(kind)
+		o.Ended(kind)
 	}
 	return nil
 }

@@ -55,10 +55,10 @@ func (k *kept) Close() error { k.closed = true; return nil }
 // story tells each track's codec, and what its packets said.
 func story(t *testing.T, stream io.Reader) (string, error) {
 	var all []*kept
-	err := Split(stream, 0, func(track Track) (io.WriteCloser, error) {
+	err := Splitter{Open: func(track Track) (io.WriteCloser, error) {
 		all = append(all, &kept{Track: track})
 		return all[len(all)-1], nil
-	}, nil, func(timeline.Mark) {})
+	}, Mark: func(timeline.Mark) {}, Coded: func(Coded) {}}.Split(stream)
 	var told []string
 	for _, k := range all {
 		if !k.closed {

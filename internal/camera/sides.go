@@ -1,0 +1,138 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/side"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// sides are a feed's side tracks, over all connections of its source.
+type sides struct {
+	listed []venue.Sound
+	kbps   plan.Kbps
+	// sounds has the last of those that are listed. A transcoder makes the first itself, beside its pictures.
+	sounds   []*sound
+	captions side.Captions
+	language string // of those
+	// captioned says that the take has their track. A source that begins to send them begins a new take, at its next segment.
+	captioned bool
+	period    atomic.Int64 // see passthrough.Part
+
+	mu     sync.Mutex
+	stamps []time.Duration // of the parts that are in a transcoder
+}
+
+type sound struct {
+	side.Sound
+	choice  decode.Choice
+	decoded chan decode.Frame
+}
+
+// startSides encodes a feed's sounds, but for so many, until ctx ends. It calls encoded after each frame of any.
+func startSides(ctx context.Context, running *sync.WaitGroup, ladder plan.Ladder, feed venue.Feed, skipped int, encoded func(), log *slog.Logger) *sides {
+	s := &sides{listed: feed.AllSounds(), kbps: side.SoundKbps(ladder), language: feed.Captions, captioned: feed.Captions != ""}
+	s.period.Store(int64(plan.SegmentTime))
+	for _, listed := range s.listed[skipped:] {
+		one := &sound{choice: decode.Choice{Track: listed.Track, Channels: listed.Channels}, decoded: make(chan decode.Frame, decode.QueuedFrames)}
+		s.sounds = append(s.sounds, one)
+		running.Go(func() {
+			for ctx.Err() == nil {
+				if err := s.encode(ctx, one, encoded); err != nil && ctx.Err() == nil {
+					log.Warn("cannot encode the camera's sound, so silence stands in", "why", err)
+					sleep.For(ctx, time.Second)
+				}
+			}
+		})
+	}
+	return s
+}
+
+// encode runs until the period changes.
+func (s *sides) encode(ctx context.Context, one *sound, encoded func()) error {
+	period := s.period.Load()
+	return one.Encode(ctx, s.kbps, float64(period)/float64(plan.SegmentTime), func(ctx context.Context) (side.Samples, bool) {
+		select {
+		case f := <-one.decoded:
+			return side.Samples{Stamp: f.Stamp, Bytes: f.Bytes}, s.period.Load() == period
+		case <-ctx.Done():
+			return side.Samples{}, false
+		}
+	}, encoded)
+}
+
+// connect has a new connection's decoder give its sounds and captions here.
+func (s *sides) connect(d *decode.Decoder, live bool, log *slog.Logger) {
+	s.captions.Clear()
+	s.stamps, d.Captions = nil, s.captions.Add
+	for i, one := range s.sounds {
+		decoder := d
+		if i > 0 || !d.Passes {
+			decoder = decode.New(decode.Size{}, live, log)
+			d.Others = append(d.Others, decoder)
+		}
+		decoder.Choice, decoder.Sound = one.choice, one.decoded
+		one.Expect()
+	}
+}
+
+func (s *sides) awaits(stamp time.Duration) bool {
+	return slices.ContainsFunc(s.sounds, func(one *sound) bool { return one.Awaited(stamp) })
+}
+
+// take adds to the part at a position, which begins at a stamp.
+func (s *sides) take(part ingest.Part, at media.Position, stamp time.Duration) (ingest.Part, error) {
+	for _, one := range s.sounds {
+		chunk, err := one.Part(at, stamp)
+		if err != nil {
+			return nil, err
+		}
+		part = append(part, chunk)
+	}
+	cues := s.captions.Part(at, stamp)
+	if s.captioned = s.captioned || at.Index() == 0 && s.captions.Seen(); s.captioned {
+		part = append(part, cues)
+	}
+	return part, nil
+}
+
+func (s *sides) declare(feed *ingest.Feed) {
+	feed.Sound, feed.Captions = nil, nil
+	for i, listed := range s.listed {
+		role := cmp.Or(listed.Role, []string{"main", "alternate"}[min(i, 1)])
+		feed.Sound = append(feed.Sound, ingest.Side{Init: side.SoundHeader, Label: listed.Label, Language: listed.Language, Role: role})
+	}
+	if s.captioned {
+		feed.Captions = []ingest.Side{{Language: s.language, Role: "caption"}}
+	}
+}
+
+// begin notes the stamp of the next part that goes into a transcoder.
+func (s *sides) begin(stamp time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stamps = append(s.stamps, stamp)
+}
+
+// oldest is the stamp of the next part that comes out of it.
+func (s *sides) oldest(taken bool) (stamp time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.stamps) > 0 {
+		if stamp = s.stamps[0]; taken {
+			s.stamps = s.stamps[1:]
+		}
+	}
+	return stamp
+}
