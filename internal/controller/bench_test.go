@@ -26,6 +26,8 @@ var failovers = flag.Int("failovers", 20, "how many times BenchmarkFailover appl
 
 var controllers = flag.Int("controllers", 3, "how many BenchmarkSlot runs; with 1, no standby shares the leader's cores")
 
+var tallies = flag.Bool("tallies", true, "whether BenchmarkSlot's fans on radios also send what the night's report is made of")
+
 // pinned keeps the standbys and the load off the leader's cores; that gain was not measured alone. It is off because it needs a large, idle
 // machine. Turn it on for a figure to publish (journal/controller-slot.md).
 var pinned = flag.String("pin", "", `the cores of each of BenchmarkSlot's controllers, such as "0-7 8-15 16-23"; run the benchmark itself on others`)
@@ -133,9 +135,15 @@ func (h *hall) diskBytes(name string) (bytes int64) {
 
 // BenchmarkSlot feeds real controllers from synthetic edges, through a minute of what is hardest for them. Run it with -benchtime 1x.
 func BenchmarkSlot(b *testing.B) {
-	for _, size := range []struct{ viewers, links, edges int }{{9000, 60, 3}, {100_000, 2500, 8}, {250_000, 4000, 12}, {1_000_000, 16_000, 48}} {
-		b.Run(fmt.Sprint(size.viewers, "-viewers"), func(b *testing.B) {
-			s := newStadium(b, *controllers, size.edges, size.links, size.viewers)
+	for _, size := range []struct {
+		viewers, links, edges int
+		kind                  string
+	}{
+		{9000, 60, 3, "viewers"}, {100_000, 2500, 8, "viewers"}, {250_000, 4000, 12, "viewers"}, {1_000_000, 16_000, 48, "viewers"},
+		{100_000, 2500, 8, "on-radios"}, {100_000, 6000, 32, "thinly-on-radios"}, {400_000, 6000, 32, "on-radios"},
+	} {
+		b.Run(fmt.Sprint(size.viewers, "-", size.kind), func(b *testing.B) {
+			s := newStadium(b, *controllers, size.edges, size.links, size.viewers, size.kind != "viewers")
 			s.startPinned()
 			s.awaitReady(s.names()...)
 			slots := slices.Sorted(slices.Values(s.evening()))

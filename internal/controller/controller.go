@@ -165,7 +165,7 @@ func (c *Controller) keepHouse(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		c.askOthers(ctx)
 		c.mu.Lock()
-		if !c.leading {
+		if !c.leading || c.now() > c.gathered.at+plan.GrantLife { // a leader sweeps after each plan
 			c.intake.Sweep(c.now())
 		}
 		c.mu.Unlock()

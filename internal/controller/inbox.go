@@ -69,15 +69,15 @@ func (c *Controller) takeReports(ctx context.Context, s *session) {
 		c.takeInTurn(s, func() (news []intake.LinkReports) {
 			news, repeats = c.sieve.Sift(*s.reports.Swap(nil))
 			return news
-		})
+		}, c.intake.TakeReports)
 		if len(repeats) > 0 && sleep.For(ctx, repeatsAfter) {
-			c.takeInTurn(s, func() []intake.LinkReports { return repeats })
+			c.takeInTurn(s, func() []intake.LinkReports { return repeats }, c.intake.TakeReports)
 		}
 	}
 }
 
 // takeInTurn asks for the reports only once it has a core for them.
-func (c *Controller) takeInTurn(s *session, which func() []intake.LinkReports) {
+func (c *Controller) takeInTurn(s *session, which func() []intake.LinkReports, take func(plan.EdgeID, []intake.LinkReports)) {
 	c.reportTurns <- struct{}{}
 	defer func() { <-c.reportTurns }()
 	reports := which()
@@ -86,6 +86,6 @@ func (c *Controller) takeInTurn(s *session, which func() []intake.LinkReports) {
 	}
 	defer c.lockCaughtUp()()
 	if c.sessions[s.peer.Edge] == s {
-		c.intake.TakeReports(s.peer.Edge, reports)
+		take(s.peer.Edge, reports)
 	}
 }

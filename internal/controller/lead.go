@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/placement"
@@ -41,7 +42,6 @@ type leader struct {
 
 	draft      draft
 	counted    int // the intake's count of reports at the last plan
-	sent       int // plans, in this life
 	postcommit sync.WaitGroup
 }
 
@@ -55,6 +55,7 @@ type gathered struct {
 type draft struct {
 	plan      plan.Plan
 	reports   []plan.Report
+	dealt     map[plan.LinkID]intake.Dealt
 	venue     *topology.Topology
 	parts     func() parts.Parts // ready by the time that the commit is
 	taken     int
@@ -210,9 +211,9 @@ func (l *leader) solve(id plan.ID, born time.Duration) {
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, problem.Reports, problem.Links, last)
 	p.Senders = problem.Senders
-	l.draft = draft{plan: p, reports: problem.Reports, venue: venue, taken: taken, began: began, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
+	l.draft = draft{plan: p, reports: problem.Reports, dealt: problem.Dealt, venue: venue, taken: taken, began: began, solved: l.now(), parts: sync.OnceValue(func() parts.Parts {
 		divided := parts.Divide(p, seats(), last)
-		divided.Estimates = problem.Estimates
+		divided.Estimates, divided.CensusGap = problem.Estimates, problem.CensusGap
 		return divided
 	})}
 	go l.draft.parts()
@@ -289,9 +290,8 @@ func (l *leader) send(born, dated time.Duration) {
 	l.slot, l.plan, l.deserted = slot, d.plan, l.placer.Deserted()
 	l.mu.Unlock()
 
-	l.metrics.observe(slot, d.plan, d.reports)
-	l.sent++
-	whole := l.sent%record.WholePlanEvery == 1 && l.node.Records != nil
+	l.metrics.observe(slot, d.plan, d.reports, d.dealt)
+	whole := record.Whole(d.plan.ID) && l.node.Records != nil
 	restate := l.reign.Restatement()
 	l.postcommit.Go(func() {
 		if time.Sleep(partsLeaveIn); whole {
@@ -301,9 +301,12 @@ func (l *leader) send(born, dated time.Duration) {
 					names[link.ID] = topology.UnlocatedName
 				}
 			}
-			l.node.Records.Write(record.WholePlan(d.plan, func(link plan.LinkID) string { return names[link] }))
+			l.node.Records.Write(record.WholePlan("", d.plan, func(link plan.LinkID) string { return names[link] }))
 		}
 		restate()
+		l.mu.Lock()
+		l.intake.Sweep(l.now())
+		l.mu.Unlock()
 		collectEarly()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -47,14 +48,13 @@ func newMetrics(registry prometheus.Registerer) metrics {
 	}
 }
 
-func (m metrics) take(reports []plan.Report) {
+func (m metrics) takeWaits(reports []plan.Report) {
 	waitedMs, stalls := 0, 0
 	for _, r := range reports {
 		if waitedMs += WaitedMs(r); Stalled(r) {
 			stalls++
 		}
 	}
-	m.reports.Add(float64(len(reports)))
 	m.wait.Add(float64(waitedMs) / 1000)
 	m.stalls.Add(float64(stalls))
 }
@@ -82,16 +82,19 @@ func (m metrics) setLeading(leading bool) {
 	m.waiting.Set(0)
 }
 
-// observe is given the report of each grant.
-func (m metrics) observe(slot Slot, p plan.Plan, reports []plan.Report) {
-	waiting := 0
+// observe is given the report of each grant, and the counts of the viewers on radios who have none there.
+func (m metrics) observe(slot Slot, p plan.Plan, reports []plan.Report, dealt map[plan.LinkID]intake.Dealt) {
+	viewers, waiting := len(p.Grants), 0
+	for _, d := range dealt {
+		viewers, waiting = viewers+d.Viewers, waiting+d.Waiting
+	}
 	for i := range p.Grants {
 		if p.Grants[i].Waiting && LacksRoom(reports[i], p.Grants[i]) {
 			waiting++
 		}
 	}
 	m.epoch.Set(float64(p.ID.Epoch))
-	m.viewers.Set(float64(len(p.Grants)))
+	m.viewers.Set(float64(viewers))
 	m.waiting.Set(float64(waiting))
 	m.commitBytes.Add(float64(slot.CommitBytes))
 	m.solve.Observe(slot.Solve.Seconds())

@@ -28,8 +28,8 @@ const (
 	strangers = 1024
 	joinTime  = 5 * time.Second
 	// Each message takes the controller's lock, so an edge that sends more than this is read no faster. An honest one
-	// sends up to six a second, and three more when it falls into step with a new leader.
-	messagesPerSecond, messageBurst = 10, 20
+	// sends up to ten a second, and five more when it falls into step with a new leader.
+	messagesPerSecond, messageBurst = 14, 20
 )
 
 // session is one connection of one edge. Each has a writer of its own, so a stuck edge holds up nobody else.
@@ -47,6 +47,7 @@ type session struct {
 
 	reports  atomic.Pointer[[]intake.LinkReports] // that wait to be taken in
 	reported chan struct{}                        // is sent to when reports ceases to be nil
+	censuses chan []intake.LinkReports            // holds the newest only
 }
 
 // part is what one edge is yet to be sent.
@@ -109,7 +110,10 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	backhaul.Tune(socket)
 
-	s := &session{conn: conn, end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2), reported: make(chan struct{}, 1)}
+	s := &session{
+		conn: conn, end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2), reported: make(chan struct{}, 1),
+		censuses: make(chan []intake.LinkReports, 1),
+	}
 	err := s.identify()
 	if link, listed := c.node.Venue().Link(s.peer.Name); listed && link.Shared() {
 		err = errors.New("it is a link that has been left to the edges, one of which may now have its number")
@@ -139,6 +143,7 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 			joined = true
 			helpers.Go(func() { s.write(ctx, c.revocations.newest.Load) })
 			helpers.Go(func() { c.takeReports(ctx, s) })
+			helpers.Go(func() { c.countCensuses(ctx, s) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
@@ -146,6 +151,8 @@ func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 			c.takeRosters(s, m)
 		case *proto.Goodbyes:
 			goodbyes = m.List
+		case *proto.Census:
+			c.takeCensus(s, m)
 		case *proto.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")
@@ -185,11 +192,16 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 	case s.answers <- &proto.Heard{}:
 	default:
 	}
+	heard := 0
+	for i := range b.Links {
+		heard += len(b.Links[i].Reports) + b.Links[i].Summed
+	}
 	venue := c.venue()
 	reports := venue.Vet(s.peer.Edge, b)
 	for _, link := range reports {
-		c.metrics.take(link.Reports)
+		c.metrics.takeWaits(link.Reports)
 	}
+	c.metrics.reports.Add(float64(heard))
 	now := c.now()
 	c.counter.Take(s.peer.Name, time.Now().Add(s.tallyClock.Observe(now, b.Clock)-now), b, venue.Tallies(b))
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
@@ -207,7 +219,7 @@ func (c *Controller) take(s *session, b *proto.Batch, goodbyes []proto.Goodbye) 
 			sent := s.clock.Observe(arrived, b.Clock)
 			c.intake.TakeBatch(arrived, sent, s.peer.Edge, b, venue)
 			c.intake.TakeGoodbyes(arrived, sent, s.peer.Edge, goodbyes)
-			c.noteTraffic(s.peer.Edge, b, len(reports) > 0)
+			c.noteTraffic(s.peer.Edge, b, heard > 0)
 		} else if s.rival {
 			c.reviewRival(s, listedHosts)
 		}

@@ -40,7 +40,8 @@ type Snapshot struct {
 	// Silent counts the viewers that fell silent while they watched, and SilentOn does by each link that they were using. They have no report.
 	Silent   silence.Count
 	SilentOn map[plan.LinkID]silence.Count
-	Plan     plan.Plan
+	// Plan also has the grants that edges have derived from recent ones.
+	Plan plan.Plan
 	// Stalling is as in audience.Stalls.
 	Stalling int
 	// Planned says that most of the links that it hears are getting plans, from whomever.
@@ -122,10 +123,11 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 
 	c.mu.Lock()
 	now := c.now()
-	// A solve would wait for the copying, so the last one's copy serves while it is new enough.
-	if s.Reports = c.gathered.reports; c.gathered.at <= max(0, phonesSince, now-plan.Slot*3/2) {
+	// A solve would wait for the copying, so the last one's copy serves while it is new enough. On radios a viewer may since have left the roll.
+	if s.Reports = c.gathered.reports; c.gathered.at <= max(0, phonesSince, now-plan.Slot*3/2) || c.node.Topology().HasRadios() {
 		s.Reports = c.intake.Reports(now)
 	}
+	roll := c.intake.Roll()
 	s.Edges = c.edges(now, phonesSince, state.DrainedEdges)
 	s.Silent, s.SilentOn = c.intake.Silent(now)
 	s.Planned, s.Deaf, s.Returning = mostArePlanned(now, c.intake.Links()), self.Deaf, time.Since(c.askedAt) > othersLife
@@ -146,6 +148,7 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 		answers = append(answers, c.others...)
 	}
 	c.mu.Unlock()
+	c.joinRoll(&s, roll)
 
 	for _, r := range answers {
 		if r.Leading && r.Slot.Plan.Epoch > s.Epoch { // this replica is behind

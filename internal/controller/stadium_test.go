@@ -18,18 +18,20 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// stadium is a bowl of shared links, numbered at random, with 2 Mbit/s a seat. Its fans seal their reports, as phones do.
+// stadium is a bowl of shared links, numbered at random: wires with 2 Mbit/s a seat, or radios. Its fans seal their reports, as phones do.
 type stadium struct {
 	*hall
-	links []*stand // by ID
-	edges []*syntheticEdge
-	kbps  plan.Kbps
+	links  []*stand // by ID
+	edges  []*syntheticEdge
+	kbps   plan.Kbps
+	radios bool
 }
 
 // stand is one link, and the fans who report through it.
@@ -40,17 +42,19 @@ type stand struct {
 	// The next batch has these. They are made ahead of it, since that is the phones' work.
 	reports []plan.Report
 	roster  link.Roster
+	radio   *radio // nil on a wire
 }
 
 type fan struct {
 	plan.Report
 	secret   string
-	keenness int64 // it watches while this is under the percentage that do
+	keenness int64  // it watches while this is under the percentage that do
+	playedMs [6]int // by rung
 }
 
 // newStadium starts the edges, but no controller.
-func newStadium(t testing.TB, controllers, edges, links, viewers int) *stadium {
-	s := &stadium{kbps: plan.Kbps(2000 * viewers / links)}
+func newStadium(t testing.TB, controllers, edges, links, viewers int, radios bool) *stadium {
+	s := &stadium{kbps: plan.Kbps(2000 * viewers / links), radios: radios}
 	s.hall = newHall(t, controllers, 1, 1, func(v *venue.Venue) {
 		v.Profiling, v.Links = true, nil
 		for id := range plan.EdgeID(edges) {
@@ -59,6 +63,10 @@ func newStadium(t testing.TB, controllers, edges, links, viewers int) *stadium {
 		for id := range plan.LinkID(links) {
 			v.Links = append(v.Links, venue.Link{Name: fmt.Sprint("L", id), ID: id, Kbps: s.kbps, Subnets: []string{fmt.Sprintf("10.%d.%d.0/24", id>>8, id&255)}})
 			s.links = append(s.links, &stand{roster: link.Roster{}})
+			if radios {
+				s.kbps, v.WiFi.Subnets = radioKbps, []string{"10.0.0.0/8"}
+				v.Links[id].Kbps, v.Links[id].Air, v.Links[id].Subnets = radioKbps, radioAir, nil
+			}
 		}
 	})
 	s.crowd.watchingPercent.Store(0)
@@ -85,7 +93,10 @@ func (s *stadium) seat(viewers int, sealKey string) {
 		home := sort.SearchFloat64s(sums, sum*(float64(i)+0.5)/float64(viewers))
 		f := &fan{Report: plan.Report{Viewer: trust.ViewerOf(fmt.Sprint("ticket-", i)), MaxRung: plan.Rung(3 + random.IntN(3))}, keenness: random.Int64N(100)}
 		f.secret = proto.Secret(sealKey, f.Viewer)
-		for place, want := home, 2+random.IntN(2); len(f.Paths) < want; {
+		if s.radios {
+			f.Paths = []plan.Path{{Link: plan.LinkID(ids[home]), SignalKbps: randomSolo(random.NormFloat64)}}
+		}
+		for place, want := home, 2+random.IntN(2); !s.radios && len(f.Paths) < want; {
 			if place < len(ids) && !slices.ContainsFunc(f.Paths, func(p plan.Path) bool { return int(p.Link) == ids[place] }) {
 				l := s.links[ids[place]]
 				f.Paths = append(f.Paths, plan.Path{Link: plan.LinkID(ids[place]), SignalKbps: randomSignal(random.IntN)})
@@ -97,6 +108,9 @@ func (s *stadium) seat(viewers int, sealKey string) {
 	}
 	for _, l := range s.links {
 		slices.SortFunc(l.fans, func(a, b *fan) int { return cmp.Compare(a.Viewer, b.Viewer) })
+		if s.radios {
+			l.radio = &radio{dealer: solver.NewDealer(s.venue.Ladder), stations: make([]solver.Station, len(l.fans)), dealt: make([]proto.Dealt, len(l.fans))}
+		}
 	}
 }
 
@@ -187,16 +201,27 @@ func (s *stadium) startEdge(name string) *syntheticEdge {
 	return e
 }
 
-// playFans works in the middle of each slot, so that it takes no core from the part that is timed.
+// playFans works after each plan has left, so that it takes no core from the part that is timed.
 func (e *syntheticEdge) playFans() {
 	for orders := range e.planned {
-		time.Sleep(time.Until(e.started.Add(orders.Born + plan.Slot/2)))
+		time.Sleep(time.Until(e.started.Add(orders.Born + plan.Slot/8)))
 		e.mu.Lock()
 		for _, table := range orders.Tables {
-			if booked := e.links[table.Link].hear(table, &e.outcome); booked > e.kbps.Payload() {
+			if int(table.Link) >= len(e.links) { // it is unlocated
+				continue
+			}
+			l := e.links[table.Link]
+			if l.radio != nil && len(table.Grants) == 0 {
+				table = l.deal(table)
+			}
+			if booked := l.hear(table, &e.outcome); booked > e.kbps.Payload() {
 				e.t.Errorf("plan %v books %d kbit/s on L%d", orders.ID, booked, table.Link)
 			}
-			e.links[table.Link].prepare(e.crowd.watchingPercent.Load())
+			if l.radio != nil {
+				l.sumUp(table.Link, e.crowd.watchingPercent.Load(), orders.CensusGap)
+			} else {
+				l.prepare(e.crowd.watchingPercent.Load())
+			}
 		}
 		e.mu.Unlock()
 	}
@@ -208,13 +233,18 @@ func (e *syntheticEdge) Report(batch *proto.Batch, rosters edge.Rosters) {
 	defer e.mu.Unlock()
 	e.batches = [2]time.Time{time.Now(), e.batches[0]}
 	for _, s := range e.orders.Senders {
-		if s.Edge != e.id && (s.Backup != e.id || s.Stage == plan.Steady) {
+		if s.Edge != e.id && (s.Backup != e.id || s.Stage == plan.Steady) || int(s.Link) >= len(e.links) {
 			continue
 		}
 		l := e.links[s.Link]
 		b := proto.LinkBatch{Status: plan.Status{Link: s.Link, BookableKbps: e.kbps.Payload(), DeclaredKbps: e.kbps, Accepted: e.orders.ID, Guest: s.Edge != e.id}}
+		if e.radios {
+			b.Status.Radio = radioStatus(s.Link).Radio
+		}
 		l.mu.Lock()
-		if rosters[s.Link] = l.roster; s.Edge == e.id {
+		if rosters[s.Link] = l.roster; s.Edge == e.id && e.radios {
+			l.radio.report(&b, l, s.Stage != plan.Steady)
+		} else if s.Edge == e.id {
 			b.Reports, l.reports = l.reports, nil
 		}
 		l.mu.Unlock()

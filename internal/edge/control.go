@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
 // Obey implements uplink.Workers.
@@ -19,7 +20,11 @@ func (e *edge) Obey(orders *proto.Orders) {
 }
 
 func (e *edge) obey(orders *proto.Orders) {
-	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Obey(now, orders) })
+	if e.node.Records != nil && record.Whole(orders.ID) && e.node.Topology().HasRadios() {
+		e.obeyAndRecord(orders, e.workers, &coreedge.Dealt{})
+	} else {
+		e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Obey(now, orders) })
+	}
 	e.deal.Follow(orders, e.node.Topology(), len(e.workers))
 	for id, worker := range e.deal {
 		l := e.link(id)
@@ -41,6 +46,19 @@ func (e *edge) obey(orders *proto.Orders) {
 	case e.obeyed <- struct{}{}:
 	default:
 	}
+}
+
+// obeyAndRecord holds each worker until all have obeyed, so that no grant leaves before it is written down.
+func (e *edge) obeyAndRecord(orders *proto.Orders, rest []*worker, dealt *coreedge.Dealt) {
+	if len(rest) == 0 {
+		e.node.Records.Write(record.WholePlan(e.node.Name, plan.Plan{ID: orders.ID, Grants: dealt.Grants()}, e.node.Venue().LinkName))
+		return
+	}
+	rest[0].tell(func(now time.Duration) {
+		rest[0].core.Obey(now, orders)
+		dealt.Add(rest[0].core)
+		e.obeyAndRecord(orders, rest[1:], dealt)
+	})
 }
 
 // noteHandovers finds the planned moves that a plan announces, makes or calls off.

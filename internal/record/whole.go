@@ -7,8 +7,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// WholePlanEvery is how often a leader writes a WholePlan.
-const WholePlanEvery = 10
+// Whole tells whether a plan is one of those whose grants are written. The leader and the edges must agree.
+func Whole(id plan.ID) bool { return id.Slot%10 == 1 }
 
 // wholePlan is a Grants, written without a map for every viewer.
 type wholePlan struct {
@@ -16,8 +16,8 @@ type wholePlan struct {
 	Text json.RawMessage `json:"grants"`
 }
 
-// WholePlan is the Grants line of a plan.
-func WholePlan(p plan.Plan, nameOf func(plan.LinkID) string) Line {
+// WholePlan is the Grants line of a plan's grants, which an edge has derived unless its name is empty.
+func WholePlan(edge string, p plan.Plan, nameOf func(plan.LinkID) string) Line {
 	keys := map[plan.LinkID][]byte{}
 	text := append(make([]byte, 0, 72*len(p.Grants)), '[')
 	for i, g := range p.Grants {
@@ -38,5 +38,5 @@ func WholePlan(p plan.Plan, nameOf func(plan.LinkID) string) Line {
 		}
 		text = append(text, "}}"...)
 	}
-	return wholePlan{Grants{Epoch: p.ID.Epoch, Slot: p.ID.Slot}, append(text, ']')}
+	return wholePlan{Grants{Edge: edge, Epoch: p.ID.Epoch, Slot: p.ID.Slot}, append(text, ']')}
 }

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -58,9 +59,9 @@ func (v *Verdict) checkExpiry() {
 	v.Measures["ungranted"] = ungranted.share()
 }
 
-// wholePlan is one of the plans that the leader wrote out in full.
+// wholePlan is one of the plans that the leader and the edges wrote out in full. A viewer who is between two edges may have a grant from each.
 type wholePlan struct {
-	grants map[plan.ViewerID]record.Grant
+	grants map[plan.ViewerID][]record.Grant
 	load   map[string]plan.Kbps
 }
 
@@ -71,12 +72,17 @@ func total(g record.Grant) (sum plan.Kbps) {
 	return sum
 }
 
-// checkWholePlans holds what links and viewers said of their grants against what the leader said.
+// checkWholePlans holds what links and viewers said of their grants against what the leader and the edges wrote.
 func (v *Verdict) checkWholePlans() {
-	whole := map[plan.ID]wholePlan{}
+	whole, lines := map[plan.ID]wholePlan{}, map[plan.ID][]record.Grants{}
 	for _, line := range v.run.grants {
 		id := plan.ID{Epoch: line.Epoch, Slot: line.Slot}
-		whole[id] = v.checkWholePlan(id, line.Grants)
+		lines[id] = append(lines[id], line)
+	}
+	for _, line := range v.run.grants {
+		if id := (plan.ID{Epoch: line.Epoch, Slot: line.Slot}); whole[id].load == nil {
+			whole[id] = v.checkWholePlan(id, lines[id])
+		}
 	}
 	v.require(len(v.acked) > 0 && len(whole) >= len(v.acked)/20, fairPlay, "one plan in ten is written out whole",
 		func() string { return fmt.Sprintf("%d of %d were", len(whole), len(v.acked)) })
@@ -109,7 +115,10 @@ func (v *Verdict) checkWholePlans() {
 		if !ok {
 			continue
 		}
-		grant := p.grants[g.Viewer]
+		var grant record.Grant
+		if own := p.grants[g.Viewer]; len(own) > 0 {
+			grant = own[max(0, slices.IndexFunc(own, func(grant record.Grant) bool { return grant.Rung == g.GrantedRung }))]
+		}
 		v.require(g.GrantedRung == grant.Rung, expiry, "the grant in hand is the plan's",
 			func() string { return fmt.Sprintf("%v; the plan gave rung %d", g, grant.Rung) })
 		bytes += float64(g.Bytes)
@@ -120,15 +129,17 @@ func (v *Verdict) checkWholePlans() {
 	v.Measures["split_followed"] = over(followed, bytes)
 }
 
-func (v *Verdict) checkWholePlan(id plan.ID, grants []record.Grant) wholePlan {
+func (v *Verdict) checkWholePlan(id plan.ID, lines []record.Grants) wholePlan {
 	acked := v.acked[id]
-	p := wholePlan{make(map[plan.ViewerID]record.Grant, len(grants)), map[string]plan.Kbps{}}
-	for _, g := range grants {
-		p.grants[g.Viewer] = g
-		for link, kbps := range g.SplitKbps {
-			p.load[link] += kbps
+	p := wholePlan{map[plan.ViewerID][]record.Grant{}, map[string]plan.Kbps{}}
+	for _, line := range lines {
+		for _, g := range line.Grants {
+			p.grants[g.Viewer] = append(p.grants[g.Viewer], g)
+			for link, kbps := range g.SplitKbps {
+				p.load[link] += kbps
+			}
+			v.checkSplit(id, cmp.Or(acked, &record.Plan{}).T, g)
 		}
-		v.checkSplit(id, cmp.Or(acked, &record.Plan{}).T, g)
 	}
 	for link, kbps := range p.load {
 		if link == unlocated && v.s.HasRadios() {

@@ -149,6 +149,9 @@ func TestEachBreachIsCaught(t *testing.T) {
 		{capacity, "lasts 500 ms", func(r *Run) { r.slots = slices.Insert(r.slots, 0, r.slots[0], r.slots[0]) }},
 		{capacity, "fits its links", func(r *Run) { r.grants[2].Grants[0].SplitKbps["L2"] = 1001 }},
 		{capacity, "fits its links", func(r *Run) { r.grants[2].Grants[0].SplitKbps["L2"] = 1 }}, // which has declared nothing
+		{capacity, "fits its links", func(r *Run) { // only with what an edge has derived
+			r.grants = append(r.grants, record.Grants{Edge: "e0", Epoch: r.grants[2].Epoch, Slot: r.grants[2].Slot, Grants: []record.Grant{{Viewer: 1, SplitKbps: map[string]plan.Kbps{"L0": 751}}}})
+		}},
 		{capacity, "count the grants", func(r *Run) { // by clinging to an expired plan, with no fault to excuse it
 			for i := 84; i < len(r.slots); i++ {
 				r.slots[i].Slot, r.slots[i].GrantedKbps = 40, 0

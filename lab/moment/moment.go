@@ -6,11 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -22,7 +22,7 @@ type Moment struct {
 	reports  []plan.Report
 	links    []plan.Status // by LinkID
 	plan     plan.Plan
-	took     time.Duration // from reports to plan
+	took     time.Duration // from reports to grants
 }
 
 // Solve makes the plan for those who are watching at atS, on the true state of every link and path.
@@ -42,9 +42,8 @@ func Solve(s *scenario.Scenario, atS float64) (*Moment, error) {
 	for _, viewer := range watching(s, atS) {
 		m.reports = append(m.reports, report(s, viewer, atS))
 	}
-	began := time.Now()
-	m.plan = solver.New(s.Ladder).Next(plan.ID{Epoch: 1}, m.reports, m.links, plan.Plan{})
-	m.took = time.Since(began)
+	runtime.GC() // of the scenario's garbage, which no node has
+	m.solve()
 	return m, nil
 }
 

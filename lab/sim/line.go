@@ -17,8 +17,8 @@ type line struct {
 	place      int // the controller's
 	up, down   pipe
 
-	told  edge.Rosters // the edge's
-	clock proto.Clock  // the controller's
+	told  edge.Told   // the edge's
+	clock proto.Clock // the controller's
 }
 
 // pipe is one direction of a line.
@@ -65,11 +65,11 @@ func (l *edgeNode) dial(place int) {
 	}
 }
 
-func (n *line) sendBatch(frame []byte, roster edge.Rosters) {
-	if changes := roster.Since(n.told); changes != nil {
+// sendPart sends a batch or a census, after its part of the rosters.
+func (n *line) sendPart(frame []byte, part, other edge.Rosters) {
+	if changes := n.told.Tell(part, other); changes != nil {
 		n.up.send(changes)
 	}
-	n.told = roster
 	n.up.carry(frame)
 }
 

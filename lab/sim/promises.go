@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -97,6 +98,20 @@ func (p *promises) solved(made plan.Plan, at time.Duration) {
 		judged.rungs[g.Viewer] = uint8(g.Rung)
 	}
 	p.plans[made.ID] = judged
+}
+
+// dealt takes in the grants that an edge has derived from a plan. They must fit its budgets.
+func (p *promises) dealt(e *edgeNode, orders *proto.Orders) {
+	for _, l := range e.worker.Links() {
+		level, kbps := cmp.Or(orders.Table(l.ID).Level, &plan.Level{}), plan.Kbps(0)
+		for g := range l.Dealt {
+			rung := &p.plans[orders.ID].rungs[g.Viewer]
+			*rung, kbps = max(*rung, uint8(g.Rung)), kbps+g.On(l.ID)
+		}
+		if kbps > level.Kbps {
+			p.fail("promise 1: over the plan's budget: %s dealt %d of %d kbit/s on %s", e.name, kbps, level.Kbps, p.world.linkName(l.ID))
+		}
+	}
 }
 
 func (p *promises) tookOver(name string, epoch plan.Epoch, found plan.ID) {
@@ -199,6 +214,9 @@ func (p *promises) accepted(e *edgeNode, orders *proto.Orders) {
 	for _, l := range e.worker.Links() {
 		b := p.declares(e, l)
 		for _, g := range orders.Table(l.ID).Grants {
+			b.viewers[g.Viewer] = true
+		}
+		for g := range l.Dealt {
 			b.viewers[g.Viewer] = true
 		}
 		p.checkShares(e, l, b)

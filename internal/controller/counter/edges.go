@@ -50,12 +50,25 @@ func (c *Counter) Take(name string, sent time.Time, b *proto.Batch, tallies []pl
 		e.keeps = e.keeps || l.Kept != proto.Stretch{}
 		lacks(l.Dropped, name+" got no plans for too long to keep them all")
 	}
-	if len(tallies) > 0 && c.queued < maxQueued {
-		c.queue, c.queued, e.talliedAt = append(c.queue, arrival{sent, tallies}), c.queued+len(tallies), sent
-	} else if len(tallies) > 0 {
-		lacks(proto.Stretch{FromAgo: plan.Slot}, c.node.Name+" fell behind in counting them")
-	}
 	c.edges[name] = e
+	c.enqueue(name, sent, tallies)
+}
+
+// TakeMore is Take for the tallies that follow a batch in its census.
+func (c *Counter) TakeMore(name string, sent time.Time, tallies []plan.Tally) {
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	c.enqueue(name, sent, tallies)
+}
+
+// enqueue needs queueMu.
+func (c *Counter) enqueue(name string, sent time.Time, tallies []plan.Tally) {
+	if e := c.edges[name]; len(tallies) > 0 && c.queued < maxQueued {
+		c.queue, c.queued, e.talliedAt = append(c.queue, arrival{sent, tallies}), c.queued+len(tallies), sent
+		c.edges[name] = e
+	} else if len(tallies) > 0 && len(c.gaps) < maxQueuedGaps {
+		c.gaps = append(c.gaps, gap{sent.Add(-plan.Slot), sent, c.node.Name + " fell behind in counting them"})
+	}
 }
 
 // awaitsEdge tells whether one of these edges may yet repeat tallies.

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
-func radioBench(t *testing.T, takes ...*relaytest.Take) *bench {
+func radioBench(t testing.TB, takes ...*relaytest.Take) *bench {
 	b, s := newBench(t, takes...), settings(1_000_000)
 	s.Air = plan.AirFrom(0.88)
 	b.Set(s)

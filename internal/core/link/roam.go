@@ -20,6 +20,7 @@ func (p *Path) Viewer() plan.ViewerID { return p.viewer.Seat.ID() }
 // Release takes an open path off the link, between two ticks. Nothing may be done with it until another has adopted it.
 func (l *Link) Release(p *Path) {
 	l.detach(p)
+	p.station = l.releaseStation(p.viewer)
 	l.greeted = slices.DeleteFunc(l.greeted, func(other *Path) bool { return other == p })
 	l.challenges.release(p)
 	if v, left := p.viewer, p.sched.Rate.Leave(); v.measured == &p.sched.Rate {
@@ -45,6 +46,7 @@ func (l *Link) Adopt(now time.Duration, p *Path) {
 	l.admission.Entitle(now, v)
 	p.sched.Rate.Join(l.estimator, roamed)
 	l.attach(p, v, plan.MaxPaths)
+	l.adoptStation(p)
 	if p.greeting {
 		l.greeted = append(l.greeted, p)
 	} else {

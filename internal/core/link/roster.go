@@ -26,9 +26,18 @@ func (r Roster) join(id plan.ViewerID) {
 	}
 }
 
-// Roster returns a map that the caller may keep. It goes by each phone's newest connection, since an older one may be dead.
-// A client's viewer may connect anew for each request, so its measurement stands until there is another.
+// Roster returns a map that the caller may keep.
 func (l *Link) Roster() Roster {
+	if !l.control.reviewed {
+		l.reviewRoster()
+	}
+	l.control.reviewed = false
+	return maps.Clone(l.control.roster)
+}
+
+// reviewRoster goes by each phone's newest connection, since an older one may be dead.
+// A client's viewer may connect anew for each request, so its measurement stands until there is another.
+func (l *Link) reviewRoster() {
 	roster := l.control.roster
 	for id, listed := range roster {
 		v := l.viewers[id]
@@ -49,7 +58,6 @@ func (l *Link) Roster() Roster {
 		}
 		roster[id] = listed
 	}
-	return maps.Clone(roster)
 }
 
 func notable(was, is plan.Kbps) bool { return max(is-was, was-is) > was/notableChange }

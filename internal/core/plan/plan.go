@@ -159,8 +159,9 @@ func (g Grant) On(link LinkID) Kbps {
 // Plan is the controller's decision for one slot.
 type Plan struct {
 	ID ID
-	// Grants is sorted by viewer, with one grant for each viewer that is watching.
+	// Grants is sorted by viewer, with one grant for each viewer that is watching, but for those whose grants follow from the Levels.
 	Grants  []Grant
+	Levels  Levels
 	Senders Senders
 }
 

@@ -15,6 +15,9 @@ const (
 // BatchLead is how long before the leader's beat the edges send their batches.
 const BatchLead = Slot / 10
 
+// ReportLife is how long a report stands. It lets a phone whose link has died turn to another without losing its place in the plan.
+const ReportLife = 6 * Slot
+
 // Report is what a viewer tells the controller every slot.
 type Report struct {
 	Viewer ViewerID
@@ -70,6 +73,9 @@ type Path struct {
 	SoloKbps Kbps
 }
 
+// Poor tells whether the path was measured to carry under a quarter of its first guess.
+func (p Path) Poor() bool { return 4*p.Ceiling() < (Path{SignalKbps: p.SignalKbps}).Ceiling() }
+
 // Unlimited is more than any path or rung is taken to carry.
 const Unlimited Kbps = 1_000_000
 
@@ -117,6 +123,8 @@ type Status struct {
 	LowestKbps Kbps
 	Behind     Behind
 	Radio      Radio
+	// Demand is nil unless the link is OnWiFi, and the edge deals grants there. It is shared, and must not be changed.
+	Demand *Demand
 	// Movable says that the link can change hands. The controller fills it in.
 	Movable bool
 	// Unlocated says that the link is no bottleneck, but stands for some of the phones on the Wi-Fi whose radio is not known.

@@ -77,6 +77,12 @@ type LinkBatch struct {
 	Tallies []plan.Tally
 	// Kept says when the link got the tallies that it has yet to repeat, and Dropped when it last had no room for some.
 	Kept, Dropped Stretch
+	// Summed counts the reports that went into the status's Demand, and are not among Reports.
+	Summed int
+	// Reclaimed are those of them whose viewers the last plan granted itself. They come with the batch, so that the next plan counts nobody twice.
+	Reclaimed []plan.Report
+	// Census is nil unless there is a Demand. It is not sent with the batch.
+	Census *LinkCensus
 }
 
 func (*Batch) kind() byte { return 33 }
@@ -123,18 +129,29 @@ func (m *LinkBatch) code(c *coder) {
 	}
 	count(c, &r.QueueMs)
 	flag(c, &m.Status.Unlocated)
-	list(c, &m.Reports, MaxViewersPerLink, func(c *coder, r *plan.Report) {
+	optional(c, &m.Status.Demand, demand)
+	upTo(c, &m.Summed, MaxViewersPerLink)
+	reports(c, &m.Reclaimed)
+	reports(c, &m.Reports)
+	tallies(c, &m.Tallies)
+	stretch(c, &m.Kept)
+	stretch(c, &m.Dropped)
+}
+
+func reports(c *coder, all *[]plan.Report) {
+	list(c, all, MaxViewersPerLink, func(c *coder, r *plan.Report) {
 		upTo(c, &r.Viewer, math.MaxUint64)
 		report(c, r)
 	})
-	list(c, &m.Tallies, MaxViewersPerLink, func(c *coder, t *plan.Tally) {
+}
+
+func tallies(c *coder, all *[]plan.Tally) {
+	list(c, all, MaxViewersPerLink, func(c *coder, t *plan.Tally) {
 		upTo(c, &t.Viewer, math.MaxUint64)
 		tally(c, t)
 		flag(c, &t.Nameless)
 		millis(c, &t.Age)
 	})
-	stretch(c, &m.Kept)
-	stretch(c, &m.Dropped)
 }
 
 // MaxGoodbyes is the most that an edge keeps.

@@ -26,6 +26,8 @@ type Orders struct {
 	Loans []plan.Share
 	// Unplaced is sorted, and has the viewers at this edge who must wait for a place on such a link.
 	Unplaced []plan.ViewerID
+	// CensusGap is for how many slots a Census may leave out a viewer with no news.
+	CensusGap int
 	// Dismissed says that no plan counts this process, as when the venue no longer lists it. It has Senders only in order to send phones on.
 	Dismissed bool
 }
@@ -60,6 +62,7 @@ func (m *Orders) codeRequired(c *coder) {
 		count(c, &s.Kbps)
 	})
 	viewers(c, &m.Unplaced)
+	upTo(c, &m.CensusGap, MaxCensusGap)
 }
 
 // Table finds one link's. A link that has none is Withheld.
@@ -90,7 +93,9 @@ type Table struct {
 	// Spares are the Neighbours that are up, and neither draining nor set aside.
 	Spares []plan.LinkID
 	Grants []plan.Grant // sorted by viewer
-	// But for the guests' rates, Estimates is zero except in the first plan that gives a shared link to this edge.
+	// Level is nil unless the link is on the Wi-Fi. The grants of its other viewers follow from it.
+	Level *plan.Level
+	// But for the guests' rates and the lists of viewers, Estimates is zero except in the first plan that gives a shared link to this edge.
 	Estimates Estimates
 }
 
@@ -106,6 +111,8 @@ type Estimates struct {
 	Loans     map[plan.EdgeID]plan.Kbps
 	// Seated likewise has the viewers whom each of them is to serve only if the plan gives them places.
 	Seated map[plan.EdgeID][]plan.ViewerID
+	// On the Wi-Fi, Displaced viewers are to be dealt nothing, since their tickets are in use on another link. Roamers have just come from another radio.
+	Displaced, Roamers []plan.ViewerID
 }
 
 func (t *Table) code(c *coder) {
@@ -122,6 +129,9 @@ func (t *Table) code(c *coder) {
 	measurements(c, &t.Estimates.Paths)
 	count(c, &t.Estimates.GuestKbps)
 	count(c, &t.Estimates.UnplannedKbps)
+	viewers(c, &t.Estimates.Displaced)
+	viewers(c, &t.Estimates.Roamers)
+	optional(c, &t.Level, level)
 	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

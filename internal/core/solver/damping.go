@@ -52,12 +52,12 @@ type memory struct {
 }
 
 // roamed takes in a viewer's radio in one slot, and tells whether it lately came there from another.
-func (m *memory) roamed(to *radio) bool {
-	if m.roamerFor = max(m.roamerFor, 1) - 1; !to.unlocated {
-		if m.located && m.radio != to.id {
+func (m *memory) roamed(to plan.LinkID, unlocated bool) bool {
+	if m.roamerFor = max(m.roamerFor, 1) - 1; !unlocated {
+		if m.located && m.radio != to {
 			m.roamerFor = roamSlots
 		}
-		m.radio, m.located = to.id, true
+		m.radio, m.located = to, true
 	}
 	return m.roamerFor > 0
 }

@@ -2,6 +2,7 @@ package solver
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -63,12 +64,18 @@ func (cs crowds) side(r *plan.Report, wires, joins bool) (g plan.Grant, sum plan
 
 // preferWires lists the places of the reports that are to be left out of their radios' plans.
 func (s *Solver) preferWires(reports []plan.Report, links []plan.Status, last []plan.Grant) (places []int) {
+	if !slices.ContainsFunc(reports, func(r plan.Report) bool { return len(r.Paths) > 1 }) {
+		return nil
+	}
 	cs, wires := crowds{}, 0
 	for _, l := range links {
 		switch {
 		case l.Draining || l.LowestOnly || l.Unlocated || l.BookableKbps <= 0:
 		case l.OnWiFi():
-			cs[l.Link] = &crowd{radio: true, room: int(min(max(l.Radio.Usual, l.Radio.Bookable), plan.AllAir))}
+			c := &crowd{radio: true, room: int(min(max(l.Radio.Usual, l.Radio.Bookable), plan.AllAir))}
+			if cs[l.Link] = c; l.Demand != nil {
+				c.booked, c.viewers = int(l.Demand.Granted), l.Demand.Viewers
+			}
 		default:
 			cs[l.Link], wires = &crowd{room: int(min(l.BookableKbps, mostLinkKbps))}, wires+1
 		}

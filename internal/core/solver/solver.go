@@ -21,7 +21,7 @@
 // All of that holds for a plan from cold, and for any plan of up to 25,000 viewers. The later
 // plans of a larger venue are made in sectors, side by side, and are as fair only up to their borders (sectors.go).
 //
-// Viewers on the Wi-Fi are planned apart, by airtime (wifi.go). A drained link is only for those who would otherwise have no place, or take another's (drains.go).
+// Viewers on the Wi-Fi are planned apart, by airtime (wifi.go), and most of them only as sums (level.go). A drained link is only for those who would otherwise have no place, or take another's (drains.go).
 package solver
 
 import (
@@ -62,25 +62,35 @@ type Solver struct {
 
 // New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.
 func New(ladder plan.Ladder) *Solver {
-	s := &Solver{ladder: ladder, sectorSize: sectorSize}
+	s := &Solver{ladder: ladder, rate: ratesOf(ladder), sectorSize: sectorSize}
 	s.history.absent, s.history.handovers = map[plan.ViewerID]absence{}, map[plan.LinkID]uint64{}
-	for speed := range s.rate {
+	return s
+}
+
+func ratesOf(ladder plan.Ladder) (all rates) {
+	for speed := range all {
 		for r, rate := range ladder {
-			s.rate[speed][r] = kbps(plan.Speed(speed).Of(min(rate, math.MaxInt32)))
+			all[speed][r] = kbps(plan.Speed(speed).Of(min(rate, math.MaxInt32)))
 		}
 	}
-	return s
+	return all
 }
 
 // Next makes the plan that follows last, which is the zero Plan for a solve from cold.
 //
-// The reports are sorted by viewer, one for each viewer that is watching. A link that is not among links has no
-// capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
+// The reports are sorted by viewer, one for each viewer that is watching and is in no link's Demand. A link that is not among
+// links has no capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
 func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
 	if !slices.ContainsFunc(links, plan.Status.OnWiFi) {
 		return s.overWires(id, reports, nil, links, last)
 	}
-	grants, others := s.overWiFi(reports, links, last.Grants)
+	grants, levels, others := s.overWiFi(reports, links, last.Grants)
+	var wires []plan.Status
+	for i := range links {
+		if !links[i].OnWiFi() {
+			wires = append(wires, links[i])
+		}
+	}
 	rest := make([]plan.Report, len(others))
 	var lodgers []int
 	for i, place := range others {
@@ -88,12 +98,12 @@ func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, la
 			lodgers = append(lodgers, i)
 		}
 	}
-	for i, g := range s.overWires(id, rest, lodgers, slices.DeleteFunc(slices.Clone(links), plan.Status.OnWiFi), last).Grants {
+	for i, g := range s.overWires(id, rest, lodgers, wires, last).Grants {
 		if own := &grants[others[i]]; !g.Waiting || own.Split == nil {
 			*own = g
 		}
 	}
-	return plan.Plan{ID: id, Grants: grants}
+	return plan.Plan{ID: id, Grants: grants, Levels: levels}
 }
 
 // overWires is told which of the reports are those of lodgers.

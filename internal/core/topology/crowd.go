@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -28,18 +29,23 @@ type Neighbour struct {
 // Add counts one viewer. A path that is down counts too, since its link may be the one that has just lost its edge.
 func (c *Crowd) Add(paths []plan.Path) {
 	for _, p := range paths {
-		if more := int(p.Link) + 1 - len(c.links); more > 0 {
-			c.links = append(c.links, make([]linkCrowd, more)...)
-		}
-		if c.links[p.Link].viewers++; c.links[p.Link].viewers == 1 {
-			c.reached = append(c.reached, p.Link)
-		}
+		c.addTo(p.Link, 1)
 		for _, other := range paths {
 			if other.Link != p.Link {
 				c.join(p.Link, other.Link)
 			}
 		}
 	}
+}
+
+func (c *Crowd) addTo(link plan.LinkID, viewers int) {
+	if more := int(link) + 1 - len(c.links); more > 0 {
+		c.links = append(c.links, make([]linkCrowd, more)...)
+	}
+	if c.links[link].viewers == 0 {
+		c.reached = append(c.reached, link)
+	}
+	c.links[link].viewers += viewers
 }
 
 // mostNeighbours is far more than a link has in any building. It bounds the work that phones with made-up paths can cause.
@@ -87,14 +93,17 @@ type Survey struct {
 	turn    plan.ViewerID
 }
 
-// Take counts a part of one slot's reports.
-func (s *Survey) Take(reports []plan.Report) {
+// Take counts a part of one slot's reports. summed has how many more are on each radio, and reach no other link.
+func (s *Survey) Take(reports []plan.Report, summed iter.Seq2[plan.LinkID, int]) {
 	for i := range reports {
 		if reports[i].Viewer%surveySlots == s.turn {
 			s.next.Add(reports[i].Paths)
 		}
 	}
 	if s.turn++; s.turn == surveySlots {
+		for link, viewers := range summed {
+			s.next.addTo(link, viewers)
+		}
 		*s = Survey{Crowd: s.next, Counted: true}
 	}
 }

@@ -56,6 +56,10 @@ func (ls *lines) follow(ctx context.Context) {
 type batch struct {
 	frame   []byte
 	rosters edge.Rosters
+	// The census's frame, unless that is nil, follows at censusAt with the later rosters.
+	census   func() []byte
+	later    edge.Rosters
+	censusAt time.Time
 }
 
 // send never waits: a controller that is behind misses the batch.
@@ -150,7 +154,15 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 	for len(l.batches) > 0 { // these waited while the line was down
 		<-l.batches
 	}
-	var told edge.Rosters
+	var told edge.Told
+	var last batch
+	var censusDue <-chan time.Time
+	withRosters := func(part, other edge.Rosters, frame []byte) []byte {
+		if changes := told.Tell(part, other); changes != nil {
+			return append(proto.AppendFramed(nil, changes), frame...)
+		}
+		return frame
+	}
 	goodbyesTold := 0
 	for frame := proto.AppendFramed(nil, l.uplink.join()); ; {
 		if _, err := conn.Write(frame); err != nil {
@@ -159,13 +171,17 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-censusDue:
+			frame, censusDue = withRosters(last.later, last.rosters, last.census()), nil
 		case b := <-l.batches:
-			frame = b.frame
-			if changes := b.rosters.Since(told); changes != nil {
-				frame, told = append(proto.AppendFramed(nil, changes), frame...), b.rosters
+			if frame = nil; censusDue != nil { // the edge is falling into step with a new leader
+				frame = slices.Clip(withRosters(last.later, last.rosters, last.census()))
 			}
 			if news, count := l.uplink.goodbyes.Since(goodbyesTold); news != nil {
-				frame, goodbyesTold = append(proto.AppendFramed(nil, news), frame...), count
+				frame, goodbyesTold = proto.AppendFramed(frame, news), count
+			}
+			if frame, last, censusDue = append(frame, withRosters(b.rosters, b.later, b.frame)...), b, nil; b.census != nil {
+				censusDue = time.After(time.Until(b.censusAt))
 			}
 		}
 	}

@@ -97,7 +97,12 @@ func (u *uplink) batch() batch {
 	})
 	u.saved.show(b)
 	b.Lapsed, b.Status.Overloaded = u.node.Keys.Valid(time.Now()) != nil, u.node.Tired()
-	return batch{frame: proto.AppendFramed(nil, b), rosters: rosters}
+	next := batch{frame: proto.AppendFramed(nil, b), rosters: rosters}
+	if census := b.Census(); census != nil {
+		next.later, next.censusAt = rosters.Part(census), time.Now().Add(proto.CensusAfter)
+		next.census = sync.OnceValue(func() []byte { return proto.AppendFramed(nil, census) })
+	}
+	return next
 }
 
 func (u *uplink) join() (m *proto.Join) {

@@ -4,7 +4,7 @@
 // plan is its changes from the empty plan, whose ID is zero. A change is the gap from the last viewer, a tag, and
 // unless the grant is gone, its rung and base in one byte and its shares. Numbers are varints.
 //
-// If the senders differ from the base's, all of them come first, under a tag of their own.
+// If the senders differ from the base's, all of them come first, under a tag of their own. The levels do likewise, after them.
 package delta
 
 import (
@@ -27,6 +27,7 @@ const (
 	gone      = 0x20
 	tight     = 0x40
 	senders   = 0x80
+	levels    = 0x81
 )
 
 // usualBytes is the length of a change with two or three shares.
@@ -41,6 +42,9 @@ func Encode(base, next plan.Plan) []byte {
 	w.b = binary.AppendUvarint(binary.AppendUvarint(w.b, uint64(base.ID.Epoch)), base.ID.Slot)
 	if !slices.Equal(base.Senders, next.Senders) {
 		w.senders(next.Senders)
+	}
+	if !slices.Equal(base.Levels, next.Levels) {
+		w.levels(next.Levels)
 	}
 	plan.Diff(base.Grants, next.Grants, w.grant, func(v plan.ViewerID) { w.tag(v, gone) })
 	return w.b
@@ -78,6 +82,20 @@ func (w *writer) senders(all plan.Senders) {
 	}
 }
 
+func (w *writer) levels(all plan.Levels) {
+	w.tag(0, levels)
+	w.b = binary.AppendUvarint(slices.Grow(w.b, usualBytes*len(all)), uint64(len(all)))
+	for _, l := range all {
+		kbps := uint64(l.Kbps) << 1
+		if l.LowestOnly {
+			kbps |= 1
+		}
+		for _, n := range [...]uint64{uint64(l.Link), uint64(l.Time), uint64(l.Air), uint64(l.Usual), kbps} {
+			w.b = binary.AppendUvarint(w.b, n)
+		}
+	}
+}
+
 func (w *writer) grant(g *plan.Grant) {
 	tag := byte(len(g.Split))
 	if g.Waiting {
@@ -101,11 +119,11 @@ func Base(record []byte) (plan.ID, error) {
 
 // Apply is the plan that some records lead to but for its ID, given the first one's base, which it leaves as it is.
 func Apply(base plan.Plan, records ...[]byte) (plan.Plan, error) {
-	next, all := plan.Plan{Senders: base.Senders}, make([][]plan.Grant, len(records))
+	next, all := plan.Plan{Senders: base.Senders, Levels: base.Levels}, make([][]plan.Grant, len(records))
 	for i, record := range records {
 		r := reader{b: record}
 		r.base()
-		if next.Senders, all[i] = r.senders(next.Senders), r.changes(); r.err != nil {
+		if next.Senders, next.Levels, all[i] = r.senders(next.Senders), r.levels(next.Levels), r.changes(); r.err != nil {
 			return plan.Plan{}, r.err
 		}
 	}
@@ -148,6 +166,21 @@ func (r *reader) senders(base plan.Senders) (all plan.Senders) {
 			Link: plan.LinkID(link), Edge: plan.EdgeID(edge), Backup: plan.EdgeID(backup),
 			Pending: state&1 == 1, Stage: plan.Stage(state >> 1 & 3), Wait: time.Duration(state >> 3),
 		})
+	}
+	return all
+}
+
+func (r *reader) levels(base plan.Levels) (all plan.Levels) {
+	var differ bool
+	if r.b, differ = bytes.CutPrefix(r.b, []byte{0, levels}); !differ {
+		return base
+	}
+	air := func() plan.Air { return plan.Air(r.number(uint64(plan.AllAir))) }
+	for range r.number(uint64(len(r.b))) {
+		l := plan.Level{Link: plan.LinkID(r.number(math.MaxUint16)), Time: air(), Air: air(), Usual: air()}
+		kbps := r.number(math.MaxUint32)
+		l.Kbps, l.LowestOnly = plan.Kbps(kbps>>1), kbps&1 == 1
+		all = append(all, l)
 	}
 	return all
 }

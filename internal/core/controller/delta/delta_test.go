@@ -28,6 +28,9 @@ func randomPlan(random *rand.Rand, slot uint64) plan.Plan {
 		}
 		p.Senders = append(p.Senders, s)
 	}
+	for link := range plan.LinkID(random.IntN(3)) {
+		p.Levels = append(p.Levels, plan.Level{Link: link, Time: plan.AllAir, Air: plan.Air(random.IntN(2)), Usual: 7, Kbps: 950_000, LowestOnly: link > 0})
+	}
 	return p
 }
 
@@ -38,7 +41,7 @@ func TestChangesRebuildThePlan(t *testing.T) {
 		next := randomPlan(random, slot)
 		record := Encode(base, next)
 		id, _ := Base(record)
-		if got, err := Apply(base, record); err != nil || id != base.ID || !reflect.DeepEqual(got.Grants, next.Grants) || !slices.Equal(got.Senders, next.Senders) {
+		if got, err := Apply(base, record); err != nil || id != base.ID || !reflect.DeepEqual(got.Grants, next.Grants) || !slices.Equal(got.Senders, next.Senders) || !slices.Equal(got.Levels, next.Levels) {
 			t.Fatalf("got %+v on %v, %v; want %+v", got, id, err, next.Grants)
 		}
 		base = next
@@ -57,7 +60,7 @@ func TestSeveralRecordsAtOnceRebuildTheLastPlan(t *testing.T) {
 			next := randomPlan(random, slot+1)
 			last, records = next, append(records, Encode(last, next))
 		}
-		if got, err := Apply(base, records...); err != nil || !reflect.DeepEqual(got.Grants, last.Grants) || !slices.Equal(got.Senders, last.Senders) {
+		if got, err := Apply(base, records...); err != nil || !reflect.DeepEqual(got.Grants, last.Grants) || !slices.Equal(got.Senders, last.Senders) || !slices.Equal(got.Levels, last.Levels) {
 			t.Fatalf("got %+v, %v; want %+v", got, err, last)
 		}
 	}

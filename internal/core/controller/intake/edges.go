@@ -61,6 +61,10 @@ type LinkReports struct {
 	Reports []plan.Report
 	// Clock is their batch's. Newer batches may be taken in before they are.
 	Clock time.Duration
+	// onWiFi says that the link may have just stopped dealing to them. The rest is as in proto.LinkCensus, if the link deals to them.
+	onWiFi bool
+	dealt  []proto.Dealt
+	gap    int
 }
 
 // Vet takes from a batch the links that its edge may not serve. It also takes out the reports, which are most of its cost, and
@@ -70,7 +74,14 @@ func (v Venue) Vet(edge plan.EdgeID, b *proto.Batch) (reports []LinkReports) {
 	b.Links = once(b.Links, func(l proto.LinkBatch) plan.LinkID { return l.Status.Link })
 	for i, l := range b.Links {
 		if b.Links[i].Reports = nil; len(l.Reports) > 0 {
-			reports = append(reports, LinkReports{l.Status.Link, l.Reports[:min(len(l.Reports), v.Quota(l.Status.Link))], b.Clock})
+			reports = append(reports, LinkReports{Link: l.Status.Link, Reports: l.Reports[:min(len(l.Reports), v.Quota(l.Status.Link))], Clock: b.Clock, onWiFi: l.Status.OnWiFi()})
+		}
+		if b.Links[i].Reclaimed = nil; len(l.Reclaimed) > 0 {
+			own := l.Reclaimed[:min(len(l.Reclaimed), v.Quota(l.Status.Link))]
+			reports = append(reports, LinkReports{Link: l.Status.Link, Reports: own, Clock: b.Clock, onWiFi: true, dealt: make([]proto.Dealt, len(own))})
+		}
+		if d := l.Status.Demand; d != nil && d.Viewers > leastQuota {
+			d.Viewers = min(d.Viewers, v.Quota(l.Status.Link))
 		}
 	}
 	return reports
@@ -98,6 +109,7 @@ func (in *Intake) TakeBatch(now, sent time.Duration, edge plan.EdgeID, b *proto.
 	contact := Contact{Sent: sent, Starved: b.Starved, Lapsed: b.Lapsed}
 	in.hear(now, edge, Edge{EdgeStatus: b.Status, Contact: contact, reported: in.edges[edge].reported, clock: b.Clock})
 	for _, l := range b.Links {
+		in.taken += l.Summed
 		l.Status.Movable = len(v.Topology.Link(l.Status.Link).Edges) > 1
 		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link), placeKbps: v.Ladder[0]})
 	}
@@ -210,7 +222,7 @@ func (in *Intake) Place(now time.Duration, senders plan.Senders, impaired func(p
 func (in *Intake) handOver(to plan.Sender) proto.Estimates {
 	old := in.link(to.Link)
 	if next := in.word(route{to.Link, to.Edge}); !to.Pending && next != nil && next.Guest {
-		next.Status = old.Status
+		next.Status, next.Demand = old.Status, nil
 	}
 	estimates := proto.Estimates{WireKbps: old.WireKbps, FreeAir: old.Radio.Free, UsualAir: old.Radio.Usual}
 	for viewer, rates := range in.sendersRoster(to.Link) {

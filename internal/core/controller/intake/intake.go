@@ -40,6 +40,7 @@ type Link struct {
 
 	placeKbps  plan.Kbps     // the lowest rung
 	reporting  int64         // how many of the reports that are held came through it
+	dealt      Dealt         // of those
 	suppliedAt time.Duration // when it was last supplied, or first said that it was not
 }
 
@@ -64,13 +65,14 @@ type Intake struct {
 	// These are the newest that any link has shown a signature for: a plan or the start of an epoch, and a plan.
 	newest, newestPlan plan.ID
 
-	// Every entry of viewers is in sorted or in newcomers. An Idle one stays until it expires, to outlast older reports.
-	viewers           map[plan.ViewerID]*entry
-	sorted, newcomers []*entry
-	taken             int
-	silences          silence.Book
-	partings          map[parting]goodbye // those whose last reports may have yet to expire
-	shards            []shard             // TakeReports's
+	// Every entry of viewers is in the list of its kind, and may be in the other until that is swept. An Idle one stays until it expires, to outlast older reports.
+	viewers        map[plan.ViewerID]*entry
+	planned, dealt list
+	notices        map[notice]time.Duration // with when each lapses
+	taken          int
+	silences       silence.Book
+	partings       map[parting]goodbye // those whose last reports may have yet to expire
+	shards         []shard             // TakeReports's
 
 	lastBatch, settledAt time.Duration
 	// The edges that were heard when a short silence began, at silentFrom, are waited for until missedUntil.
@@ -93,7 +95,7 @@ func (in *Intake) takeLink(now time.Duration, link Link) {
 	if s := in.sender(link.Link); link.Guest && s.Edge == link.Edge && known && now < min(s.since+plan.GrantLife, in.placedUntil) {
 		link.Status = in.links[i].Status // see Place
 	}
-	link.reporting = in.links[i].reporting
+	link.reporting, link.dealt = in.links[i].reporting, in.links[i].dealt
 	in.noteSupply(now, &link, &in.links[i])
 	in.links[i] = link
 }

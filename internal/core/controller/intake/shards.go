@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/parallel"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Batches are taken in one at a time, and a solve waits for them. Nearly every report is a sealed one that replaces another, which
@@ -26,6 +27,9 @@ type arrival struct {
 	via    *Link
 	held   *entry
 	heard  time.Duration
+	// dealt is nil unless it came in a census, which has that gap.
+	dealt *proto.Dealt
+	gap   int
 }
 
 // TakeReports takes in those of an edge's newest batch, after CheckSeals and TakeBatch. It may change their paths.
@@ -34,6 +38,12 @@ func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
 		e.reported = e.Sent
 		in.edges[edge] = e
 	}
+	all = slices.DeleteFunc(slices.Clone(all), func(link LinkReports) bool {
+		if link.dealt != nil {
+			in.TakeCensus(edge, []LinkReports{link})
+		}
+		return link.dealt != nil
+	})
 	count := 0
 	for _, link := range all {
 		count += len(link.Reports)
@@ -42,7 +52,7 @@ func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
 	in.shards, in.taken = shards, in.taken+count
 	for _, link := range all {
 		via := in.word(route{link.Link, edge})
-		heard := in.edges[edge].Sent - max(0, in.edges[edge].clock-link.Clock)
+		heard := in.heardAt(edge, link.Clock)
 		if len(link.Reports) > 0 {
 			in.silences.HearLink(heard, link.Link)
 		}
@@ -55,18 +65,24 @@ func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
 		s := &shards[i]
 		s.prefetch(in.viewers)
 		s.arrivals = slices.DeleteFunc(s.arrivals, func(a arrival) (taken bool) {
-			if taken = a.held != nil && sealed(a.held.report) && sealed(*a.report); taken {
-				in.takeReport(*a.report, a.via, a.heard, a.held)
+			if taken = a.held != nil && !a.held.dealt && sealed(a.held.report) && sealed(*a.report); taken {
+				in.takeReport(a)
 			}
 			return taken
 		})
 	})
 	for i := range shards {
 		for _, a := range shards[i].arrivals {
-			in.takeReport(*a.report, a.via, a.heard, in.viewers[a.report.Viewer])
+			a.held = in.viewers[a.report.Viewer]
+			in.takeReport(a)
 		}
 		shards[i].arrivals = slices.Delete(shards[i].arrivals, 0, len(shards[i].arrivals))
 	}
+}
+
+// heardAt is when an edge made the batch that has some reading of its clock.
+func (in *Intake) heardAt(edge plan.EdgeID, clock time.Duration) time.Duration {
+	return in.edges[edge].Sent - max(0, in.edges[edge].clock-clock)
 }
 
 // prefetch finds the entries, and has the processor load them. Most of a report's time goes on those two reads from memory, the second

@@ -27,6 +27,10 @@ func NewSieve(salt uint64) *Sieve { return &Sieve{salt: salt} }
 // Sift parts a batch's reports, in their own memory, into those that may change a plan and those that repeat their viewer's last.
 func (s *Sieve) Sift(all []LinkReports) (news, repeats []LinkReports) {
 	for _, link := range all {
+		if link.onWiFi {
+			news = append(news, link)
+			continue
+		}
 		reports, n := link.Reports, 0
 		for i := range reports {
 			if !s.repeats(&reports[i]) {
@@ -35,10 +39,10 @@ func (s *Sieve) Sift(all []LinkReports) (news, repeats []LinkReports) {
 			}
 		}
 		if n > 0 {
-			news = append(news, LinkReports{link.Link, reports[:n], link.Clock})
+			news = append(news, LinkReports{Link: link.Link, Reports: reports[:n], Clock: link.Clock})
 		}
 		if n < len(reports) {
-			repeats = append(repeats, LinkReports{link.Link, reports[n:], link.Clock})
+			repeats = append(repeats, LinkReports{Link: link.Link, Reports: reports[n:], Clock: link.Clock})
 		}
 	}
 	return news, repeats

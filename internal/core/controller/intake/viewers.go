@@ -19,8 +19,7 @@ import (
 // as a link makes for a stock player, gives way to a sealed one. It also keeps its viewer with one link at a time, since a
 // link goes on reporting for a player that has left it.
 const (
-	// reportLife lets a phone whose link has died turn to another without losing its place in the plan.
-	reportLife = 3 * time.Second
+	reportLife = plan.ReportLife
 	// downAfter is how long a path must be reported down before it leaves the plan. Networks stop for up to a second
 	// now and then, and a plan that followed would take rungs away that need seconds to come back.
 	downAfter = 900 * time.Millisecond
@@ -49,7 +48,23 @@ type entry struct {
 	since   time.Duration            // the same for the first of its unbroken run of reports
 	namedAt time.Duration            // when it was new, or last named a link that its report before did not
 	paths   [plan.MaxPaths]plan.Path // the memory of the report's
+
+	// dealt says that the report came in a census, which had that gap and the grant. See census.go for the rest.
+	dealt, poor, located bool
+	gap                  uint8
+	radio                plan.LinkID
+	grant                proto.Dealt
+	contestedUntil       time.Duration
+	inPlanned, inDealt   bool // the lists that have it
 }
+
+// expired allows for the loss of a census, too.
+func (e *entry) expired(now time.Duration) bool {
+	return now-e.sent > reportLife+2*time.Duration(e.gap)*plan.Slot
+}
+
+// list has entries in the order of their viewers, but for its newcomers.
+type list struct{ sorted, newcomers []*entry }
 
 func sealed(r plan.Report) bool { return r.Seal.DateMs > 0 }
 
@@ -65,19 +80,25 @@ func (in *Intake) CheckSeals(reports []plan.Report) {
 	}
 }
 
-// takeReport is given the viewer's entry, or nil.
-func (in *Intake) takeReport(r plan.Report, via *Link, heard time.Duration, e *entry) {
+// takeReport is safe beside others of its kind if it replaces a sealed report with a sealed one, and neither is of a census.
+func (in *Intake) takeReport(a arrival) {
+	r, via, heard, e := *a.report, a.via, a.heard, a.held
 	switch {
 	case e == nil && int(via.reporting) < Quota(via.Serves):
 		e = &entry{viewer: r.Viewer, since: heard, namedAt: in.lastBatch}
-		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
+		in.viewers[r.Viewer] = e
 	case e != nil && in.givesWay(e, r, via):
 		holder := via
 		if e.via != via.route() {
 			holder = in.word(e.via)
+			in.noteRoute(e)
 		}
 		atomic.AddInt64(&holder.reporting, -1)
+		holder.dealt.add(e, -1)
 	default:
+		if e != nil && a.dealt != nil && e.via != via.route() {
+			in.notify(notice{displaced, via.route(), r.Viewer})
+		}
 		return
 	}
 	atomic.AddInt64(&via.reporting, 1)
@@ -104,6 +125,22 @@ func (in *Intake) takeReport(r plan.Report, via *Link, heard time.Duration, e *e
 	}
 	r.Paths = keepIn(e.paths[:0], r.Paths)
 	e.report, e.via, e.sent, e.heard = r, via.route(), sent, heard
+	if e.dealt, e.gap = a.dealt != nil, uint8(a.gap); e.dealt {
+		e.grant, e.poor = *a.dealt, r.Paths[0].State == plan.Up && r.Paths[0].Poor()
+		via.dealt.add(e, 1)
+		in.noteRadio(e, via)
+	}
+	in.enlist(e)
+}
+
+func (in *Intake) enlist(e *entry) {
+	l, listed := &in.planned, &e.inPlanned
+	if e.dealt {
+		l, listed = &in.dealt, &e.inDealt
+	}
+	if !*listed {
+		l.newcomers, *listed = append(l.newcomers, e), true
+	}
 }
 
 // givesWay tells whether a viewer's report is replaced by another.
@@ -154,15 +191,16 @@ func keepIn(memory, paths []plan.Path) []plan.Path {
 	return slices.Clip(append(memory[len(memory):], paths...))
 }
 
-// Reports is a copy of the report of every viewer that is watching, sorted by viewer. Their paths lie in the same order, so that later passes
+// Reports is a copy of the report of every viewer that is watching and is the leader's to grant, sorted by viewer. Their paths lie in the same order, so that later passes
 // over them do not wait for memory.
 func (in *Intake) Reports(now time.Duration) []plan.Report {
-	in.Sweep(now)
+	in.sweep(now, &in.planned)
+	sorted := in.planned.sorted
 	type count struct{ reports, paths int }
-	starts := make([]count, parallel.Count(len(in.sorted))+1)
-	parallel.Runs(len(in.sorted), func(run, first, end int) {
+	starts := make([]count, parallel.Count(len(sorted))+1)
+	parallel.Runs(len(sorted), func(run, first, end int) {
 		var n count
-		for _, e := range in.sorted[first:end] {
+		for _, e := range sorted[first:end] {
 			if e.report.Phase != plan.Idle {
 				n = count{n.reports + 1, n.paths + len(e.report.Paths)}
 			}
@@ -173,9 +211,9 @@ func (in *Intake) Reports(now time.Duration) []plan.Report {
 		starts[i+1].reports += starts[i].reports
 	}
 	reports := make([]plan.Report, starts[len(starts)-1].reports)
-	parallel.Runs(len(in.sorted), func(run, first, end int) {
+	parallel.Runs(len(sorted), func(run, first, end int) {
 		next, paths := starts[run].reports, make([]plan.Path, 0, starts[run+1].paths)
-		for _, e := range in.sorted[first:end] {
+		for _, e := range sorted[first:end] {
 			if r := e.report; r.Phase != plan.Idle {
 				r.Paths = keepIn(paths, r.Paths)
 				reports[next], next, paths = r, next+1, paths[:len(paths)+len(r.Paths)]
@@ -186,38 +224,50 @@ func (in *Intake) Reports(now time.Duration) []plan.Report {
 	return reports
 }
 
-// Sweep forgets the viewers that have stopped reporting. A controller that never asks for Reports must call it.
+// Sweep forgets the viewers that have stopped reporting. It must be called every second or so, and passes over all of them.
 func (in *Intake) Sweep(now time.Duration) {
-	in.sortNewcomers()
-	expired := make([][]*entry, parallel.Count(len(in.sorted)))
-	parallel.Runs(len(in.sorted), func(run, first, end int) {
+	in.sweep(now, &in.planned)
+	in.sweep(now, &in.dealt)
+	in.pruneNotices(now)
+}
+
+// sweep also drops from a list the entries that are now of the other kind.
+func (in *Intake) sweep(now time.Duration, l *list) {
+	l.sortNewcomers()
+	expired, dealt := make([][]*entry, parallel.Count(len(l.sorted))), l == &in.dealt
+	parallel.Runs(len(l.sorted), func(run, first, end int) {
 		for i := first; i < end; i++ {
-			if e := in.sorted[i]; now-e.sent > reportLife {
-				expired[run], in.sorted[i] = append(expired[run], e), nil
+			switch e := l.sorted[i]; {
+			case e.dealt != dealt:
+				e.inPlanned, e.inDealt, l.sorted[i] = !e.dealt, e.dealt, nil
+			case e.expired(now):
+				expired[run], l.sorted[i] = append(expired[run], e), nil
 			}
 		}
 	})
 	gone := slices.Concat(expired...)
 	in.noteSilences(now, gone)
 	for _, e := range gone {
-		in.word(e.via).reporting--
+		via := in.word(e.via)
+		via.reporting--
+		via.dealt.add(e, -1)
 		delete(in.viewers, e.viewer)
 	}
-	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool { return e == nil })
+	l.sorted = slices.DeleteFunc(l.sorted, func(e *entry) bool { return e == nil })
 	in.noteReturns(now)
 }
 
 // sortNewcomers merges from the back, in place, so that a slot with few newcomers sorts few.
-func (in *Intake) sortNewcomers() {
-	slices.SortFunc(in.newcomers, func(a, b *entry) int { return cmp.Compare(a.viewer, b.viewer) })
-	old := len(in.sorted) - 1
-	in.sorted = append(in.sorted, in.newcomers...)
-	for to, fresh := len(in.sorted)-1, len(in.newcomers)-1; fresh >= 0; to-- {
-		if old >= 0 && in.sorted[old].viewer > in.newcomers[fresh].viewer {
-			in.sorted[to], old = in.sorted[old], old-1
+func (l *list) sortNewcomers() {
+	slices.SortFunc(l.newcomers, func(a, b *entry) int { return cmp.Compare(a.viewer, b.viewer) })
+	old := len(l.sorted) - 1
+	l.sorted = append(l.sorted, l.newcomers...)
+	for to, fresh := len(l.sorted)-1, len(l.newcomers)-1; fresh >= 0; to-- {
+		if old >= 0 && l.sorted[old].viewer > l.newcomers[fresh].viewer {
+			l.sorted[to], old = l.sorted[old], old-1
 		} else {
-			in.sorted[to], fresh = in.newcomers[fresh], fresh-1
+			l.sorted[to], fresh = l.newcomers[fresh], fresh-1
 		}
 	}
-	in.newcomers = nil
+	l.newcomers = nil
 }

@@ -62,11 +62,14 @@ func (s Seats) of(link plan.LinkID) []seat {
 // Parts is a divided plan. It does not change, so each edge's part can be gathered when its connection is ready for it.
 type Parts struct {
 	plan.Plan
-	Estimates map[plan.LinkID]proto.Estimates // the caller adds any
-	links     map[plan.EdgeID][]plan.LinkID   // that each sends on
-	seats     Seats
-	marks     []mark // by grant
-	base      plan.ID
+	// The caller adds these.
+	Estimates map[plan.LinkID]proto.Estimates
+	CensusGap int
+
+	links map[plan.EdgeID][]plan.LinkID // that each sends on
+	seats Seats
+	marks []mark // by grant
+	base  plan.ID
 }
 
 type mark struct{ waiting, changed bool }
@@ -105,7 +108,7 @@ func (ps Parts) Orders(edge plan.EdgeID, venue *topology.Topology) *proto.Orders
 
 // Change is what an edge lacks of its part. It is then taken to have been told.
 func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *proto.Change {
-	change, links := &proto.Change{Orders: proto.Orders{ID: ps.ID}, Since: told.parts.ID}, ps.links[edge]
+	change, links := &proto.Change{Orders: proto.Orders{ID: ps.ID, CensusGap: ps.CensusGap}, Since: told.parts.ID}, ps.links[edge]
 	if own := venue.Link(plan.LinkID(edge)); !own.Shared && len(venue.SharedBy(edge)) == 0 {
 		links = []plan.LinkID{own.ID}
 	}
@@ -120,7 +123,7 @@ func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *
 			has, next.granted = ps.seats.of(link), append(next.granted, link)
 		}
 		grants, gone := ps.differences(has, told.parts, had)
-		change.Tables = append(change.Tables, proto.Table{Link: link, Withheld: sender.Pending, Estimates: ps.Estimates[link], Grants: grants})
+		change.Tables = append(change.Tables, proto.Table{Link: link, Withheld: sender.Pending, Estimates: ps.Estimates[link], Grants: grants, Level: ps.Levels.Of(link)})
 		change.Gone = append(change.Gone, gone)
 	}
 	for _, link := range venue.SharedBy(edge) {

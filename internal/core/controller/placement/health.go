@@ -202,12 +202,17 @@ func turnouts(in Input, settled func(plan.LinkID) bool) []turnout {
 			case r.Seal.DateMs == 0:
 				count(&byLink[p.Link].leftUnsealed, p.State == plan.Elsewhere)
 			case p.State == plan.Up:
-				if byLink[p.Link].stayed++; 4*p.Ceiling() < (plan.Path{SignalKbps: p.SignalKbps}).Ceiling() {
+				if byLink[p.Link].stayed++; p.Poor() {
 					byLink[p.Link].poor++
 				}
 			case p.State == plan.Elsewhere:
 				byLink[p.Link].left++
 			}
+		}
+	}
+	for link, dealt := range in.Dealt {
+		if int(link) < len(byLink) {
+			byLink[link].stayed, byLink[link].poor = byLink[link].stayed+dealt.Sealed, byLink[link].poor+dealt.Poor
 		}
 	}
 	for i := range in.Links {

@@ -11,6 +11,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type Input struct {
 	Edges   map[plan.EdgeID]Edge
 	Reports []plan.Report
 	Links   []plan.Status
+	// Dealt counts the viewers on radios that are not among the Reports. It may be nil.
+	Dealt map[plan.LinkID]intake.Dealt
 	// Arrived is as in package intake.
 	Arrived func(link plan.LinkID, at plan.EdgeID, unsealedToo bool) (arrived, all int)
 	// Last is from LastPlan, the newest that is known to be stored.
@@ -70,11 +73,11 @@ func New(now time.Duration, behind bool) *Placer {
 // Next returns the senders of a plan that is committed no sooner than now. It has one for every shared link.
 func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	if len(in.Topology.Shared()) == 0 {
-		p.survey.Take(in.Reports)
+		p.count(in)
 		return nil
 	}
 	excused := p.outages.review(now, in.Edges)
-	parallel.Both(func() { p.survey.Take(in.Reports) }, func() {
+	parallel.Both(func() { p.count(in) }, func() {
 		turnouts := turnouts(in, func(link plan.LinkID) bool { return p.handovers.settled(now, link) })
 		p.health.review(now, in, turnouts, excused)
 		p.moves.review(now, turnouts)
@@ -83,6 +86,17 @@ func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	p.stage(now, in, senders)
 	p.handovers.fence(now, in, senders)
 	return senders
+}
+
+// count has the survey take its part of the crowd.
+func (p *Placer) count(in Input) {
+	p.survey.Take(in.Reports, func(yield func(plan.LinkID, int) bool) {
+		for link, dealt := range in.Dealt {
+			if !yield(link, dealt.Viewers) {
+				return
+			}
+		}
+	})
 }
 
 // Sending must be called before a plan leaves, with the time from which its grants count.
@@ -108,11 +122,15 @@ type Problem struct {
 	Senders plan.Senders
 	// Estimates go to the new senders of the links that change hands.
 	Estimates map[plan.LinkID]proto.Estimates
+	// Dealt is as in Input, and CensusGap as in proto.Orders.
+	Dealt     map[plan.LinkID]intake.Dealt
+	CensusGap int
 }
 
 // Pose is Next for what an intake holds. It tells the intake of the senders, and so leaves out the links that are pending.
 func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Plan) Problem {
 	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Links: in.Statuses(now), Arrived: in.Arrived, Last: last.Senders, LastPlan: last.ID}
+	input.Dealt = maps.Collect(in.Dealt)
 	for id, e := range in.Edges() {
 		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now), slices.Contains(p.Drained, id)}
 	}
@@ -120,5 +138,6 @@ func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *t
 	estimates := in.Place(now, senders, func(e plan.EdgeID) bool { return p.health[e] != nil && p.health[e].fitness == impaired })
 	statuses := in.Statuses(now)
 	in.SeatGuests(now, input.Reports, statuses, estimates)
-	return Problem{input.Reports, statuses, senders, estimates}
+	in.Notify(now, estimates)
+	return Problem{input.Reports, statuses, senders, estimates, input.Dealt, in.CensusGap()}
 }
