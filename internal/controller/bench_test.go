@@ -1,14 +1,18 @@
 package controller_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +24,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 var failovers = flag.Int("failovers", 20, "how many times BenchmarkFailover applies each fault")
@@ -27,6 +32,14 @@ var failovers = flag.Int("failovers", 20, "how many times BenchmarkFailover appl
 var controllers = flag.Int("controllers", 3, "how many BenchmarkSlot runs; with 1, no standby shares the leader's cores")
 
 var tallies = flag.Bool("tallies", true, "whether BenchmarkSlot's fans on radios also send what the night's report is made of")
+
+var profiles = flag.String("profiles", "", "a folder for a profile of BenchmarkSlot's leader in each phase")
+
+func (h *hall) profile(name, path string) {
+	c, _ := h.venue.Controller(name)
+	_, profile, _ := rig.Get(context.Background(), http.DefaultClient, "http://"+c.Ops+"/debug/pprof/profile?seconds=8")
+	h.must(os.WriteFile(path, []byte(profile), 0o644))
+}
 
 // pinned keeps the standbys and the load off the leader's cores; that gain was not measured alone. It is off because it needs a large, idle
 // machine. Turn it on for a figure to publish (journal/controller-slot.md).
@@ -45,6 +58,7 @@ func (h *hall) startPinned() {
 
 // delivery is one plan as the edges saw it.
 type delivery struct {
+	id                      plan.ID
 	firstBatch, first, last time.Time
 }
 
@@ -70,6 +84,7 @@ func deliveries(arrivals []arrival) []delivery {
 		if !seen || a.batched.Before(d.firstBatch) {
 			d.firstBatch = a.batched
 		}
+		d.id = a.id
 		plans[a.id] = d
 	}
 	return slices.SortedFunc(maps.Values(plans), func(a, b delivery) int { return a.first.Compare(b.first) })
@@ -103,8 +118,13 @@ func (s *stadium) phase(name string, play func()) (slots []time.Duration) {
 	read := func() []float64 {
 		return s.metrics(leader, own+"slot_seconds_count", own+"solve_seconds_sum", own+"commit_seconds_sum", own+"commit_bytes_total", "process_cpu_seconds_total")
 	}
+	runtime.GC()
+	time.Sleep(plan.Slot)
 	began, before := time.Now(), read()
 	s.take()
+	if *profiles != "" {
+		go s.profile(leader, filepath.Join(*profiles, name))
+	}
 	play()
 	arrivals, sum := s.take()
 	after, plans := read(), deliveries(arrivals)
@@ -120,7 +140,23 @@ func (s *stadium) phase(name string, play func()) (slots []time.Duration) {
 		name, len(slots), slots[len(slots)/2], slices.Max(slots), longestGap(plans).Round(time.Millisecond),
 		1000*perSlot(1), 1000*perSlot(2), perSlot(3)/1000, (after[4]-before[4])/time.Since(began).Seconds(), s.newestTakeover().Epoch)
 	fmt.Printf(" %.1f%% of fans granted, %d%% on several links, %d kbit/s each\n", 100*float64(sum.granted)/float64(sum.fans), 100*sum.multipath/sum.fans, sum.kbps/sum.fans)
+	s.printSteps(plans)
 	return slots
+}
+
+// printSteps says where the time went, in the median and in the slowest slot. What is neither solve nor commit nor sending is the wait for batches, or for the beat.
+func (s *stadium) printSteps(plans []delivery) {
+	made := map[plan.ID]record.Plan{}
+	for _, p := range records[record.Plan](s.hall) {
+		made[plan.ID{Epoch: p.Epoch, Slot: p.Slot}] = p
+	}
+	slices.SortFunc(plans, func(a, b delivery) int { return int(a.last.Sub(a.firstBatch) - b.last.Sub(b.firstBatch)) })
+	for i, d := range []delivery{plans[len(plans)/2], plans[len(plans)-1]} {
+		p := made[d.id]
+		fmt.Printf("%15s %s: waiting %.0f, solve %.0f, commit %.0f, sending %.0f ms", "", []string{"median", "worst"}[i],
+			1000*(p.T-record.Seconds(d.firstBatch))-p.SolveMs-p.CommitMs, p.SolveMs, p.CommitMs, 1000*(record.Seconds(d.last)-p.T))
+	}
+	fmt.Println()
 }
 
 func (h *hall) diskBytes(name string) (bytes int64) {
@@ -144,6 +180,7 @@ func BenchmarkSlot(b *testing.B) {
 	} {
 		b.Run(fmt.Sprint(size.viewers, "-", size.kind), func(b *testing.B) {
 			s := newStadium(b, *controllers, size.edges, size.links, size.viewers, size.kind != "viewers")
+			defer debug.SetGCPercent(debug.SetGCPercent(-1)) // it would stop all edges at once, so it is done between the phases
 			s.startPinned()
 			s.awaitReady(s.names()...)
 			slots := slices.Sorted(slices.Values(s.evening()))

@@ -47,12 +47,13 @@ func (c *Controller) countCensuses(ctx context.Context, s *session) {
 	}
 }
 
-// joinRoll adds the viewers of a roll to a snapshot.
-func (c *Controller) joinRoll(s *Snapshot, roll *intake.Roll) {
+// copyRoll finishes one that was begun at some time, and keeps it for the next snapshots.
+func (c *Controller) copyRoll(roll *intake.Roll, at time.Duration) {
 	for more := true; more; {
 		c.mu.Lock()
-		more = roll.Copy(c.now())
+		if more = roll.Copy(at); !more {
+			c.roll, c.rolledAt = roll, at
+		}
 		c.mu.Unlock()
 	}
-	s.Reports, s.Plan.Grants = roll.Join(s.Reports, s.Plan.Grants)
 }

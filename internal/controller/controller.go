@@ -57,6 +57,8 @@ type Controller struct {
 	leading  bool
 	climbed  bool // see climbOver
 	gathered gathered
+	roll     *intake.Roll // the last that a snapshot made, at rolledAt
+	rolledAt time.Duration
 	slot     Slot          // the last that this controller led
 	plan     plan.Plan     // the newest that it made or read
 	deserted []plan.EdgeID // as of slot

@@ -148,7 +148,7 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		l.draft.committed = l.now()
 		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
 	case leadership.Send:
-		l.send(step.Born, step.Dated)
+		l.send(step.Born, step.Dated, step.Prompt)
 	case leadership.Campaign:
 		l.store.Campaign(ctx)
 	}
@@ -219,17 +219,22 @@ func (l *leader) solve(id plan.ID, born time.Duration) {
 	go l.draft.parts()
 }
 
-// notes has each link's. The caller holds mu.
+// notes lacks the links that have none. The caller holds mu.
 func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan.LinkID]note {
 	notes, open := map[plan.LinkID]note{}, map[plan.LinkID]bool{}
 	var own []plan.LinkID
 	for _, link := range l.node.Venue().Links {
 		for _, id := range l.node.Topology().Shards(link.ID) {
-			notes[id] = note{drain: drained[link.ID], setAside: l.intake.SetAside(now, id)}
+			if drain, setAside := drained[link.ID], l.intake.SetAside(now, id); drain || setAside {
+				notes[id] = note{drain: drain, setAside: setAside}
+			}
 		}
 		if !link.Shared() {
 			own = append(own, link.ID)
 		}
+	}
+	if own == nil {
+		return notes
 	}
 	for _, link := range l.intake.Links() {
 		open[link.Link] = link.Alive(now) && !link.Draining && !drained[link.Link] && !notes[link.Link].setAside
@@ -264,7 +269,7 @@ func (l *leader) dropFullSpares(now time.Duration, notes map[plan.LinkID]note) {
 	}
 }
 
-func (l *leader) send(born, dated time.Duration) {
+func (l *leader) send(born, dated time.Duration, prompt bool) {
 	l.placer.Sending(dated)
 	d := l.draft
 	slot := Slot{Plan: d.plan.ID, Solve: d.solved - d.began, Commit: d.committed - d.committing, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
@@ -281,7 +286,7 @@ func (l *leader) send(born, dated time.Duration) {
 	l.mu.Lock()
 	notes := l.notes(born, state.Draining)
 	for _, s := range l.sessions {
-		s.offer(part{of: divided, venue: d.venue, signature: d.signature, born: s.clock.OnPeer(dated), notes: notes})
+		s.offer(part{of: divided, venue: d.venue, signature: d.signature, born: s.clock.OnPeer(dated), prompt: prompt, notes: notes})
 	}
 	for _, s := range l.rivals {
 		s.offer(part{of: divided, signature: d.signature, born: s.clock.OnPeer(dated), rival: true})

@@ -56,6 +56,7 @@ type part struct {
 	venue     *topology.Topology // that the plan was made for
 	signature string
 	born      time.Duration // on the edge's clock
+	prompt    bool
 	// notes has what each link is told besides the plan.
 	notes map[plan.LinkID]note
 	rival bool
@@ -74,7 +75,7 @@ func (p part) change(edge plan.EdgeID, told *parts.Told) *proto.Change {
 	} else {
 		orders = p.of.Change(edge, p.venue, told)
 	}
-	orders.Signature, orders.Born = p.signature, p.born
+	orders.Signature, orders.Born, orders.Prompt = p.signature, p.born, p.prompt
 	for i := range orders.Tables {
 		t := &orders.Tables[i]
 		n := p.notes[t.Link]

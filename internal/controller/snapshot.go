@@ -127,7 +127,10 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 	if s.Reports = c.gathered.reports; c.gathered.at <= max(0, phonesSince, now-plan.Slot*3/2) || c.node.Topology().HasRadios() {
 		s.Reports = c.intake.Reports(now)
 	}
-	roll := c.intake.Roll()
+	roll, fresh := c.roll, c.roll != nil && c.rolledAt > max(phonesSince, now-time.Duration(c.intake.CensusGap())*plan.Slot)
+	if !fresh { // or it is no older than what a census leaves out
+		roll = c.intake.Roll(now)
+	}
 	s.Edges = c.edges(now, phonesSince, state.DrainedEdges)
 	s.Silent, s.SilentOn = c.intake.Silent(now)
 	s.Planned, s.Deaf, s.Returning = mostArePlanned(now, c.intake.Links()), self.Deaf, time.Since(c.askedAt) > othersLife
@@ -148,7 +151,10 @@ func (c *Controller) snapshot(ctx context.Context, phonesSince time.Duration) Sn
 		answers = append(answers, c.others...)
 	}
 	c.mu.Unlock()
-	c.joinRoll(&s, roll)
+	if !fresh {
+		c.copyRoll(roll, now)
+	}
+	s.Reports, s.Plan.Grants = roll.Join(s.Reports, s.Plan.Grants)
 
 	for _, r := range answers {
 		if r.Leading && r.Slot.Plan.Epoch > s.Epoch { // this replica is behind

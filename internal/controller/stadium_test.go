@@ -204,7 +204,7 @@ func (s *stadium) startEdge(name string) *syntheticEdge {
 // playFans works after each plan has left, so that it takes no core from the part that is timed.
 func (e *syntheticEdge) playFans() {
 	for orders := range e.planned {
-		time.Sleep(time.Until(e.started.Add(orders.Born + plan.Slot/8)))
+		time.Sleep(time.Until(e.started.Add(orders.Born + plan.Slot/4)))
 		e.mu.Lock()
 		for _, table := range orders.Tables {
 			if int(table.Link) >= len(e.links) { // it is unlocated

@@ -34,6 +34,7 @@ type Session struct {
 	signature string  // the controller's, of newest
 	// born is a time before newest's solve. Both mean nothing until newest has a slot.
 	born, arrived time.Duration
+	lead          time.Duration // by which batches precede the beat of born
 
 	batchedAt, pulsedAt time.Duration
 	waited              time.Duration // as of the last pulse
@@ -58,7 +59,7 @@ func (s *Session) BatchDue() time.Duration {
 		return s.batchedAt + plan.Slot
 	}
 	earliest := s.batchedAt + plan.BatchLead
-	return earliest + ((s.born-plan.BatchLead-earliest)%plan.Slot+plan.Slot)%plan.Slot
+	return earliest + ((s.born-s.lead-earliest)%plan.Slot+plan.Slot)%plan.Slot
 }
 
 // Batch begins one. The caller adds the links, and how the process is faring.
@@ -102,7 +103,9 @@ func (s *Session) Receive(now time.Duration, message proto.Message, obey func(*p
 		isNews := s.newest.Epoch > 0 && s.newest.Before(m.ID)
 		if isNews {
 			s.newest, s.signature, s.born, s.arrived = m.ID, m.Signature, min(m.Born, now), now
-			s.waited, s.waitedIfHeard = 0, 0
+			if s.waited, s.waitedIfHeard, s.lead = 0, 0, plan.BatchLead; m.Prompt {
+				s.lead = 0
+			}
 		}
 		err := s.fence.Accept(now, m.Born, plan.Plan{ID: m.ID})
 		if err == nil || isNews { // a plan that has expired on its way grants nothing, and still ends the one before it

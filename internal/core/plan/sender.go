@@ -53,9 +53,48 @@ type Senders []Sender
 
 // Of finds one link's.
 func (all Senders) Of(link LinkID) (Sender, bool) {
-	i, ok := slices.BinarySearchFunc(all, link, func(s Sender, link LinkID) int { return cmp.Compare(s.Link, link) })
+	i, ok := all.find(link)
 	if !ok {
 		return Sender{}, false
 	}
 	return all[i], true
+}
+
+// find needs no search where links are numbered from 0 on, as init numbers them.
+func (all Senders) find(link LinkID) (int, bool) {
+	if int(link) < len(all) && all[link].Link == link {
+		return int(link), true
+	}
+	return slices.BinarySearchFunc(all, link, func(s Sender, link LinkID) int { return cmp.Compare(s.Link, link) })
+}
+
+// Since is those that differ from earlier ones of the same links. If the links differ, it is all of them.
+func (all Senders) Since(before Senders) (changed Senders, sameLinks bool) {
+	if len(all) != len(before) {
+		return all, false
+	}
+	for i := range all {
+		if all[i].Link != before[i].Link {
+			return all, false
+		} else if all[i] != before[i] {
+			changed = append(changed, all[i])
+		}
+	}
+	return changed, true
+}
+
+// With undoes Since. It leaves the list as it is, and is false if that lacks one of the links.
+func (all Senders) With(changed Senders) (Senders, bool) {
+	if len(changed) == 0 {
+		return all, true
+	}
+	next := slices.Clone(all)
+	for _, s := range changed {
+		i, listed := all.find(s.Link)
+		if !listed {
+			return nil, false
+		}
+		next[i] = s
+	}
+	return next, true
 }

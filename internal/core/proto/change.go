@@ -15,9 +15,9 @@ var ErrMisfit = errors.New("the change does not fit the part before it")
 // Change is Orders, told as their differences from those before them on the same connection. Few grants change in a
 // slot, and a leader that sent a stadium's edges all of theirs at once would overflow its own interface.
 type Change struct {
-	// Orders has only the grants that are new or differ, and no Senders if SameSenders.
+	// Orders has only the grants that are new or differ. So it has of the Senders, if they are of the SameLinks as before.
 	Orders
-	SameSenders bool
+	SameLinks bool
 	// Since names the plan before.
 	Since plan.ID
 	// Gone lists, for each of the Tables and in order, the viewers who no longer have a grant there.
@@ -27,7 +27,7 @@ type Change struct {
 func (*Change) kind() byte { return 51 }
 func (m *Change) code(c *coder) {
 	m.codeRequired(c)
-	flag(c, &m.SameSenders)
+	flag(c, &m.SameLinks)
 	planID(c, &m.Since)
 	list(c, &m.Gone, maxLinks, viewers)
 	m.codeOptional(c)
@@ -35,10 +35,9 @@ func (m *Change) code(c *coder) {
 
 // ChangeFrom is the Change that turns last into m.
 func (m *Orders) ChangeFrom(last *Orders) *Change {
-	change := &Change{Orders: *m, SameSenders: slices.Equal(m.Senders, last.Senders), Since: last.ID, Gone: make([][]plan.ViewerID, len(m.Tables))}
-	if change.Tables = slices.Clone(m.Tables); change.SameSenders {
-		change.Senders = nil
-	}
+	change := &Change{Orders: *m, Since: last.ID, Gone: make([][]plan.ViewerID, len(m.Tables))}
+	change.Tables = slices.Clone(m.Tables)
+	change.Senders, change.SameLinks = m.Senders.Since(last.Senders)
 	for i, whole := range m.Tables {
 		t := &change.Tables[i]
 		t.Grants = nil
@@ -55,8 +54,11 @@ func (m *Change) Apply(last *Orders) (*Orders, error) {
 		return nil, ErrMisfit
 	}
 	whole := m.Orders
-	if whole.Tables = slices.Clone(m.Tables); m.SameSenders {
-		whole.Senders = last.Senders
+	if whole.Tables = slices.Clone(m.Tables); m.SameLinks {
+		var fits bool
+		if whole.Senders, fits = last.Senders.With(m.Senders); !fits {
+			return nil, ErrMisfit
+		}
 	}
 	for i, t := range m.Tables {
 		if i > 0 && t.Link <= m.Tables[i-1].Link {

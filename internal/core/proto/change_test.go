@@ -100,3 +100,14 @@ func FuzzChange(f *testing.F) {
 		})
 	})
 }
+
+func TestAChangeHasOnlyTheSendersThatDiffer(t *testing.T) {
+	last, next := &Orders{Senders: plan.Senders{{Link: 3}, {Link: 9}}}, &Orders{Senders: plan.Senders{{Link: 3}, {Link: 9, Edge: 1}}}
+	change := next.ChangeFrom(last)
+	if whole, err := change.Apply(last); err != nil || len(change.Senders) != 1 || whole.Senders[1] != next.Senders[1] || last.Senders[1].Edge != 0 {
+		t.Errorf("%+v gives %+v, %v", change, whole, err)
+	}
+	if _, err := change.Apply(&Orders{Senders: last.Senders[:1]}); err == nil {
+		t.Error("it changes a sender that was never told")
+	}
+}

@@ -18,6 +18,8 @@ type Orders struct {
 	Signature string
 	// Born is a time on the edge's own clock at which the plan had not been acknowledged.
 	Born time.Duration
+	// Prompt says that batches are due whole slots after Born, and not plan.BatchLead before that.
+	Prompt bool
 	// Senders has those of the links that the edge shares with others.
 	Senders plan.Senders
 	// Tables is sorted by link, and has those that the edge is to send on.
@@ -62,6 +64,7 @@ func (m *Orders) codeRequired(c *coder) {
 		count(c, &s.Kbps)
 	})
 	viewers(c, &m.Unplaced)
+	flag(c, &m.Prompt)
 	upTo(c, &m.CensusGap, MaxCensusGap)
 }
 

@@ -40,6 +40,7 @@ func (l Link) AllEdges() []plan.EdgeID { return slices.Clone(l.Edges) }
 // Topology does not change, and is safe for concurrent use.
 type Topology struct {
 	links     []Link
+	places    []int32 // by ID: 1 + the index into links, or 0
 	movable   []Link
 	edges     []plan.EdgeID
 	shared    map[plan.EdgeID][]plan.LinkID
@@ -56,7 +57,8 @@ func New(links ...Link) *Topology {
 	t := &Topology{links: slices.Concat(links, unlocated), shards: shards, unlocated: len(unlocated)}
 	slices.SortFunc(t.links, byID)
 	t.shared = map[plan.EdgeID][]plan.LinkID{}
-	for _, l := range t.links {
+	for i, l := range t.links {
+		t.places = append(append(t.places, make([]int32, max(0, int(l.ID)-len(t.places)))...), int32(i)+1)
 		if t.edges = append(t.edges, l.Edges...); l.Shared {
 			t.movable = append(t.movable, l)
 		}
@@ -114,11 +116,10 @@ func (l Link) fullKbps() plan.Kbps {
 // Link finds one. Nodes read a changed venue file at different times, so one that is not listed is taken for a link with an
 // edge of its own, for which that edge's certificate vouches, and whose rate is not known.
 func (t *Topology) Link(id plan.LinkID) Link {
-	i, listed := slices.BinarySearchFunc(t.links, id, func(l Link, id plan.LinkID) int { return cmp.Compare(l.ID, id) })
-	if !listed {
+	if int(id) >= len(t.places) || t.places[id] == 0 {
 		return Own(id, 0)
 	}
-	return t.links[i]
+	return t.links[t.places[id]-1]
 }
 
 // MayServe tells whether an edge may send on a link, and so be believed about it.

@@ -173,7 +173,8 @@ type Roll struct {
 }
 
 // Roll begins one. It has every viewer that is watching and is not in the Reports of the same moment.
-func (in *Intake) Roll() *Roll {
+func (in *Intake) Roll(now time.Duration) *Roll {
+	in.noteReturns(now)
 	in.dealt.sortNewcomers()
 	return &Roll{rest: slices.Clone(in.dealt.sorted)}
 }

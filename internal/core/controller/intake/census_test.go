@@ -41,7 +41,7 @@ func (in *Intake) deal(link plan.LinkID, at time.Duration) {
 // want checks how many viewers the plan, the counts and the status have.
 func (in *Intake) want(t *testing.T, now time.Duration, planned, dealt int) *Roll {
 	t.Helper()
-	reports, roll, counted := in.Reports(now), in.Roll(), 0
+	reports, roll, counted := in.Reports(now), in.Roll(now), 0
 	for roll.Copy(now) {
 	}
 	in.Sweep(now)

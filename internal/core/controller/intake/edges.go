@@ -153,17 +153,20 @@ func (in *Intake) Drop(id plan.EdgeID) {
 		edge.Gone, edge.droppedAfter = true, in.lastBatch
 		in.edges[id] = edge
 	}
-	for i := range in.links {
-		in.links[i].Gone = in.links[i].Gone || in.links[i].Edge == id
+	for _, l := range in.links {
+		l.Gone = l.Gone || l.Edge == id
 	}
 }
 
 // Edges is the last word of every edge that has ever spoken. It must not be changed, and is good until the next batch.
 func (in *Intake) Edges() map[plan.EdgeID]Edge { return in.edges }
 
+// manyLinks is from how many on the wait for the beat is most of a slot's time, and a solve no longer takes too little to be worth beginning early.
+const manyLinks = 2000
+
 // Summary is what leadership needs to know. listed is the number of edges in the venue file.
 func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
-	s := leadership.Links{Listed: listed, Newest: in.newest}
+	s := leadership.Links{Listed: listed, Newest: in.newest, Many: len(in.links) >= manyLinks}
 	alive := false
 	for _, e := range in.edges {
 		if !e.Alive(now) {

@@ -16,8 +16,7 @@ import (
 
 // countGuests adds their part to the estimates.
 func (in *Intake) countGuests(now time.Duration, estimates map[plan.LinkID]proto.Estimates) {
-	for i := range in.links {
-		l := &in.links[i]
+	for _, l := range in.links {
 		s := in.sender(l.Link)
 		if l.NeedKbps+l.SentKbps == 0 || !l.Guest || s.Edge == l.Edge || !l.Alive(now) {
 			continue
@@ -106,8 +105,8 @@ func (in *Intake) seat(guest *Link, reports []plan.Report) (seated []plan.Viewer
 // guestsOf yields the words of the other edges that serve phones on a sender's link.
 func (in *Intake) guestsOf(now time.Duration, link plan.LinkID) iter.Seq[*Link] {
 	return func(yield func(*Link) bool) {
-		for i, _ := in.find(route{link: link}); i < len(in.links) && in.links[i].Link == link; i++ {
-			if l := &in.links[i]; l.Guest && (l.LowestKbps > 0 || l.reporting > 0) && !in.sends(l) && l.Alive(now) && !yield(l) {
+		for _, l := range in.wordsOn(link) {
+			if l.Guest && (l.LowestKbps > 0 || l.reporting > 0) && !in.sends(l) && l.Alive(now) && !yield(l) {
 				return
 			}
 		}

@@ -8,7 +8,6 @@ package intake
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/silence"
@@ -61,7 +60,8 @@ type Intake struct {
 	// Until placedUntil the senders are those of this controller's own plan.
 	placedUntil time.Duration
 
-	links []Link // sorted by link, and then by edge
+	links  []*Link   // sorted by link, and then by edge
+	byLink [][]*Link // the same
 	// These are the newest that any link has shown a signature for: a plan or the start of an epoch, and a plan.
 	newest, newestPlan plan.ID
 
@@ -88,16 +88,17 @@ type Intake struct {
 func (in *Intake) takeLink(now time.Duration, link Link) {
 	link.Contact = in.edges[link.Edge].Contact
 	in.noteClaim(now, &link)
-	i, known := in.find(link.route())
+	last := in.word(link.route())
+	known := last != nil
 	if !known {
-		in.links = slices.Insert(in.links, i, Link{})
+		last = in.addWord(link.route())
 	}
 	if s := in.sender(link.Link); link.Guest && s.Edge == link.Edge && known && now < min(s.since+plan.GrantLife, in.placedUntil) {
-		link.Status = in.links[i].Status // see Place
+		link.Status = last.Status // see Place
 	}
-	link.reporting, link.dealt = in.links[i].reporting, in.links[i].dealt
-	in.noteSupply(now, &link, &in.links[i])
-	in.links[i] = link
+	link.reporting, link.dealt = last.reporting, last.dealt
+	in.noteSupply(now, &link, last)
+	*last = link
 }
 
 // Repeat takes in the newest plan that a link has been sent or, with slot 0, the epoch that it was fenced at. It is
@@ -124,16 +125,32 @@ func (in *Intake) NewestPlan() plan.ID { return in.newestPlan }
 func (in *Intake) link(id plan.LinkID) *Link { return in.word(route{id, in.sender(id).Edge}) }
 
 func (in *Intake) word(r route) *Link {
-	if i, known := in.find(r); known {
-		return &in.links[i]
+	for _, l := range in.wordsOn(r.link) {
+		if l.Edge == r.edge {
+			return l
+		}
 	}
 	return nil
 }
 
-func (in *Intake) find(r route) (int, bool) {
-	return sort.Find(len(in.links), func(i int) int {
-		return cmp.Or(cmp.Compare(r.link, in.links[i].Link), cmp.Compare(r.edge, in.links[i].Edge))
-	})
+// wordsOn is sorted by edge.
+func (in *Intake) wordsOn(link plan.LinkID) []*Link {
+	if int(link) < len(in.byLink) {
+		return in.byLink[link]
+	}
+	return nil
+}
+
+// addWord makes room for an edge's first word on a link.
+func (in *Intake) addWord(r route) *Link {
+	l := &Link{Status: plan.Status{Link: r.link}, Edge: r.edge}
+	insert := func(all []*Link) []*Link {
+		i, _ := slices.BinarySearchFunc(all, r, func(l *Link, r route) int { return cmp.Or(cmp.Compare(l.Link, r.link), cmp.Compare(l.Edge, r.edge)) })
+		return slices.Insert(all, i, l)
+	}
+	in.byLink = append(in.byLink, make([][]*Link, max(0, int(r.link)+1-len(in.byLink)))...)
+	in.links, in.byLink[r.link] = insert(in.links), insert(in.byLink[r.link])
+	return l
 }
 
 // Links is the last word of each link's sender, if it has spoken of that link, sorted.
@@ -146,8 +163,8 @@ func (in *Intake) Links() (all []Link) {
 
 // sent yields the same.
 func (in *Intake) sent(yield func(*Link) bool) {
-	for i := range in.links {
-		if l := &in.links[i]; in.sends(l) && !yield(l) {
+	for _, l := range in.links {
+		if in.sends(l) && !yield(l) {
 			return
 		}
 	}
@@ -156,8 +173,8 @@ func (in *Intake) sent(yield func(*Link) bool) {
 // GuestPhones counts, by link, those at edges that do not send on it.
 func (in *Intake) GuestPhones(now time.Duration) map[plan.LinkID]int {
 	phones := map[plan.LinkID]int{}
-	for i := range in.links {
-		if l := &in.links[i]; l.Guest && l.Alive(now) {
+	for _, l := range in.links {
+		if l.Guest && l.Alive(now) {
 			phones[l.Link] += l.Phones
 		}
 	}

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -104,12 +106,12 @@ func (in *Intake) remeasure(link plan.LinkID, viewer plan.ViewerID, rates plan.R
 	}
 }
 
-// remeasureAll is for links that have a new sender.
+// remeasureAll is for links that have a new sender, and for the viewers that are the leader's to grant.
 func (in *Intake) remeasureAll(moved map[plan.LinkID]bool) {
-	for viewer, e := range in.viewers {
+	for _, e := range slices.Concat(in.planned.sorted, in.planned.newcomers) {
 		for _, p := range e.report.Paths {
 			if moved[p.Link] {
-				in.remeasure(p.Link, viewer, in.sendersRoster(p.Link)[viewer])
+				in.remeasure(p.Link, e.viewer, in.sendersRoster(p.Link)[e.viewer])
 			}
 		}
 	}

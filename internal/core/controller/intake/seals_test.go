@@ -99,7 +99,7 @@ func TestTheNewestSealedReportStandsAtOnceWhoeverCarriesIt(t *testing.T) {
 	}
 	in.carry(1, 5*plan.Slot, sealedAt(5*plan.Slot, plan.Report{Viewer: 7}))
 	in.wantOnly(t, 5*plan.Slot)
-	if in.Sweep(time.Minute); slices.ContainsFunc(in.links, func(l Link) bool { return l.reporting != 0 }) {
+	if in.Sweep(time.Minute); slices.ContainsFunc(in.links, func(l *Link) bool { return l.reporting != 0 }) {
 		t.Errorf("links %+v", in.links)
 	}
 }

@@ -101,8 +101,13 @@ func (in *Intake) noteSilences(now time.Duration, expired []*entry) {
 			EdgeSpoke: via.Alive(now) && in.edges[via.Edge].backAt <= e.heard+lateAfter,
 		}, Quota(via.Serves))
 	}
+}
+
+// reviewSilences passes over all who are silent or have said goodbye, so no plan waits for it.
+func (in *Intake) reviewSilences(now time.Duration) {
 	maps.DeleteFunc(in.partings, func(_ parting, g goodbye) bool { return now > g.takenAt+2*reportLife })
 	in.silences.Prune(now)
+	in.noteReturns(now)
 }
 
 // hasStopped is for a stock player, which cannot say goodbye. Its link's sender reports for it until it asks for nothing more.
@@ -125,8 +130,8 @@ func (e *entry) linksInUse() (links []plan.LinkID) {
 
 // reportingOver counts the reports that are held and came over a link, through any edge.
 func (in *Intake) reportingOver(link plan.LinkID) (count int) {
-	for i, _ := in.find(route{link: link}); i < len(in.links) && in.links[i].Link == link; i++ {
-		count += int(in.links[i].reporting)
+	for _, l := range in.wordsOn(link) {
+		count += int(l.reporting)
 	}
 	return count
 }

@@ -58,6 +58,9 @@ func (in *Intake) SetAside(now time.Duration, id plan.LinkID) bool {
 
 // avoidSetAside takes down the paths to links that are set aside, in the reports that have a path to a better one.
 func (in *Intake) avoidSetAside(now time.Duration, reports []plan.Report) {
+	if !slices.ContainsFunc(in.links, func(l *Link) bool { return l.Unsupplied }) {
+		return
+	}
 	aside, good := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
 	for l := range in.sent {
 		if in.SetAside(now, l.Link) && l.Alive(now) {

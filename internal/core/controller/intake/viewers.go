@@ -114,7 +114,11 @@ func (in *Intake) takeReport(a arrival) {
 		e.namedAt = in.lastBatch
 	}
 	r.Arriving = in.lastBatch < e.namedAt+arrivalTime
-	in.fillMeasured(r, e.report.Paths)
+	if e.dealt && e.via != via.route() { // remeasureAll leaves it out
+		in.fillMeasured(r, nil)
+	} else {
+		in.fillMeasured(r, e.report.Paths)
+	}
 	e.outlastStops(r, sent)
 	sends := in.sends(via)
 	for i, p := range r.Paths {
@@ -229,6 +233,7 @@ func (in *Intake) Sweep(now time.Duration) {
 	in.sweep(now, &in.planned)
 	in.sweep(now, &in.dealt)
 	in.pruneNotices(now)
+	in.reviewSilences(now)
 }
 
 // sweep also drops from a list the entries that are now of the other kind.
@@ -254,7 +259,6 @@ func (in *Intake) sweep(now time.Duration, l *list) {
 		delete(in.viewers, e.viewer)
 	}
 	l.sorted = slices.DeleteFunc(l.sorted, func(e *entry) bool { return e == nil })
-	in.noteReturns(now)
 }
 
 // sortNewcomers merges from the back, in place, so that a slot with few newcomers sorts few.

@@ -68,6 +68,8 @@ type Links struct {
 	Awaited int
 	// Listed is the number in the venue file.
 	Listed int
+	// Many says that the venue has so many links that its slot is Prompt.
+	Many bool
 	// Newest is the newest plan, or the start of the newest epoch, for which any of them has shown a controller's signature.
 	Newest plan.ID
 }
@@ -126,6 +128,8 @@ type Step struct {
 	Over, Head Head
 	// Born is the plan's beat. Its Solve may begin before that, but not its Commit. Dated, for Send, is when its grants count from.
 	Born, Dated time.Duration
+	// Prompt, for Send, says that the beat is that of the batches, so that the plan has waited for nothing else. Otherwise they lead it by plan.BatchLead.
+	Prompt bool
 	// Why is the reason for a Claim, and ResumedIn is as in its View.
 	Why       string
 	ResumedIn uint64
@@ -143,6 +147,7 @@ type Machine struct {
 	born    time.Duration // see Step.Born
 	began   time.Duration // when mine.Plan's solve did
 	long    bool          // see longSolve
+	prompt  bool          // see Step.Prompt
 	dated   time.Duration // see Step.Dated
 	slow    bool          // its last solve took over a slot
 	due     time.Duration // the next beat, or the end of a pause
@@ -193,7 +198,9 @@ func (m *Machine) Leading() (Head, bool) { return m.mine, m.leading }
 
 // Due is the earliest time at which Tick can start anything.
 func (m *Machine) Due() time.Duration {
-	if m.leading && m.long {
+	if m.leading && m.prompt {
+		return max(m.due, m.askAt)
+	} else if m.leading && m.long {
 		return max(m.due-plan.BatchLead, m.askAt)
 	}
 	return m.due
@@ -336,24 +343,24 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 func (m *Machine) solve(now time.Duration, v View) Step {
 	// Keep the beat, to which the links time their batches, but never catch up on missed slots.
 	switch late := now - m.due; {
-	case m.long && v.Links.Awaited > 0 && late < plan.BatchLead:
+	case m.prompt && v.Links.Awaited > 0 && late < 2*plan.BatchLead, m.long && v.Links.Awaited > 0 && late < plan.BatchLead:
 		m.askAt = now + gatherEvery
 		return Step{}
-	case m.long && late <= 2*plan.BatchLead:
+	case m.prompt && late <= 3*plan.BatchLead, m.long && late <= 2*plan.BatchLead:
 		m.born = m.due
 	case late > plan.Slot/10:
 		m.born, m.due = now, now
 	default:
 		m.born = now
 	}
-	m.began, m.due = now, m.due+plan.Slot
+	m.began, m.due, m.prompt = now, m.due+plan.Slot, v.Links.Many
 	m.mine.Plan, m.mine.Links, m.mine.Tired = plan.ID{Epoch: m.mine.Epoch, Slot: m.mine.Plan.Slot + 1}, v.Links.Heard, v.Tired
 	return Step{Action: Solve, Head: m.mine, Born: m.born}
 }
 
 // Claimed ends a Claim. A new leader plans at its next Tick.
 func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
-	m.leading, m.long, m.due, m.freshSince = outcome == Acknowledged, false, now, now
+	m.leading, m.long, m.prompt, m.due, m.freshSince = outcome == Acknowledged, false, false, now, now
 	if outcome == Unknown {
 		m.due += retryAfter
 	}
@@ -391,7 +398,7 @@ func (m *Machine) Committed(now time.Duration, outcome Outcome) Step {
 		m.due = now + retryAfter
 	default:
 		m.sent = true
-		return Step{Action: Send, Head: m.mine, Born: m.born, Dated: m.dated}
+		return Step{Action: Send, Head: m.mine, Born: m.born, Dated: m.dated, Prompt: m.prompt}
 	}
 	return Step{}
 }

@@ -20,6 +20,26 @@ func healthy() View {
 	}
 }
 
+func TestALargeVenueIsSolvedOnceItsBatchesAreInAndItsCommitWaitsForNothing(t *testing.T) {
+	m, v := New("a", []string{"a"}, 0), View{StoreReady: true, Links: Links{Settled: true, Heard: 9, Many: true}}
+	v.Head = m.Tick(0, v).Head
+	m.Claimed(0, Acknowledged)
+	const batchesTake = 70 * time.Millisecond
+	for now, plans := time.Duration(0), 0; plans < 5; now += time.Millisecond {
+		if v.Links.Awaited = 0; now > 0 && now%plan.Slot < batchesTake {
+			v.Links.Awaited = 1
+		}
+		if solve := m.Tick(now, v); solve.Action == Solve {
+			v.Head = m.Solved(now).Head
+			beat := time.Duration(plans) * plan.Slot
+			if send := m.Committed(now, Acknowledged); !send.Prompt || solve.Born != beat || send.Dated != beat || plans > 0 && now != beat+batchesTake {
+				t.Fatalf("at %v: %+v", now, send)
+			}
+			plans++
+		}
+	}
+}
+
 func TestNoTwoControllersCanClaimOneEpoch(t *testing.T) {
 	all, claimers := []string{"c", "a", "e", "b", "d"}, map[plan.Epoch]string{}
 	for _, name := range all {

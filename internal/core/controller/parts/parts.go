@@ -5,6 +5,7 @@
 package parts
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -126,9 +127,14 @@ func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *
 		change.Tables = append(change.Tables, proto.Table{Link: link, Withheld: sender.Pending, Estimates: ps.Estimates[link], Grants: grants, Level: ps.Levels.Of(link)})
 		change.Gone = append(change.Gone, gone)
 	}
-	for _, link := range venue.SharedBy(edge) {
-		sender, _ := ps.Senders.Of(link)
-		next.senders = append(next.senders, sender)
+	if next.senders = ps.Senders; len(venue.SharedBy(edge)) < len(ps.Senders) {
+		next.senders = nil
+		for _, link := range venue.SharedBy(edge) {
+			sender, _ := ps.Senders.Of(link)
+			next.senders = append(next.senders, sender)
+		}
+	}
+	for _, link := range slices.Sorted(maps.Keys(ps.Estimates)) {
 		if kbps := ps.Estimates[link].Loans[edge]; kbps > 0 {
 			change.Loans = append(change.Loans, plan.Share{Link: link, Kbps: kbps})
 		}
@@ -142,9 +148,7 @@ func (ps Parts) Change(edge plan.EdgeID, venue *topology.Topology, told *Told) *
 		change.Dismissed, next.senders = true, ps.Senders
 	}
 	slices.Sort(change.Unplaced)
-	if change.SameSenders = slices.Equal(next.senders, told.senders); !change.SameSenders {
-		change.Senders = next.senders
-	}
+	change.Senders, change.SameLinks = next.senders.Since(told.senders)
 	*told = next
 	return change
 }

@@ -31,6 +31,8 @@ const (
 	leastGain = 0.25
 	// One link in moveShare may move in a slot without need. An edge that returns to two others has its third of them in 4 s.
 	moveShare = 24
+	// Pricing a link on every edge is most of a large venue's slot, so links take turns at it, about pricedLinks at a time.
+	pricedLinks = 500
 )
 
 // nowhere is no edge.
@@ -97,10 +99,12 @@ func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) pl
 			pressed[s.Link] = !in.Edges[last.Edge].Overloaded // or the move is the cure
 		}
 	}
+	turns := uint64(1 + len(links)/pricedLinks)
+	stays := func(place int) bool { return !crowd.Counted || uint64(place)%turns != in.Plan.Slot%turns }
 	all, backups := make([]candidate, len(links)), make([]int, len(links))
 	for i, l := range links {
 		c := candidate{Link: &links[i], history: ms[l.ID], load: idleLoad + crowd.Viewers(l.ID), kept: [2]int{nowhere, nowhere}, without: loss{nowhere, nowhere}}
-		c.stays = !crowd.Counted || pressed[l.ID]
+		c.stays = stays(i) || pressed[l.ID]
 		if last, known := in.Last.Of(l.ID); known {
 			if c.kept, c.stays = [2]int{int(last.Edge), int(last.Backup)}, c.stays || last.Pending; last.Stage != plan.Steady {
 				slices.Reverse(c.kept[:])
@@ -123,7 +127,7 @@ func (v *venue) balance(in Input, crowd *topology.Survey, h health, ms moves) pl
 		its := make([]candidate, len(places))
 		for j, i := range places {
 			its[j] = all[i]
-			its[j].kept, its[j].without, its[j].stays = [2]int{backups[i], nowhere}, lost, !crowd.Counted
+			its[j].kept, its[j].without, its[j].stays = [2]int{backups[i], nowhere}, lost, stays(i)
 			v.put(&its[j], nowhere)
 		}
 		v.place(its)
@@ -202,8 +206,11 @@ type move struct {
 
 // bestMove gains nothing if no edge is fit.
 func (v *venue) bestMove(c *candidate) move {
+	if c.stays {
+		return move{}
+	}
 	to := v.cheapest(c)
-	if c.stays || v.fitness(c, to) != fit {
+	if v.fitness(c, to) != fit {
 		return move{}
 	}
 	return move{c, to, v.cost(c, v.edgeOf(c.ID)) - v.cost(c, to)}

@@ -18,6 +18,8 @@ const (
 	callFor = 6 * plan.Slot
 	// The phones of one link in callShare, or of leastCalls, may be called at a time. That bounds the handshakes and the second connections.
 	callShare, leastCalls = 12, 4
+	// The leader grants each viewer of a radio that moves, so a large venue calls only mostCalls.
+	mostCalls = 64
 	// Where one edge has more than a third of the hall, so many rounds of calls must still empty it, or one that is stopping runs out of time.
 	mostRounds = 4
 )
@@ -74,7 +76,7 @@ func (p *Placer) stage(now time.Duration, in Input, senders plan.Senders) {
 	for _, e := range in.Edges {
 		count(&alive, e.Alive)
 	}
-	calls := max(leastCalls, 1+len(senders)/min(callShare, mostRounds*max(alive, 1)))
+	calls := max(leastCalls, min(1+len(senders)/callShare, mostCalls), 1+len(senders)/(mostRounds*max(alive, 1)))
 	for _, last := range in.Last {
 		if last.Stage == plan.Calling {
 			calls--
