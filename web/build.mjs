@@ -65,7 +65,8 @@ const ALSO_THE_PHONES =
   delayMs describe dials entropy feeder finder fittestFirst follow givesUp goLive greeting hangUp inits lacks ladder
   playback receive refusal rests sends servers setEdges showing unanswered unknownEdge zeroMs
   aheadS blindDial failing handed leastMs liveMs liveWithinMs onFeeds onPart overslept refusedByAll retimed review setRate setSpeed
-  settle signedEdge skippedMs suggest whenMs tuner tune sources vouched sides last`.split(/\s+/);
+  settle signedEdge skippedMs suggest whenMs tuner tune sources vouched sides last
+  cadence statements lately blind begun waited chooser spare askAgain advanced withdrew relist`.split(/\s+/);
 
 // The properties that only the phone's own files and its messages mention, which can be shortened: it uses nothing of the browser but the language's built-ins.
 // Members of enums keep their names, so that they are inlined.

@@ -1,6 +1,7 @@
 package demo_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -54,6 +56,22 @@ func (b *browser) awaitBeeps(t testing.TB, after float64) {
 	b.await(t, "Math.abs(ears.lag(%f) - %f) < 200", eval[float64](t, b, "performance.now()"), 1000*after)
 }
 
+// awaitReport waits for the page to send one of some kind.
+func (b *browser) awaitReport(t *testing.T, is func(*proto.Report) bool) {
+	rig.Eventually(t, func() error {
+		found := errors.New("the page has sent no such report")
+		for _, frame := range eval[[][]byte](t, b, "spy.wire.splice(0).slice(-200).map(({ frame }) => frame)") {
+			rig.Must(t, proto.Each(frame, func(m proto.Message) error {
+				if r, ok := m.(*proto.Report); ok && is(r) {
+					found = nil
+				}
+				return nil
+			}))
+		}
+		return found
+	})
+}
+
 // picksTracks is for a page that plays an ownEncoder's camera, of which there is a replay called goal.
 func (b *browser) picksTracks(t *testing.T) {
 	b.do(t, "tap", "#tracks")
@@ -83,8 +101,8 @@ func (b *browser) picksTracks(t *testing.T) {
 	b.do(t, "tap", "#menu [value=off]")
 	b.await(t, `menu.querySelector("[value=sound1]").checked && !`+shownCaption)
 	b.do(t, "key", "Escape")
-	if errors := eval[[]string](t, b, "spy.errors"); len(errors) > 0 {
-		t.Errorf("the page threw %q", errors)
+	if thrown := eval[[]string](t, b, "spy.errors"); len(thrown) > 0 {
+		t.Errorf("the page threw %q", thrown)
 	}
 }
 

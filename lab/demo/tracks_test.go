@@ -22,6 +22,8 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -293,6 +295,7 @@ func TestATakeWithShortPartsSideTracksAndAMissingRungPlaysEverywhere(t *testing.
 		h.filmOwn(t, encoder.soundAlone())
 		b.watch(t, "radio")
 		b.await(t, "!listening.hidden && !video.muted && video.currentTime > 0 && navigator.mediaSession.metadata.title === 'Radio'")
+		b.awaitReport(t, func(r *proto.Report) bool { return r.Report.MaxRung == 0 && r.Report.Speed == plan.HalfSpeed }) // which is 75 kbit/s
 		b.do(t, "eval", `Object.defineProperty(document, "hidden", { value: true }), document.dispatchEvent(new Event("visibilitychange"))`)
 		b.await(t, "!video.paused && video.currentTime > %f", eval[float64](t, b, "video.currentTime")+2)
 

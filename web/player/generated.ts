@@ -99,6 +99,7 @@ export const RESTING_REPORT = 1062500000;
 export const SETTLE_TIME = 8000000000;
 export const TOLD_ENDED = 3;
 export const LINGER = 4000000000;
+export const PIECE_BYTES = 256;
 
 export const CONNECT_WITHIN = 250000000;
 export const PATIENT_EVERY = 4;

@@ -38,3 +38,20 @@ func TestAPhoneGoesUnderARungThatSomeSeqsLackAndThenReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestSoundAloneIsPlannedNearItsOwnRate(t *testing.T) {
+	t.Parallel()
+	for kbps, want := range map[plan.Kbps]plan.Kbps{0: 80, 4: 20, 12: 40, 48: 80} {
+		take := live(1, 0, 0)
+		take.SoundKbps = kbps
+		h := newHall(t, 1, take)
+		h.grant = plan.Grant{Split: []plan.Share{{Link: 0, Kbps: want}}}
+		h.run(time.Second)
+		h.tap("main")
+		h.run(8 * time.Second)
+		r := h.reports[len(h.reports)-1]
+		if got := r.Speed.Of(ladder[0]); got != want || kbps > 0 && r.MaxRung != 0 || h.longestStall() > 0 || h.last().PartTime > media.PartTime {
+			t.Errorf("sound of %d kbit/s asks for %d, up to rung %d: %s", kbps, got, r.MaxRung, h.story())
+		}
+	}
+}

@@ -79,11 +79,14 @@ func (f *feeds) owed(ref media.Ref, index int) bool {
 	})
 }
 
-// Missing is the rungs of the ladder that a take does not have, and those that one of its seqs lacks or is not getting in time.
+// Missing is the rungs of the ladder that a take does not have, and those that one of its seqs lacks or is not getting in time. A take of
+// sound alone lacks them all, as pictures.
 func (f *feeds) Missing(id media.ID, seq int) media.Tracks {
 	take, e := f.Take(id), f.edges[id]
 	if take == nil {
 		return 0
+	} else if media.OfTrack(take.Renditions, 0).Kind == media.Sound {
+		return media.RungsOf(f.ladder)
 	}
 	missing, known := media.AllRungs, false
 	for i := 0; e != nil && i < len(e.holders); i++ {

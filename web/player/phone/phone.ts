@@ -272,6 +272,7 @@ export class Phone {
     const skipped =
       v.last?.take === header.take && !v.rewound ? Math.max(0, v.firstOf(header.seq) + header.index - v.played) : 0;
     [v.played, v.last, v.ended] = [v.next, header, v.next === v.firstOf(header.length)];
+    if (v.longest > 0 || this.chooser.missing(v, header.seq + 1) & 1) v.longest = Math.max(v.longest, header.bytes);
     this.tallier.play(now, { rung: header.rung, from: plays, until: v.due }, skipped * v.usualTime);
     if (header.bytes > 0)
       this.work.parts.push({
@@ -345,7 +346,7 @@ export class Phone {
   private send(c: Clock): void {
     const { viewing: v, paths, reporter } = this;
     const wants = v.wantsGrant(c);
-    const carrier = reporter.carrier(c, paths, wants, v.speed);
+    const carrier = reporter.carrier(c, paths, wants, v.plannedSpeed);
     const [{ programme }, progress] = [this, v.progress(c.now)];
     programme.renew(c, progress);
     for (const a of paths.all) {

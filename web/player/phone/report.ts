@@ -51,13 +51,13 @@ export class Reporter {
     const report = {
       phase: this.admitted ? Phase.Playing : wants ? Phase.Starting : Phase.Idle,
       maxRung: top,
-      speed: v.speed,
+      speed: v.plannedSpeed,
       held: grant.rung,
       bufferMs: div(v.inHand(c.now), MILLISECOND),
       waitedMs: div(Math.max(0, waited - this.told), MILLISECOND),
       paths: paths.describe(),
     };
-    [this.sentAt, this.turn, this.inPlan, this.speed, this.told] = [c.now, this.turn + 1, wants, v.speed, waited];
+    [this.sentAt, this.turn, this.inPlan, this.speed, this.told] = [c.now, this.turn + 1, wants, report.speed, waited];
     c.reached(c.now + REPORT_WITHIN);
     return { type: "report", stamp: c.now, report: sealed(report, this.ticket, this.zeroMs + div(c.now, MILLISECOND)) };
   }

@@ -37,7 +37,7 @@ export class Chooser {
     return Math.max(1, Math.min(ladder.length, this.rungs || MAX_RUNGS)) - 1;
   }
 
-  private missing(v: Viewing, seq: number): Tracks {
+  missing(v: Viewing, seq: number): Tracks {
     return this.paths.all
       .flatMap(({ status, grade }) => (status.viewing === v.number && grade !== Grade.Down ? status.missing : []))
       .reduce((all, m) => all | (m.seq === seq ? m.rungs : 0), 0);

@@ -1,8 +1,8 @@
 // What follows one tap, as in viewing.go.
-import { Kind, LINGER } from "../generated";
+import { Kind, LINGER, PIECE_BYTES, Speed } from "../generated";
 import type { Header } from "../header";
 import { type Position, parseID } from "../media";
-import type { Duration } from "../plan";
+import { type Duration, bytesIn, stretch } from "../plan";
 import type { Clock } from "./clock";
 import { PartBuffer } from "./fetch/buffer";
 import type { Paths } from "./paths/set";
@@ -14,6 +14,7 @@ export class Viewing extends PartBuffer {
   doubted = false;
   played: Position = 0;
   last?: Header;
+  longest = 0;
   readonly left = new Map<number, Position>();
   readonly takes: Takes;
 
@@ -40,6 +41,14 @@ export class Viewing extends PartBuffer {
       chosen: this.rewound || this.cued,
       stalled: this.stalled(now),
     };
+  }
+
+  get plannedSpeed(): Speed {
+    let { speed } = this;
+    const room = () =>
+      bytesIn(Math.ceil(this.paths.ladder()[0] / 2 ** (speed + 1)), stretch(this.speed, this.usualTime));
+    while (this.longest > 0 && speed < Speed.QuarterSpeed && room() >= this.longest + PIECE_BYTES) speed++;
+    return speed;
   }
 
   get goesOn(): boolean {

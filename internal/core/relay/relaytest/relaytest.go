@@ -38,6 +38,8 @@ type Take struct {
 	Ago time.Duration
 	// Whole means that a camera's encoder sends each segment in one piece.
 	Whole bool
+	// SoundKbps, unless it is 0, makes it sound alone, of that rate.
+	SoundKbps plan.Kbps
 }
 
 // Live is a camera's take of the feed "main".
@@ -79,6 +81,9 @@ func (t *Take) Description() media.Description {
 	d := media.Description{Feed: t.Feed, Take: t.Take, Kind: media.Live, Stamps: media.Stamps{High: t.order()}}
 	if t.Length > 0 {
 		d.Kind, d.Length, d.Claim = media.Replay, t.Length, media.Settled
+	}
+	if t.SoundKbps > 0 {
+		d.Renditions = []media.Rendition{{Kind: media.Sound}}
 	}
 	if t.Withdrawn {
 		d.Removal = media.Withdrawn
@@ -126,7 +131,7 @@ func (t *Take) bytesUpTo(seq, parts int, bitrate plan.Kbps) int {
 	if filled, short := t.Short[seq]; short {
 		parts = min(parts, filled)
 	}
-	bytes := bitrate.Bytes(plan.SegmentTime)
+	bytes := cmp.Or(t.SoundKbps, bitrate).Bytes(plan.SegmentTime)
 	if parts == 0 || parts == media.Parts {
 		return bytes * parts / media.Parts
 	}
