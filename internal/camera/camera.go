@@ -229,7 +229,7 @@ func Encoded(dir string) bool {
 
 // Loop feeds the origins from the clip in dir, over and over, until ctx ends. It needs no ffmpeg and little CPU. The clip
 // keeps to a timetable from when it began, so clips that begin together stay in step.
-func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir string, began time.Time) error {
+func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir string, began time.Time, dubs ...Dub) error {
 	file, err := os.Open(clipPath(dir))
 	if err != nil {
 		return err
@@ -253,7 +253,7 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 			if !sleep.For(ctx, time.Until(filmed)) {
 				return ctx.Err()
 			}
-			return s.send(f, filmed)
+			return s.send(dubbed{f, dubs, end - media.PositionOf(seqs, 0)}, filmed)
 		})
 	}
 	if ctx.Err() != nil {

@@ -64,7 +64,8 @@ type Config struct {
 type Camera struct {
 	Name, Title  string
 	Clip, Source string
-	DelayMs      int // of a Source
+	DelayMs      int          // of a Source
+	Dubs         []camera.Dub // of a Clip
 }
 
 // Demo is the running hall.
@@ -186,7 +187,7 @@ func (d *Demo) Film(c Camera) { d.film(c, time.Now()) }
 func (d *Demo) film(c Camera, began time.Time) {
 	d.run(func(ctx context.Context) error {
 		if c.Clip != "" {
-			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip, began)
+			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip, began, c.Dubs...)
 		}
 		return camera.Run(ctx, d.Encoder, d.Venue, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source, DelayMs: c.DelayMs}, d.CameraKey, new(node.Loop))
 	})

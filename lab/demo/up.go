@@ -130,6 +130,10 @@ func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
 		if first.Clip, err = kept.match(ctx, fromAbove); err == nil {
 			second.Clip, err = kept.match(ctx, behindTheGoal)
 		}
+		if err == nil {
+			first.Dubs, err = commentary(ctx, config.Ladder)
+			second.Dubs = first.Dubs
+		}
 	}
 	if err == nil && second.Clip == "" {
 		second.Clip, err = kept.pattern(ctx)
