@@ -8,6 +8,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## The aim, and the research
 
 - [The main job](main-job.md): match night, why the number is the wait of the slowest 1%, and its target.
+- [Where the time goes](where-the-time-goes.md): match night at full size, phase by phase beside its limit, and what gives way past it.
 - [Versions](versions.md): `v0.1.0` to `v0.3.0`, the floor under the wait, and the runs of each.
 - [Fair allocation](research-fair-allocation.md): why raising everyone a rung at a time beats prices and linear programs.
 - [Fenced failover](research-fenced-failover.md): why store and link both check the epoch, and why that is not enough.

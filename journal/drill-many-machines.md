@@ -65,7 +65,7 @@ The drill of a power cut still passed when the returning server was not told of 
 
 ## What real machines will meet
 
-None of this has run on one. We built five machines' shares of a venue of 50,000 phones, 900 radios and one cellular link, spread over 114 machines, and played nothing on them.
+[The first runs on real machines](where-the-time-goes.md#past-the-limits) came after this was written. We built five machines' shares of a venue of 50,000 phones, 900 radios and one cellular link, spread over 114 machines, and played nothing on them.
 
 | Machine | Set-up, s |
 |---|---|

@@ -4,3 +4,48 @@
 
 1. At full size, and with nothing else on its 32 cores, how does match night's wait divide, and what gives way when the hall is doubled?
 2. [On one machine](roofline.md) the slowest 1% queue for cores that the edges share with the crowd. Is that the drill's tail or the product's? Only separate machines can tell.
+
+## The first table
+
+`998a5122`, before any of v0.6.0's shedding. `edge-night` at full size: 9,000 seats, 60 links, 180 s and 38,700 viewings. Each column is one run, on virtual AMD EPYC machines, and is what `kestrel-lab check DIR --time` printed.
+The hosts were busy, so none of these is the idle hall of [the roofline](roofline.md). They are the nights that the design must now get through.
+
+| | The limit | 32 cores, seed 12 | 32 cores, seed 11 | 37 machines, 15 edges, seed 11 |
+|---|---|---|---|---|
+| The host withheld | 0 | 6% | 18% | 12% |
+| **Wait, ms: half / 90% / 99% / last** | **12 / 18 / 25 / 40** | **45 / 145 / 1,234 / 2,996** | **101 / 1,052 / 2,674 / 5,995** | **8,303 / 28,302 / 59,532 / 154,498** |
+| From the tap to the request | 0 | 1 / 9 / 71 / 483 | 2 / 50 / 383 / 3,133 | 1 / 14 / 8,011 / 118,033 |
+| Until the first part is whole | 12 / 18 / 25 / 40 | 42 / 99 / 228 / 858 | 75 / 297 / 1,164 / 5,341 | 264 / 1,767 / 4,818 / 16,936 |
+| Stalls after that | 0 | 0 / 0 / 1,144 / 2,800 | 0 / 628 / 2,156 / 4,520 | 6,543 / 26,743 / 58,031 / 146,360 |
+| A plan, from its solve to each edge | About 5 | 67 / 210 / 533 / 1,177 | 167 / 364 / 659 / 1,975 | 82 / 126 / 257 / 719 |
+| Of which the solve | | 11 / 16 / 29 / 57 | 13 / 24 / 47 / 53 | 15 / 23 / 43 / 55 |
+| And the commit | 2 | 7 / 15 / 29 / 41 | 13 / 25 / 56 / 81 | 8 / 10 / 18 / 23 |
+| Quality | 1 | 0.907 | 0.841 | 0.520 |
+| Edges' cores for each Gbit/s | 0.09 to 0.14 | 0.55 | 0.57 | 2.0 |
+| Edges' cores: computing / in the kernel, which is sending / queued for a core | | 4.6 / 4.3 / 3.9 | 4.3 / 4.2 / 7.2 | 9.8 / 4.8 / 0.9 |
+| The same when the queue was longest | | 4.2 / 4.7 / 12.2 | 5.2 / 4.3 / 12.3 | |
+| The crowd's | | 6.2 / 2.9 / 7.0 | 6.2 / 2.6 / 16.1 | 11.4 / 5.1 / 2.1 |
+| Controllers' | | 0.8 / 0.3 / 0.7 | 0.7 / 0.4 / 1.4 | 0.9 / 0.3 / 0.2 |
+| Origins' | | 0.2 / 0.1 / 0.8 | 0.2 / 0.2 / 1.6 | 0.3 / 0.2 / 0.2 |
+| Cores idle for a disk | | 0.08% | 0.09% | 0.01% |
+| Why the slowest 1% were last | | All but 6 of 387 stalled from 26 to 32 s, with no fault. The queue for cores peaked then. | All 387 began in the 7 s after the edge's death at the goal. | Stalls all evening: the machines' interfaces dropped 4 million packets. |
+| Promises | | 5 broken | 5 broken | 5 broken |
+
+**The limit** of a wait is one round trip on the phone's nearest path, and then the lowest rung's first part over all its paths at once, computed for each viewing. A plan's is an empty commit of 2 ms and two hops. The cost's is [the roofline's](roofline.md#where-we-stand).
+The three edges were within 15% of each other, so no machine is the tail. The shares of time are of the whole evening, which the tail hardly moves.
+
+So on one machine the edges are busy, and then they queue: for each second that their threads ran, they waited 0.4 to 0.8 s for a core. Each needs less to do, and must do less still when it is short. Nothing waits for a disk, and no picture waits for a plan.
+
+## Past the limits
+
+| Pushed | What gave way |
+|---|---|
+| 18,000 seats and six edges on 32 cores | Everything: 95% busy, a wait of 77 s, quality 0.45, and 9 Gbit/s played where the lowest rung for all is 13. The crowd took 12 cores and was held up for 24 s, so this is the drill's limit as much as the product's. Our judge also failed promise 1's check that links count the grants that they accept: they counted 31%. |
+| 9,000 seats on three servers of eight cores, each with a controller, an origin and an edge, for 45 s | The servers' own ports, which sent 2.0 to 3.8 Gbit/s at best where their links were booked for 6. They dropped 0.7 to 0.9 million packets each, the store's and the cameras' among them. So plans stopped for 38 s, and the median wait was 28 s, although the lowest rung for all needs only 2.4 Gbit/s a server. |
+| The same seats on 15 edges, each with a machine, and 16 machines of phones | The last column. Each edge's machine sent 1.1 to 2.1 Gbit/s at its peak, and dropped packets, as did 13 of the crowd's. The controllers had their own machines, and missed no plan. |
+
+**Question 2 is not answered.** These machines' network is a tunnel in user space, and it lost packets long before the cores were full. But the tunnels of the drill work on real machines, which was not known.
+
+**A port is a limit that nothing models.** Links are planned one by one, and an edge that books more than its server's port carries sees loss on every link at once. It then sends more for less: phones wrote twice as often, and 12% of bytes were wasted. Control shares that port and has no priority on it.
+
+A first version of the table counted replays' parts as live ones, and showed 1% of them 10 s late. On the 37 machines a live part was published 9 / 28 / 74 / 378 ms after it was filmed.

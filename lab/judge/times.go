@@ -71,7 +71,7 @@ func (v *Verdict) viewingPhases() []phase {
 func (v *Verdict) partPhases() []phase {
 	var published []float64
 	for _, p := range v.run.parts {
-		if began, live := v.filming[p.Feed]; live && p.T >= 0 {
+		if began, live := v.run.starts[0].Filming[p.Feed]; live && p.T >= 0 {
 			published = append(published, p.T-(began+float64(p.Seq)*segmentS+float64(p.Part+1)*partS))
 		}
 	}
